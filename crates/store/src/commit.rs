@@ -104,6 +104,8 @@ pub struct Replica<Id> {
     log: Vec<Id>,
     /// The entries that this party has once held and its log lacks, by number.
     owed: BTreeMap<u64, Vec<Id>>,
+    /// It has also held an entry with this number, and cannot tell which.
+    owed_length: u64,
     /// The entries up to this number were at the parties before this one while it had them too.
     confirmed: u64,
     is_recovering: bool,
@@ -120,6 +122,7 @@ impl<Id: Copy + Eq> Replica<Id> {
             party,
             log,
             owed: BTreeMap::new(),
+            owed_length: 0,
             confirmed: 0,
             is_recovering: true,
             is_round_valid: false,
@@ -133,6 +136,11 @@ impl<Id: Copy + Eq> Replica<Id> {
             self.owed.entry(number).or_default().push(id);
             (self.is_recovering, self.is_round_valid, self.is_proposal_valid) = (true, false, false);
         }
+    }
+
+    /// Notes, before the first round, that the disks have an entry with this number that cannot be read.
+    pub fn owe_any(&mut self, number: u64) {
+        self.owed_length = self.owed_length.max(number);
     }
 
     fn stored_at(&self, number: u64) -> Option<Id> {
@@ -220,7 +228,8 @@ impl<Id: Copy + Eq> Replica<Id> {
         let earlier = answers.iter().filter(|answer| answer.party < self.party).map(|answer| answer.length);
         self.confirmed = self.confirmed.max(earlier.fold(self.log.len() as u64, u64::min));
         let mut ahead = answers.iter().filter(|answer| answer.length > self.log.len() as u64);
-        let is_level = ahead.clone().next().is_none() && self.owed.is_empty();
+        let owes_nothing = self.owed.is_empty() && self.owed_length <= self.log.len() as u64;
+        let is_level = ahead.clone().next().is_none() && owes_nothing;
         if is_level {
             self.is_recovering = false;
         } else if ahead.any(|answer| answer.party > self.party) {

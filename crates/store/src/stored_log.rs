@@ -12,7 +12,7 @@ use trefoil_wire::SigningKeys;
 
 use crate::catalog::{Catalog, Term};
 use crate::log_copy::Shelf;
-use crate::strays::Strays;
+use crate::strays::{Strays, unreadable};
 use crate::{Digest, Entry, History, LogCopy, Position, StoreError, decode, encode};
 
 const PREFIX: &str = "log/";
@@ -53,9 +53,13 @@ impl StoredLog<'_> {
         while let Some(entries) = pages.next().await {
             take_in(&mut history, &mut strays, entries, keys);
         }
-        // A cell has no checksum. If no signature fits, it is the snapshot that is damaged, and it shows nothing.
-        for entry in self.catalog_entries().await?.into_iter().filter(|it| it.has_any_signature(keys)) {
-            take_in(&mut history, &mut strays, vec![entry], keys);
+        // A cell has no checksum. If no signature fits, it is the snapshot that is damaged, and only its number is known.
+        let mut damaged = Vec::new();
+        for (number, cells) in self.cells().await?.into_iter().filter(|(_, cells)| !cells.bytes.is_empty()) {
+            match decode::<Entry>(&cells.bytes).filter(|entry| entry.has_any_signature(keys)) {
+                Some(entry) => take_in(&mut history, &mut strays, vec![entry], keys),
+                None => damaged.push(number),
+            }
         }
         for shelf in [Shelf::Entries, Shelf::Vouched] {
             let mut positions = self.copy.positions(shelf).await?;
@@ -67,6 +71,8 @@ impl StoredLog<'_> {
             history.push(entry.clone());
         }
         strays.retain(|position| !history.contains(position));
+        let known = strays.positions().map(|stray| stray.number).fold(history.head().number, u64::max);
+        strays.extend(damaged.into_iter().filter(|&number| number > known).map(unreadable));
         if let Some(error) = strays.retired_key() {
             return Err(StoreError::Configuration(format!(
                 "the network file does not fit this party's log: {error}. Retire the key at a later snapshot"
@@ -145,9 +151,11 @@ impl StoredLog<'_> {
     /// What an interruption leaves of them is seen again at the next start.
     pub async fn drop_entries(self, term: &Term, dropped: &BTreeSet<Position>) -> Result<(), StoreError> {
         let is_dropped = |entry: &Entry| dropped.contains(&entry.snapshot.position());
-        for cells in self.cells().await?.values().rev() {
+        for (&number, cells) in self.cells().await?.iter().rev() {
             if let Some(entry) = decode(&cells.bytes).filter(is_dropped) {
                 self.copy.put(Shelf::Dropped, &entry).await?;
+                delete(term, cells.keys.iter()).await?;
+            } else if dropped.contains(&unreadable(number)) {
                 delete(term, cells.keys.iter()).await?;
             }
         }

@@ -34,6 +34,11 @@ pub enum Shortfall {
     },
 }
 
+/// Stands for an entry of which only the number can be read. Any entry with that number takes its place.
+pub(crate) fn unreadable(number: u64) -> Position {
+    Position { number, ..Position::default() }
+}
+
 /// What is left of one stray, from the least to the most.
 enum Remains {
     Name,
@@ -64,6 +69,7 @@ impl Strays {
 
     pub(crate) fn remove(&mut self, position: Position) {
         self.0.remove(&position);
+        self.0.remove(&unreadable(position.number));
     }
 
     pub(crate) fn retain(&mut self, is_stray: impl Fn(Position) -> bool) {

@@ -180,6 +180,29 @@ async fn catalogs_without_their_stores_do_not_pass_for_empty() {
 }
 
 #[tokio::test]
+async fn an_entry_that_nobody_can_read_stops_the_log_until_operators_drop_it() {
+    let mut parties = Parties::with_entries(2).await;
+    let catalog_at = async |path: PathBuf| catalog::open(path.to_str().unwrap()).await.unwrap();
+    for party in 0..3 {
+        let cells = [("log/00000000000000000002", Some(&b"of a later release"[..])), ("vouched", None)];
+        assert!(catalog_at(parties.path(party, "catalog")).await.swap(&[], &cells).await.unwrap());
+        parties.lose(party, "store");
+    }
+    parties.assert_stopped().await;
+
+    for party in 0..3 {
+        let term =
+            Term::win(catalog_at(parties.path(party, "catalog")).await, "a", Duration::from_secs(1)).await;
+        let copy = LogCopy::open(parties.path(party, "store").to_str().unwrap()).unwrap();
+        let stored = trefoil_store::StoredLog { catalog: term.catalog(), copy: &copy };
+        let [_, strays] = stored.positions(&parties.listed).await.unwrap();
+        stored.drop_entries(&term, &strays.into_iter().collect()).await.unwrap();
+    }
+    assert!(parties.restart().await);
+    assert_eq!(parties.lengths(), [1; 3]);
+}
+
+#[tokio::test]
 async fn stores_that_are_lost_in_turn_under_running_logs_are_written_again() {
     let mut parties = Parties::with_entries(LONG).await;
     for party in 0..3 {

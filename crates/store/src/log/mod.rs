@@ -11,7 +11,7 @@ use trefoil_wire::{PrivateKey, Signature, SigningKeys};
 
 use crate::catalog::Term;
 use crate::commit::{Answer, ENTRIES_PER_ANSWER, Fork, PROPOSER, Question, Refusal, Replica};
-use crate::strays::{Shortfall, Strays};
+use crate::strays::{Shortfall, Strays, unreadable};
 use crate::{BadSignature, Entry, History, LogCopy, Position, Snapshot, StoreError, StoredLog, encode};
 
 /// So many entries move from the catalog to the store at a time.
@@ -121,7 +121,12 @@ impl Log {
     pub async fn open(parts: LogParts) -> Result<Self, StoreError> {
         let (history, strays) = parts.stored().read(&parts.keys).await?;
         let mut replica = Replica::recover(parts.party, history.positions().collect());
-        strays.positions().for_each(|position| replica.owe(position.number, position));
+        for position in strays.positions() {
+            match position == unreadable(position.number) {
+                true => replica.owe_any(position.number),
+                false => replica.owe(position.number, position),
+            }
+        }
         let shortfall = strays.shortfall(history.head().number);
         shortfall.inspect(|why| tracing::warn!(%why, "this party is below what it has vouched for"));
         Ok(Self {
