@@ -10,7 +10,8 @@ Looking for it also found two ways in which the product could lose an alarm: X50
 
 **Fix.** The test's scheduler beats from the start, on the runtime that accepts its connections. It follows each new one, and says that open jobs are
 active. At a load of several hundred, a worker can still be given up for its silence, and its order lost. So a run in which a connection
-between honest nodes was given up is void, and begins again, eight times at most. Any other failure fails the test.
+between honest nodes was given up is void, and begins again, eight times at most. That excuses only what did not get done. A result, a share or
+an alarm that should not have come fails the test in any run (`assert_safe`), and so does any failure in a run that kept its connections.
 
 **Test.** That test.
 

@@ -2,7 +2,7 @@
 
 use trefoil_protocol::schedule::Placement;
 
-use super::puppeteer::{Puppeteer, name};
+use super::puppeteer::{Puppeteer, assert_safe, name};
 use super::*;
 
 const TWO_CHUNKS: Shape = Shape { chunks: 2, len: 100 };
@@ -67,14 +67,16 @@ async fn a_scheduler_cannot_mix_attempts_skip_or_repeat_a_chunk_or_declare_a_job
             assert_eq!(cheat.place(job, attempt, |_| vec![]).await, [true; PARTIES]);
         }
         let mixed = |party| vec![if party == 2 { again } else { first }, second];
-        assert_eq!(cheat.place(job, name(2, 3), mixed).await, [false; PARTIES]);
-        assert_eq!(cheat.place(job, name(2, 4), |_| vec![first]).await, [false; PARTIES]);
-        assert_eq!(cheat.place(job, name(2, 5), |_| vec![first, again]).await, [false; PARTIES]);
-        assert_eq!(cheat.place(job, name(9, 6), |_| vec![]).await, [false; PARTIES]);
+        cheat.place_in_vain(job, name(2, 3), mixed).await;
+        cheat.place_in_vain(job, name(2, 4), |_| vec![first]).await;
+        cheat.place_in_vain(job, name(2, 5), |_| vec![first, again]).await;
+        cheat.place_in_vain(job, name(9, 6), |_| vec![]).await;
         for winners in [vec![], vec![first], vec![name(2, 3)]] {
             (0..PARTIES).for_each(|party| cheat.order(party, SchedulerCommand::Finish(job, winners.clone())));
         }
         assert_eq!(cheat.place(job, name(2, 7), |_| vec![again, second]).await, [true; PARTIES]);
+        let is_fooled = |view: &View| view.candidates.len() > 1 || matches!(view.ended, Some(Ok(_)));
+        assert_safe(!views.iter().any(|view| is_fooled(&view.borrow())), "a false outcome was taken");
         assert!(
             views.iter().all(|view| view.borrow().candidates.len() == 1 && view.borrow().ended.is_none())
         );

@@ -13,7 +13,7 @@ use trefoil_protocol::schedule::Placement;
 use trefoil_store::{Digest, shares_of};
 use trefoil_wire::Party;
 
-use super::puppeteer::{Puppeteer, name};
+use super::puppeteer::{Puppeteer, assert_safe, name};
 use super::rig::secret;
 use super::rogue::{Forge, ForgingLink, Rogue, Slot};
 use super::*;
@@ -89,6 +89,16 @@ struct Ending {
 const ANSWERED: Ending = Ending { released: 2, alarmed: 0 };
 const CAUGHT: Ending = Ending { released: 0, alarmed: 2 };
 
+impl Ending {
+    /// A lost connection can hold a result or an alarm up, but can never bring one about.
+    #[track_caller]
+    fn assert_is(self, expected: Self, case: &str) {
+        let is_no_more = self.released <= expected.released && self.alarmed <= expected.alarmed;
+        assert_safe(is_no_more, &format!("{case}: {self:?}, and not {expected:?}"));
+        assert_eq!(self, expected, "{case}");
+    }
+}
+
 impl Trial {
     /// Plays the cheat's part, and checks that whatever the others release opens to the right answer.
     async fn play(&mut self, stored: Vec<Shared>, timeout: Duration) -> Ending {
@@ -103,13 +113,11 @@ impl Trial {
                 let Delivery::Shares(shares) = &candidate.groups[0][0] else { panic!("nothing is stored") };
                 let [first, second] = shares.each_ref().map(|share| share.planes().unwrap().remove(0));
                 let lacking = shares_of(self.cheat).iter().position(|&share| share == (*party + 2) % PARTIES);
-                let third = outputs.as_ref().expect("the cheat sent its gates")[0].shares()[lacking.unwrap()];
+                assert_safe(outputs.is_some(), "a result got out without the cheat's gates");
+                let third = outputs.as_ref().unwrap()[0].shares()[lacking.unwrap()];
                 let [x, y, z] = [0, 1, 2].map(|plane| secret(plane, 0, ROWS.len));
-                assert_eq!(
-                    Plane::xor_all(&[&first, &second, third]),
-                    &(&x & &y) & &z,
-                    "a wrong result got out"
-                );
+                let opened = Plane::xor_all(&[&first, &second, third]);
+                assert_safe(opened == &(&x & &y) & &z, "a wrong result got out");
                 ending.released += 1;
             }
         }
@@ -135,13 +143,13 @@ async fn an_altered_gate_or_proof_message_releases_nothing_wrong() {
         let (duel, mut numbers) = (Duel::new(scheduler).await, 0..);
         for cheat in 0..PARTIES {
             let mut run = |forge| duel.run(numbers.next().unwrap(), cheat, LONG, forge);
-            assert_eq!(run(honest()).await, ANSWERED);
+            run(honest()).await.assert_is(ANSWERED, "no forgery");
             for slot in GATES.into_iter().chain(PROOFS).chain(COINS) {
-                assert_eq!(run(flip(slot, 77)).await, CAUGHT, "{slot:?} of party {cheat}");
+                run(flip(slot, 77)).await.assert_is(CAUGHT, &format!("{slot:?} of party {cheat}"));
             }
             // These stop a party whose gates were right.
             for slot in VERDICTS {
-                assert_eq!(run(flip(slot, 0)).await, Ending { released: 1, alarmed: 1 });
+                run(flip(slot, 0)).await.assert_is(Ending { released: 1, alarmed: 1 }, "a false verdict");
             }
         }
     })
@@ -154,7 +162,8 @@ async fn an_altered_stored_share_releases_nothing() {
         let duel = Duel::new(scheduler).await;
         for (number, (cheat, side)) in (0..PARTIES).flat_map(|party| [(party, 0), (party, 1)]).enumerate() {
             let stored = duel.rogues[cheat].with_false_share(side);
-            assert_eq!(duel.begin(number, cheat, LONG, honest()).await.play(stored, LONG).await, CAUGHT);
+            let mut trial = duel.begin(number, cheat, LONG, honest()).await;
+            trial.play(stored, LONG).await.assert_is(CAUGHT, "a false share");
         }
     })
     .await;
@@ -188,7 +197,8 @@ async fn an_earlier_attempts_verdict_does_not_count_for_a_later_one() {
         eventually(async || duel.scheduler.rig.jobs.values().all(|jobs| jobs.status().queries == 0)).await;
 
         let mut second = duel.begin(0, cheat, timeout, withholding(flip(GATES[1], 77))).await;
-        assert_eq!(second.play(duel.rogues[cheat].stored.clone(), timeout / 4).await.released, 0);
+        let ending = second.play(duel.rogues[cheat].stored.clone(), timeout / 4).await;
+        assert_safe(ending.released == 0, "the old verdict has counted");
     })
     .await;
 }
@@ -213,8 +223,8 @@ async fn a_proof_that_is_broken_off_stays_counted_as_a_guess() {
         };
         tokio::join!(trial.link.clone().play(&trial.job, duel.rogues[cheat].stored.clone()), break_off);
         // A later attempt in the same account is taken off again, after any word about the first.
-        assert_eq!(duel.run(1, cheat, LONG, honest()).await, ANSWERED);
-        assert!(jobs.job_table.lock().accounts.count(account) >= 1);
+        duel.run(1, cheat, LONG, honest()).await.assert_is(ANSWERED, "no forgery");
+        assert_safe(jobs.job_table.lock().accounts.count(account) >= 1, "the guess was free");
     })
     .await;
 }

@@ -1,7 +1,7 @@
 //! A corrupt scheduler.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::panic::{AssertUnwindSafe, resume_unwind};
+use std::panic::{AssertUnwindSafe, panic_any, resume_unwind};
 
 use futures::FutureExt;
 use tokio::sync::mpsc;
@@ -31,6 +31,18 @@ struct Parties {
     workers: BTreeMap<Party, WorkerId>,
     jobs: BTreeSet<JobId>,
     hellos: usize,
+}
+
+/// The panic of [`assert_safe`].
+struct Breach;
+
+/// Asserts what no lost connection can excuse, such as that a cheat has got nothing out.
+#[track_caller]
+pub fn assert_safe(holds: bool, otherwise: &str) {
+    if !holds {
+        eprintln!("{otherwise}");
+        panic_any(Breach);
+    }
 }
 
 pub fn name(task: usize, serial: u64) -> AttemptName {
@@ -96,8 +108,8 @@ impl Puppeteer {
     }
 
     /// Runs `trial` on parties of its own. If the machine stands still for so long that one of their connections is
-    /// given up, orders are lost with it, which a real scheduler would give again. That run shows nothing, so another
-    /// begins. Any other failure is the test's.
+    /// given up, orders are lost with it, which a real scheduler would give again. Such a run cannot show that
+    /// anything gets done, so another begins. A failure of [`assert_safe`] counts in every run.
     pub async fn undisturbed(shape: Shape, trial: impl AsyncFn(&mut Self)) {
         for _ in 0..MAX_VOID_RUNS {
             let mut this = Self::new(shape).await;
@@ -115,13 +127,24 @@ impl Puppeteer {
             tokio::select! {
                 ended = AssertUnwindSafe(trial(&mut this)).catch_unwind() => match ended {
                     Ok(()) => return,
-                    Err(panic) if connections() == before => resume_unwind(panic),
+                    Err(panic) if panic.is::<Breach>() || connections() == before => resume_unwind(panic),
                     Err(_) => {}
                 },
                 () = disturbance => {}
             }
         }
         panic!("every run lost a connection");
+    }
+
+    /// Places an attempt that must settle nowhere.
+    pub async fn place_in_vain(
+        &mut self,
+        job: JobId,
+        name: AttemptName,
+        inputs: impl Fn(Party) -> Vec<AttemptName>,
+    ) {
+        let settled = self.place(job, name, inputs).await;
+        assert_safe(settled == [false; PARTIES], &format!("{name:?} has settled: {settled:?}"));
     }
 
     /// Places an attempt with the inputs that `inputs` gives for each party. Returns where it settled.

@@ -7,7 +7,7 @@ use trefoil_mpc::{Error, Handshake, Peer};
 use trefoil_protocol::schedule::Placement;
 use trefoil_store::Digest;
 
-use super::puppeteer::{Puppeteer, name};
+use super::puppeteer::{Puppeteer, assert_safe, name};
 use super::rig::salt;
 use super::rogue::{Forge, Rogue};
 use super::*;
@@ -121,9 +121,13 @@ async fn nothing_is_opened_before_the_tasks_upstream_are_verified() {
                 let heard = [(); 2].map(|()| trefoil_mpc::Link::recv(&*links[1], Peer::Previous, 0).is_ok());
                 Ok::<_, Error>((proof.join().unwrap(), heard[1]))
             };
-            let outcome = tokio::task::spawn_blocking(play).await.unwrap();
             // On a busy machine the impatient cheat may give up even sooner.
-            assert_eq!(outcome.unwrap_or_default(), (proves, proves), "party {cheat}");
+            let outcome = tokio::task::spawn_blocking(play).await.unwrap().unwrap_or_default();
+            assert_safe(
+                proves || outcome == (false, false),
+                &format!("party {cheat} got {outcome:?} unproved"),
+            );
+            assert_eq!(outcome, (proves, proves), "party {cheat}");
         }
     })
     .await;
