@@ -1,9 +1,11 @@
 # T12: the fault suite knew no snapshot that changes nothing
 
-**How it showed.** It reported `Kept` broken when a released snapshot 12 could not be kept again. Snapshot 13 had been read by then, so the refusal was right.
+**How it showed.** It reported `Kept` broken when a released snapshot 12 could not be kept again.
 
-**Cause.** 13 was an empty entry, made to free shares, and the check took a snapshot for replaced only by an upload or a withdrawal.
+**Cause.** 13 was an empty entry, made to free shares. The report was right: that refusal is [B26](B26-keep-refused-after-an-empty-entry.md).
 
-**Fix.** It is replaced too if the next one has the same batches, and a later one has a new batch. The record that failed passes with that.
+**Fix.** The check takes a snapshot for replaced by the next one that adds a batch, or by a withdrawal. An empty entry excuses no refusal.
 
-**Cost.** The check cannot tell when such an entry was made, so it would miss a false refusal just before one.
+**Test.** `an_empty_entry_replaces_no_snapshot` in `chaos/src/check/tests.rs`.
+
+**Cost.** None.

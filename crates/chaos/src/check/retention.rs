@@ -72,13 +72,6 @@ impl Past<'_> {
         let next = self.history.next_addition(number).unwrap_or(number + 1);
         self.history.in_snapshot(next).any(|batch| is_new(batch.receipt.added, batch.first_sent_ms))
             || self.may_be_erased(number)
-            || self.is_empty_entry(number + 1)
-    }
-
-    /// Whether the parties made this snapshot by themselves, to free shares. No call tells when that was.
-    fn is_empty_entry(&self, number: u64) -> bool {
-        let batches = |number| self.history.in_snapshot(number).map(|batch| batch.receipt.added);
-        batches(number).eq(batches(number - 1)) && batches(u64::MAX).any(|added| added > number)
     }
 
     fn may_be_gone(&self, ticket: &str) -> bool {

@@ -245,6 +245,18 @@ fn only_a_snapshot_that_is_replaced_cannot_be_kept() {
 }
 
 #[test]
+fn an_empty_entry_replaces_no_snapshot() {
+    let refused_before_b = |record: &mut Vec<Entry>| {
+        record[LIST].outcome =
+            Outcome::Done(Reply::Receipts(vec![receipt("a", 1, None), receipt("b", 3, None)]));
+        record.drain(REPEAT..LIST);
+        record[REPEAT - 1].outcome = acknowledged("b", 3);
+        (record[EARLY_CENSUS].call, record[EARLY_CENSUS].outcome) = (Call::Keep(1), refused("is not kept"));
+    };
+    assert_eq!(broken(refused_before_b), [Promise::Kept]);
+}
+
+#[test]
 fn a_fetched_answer_is_judged_by_when_it_was_asked() {
     let fetched = |index, outcome| {
         let detached = Outcome::Done(Reply::Ticket("t".into()));
