@@ -58,8 +58,12 @@ impl Theft {
 
     /// Returns when the other honest party has heard of it.
     async fn revoke(&self) {
+        self.revoke_after("").await;
+    }
+
+    async fn revoke_after(&self, earlier_lines: &str) {
         let revocation = Revocation::new(self.cluster.keys.authority(1), self.stolen.credential.key.public());
-        std::fs::write(self.cluster.path(1, "revoked"), revocation.to_string()).unwrap();
+        std::fs::write(self.cluster.path(1, "revoked"), format!("{earlier_lines}{revocation}")).unwrap();
         let catalog = self.cluster.path(2, "catalog");
         let catalog = trefoil_store::catalog::open(catalog.to_str().unwrap()).await.unwrap();
         eventually(async || !catalog.list("revoked/").await.unwrap().is_empty()).await;
@@ -74,8 +78,23 @@ impl Theft {
 
 #[tokio::test]
 async fn no_client_talks_to_a_revoked_coordinator() {
-    let mut theft = Theft::begin().await;
+    let theft = Theft::begin().await;
     theft.revoke().await;
+    assert_no_client_comes(theft).await;
+}
+
+/// Each operator adds the lines that the other two send, and party 0 has sent one with a false signature.
+#[tokio::test]
+async fn nor_does_one_if_a_false_line_comes_before_the_revocation() {
+    let (theft, key) = (Theft::begin().await, trefoil_wire::PrivateKey::generate().public());
+    let mut line = Revocation::new(theft.cluster.keys.authority(0), key).to_string();
+    let digit = line.len() - 10;
+    line.replace_range(digit..=digit, if &line[digit..=digit] == "0" { "1" } else { "0" });
+    theft.revoke_after(&format!("{line}\n")).await;
+    assert_no_client_comes(theft).await;
+}
+
+async fn assert_no_client_comes(mut theft: Theft) {
     // Party 2 must remember it with no help from party 1.
     theft.cluster.kill_party(1);
     theft.cluster.kill_node(2, "coordinator");
