@@ -9,7 +9,8 @@ use crate::Rows;
 /// order of their terms.
 const TOLERANCE: f64 = 1e-12;
 
-/// What PostgreSQL's rounding of each step may leave of a sum of floats whose terms cancel.
+/// What PostgreSQL's rounding of each step may leave of a sum of floats whose terms cancel. Any smaller value would pass
+/// for right, so this is allowed only to generated queries, whose terms nobody has chosen.
 const RESIDUE: f64 = 1e-12;
 
 /// The digits that are compared of a `numeric` fraction. An answer holds no more.
@@ -20,8 +21,8 @@ pub struct Answer {
     pub rows: Rows,
     pub(crate) names: Vec<String>,
     pub(crate) types: Vec<Type>,
-    /// Whether its floats may come from sums, which PostgreSQL rounds in the order of its plan.
-    pub(crate) has_sums: bool,
+    /// Whether its floats may be off by [`RESIDUE`].
+    pub(crate) may_have_residue: bool,
 }
 
 impl Answer {
@@ -43,7 +44,7 @@ impl Answer {
             let fits = |row: &&Vec<Option<String>>| {
                 let mut cells = row.iter().zip(wanted).zip(&self.types);
                 row.len() == wanted.len()
-                    && cells.all(|((got, wanted), ty)| same(got, wanted, ty, self.has_sums))
+                    && cells.all(|((got, wanted), ty)| same(got, wanted, ty, self.may_have_residue))
             };
             match unmatched.iter().position(fits) {
                 None => return Some(format!("lacks the row {}", show(wanted))),
@@ -73,10 +74,10 @@ fn is_of_type(kind: Kind, ty: &Type) -> bool {
     }
 }
 
-fn same(got: &Option<String>, wanted: &Option<String>, ty: &Type, has_sums: bool) -> bool {
+fn same(got: &Option<String>, wanted: &Option<String>, ty: &Type, may_have_residue: bool) -> bool {
     let (Some(got), Some(wanted)) = (got, wanted) else { return got == wanted };
     match *ty {
-        Type::FLOAT8 => is_close(got, wanted, if has_sums { RESIDUE } else { 0.0 }),
+        Type::FLOAT8 => is_close(got, wanted, if may_have_residue { RESIDUE } else { 0.0 }),
         Type::NUMERIC => first_digits(got) == first_digits(wanted),
         // DATE_TRUNC of a date has a time zone, which here is UTC.
         Type::TIMESTAMPTZ => format!("{got}+00") == *wanted,

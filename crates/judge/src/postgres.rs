@@ -90,9 +90,7 @@ impl Postgres {
                 rows.push((0..row.len()).map(|place| row.get(place).map(str::to_owned)).collect());
             }
         }
-        let text = sql.to_uppercase();
-        let has_sums = ["SUM(", "AVG(", "CORR(", "COVAR_", "REGR_"].iter().any(|name| text.contains(name));
-        Ok(Answer { rows, names, types, has_sums })
+        Ok(Answer { rows, names, types, may_have_residue: false })
     }
 }
 

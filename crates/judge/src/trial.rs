@@ -25,6 +25,8 @@ pub struct Oracle {
     network: Option<Network>,
     /// The disclosure policy's least cell, if there is a policy.
     min_cell: Option<u32>,
+    /// Whether the queries are generated.
+    is_of_trials: bool,
 }
 
 /// How one query fared.
@@ -70,7 +72,14 @@ impl Oracle {
     pub fn open() -> Result<Oracle> {
         let schema = Schema::parse(SCHEMA, 18)?;
         let plain = Plain::new(&schema, &Data { tables: vec![Vec::new(); 3], padding: 0, chunk_len: 8 })?;
-        Ok(Oracle { schema, plain, postgres: Postgres::start()?, network: None, min_cell: None })
+        Ok(Oracle {
+            schema,
+            plain,
+            postgres: Postgres::start()?,
+            network: None,
+            min_cell: None,
+            is_of_trials: false,
+        })
     }
 
     /// Gives both sides `data`.
@@ -96,7 +105,8 @@ impl Oracle {
             }
         };
         Ok(match (self.postgres.run(sql)?, outcome) {
-            (Ok(answer), Ok(run)) => {
+            (Ok(mut answer), Ok(run)) => {
+                answer.may_have_residue = self.is_of_trials && has_sums(sql);
                 // A translation has names and types of its own.
                 let columns =
                     answer.difference_in_columns(&run.columns).filter(|_| translation(sql).is_none());
@@ -158,6 +168,11 @@ impl Oracle {
     }
 }
 
+/// Whether its floats may come from sums, which PostgreSQL rounds in the order of its plan.
+fn has_sums(sql: &str) -> bool {
+    ["SUM(", "AVG(", "CORR(", "COVAR_", "REGR_"].iter().any(|name| sql.contains(name))
+}
+
 /// Whether this is one of the errors that docs/sql.md says we do not have: an overflow, or a missing function.
 fn is_only_postgresqls(error: &str) -> bool {
     let is_missing = ["function", "operator"].iter().any(|what| error.starts_with(what));
@@ -214,7 +229,7 @@ impl Trials {
         let groups = Mutex::new(seeds.start / SEEDS_PER_DATA..seeds.end.div_ceil(SEEDS_PER_DATA));
         let (summary, shrinks) = (Mutex::new(Summary::default()), Mutex::new(0..shrunk));
         let work = || -> Result<()> {
-            let mut oracle = Oracle { min_cell: self.min_cell, ..Oracle::open()? };
+            let mut oracle = Oracle { min_cell: self.min_cell, is_of_trials: true, ..Oracle::open()? };
             while let Some(group) = next(&groups) {
                 let mut data = Data::hostile(&oracle.schema, group, self.scale);
                 if let Some(padding) = self.padding {
@@ -246,7 +261,8 @@ impl Trials {
 
     /// Tries them on a real network, run by the program `trefoil`, which holds the first seed's data.
     pub fn run_on_network(&self, trefoil: &Path) -> Result<Summary> {
-        let (mut oracle, mut summary) = (Oracle::open()?, Summary::default());
+        let (mut oracle, mut summary) =
+            (Oracle { is_of_trials: true, ..Oracle::open()? }, Summary::default());
         let data = Data::hostile(&oracle.schema, self.seed / SEEDS_PER_DATA, self.scale);
         oracle.load(&data)?;
         oracle.network = Some(Network::start(trefoil, &oracle.schema, &data)?);

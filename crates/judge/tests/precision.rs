@@ -3,10 +3,14 @@
 use trefoil_judge::{Oracle, Verdict};
 
 /// Judges `expression` of 3,000 numbers `x` from 0.001 to about `10^10`, which meet every row of the tables.
-fn check(expression: &str) {
+fn judge(expression: &str) -> Verdict {
     let numbers = "SELECT i, (i::bigint * i * i * 379 + i * 7919 % 1000) * 0.001 AS x FROM generate_series(1, 3000) g (i)";
     let sql = format!("SELECT i, {expression} FROM ({numbers}) t ORDER BY 1");
-    let verdict = Oracle::open().unwrap().judge(&sql).unwrap();
+    Oracle::open().unwrap().judge(&sql).unwrap()
+}
+
+fn check(expression: &str) {
+    let verdict = judge(expression);
     assert!(matches!(verdict, Verdict::Right { rows: 3000, .. }), "{expression}: {verdict:?}");
 }
 
@@ -50,5 +54,21 @@ fn digits_that_cannot_be_worked_out_are_an_error() {
     {
         let verdict = Oracle::open().unwrap().judge(sql).unwrap();
         assert!(matches!(&verdict, Verdict::Refused(why) if !why.contains("panicked")), "{sql}: {verdict:?}");
+    }
+}
+
+#[test]
+fn a_power_that_may_have_over_36_digits_is_right_or_an_error() {
+    for expression in [
+        "EXP(ROUND(x % 90 - 10, 25))",
+        "POWER(ROUND(x, 25), (i % 50 - 25) / 10.0)",
+        "POWER(ROUND(1 + i / 200000.0, 25), i)",
+    ] {
+        match judge(expression) {
+            Verdict::Refused(why) => assert!(why.contains("digits"), "{expression}: {why}"),
+            verdict => {
+                assert!(matches!(verdict, Verdict::Right { rows: 3000, .. }), "{expression}: {verdict:?}")
+            }
+        }
     }
 }

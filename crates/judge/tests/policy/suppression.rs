@@ -62,7 +62,12 @@ fn a_patient_whom_a_join_repeats_counts_once() {
 #[test]
 fn suppression_leaves_out_just_the_rows_with_a_small_cell() {
     for mut network in both_researchers() {
-        for (query, behind) in [
+        // Self-service may not read that column.
+        let by_zip = (network.disclosure == Disclosure::approved(11)).then_some((
+            "SELECT sex, COUNT(*) FILTER (WHERE zip3 = 230) FROM patients GROUP BY 1",
+            "zip3 = 230",
+        ));
+        let queries = [
             ("SELECT birth_year, COUNT(*) FROM patients GROUP BY 1", "true"),
             ("SELECT dx_group, COUNT(*) FROM encounters GROUP BY 1", "true"),
             ("SELECT dx_group, SUM(length_of_stay) FROM encounters GROUP BY 1", "length_of_stay IS NOT NULL"),
@@ -70,9 +75,16 @@ fn suppression_leaves_out_just_the_rows_with_a_small_cell() {
                 "SELECT sex, COUNT(*) FILTER (WHERE birth_year = 1951) FROM patients GROUP BY 1",
                 "birth_year = 1951",
             ),
-        ] {
+        ];
+        for (query, behind) in queries.into_iter().chain(by_zip) {
             let having = format!("HAVING COUNT(DISTINCT patient_id) FILTER (WHERE {behind}) >= 11");
             let mut shown = network.ask(&format!("{SUPPRESS} {query}")).unwrap();
+            // A row whose cell is masked still shows its key, so its group must be large.
+            let large = format!("{query} HAVING COUNT(DISTINCT patient_id) >= 11");
+            assert!(
+                is_part_of(shown.clone(), network.postgres.run(&large).unwrap().unwrap().rows),
+                "{query}: {shown:?}"
+            );
             shown.retain(|row| row[1].is_some());
             let wanted = network.postgres.run(&format!("{query} {having}")).unwrap().unwrap();
             assert_eq!(wanted.difference(&shown, false), None, "{query}");
@@ -153,9 +165,13 @@ fn whatever_suppression_shows_of_a_random_aggregate_is_right() {
         let plain = Plain::new(&schema, &Data::hostile(&schema, seed / 10, 2)).unwrap();
         let sql =
             query(&mut Choices::random(seed), if seed % 3 == 0 { Class::General } else { Class::Cohort });
-        let Ok(whole) = plain.run_with(&sql, &plain.options) else { continue };
         let options = Options { disclosure: Some(Disclosure::approved(2)), ..plain.options.clone() };
-        match plain.run_with(&format!("{SUPPRESS} {sql}"), &options) {
+        let shown = plain.run_with(&format!("{SUPPRESS} {sql}"), &options);
+        let Ok(whole) = plain.run_with(&sql, &plain.options) else {
+            assert!(shown.is_err(), "seed {seed} fails only on an open network: {sql}");
+            continue;
+        };
+        match shown {
             Ok(shown) => {
                 cells_shown += shown.rows.iter().flatten().flatten().count();
                 assert!(is_part_of(shown.rows, whole.rows), "seed {seed}: {sql}");
