@@ -119,8 +119,15 @@ async fn a_late_reader_of_a_replaced_timeline_raises_no_alarm() {
 #[tokio::test]
 async fn a_cheating_hospital_is_refused_alone() {
     let cluster = Cluster::start();
+    // Nodes that have only just started may ask a hospital to try again, which is no verdict.
+    let verdict = async || loop {
+        match send_ones(&cluster, 1, 1, 0).await {
+            Failure::Unavailable(why) if why.contains("out of reach") => {}
+            verdict => return verdict,
+        }
+    };
     let (as_itself, as_another, honest) = tokio::join!(
-        send_ones(&cluster, 1, 1, 0),
+        async { tokio::time::timeout(LONG, verdict()).await.unwrap() },
         send_ones(&cluster, 1, 2, 0),
         cluster.upload(2, "x", &[9])
     );
