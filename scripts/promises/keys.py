@@ -123,6 +123,9 @@ class Operators:
             self.agree()
             self.roll(nodes, earlier_keys_at=party)
             self.enrol()
+        # A call that is under way has not taken the new network file.
+        self.recorder.await_running_calls()
+        with self.network.fault(f"nodes on new keys at party {party}"):
             self.roll(self.network.of(party))
         self.await_new_snapshot()
         self.recorder.earlier_keys_until = math.inf
