@@ -22,7 +22,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [scan-trees](scan-trees.md): the shape of a scan's tree, which trades gates for rounds.
 - [date-windows](date-windows.md): windows of days by scans, and the help that is stored for them.
 - [narrow-copies](narrow-copies.md): the small tables kept a second time on their own, and moving a bit there and back.
-- [blocks](blocks.md): patients padded to whole blocks in one timeline; what gains, what loses, and why there are no tiers.
+- [blocks](blocks.md): patients padded to whole blocks in one timeline; what gains, what loses, and why there are no tiers. They have since been taken out.
 - [fewer-scans](fewer-scans.md): waits between scans that algebra removes, and those that it does not.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.

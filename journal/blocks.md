@@ -1,11 +1,14 @@
 # Paying for a patient once in a block, and not in every row
 
+**Blocks have been taken out**, since they made the parties' traffic depend on the rows: see [S12](bugs/S12-blocks-make-traffic-depend-on-rows.md).
+This is the record of what they were.
+
 ## The problem
 
 `costs --plans` on the analysts' 30 queries showed three kinds of gates. Some are about a row: tests of codes, windows between rows, sums by a stored
 column. Some bring a row's value to the patient or back: 60 to 90 for an index date. And the rest are about the patient alone, but were paid in each of
 his seventeen rows: 126 of `incidence_person_time`'s 413 for its arithmetic, 643 of `end_of_life_care`'s 1,209 for its totals.
-[docs/blocks.md](../docs/blocks.md) says what was built.
+In a timeline of *blocks*, spare rows made each patient begin at a multiple of a few rows, and such a gate was paid once for each block.
 
 ## One timeline, and no tiers
 

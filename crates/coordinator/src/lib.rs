@@ -282,7 +282,6 @@ impl Coordinator {
             ready,
             snapshot: position.number,
             snapshot_time_s: self.ledger.time_of(position.number),
-            packing: manifest.sizes.packing,
             table_rows: manifest.sizes.table_rows,
             schema_version: manifest.schema.version,
             schema_change: self.ledger.schema_change(manifest.schema),

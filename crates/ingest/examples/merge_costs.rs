@@ -6,8 +6,8 @@
 use std::time::Instant;
 
 use trefoil_gates::{Graph, Task};
-use trefoil_ingest::{Source, check_graph, fit_graph, merge_graph, pack_graph, padded};
-use trefoil_schema::{Capacity, Schema, Sizes};
+use trefoil_ingest::{Source, check_graph, merge_graph, padded};
+use trefoil_schema::{Schema, Sizes};
 
 const TIDEWATER: &str = include_str!("../../../workload/schema.sql");
 const NIGHTLY_SHARE: f64 = 0.004 / 7.0;
@@ -34,19 +34,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             history.iter().chain(night.iter().cycle().take(nights * night.len())).cloned().collect();
         report(&format!("a withdrawal after {nights} nights"), || merge(&schema, &empty, &all).graph);
     }
-
-    let tuned = schema.clone().with_capacities(&[Capacity {
-        key: "patient_id".into(),
-        block: 4,
-        percent: 110,
-        measured_at: 0,
-    }])?;
-    let packed = pack_graph(&tuned, &loaded).sizes;
-    println!("in blocks: {:?}", packed.table_groups[0]);
-    report("the test for room", || fit_graph(&tuned, &loaded));
-    report("packing", || pack_graph(&tuned, &loaded).graph);
-    report("a night in blocks", || merge(&tuned, &packed, &night).graph);
-    report("a night that undoes the blocks", || merge(&schema, &packed, &night).graph);
 
     let wider = Schema::parse(&TIDEWATER.replace("'AV',", "'AV', 'DC',").replace("1990-", "1980-"), 100)?;
     report("a code, earlier dates and 100 hospitals", || merge(&wider, &loaded, &[]).graph);

@@ -5,14 +5,11 @@
 //! 2. The parties do not trust that. They run [`check_graph`] on the shares, and open one bit.
 //! 3. They run [`merge_graph`] on the batches that passed and the old timeline, and store the result.
 //!    Whatever was encoded under an earlier version of the schema is converted on the way.
-//! 4. Where the network has declared room for blocks, they now and then open the bit of [`fit_graph`], and if it is
-//!    set they run [`pack_graph`].
 //!
 //! All these graphs depend only on schemas and on padded row counts. [`Timeline`] is what they should
 //! arrive at, made in the clear, for tests.
 
 mod batch;
-mod blocks;
 mod check;
 mod convert;
 mod derived;
@@ -22,11 +19,9 @@ mod padding;
 mod projection;
 mod reference;
 mod secondary_indexes;
-mod shortcut;
 mod stored;
 
 pub use batch::{Batch, BatchBuilder, Violation, rows_in};
-pub use blocks::{fit_graph, pack_graph};
 pub use check::check_graph;
 pub use convert::Source;
 pub use merge::{Merge, Origin, merge_graph};

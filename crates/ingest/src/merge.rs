@@ -5,9 +5,8 @@ use trefoil_circuits::sort::{Rows, sort};
 use trefoil_circuits::word;
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
-use trefoil_schema::{Extent, Layout, Packing, Schema, Sizes, Table, TableGroup};
+use trefoil_schema::{Extent, Layout, Schema, Sizes, Table, TableGroup};
 
-use crate::blocks::unpacked;
 use crate::convert::{Run, Source};
 use crate::derived::derive;
 use crate::stored::sort_planes;
@@ -37,9 +36,6 @@ pub enum Origin {
 /// Merges batches that have passed [`check_graph`](crate::check_graph) into the timelines of a snapshot, and writes
 /// them as `schema` has them. With no batches, it only brings the timelines to that schema.
 ///
-/// A timeline in blocks stays so while the new rows are few. Otherwise it loses its blocks, and packing is due. If
-/// packing was due already, and this merge comes in its place, the declaration lapses.
-///
 /// To withdraw a batch, merge all the others into [`Sizes::empty`].
 pub fn merge_graph(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) -> Merge {
     let sources = || [old].into_iter().chain(batches.iter().copied());
@@ -49,9 +45,6 @@ pub fn merge_graph(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) -> 
     // A shuffle's seeds come from the salts of what the job reads, and a hospital chose those of its batch.
     c.shuffles = if batches.is_empty() { Shuffles::WhereCheaper } else { Shuffles::Never };
     for (number, TableGroup { layout, .. }) in schema.table_groups.iter().enumerate() {
-        if let Some((block, rows)) = lengthened(schema, old, &sizes, number) {
-            sizes.set_blocks(schema, number, block, rows);
-        }
         let extent = sizes.table_groups[number];
         let is_unchanged = |&earlier: &usize| {
             let was = old.sizes.table_groups[earlier];
@@ -66,32 +59,14 @@ pub fn merge_graph(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) -> 
         } else {
             let (mut runs, mut first_dataset) = (Vec::new(), 0);
             for source in sources() {
-                runs.extend(source.runs(&mut c, first_dataset, schema, layout, extent.block));
+                runs.extend(source.runs(&mut c, first_dataset, schema, layout));
                 first_dataset += source.schema.table_groups.len();
             }
             origins.push(Origin::Output(outputs.len()));
             outputs.push(dataset(&mut c, schema, &sizes, number, &runs));
         }
     }
-    sizes.packing = match old.sizes.packing {
-        _ if unpacked(schema, &sizes).next().is_none() && old.sizes.packing == Packing::Complete => {
-            Packing::Complete
-        }
-        Packing::Complete => Packing::Due,
-        Packing::Due | Packing::Lapsed => Packing::Lapsed,
-    };
     Merge { graph: c.finish(&outputs), sizes, origins }
-}
-
-/// The block and the rows of a timeline that keeps its blocks. Nobody may learn which keys the new rows have, so each
-/// brings a whole block.
-fn lengthened(schema: &Schema, old: Source<'_>, sizes: &Sizes, table_group: usize) -> Option<(usize, usize)> {
-    let (layout, capacity) = (&schema.table_groups[table_group].layout, schema.capacity(table_group)?);
-    let earlier = old.group_encoded_like(schema, layout)?;
-    let Extent { rows, block, .. } = old.sizes.table_groups[earlier];
-    let added = sizes.rows_of(layout) - old.sizes.rows_of(&old.schema.table_groups[earlier].layout);
-    let rows = rows + block * added;
-    (block == capacity.block && rows <= capacity.max_rows(sizes.rows_of(layout))).then_some((block, rows))
 }
 
 /// All planes of a table group's new dataset.
@@ -108,20 +83,6 @@ fn dataset(
         return (shape, appended(c, layout, runs, shape));
     }
     let (planes, is_padding) = merged(c, layout, runs, extent);
-    with_derived_planes(c, schema, sizes, table_group, planes, is_padding)
-}
-
-/// All planes of a timeline, given those from hospitals.
-pub(crate) fn with_derived_planes(
-    c: &mut Circuit,
-    schema: &Schema,
-    sizes: &Sizes,
-    table_group: usize,
-    planes: Vec<Wire>,
-    is_padding: Wire,
-) -> (Shape, Vec<Wire>) {
-    let (layout, extent) = (&schema.table_groups[table_group].layout, sizes.table_groups[table_group]);
-    let shape = Shape::new(extent.chunks, extent.len);
     let packed_planes = |c: &mut Circuit, planes: &mut [Wire]| {
         projection::packed_planes(c, schema, sizes, table_group, planes)
     };
@@ -147,19 +108,15 @@ fn merged(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], extent: Extent) ->
     let to = Shape::new(extent.chunks, extent.len);
     let years = [&layout.key, &layout.order].into_iter().flatten().filter_map(|field| field.year.clone());
     let payload: Vec<usize> = years.flat_map(|year| year.planes).chain(layout.payload.clone()).collect();
-    let in_order = |&Run { ref stored, rows: len, is_sorted, is_spare }: &Run<'_>| {
+    let in_order = |&Run { ref stored, rows: len, is_sorted }: &Run<'_>| {
         let rows = Rows {
             shape: stored.shape,
-            key: stored.sort_key_with(c, (extent.block > 1).then_some(is_spare)),
+            key: stored.sort_key(c),
             payload: stored.wires(payload.iter().copied()),
         };
         (if is_sorted { rows } else { sort(c, &rows) }, len)
     };
-    let mut tables: Vec<(Rows, usize)> = runs.iter().map(in_order).collect();
-    if extent.block > 1 && tables.len() > 1 {
-        let added = tables.split_off(1);
-        tables.extend(in_whole_blocks(c, layout, &added, extent.block));
-    }
+    let tables: Vec<(Rows, usize)> = runs.iter().map(in_order).collect();
     let result = merge(c, &Vec::from_iter(tables.iter().map(|(rows, len)| (rows, *len))), to);
 
     let (&is_padding, key) = result.key.split_last().expect("the key ends in the padding flag");
@@ -172,24 +129,4 @@ fn merged(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], extent: Extent) ->
     let places = layout.tables.iter().map(|table| table.tag).chain(sort_planes(layout)).chain(payload);
     places.zip([&tags, sorted, &result.payload].concat()).for_each(|(plane, wire)| planes[plane] = wire);
     (planes, is_padding)
-}
-
-/// The `added` runs as one, and a run of the spare rows that make a block of each of its rows.
-fn in_whole_blocks(
-    c: &mut Circuit,
-    layout: &Layout,
-    added: &[(Rows, usize)],
-    block: usize,
-) -> [(Rows, usize); 2] {
-    let count: usize = added.iter().map(|(_, len)| len).sum();
-    let shape = Shape::new(count.div_ceil(Extent::usual_len(count)), Extent::usual_len(count));
-    let rows = merge(c, &Vec::from_iter(added.iter().map(|(rows, len)| (rows, *len))), shape);
-
-    let rank_bits = rows.key.len() - sort_planes(layout).count() - 1;
-    let key = [&word::constant(layout.tables.len() as u128, rank_bits), &rows.key[rank_bits..]].concat();
-    let years = &rows.payload[..rows.payload.len() - layout.payload.len()];
-    let [key, payload] = [key, word::resize(years, rows.payload.len())]
-        .map(|wires| wires.into_iter().map(|wire| c.spread(wire, block - 1)).collect());
-    let spare = Rows { shape: shape.with_len(shape.len * (block - 1)), key, payload };
-    [(rows, count), (spare, count * (block - 1))]
 }

@@ -11,7 +11,6 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{DerivedColumn, ProjectionLayout, Schema, Sizes};
 
 use crate::derived::Rows;
-use crate::shortcut::Shortcut;
 
 /// Where the copy of one table is stored.
 #[derive(Clone, Debug)]
@@ -25,9 +24,8 @@ pub struct Projection {
     compaction_network: CompactionNetwork,
     switches: Vec<PackedRange>,
     planes: Vec<(usize, PackedRange)>,
-    /// In a timeline of blocks, a cheaper way for what is the same in a whole block, and where its switches are.
-    shortcut: Option<Shortcut>,
-    shortcut_ranges: Vec<PackedRange>,
+    /// See [`unread_shapes`].
+    unread: Vec<PackedRange>,
     dataset: Dataset,
 }
 
@@ -63,19 +61,10 @@ impl Projection {
         let (switches, tag) =
             (self.stored_switches(c), c.stored(self.dataset.table_group, self.tag, self.dataset.shape));
         let moved = |&wire: &Wire| {
-            self.by_shortcut(c, wire).unwrap_or_else(|| {
-                let own = c.and(tag, wire);
-                self.compaction_network.narrow(c, &switches, &[own])[0]
-            })
+            let own = c.and(tag, wire);
+            self.compaction_network.narrow(c, &switches, &[own])[0]
         };
         wires.iter().map(moved).collect()
-    }
-
-    fn by_shortcut(&self, c: &mut Circuit, wire: Wire) -> Option<Wire> {
-        let shortcut = self.shortcut.filter(|_| c.repeated(wire).is_some())?;
-        let stored: Vec<Wire> = self.shortcut_ranges.iter().map(|range| self.read(c, range)).collect();
-        let (moved, tag) = (shortcut.take(c, &stored, wire)?, self.plane(c, self.tag)?);
-        Some(c.and(tag, moved))
     }
 
     /// A wire of the copy in the table's rows of the timeline, and zero in the others.
@@ -95,7 +84,7 @@ impl Projection {
         packed_range.read(c, |c, plane| c.stored(table_group, first_packed + plane, shape))
     }
 
-    /// The switches, the planes and the shortcut, made from the `timeline`. The timeline gets the copy's
+    /// The switches and the planes, made from the `timeline`. The timeline gets the copy's
     /// records, since it costs less to move them than to find them among all rows.
     fn make(&self, c: &mut Circuit, schema: &Schema, timeline: &mut [Wire]) -> Vec<Wire> {
         let (layout, wide) = (&schema.table_groups[self.dataset.table_group].layout, self.dataset.shape);
@@ -124,16 +113,7 @@ impl Projection {
                 timeline[plane] = rows.c.and(tag, record);
             }
         }
-        let shortcut = self.shortcut.map_or(Vec::new(), |shortcut| {
-            let (blocks, first_rows) = shortcut.first_rows(c, tag);
-            let first_rows = self.compaction_network.narrow(c, &switches, &[first_rows])[0];
-            shortcut.make(c, [blocks, first_rows])
-        });
-        switches
-            .into_iter()
-            .chain(self.planes.iter().map(|(plane, _)| planes[*plane]))
-            .chain(shortcut)
-            .collect()
+        switches.into_iter().chain(self.planes.iter().map(|(plane, _)| planes[*plane])).collect()
     }
 }
 
@@ -150,7 +130,8 @@ pub(crate) fn packed_planes(
     for copy in &copies {
         let packed_ranges =
             copy.switches.iter().chain(copy.planes.iter().map(|(_, packed_range)| packed_range));
-        wires.extend(packed_ranges.chain(&copy.shortcut_ranges).zip(copy.make(c, schema, timeline)));
+        wires.extend(packed_ranges.zip(copy.make(c, schema, timeline)));
+        wires.extend(copy.unread.iter().map(|packed_range| (packed_range, Wire::ZERO)));
     }
     packed_planes.pack(c, &wires)
 }
@@ -175,9 +156,8 @@ fn lay_out(schema: &Schema, sizes: &Sizes, table_group: usize) -> (PackedPlanes,
             .chain(layout.first_of_order)
             .chain(derived_columns);
         let planes = planes.map(|plane| (plane, packed_planes.reserve(shape))).collect();
-        let shortcut = Shortcut::new(wide, extent.block, shape);
-        let shortcut_shapes = shortcut.into_iter().flat_map(Shortcut::stored_shapes);
-        let shortcut_ranges = shortcut_shapes.map(|shape| packed_planes.reserve(shape)).collect();
+        let unread = unread_shapes(wide, extent.block, shape);
+        let unread = unread.into_iter().map(|shape| packed_planes.reserve(shape)).collect();
         let dataset = Dataset { table_group, shape: wide, first_packed: layout.planes };
         Projection {
             table,
@@ -187,12 +167,22 @@ fn lay_out(schema: &Schema, sizes: &Sizes, table_group: usize) -> (PackedPlanes,
             compaction_network,
             switches,
             planes,
-            shortcut,
-            shortcut_ranges,
+            unread,
             dataset,
         }
     };
     let is_own = |stored: &&ProjectionLayout| schema.tables[stored.table].table_group == table_group;
     let copies = sizes.projections.iter().filter(is_own).map(copy).collect();
     (packed_planes, copies)
+}
+
+/// In a timeline with spare rows, an earlier release stored two more networks after each copy. Nothing reads them,
+/// but the next copy lies behind them.
+fn unread_shapes(timeline: Shape, block: usize, copy: Shape) -> Vec<Shape> {
+    let mut shapes = Vec::new();
+    for from in [timeline.with_len(timeline.len / block), copy].into_iter().filter(|_| block > 1) {
+        shapes.push(from);
+        shapes.extend(CompactionNetwork::new(from, copy).switch_shapes());
+    }
+    shapes
 }

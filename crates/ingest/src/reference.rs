@@ -7,7 +7,6 @@ use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_schema::{Datum, DerivedColumn, Extent, Field, Layout, ProjectionLayout, Schema, Sizes};
 
-use crate::blocks::repeated_planes;
 use crate::{BatchBuilder, Violation, projection, secondary_indexes};
 
 /// All stored planes of a snapshot, in the clear: what tests run circuits on, and judge merges by.
@@ -54,20 +53,21 @@ impl Timeline {
         Ok(timeline)
     }
 
-    /// The same rows in blocks of this length, or of a chunk's if that is less. Some days end in a whole block of
-    /// spare rows, as they do after uploads.
+    /// The same rows as a kept snapshot of an earlier release may have them: in blocks of this length, or of a chunk's
+    /// if that is less. Some days end in a whole block of spare rows, as they did after uploads.
     pub fn in_blocks(mut self, schema: &Schema, block: usize) -> Timeline {
         for (number, group) in schema.table_groups.iter().enumerate() {
             let (layout, old) = (&group.layout, self.sizes.table_groups[number]);
             let block = block.min(old.len);
-            if block == 1 || old.rows == 0 || !group.can_have_blocks() {
+            if block == 1 || old.rows == 0 || layout.order.is_none() {
                 continue;
             }
             let origins = origins_in_blocks(layout, &self.table_groups[number], block);
             let (rows, len) = (origins.len() + old.rows.next_multiple_of(8 * block) / 8, old.len);
             let extent = Extent { rows, chunks: rows.div_ceil(len), len, block };
             let moved = |plane: usize| {
-                let is_repeated = repeated_planes(layout).any(|repeated| repeated == plane);
+                let mut repeated = [&layout.key, &layout.order].into_iter().flatten().flat_map(Field::planes);
+                let is_repeated = repeated.any(|repeated| repeated == plane);
                 Plane::from_fn(extent.chunks * len, |row| {
                     let origin = origins.get(row).filter(|(_, is_spare)| is_repeated || !is_spare);
                     origin.is_some_and(|&(origin, _)| self.table_groups[number][plane].get(origin))

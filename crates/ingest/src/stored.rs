@@ -26,24 +26,10 @@ impl<'a> Stored<'a> {
         self.wires(self.layout.tables.iter().map(|table| table.tag))
     }
 
-    /// The spare rows of a timeline. Like padding they have no tag, but unlike it they never begin a key.
-    pub fn spare_rows(&self, c: &mut Circuit, dataset: usize, extent: Extent) -> Wire {
-        let Some(first_of_key) = self.layout.first_of_key.filter(|_| extent.block > 1) else {
-            return Wire::ZERO;
-        };
-        let (has_tag, is_first) = (c.xor_all(&self.tags()), c.stored(dataset, first_of_key, self.shape));
-        c.and(!has_tag, !is_first)
-    }
-
     /// The number that rows ascend by: their table's rank, the [`sort_planes`], and on top whether
     /// they are padding. It takes no gate, given that no row has two tags.
     pub fn sort_key(&self, c: &mut Circuit) -> Vec<Wire> {
-        self.sort_key_with(c, None)
-    }
-
-    /// The same where there may be spare rows, which rank after those of all tables.
-    pub fn sort_key_with(&self, c: &mut Circuit, is_spare: Option<Wire>) -> Vec<Wire> {
-        let tags: Vec<Wire> = self.tags().into_iter().chain(is_spare).collect();
+        let tags = self.tags();
         let rank_bit = |bit: usize| {
             let with_bit = tags.iter().enumerate().filter(|(rank, _)| rank >> bit & 1 == 1);
             with_bit.fold(Wire::ZERO, |sum, (_, &tag)| c.xor(sum, tag))

@@ -93,16 +93,6 @@ impl Table {
         Table { shape: self.shape, valid: self.valid, columns }
     }
 
-    /// The same table without the places that the circuit knows to be empty, such as all but the first of each block.
-    pub fn thinned(&self, c: &mut Circuit) -> Table {
-        match c.sparse_halves(self.valid) {
-            Some((_, Wire::ZERO)) => {
-                self.map_wires(self.shape.with_len(self.shape.len / 2), |wire| c.unzip(wire, 1).0).thinned(c)
-            }
-            _ => self.clone(),
-        }
-    }
-
     /// All its wires.
     pub fn wires(&self) -> Vec<Wire> {
         self.columns.values().flat_map(Value::wires).chain([self.valid]).collect()

@@ -3,7 +3,6 @@
 //!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--mbit=N] [--delay-ms=N] [--guarded] workload/queries/cohort/*.sql
 //!
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
-//! `--block=4` counts them on a timeline in blocks of four.
 //! A comment such as `-- weight: 5` says how often a query is asked, which the 95th percentile takes into account.
 
 use std::error::Error;
@@ -11,12 +10,10 @@ use std::path::Path;
 use std::time::Instant;
 
 use trefoil_plan::{CostModel, Disclosure, Options, compile};
-use trefoil_schema::{Capacity, Schema, Sizes};
+use trefoil_schema::{Schema, Sizes};
 
 /// Patients, encounters and medications.
 const TABLE_ROWS: [usize; 3] = [6_000_000, 60_000_000, 9_000_000];
-/// For each length of block, the percent of those rows that the analysts' records take.
-const CAPACITIES: [(usize, usize); 4] = [(2, 103), (4, 110), (8, 124), (16, 157)];
 
 struct Counted {
     name: String,
@@ -29,11 +26,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (flags, files): (Vec<_>, Vec<_>) =
         std::env::args().skip(1).partition(|argument| argument.starts_with("--"));
     let has = |flag: &str| flags.iter().any(|given| given == flag);
-    let mut sizes = Sizes::new(&schema, TABLE_ROWS.to_vec());
-    for (block, percent) in CAPACITIES.into_iter().filter(|(block, _)| has(&format!("--block={block}"))) {
-        let capacity = Capacity { key: "patient_id".into(), block, percent, measured_at: 0 };
-        sizes.set_blocks(&schema, 0, block, capacity.room(TABLE_ROWS.iter().sum()));
-    }
+    let sizes = Sizes::new(&schema, TABLE_ROWS.to_vec());
     let disclosure = match (has("--guarded"), has("--self-service")) {
         (true, _) => Some(Disclosure { suppresses: true, ..Disclosure::approved(11) }),
         (_, true) => Some(Disclosure { suppresses: true, ..Disclosure::self_service(11) }),

@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_schema::Packing;
 use trefoil_store::BatchName;
 use trefoil_wire::{Endpoint, Links, PARTIES, Party, Service, WireError, Zeros};
 
@@ -34,8 +33,6 @@ pub struct Status {
     pub schema_version: u32,
     /// Whether the party's network file asks for another.
     pub schema_change: SchemaChange,
-    /// Whether its timelines are in blocks as far as that is declared.
-    pub packing: Packing,
     /// What it plans by. While the parties' differ, so may their plans.
     pub planning_terms: PlanningTerms,
     /// The party's workers.

@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use crate::{Capacity, Column, Domain, HOSPITAL_COLUMN, Privacy, Schema, SchemaError, Table, TablePrivacy};
+use crate::{Column, Domain, HOSPITAL_COLUMN, Privacy, Schema, SchemaError, Table, TablePrivacy};
 
 /// One difference between two schemas, for the operators who are to sign it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,15 +39,6 @@ pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaE
         }
     }
     comparison.public_tables(old, new);
-    for capacity in new.capacities.iter().filter(|capacity| !old.capacities.contains(capacity)) {
-        comparison
-            .allow("the store", format!("keeps {capacity}; the parties will open whether that is enough"));
-    }
-    for Capacity { key, .. } in
-        old.capacities.iter().filter(|old| new.capacities.iter().all(|new| new.key != old.key))
-    {
-        comparison.allow("the store", format!("no longer keeps the rows of each {key} in blocks"));
-    }
     if comparison.refused.is_empty() {
         return Ok(comparison.allowed);
     }

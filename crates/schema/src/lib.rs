@@ -55,8 +55,6 @@ pub struct Schema {
     pub table_groups: Vec<TableGroup>,
     /// The public tables, which are not among `tables`.
     pub references: Vec<Reference>,
-    /// The timelines that are to be kept in blocks.
-    pub capacities: Vec<Capacity>,
     /// The comments that look like declarations and are none. See [`Schema::check_declarations`].
     unheeded: Vec<String>,
 }
@@ -87,7 +85,7 @@ impl Schema {
     pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
         let ddl::Tables { secret: mut tables, references, unheeded } = ddl::tables(ddl, hospitals)?;
         let table_groups = layout::table_groups(&mut tables)?;
-        Ok(Schema { tables, table_groups, references, capacities: Vec::new(), unheeded })
+        Ok(Schema { tables, table_groups, references, unheeded })
     }
 
     /// The number of the table with exactly this name.

@@ -16,20 +16,21 @@ pub struct Sizes {
     pub projections: Vec<ProjectionLayout>,
     /// The table groups whose secondary indexes are filled in.
     pub indexed: Vec<usize>,
-    /// Whether the timelines are in blocks as far as that is declared.
+    /// Without effect, but part of the snapshot's digest.
     pub packing: Packing,
 }
 
 /// The size of one table group's dataset. With no rows it has no chunks, and nothing is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Extent {
-    /// The sum of the bounds of the table group's tables, and the room for spare rows. Rows from here on are all padding.
+    /// The sum of the bounds of the table group's tables, and of any spare rows. Rows from here on are all padding.
     pub rows: usize,
     /// The fewest chunks that hold those rows.
     pub chunks: usize,
     /// The rows in each chunk, a power of two.
     pub len: usize,
-    /// Each key begins at a multiple of so many rows, a power of two. Above 1, spare rows fill each key's last block.
+    /// Every merge writes 1. Above 1, an earlier release has put *spare rows* among the others, so that each key begins
+    /// at a multiple of this. To a query they are rows of a table that it does not read.
     pub block: usize,
 }
 
@@ -56,10 +57,7 @@ impl Sizes {
             assert!(len.is_power_of_two(), "a chunk of {len} rows");
             Extent { rows, chunks: rows.div_ceil(len), len, block: 1 }
         };
-        Sizes::with_extents(schema, schema.table_groups.iter().map(extent).collect(), table_rows)
-    }
-
-    fn with_extents(schema: &Schema, table_groups: Vec<Extent>, table_rows: Vec<usize>) -> Sizes {
+        let table_groups: Vec<Extent> = schema.table_groups.iter().map(extent).collect();
         let is_indexed = |&number: &usize| {
             SecondaryIndexLayout::is_kept(table_groups[number].len)
                 && !schema.table_groups[number].layout.partitions.is_empty()
@@ -69,12 +67,9 @@ impl Sizes {
         Sizes { table_groups, table_rows, projections, indexed, packing: Packing::default() }
     }
 
-    /// Gives a table group so many `rows` in blocks, and the derived structures that suit them.
-    pub fn set_blocks(&mut self, schema: &Schema, number: usize, block: usize, rows: usize) {
-        let (len, mut extents) = (Extent::usual_len(rows), self.table_groups.clone());
-        extents[number] = Extent { rows, chunks: rows.div_ceil(len), len, block };
-        let chosen = Sizes::with_extents(schema, extents, self.table_rows.clone());
-        self.take_over(&schema.table_groups[number].layout, number, &chosen, number);
+    /// Whether an earlier release has left spare rows in some timeline.
+    pub fn has_spare_rows(&self) -> bool {
+        self.table_groups.iter().any(|extent| extent.block > 1)
     }
 
     /// The padded rows of a table group's tables.

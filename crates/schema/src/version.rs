@@ -15,14 +15,14 @@ pub struct Definition {
     pub ddl: String,
     /// The hospitals are numbered from 1 to this.
     pub hospitals: u32,
-    /// The timelines that are to be kept in blocks.
+    /// Without effect, but part of the record's digest.
     pub capacities: Vec<Capacity>,
 }
 
 impl Definition {
     /// Its tables, laid out as this release would store them.
     pub fn parse(&self) -> Result<Schema, SchemaError> {
-        Schema::parse(&self.ddl, self.hospitals)?.with_capacities(&self.capacities)
+        Schema::parse(&self.ddl, self.hospitals)
     }
 
     /// What `next` changes, or every reason why data that was stored under this definition could not follow.

@@ -23,7 +23,6 @@ mod shell;
 mod status;
 mod steward;
 mod synth;
-mod tune;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -87,8 +86,6 @@ enum Command {
     /// Draft, sign or verify the network file
     #[command(subcommand)]
     Network(setup::network::Command),
-    /// Propose capacities for blocks, which make queries about patients cheaper
-    Tune(tune::Arguments),
     /// Compare the parties' snapshot logs, and resolve a fork
     #[command(subcommand)]
     Log(log::Command),
@@ -134,7 +131,6 @@ impl Command {
             Command::Enrol(command) => setup::enrol::run(command),
             Command::Party(command) => setup::party::run(command),
             Command::Network(command) => setup::network::run(command),
-            Command::Tune(arguments) => tune::run(arguments).await,
             Command::Log(command) => log::run(command).await,
             Command::Status(arguments) => status::run(arguments).await,
             Command::Acknowledge(arguments) => acknowledge::run(arguments).await,

@@ -20,7 +20,7 @@ pub struct Network {
     pub hospitals: Vec<u32>,
     /// The tables, as SQL.
     pub schema: String,
-    /// The timelines that are kept in blocks, and the room for each.
+    /// Without effect. Files that earlier releases have signed may have some.
     #[serde(default)]
     pub capacities: Vec<Capacity>,
     /// What results may disclose.

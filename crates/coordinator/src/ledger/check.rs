@@ -35,7 +35,7 @@ pub(crate) struct BitShares {
 }
 
 impl BitShares {
-    pub(super) fn of(outcome: &Outcome) -> Option<Self> {
+    fn of(outcome: &Outcome) -> Option<Self> {
         let Delivery::Shares(shares) = outcome.groups.first()?.first()? else { return None };
         let [first, second] = shares.each_ref().map(|share| Some(share.planes()?.first()?.get(0)));
         Some(Self { lineage: outcome.lineage, bits: [first?, second?] })
@@ -43,7 +43,7 @@ impl BitShares {
 }
 
 /// Each share comes from both its holders, so a party that lies about one is found out.
-pub(super) fn open(shares: &[BitShares; PARTIES]) -> Result<bool, Failure> {
+fn open(shares: &[BitShares; PARTIES]) -> Result<bool, Failure> {
     if shares.iter().any(|other| other.lineage != shares[0].lineage) {
         return Err(Failure::Unavailable("the parties finished different runs of a check".into()));
     }

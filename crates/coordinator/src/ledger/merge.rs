@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_ingest::{Merge, Origin, Source};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
-use trefoil_schema::{Extent, Packing};
+use trefoil_schema::Extent;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
     Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position, RecordedSchema,
@@ -26,8 +26,6 @@ pub(crate) struct MergeCommand {
     pub(crate) schema: SchemaId,
     /// Whether to make the timelines from the raw batches, and read none of the old ones. It changes no row.
     pub(crate) anew: bool,
-    /// Whether to pack the parent's timelines into blocks if they fit. Such an order changes nothing else.
-    pub(crate) packs: bool,
     pub(super) time_s: u64,
     pub(super) nonce: u64,
 }
@@ -39,8 +37,7 @@ impl MergeCommand {
 
     /// Whether it is for an entry that only takes the number after `parent`.
     pub(super) fn is_empty(&self, parent: &Manifest) -> bool {
-        let is_plain = !self.anew && !self.packs && parent.sizes.packing != Packing::Due;
-        is_plain && self.pending_changes.is_empty() && self.schema == parent.schema
+        !self.anew && self.pending_changes.is_empty() && self.schema == parent.schema
     }
 
     pub(super) fn folder(&self) -> Folder {
@@ -98,11 +95,6 @@ impl Sources {
         trefoil_ingest::merge_graph(&target.version.schema, sources[0], &sources[1..])
     }
 
-    fn pack(&self) -> Merge {
-        let (manifest, schema) = &self.0[0];
-        trefoil_ingest::pack_graph(&schema.version.schema, &manifest.sizes)
-    }
-
     /// In the order in which the merge numbers them.
     fn datasets(&self) -> Vec<Dataset> {
         self.0.iter().flat_map(|(manifest, _)| manifest.datasets.iter().cloned()).collect()
@@ -129,11 +121,11 @@ impl Ledger {
         round: u64,
     ) -> Result<Option<OwnCommitments>, Failure> {
         self.custodian.unclaimed.lock().remove(&order.folder());
-        let draft = self.merges.poll(order.label(), round, self.clone().merge(order, round)).await?;
+        let draft = self.merges.poll(order.label(), round, self.clone().merge(order)).await?;
         Ok(draft.map(|draft| draft.own.clone()))
     }
 
-    async fn merge(self: Arc<Self>, order: MergeCommand, round: u64) -> Result<Arc<Draft>, Failure> {
+    async fn merge(self: Arc<Self>, order: MergeCommand) -> Result<Arc<Draft>, Failure> {
         // A party that is being rebuilt would not sign, however well the merge went.
         while self.await_restored().await.is_err() {}
         let parent = self.pin(order.parent.number).await?;
@@ -156,9 +148,7 @@ impl Ledger {
             return Err(Failure::Unavailable("some shares that the merge reads are lost".into()));
         }
         drop(self.claim(order.folder()).await?);
-        let packs = order.packs && self.has_room_for_blocks(order.parent.number, round).await?;
-        let merge =
-            blocking(move || if packs { sources.pack() } else { sources.merge_into(&target) }).await?;
+        let merge = blocking(move || sources.merge_into(&target)).await?;
         let timelines = timelines_after(&merge, &datasets, order.folder());
         let is_written = |&number: &usize| matches!(merge.origins[number], Origin::Output(_));
         let table_groups: Vec<usize> = (0..timelines.len()).filter(is_written).collect();
@@ -186,9 +176,6 @@ impl Ledger {
         order: &MergeCommand,
         parent: &Pinned,
     ) -> Result<Arc<RecordedSchema>, Failure> {
-        if order.packs && order.schema == parent.manifest.schema {
-            return self.schema_of(&parent.manifest).await;
-        }
         let targets = self.targets_after(&parent.manifest).await?;
         let why =
             || format!("a merge was proposed into {}, which this party has not agreed to", order.schema);
@@ -223,10 +210,6 @@ impl Ledger {
             }
         }
         let keeps_rows = names.len() == resent && !order.anew && order.schema == parent.manifest.schema;
-        let is_due = parent.manifest.sizes.packing == Packing::Due;
-        if order.packs && !(keeps_rows && names.is_empty() && is_due) {
-            return stale("that would pack timelines that are not due, or change them too");
-        }
         if resent > 0 && !keeps_rows {
             return stale("that would replace lost shares and change rows too");
         }
@@ -248,10 +231,6 @@ impl Ledger {
             manifests =
                 [Manifest::empty(target)].into_iter().chain(kept.map(|it| it.manifest.clone())).collect();
         }
-        // Only the three operators' signatures on a new version give a declaration another chance.
-        let is_new_version = target.id.version != parent.manifest.schema.version;
-        manifests[0].sizes.packing =
-            if is_new_version { Packing::Complete } else { parent.manifest.sizes.packing };
         for batch in &change.added {
             self.schema_of_batch(batch).await?;
             manifests.push(batch.manifest.clone());

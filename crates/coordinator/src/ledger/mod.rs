@@ -28,7 +28,6 @@ mod repair;
 pub mod resolve;
 mod retained;
 mod room;
-mod room_for_blocks;
 mod running;
 mod schemas;
 pub(crate) mod sync;

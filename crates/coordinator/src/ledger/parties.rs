@@ -32,8 +32,6 @@ pub(crate) enum Request {
     Fetch { object: ObjectId, offset: usize },
     /// Run the check of a batch, and give the shares of its bit.
     Check { order: CheckCommand, round: u64 },
-    /// Test whether the snapshot with this number fits its declared blocks, and give the shares of the bit.
-    Fit { snapshot: u64, round: u64 },
     /// Run the query of a self-test.
     TestQuery(TestCommand),
     /// To the proposer: both copies of a part of this snapshot's timelines are lost.
@@ -97,7 +95,6 @@ impl Ledger {
                 Request::Log(question) => reply(self.standing(question).await),
                 Request::Fetch { object, offset } => reply(self.lend(asker, object, offset).await),
                 Request::Check { order, round } => reply(self.poll_check(order, round).await),
-                Request::Fit { snapshot, round } => reply(self.poll_fit(snapshot, round).await),
                 Request::TestQuery(command) => reply(self.run_test_query(command).await),
                 Request::SchemaRecord(id) => reply(self.parts.schemas.record(id).await),
                 Request::Remerge(snapshot) => reply(self.clone().remerge(snapshot).await),

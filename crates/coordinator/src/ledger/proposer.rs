@@ -10,9 +10,8 @@ use futures::future::{join_all, try_join};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
-use trefoil_schema::Packing;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, Position, SchemaId, decode, encode};
+use trefoil_store::{Digest, SchemaId, decode, encode};
 use trefoil_wire::{PARTIES, random_bytes};
 
 use super::check::CheckCommand;
@@ -96,9 +95,10 @@ impl Ledger {
     /// Makes one snapshot after another, for as long as hospitals or the network file ask for any.
     pub(super) async fn propose_snapshots(self: &Arc<Self>) -> Infallible {
         let (mut interrupted, mut schema_failed_at) = (self.interrupted_order().await, None);
-        let (mut packing_failed_on, mut spoiled) = (None, 0);
+        let mut spoiled = 0;
         loop {
-            let order = match interrupted.take().or_else(|| self.packing_order(packing_failed_on)) {
+            self.remerge_if_in_blocks();
+            let order = match interrupted.take() {
                 Some(order) => order,
                 None => self.next_order(schema_failed_at).await,
             };
@@ -126,9 +126,7 @@ impl Ledger {
                 Ok(Ending::Spoiled(failure)) | Err(failure) => {
                     spoiled = 0;
                     self.remerges.note_ending(&order, Err(failure.clone()));
-                    if order.packs {
-                        packing_failed_on = Some(order.parent);
-                    } else if order.pending_changes.is_empty() && !order.anew {
+                    if order.pending_changes.is_empty() && !order.anew {
                         schema_failed_at = Some(Instant::now());
                         self.parts.schemas.note_failure(Some(failure.clone()));
                     }
@@ -174,25 +172,11 @@ impl Ledger {
     }
 
     async fn interrupted_order(&self) -> Option<MergeCommand> {
-        let order: MergeCommand = decode(&self.parts.term.catalog().get(ORDER_KEY).await.ok()??)?;
+        let stored = self.parts.term.catalog().get(ORDER_KEY).await.ok()??;
+        // An earlier release's order has other fields, and could be misread.
+        let order = decode::<MergeCommand>(&stored).filter(|order| encode(order) == stored)?;
         let is_known = order.pending_changes.iter().all(|pending| self.intake.look_up(pending).is_some());
         (is_known && order.parent == self.log.history().head()).then_some(order)
-    }
-
-    /// If packing is due it comes first, since any other merge would end the declaration. If it has been given up,
-    /// the order is for a merge that does just that.
-    fn packing_order(&self, failed_on: Option<Position>) -> Option<MergeCommand> {
-        let Pinned { position: parent, manifest, .. } = self.newest_known();
-        // Timelines of which a part is lost can only be made anew.
-        (manifest.sizes.packing == Packing::Due && !self.remerges.is_wanted()).then(|| MergeCommand {
-            parent,
-            pending_changes: Vec::new(),
-            schema: manifest.schema,
-            anew: false,
-            packs: failed_on != Some(parent),
-            time_s: now_s(),
-            nonce: random_number(),
-        })
     }
 
     /// Waits for the next merge to be due. A change of the schema gets a merge of its own, so that no upload fails
@@ -225,15 +209,7 @@ impl Ledger {
                 (pending_changes, schema, false)
             }
         };
-        MergeCommand {
-            parent,
-            pending_changes,
-            schema,
-            anew,
-            packs: false,
-            time_s: now_s(),
-            nonce: random_number(),
-        }
+        MergeCommand { parent, pending_changes, schema, anew, time_s: now_s(), nonce: random_number() }
     }
 
     /// Waits until both other parties' network files ask for the `next` version too, which may be never.

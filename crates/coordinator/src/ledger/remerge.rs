@@ -1,4 +1,5 @@
-//! Making the timelines anew from the raw batches: when an operator asks, or when both copies of a part are lost.
+//! Making the timelines anew from the raw batches: when an operator asks, when both copies of a part are lost, or when
+//! an earlier release has stored them in blocks.
 //!
 //! It changes no row, so the proposer alone decides on it, and the other parties do it on its word.
 
@@ -44,6 +45,10 @@ impl Remerges {
         self.0.borrow().is_wanted
     }
 
+    fn want_after(&self, after: u64) {
+        self.0.send_modify(|state| state.is_wanted |= state.answer(after).is_none());
+    }
+
     pub(super) async fn await_request(&self) {
         // It cannot fail: the sender is ours.
         _ = self.0.subscribe().wait_for(|state| state.is_wanted).await;
@@ -75,13 +80,21 @@ impl Ledger {
             return Err(Failure::Unavailable(format!("there is no snapshot {after} yet")));
         }
         let state = &self.remerges.0;
-        state.send_modify(|state| state.is_wanted |= state.answer(after).is_none());
+        self.remerges.want_after(after);
         _ = timeout(POLL, state.subscribe().wait_for(|state| state.answer(after).is_some())).await;
         let answer = state.borrow().answer(after).transpose()?;
         if answer.is_none() && !self.parts.jobs.status().ready {
             return Err(Failure::Unavailable("some party is out of reach, or has no worker".into()));
         }
         Ok(answer)
+    }
+
+    /// At the proposer. If that fails, queries still read the spare rows, and the next upload's merge takes them out.
+    pub(super) fn remerge_if_in_blocks(&self) {
+        let newest = self.newest_known();
+        if newest.manifest.sizes.has_spare_rows() {
+            self.remerges.want_after(newest.position.number);
+        }
     }
 
     /// Both copies of an object in `folder` are lost. If queries need it, they need not wait for an operator.

@@ -2,7 +2,6 @@
 
 mod admission;
 mod audit_logs;
-mod blocks;
 mod cheating;
 #[cfg(target_os = "linux")]
 mod floods;

@@ -10,7 +10,6 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use trefoil_protocol::status::Status;
 use trefoil_protocol::work::WorkerEvent;
-use trefoil_schema::Capacity;
 use trefoil_wire::mesh::Tag;
 use trefoil_wire::tap::{Frame, Path, Relay};
 use trefoil_wire::{Endpoint, PARTIES, Party, Peer, Policy, Profile, Role, WireError};
@@ -44,14 +43,8 @@ struct Wiring {
 impl Tapped {
     /// Starts a network, and waits until it is ready.
     pub async fn start(ddl: &str, policy: Policy) -> Self {
-        Self::start_with(ddl, policy, &[]).await
-    }
-
-    /// The same, for a network that declares blocks.
-    pub async fn start_with(ddl: &str, policy: Policy, capacities: &[Capacity]) -> Self {
         loop {
-            let mut cluster = Cluster::stopped(ddl, policy.clone());
-            cluster.network.capacities = capacities.to_vec();
+            let cluster = Cluster::stopped(ddl, policy.clone());
             // Among dozens of networks, one may find that another has taken its port.
             let tapped = Self::wire_up(cluster);
             if tokio::time::timeout(Duration::from_secs(30), tapped.ready()).await.is_ok() {

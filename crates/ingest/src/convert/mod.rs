@@ -27,8 +27,6 @@ pub(crate) struct Run<'a> {
     pub rows: usize,
     /// Whether they are in the layout's order.
     pub is_sorted: bool,
-    /// Set in the spare rows, if it has kept its blocks.
-    pub is_spare: Wire,
 }
 
 /// A table as one schema stores it.
@@ -65,14 +63,13 @@ impl<'a> Source<'a> {
     }
 
     /// Its rows of the tables in `layout`. Its datasets are numbered from `first_dataset`, by table group.
-    /// Spare rows are taken out, unless they are of blocks of the length `block`.
+    /// Spare rows are taken out.
     pub(crate) fn runs(
         self,
         c: &mut Circuit,
         first_dataset: usize,
         schema: &'a Schema,
         layout: &'a Layout,
-        block: usize,
     ) -> Vec<Run<'a>> {
         let (alike, moves, mut runs) =
             (self.group_encoded_like(schema, layout), self.moves(schema, layout), Vec::new());
@@ -84,20 +81,9 @@ impl<'a> Source<'a> {
             }
             let old = Stored::new(c, first_dataset + group, &self.schema.table_groups[group].layout, extent);
             if alike == Some(group) {
-                let own_rows = self.sizes.rows_of(old.layout);
-                let is_spare = old.spare_rows(c, first_dataset + group, extent);
-                let stored = Stored { layout, ..old };
-                runs.push(match extent.block {
-                    own if own == 1 || own == block => {
-                        Run { stored, rows: extent.rows, is_sorted: true, is_spare }
-                    }
-                    _ => Run {
-                        stored: compacted(c, &stored, own_rows),
-                        rows: own_rows,
-                        is_sorted: true,
-                        is_spare: Wire::ZERO,
-                    },
-                });
+                let (rows, all) = (self.sizes.rows_of(old.layout), Stored { layout, ..old });
+                let stored = if extent.block > 1 { compacted(c, &all, rows) } else { all };
+                runs.push(Run { stored, rows, is_sorted: true });
                 continue;
             }
             let (sorted, unsorted) = split_by_order(moves, layout);
@@ -106,7 +92,7 @@ impl<'a> Source<'a> {
                 if rows > 0 {
                     let all = reencoded(c, &old, layout, &moves);
                     let stored = if rows < extent.rows { compacted(c, &all, rows) } else { all };
-                    runs.push(Run { stored, rows, is_sorted, is_spare: Wire::ZERO });
+                    runs.push(Run { stored, rows, is_sorted });
                 }
             }
         }

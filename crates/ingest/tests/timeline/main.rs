@@ -1,6 +1,5 @@
 //! Batches are encoded, checked and merged on plain bits, over schemas that use every kind of plane.
 
-mod blocks;
 mod changing;
 mod cheating;
 mod decode;

@@ -1,13 +1,13 @@
 //! Merges against the reference timeline, and the reference against the rows that went in.
 
 use trefoil_bits::Plane;
-use trefoil_gates::plain::{Plain, evaluate, evaluate_on};
+use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_ingest::{
-    Batch, BatchBuilder, Merge, Origin, Projection, Source, Timeline, derived_plane, fit_graph, merge_graph,
-    pack_graph, with_derived,
+    Batch, BatchBuilder, Merge, Origin, Projection, Source, Timeline, derived_plane, merge_graph,
+    with_derived,
 };
-use trefoil_schema::{Field, Layout, ProjectionLayout, Schema, Sizes};
+use trefoil_schema::{ProjectionLayout, Schema, Sizes};
 
 use crate::decode::{self, Row};
 use crate::{HOSPITALS, Tables, random_batch, schemas};
@@ -38,18 +38,6 @@ impl Snapshot {
         self.run(schema, merge, &batches.iter().flat_map(|(_, batch)| &batch.planes).collect::<Vec<_>>());
     }
 
-    /// The bit of the test for room, under these seeds.
-    pub fn fits(&self, seed: u8) -> bool {
-        let mut plain = Plain::default();
-        plain.seeds = [0, 1, 2].map(|share| [seed, share].repeat(16).try_into().unwrap());
-        let read = |dataset, plane, chunk| self.chunk(dataset, plane, chunk);
-        evaluate_on(&mut plain, &fit_graph(&self.schema, &self.sizes), read)[0][0].get(0)
-    }
-
-    pub fn pack(&mut self) {
-        self.run(&self.schema.clone(), pack_graph(&self.schema, &self.sizes), &[]);
-    }
-
     fn chunk(&self, dataset: usize, plane: usize, chunk: usize) -> Plane {
         let len = self.sizes.table_groups[dataset].len;
         self.table_groups[dataset][plane].slice(chunk * len, len)
@@ -71,8 +59,8 @@ impl Snapshot {
         *self = Snapshot { schema: schema.clone(), sizes: merge.sizes, table_groups };
     }
 
-    fn reference(schema: &Schema, tables: &Tables) -> Snapshot {
-        let timeline = Timeline::from_rows(schema, tables, 3, 1 << 10).unwrap();
+    fn reference(schema: &Schema, tables: &Tables, block: usize) -> Snapshot {
+        let timeline = Timeline::from_rows(schema, tables, 3, 1 << 10).unwrap().in_blocks(schema, block);
         let table_group = |table_group: usize| {
             let planes = 0..timeline.planes(table_group);
             let chunk =
@@ -95,23 +83,15 @@ impl Snapshot {
             schema.table_groups.iter().zip(&self.table_groups).zip(&self.sizes.table_groups)
         {
             let layout = &table_group.layout;
-            let (is_spare, without_spare_rows) = spare_rows(layout, planes, extent.block);
-            let rows =
-                decode::rows(schema, layout, &without_spare_rows).expect("every bit stands for something");
+            let rows = decode::rows(schema, layout, planes).expect("every bit stands for something");
             assert_eq!(rows.len(), extent.chunks * extent.len);
             assert!(rows[extent.rows..].iter().all(Option::is_none));
-            let others: Vec<_> =
-                rows.iter().zip(&is_spare).filter(|it| !it.1).map(|it| it.0.clone()).collect();
-            assert!(layout.key.is_none() || decode::is_in_order(&others));
+            assert!(layout.key.is_none() || decode::is_in_order(&rows));
             let mut previous: Option<&Row> = None;
-            for (place, row) in rows.iter().enumerate().filter(|&(place, _)| !is_spare[place]) {
+            for (place, row) in rows.iter().enumerate() {
                 let pair = row.as_ref().zip(std::mem::replace(&mut previous, row.as_ref()));
                 let is_same_key = pair.is_some_and(|(a, b)| a.key == b.key);
                 assert!(layout.first_of_key.is_none_or(|plane| planes[plane].get(place) != is_same_key));
-                assert!(
-                    row.is_none() || is_same_key || place % extent.block == 0,
-                    "a key begins within a block"
-                );
                 let is_same = |plane: usize| planes[plane].get(place) == planes[plane].get(place - 1);
                 let is_same_order =
                     is_same_key && layout.order.iter().flat_map(|f| f.sort_planes()).all(is_same);
@@ -165,21 +145,19 @@ impl Snapshot {
     }
 }
 
-/// Which rows are spare, and the planes with padding in their place. Each must repeat the key and the date before it.
-fn spare_rows(layout: &Layout, planes: &[Plane], block: usize) -> (Vec<bool>, Vec<Plane>) {
-    let has_no_tag = |row: usize| layout.tables.iter().all(|table| !planes[table.tag].get(row));
-    let is_spare =
-        |row: usize| block > 1 && has_no_tag(row) && !planes[layout.first_of_key.unwrap()].get(row);
-    let is_spare: Vec<bool> = (0..planes.first().map_or(0, Plane::len)).map(is_spare).collect();
-    let mut cleared = planes.to_vec();
-    for plane in
-        [&layout.key, &layout.order].into_iter().flatten().flat_map(Field::planes).filter(|_| block > 1)
-    {
-        let bit = |row: usize| planes[plane].get(row);
-        assert!((0..is_spare.len()).all(|row| !is_spare[row] || bit(row) == bit(row - 1)));
-        cleared[plane] = Plane::from_fn(is_spare.len(), |row| bit(row) && !is_spare[row]);
+#[test]
+fn any_merge_takes_out_the_spare_rows_of_an_earlier_release() {
+    for (schema, mut rng) in schemas() {
+        let (old, _) = random_batch(&mut rng, &schema, 1, &[700, 2000]);
+        let (new, batch) = random_batch(&mut rng, &schema, 2, &[0, 3]);
+        let both: Tables = old.iter().zip(new).map(|(old, new)| [old.clone(), new].concat()).collect();
+        for (batches, expected) in [(vec![], &old), (vec![batch], &both)] {
+            let mut snapshot = Snapshot::reference(&schema, &old, 4);
+            snapshot.merge(&batches);
+            assert!(!snapshot.sizes.has_spare_rows());
+            snapshot.assert_holds(expected);
+        }
     }
-    (is_spare, cleared)
 }
 
 #[test]
@@ -203,7 +181,7 @@ fn loads_and_nights_add_up() {
             }
             snapshot.merge(&batches);
             snapshot.assert_holds(&all);
-            Snapshot::reference(&schema, &all).assert_holds(&all);
+            Snapshot::reference(&schema, &all, 1).assert_holds(&all);
         }
     }
 }

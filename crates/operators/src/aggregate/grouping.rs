@@ -8,7 +8,7 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{Constant, Type};
 
 use super::partitioned::{self, Digit};
-use super::{Fold, Part, Partial, by_blocks};
+use super::{Fold, Part, Partial};
 use crate::Value;
 
 /// The most groups. Beyond them a sort is cheaper, whatever the aggregates are.
@@ -91,7 +91,6 @@ impl Grouping {
         let mut totals = partitions
             .iter()
             .find_map(|partition| partitioned::sums(c, partition, valid, &self.digits, &numbers))
-            .or_else(|| by_blocks::sums(c, shape, valid, (&self.code, self.size), &numbers))
             .unwrap_or_else(|| sums_by_class(c, shape, valid, &self.code, self.size, &numbers))
             .into_iter();
         let mut next = || totals.next().expect("each number has a total");

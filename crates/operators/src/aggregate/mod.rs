@@ -1,6 +1,5 @@
 //! Aggregation with no keys, or with keys of few possibilities. Neither needs a sort.
 
-mod by_blocks;
 mod grouping;
 mod partial;
 mod partitioned;

@@ -127,10 +127,9 @@ impl Timeline {
     pub fn stored(c: &mut Circuit, table_group: usize, layout: &Layout, extent: Extent) -> Option<Timeline> {
         let is_empty = extent.chunks == 0;
         let shape = if is_empty { Shape::single(1) } else { Shape::new(extent.chunks, extent.len) };
-        let timeline = Timeline::new(c, layout, shape, |c, plane| {
+        Timeline::new(c, layout, shape, |c, plane| {
             Some(if is_empty { Wire::ZERO } else { c.stored(table_group, plane, shape) })
-        })?;
-        Some(Timeline { keys: timeline.keys.in_blocks(c, extent.block), ..timeline })
+        })
     }
 
     /// A timeline of which `plane` gives the planes. It may lack any help, and a date that no row has.
@@ -227,7 +226,7 @@ impl Timeline {
     /// Then the nearest source will do, and that is the cheapest to bring.
     pub fn first_in_key(&self, c: &mut Circuit, window: Window, bits: &[Wire]) -> Vec<Wire> {
         let Window { source, target, .. } = window;
-        if self.precedes(target, source) || self.keys.blocks(c).is_some() {
+        if self.precedes(target, source) {
             return self.fold_key(c, window, Op::First, bits);
         }
         if source != TagRange::HEAD && self.precedes(source, target) {
@@ -245,13 +244,6 @@ impl Timeline {
 
     fn fold_key(&self, c: &mut Circuit, window: Window, op: Op, bits: &[Wire]) -> Vec<Wire> {
         let Window { source, target, .. } = window;
-        if let Some(blocks) = self.keys.blocks(c) {
-            return if target == TagRange::HEAD {
-                blocks.at_first(c, op, bits)
-            } else {
-                blocks.whole(c, op, bits)
-            };
-        }
         match target {
             TagRange::HEAD => self.keys.through(c, Direction::Backward, op, bits),
             _ if source == TagRange::HEAD => self.keys.whole(c, op, bits),

@@ -2,7 +2,6 @@
 //!
 //! A secret bit marks each segment's first row. Rows that do not count may lie anywhere.
 
-mod blocks;
 mod fold;
 mod frames;
 mod kinds;
@@ -19,7 +18,6 @@ use trefoil_circuits::segment_count::count_segments;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
-pub use blocks::Blocks;
 pub use fold::Op;
 pub(crate) use lanes::Lanes;
 pub use regroup::Regrouped;
@@ -74,10 +72,6 @@ impl Segments {
         if bits.iter().all(|&wire| wire == Wire::ZERO) {
             return Scanned { before: bits.to_vec(), through: bits.to_vec() };
         }
-        let carries_values = op == Op::nearest(direction) && bits.len() > 1;
-        if !carries_values && let Some(scanned) = self.so_far_by_pairs(c, direction, op, bits) {
-            return scanned;
-        }
         if op == Op::nearest(direction) || (op == Op::Max && bits.len() == 1) {
             let any = self.any_so_far(c, direction, bits[0]);
             let nearest = scan::latest(c, self.shape, direction, bits[0], &bits[1..]);
@@ -99,7 +93,7 @@ impl Segments {
     /// [`Scanned::before`] alone, which can be cheaper.
     pub fn before(self, c: &mut Circuit, direction: Direction, op: Op, bits: &[Wire]) -> Vec<Wire> {
         match (op, bits, self.last) {
-            (Op::Max, &[flag], Some(last)) if direction == Direction::Forward && self.blocks(c).is_none() => {
+            (Op::Max, &[flag], Some(last)) if direction == Direction::Forward => {
                 vec![any_before(c, self.shape, direction, last, flag)]
             }
             _ => self.so_far(c, direction, op, bits).before,
@@ -109,9 +103,7 @@ impl Segments {
     /// [`Scanned::through`] alone, which can be cheaper.
     pub fn through(self, c: &mut Circuit, direction: Direction, op: Op, bits: &[Wire]) -> Vec<Wire> {
         match (op, bits, self.last) {
-            (Op::Max, &[flag], Some(last))
-                if direction == Direction::Backward && self.blocks(c).is_none() =>
-            {
+            (Op::Max, &[flag], Some(last)) if direction == Direction::Backward => {
                 scan::any_so_far(c, self.shape, direction, last, flag).through
             }
             _ => self.so_far(c, direction, op, bits).through,
@@ -120,9 +112,6 @@ impl Segments {
 
     /// Whether a scan has met `flag` in the segment so far.
     fn any_so_far(self, c: &mut Circuit, direction: Direction, flag: Wire) -> Scanned {
-        if let Some(scanned) = self.so_far_by_pairs(c, direction, Op::Max, &[flag]) {
-            return scanned;
-        }
         if direction == Direction::Forward {
             return scan::any_so_far(c, self.shape, direction, self.first, flag);
         }
@@ -146,9 +135,6 @@ impl Segments {
 
     /// The fold of the whole segment, in each of its rows.
     pub fn whole(self, c: &mut Circuit, op: Op, bits: &[Wire]) -> Vec<Wire> {
-        if let Some(blocks) = self.blocks(c) {
-            return blocks.whole(c, op, bits);
-        }
         let so_far = self.through(c, Direction::Forward, op, bits);
         let to_come = self.so_far(c, Direction::Backward, op, bits).before;
         op.combine(c, &so_far, &to_come)
@@ -156,9 +142,6 @@ impl Segments {
 
     /// In each row, the `bits` of the row at which a scan enters its segment.
     pub fn spread(self, c: &mut Circuit, direction: Direction, bits: &[Wire]) -> Vec<Wire> {
-        if let Some(blocks) = self.blocks(c) {
-            return blocks.spread(c, direction, bits);
-        }
         let entry = self.entry(c, direction);
         let is_first_row = c.rows_below(self.shape, 1);
         let entry = if direction == Direction::Forward { c.or(entry, is_first_row) } else { entry };
@@ -167,18 +150,12 @@ impl Segments {
 
     /// In one row, the number of segments that have `flag` in any row.
     pub fn count_with(self, c: &mut Circuit, flag: Wire) -> Vec<Wire> {
-        if let Some(blocks) = self.blocks(c) {
-            return blocks.count_with(c, flag);
-        }
         let last = self.entry(c, Direction::Backward);
         count_segments(c, self.shape, last, flag)
     }
 
     /// Set in the first row of each segment, as a scan meets them, that has `flag`.
     pub fn first_with(self, c: &mut Circuit, direction: Direction, flag: Wire) -> Wire {
-        if let Some(Scanned { before, through }) = self.so_far_by_pairs(c, direction, Op::Max, &[flag]) {
-            return c.xor(before[0], through[0]);
-        }
         let met = self.before(c, direction, Op::Max, &[flag])[0];
         c.and(flag, !met)
     }

@@ -1,8 +1,8 @@
-//! `trefoil dev alter` and `tune`: what three operators would do to change the schema or the capacities. Each checks
-//! the new network file, and restarts its coordinators with it. The parties do the rest.
+//! `trefoil dev alter`: what three operators would do to change the schema. Each checks the new network file, and
+//! restarts its coordinators with it. The parties do the rest.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -11,7 +11,7 @@ use trefoil_client::schema::SchemaClient;
 use trefoil_node::Config;
 use trefoil_protocol::schema::{SchemaChange, definition_of};
 use trefoil_protocol::status::Status;
-use trefoil_schema::{Capacity, Definition, Packing};
+use trefoil_schema::Definition;
 use trefoil_wire::{Endpoint, PARTIES, Profile};
 
 use super::folder::{Folder, Member};
@@ -20,7 +20,6 @@ use super::{POLL, READY_TIMEOUT, STATUS_TIMEOUT, existing, lock, up};
 use crate::failure::{Blame, Exit, Failure};
 use crate::files;
 use crate::progress::Line;
-use crate::tune::{Choice, propose};
 
 /// A coordinator gets this long to see its queries out. Its successor carries on those that take longer.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -44,15 +43,13 @@ pub async fn run(Arguments { dir, schema, hospitals }: Arguments) -> Result<(), 
     let ddl = schema.as_deref().map(files::read_text).transpose()?;
     let _turn = take_turn(&folder)?;
     let before = Settings::read(&folder)?.definition();
-    let mut wanted = Definition {
+    let wanted = Definition {
         ddl: ddl.unwrap_or(before.ddl.clone()),
         hospitals: hospitals.unwrap_or(before.hospitals),
         capacities: Vec::new(),
     };
     let tables = wanted.parse().or_bad_input("the new schema")?;
     tables.check_declarations().or_bad_input("the new schema")?;
-    let still_applies = |capacity: &&Capacity| tables.clone().with_capacities(&[(*capacity).clone()]).is_ok();
-    wanted.capacities = before.capacities.iter().filter(still_applies).cloned().collect();
 
     // An earlier call may have been interrupted, and its change decides what this one follows.
     let endpoint = Endpoint::client(&Profile::load(&folder.profile("researcher"))?)?;
@@ -77,49 +74,6 @@ pub async fn run(Arguments { dir, schema, hospitals }: Arguments) -> Result<(), 
         }
     }
     Ok(())
-}
-
-pub async fn tune(dir: &Path, choice: Choice) -> Result<(), Failure> {
-    let folder = existing(dir)?;
-    let (_turn, before) = (take_turn(&folder)?, Settings::read(&folder)?.definition());
-    // Only a network with a disclosure policy has, and needs, an approved study.
-    let asker = if folder.profile("approved").exists() { "approved" } else { "researcher" };
-    let profile = Profile::load(&folder.profile(asker))?;
-    let endpoint = Endpoint::client(&profile)?;
-    deploy(&folder, &endpoint, &before).await?;
-
-    let capacities = propose(&profile, choice).await?;
-    if !capacities.is_empty() && !has_disk_to_pack(&folder, &endpoint).await? {
-        eprintln!(
-            "Nothing is changed, since this disk has too little room for three parties to pack their timelines."
-        );
-        return Ok(());
-    }
-    let wanted = Definition { capacities, ..before };
-    if let SchemaChange::Failed(why) | SchemaChange::Refused(why) =
-        deploy(&folder, &endpoint, &wanted).await?
-    {
-        return Err(Failure::new(Exit::Unavailable, format!("the data has not followed yet: {why}")));
-    }
-    let (newest, _) = SchemaClient::new(&endpoint).newest().await?;
-    if newest.sizes.packing == Packing::Lapsed && !wanted.capacities.is_empty() {
-        let why =
-            "the timelines were not packed; queries are answered all the same, and tuning may be tried again";
-        return Err(Failure::new(Exit::Unavailable, why));
-    }
-    eprintln!("Queries see the new capacities.");
-    Ok(())
-}
-
-async fn has_disk_to_pack(folder: &Folder, endpoint: &Endpoint) -> Result<bool, Failure> {
-    /// The three parties' checkpoints and new timelines, for each byte that a timeline would have in the clear.
-    const BYTES_TO_PACK: u64 = 16;
-
-    let (newest, recorded) = SchemaClient::new(endpoint).newest().await?;
-    let groups = recorded.version.schema.table_groups.iter().zip(&newest.sizes.table_groups);
-    let bytes: usize = groups.map(|(group, extent)| extent.rows * group.layout.planes / 8).sum();
-    let disk = rustix::fs::statvfs(&folder.0).or_bad_input(folder.0.display())?;
-    Ok(BYTES_TO_PACK * bytes as u64 <= disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 /// Waits until no other change of the network file is under way.
@@ -167,11 +121,7 @@ async fn await_outcome(endpoint: &Endpoint) -> Result<SchemaChange, Failure> {
     while last_ready.elapsed() < READY_TIMEOUT {
         let statuses = join_all((0..PARTIES).map(|party| Status::ask(endpoint, party, STATUS_TIMEOUT))).await;
         let ready = statuses.into_iter().flatten().filter(|status| status.ready);
-        let change = |status: Status| match (status.schema_change, status.packing) {
-            (SchemaChange::None, Packing::Due) => SchemaChange::Pending,
-            (change, _) => change,
-        };
-        let changes: Vec<SchemaChange> = ready.map(change).collect();
+        let changes: Vec<SchemaChange> = ready.map(|status| status.schema_change).collect();
         if changes.len() == PARTIES {
             last_ready = Instant::now();
             let is_over =

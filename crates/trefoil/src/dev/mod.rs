@@ -21,7 +21,7 @@ use trefoil_store::Shares;
 use trefoil_wire::{Endpoint, PARTIES, Profile};
 
 use crate::failure::{Blame, Exit, Failure};
-use crate::{files, tune};
+use crate::files;
 
 const POLL: Duration = Duration::from_millis(20);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -41,13 +41,14 @@ pub enum Command {
     },
     /// Sign a new schema as all three parties, and wait until the data has followed it
     Alter(alter::Arguments),
-    /// Propose capacities for blocks, sign them as all three parties, and wait until queries see them
+    /// Do nothing: a merge chooses all that it stores from the schema and the public sizes
     Tune {
         /// The network's folder
         #[arg(long)]
         dir: PathBuf,
-        #[command(flatten)]
-        choice: tune::Choice,
+        /// Has no effect
+        #[arg(long, value_name = "N")]
+        block: Option<usize>,
     },
     /// List the running nodes
     Ps {
@@ -74,7 +75,10 @@ pub async fn run(command: Command) -> Result<(), Failure> {
             Ok(())
         }
         Command::Alter(arguments) => alter::run(arguments).await,
-        Command::Tune { dir, choice } => alter::tune(&dir, choice).await,
+        Command::Tune { .. } => {
+            eprintln!("There is nothing to do: timelines are no longer kept in blocks, and need no tuning.");
+            Ok(())
+        }
         Command::Ps { dir, json } => ps(&existing(&dir)?, json),
         Command::Down { dir } => down(&existing(&dir)?).await,
     }

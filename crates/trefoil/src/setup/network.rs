@@ -13,7 +13,6 @@ use super::policy::PolicyOptions;
 use super::{agreed_file, review};
 use crate::failure::{Blame, Failure};
 use crate::files;
-use crate::tune::Proposal;
 
 /// Only the coordinators know which schema the data is stored under, and they never drop what it holds.
 const CALLED_OFF: &str =
@@ -51,9 +50,6 @@ pub struct Draft {
     /// The speed of the links between the parties, if it is limited. With slower links, plans send fewer bytes
     #[arg(long, value_name = "MBIT")]
     mbit: Option<NonZeroU32>,
-    /// The capacities for blocks, from `trefoil tune` [default: no blocks]
-    #[arg(long, value_name = "FILE")]
-    capacities: Option<PathBuf>,
     /// The network file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -181,9 +177,6 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
     let schema = files::read_text(&arguments.schema)?;
     let tables = Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
     tables.check_declarations().or_bad_input(arguments.schema.display())?;
-    let proposal = arguments.capacities.as_deref().map(files::read_toml::<Proposal>).transpose()?;
-    let capacities = proposal.map_or(Vec::new(), |proposal| proposal.capacities);
-    tables.with_capacities(&capacities).or_bad_input("--capacities")?;
     let entry = |party: usize| {
         let entry: PartyEntry = files::read_toml(&arguments.parties[party])?;
         let misplaced =
@@ -196,7 +189,7 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
     let file = NetworkFile::draft(version, [entry(0)?, entry(1)?, entry(2)?], |parties| Network {
         hospitals: (1..=arguments.hospitals).collect(),
         schema,
-        capacities,
+        capacities: Vec::new(),
         policy,
         links: Links { delay_ms: arguments.delay_ms, mbit_s: arguments.mbit },
         parties,

@@ -47,11 +47,7 @@ fn terms(file: &NetworkFile) -> String {
     let Network { hospitals, schema: _, capacities, policy, links, parties } = file.proposed();
     let mut lines =
         vec![format!("version      {}", file.version()), format!("hospitals    {}", ranges(hospitals))];
-    lines.extend(
-        capacities.iter().map(|capacity| {
-            format!("capacity     {capacity}, measured on snapshot {}", capacity.measured_at)
-        }),
-    );
+    lines.extend(capacities.iter().map(|capacity| format!("no effect    {capacity:?}")));
     let speed = links.mbit_s.map(|mbit_s| format!(", {mbit_s} Mbit/s")).unwrap_or_default();
     lines.push(format!("links        {} ms each way{speed}", links.delay_ms));
     lines.extend(policy.describe().iter().map(|line| format!("policy       {line}")));

@@ -7,11 +7,8 @@ use trefoil_protocol::links::{Impairment, Target};
 use trefoil_protocol::query::odd_one_out;
 use trefoil_protocol::schema::SchemaChange;
 use trefoil_protocol::status::{Standby, Status, WorkerStatus};
-use trefoil_schema::Packing;
 use trefoil_wire::PARTIES;
 
-const LAPSED: &str = "The rows did not fit the declared blocks, or could not be packed. Nothing is lost, but queries \
-                      cost more until the parties sign new capacities: see `trefoil tune`.";
 /// So many times slower than is usual among its like, a party, worker or link is named.
 const NOTABLE_RATIO: f64 = 2.0;
 /// A link must also be slower by this much.
@@ -31,9 +28,6 @@ pub fn findings(statuses: &[Option<&Status>]) -> Vec<String> {
         found.push(format!(
             "Party {party} is slow: its workers take {times:.1} times as long as the others'."
         ));
-    }
-    if statuses.iter().flatten().any(|status| status.packing == Packing::Lapsed) {
-        found.push(LAPSED.to_owned());
     }
     found.extend(other_terms(statuses));
     found.extend(slow_links(statuses));

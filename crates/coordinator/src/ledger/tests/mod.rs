@@ -1,6 +1,5 @@
 //! The ledger of three real parties, under honest and cheating callers and failing disks.
 
-pub mod blocks;
 pub mod cluster;
 mod deletion;
 mod log;
@@ -218,7 +217,6 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
                 parent,
                 pending_changes: vec![pending.digest()],
                 schema: cluster.first_schema,
-                packs: false,
                 time_s: 0,
                 nonce: 0,
             };
@@ -259,7 +257,6 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
         parent,
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
         schema: cluster.first_schema,
-        packs: false,
         time_s: 0,
         nonce: 0,
     };

@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use trefoil_client::upload::{Acknowledgment, list_batches_against, withdraw};
 use trefoil_client::{audit, query};
 use trefoil_node::dev::DevNetwork;
-use trefoil_schema::Datum;
+use trefoil_schema::{Datum, Packing};
 use trefoil_store::{Entry, Manifest, catalog, decode, encode};
 use trefoil_wire::{PARTIES, Policy, RECORD_VERSION, Role};
 
 use crate::ledger::tests::cluster::{Cluster, SCHEMA};
+use crate::testing::eventually;
 
 /// Bytes by name, in hexadecimal.
 type Named = BTreeMap<String, String>;
@@ -75,7 +76,8 @@ impl Fixture {
 
     /// Starts a network with these keys and this data, on ports of its own.
     async fn start(&self) -> Cluster {
-        let (mut cluster, mut keys) = (Cluster::stopped(SCHEMA, Policy::Open), self.keys.clone());
+        let mut keys = self.keys.clone();
+        let mut cluster = Cluster::stopped(&keys.network.schema, Policy::Open);
         for party in 0..PARTIES {
             keys.network.parties[party].coordinators = cluster.network.parties[party].coordinators.clone();
             let catalog = catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap();
@@ -125,6 +127,46 @@ async fn stored_data_of_this_format_is_read_queried_and_merged() {
     assert_sum(&cluster, 241).await;
     withdraw(&cluster.hospitals[&2], "second").await.unwrap();
     assert_sum(&cluster, 41).await;
+}
+
+/// The snapshot that the fixture in blocks keeps. It has the batch `history` alone.
+const KEPT: u64 = 3;
+
+/// In that fixture patient `p` is a woman if `p` is even, and has visits on the first `1 + p % 5` even days.
+async fn assert_patients(cluster: &Cluster, snapshot: Option<u64>, patients: i64) {
+    let researcher = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+    let sql = "SELECT COUNT(*), SUM(days), SUM(visits)
+        FROM (SELECT patient_id, MAX(day) - MIN(day) AS days, COUNT(*) AS visits FROM visits GROUP BY 1) AS spans
+        WHERE patient_id IN (SELECT patient_id FROM people WHERE is_female)";
+    let total = |of: fn(i64) -> i64| Datum::Integer((0..patients).step_by(2).map(of).sum());
+    let answer = query::run(&researcher, sql, snapshot, drop).await.unwrap();
+    let texts = |row: &[Datum]| row.iter().map(Datum::to_string).collect::<Vec<_>>();
+    let expected = [total(|_| 1), total(|p| 2 * (p % 5)), total(|p| 1 + p % 5)];
+    assert_eq!(texts(&answer.rows.rows[0]), texts(&expected));
+}
+
+/// Its network file declares a capacity. It was packed after `history` (patients 0 to 39), and `night` (40 to 49)
+/// kept the blocks. The hold lasts for a century.
+#[tokio::test]
+async fn a_network_in_blocks_merges_anew_by_itself_and_loses_nothing() {
+    let path = Fixture::path().with_file_name("records-1-manifest-1-in-blocks.json");
+    let fixture: Fixture = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    let cluster = fixture.start().await;
+    assert_patients(&cluster, None, 50).await;
+    for party in 0..PARTIES {
+        eventually(async || !cluster.newest(party).await.manifest.sizes.has_spare_rows()).await;
+    }
+    assert_patients(&cluster, None, 50).await;
+    assert!(cluster.log(0).await[KEPT as usize - 1].manifest.sizes.has_spare_rows());
+    assert_patients(&cluster, Some(KEPT), 40).await;
+    assert!(fixture.receipts.iter().all(|receipt| receipt.is_signed_in(&cluster.network)));
+
+    // With this capacity, a withdrawal used to be followed by the opening of a bit, and by packing.
+    withdraw(&cluster.hospitals[&2], "night").await.unwrap();
+    let sizes = cluster.newest(0).await.manifest.sizes;
+    assert_eq!((sizes.packing, sizes.has_spare_rows()), (Packing::Complete, false));
+    assert_patients(&cluster, None, 40).await;
+    assert_patients(&cluster, Some(KEPT), 40).await;
 }
 
 #[tokio::test]

@@ -10,13 +10,12 @@ use tokio::sync::Notify;
 use trefoil_client::query::{self, QueryError};
 use trefoil_client::synth::{Population, SCHEMA};
 use trefoil_client::upload::{Workspace, upload};
-use trefoil_schema::{Capacity, Datum, Packing};
+use trefoil_schema::Datum;
 use trefoil_wire::Policy;
 
 use self::transcript::{Recorder, Transcript};
 use super::message::Message;
 use super::tapped::Tapped;
-use crate::ledger::tests::blocks::await_packing;
 
 /// What a hospital's rows are like.
 #[derive(Clone, Copy)]
@@ -44,7 +43,6 @@ struct Run {
     policy: Policy,
     fault: Fault,
     queries: Vec<PathBuf>,
-    capacities: Vec<Capacity>,
 }
 
 impl Run {
@@ -76,10 +74,8 @@ impl Run {
 
     /// A transcript of each upload and each query, and what the researcher got.
     async fn record(&self) -> (Vec<(String, Transcript)>, Vec<String>) {
-        let (network, folder) = (
-            Tapped::start_with(SCHEMA, self.policy.clone(), &self.capacities).await,
-            tempfile::tempdir().unwrap(),
-        );
+        let (network, folder) =
+            (Tapped::start(SCHEMA, self.policy.clone()).await, tempfile::tempdir().unwrap());
         let (mut transcripts, mut answers) = (Vec::new(), Vec::new());
         for hospital in [1, 2] {
             let write = |(number, table): (usize, &trefoil_schema::Table)| {
@@ -90,11 +86,6 @@ impl Run {
             let files: Vec<_> = network.cluster.schema.tables.iter().enumerate().map(write).collect();
             let workspace = Workspace::new(network.cluster.work_folder());
             let uploading = upload(&network.cluster.hospitals[&hospital], "first", &files, &workspace, drop);
-            let uploading = async {
-                let acknowledged = uploading.await;
-                await_packing(&network.cluster, Packing::Complete).await;
-                acknowledged
-            };
             let fault = if self.fault == Fault::Cut { Fault::Break } else { self.fault };
             let (acknowledged, transcript) = watched(&network, fault, uploading).await;
             acknowledged.unwrap();
@@ -168,14 +159,7 @@ async fn compare(one: Run, other: Run) -> Option<String> {
 }
 
 async fn assert_equal_traffic(rows: [usize; 3], policy: Policy, fault: Fault, queries: &[PathBuf]) {
-    let run = |data| Run {
-        data,
-        rows,
-        policy: policy.clone(),
-        fault,
-        queries: queries.to_vec(),
-        capacities: Vec::new(),
-    };
+    let run = |data| Run { data, rows, policy: policy.clone(), fault, queries: queries.to_vec() };
     assert_eq!(compare(run(Data::Lifelike), run(Data::OnePatient)).await, None);
 }
 
@@ -185,32 +169,12 @@ async fn the_workload_makes_the_same_traffic_on_other_data() {
     assert_equal_traffic([16, 96, 16], Policy::Open, Fault::Break, &queries).await;
 }
 
-/// The first upload is packed, and the second keeps the blocks. One network needs far more of them than the other.
-#[tokio::test(flavor = "multi_thread")]
-async fn blocks_make_the_same_traffic_on_other_data() {
-    let run = |data| Run {
-        data,
-        rows: [16, 96, 16],
-        policy: Policy::Open,
-        fault: Fault::Break,
-        queries: workload(&["queries/cohort"]),
-        capacities: vec![Capacity { key: "patient_id".into(), block: 4, percent: 110, measured_at: 0 }],
-    };
-    assert_eq!(compare(run(Data::Lifelike), run(Data::OnePatient)).await, None);
-}
-
 /// The leak is a hospital that pads less, and so gives away how many rows it has.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_size_that_follows_the_data_is_noticed() {
     let queries = workload(&["queries/cohort"])[..1].to_vec();
-    let run = |data, rows| Run {
-        data,
-        rows,
-        policy: Policy::Open,
-        fault: Fault::None,
-        queries: queries.clone(),
-        capacities: Vec::new(),
-    };
+    let run =
+        |data, rows| Run { data, rows, policy: Policy::Open, fault: Fault::None, queries: queries.clone() };
     assert!(compare(run(Data::Lifelike, [16, 96, 16]), run(Data::OnePatient, [16, 80, 16])).await.is_some());
 }
 

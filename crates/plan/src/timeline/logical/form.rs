@@ -204,8 +204,6 @@ pub enum Definition {
 pub struct Storage {
     pub is_key_nullable: bool,
     pub is_date_nullable: bool,
-    /// Whether each key has whole blocks of rows, so that work at its first row is cheap.
-    pub has_blocks: bool,
     /// The plane that marks the first row of each key.
     pub first_of_key: usize,
     /// The timeline's rows, with its padding.
@@ -228,8 +226,6 @@ pub struct Form {
     pub is_key_nullable: bool,
     /// Whether the date can be NULL.
     pub is_date_nullable: bool,
-    /// See [`Storage::has_blocks`].
-    pub has_blocks: bool,
     date_type: Option<Type>,
     tables: BTreeMap<usize, (TagRange, usize)>,
 }
@@ -237,7 +233,7 @@ pub struct Form {
 impl Form {
     /// An empty form, whose columns are numbered from `ids`.
     pub fn new(ids: ColumnIds, storage: Storage) -> Form {
-        let Storage { is_key_nullable, is_date_nullable, has_blocks, first_of_key, rows, tables } = storage;
+        let Storage { is_key_nullable, is_date_nullable, first_of_key, rows, tables } = storage;
         let (ranges, signatures, picks, folds, columns, definitions, date_type) = Default::default();
         let mut form = Form {
             ids,
@@ -249,7 +245,6 @@ impl Form {
             definitions,
             is_key_nullable,
             is_date_nullable,
-            has_blocks,
             date_type,
             tables,
         };

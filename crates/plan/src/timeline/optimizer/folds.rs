@@ -11,7 +11,6 @@ use trefoil_sql::{Comparison, Scalar, Type};
 use super::layers::FEW_CASES;
 use super::{Optimizer, sorted, windows};
 use crate::timeline::logical::form::{Band, Definition, Fold, Kind, Row, Select};
-use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::{is_true, not_null, replaced, rises_with};
 use crate::timeline::physical::{BandScan, NodeId, Operator, Runs, Scan};
@@ -212,10 +211,7 @@ pub fn scan_of(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>
     let is_single = o.form.is_pick(source);
     let takes_nearest = is_single && !is_by_date && matches!(kind, Kind::First | Kind::Last);
     // If the target lies before all the rows that the source is the first of, the nearest of those is the source.
-    // A fold over blocks takes the first of them wherever the target is.
-    let is_by_blocks = o.form.has_blocks && o.path == AccessPath::Timeline;
-    let is_before =
-        own.is_empty() && (is_by_blocks || o.memo.emitted.whole().precedes(window.target, window.source));
+    let is_before = own.is_empty() && o.memo.emitted.whole().precedes(window.target, window.source);
     let sources = match o.form.range(source).candidates.clone() {
         Some(all) if takes_nearest && is_before && !all.is_last => o.filter(all.row, &all.filter)?,
         _ => rows.valid.expect("a filter has a node"),

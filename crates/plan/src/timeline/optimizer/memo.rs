@@ -83,7 +83,6 @@ impl<'a> Memo<'a> {
         Storage {
             is_key_nullable,
             is_date_nullable,
-            has_blocks: self.scratch.sizes.table_groups[self.table_group()].block > 1,
             first_of_key: layout.first_of_key.expect("a timeline has a key"),
             rows: timeline.keys.shape.rows(),
             tables: layout.tables.iter().map(|member| place(member.table)).collect(),

@@ -8,7 +8,7 @@ use trefoil_ingest::Projection;
 use trefoil_operators::dated::{self, Interval, TagRange, Timeline};
 use trefoil_operators::segments::Segments;
 use trefoil_operators::{Table, Value};
-use trefoil_schema::{Column, DerivedColumn, Domain, Encoding};
+use trefoil_schema::{Column, Domain, Encoding};
 use trefoil_sql::{Scalar, Type};
 
 use super::{Cut, Expression, Node, NodeId, Nodes, Operator, Plan, Runs};
@@ -109,7 +109,7 @@ impl Emitter<'_, '_> {
             Operator::Column { table, column, ty } => {
                 self.stored(path, &self.lowering.schema.tables[table].columns[column], (table, column), ty)
             }
-            Operator::Flag(plane) => Value::boolean(self.stored_flag(path, plane)),
+            Operator::Flag(plane) => Value::boolean(self.plane(path, plane)),
             Operator::Parameter(number) => {
                 let shape = self.timeline(path).keys.shape;
                 in_every_row(&mut self.lowering.circuit, &self.emitted.parameters[number], shape)
@@ -241,28 +241,6 @@ impl Emitter<'_, '_> {
     ) -> Value {
         let field = &self.lowering.schema.table_layout(table).columns[number];
         Value::stored(column, field, ty, |plane| self.plane(path, plane))
-    }
-
-    /// A plane, in the form in which gates on it cost least.
-    fn stored_flag(&mut self, path: AccessPath, plane: usize) -> Wire {
-        let (wire, keys) = (self.plane(path, plane), self.timeline(path).keys);
-        let layout = &self.lowering.schema.table_groups[self.emitted.table_group].layout;
-        let is_of_key = |(derived, own)| own == plane && matches!(derived, DerivedColumn::HasRow { .. });
-        match keys.blocks(&mut self.lowering.circuit) {
-            Some(_) if layout.first_of_key == Some(plane) => keys.first,
-            Some(blocks) if layout.derived_planes().any(is_of_key) => {
-                blocks.shared(&mut self.lowering.circuit, wire)
-            }
-            _ => wire,
-        }
-    }
-
-    /// Whether a column of the table is the key as it is stored.
-    pub(super) fn has_stored_key(&mut self, table: &Table) -> bool {
-        let key = self.lowering.schema.table_groups[self.emitted.table_group].layout.key.as_ref();
-        let lowest =
-            key.and_then(|key| key.sort_planes().next()).map(|plane| self.plane(AccessPath::Timeline, plane));
-        lowest.is_some_and(|lowest| table.wires().contains(&lowest))
     }
 
     fn plane(&mut self, path: AccessPath, plane: usize) -> Wire {

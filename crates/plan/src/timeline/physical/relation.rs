@@ -16,8 +16,7 @@ impl Emitter<'_, '_> {
                 let shape = self.timeline(self.nodes[*valid].path).keys.shape;
                 let valid = self.flag(*valid)?;
                 let columns = columns.iter().map(|&(id, node)| Ok((id, self.value(node)?)));
-                let table = Table { shape, valid, columns: columns.collect::<Planned<_>>()? };
-                self.thinned(table)
+                Table { shape, valid, columns: columns.collect::<Planned<_>>()? }
             }
             Relation::Empty(columns) => Table::literal(&mut self.lowering.circuit, columns, &[]),
             Relation::Append(inputs) => {
@@ -44,19 +43,6 @@ impl Emitter<'_, '_> {
                 table
             }
         })
-    }
-
-    /// A table of keys has one row for each block. But one that has the key itself stays where it is, since it is
-    /// known there to be in the key's order.
-    fn thinned(&mut self, table: Table) -> Table {
-        if self.has_stored_key(&table) {
-            return table;
-        }
-        let thinned = table.thinned(&mut self.lowering.circuit);
-        if let Some(&flagged) = self.emitted.flagged_keys.get(&table.valid) {
-            self.emitted.flagged_keys.insert(thinned.valid, flagged);
-        }
-        thinned
     }
 
     fn aggregate(&mut self, table: Table, max_rows: usize, totals: &Totals) -> Table {
