@@ -5,6 +5,7 @@
 //! 2. The parties do not trust that. They run [`check_graph`] on the shares, and open one bit.
 //! 3. They run [`merge_graph`] on the batches that passed and the old timeline, and store the result.
 //!    Whatever was encoded under an earlier version of the schema is converted on the way.
+//!    If the batches are many, [`part_graph`] first makes them fewer.
 //!
 //! All these graphs depend only on schemas and on padded row counts. [`Timeline`] is what they should
 //! arrive at, made in the clear, for tests.
@@ -24,7 +25,7 @@ mod stored;
 pub use batch::{Batch, BatchBuilder, Violation, rows_in};
 pub use check::check_graph;
 pub use convert::Source;
-pub use merge::{Merge, Origin, merge_graph};
+pub use merge::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, merge_graph, next_part, part_graph};
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};
 pub use projection::Projection;

@@ -12,6 +12,12 @@ use crate::derived::derive;
 use crate::stored::sort_planes;
 use crate::{projection, secondary_indexes};
 
+/// The most batches that one job merges. Its plan names every plane of each.
+pub const BATCHES_PER_JOB: usize = 128;
+
+/// The most that are left for the last job of a merge anew. They differ widely in size, which makes a plan larger still.
+pub const BATCHES_IN_LAST_JOB: usize = 24;
+
 /// A compiled merge.
 pub struct Merge {
     /// It reads the datasets of the old snapshot and then those of each batch, numbered through.
@@ -38,22 +44,46 @@ pub enum Origin {
 ///
 /// To withdraw a batch, merge all the others into [`Sizes::empty`].
 pub fn merge_graph(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) -> Merge {
-    let sources = || [old].into_iter().chain(batches.iter().copied());
+    compile(schema, Some(old), batches)
+}
+
+/// Merges batches into a *part*: their rows in order, with nothing derived. A later job takes it like one batch.
+/// The graph numbers the datasets from the first batch on.
+pub fn part_graph(schema: &Schema, batches: &[Source<'_>]) -> Merge {
+    compile(schema, None, batches)
+}
+
+/// Takes out the batches that are to become a part first, if there are more than `most`. They are the smallest, and no
+/// more than need be, so that few rows pass through more than one job.
+pub fn next_part<T>(batches: &mut Vec<T>, most: usize, rows: impl Fn(&T) -> usize) -> Option<Vec<T>> {
+    let surplus = batches.len().checked_sub(most).filter(|&surplus| surplus > 0)?;
+    batches.sort_by_key(rows);
+    Some(batches.drain(..BATCHES_PER_JOB.min(surplus + 1)).collect())
+}
+
+/// Without `old` timelines, it makes a part.
+fn compile(schema: &Schema, old: Option<Source<'_>>, batches: &[Source<'_>]) -> Merge {
+    let sources = || old.into_iter().chain(batches.iter().copied());
     let rows_of = |table: &Table| sources().map(|source| source.rows_of(&table.name)).sum();
     let mut sizes = Sizes::new(schema, schema.tables.iter().map(rows_of).collect());
+    if old.is_none() {
+        sizes = sizes.without_derived_structures();
+    }
     let (mut c, mut outputs, mut origins) = (Circuit::new(), Vec::new(), Vec::new());
     // A shuffle's seeds come from the salts of what the job reads, and a hospital chose those of its batch.
     c.shuffles = if batches.is_empty() { Shuffles::WhereCheaper } else { Shuffles::Never };
     for (number, TableGroup { layout, .. }) in schema.table_groups.iter().enumerate() {
         let extent = sizes.table_groups[number];
-        let is_unchanged = |&earlier: &usize| {
+        let unchanged = old.and_then(|old| {
+            let earlier = old.group_encoded_like(schema, layout)?;
             let was = old.sizes.table_groups[earlier];
-            (was.rows, was.block) == (extent.rows, extent.block)
-                && old.schema.table_groups[earlier].layout == *layout
-        };
+            let is_same = (was.rows, was.block) == (extent.rows, extent.block)
+                && old.schema.table_groups[earlier].layout == *layout;
+            is_same.then_some((old, earlier))
+        });
         if extent.rows == 0 {
             origins.push(Origin::Empty);
-        } else if let Some(earlier) = old.group_encoded_like(schema, layout).filter(is_unchanged) {
+        } else if let Some((old, earlier)) = unchanged {
             sizes.take_over(layout, number, old.sizes, earlier);
             origins.push(Origin::Unchanged(earlier));
         } else {
@@ -63,7 +93,12 @@ pub fn merge_graph(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) -> 
                 first_dataset += source.schema.table_groups.len();
             }
             origins.push(Origin::Output(outputs.len()));
-            outputs.push(dataset(&mut c, schema, &sizes, number, &runs));
+            let (shape, mut planes) = dataset(&mut c, schema, &sizes, number, &runs);
+            if old.is_none() {
+                // What no output needs is not computed.
+                planes.truncate(layout.batch_planes);
+            }
+            outputs.push((shape, planes));
         }
     }
     Merge { graph: c.finish(&outputs), sizes, origins }

@@ -1,11 +1,14 @@
 //! Making the next snapshot: what each party checks, computes and signs for itself.
+//!
+//! A merge of many batches takes several jobs, one after another, so that no plan grows with the years. All but the last
+//! store *parts* in the merge's folder. No snapshot lists those, so they go when that folder is swept.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_ingest::{Merge, Origin, Source};
+use trefoil_ingest::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, Source};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
 use trefoil_schema::Extent;
 use trefoil_store::upload::Failure;
@@ -28,11 +31,23 @@ pub(crate) struct MergeCommand {
     pub(crate) anew: bool,
     pub(super) time_s: u64,
     pub(super) nonce: u64,
+    /// In all but the merge's first job: the label of the job before, and the commitments to its part.
+    pub(super) after: Option<(Digest, AllCommitments)>,
 }
 
 impl MergeCommand {
     fn label(&self) -> Digest {
         Digest::of("trefoil merge", self)
+    }
+
+    /// The same for all jobs of one merge.
+    fn first_label(&self) -> Digest {
+        Self { after: None, ..self.clone() }.label()
+    }
+
+    /// The order for the next job, once this one has stored a part with these commitments.
+    pub(super) fn followed_up(&self, commitments: AllCommitments) -> Self {
+        Self { after: Some((self.label(), commitments)), ..self.clone() }
     }
 
     /// Whether it is for an entry that only takes the number after `parent`.
@@ -43,13 +58,17 @@ impl MergeCommand {
     pub(super) fn folder(&self) -> Folder {
         // From the label, so that orders have folders of their own. A cheating proposer could search for two
         // that collide in 64 bits, which is why custody goes by folder and not by label.
-        Folder::Timelines { snapshot: self.parent.number.saturating_add(1), nonce: nonce_of(&self.label()) }
+        let nonce = u64::from_le_bytes(*self.first_label().0.first_chunk().expect("a digest is long enough"));
+        Folder::Timelines { snapshot: self.parent.number.saturating_add(1), nonce }
+    }
+
+    fn job_name(&self) -> JobName {
+        (self.folder(), self.label())
     }
 }
 
-fn nonce_of(label: &Digest) -> u64 {
-    u64::from_le_bytes(*label.0.first_chunk().expect("a digest is long enough"))
-}
+/// One job of a merge: the folder that it writes to, and its label.
+pub(super) type JobName = (Folder, Digest);
 
 /// For each new timeline and each of its chunks, the commitments to one party's two shares.
 pub(crate) type OwnCommitments = Vec<Vec<[Commitment; 2]>>;
@@ -66,6 +85,15 @@ pub(super) struct Draft {
     own: OwnCommitments,
     /// Whether it was made without the timelines, which it lists as they were. They may be lost.
     changes_no_row: bool,
+    /// If there is any, the snapshot's manifest is only that of a part, and must never be signed.
+    remainder: Option<Remainder>,
+}
+
+/// What a merge has yet to read, besides its latest part.
+struct Remainder {
+    /// The label of its first job.
+    merge: Digest,
+    sources: Sources,
 }
 
 impl Draft {
@@ -86,21 +114,42 @@ impl Draft {
     }
 }
 
-/// What a merge reads: the old timelines and then the batches, each with the schema that it is encoded under.
-struct Sources(Vec<(Manifest, Arc<RecordedSchema>)>);
+/// Stored rows, and the schema that they are encoded under.
+type Input = (Arc<Manifest>, Arc<RecordedSchema>);
+
+/// What a merge reads.
+#[derive(Clone)]
+struct Sources {
+    /// The old timelines. A job that makes a part has none.
+    old: Option<Input>,
+    batches: Vec<Input>,
+    /// How many batches the last job may have.
+    most: usize,
+}
 
 impl Sources {
+    /// What the next job reads, and what it leaves to later ones.
+    fn split(mut self) -> (Sources, Option<Sources>) {
+        match trefoil_ingest::next_part(&mut self.batches, self.most, |(manifest, _)| manifest.rows()) {
+            Some(batches) => (Sources { old: None, batches, most: BATCHES_PER_JOB }, Some(self)),
+            None => (self, None),
+        }
+    }
+
     fn merge_into(&self, target: &RecordedSchema) -> Merge {
-        let sources = self.0.iter();
-        let sources: Vec<Source> = sources
-            .map(|(manifest, it)| Source { schema: &it.version.schema, sizes: &manifest.sizes })
-            .collect();
-        trefoil_ingest::merge_graph(&target.version.schema, sources[0], &sources[1..])
+        fn source((manifest, recorded): &Input) -> Source<'_> {
+            Source { schema: &recorded.version.schema, sizes: &manifest.sizes }
+        }
+        let (schema, batches) = (&target.version.schema, Vec::from_iter(self.batches.iter().map(source)));
+        match &self.old {
+            Some(old) => trefoil_ingest::merge_graph(schema, source(old), &batches),
+            None => trefoil_ingest::part_graph(schema, &batches),
+        }
     }
 
     /// In the order in which the merge numbers them.
     fn datasets(&self) -> Vec<Dataset> {
-        self.0.iter().flat_map(|(manifest, _)| manifest.datasets.iter().cloned()).collect()
+        self.old.iter().chain(&self.batches).flat_map(|(manifest, _)| manifest.datasets.clone()).collect()
     }
 }
 
@@ -123,13 +172,13 @@ impl Ledger {
         order: MergeCommand,
         round: u64,
     ) -> Result<Option<OwnCommitments>, Failure> {
-        let draft = self.merges.poll(order.label(), round, self.clone().merge(order)).await?;
+        let draft = self.merges.poll(order.job_name(), round, self.clone().merge(order)).await?;
         Ok(draft.map(|draft| draft.own.clone()))
     }
 
     /// Whether a merge that the proposer has lately asked about writes to `folder`, or has written to it.
     pub(super) fn is_merging_into(&self, folder: Folder) -> bool {
-        matches!(folder, Folder::Timelines { nonce, .. } if self.merges.any(|label| nonce_of(label) == nonce))
+        self.merges.any(|name| name.0 == folder)
     }
 
     async fn merge(self: Arc<Self>, order: MergeCommand) -> Result<Arc<Draft>, Failure> {
@@ -146,10 +195,16 @@ impl Ledger {
                 table_groups: vec![],
                 own: vec![],
                 changes_no_row,
+                remainder: None,
             }));
         }
         let schema = self.schema_for(&order, &parent).await?;
-        let (sources, target) = (self.sources(&parent, &change, &schema, order.anew).await?, schema.clone());
+        let sources = match &order.after {
+            None => self.sources(&parent, &change, &schema, order.anew).await?,
+            Some((label, commitments)) => self.sources_after(&order, label, commitments)?,
+        };
+        let ((sources, rest), target) = (sources.split(), schema.clone());
+        let remainder = rest.map(|sources| Remainder { merge: order.first_label(), sources });
         let datasets = sources.datasets();
         if !self.restore(&datasets).await? {
             return Err(Failure::Unavailable("some shares that the merge reads are lost".into()));
@@ -174,7 +229,29 @@ impl Ledger {
         };
         let manifest = Manifest::new(schema.id, merge.sizes, timelines);
         let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, manifest };
-        Ok(Arc::new(Draft { snapshot, schema, table_groups, own, changes_no_row }))
+        Ok(Arc::new(Draft { snapshot, schema, table_groups, own, changes_no_row, remainder }))
+    }
+
+    /// What is left to merge after the job with this label, if this party has itself made that part for that merge.
+    fn sources_after(
+        &self,
+        order: &MergeCommand,
+        label: &Digest,
+        commitments: &AllCommitments,
+    ) -> Result<Sources, Failure> {
+        let unknown =
+            || Failure::Unavailable("a merge was to go on from a part that was not made here".into());
+        let draft = self.merges.result(&(order.folder(), *label)).ok_or_else(unknown)?;
+        let remainder = draft.remainder.as_ref().filter(|it| it.merge == order.first_label());
+        let mut sources = remainder.ok_or_else(unknown)?.sources.clone();
+        let part = draft.complete(self.party, commitments.clone()).ok_or_else(unknown)?;
+        sources.batches.push((part.manifest.into(), draft.schema.clone()));
+        Ok(sources)
+    }
+
+    /// Whether the job of this order has ended here, and has made only a part.
+    pub(super) fn has_made_part(&self, order: &MergeCommand) -> bool {
+        self.merges.result(&order.job_name()).is_some_and(|draft| draft.remainder.is_some())
     }
 
     /// The schema that an order names, if this party has arrived at the same from its own log and network file.
@@ -231,12 +308,13 @@ impl Ledger {
         target: &Arc<RecordedSchema>,
         anew: bool,
     ) -> Result<Sources, Failure> {
-        let mut manifests = vec![parent.manifest.clone()];
+        let (mut manifests, mut most) = (vec![parent.manifest.clone()], BATCHES_PER_JOB);
         if anew || !change.withdrawn.is_empty() {
             let history = self.log.history();
             let kept = history.live_batches().filter(|batch| !change.withdrawn.contains(&batch.name));
             manifests =
                 [Manifest::empty(target)].into_iter().chain(kept.map(|it| it.manifest.clone())).collect();
+            most = BATCHES_IN_LAST_JOB;
         }
         for batch in &change.added {
             self.schema_of_batch(batch).await?;
@@ -250,9 +328,9 @@ impl Ledger {
                 Entry::Occupied(known) => known.get().clone(),
                 Entry::Vacant(new) => new.insert(self.schema_of(&manifest).await?).clone(),
             };
-            sources.push((manifest, schema));
+            sources.push((manifest.into(), schema));
         }
-        Ok(Sources(sources))
+        Ok(Sources { old: Some(sources.remove(0)), batches: sources, most })
     }
 
     /// The snapshot of a merge that has ended here, once this party holds all of it durably.
@@ -262,8 +340,8 @@ impl Ledger {
         commitments: AllCommitments,
     ) -> Result<Snapshot, Failure> {
         let unavailable = |why: &str| Failure::Unavailable(why.into());
-        let draft =
-            self.merges.result(&order.label()).ok_or_else(|| unavailable("that merge has not ended here"))?;
+        let draft = self.merges.result(&order.job_name()).filter(|draft| draft.remainder.is_none());
+        let draft = draft.ok_or_else(|| unavailable("that merge has not ended here"))?;
         let snapshot = draft.complete(self.party, commitments);
         let snapshot =
             snapshot.ok_or_else(|| unavailable("the proposal lists other shares than were merged here"))?;
@@ -298,7 +376,7 @@ impl Ledger {
     /// Whether a merge has ended here, and some of what it stored is gone. Nothing can fetch that again, since no
     /// signed snapshot lists it.
     pub(super) async fn has_lost_draft(&self, order: &MergeCommand) -> Result<bool, Failure> {
-        let Some(draft) = self.merges.result(&order.label()) else { return Ok(false) };
+        let Some(draft) = self.merges.result(&order.job_name()) else { return Ok(false) };
         let present = self.parts.shares.list(order.folder()).await?;
         Ok(draft.own.iter().flatten().flatten().any(|commitment| !present.contains(commitment)))
     }
@@ -307,7 +385,7 @@ impl Ledger {
     /// is taken, since a signature cannot be called back.
     pub(super) async fn abandon(&self, order: &MergeCommand) -> Result<(), Failure> {
         self.parts.jobs.end_merges(|folder| folder == order.folder());
-        self.merges.stop(&order.label());
+        self.merges.stop_all(|name| name.0 == order.folder());
         Ok(self.discard(order.folder()).await?)
     }
 }
@@ -335,8 +413,14 @@ mod tests {
         for party in 0..3 {
             let snapshot = Snapshot { manifest: Manifest::empty(&schema), ..Snapshot::default() };
             let own = vec![vec![shares_of(party).map(|share| chunk[share])]];
-            let draft =
-                Draft { snapshot, schema: schema.clone(), table_groups: vec![0], own, changes_no_row: false };
+            let draft = Draft {
+                snapshot,
+                schema: schema.clone(),
+                table_groups: vec![0],
+                own,
+                changes_no_row: false,
+                remainder: None,
+            };
             assert_eq!(
                 draft.complete(party, vec![vec![chunk]]).unwrap().manifest.datasets[0].chunks,
                 [chunk]

@@ -93,7 +93,7 @@ pub struct Ledger {
     intake: Intake,
     checks: Running<check::BitShares>,
     verdicts: Running<()>,
-    merges: Running<Arc<merge::Draft>>,
+    merges: Running<Arc<merge::Draft>, merge::JobName>,
     custodian: custody::Custodian,
     empty_entries: empty_entry::EmptyEntries,
     /// The reading of the newest timelines, before the ones that they replace are deleted.

@@ -35,8 +35,8 @@ const LONGEST_LULL: Duration = Duration::from_secs(10);
 const SILENCE: Duration = Duration::from_secs(5);
 /// No further batch is gathered once their descriptions take this much, so that all three parties will sign the entry.
 const BATCH_BYTES_PER_MERGE: usize = 1 << 20;
-/// Keeps a merge's plan small.
-const PENDING_CHANGES_PER_MERGE: usize = 128;
+/// So that an upload's merge is one job.
+const PENDING_CHANGES_PER_MERGE: usize = trefoil_ingest::BATCHES_PER_JOB;
 /// A withdrawal takes only a name there, and those of lost batches have to go together.
 const WITHDRAWALS_PER_MERGE: usize = 1024;
 /// How often a check or a merge is tried before its hospitals are told to come back later.
@@ -138,7 +138,8 @@ impl Ledger {
 
     /// One try, and after a failure a look at whether the same order is worth another.
     async fn try_order(self: &Arc<Self>, order: &MergeCommand, is_empty: bool) -> Result<Ending, Failure> {
-        let failure = match self.commit(order).await {
+        let mut last_job = order.clone();
+        let failure = match self.commit(&mut last_job).await {
             Err(failure @ Failure::Unavailable(_)) if !is_empty => failure,
             ending => return ending.map(|()| Ending::Committed),
         };
@@ -152,7 +153,7 @@ impl Ledger {
         } else if self.empty_entries.is_wanted(order.parent.number + 1) {
             Ok(Ending::Spoiled(failure))
         } else {
-            self.lost_draft(order).await.map(Ending::Spoiled).ok_or(failure)
+            self.lost_draft(&last_job).await.map(Ending::Spoiled).ok_or(failure)
         }
     }
 
@@ -209,7 +210,15 @@ impl Ledger {
                 (pending_changes, schema, false)
             }
         };
-        MergeCommand { parent, pending_changes, schema, anew, time_s: now_s(), nonce: random_number() }
+        MergeCommand {
+            parent,
+            pending_changes,
+            schema,
+            anew,
+            time_s: now_s(),
+            nonce: random_number(),
+            after: None,
+        }
     }
 
     /// Waits until both other parties' network files ask for the `next` version too, which may be never.
@@ -295,17 +304,24 @@ impl Ledger {
         !withdrawn.is_empty() && !self.batches_lost_anywhere().await.is_subset(&withdrawn)
     }
 
-    /// One try at the merge and at both phases of the commit.
-    async fn commit(self: &Arc<Self>, order: &MergeCommand) -> Result<(), Failure> {
+    /// One try at the merge and at both phases of the commit. It leaves `order` at the last job that was begun.
+    async fn commit(self: &Arc<Self>, order: &mut MergeCommand) -> Result<(), Failure> {
         if self.log.history().head() != order.parent {
             // An earlier try, or an earlier coordinator, got further than it knew.
             return Ok(());
         }
-        self.parts.term.write(&[(ORDER_KEY, Some(&encode(order)))]).await?;
-        let own = self.poll_all(&Request::Merge { order: order.clone(), round: random_number() }).await?;
-        let commitments = assemble(&own).ok_or_else(|| {
-            Failure::Unavailable("two holders of a share have merged different things".into())
-        })?;
+        self.parts.term.write(&[(ORDER_KEY, Some(&encode(&*order)))]).await?;
+        let round = random_number();
+        let commitments = loop {
+            let own = self.poll_all(&Request::Merge { order: order.clone(), round }).await?;
+            let commitments = assemble(&own).ok_or_else(|| {
+                Failure::Unavailable("two holders of a share have merged different things".into())
+            })?;
+            if !self.has_made_part(order) {
+                break commitments;
+            }
+            *order = order.followed_up(commitments);
+        };
         let request = Request::Sign { order: order.clone(), commitments: commitments.clone() };
         let [first, second] = self.peers();
         let signatures = try_join(self.ask(first, &request), self.ask(second, &request));

@@ -1,6 +1,7 @@
 //! Long work that is asked for again and again, and done once.
 
 use std::collections::HashMap;
+use std::hash::Hash;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -41,22 +42,22 @@ impl<T> Drop for Slot<T> {
 }
 
 /// Pieces of work by name. They outlive the connections that ask for them.
-pub(super) struct Running<T>(Mutex<HashMap<Digest, Slot<T>>>);
+pub(super) struct Running<T, Name = Digest>(Mutex<HashMap<Name, Slot<T>>>);
 
-impl<T> Default for Running<T> {
+impl<T, Name> Default for Running<T, Name> {
     fn default() -> Self {
         Self(Mutex::default())
     }
 }
 
-impl<T: Clone + Send + Sync + 'static> Running<T> {
+impl<T: Clone + Send + Sync + 'static, Name: Eq + Hash> Running<T, Name> {
     /// Begins `work` unless it is under way, and waits a moment for its end.
     ///
     /// Work that ended in another `round` is begun again, even if it went well here: it failed at
     /// another party, which cannot run it alone.
     pub(super) async fn poll(
         &self,
-        name: Digest,
+        name: Name,
         round: u64,
         work: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<Option<T>, Failure> {
@@ -70,7 +71,7 @@ impl<T: Clone + Send + Sync + 'static> Running<T> {
 
     fn join(
         &self,
-        name: Digest,
+        name: Name,
         round: u64,
         work: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> watch::Receiver<Ending<T>> {
@@ -88,18 +89,23 @@ impl<T: Clone + Send + Sync + 'static> Running<T> {
     }
 
     /// The result of work that has ended well.
-    pub(super) fn result(&self, name: &Digest) -> Option<T> {
+    pub(super) fn result(&self, name: &Name) -> Option<T> {
         self.0.lock().get(name)?.ending.borrow().clone()?.ok()
     }
 
     /// Whether any work that is under way, or has ended, has such a name.
-    pub(super) fn any(&self, is_wanted: impl Fn(&Digest) -> bool) -> bool {
+    pub(super) fn any(&self, is_wanted: impl Fn(&Name) -> bool) -> bool {
         self.0.lock().keys().any(is_wanted)
     }
 
     /// Stops and forgets one piece of work. Returns whether there was one.
-    pub(super) fn stop(&self, name: &Digest) -> bool {
+    pub(super) fn stop(&self, name: &Name) -> bool {
         self.0.lock().remove(name).is_some()
+    }
+
+    /// Stops and forgets the work with such names.
+    pub(super) fn stop_all(&self, is_over: impl Fn(&Name) -> bool) {
+        self.0.lock().retain(|name, _| !is_over(name));
     }
 
     pub(super) fn stop_neglected(&self) {

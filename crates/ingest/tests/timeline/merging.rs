@@ -4,10 +4,10 @@ use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_ingest::{
-    Batch, BatchBuilder, Merge, Origin, Projection, Source, Timeline, derived_plane, merge_graph,
-    with_derived,
+    BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Batch, BatchBuilder, Merge, Origin, Projection, Source, Timeline,
+    derived_plane, merge_graph, next_part, part_graph, with_derived,
 };
-use trefoil_schema::{ProjectionLayout, Schema, Sizes};
+use trefoil_schema::{Extent, ProjectionLayout, Schema, Sizes};
 
 use crate::decode::{self, Row};
 use crate::{HOSPITALS, Tables, random_batch, schemas};
@@ -157,6 +157,54 @@ fn any_merge_takes_out_the_spare_rows_of_an_earlier_release() {
             assert!(!snapshot.sizes.has_spare_rows());
             snapshot.assert_holds(expected);
         }
+    }
+}
+
+/// Merges batches into a part, and gives that the form of a batch.
+fn part_of(schema: &Schema, mut batches: Vec<Batch>) -> Batch {
+    let sources: Vec<Source> = batches.iter().map(|batch| Source { schema, sizes: &batch.sizes }).collect();
+    let Merge { graph, sizes, origins } = part_graph(schema, &sources);
+    let raw: Vec<_> = batches.iter().flat_map(|batch| &batch.planes).collect();
+    let outputs = evaluate(&graph, |dataset, plane, chunk| raw[dataset][chunk][plane].clone());
+    let chunks = |(origin, extent): (&Origin, &Extent)| {
+        let Origin::Output(number) = *origin else { return Vec::new() };
+        let chunk =
+            |at| outputs[number].iter().map(|plane| plane.slice(at * extent.len, extent.len)).collect();
+        (0..extent.chunks).map(chunk).collect()
+    };
+    let mut part = batches.remove(0);
+    (part.planes, part.sizes) = (origins.iter().zip(&sizes.table_groups).map(chunks).collect(), sizes);
+    part
+}
+
+#[test]
+fn parts_and_parts_of_parts_merge_like_batches() {
+    for (schema, mut rng) in schemas() {
+        let mut all: Tables = vec![Vec::new(); schema.tables.len()];
+        let [a, b, c, d, e] = [&[40, 0][..], &[0], &[300, 7], &[9000, 11_000], &[1]].map(|counts| {
+            let (tables, batch) = random_batch(&mut rng, &schema, 1, counts);
+            all.iter_mut().zip(tables).for_each(|(all, rows)| all.extend(rows));
+            batch
+        });
+        let part = part_of(&schema, vec![part_of(&schema, vec![a, b, c]), d]);
+        let mut snapshot = Snapshot::empty(&schema);
+        snapshot.merge(&[part, e]);
+        snapshot.assert_holds(&all);
+    }
+}
+
+#[test]
+fn no_job_has_too_many_batches_and_a_large_one_is_merged_once() {
+    const LARGE: usize = 1 << 40;
+    for count in [0, BATCHES_IN_LAST_JOB - 1, BATCHES_IN_LAST_JOB, 2 * BATCHES_PER_JOB, 110_000] {
+        let (mut batches, mut moved) = ([vec![LARGE], vec![1; count]].concat(), 0);
+        while let Some(part) = next_part(&mut batches, BATCHES_IN_LAST_JOB, |&rows| rows) {
+            assert!((2..=BATCHES_PER_JOB).contains(&part.len()));
+            moved += part.iter().sum::<usize>();
+            batches.push(part.iter().sum());
+        }
+        assert!(batches.len() <= BATCHES_IN_LAST_JOB && moved <= 2 * count);
+        assert_eq!(batches.iter().sum::<usize>(), LARGE + count);
     }
 }
 

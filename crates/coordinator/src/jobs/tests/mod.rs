@@ -7,6 +7,7 @@ mod puppeteer;
 mod rig;
 mod rogue;
 mod shuffles;
+mod years;
 
 use futures::future::try_join_all;
 use trefoil_gates::{Circuit, Graph, Shape, Wire};

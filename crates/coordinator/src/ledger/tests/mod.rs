@@ -4,6 +4,7 @@ pub mod cluster;
 mod deletion;
 mod log;
 mod losses;
+mod many_batches;
 mod one_partys_word;
 mod results;
 mod schemas;
@@ -214,6 +215,7 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
         for (parent, follower) in [snapshot.position(), snapshot.parent].into_iter().zip([1, 2]) {
             let order = MergeCommand {
                 anew: false,
+                after: None,
                 parent,
                 pending_changes: vec![pending.digest()],
                 schema: cluster.first_schema,
@@ -254,6 +256,7 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
         (cluster.newest(0).await.position(), upload::Request::Withdraw(name.name.clone()));
     let order = MergeCommand {
         anew: false,
+        after: None,
         parent,
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
         schema: cluster.first_schema,

@@ -223,6 +223,7 @@ async fn a_proposer_cannot_flood_the_log_with_empty_entries() {
         pending_changes: Vec::new(),
         schema: cluster.first_schema,
         anew: false,
+        after: None,
         time_s: 0,
         nonce: 0,
     };

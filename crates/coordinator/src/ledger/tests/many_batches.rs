@@ -1,0 +1,82 @@
+//! Merging anew from more batches than one job takes.
+
+use futures::{StreamExt, TryStreamExt};
+use trefoil_ingest::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB};
+
+use super::*;
+use crate::ledger::proposer::assemble;
+
+/// Enough for two parts, also after a withdrawal.
+const BATCHES: u64 = (BATCHES_PER_JOB + BATCHES_IN_LAST_JOB) as u64 + 8;
+
+/// Batch `k` has person `k`. The hospitals take turns.
+async fn loaded() -> Cluster {
+    let cluster = Cluster::start();
+    let upload = async |k: u64| cluster.upload(1 + k as u32 % HOSPITALS, &format!("b{k}"), &[k]).await;
+    let uploads = futures::stream::iter(0..BATCHES).map(upload).buffer_unordered(32);
+    uploads.try_collect::<Vec<_>>().await.unwrap();
+    cluster
+}
+
+/// Asks as the proposer.
+async fn ask<T: serde::de::DeserializeOwned>(
+    cluster: &Cluster,
+    party: usize,
+    request: &Request,
+) -> Result<T, Failure> {
+    cluster.ledger(party).answer(0, request.clone()).await.map(|reply| decode(&reply).unwrap())
+}
+
+/// A part has only some of the rows, so to sign it, or to mistake one for another, would lose the rest.
+async fn assert_parts_cannot_be_misused(cluster: &Cluster) {
+    let newest = cluster.newest(0).await;
+    let (parent, schema, time_s) = (newest.position(), newest.manifest.schema, newest.time_s);
+    let first =
+        MergeCommand { parent, pending_changes: vec![], schema, anew: true, time_s, nonce: 0, after: None };
+    let merge = |order: &MergeCommand| Request::Merge { order: order.clone(), round: 0 };
+    let commitments = assemble(&cluster.ledger(0).poll_all(&merge(&first)).await.unwrap()).unwrap();
+
+    let sign = Request::Sign { order: first.clone(), commitments: commitments.clone() };
+    let refusal = ask::<trefoil_wire::Signature>(cluster, 1, &sign).await.unwrap_err();
+    assert!(refusal.to_string().contains("has not ended here"), "{refusal}");
+    let swapped = first.followed_up(commitments.iter().rev().cloned().collect());
+    let of_another_merge = MergeCommand { nonce: 1, ..first.followed_up(commitments) };
+    for order in [swapped, of_another_merge] {
+        let refusal = cluster.ledger(0).poll_all::<OwnCommitments>(&merge(&order)).await.unwrap_err();
+        assert!(refusal.to_string().contains("not made here"), "{refusal}");
+    }
+    for party in 0..PARTIES {
+        ask::<()>(cluster, party, &Request::Abandon(first.clone())).await.unwrap();
+    }
+}
+
+/// Waits until party 1 has stored something for the next snapshot.
+async fn await_part(cluster: &Cluster, number: u64) {
+    let is_next =
+        |folder: &Folder| matches!(*folder, Folder::Timelines { snapshot, .. } if snapshot >= number);
+    eventually(async || cluster.shares(1).folders().await.is_ok_and(|all| all.iter().any(is_next))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_batches_are_merged_in_parts_that_are_never_signed_and_do_not_stay() {
+    let cluster = loaded().await;
+    withdraw(&cluster.hospitals[&1], "b0").await.unwrap();
+    cluster.assert_holds(&Vec::from_iter(1..BATCHES)).await;
+
+    let next = cluster.newest(0).await.position().number + 1;
+    let restart = async {
+        await_part(&cluster, next).await;
+        cluster.kill_node(1, "coordinator");
+        cluster.start_node(1, "coordinator");
+    };
+    tokio::join!(withdraw(&cluster.hospitals[&2], "b1"), restart).0.unwrap();
+    cluster.assert_holds(&Vec::from_iter(2..BATCHES)).await;
+
+    let timelines = cluster.newest(0).await.manifest.datasets;
+    let objects: usize = timelines.iter().map(|timeline| 2 * timeline.chunks.len()).sum();
+    for party in 0..PARTIES {
+        let stored = async || cluster.shares(party).list(timelines[0].folder).await;
+        eventually(async || stored().await.is_ok_and(|stored| stored.len() == objects)).await;
+    }
+    assert_parts_cannot_be_misused(&cluster).await;
+}
