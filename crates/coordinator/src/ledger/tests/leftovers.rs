@@ -14,7 +14,15 @@ fn timelines_at(cluster: &Cluster, party: usize) -> usize {
 /// An order that needs no hospital's word.
 async fn order_anew(cluster: &Cluster, nonce: u64) -> MergeCommand {
     let (parent, schema) = (cluster.newest(0).await.position(), cluster.first_schema);
-    MergeCommand { parent, pending_changes: Vec::new(), schema, anew: true, time_s: 0, nonce }
+    MergeCommand {
+        parent,
+        pending_changes: Vec::new(),
+        schema,
+        anew: true,
+        after: Default::default(),
+        time_s: 0,
+        nonce,
+    }
 }
 
 /// Has all three parties merge, as the proposer does.
