@@ -10,9 +10,8 @@ use futures::future::{join_all, try_join};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
-use trefoil_schema::Packing;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, Position, SchemaId, decode, encode};
+use trefoil_store::{Digest, SchemaId, decode, encode};
 use trefoil_wire::{PARTIES, random_bytes};
 
 use super::check::CheckCommand;
@@ -36,8 +35,8 @@ const LONGEST_LULL: Duration = Duration::from_secs(10);
 const SILENCE: Duration = Duration::from_secs(5);
 /// No further batch is gathered once their descriptions take this much, so that all three parties will sign the entry.
 const BATCH_BYTES_PER_MERGE: usize = 1 << 20;
-/// Keeps a merge's plan small.
-const PENDING_CHANGES_PER_MERGE: usize = 128;
+/// So that an upload's merge is one job.
+const PENDING_CHANGES_PER_MERGE: usize = trefoil_ingest::BATCHES_PER_JOB;
 /// A withdrawal takes only a name there, and those of lost batches have to go together.
 const WITHDRAWALS_PER_MERGE: usize = 1024;
 /// How often a check or a merge is tried before its hospitals are told to come back later.
@@ -96,9 +95,10 @@ impl Ledger {
     /// Makes one snapshot after another, for as long as hospitals or the network file ask for any.
     pub(super) async fn propose_snapshots(self: &Arc<Self>) -> Infallible {
         let (mut interrupted, mut schema_failed_at) = (self.interrupted_order().await, None);
-        let (mut packing_failed_on, mut spoiled) = (None, 0);
+        let mut spoiled = 0;
         loop {
-            let order = match interrupted.take().or_else(|| self.packing_order(packing_failed_on)) {
+            self.remerge_if_in_blocks();
+            let order = match interrupted.take() {
                 Some(order) => order,
                 None => self.next_order(schema_failed_at).await,
             };
@@ -126,9 +126,7 @@ impl Ledger {
                 Ok(Ending::Spoiled(failure)) | Err(failure) => {
                     spoiled = 0;
                     self.remerges.note_ending(&order, Err(failure.clone()));
-                    if order.packs {
-                        packing_failed_on = Some(order.parent);
-                    } else if order.pending_changes.is_empty() && !order.anew {
+                    if order.pending_changes.is_empty() && !order.anew {
                         schema_failed_at = Some(Instant::now());
                         self.parts.schemas.note_failure(Some(failure.clone()));
                     }
@@ -140,7 +138,8 @@ impl Ledger {
 
     /// One try, and after a failure a look at whether the same order is worth another.
     async fn try_order(self: &Arc<Self>, order: &MergeCommand, is_empty: bool) -> Result<Ending, Failure> {
-        let failure = match self.commit(order).await {
+        let mut last_job = order.clone();
+        let failure = match self.commit(&mut last_job).await {
             Err(failure @ Failure::Unavailable(_)) if !is_empty => failure,
             ending => return ending.map(|()| Ending::Committed),
         };
@@ -154,7 +153,7 @@ impl Ledger {
         } else if self.empty_entries.is_wanted(order.parent.number + 1) {
             Ok(Ending::Spoiled(failure))
         } else {
-            self.lost_draft(order).await.map(Ending::Spoiled).ok_or(failure)
+            self.lost_draft(&last_job).await.map(Ending::Spoiled).ok_or(failure)
         }
     }
 
@@ -174,25 +173,11 @@ impl Ledger {
     }
 
     async fn interrupted_order(&self) -> Option<MergeCommand> {
-        let order: MergeCommand = decode(&self.parts.term.catalog().get(ORDER_KEY).await.ok()??)?;
+        let stored = self.parts.term.catalog().get(ORDER_KEY).await.ok()??;
+        // An earlier release's order has other fields, and could be misread.
+        let order = decode::<MergeCommand>(&stored).filter(|order| encode(order) == stored)?;
         let is_known = order.pending_changes.iter().all(|pending| self.intake.look_up(pending).is_some());
         (is_known && order.parent == self.log.history().head()).then_some(order)
-    }
-
-    /// If packing is due it comes first, since any other merge would end the declaration. If it has been given up,
-    /// the order is for a merge that does just that.
-    fn packing_order(&self, failed_on: Option<Position>) -> Option<MergeCommand> {
-        let Pinned { position: parent, manifest, .. } = self.newest_known();
-        // Timelines of which a part is lost can only be made anew.
-        (manifest.sizes.packing == Packing::Due && !self.remerges.is_wanted()).then(|| MergeCommand {
-            parent,
-            pending_changes: Vec::new(),
-            schema: manifest.schema,
-            anew: false,
-            packs: failed_on != Some(parent),
-            time_s: now_s(),
-            nonce: random_number(),
-        })
     }
 
     /// Waits for the next merge to be due. A change of the schema gets a merge of its own, so that no upload fails
@@ -230,9 +215,9 @@ impl Ledger {
             pending_changes,
             schema,
             anew,
-            packs: false,
             time_s: now_s(),
             nonce: random_number(),
+            after: None,
         }
     }
 
@@ -319,17 +304,24 @@ impl Ledger {
         !withdrawn.is_empty() && !self.batches_lost_anywhere().await.is_subset(&withdrawn)
     }
 
-    /// One try at the merge and at both phases of the commit.
-    async fn commit(self: &Arc<Self>, order: &MergeCommand) -> Result<(), Failure> {
+    /// One try at the merge and at both phases of the commit. It leaves `order` at the last job that was begun.
+    async fn commit(self: &Arc<Self>, order: &mut MergeCommand) -> Result<(), Failure> {
         if self.log.history().head() != order.parent {
             // An earlier try, or an earlier coordinator, got further than it knew.
             return Ok(());
         }
-        self.parts.term.write(&[(ORDER_KEY, Some(&encode(order)))]).await?;
-        let own = self.poll_all(&Request::Merge { order: order.clone(), round: random_number() }).await?;
-        let commitments = assemble(&own).ok_or_else(|| {
-            Failure::Unavailable("two holders of a share have merged different things".into())
-        })?;
+        self.parts.term.write(&[(ORDER_KEY, Some(&encode(&*order)))]).await?;
+        let round = random_number();
+        let commitments = loop {
+            let own = self.poll_all(&Request::Merge { order: order.clone(), round }).await?;
+            let commitments = assemble(&own).ok_or_else(|| {
+                Failure::Unavailable("two holders of a share have merged different things".into())
+            })?;
+            if !self.has_made_part(order) {
+                break commitments;
+            }
+            *order = order.followed_up(commitments);
+        };
         let request = Request::Sign { order: order.clone(), commitments: commitments.clone() };
         let [first, second] = self.peers();
         let signatures = try_join(self.ask(first, &request), self.ask(second, &request));

@@ -1,10 +1,11 @@
 //! The ledger of three real parties, under honest and cheating callers and failing disks.
 
-pub mod blocks;
 pub mod cluster;
 mod deletion;
+mod leftovers;
 mod log;
 mod losses;
+mod many_batches;
 mod one_partys_word;
 mod results;
 mod schemas;
@@ -119,8 +120,15 @@ async fn a_late_reader_of_a_replaced_timeline_raises_no_alarm() {
 #[tokio::test]
 async fn a_cheating_hospital_is_refused_alone() {
     let cluster = Cluster::start();
+    // Nodes that have only just started may ask a hospital to try again, which is no verdict.
+    let verdict = async || loop {
+        match send_ones(&cluster, 1, 1, 0).await {
+            Failure::Unavailable(why) if why.contains("out of reach") => {}
+            verdict => return verdict,
+        }
+    };
     let (as_itself, as_another, honest) = tokio::join!(
-        send_ones(&cluster, 1, 1, 0),
+        async { tokio::time::timeout(LONG, verdict()).await.unwrap() },
         send_ones(&cluster, 1, 2, 0),
         cluster.upload(2, "x", &[9])
     );
@@ -242,10 +250,10 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
         for (parent, follower) in [snapshot.position(), snapshot.parent].into_iter().zip([1, 2]) {
             let order = MergeCommand {
                 anew: false,
+                after: None,
                 parent,
                 pending_changes: vec![pending.digest()],
                 schema: cluster.first_schema,
-                packs: false,
                 time_s: 0,
                 nonce: 0,
             };
@@ -283,10 +291,10 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
         (cluster.newest(0).await.position(), upload::Request::Withdraw(name.name.clone()));
     let order = MergeCommand {
         anew: false,
+        after: None,
         parent,
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
         schema: cluster.first_schema,
-        packs: false,
         time_s: 0,
         nonce: 0,
     };
