@@ -11,6 +11,7 @@ mod handlers;
 mod session;
 mod settings;
 mod text;
+mod transaction;
 mod values;
 mod views;
 

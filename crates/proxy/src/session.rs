@@ -18,6 +18,7 @@ use crate::catalog::{self, CatalogQuery};
 use crate::error::{Error, NOT_SUPPORTED, READ_ONLY};
 use crate::settings::{Settings, check_transaction};
 use crate::text::Text;
+use crate::transaction::Transaction;
 use crate::views::{self, View, Views};
 
 /// How long the parties are waited for, where the schema from the proxy's start would do.
@@ -50,12 +51,15 @@ pub struct Session {
     network: Arc<Network>,
     settings: Mutex<Settings>,
     views: Views,
+    /// With the settings, and the number of changes of views, at each point.
+    transaction: Mutex<Transaction<(Settings, usize)>>,
 }
 
 impl Session {
     /// With no settings and no temporary views.
     pub fn new(network: Arc<Network>) -> Session {
-        Session { views: Views::new(network.notes.clone()), network, settings: Mutex::default() }
+        let (settings, transaction) = Default::default();
+        Session { views: Views::new(network.notes.clone()), network, settings, transaction }
     }
 
     /// The lasting views, and this session's temporary ones.
@@ -121,34 +125,33 @@ impl Session {
         })
     }
 
-    /// Nothing is ever written, so all that a transaction can undo is a setting.
+    /// No row is ever written, so all that a transaction can undo is settings and changes of views.
     fn control_transaction(&self, text: &Text<'_>) -> Result<Outcome, Error> {
-        let (words, mut settings) = (text.words(), self.settings.lock());
+        let (words, mut transaction) = (text.words(), self.transaction.lock());
         let (has, last) = (|word: &str| words.iter().any(|it| it == word), text.word(words.len() - 1));
-        let tag = match words[0].as_str() {
+        let now = (self.settings.lock().clone(), self.views.changes_made());
+        let go_back = |(settings, changes)| {
+            *self.settings.lock() = settings;
+            self.views.undo_since(changes)
+        };
+        match words[0].as_str() {
             "begin" | "start" => {
-                check_transaction(text)?;
-                settings.begin();
-                return Ok(Outcome::Began);
+                check_transaction(text).map(|()| transaction.begin(now)).map(|()| Outcome::Began)
             }
-            "savepoint" => return settings.save(last).map(|()| Outcome::Done("SAVEPOINT")),
-            "release" => return settings.release(&last).map(|()| Outcome::Done("RELEASE")),
+            "savepoint" => transaction.save(last, now).map(|()| Outcome::Done("SAVEPOINT")),
+            "release" => transaction.release(&last).map(|()| Outcome::Done("RELEASE")),
             "rollback" if has("to") => {
-                return settings.roll_back_to(&last).map(|()| Outcome::Done("ROLLBACK"));
+                go_back(transaction.back_to(&last)?).map(|()| Outcome::Done("ROLLBACK"))
             }
             _ if has("prepared") || has("chain") && !has("no") => {
-                return Err(Error::new(NOT_SUPPORTED, "write a plain COMMIT or ROLLBACK"));
+                Err(Error::new(NOT_SUPPORTED, "write a plain COMMIT or ROLLBACK"))
             }
             "commit" | "end" => {
-                settings.commit();
-                "COMMIT"
+                transaction.end();
+                Ok(Outcome::Ended("COMMIT"))
             }
-            _ => {
-                settings.roll_back();
-                "ROLLBACK"
-            }
-        };
-        Ok(Outcome::Ended(tag))
+            _ => transaction.end().map_or(Ok(()), go_back).map(|()| Outcome::Ended("ROLLBACK")),
+        }
     }
 
     /// The tables of the snapshot that a query would read now.

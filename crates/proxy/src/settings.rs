@@ -61,14 +61,12 @@ const HARMLESS: [&str; 26] = [
     "work_mem",
 ];
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Settings {
     /// Those that are honoured, by name.
     values: BTreeMap<String, String>,
     /// As the connection began. `RESET` goes back to these.
     initial: BTreeMap<String, String>,
-    /// What a rollback goes back to: the values at `BEGIN`, which has no name, and then those at each savepoint.
-    saved: Vec<(String, BTreeMap<String, String>)>,
 }
 
 impl Settings {
@@ -121,46 +119,6 @@ impl Settings {
         }
         let value = text.list_from(value_at);
         self.assign(&name, &value.ok_or_else(|| Error::new(BAD_QUERY, format!("write SET {name} = VALUE")))?)
-    }
-
-    pub fn begin(&mut self) {
-        if self.saved.is_empty() {
-            self.saved.push((String::new(), self.values.clone()));
-        }
-    }
-
-    pub fn commit(&mut self) {
-        self.saved.clear();
-    }
-
-    pub fn roll_back(&mut self) {
-        if let Some((_, values)) = self.saved.drain(..).next() {
-            self.values = values;
-        }
-    }
-
-    pub fn save(&mut self, savepoint: String) -> Result<(), Error> {
-        if self.saved.is_empty() {
-            return Err(Error::new(BAD_QUERY, "SAVEPOINT can only be used in transaction blocks"));
-        }
-        self.saved.push((savepoint, self.values.clone()));
-        Ok(())
-    }
-
-    pub fn roll_back_to(&mut self, savepoint: &str) -> Result<(), Error> {
-        let place = self.place_of(savepoint)?;
-        self.saved.truncate(place + 1);
-        self.values = self.saved[place].1.clone();
-        Ok(())
-    }
-
-    pub fn release(&mut self, savepoint: &str) -> Result<(), Error> {
-        self.place_of(savepoint).map(|place| self.saved.truncate(place))
-    }
-
-    fn place_of(&self, savepoint: &str) -> Result<usize, Error> {
-        let place = self.saved.iter().rposition(|(name, _)| name == savepoint).filter(|&place| place > 0);
-        place.ok_or_else(|| Error::new(UNDEFINED_OBJECT, format!("savepoint \"{savepoint}\" does not exist")))
     }
 
     pub fn show(&self, name: &str) -> Result<String, Error> {

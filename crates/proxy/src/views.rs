@@ -35,11 +35,53 @@ pub struct View {
 pub struct Views {
     notes: Notes,
     temporary: Mutex<Vec<View>>,
+    /// This connection's, oldest first.
+    changes: Mutex<Vec<Change>>,
+}
+
+/// What it takes to undo the making, replacing or dropping of one view.
+struct Change {
+    is_temporary: bool,
+    name: String,
+    /// With its place in its list.
+    before: Option<(usize, View)>,
+    definition_after: Option<String>,
+}
+
+impl Change {
+    /// What another connection has since done to the same view stays.
+    fn undo(self, views: &mut Vec<View>) {
+        let now = views.iter().position(|view| view.name == self.name);
+        if now.map(|place| &views[place].definition) != self.definition_after.as_ref() {
+            return;
+        }
+        views.retain(|view| view.name != self.name);
+        if let Some((place, view)) = self.before {
+            views.insert(now.unwrap_or(place).min(views.len()), view);
+        }
+    }
 }
 
 impl Views {
     pub fn new(notes: Notes) -> Views {
-        Views { notes, temporary: Mutex::default() }
+        Views { notes, temporary: Mutex::default(), changes: Mutex::default() }
+    }
+
+    pub fn changes_made(&self) -> usize {
+        self.changes.lock().len()
+    }
+
+    /// Undoes all but the first `count` of this connection's changes.
+    pub fn undo_since(&self, count: usize) -> Result<(), Error> {
+        let undone: Vec<Change> = self.changes.lock().drain(count..).collect();
+        for change in undone.into_iter().rev() {
+            if change.is_temporary {
+                change.undo(&mut self.temporary.lock());
+            } else {
+                self.notes.change(FILE, |views| change.undo(views))?;
+            }
+        }
+        Ok(())
     }
 
     /// The lasting views and then the temporary ones. Each may use those before it.
@@ -71,7 +113,7 @@ impl Views {
             return Err(taken());
         }
         let table_columns = table_columns(&Text::new(&definition)?, schema);
-        self.change(is_temporary, schema, |views| {
+        self.change(is_temporary, &name, schema, |views| {
             let view = View { name: name.clone(), definition, columns: Vec::new(), table_columns };
             match views.iter_mut().find(|view| view.name == name) {
                 Some(old) if replaces => *old = view,
@@ -95,7 +137,7 @@ impl Views {
             return if is_optional { Ok(()) } else { Err(missing) };
         }
         let is_temporary = self.temporary.lock().iter().any(|view| view.name == name);
-        let dropped = self.change(is_temporary, schema, |views| {
+        let dropped = self.change(is_temporary, &name, schema, |views| {
             views.retain(|view| view.name != name);
             Ok(())
         });
@@ -109,13 +151,18 @@ impl Views {
     fn change(
         &self,
         is_temporary: bool,
+        name: &str,
         schema: &Schema,
         change: impl FnOnce(&mut Vec<View>) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let mut temporary = self.temporary.lock();
         let apply = |lasting: &mut Vec<View>| {
             let mut lists = [lasting.clone(), temporary.clone()];
-            change(&mut lists[usize::from(is_temporary)])?;
+            let list = &mut lists[usize::from(is_temporary)];
+            let find = |list: &[View]| list.iter().cloned().enumerate().find(|(_, view)| view.name == name);
+            let before = find(list);
+            change(list)?;
+            let definition_after = find(list).map(|(_, view)| view.definition);
             let mut views = lists.concat();
             for last in 0..views.len() {
                 let select = format!("SELECT * FROM \"{}\"", views[last].name.replace('"', "\"\""));
@@ -124,6 +171,12 @@ impl Views {
             }
             *temporary = views.split_off(lists[0].len());
             *lasting = views;
+            self.changes.lock().push(Change {
+                is_temporary,
+                name: name.to_owned(),
+                before,
+                definition_after,
+            });
             Ok(())
         };
         if is_temporary {

@@ -196,6 +196,6 @@ fn a_constant_keeps_its_type_in_a_query_of_the_catalog() {
 }
 
 #[test]
-fn a_rollback_undoes_the_choice_of_a_snapshot() {
+fn a_rollback_undoes_settings_and_views() {
     as_in_postgresql("rollbacks", true);
 }

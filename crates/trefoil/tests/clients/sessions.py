@@ -72,5 +72,18 @@ def rollbacks():
         is_set = judge.execute("SHOW geqo_threshold", prepare=False).fetchone() == ("3",)
         assert count() == (3 if is_set else 4), statement
 
+    views = "SELECT viewname FROM pg_views WHERE schemaname = 'public' AND viewname <> 'temp' ORDER BY 1"
+    for statement in """
+        CREATE VIEW v AS SELECT 1 AS n; CREATE VIEW w AS SELECT n + 10 AS n FROM v; CREATE TEMP VIEW temp AS SELECT 0 AS n;
+        BEGIN; CREATE OR REPLACE VIEW v AS SELECT 2 AS n; SAVEPOINT a; CREATE VIEW x AS SELECT 3;
+        CREATE OR REPLACE TEMP VIEW temp AS SELECT 100 AS n; ROLLBACK TO a; ROLLBACK;
+        BEGIN; CREATE OR REPLACE VIEW v AS SELECT 4 AS n; COMMIT; BEGIN; DROP VIEW w; DROP VIEW v; ROLLBACK
+    """.split(";"):
+        for db in [proxy, judge]:
+            db.execute(statement)
+        compare(views)
+        if statement.split()[0] in ["ROLLBACK", "COMMIT"]:
+            compare("SELECT w.n + temp.n FROM w, temp")
+
 
 globals()[sys.argv[2]]()
