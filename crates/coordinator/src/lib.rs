@@ -133,6 +133,7 @@ async fn stand_and_serve(
             signing_key,
             jobs: jobs.clone(),
             timers: own.timers,
+            kept_snapshots: own.retention.snapshots,
         };
         let ledger = Ledger::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
@@ -282,7 +283,6 @@ impl Coordinator {
             ready,
             snapshot: position.number,
             snapshot_time_s: self.ledger.time_of(position.number),
-            packing: manifest.sizes.packing,
             table_rows: manifest.sizes.table_rows,
             schema_version: manifest.schema.version,
             schema_change: self.ledger.schema_change(manifest.schema),

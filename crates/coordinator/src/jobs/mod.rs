@@ -196,6 +196,14 @@ impl Jobs {
         self.job_table.lock().open(job, parcel, records)
     }
 
+    /// Opens a job that this party has had open before. It had a worker that was large enough then, which may come back.
+    pub(crate) async fn reopen(&self, job: &Prepared) -> Result<watch::Receiver<View>, JobError> {
+        self.open(job).await.map_err(|error| match error {
+            JobError::TooLarge(why) => JobError::Unavailable(why),
+            other => other,
+        })
+    }
+
     fn may_be_left_behind(&self, job: JobId) -> bool {
         self.left_behind.lock().as_ref().is_none_or(|jobs| jobs.contains(&job.to_string()))
     }
@@ -204,6 +212,11 @@ impl Jobs {
     /// way of the next merge, and read timelines that are being deleted.
     pub(crate) fn end_merges(&self, is_over: impl Fn(Folder) -> bool) {
         self.job_table.lock().end_merges(is_over);
+    }
+
+    /// Ends a job for all who watch it.
+    pub(crate) fn give_up(&self, job: JobId, why: String) {
+        self.job_table.lock().close(job, Some(JobError::Unavailable(why)));
     }
 
     pub(crate) fn plan(&self, job: JobId) -> Option<Arc<Plan>> {

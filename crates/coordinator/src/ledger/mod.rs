@@ -28,7 +28,6 @@ mod repair;
 pub mod resolve;
 mod retained;
 mod room;
-mod room_for_blocks;
 mod running;
 mod schemas;
 pub(crate) mod sync;
@@ -81,6 +80,8 @@ pub struct Parts {
     pub jobs: Jobs,
     /// How long its slow timers run.
     pub timers: Timers,
+    /// The most snapshots that it keeps for researchers.
+    pub kept_snapshots: usize,
 }
 
 /// One party's data, for one run of its coordinator.
@@ -94,7 +95,7 @@ pub struct Ledger {
     intake: Intake,
     checks: Running<check::BitShares>,
     verdicts: Running<()>,
-    merges: Running<Arc<merge::Draft>>,
+    merges: Running<Arc<merge::Draft>, merge::JobName>,
     custodian: custody::Custodian,
     empty_entries: empty_entry::EmptyEntries,
     /// The reading of the newest timelines, before the ones that they replace are deleted.
@@ -178,7 +179,10 @@ impl Ledger {
         match channel.peer.role {
             Role::Hospital(number) if self.parts.endpoint.network().hospitals.contains(&number) => {
                 let session = Arc::new(hospital::UploadSession::new(self, number, channel.sender.clone()));
-                rpc::serve(channel, |request| session.clone().answer(request)).await;
+                tokio::select! {
+                    () = rpc::serve(channel, |request| session.clone().answer(request)) => {}
+                    never = session.keep_giving_way() => match never {},
+                }
             }
             Role::Coordinator => {
                 let (asker, key) = (channel.peer.party, String::from(channel.peer_key));

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use trefoil_protocol::approval::Permit;
 use trefoil_protocol::audit::Output;
 use trefoil_protocol::query::{Admission, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal};
 use trefoil_protocol::status::PlanningTerms;
@@ -13,7 +14,7 @@ use trefoil_store::{Digest, Position};
 
 use super::room::Reservation;
 use super::turns::MAX_WAIT;
-use super::{Queries, Query, Started, pin_until_ended};
+use super::{Queries, Query, Started};
 use crate::jobs::Prepared;
 use crate::ledger::Pinned;
 
@@ -26,7 +27,7 @@ pub(super) struct Planned {
     pub job: Prepared,
     pub room: Arc<Reservation>,
     snapshot: Pinned,
-    budget_bits: Option<u64>,
+    pub budget_bits: Option<u64>,
 }
 
 impl Queries {
@@ -55,11 +56,11 @@ impl Queries {
             let why = "the confirmation lacks the signature of a key that two parties have certified";
             return Err(Failure::Refused(why.into()).into());
         }
-        trail.charge(offer.output.clone(), proof, *budget_bits)?;
+        trail.charge(offer.output.clone(), Some(proof), *budget_bits)?;
         let view = self.jobs.open(&planned.job).await.map_err(Failure::from)?;
         Ok(Started {
             admission: planned.offer.admission,
-            _pin: pin_until_ended(planned.snapshot, view.clone()),
+            _pin: self.pin_until_ended(planned.snapshot, job, view.clone()),
             room: planned.room,
             view,
         })
@@ -71,7 +72,8 @@ impl Queries {
         // Only what the quota has let through is logged. The text is in the audit log.
         tracing::info!(researcher = query.researcher, query = ?query.label, text_bytes = query.request.sql.len(), "asked");
         *query.trail.lock() = Some(trail.clone());
-        let planned = self.plan(query, snapshot, MAX_WAIT).await?;
+        let permit = query.basis.permit(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
+        let planned = self.plan(query, snapshot, permit, MAX_WAIT).await?;
         // One party's refusal then costs nothing at the others.
         trail.check_budget(&planned.offer.output, planned.budget_bits)?;
         Ok(planned)
@@ -81,9 +83,9 @@ impl Queries {
         &self,
         query: &Query,
         snapshot: Pinned,
+        permit: Permit,
         max_wait: Duration,
     ) -> Result<Planned, Refusal> {
-        let permit = query.basis.permit(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
         self.withdrawn.check(permit.study.as_ref())?;
         let (job, layout, room) = self.compile(query, &snapshot, permit.clone(), max_wait).await?;
         let output = Output { study: permit.study, bits: layout.output_bits() };

@@ -1,10 +1,11 @@
 //! The ledger of three real parties, under honest and cheating callers and failing disks.
 
-pub mod blocks;
 pub mod cluster;
 mod deletion;
+mod leftovers;
 mod log;
 mod losses;
+mod many_batches;
 mod one_partys_word;
 mod results;
 mod schemas;
@@ -119,8 +120,15 @@ async fn a_late_reader_of_a_replaced_timeline_raises_no_alarm() {
 #[tokio::test]
 async fn a_cheating_hospital_is_refused_alone() {
     let cluster = Cluster::start();
+    // Nodes that have only just started may ask a hospital to try again, which is no verdict.
+    let verdict = async || loop {
+        match send_ones(&cluster, 1, 1, 0).await {
+            Failure::Unavailable(why) if why.contains("out of reach") => {}
+            verdict => return verdict,
+        }
+    };
     let (as_itself, as_another, honest) = tokio::join!(
-        send_ones(&cluster, 1, 1, 0),
+        async { tokio::time::timeout(LONG, verdict()).await.unwrap() },
         send_ones(&cluster, 1, 2, 0),
         cluster.upload(2, "x", &[9])
     );
@@ -139,13 +147,7 @@ pub async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32, name: u64)
     send_ones_to(&[0, 1, 2], cluster, sender, hospital, name).await
 }
 
-async fn send_ones_to(
-    parties: &[usize],
-    cluster: &Cluster,
-    sender: u32,
-    hospital: u32,
-    name: u64,
-) -> Failure {
+fn batch_of_ones(cluster: &Cluster, hospital: u32, name: u64) -> (upload::Request, Vec<Object>) {
     let (name, nonce) = (BatchName { hospital, name: name.to_string() }, Digest::default());
     let sizes = trefoil_ingest::batch_sizes(&cluster.schema, &[16, 16]).unwrap();
     let (mut objects, mut datasets) = (Vec::new(), Vec::new());
@@ -158,7 +160,17 @@ async fn send_ones_to(
         objects.extend(shares);
     }
     let manifest = Manifest::new(cluster.first_schema, sizes, datasets);
-    let submit = upload::Request::Submit(Batch { name, content: nonce, nonce, manifest });
+    (upload::Request::Submit(Batch { name, content: nonce, nonce, manifest }), objects)
+}
+
+async fn send_ones_to(
+    parties: &[usize],
+    cluster: &Cluster,
+    sender: u32,
+    hospital: u32,
+    name: u64,
+) -> Failure {
+    let (submit, objects) = batch_of_ones(cluster, hospital, name);
     let endpoint = Endpoint::client(&cluster.hospitals[&sender]).unwrap();
     let converse = async |party| -> Result<(), Failure> {
         let client =
@@ -176,6 +188,29 @@ async fn send_ones_to(
         }
     };
     try_join_all(parties.iter().copied().map(converse)).await.unwrap_err()
+}
+
+#[tokio::test]
+async fn paused_uploaders_do_not_hold_up_their_hospital() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let (endpoint, submit) =
+        (Endpoint::client(&cluster.hospitals[&1]).unwrap(), batch_of_ones(&cluster, 1, 0).0);
+    let begin = async || {
+        let client = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 2, Service::Storage);
+        let Reply::Missing(missing) = client.call(&submit, LONG).await.ok()?.ok()? else { return None };
+        for &object in &missing[..upload::OBJECTS_IN_FLIGHT] {
+            let part = Part { object, offset: 0, bytes: Bytes::new(), last: false };
+            client.call(&upload::Request::Put(part), LONG).await.ok()?.ok()?;
+        }
+        Some(client)
+    };
+    let mut paused = Vec::new();
+    while paused.len() < 4 {
+        paused.extend(begin().await);
+    }
+    let upload = tokio::time::timeout(2 * LONG, cluster.upload(1, "second", &[2]));
+    upload.await.expect("it never had a turn").unwrap();
 }
 
 #[tokio::test]
@@ -215,10 +250,10 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
         for (parent, follower) in [snapshot.position(), snapshot.parent].into_iter().zip([1, 2]) {
             let order = MergeCommand {
                 anew: false,
+                after: None,
                 parent,
                 pending_changes: vec![pending.digest()],
                 schema: cluster.first_schema,
-                packs: false,
                 time_s: 0,
                 nonce: 0,
             };
@@ -256,10 +291,10 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
         (cluster.newest(0).await.position(), upload::Request::Withdraw(name.name.clone()));
     let order = MergeCommand {
         anew: false,
+        after: None,
         parent,
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
         schema: cluster.first_schema,
-        packs: false,
         time_s: 0,
         nonce: 0,
     };

@@ -12,6 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_node::Retention;
+use trefoil_plan::ResultLayout;
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{Ending, Event, Question};
 use trefoil_protocol::job::Outcome;
@@ -85,6 +86,11 @@ impl Slot {
         Self { until_s: record.until_s, record: Some(record.into()), ..Self::default() }
     }
 
+    /// Whether it has been converted, and not written since.
+    fn is_from_earlier_release(&self) -> bool {
+        self.version == 0 && self.record.is_some()
+    }
+
     fn edit(&mut self, change: impl FnOnce(&mut Record)) {
         self.record.as_mut().map(Arc::make_mut).map(change);
     }
@@ -108,6 +114,15 @@ fn name_of(researcher: &str, ticket: Ticket) -> String {
 /// Earlier releases stored one outcome, and did not note its lineage.
 fn file_of(name: &str, lineage: Option<&Digest>) -> String {
     lineage.map_or_else(|| name.to_owned(), |lineage| format!("{name}-{lineage}"))
+}
+
+/// A file of a result: the query's label, and this party's shares. One that has no lineage is an earlier release's.
+fn decode_result(bytes: &[u8], lineage: Option<&Digest>) -> Option<(Digest, (Admission, Outcome))> {
+    if lineage.is_some() {
+        return decode(bytes);
+    }
+    let (label, snapshot, job, layout, outcome): (_, _, _, ResultLayout<u8>, _) = decode(bytes)?;
+    Some((label, (Admission { snapshot, job, layout: layout.into() }, outcome)))
 }
 
 impl Detached {
@@ -321,9 +336,10 @@ impl Queries {
             return Err(Failure::Refused(format!("you have no released result with the ticket {ticket}")));
         };
         self.check_still_allowed(&record.basis, record.released_by.as_deref())?;
-        let file = detached.result_store.get(&file_of(&name, slot.lineages.first())).await?;
+        let lineage = slot.lineages.first();
+        let file = detached.result_store.get(&file_of(&name, lineage)).await?;
         let Some((_, shares)) =
-            file.as_deref().and_then(decode::<(Digest, _)>).filter(|it| it.0 == record.label)
+            file.and_then(|bytes| decode_result(&bytes, lineage)).filter(|it| it.0 == record.label)
         else {
             return Err(Failure::Refused("its shares of the result are lost; ask the query again".into()));
         };
@@ -365,5 +381,61 @@ impl Queries {
             }
             tokio::time::sleep(if swept.unwrap_or(true) { SWEEP_PERIOD } else { SWEEP_RETRY_PAUSE }).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_client::audit::{Seen, audit};
+    use trefoil_client::retention::RetentionClient;
+    use trefoil_protocol::query::{Reading, Request};
+    use trefoil_schema::Datum;
+    use trefoil_store::{catalog, encode};
+    use trefoil_wire::{PARTIES, Role};
+
+    use super::*;
+    use crate::ledger::tests::cluster::Cluster;
+    use crate::query::label_of;
+
+    #[tokio::test]
+    async fn an_earlier_release_s_unfinished_query_is_charged_for_its_larger_result() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1, 2]).await.unwrap();
+        let (ada, sql) =
+            (cluster.keys.profile(Role::Researcher("ada".into())).unwrap(), "SELECT SUM(person) FROM visits");
+        let request =
+            Request { nonce: Digest::default(), sql: sql.into(), reading: Reading::Newest { at_least: 0 } };
+        let (ticket, label) = (request.ticket(), label_of("ada", &request, &Basis::SelfService));
+        let (signature, snapshot) = (request.sign(&ada.key), cluster.newest(0).await.position());
+        let record = encode(&Record {
+            label,
+            question: Question {
+                researcher: "ada".into(),
+                key: ada.key.public(),
+                request,
+                signature,
+                snapshot,
+            },
+            basis: Basis::SelfService,
+            output_bits: 1,
+            released_by: None,
+            since_s: now_s(),
+            until_s: now_s() + DAY_S,
+            ending: None,
+        });
+        for party in 0..PARTIES {
+            cluster.kill_node(party, "coordinator");
+            let catalog = catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap();
+            let key = format!("{OLD_PREFIX}{}", name_of("ada", ticket));
+            assert!(catalog.swap(&[], &[(&key, Some(&record))]).await.unwrap());
+        }
+        (0..PARTIES).for_each(|party| cluster.start_node(party, "coordinator"));
+        cluster.await_first_coordinators();
+
+        let answer = RetentionClient::new(&ada).unwrap().fetch(ticket, drop).await.unwrap();
+        assert_eq!(answer.rows.rows, [[Datum::Integer(3)]]);
+        let auditor = cluster.keys.profile(Role::Auditor("eve".into())).unwrap();
+        let report = audit(&auditor, &Seen::default()).await.unwrap();
+        assert!(report.findings.is_empty() && report.queries[0].output_bits > Some(1));
     }
 }
