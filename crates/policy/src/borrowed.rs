@@ -95,7 +95,9 @@ impl Guard<'_> {
                 let alike = keys.iter().chain([&condition]).filter(|it| is_alike(it));
                 let is_first = self.first_of_patient(right, patient, alike.cloned().collect(), Vec::new());
                 let named = Named::Firsts { is_first, are_all: is_by_keys && is_alike(&condition) };
-                let chosen_by = Some(&(&on.columns() | &condition.columns()) - &right.columns());
+                // A fraction may not have been rounded yet, and could then not be compared across rows.
+                let chosen_by = Some(&(&on.columns() | &condition.columns()) - &right.columns())
+                    .filter(|ours| ours.iter().all(|id| id.ty() != Type::Double));
                 let behind =
                     Patient { chosen_by, ..self.summed_up(&mut found, patient, condition, named, |it| it) };
                 id.into_iter().for_each(|id| found.add(behind.clone(), Some(id)));

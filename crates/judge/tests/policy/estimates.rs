@@ -60,6 +60,16 @@ fn a_row_that_is_surely_small_is_still_left_out() {
 }
 
 #[test]
+fn the_patients_of_a_subquery_may_be_chosen_by_a_mean() {
+    let means = "(SELECT patient_id, AVG(charge) AS mean, VARIANCE(charge) AS spread FROM encounters GROUP BY 1) AS p";
+    Network::new(Disclosure::approved(11)).answers(&[
+        &format!("SELECT COUNT(*) FROM {means} WHERE EXISTS (SELECT 1 FROM encounters WHERE charge > mean + spread)"),
+        &format!("SELECT SUM((SELECT COUNT(*) FROM encounters WHERE charge = mean)) FROM {means}"),
+        &format!("SELECT COUNT(*) FROM {means} WHERE mean IN (SELECT charge FROM encounters)"),
+    ]);
+}
+
+#[test]
 #[should_panic(expected = "a cell of 25 patients is masked")]
 fn known_issue_a_cell_that_may_be_large_is_masked() {
     let rows = network().ask(&format!("{SUPPRESS} SELECT MAX(n) FROM {DAYS} WHERE enc_type = 'IP'")).unwrap();

@@ -209,6 +209,6 @@ fn a_study_may_ask_all_that_analysts_ask() {
     for sql in queries {
         let plan = trefoil_plan::compile(&schema, &sizes, &format!("{SUPPRESS} {sql}"), &options);
         let faults = plan.unwrap_or_else(|error| panic!("{sql}: {error}")).result.faults().concat();
-        assert!(!faults.contains("a join has more"), "{sql}: {faults}");
+        assert!(!faults.contains("a join has more") && !faults.contains("cannot tell"), "{sql}: {faults}");
     }
 }
