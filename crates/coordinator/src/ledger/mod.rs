@@ -81,6 +81,8 @@ pub struct Parts {
     pub jobs: Jobs,
     /// How long its slow timers run.
     pub timers: Timers,
+    /// The most snapshots that it keeps for researchers.
+    pub kept_snapshots: usize,
 }
 
 /// One party's data, for one run of its coordinator.
@@ -178,7 +180,10 @@ impl Ledger {
         match channel.peer.role {
             Role::Hospital(number) if self.parts.endpoint.network().hospitals.contains(&number) => {
                 let session = Arc::new(hospital::UploadSession::new(self, number, channel.sender.clone()));
-                rpc::serve(channel, |request| session.clone().answer(request)).await;
+                tokio::select! {
+                    () = rpc::serve(channel, |request| session.clone().answer(request)) => {}
+                    never = session.keep_giving_way() => match never {},
+                }
             }
             Role::Coordinator => {
                 let (asker, key) = (channel.peer.party, String::from(channel.peer_key));

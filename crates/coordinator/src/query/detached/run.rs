@@ -24,11 +24,14 @@ use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
 use super::{Record, Slot, file_of};
 use crate::jobs::View;
 use crate::ledger::Pinned;
+use crate::query::admission::Planned;
 use crate::query::room::Reservation;
 use crate::query::{Queries, Query, progress_of};
 
 /// How long a party that knows nothing of a query may yet be told to detach it.
 const DETACH_TIMEOUT: Duration = Duration::from_secs(45);
+/// How long a query that does not get on waits for shares that both their holders have lost.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(15);
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -115,7 +118,10 @@ impl Queries {
     }
 
     async fn see_through(self: Arc<Self>, run: Arc<Run>, mut snapshot: Option<Pinned>) {
+        let number = run.record.question.snapshot.number;
         let ending = tokio::select! {
+            () = self.ledger.await_erasure_due(number) => Err(Refusal::SnapshotGone(number)),
+            lost = self.await_loss(&run) => Err(lost.into()),
             refusal = self.keep_running(&run, &mut snapshot) => Err(refusal),
             agreed = self.await_others(&run) => agreed,
         };
@@ -174,6 +180,20 @@ impl Queries {
         }
     }
 
+    /// Returns if the query is stuck on a lost snapshot. Waiting is no use: its rows come back only in a later one.
+    async fn await_loss(&self, run: &Run) -> Failure {
+        let (number, mut furthest, mut last_hope) = (run.record.question.snapshot.number, 0, Instant::now());
+        while last_hope.elapsed() < LOSS_TIMEOUT {
+            sleep(RETRY_PAUSE).await;
+            // It may read none of what is lost.
+            let done = run.progress().done;
+            if done > furthest || !self.ledger.has_lost_snapshot(number) {
+                (furthest, last_hope) = (furthest.max(done), Instant::now());
+            }
+        }
+        Failure::Unavailable(format!("both holders of a share of snapshot {number} have lost it"))
+    }
+
     /// Opens the job as often as it takes. Returns only why it has been given up.
     async fn keep_running(&self, run: &Run, snapshot: &mut Option<Pinned>) -> Refusal {
         let (mut furthest, mut deadline, mut pause) = (0, None, RETRY_PAUSE / 4);
@@ -209,18 +229,36 @@ impl Queries {
         let pinned =
             snapshot.clone().ok_or_else(|| Failure::Unavailable("its snapshot is not in the log".into()))?;
         let query = Query::new(researcher, request, run.record.basis.clone(), (key, signature));
+        let permit =
+            query.basis.permit_again(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
         // Nobody is there to ask it again, so it waits its turn for as long as that takes.
-        let planned = self.plan(&query, pinned, Duration::MAX).await?;
-        if planned.offer.output.bits > run.record.output_bits {
-            let why = "under the present policy its result is larger than what was charged; ask it again";
-            return Err(Failure::Refused(why.into()).into());
-        }
-        let view = self.jobs.open(&planned.job).await.map_err(Failure::from)?;
+        let planned = self.plan(&query, pinned, permit, Duration::MAX).await?;
+        self.check_charge(run, &planned).await?;
+        let view = self.jobs.reopen(&planned.job).await.map_err(Failure::from)?;
         Ok(run
             .job
             .lock()
             .insert(OpenJob { admission: planned.offer.admission, view, _room: planned.room })
             .clone())
+    }
+
+    /// A result may be no larger than its researcher has signed for. An earlier release had no size signed, and may have
+    /// planned a smaller one, so its queries are charged the difference.
+    async fn check_charge(&self, run: &Run, planned: &Planned) -> Result<(), Failure> {
+        let (slot, output) = (self.detached.slots.get(&run.name).unwrap_or_default(), &planned.offer.output);
+        if slot.record.as_ref().is_some_and(|record| output.bits <= record.output_bits) {
+            return Ok(());
+        }
+        if !slot.is_from_earlier_release() {
+            let why = "under the present policy its result is larger than what was charged; ask it again";
+            return Err(Failure::Refused(why.into()));
+        }
+        let trail = self.audit.admit(run.record.question.clone())?;
+        trail.detach();
+        trail.charge(output.clone(), None, planned.budget_bits)?;
+        trail.await_written().await?;
+        let raise = |slot: &mut Slot| slot.edit(|record| record.output_bits = output.bits);
+        Ok(self.detached.update(&run.name, run.record.label, raise).await?)
     }
 
     /// Stores each outcome of the job, until it fails or the other parties have been waited for long enough.
