@@ -28,7 +28,6 @@ mod repair;
 pub mod resolve;
 mod retained;
 mod room;
-mod room_for_blocks;
 mod running;
 mod schemas;
 pub(crate) mod sync;
@@ -96,7 +95,7 @@ pub struct Ledger {
     intake: Intake,
     checks: Running<check::BitShares>,
     verdicts: Running<()>,
-    merges: Running<Arc<merge::Draft>>,
+    merges: Running<Arc<merge::Draft>, merge::JobName>,
     custodian: custody::Custodian,
     empty_entries: empty_entry::EmptyEntries,
     /// The reading of the newest timelines, before the ones that they replace are deleted.

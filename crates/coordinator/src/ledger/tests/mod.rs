@@ -1,11 +1,11 @@
 //! The ledger of three real parties, under honest and cheating callers and failing disks.
 
-pub mod blocks;
 pub mod cluster;
 mod deletion;
 mod leftovers;
 mod log;
 mod losses;
+mod many_batches;
 mod one_partys_word;
 mod results;
 mod schemas;
@@ -250,10 +250,10 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
         for (parent, follower) in [snapshot.position(), snapshot.parent].into_iter().zip([1, 2]) {
             let order = MergeCommand {
                 anew: false,
+                after: None,
                 parent,
                 pending_changes: vec![pending.digest()],
                 schema: cluster.first_schema,
-                packs: false,
                 time_s: 0,
                 nonce: 0,
             };
@@ -291,10 +291,10 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
         (cluster.newest(0).await.position(), upload::Request::Withdraw(name.name.clone()));
     let order = MergeCommand {
         anew: false,
+        after: None,
         parent,
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
         schema: cluster.first_schema,
-        packs: false,
         time_s: 0,
         nonce: 0,
     };
