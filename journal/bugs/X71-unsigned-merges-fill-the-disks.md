@@ -4,8 +4,8 @@
 
 **Cause.** Only signed orders were counted.
 
-**Fix.** A third merge for one number calls off the oldest. A merge is refused once its folder has the shares of eight runs.
+**Fix.** A third merge for one number calls off the oldest. A coordinator runs each job of a merge eight times at most.
 
 **Test.** `merges_that_the_proposer_never_has_signed_do_not_pile_up` and `nor_do_the_runs_of_one_merge_that_it_has_had_signed` in `coordinator/src/ledger/tests/leftovers.rs`.
 
-**Cost.** One listing for each merge. The bound is wide: four folders of eight runs each. It all goes with the next entry.
+**Cost.** The bound is wide: four folders of eight runs each. It all goes with the next entry.

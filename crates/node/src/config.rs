@@ -79,8 +79,6 @@ pub struct Timers {
     pub sweep_s: u32,
     /// How long another party's word can put off the erasure of a withdrawn batch.
     pub erasure_s: u32,
-    /// How long a query that reads it can. The scheduling party can keep any query waiting.
-    pub last_read_s: u32,
     /// From a start to the first scrub.
     pub first_scrub_s: u32,
     /// From one scrub to the next.
@@ -96,7 +94,6 @@ impl Timers {
         grace_s: 300,
         sweep_s: 30,
         erasure_s: 60,
-        last_read_s: 24 * 3600,
         first_scrub_s: 3600,
         scrub_s: 24 * 3600,
         log_page_entries: None,

@@ -42,8 +42,6 @@ struct Evidence {
     oldest_needed: u64,
     /// No other party's word keeps what the entries up to this one have withdrawn.
     erasable: u64,
-    /// Nor does any query here, for the entries up to this one.
-    long_overdue: u64,
 }
 
 /// The oldest snapshots that queries at this party read, or the newest if there is none.
@@ -92,7 +90,6 @@ pub(super) struct Collector {
     /// All three parties have had the timelines of the snapshot with this number, and have seen that they were sound.
     held_by_all: u64,
     earlier_head: Delayed,
-    much_earlier_head: Delayed,
     earlier_in_use: Delayed,
 }
 
@@ -114,11 +111,10 @@ impl Collector {
                 Evidence::default()
             }
         };
-        let long_overdue = self.much_earlier_head.update(head, seconds(ledger.parts.timers.last_read_s));
-        let evidence = Evidence { erasable: evidence.erasable.max(overdue), long_overdue, ..evidence };
+        let evidence = Evidence { erasable: evidence.erasable.max(overdue), ..evidence };
 
         let held = ledger.timelines_held_anywhere().iter().map(|timeline| timeline.folder).collect();
-        let grounds = (evidence, ledger.in_use(evidence), held);
+        let grounds = (evidence, ledger.in_use(), held);
         let lacks_room = agreed.is_some() && ledger.custodian.lacks_room.swap(false, Ordering::Relaxed);
         let period = seconds(ledger.parts.timers.sweep_s);
         let is_fresh =
@@ -145,7 +141,7 @@ impl Collector {
         let held = self.held_by_all.max(previous);
         let claimed =
             agreed.oldest_in_use.max(self.earlier_in_use.update(ledger.oldest_in_use(), CLAIM_STANDS));
-        Evidence { stored, oldest_needed: claimed.min(held), erasable: held, ..Evidence::default() }
+        Evidence { stored, oldest_needed: claimed.min(held), erasable: held }
     }
 }
 
@@ -243,7 +239,7 @@ impl Ledger {
 
     fn verdict_on(&self, folder: Folder, evidence: Evidence, rules: &mut Custody<Folder>) -> Verdict {
         // A pin becomes a lease, and a batch moves from the intake to the log. So in this order none is missed.
-        let in_use = self.in_use(evidence);
+        let in_use = self.in_use();
         let is_waiting = self.intake.lists(folder);
         let held =
             if let Folder::Timelines { .. } = folder { self.timelines_held_anywhere() } else { Vec::new() };
@@ -277,11 +273,9 @@ impl Ledger {
         }
     }
 
-    fn in_use(&self, evidence: Evidence) -> InUse {
-        let may_put_off = |history: &History, number| {
-            first_withdrawal_from(history, number).is_some_and(|at| at > evidence.long_overdue)
-        };
-        InUse { any: self.oldest_in_use(), with_withdrawn: self.oldest_pinned(may_put_off) }
+    fn in_use(&self) -> InUse {
+        let with_withdrawn = self.oldest_pinned(|history, number| history.withdrawn_from(number).is_some());
+        InUse { any: self.oldest_in_use(), with_withdrawn }
     }
 
     fn has_long_been_unclaimed(&self, folder: Folder) -> bool {
@@ -313,12 +307,8 @@ fn is_rival_to_erase(history: &History, folder: Folder, evidence: Evidence) -> b
 
 /// Whether the snapshot with this number has a batch that is due to be erased.
 fn is_erasable(history: &History, number: u64, evidence: Evidence) -> bool {
-    first_withdrawal_from(history, number).is_some_and(|at| at <= evidence.erasable)
-}
-
-/// The number of the first entry that withdraws a batch of the snapshot with this number.
-fn first_withdrawal_from(history: &History, number: u64) -> Option<u64> {
-    Some(history.batch(history.withdrawn_from(number)?)?.1.withdrawn?.number)
+    let withdrawn = history.withdrawn_from(number).and_then(|name| history.batch(name)?.1.withdrawn);
+    withdrawn.is_some_and(|at| at.number <= evidence.erasable)
 }
 
 /// Whether the raw shares in `folder` are withdrawn or replaced, and no longer read.

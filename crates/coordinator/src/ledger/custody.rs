@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use trefoil_store::catalog::Term;
 use trefoil_store::custody::Custody;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Folder, Merge, Mirrored, StoreError, Versioned};
+use trefoil_store::{Folder, Merge, Mirrored, Position, StoreError, Versioned};
 
 use super::Ledger;
 use super::merge::MergeCommand;
@@ -24,8 +24,8 @@ const CUT_KEY: &str = "cut/log";
 const MAX_SIGNED_DRAFTS: usize = 2;
 /// An honest proposer has one merge under way. A late word from its predecessor must not end that one.
 const MAX_OPEN_DRAFTS: usize = 2;
-/// Each run of a merge can leave shares of its own. An honest proposer gives up after half as many.
-const MAX_RUNS_OF_A_DRAFT: usize = 8;
+/// Each run of a merge's job can leave shares of its own. An honest proposer gives up after half as many.
+const MAX_RUNS_OF_A_JOB: usize = 8;
 
 /// The highest number that this party has signed for, and the folders that it has signed for since it reached it.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -63,13 +63,22 @@ impl Cut {
     }
 }
 
+/// The merges that this run has begun on one snapshot.
+#[derive(Default)]
+struct Drafts {
+    parent: Position,
+    /// Those that it has not called off to make room, oldest first.
+    open: Vec<MergeCommand>,
+    /// How often each job was begun. A proposer can vary its label, so it is known by the batches that it leaves.
+    runs: BTreeMap<(Folder, Option<usize>), usize>,
+}
+
 pub(super) struct Custodian {
     rules: Mutex<Custody<Folder>>,
     record: Mirrored<Signed>,
     /// The last that an operator has made.
     cut: Option<Cut>,
-    /// The merges for the next number that this run has begun, oldest first.
-    drafts: parking_lot::Mutex<Vec<MergeCommand>>,
+    drafts: parking_lot::Mutex<Drafts>,
     /// Folders that the log does not list and nobody has asked about, and since when.
     pub(super) unclaimed: parking_lot::Mutex<BTreeMap<Folder, Instant>>,
     /// Whether something has failed for lack of room since the last sweep.
@@ -123,21 +132,30 @@ impl Ledger {
         Ok(rules)
     }
 
-    /// Keeps a proposer from filling the disk with merges that it never commits. This one is about to write `chunks`.
-    pub(super) async fn ration_drafts(&self, order: &MergeCommand, chunks: usize) -> Result<(), Failure> {
+    /// Keeps a proposer from filling the disk with merges that it never commits. This job of one is about to write, and
+    /// leaves so many batches to later jobs, if there are any.
+    pub(super) async fn ration_drafts(
+        &self,
+        order: &MergeCommand,
+        left: Option<usize>,
+    ) -> Result<(), Failure> {
         let earlier = {
             let mut drafts = self.custodian.drafts.lock();
-            drafts.retain(|other| other.parent == order.parent && other.folder() != order.folder());
-            drafts.push(order.clone());
-            drafts[..drafts.len().saturating_sub(MAX_OPEN_DRAFTS)].to_vec()
+            if drafts.parent != order.parent {
+                *drafts = Drafts { parent: order.parent, ..Drafts::default() };
+            }
+            let runs = drafts.runs.entry((order.folder(), left)).or_default();
+            if *runs == MAX_RUNS_OF_A_JOB {
+                return Err(Failure::Unavailable("that merge has been run too often".into()));
+            }
+            *runs += 1;
+            drafts.open.retain(|other| other.folder() != order.folder());
+            drafts.open.push(order.clone());
+            drafts.open[..drafts.open.len().saturating_sub(MAX_OPEN_DRAFTS)].to_vec()
         };
         for displaced in earlier {
             self.abandon(&displaced).await?;
-            self.custodian.drafts.lock().retain(|other| other.folder() != displaced.folder());
-        }
-        let objects_of_a_run = 2 * chunks.max(1);
-        if self.parts.shares.list(order.folder()).await?.len() >= MAX_RUNS_OF_A_DRAFT * objects_of_a_run {
-            return Err(Failure::Unavailable("that merge has been run too often".into()));
+            self.custodian.drafts.lock().open.retain(|other| other.folder() != displaced.folder());
         }
         Ok(())
     }

@@ -225,8 +225,7 @@ impl Ledger {
         let own = if table_groups.is_empty() {
             Vec::new()
         } else {
-            let chunks = table_groups.iter().map(|&group| merge.sizes.table_groups[group].chunks).sum();
-            self.ration_drafts(&order, chunks).await?;
+            self.ration_drafts(&order, remainder.as_ref().map(|rest| rest.sources.batches.len())).await?;
             commitments_in(self.parts.jobs.run(job).await?)
         };
         let manifest = Manifest::new(schema.id, merge.sizes, timelines);

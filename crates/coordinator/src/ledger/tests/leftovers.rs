@@ -14,19 +14,12 @@ fn timelines_at(cluster: &Cluster, party: usize) -> usize {
 /// An order that needs no hospital's word.
 async fn order_anew(cluster: &Cluster, nonce: u64) -> MergeCommand {
     let (parent, schema) = (cluster.newest(0).await.position(), cluster.first_schema);
-    MergeCommand { parent, pending_changes: Vec::new(), schema, anew: true, time_s: 0, nonce }
+    MergeCommand { parent, pending_changes: Vec::new(), schema, anew: true, time_s: 0, nonce, after: None }
 }
 
 /// Has all three parties merge, as the proposer does.
 async fn merge(cluster: &Cluster, order: &MergeCommand) -> Result<[OwnCommitments; PARTIES], Failure> {
     cluster.ledger(0).poll_all(&Request::Merge { order: order.clone(), round: 0 }).await
-}
-
-/// Waits until the stores have only the batch of snapshot 1, and the timelines of these snapshots.
-async fn await_first_batch_alone(cluster: &Cluster, snapshots: &[usize]) {
-    let log = cluster.log(0).await;
-    let timelines = snapshots.iter().map(|number| log[number - 1].manifest.datasets[0].folder);
-    cluster.await_folders(timelines.chain([log[0].change.added[0].folder()]).collect()).await;
 }
 
 #[tokio::test]
@@ -36,17 +29,9 @@ async fn a_query_on_a_snapshot_from_before_a_batch_does_not_put_off_its_erasure(
     let _queries = [0, 1, 2].map(|party| cluster.ledger(party).newest_known());
     cluster.upload(2, "taken", &[2]).await.unwrap();
     withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
-    await_first_batch_alone(&cluster, &[1, 3]).await;
-}
-
-#[tokio::test]
-async fn a_query_that_is_never_given_its_turn_does_not_put_it_off_for_ever() {
-    let cluster = Cluster::start_with_timers(Timers { last_read_s: 1, ..Timers::DEFAULT });
-    cluster.upload(1, "kept", &[1]).await.unwrap();
-    cluster.upload(2, "taken", &[2]).await.unwrap();
-    let _queries = [0, 1, 2].map(|party| cluster.ledger(party).newest_known());
-    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
-    await_first_batch_alone(&cluster, &[3]).await;
+    let log = cluster.log(0).await;
+    let [first, last] = [&log[0], &log[2]].map(|snapshot| snapshot.manifest.datasets[0].folder);
+    cluster.await_folders(vec![first, last, log[0].change.added[0].folder()]).await;
 }
 
 #[tokio::test]
