@@ -1,7 +1,10 @@
 //! The constants of a `CHECK` or an `INSERT`.
 
+use std::ops::ControlFlow;
+
 use sqlparser::ast::{
-    CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, TypedString, UnaryOperator, Value,
+    CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, TypedString, UnaryOperator, Value, VisitMut,
+    visit_expressions_mut,
 };
 
 use crate::calendar::{parse_date, parse_timestamp};
@@ -10,6 +13,33 @@ use crate::{Datum, Type};
 /// The text that PostgreSQL has for a literal, after any casts. It is then read as the column's type.
 pub(crate) fn spelling(constant: &Expr) -> Result<String, String> {
     text_of(constant).ok_or_else(crate::check::unsupported)
+}
+
+/// A statement as earlier releases read it: each constant is the text that is written, whatever it is cast to.
+pub(crate) fn without_casts<S: VisitMut + Clone>(statement: &S) -> S {
+    let mut statement = statement.clone();
+    let _ = visit_expressions_mut(&mut statement, |expr| {
+        if let Some(text) = written(expr) {
+            *expr = Expr::value(Value::SingleQuotedString(text));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    statement
+}
+
+fn written(constant: &Expr) -> Option<String> {
+    match constant {
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => written(inner),
+        Expr::UnaryOp { op: op @ (UnaryOperator::Minus | UnaryOperator::Plus), expr } => {
+            Some(format!("{op}{}", written(expr)?))
+        }
+        Expr::TypedString(typed) => typed.value.clone().into_string(),
+        Expr::Value(value) => match &value.value {
+            Value::Number(..) | Value::Boolean(_) => Some(value.to_string()),
+            other => other.clone().into_string(),
+        },
+        _ => None,
+    }
 }
 
 fn text_of(constant: &Expr) -> Option<String> {

@@ -12,6 +12,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
+use crate::constant::without_casts;
 use crate::reference::UniqueKey;
 use crate::{Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, TablePrivacy, Type, check, privacy};
 
@@ -38,7 +39,7 @@ pub(crate) struct Tables {
     /// They are not yet put in table groups.
     pub secret: Vec<Table>,
     pub references: Vec<Reference>,
-    /// Why each of the comments that declare nothing, though they seem to, does not.
+    /// What earlier releases took, and a new schema may not have. See [`crate::Schema::check_declarations`].
     pub unheeded: Vec<String>,
 }
 
@@ -47,7 +48,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     let statements =
         Parser::parse_sql(&PostgreSqlDialect {}, ddl).map_err(|error| SchemaError(error.to_string()))?;
     let (mut tables, mut inserts) = (Vec::<Table>::new(), Vec::new());
-    let mut creations = Vec::new();
+    let (mut creations, mut unheeded) = (Vec::new(), Vec::new());
     for statement in &statements {
         match statement {
             Statement::CreateTable(create) => {
@@ -55,9 +56,11 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
                 if tables.iter().any(|table| table.name == name) {
                     return Err(SchemaError(format!("table {name} is created twice")));
                 }
-                let table =
-                    table(create, hospitals).map_err(|why| SchemaError(format!("table {name}: {why}")))?;
-                tables.push(table);
+                tables.push(table(create, hospitals).or_else(|why| {
+                    let why = format!("table {name}: {why}");
+                    unheeded.push(why.clone());
+                    table(&without_casts(create), hospitals).map_err(|_| SchemaError(why))
+                })?);
                 creations.push(create);
             }
             Statement::CreateIndex(create) => {
@@ -81,7 +84,8 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
         return Err(SchemaError("there is no CREATE TABLE in it for hospitals to fill".to_owned()));
     }
     privacy::complete(&mut tables).map_err(SchemaError)?;
-    let unheeded = privacy::declare_tables(&statements, &mut tables, &references);
+    unheeded.extend(references.iter().filter_map(|reference| reference.unknown.clone()));
+    unheeded.extend(privacy::declare_tables(&statements, &mut tables, &references));
     Ok(Tables { secret: tables, references, unheeded })
 }
 
@@ -123,13 +127,19 @@ fn references(
         let name =
             if let TableObject::TableName(name) = &insert.table { last_name(name) } else { String::new() };
         let filled = tables.extract_if(.., |table| table.name == name);
-        references.extend(filled.map(|table| Reference { table, rows: Vec::new() }));
+        references.extend(filled.map(|table| Reference { table, rows: Vec::new(), unknown: None }));
         let reference = references.iter_mut().find(|reference| reference.table.name == name);
-        let inserted = match reference.zip(creations.iter().find(|create| last_name(&create.name) == name)) {
-            Some((public, create)) => public.insert(insert, &unique_keys(create, &public.table)),
-            None => Err("there is no such table".to_owned()),
+        let create = creations.iter().find(|create| last_name(&create.name) == name);
+        let Some((public, create)) = reference.zip(create) else {
+            return Err(SchemaError(format!("INSERT INTO {name}: there is no such table")));
         };
-        inserted.map_err(|why| SchemaError(format!("INSERT INTO {name}: {why}")))?;
+        if let Err(why) = public.insert(insert, &unique_keys(create, &public.table)) {
+            let why = format!("INSERT INTO {name}: {why}");
+            if !public.was_taken(insert) {
+                return Err(SchemaError(why));
+            }
+            public.unknown.get_or_insert(why);
+        }
     }
     Ok(references)
 }

@@ -57,7 +57,7 @@ pub struct Schema {
     pub references: Vec<Reference>,
     /// The timelines that are to be kept in blocks.
     pub capacities: Vec<Capacity>,
-    /// The comments that look like declarations and are none. See [`Schema::check_declarations`].
+    /// What the DDL says and this release cannot honour. See [`Schema::check_declarations`].
     unheeded: Vec<String>,
 }
 

@@ -64,10 +64,12 @@ impl TablePrivacy {
 }
 
 impl Schema {
-    /// Refuses a schema with a comment that looks like a declaration and is none.
+    /// Refuses a schema with a comment that looks like a declaration and is none, or with a cast or a clause of an
+    /// `INSERT` that cannot be evaluated.
     ///
     /// [`Schema::parse`] cannot, since a network may already be stored under such a schema. It takes the tables that the
-    /// comment could mean for sensitive.
+    /// comment could mean for sensitive, a `CHECK` as the stored rows were checked, and the rows of the `INSERT`'s table
+    /// for unknown.
     pub fn check_declarations(&self) -> Result<(), SchemaError> {
         if self.unheeded.is_empty() { Ok(()) } else { Err(SchemaError::new(self.unheeded.join("; "))) }
     }

@@ -7,7 +7,7 @@ use sqlparser::ast::{
     ConflictTarget, Expr, Insert, OnConflict, OnConflictAction, OnInsert, Query, SetExpr, Value, Values,
 };
 
-use crate::constant::spelling;
+use crate::constant::{spelling, without_casts};
 use crate::ddl::column_number;
 use crate::{Column, Datum, Table};
 
@@ -17,6 +17,8 @@ use crate::{Column, Datum, Table};
 pub struct Reference {
     pub table: Table,
     pub rows: Vec<Vec<Datum>>,
+    /// Why `rows` are not those that PostgreSQL would have, if they are not. No query may then read them.
+    pub unknown: Option<String>,
 }
 
 /// A `PRIMARY KEY` or a `UNIQUE` constraint.
@@ -57,6 +59,21 @@ impl Reference {
             }
         }
         Ok(())
+    }
+
+    /// Whether earlier releases took `insert`. They looked at none of its clauses and casts.
+    pub(crate) fn was_taken(&self, insert: &Insert) -> bool {
+        let insert = without_casts(insert);
+        let Some(SetExpr::Values(values)) = insert.source.as_ref().map(|query| &*query.body) else {
+            return false;
+        };
+        let columns = &self.table.columns;
+        insert.columns.is_empty()
+            && self.table.key_column.is_none()
+            && values.rows.iter().all(|row| {
+                row.len() == columns.len()
+                    && row.iter().zip(columns).all(|(value, column)| cell(value, column).is_some())
+            })
     }
 
     /// The keys on which a row that conflicts with an earlier one is left out.
@@ -159,6 +176,7 @@ mod tests {
     fn rows(ddl: &str) -> Result<Vec<String>, String> {
         let schema = Schema::parse(&format!("CREATE TABLE visits (code SMALLINT); {ddl}"), 1);
         let show = |row: &Vec<Datum>| row.iter().map(Datum::to_string).collect::<Vec<_>>().join(" ");
+        let schema = schema.and_then(|schema| schema.check_declarations().map(|()| schema));
         Ok(schema.map_err(|error| error.to_string())?.references[0].rows.iter().map(show).collect())
     }
 

@@ -189,3 +189,31 @@ fn a_declaration_is_honoured_or_refused() {
         (false, Undeclared, Undeclared)
     );
 }
+
+#[test]
+fn what_an_earlier_release_took_still_loads_and_is_refused_in_a_new_schema() {
+    let parse = |check: &str, values: &str| {
+        let ddl = format!(
+            "CREATE TABLE visits (code SMALLINT CHECK ({check}));
+             CREATE TABLE codes (code SMALLINT PRIMARY KEY, name VARCHAR(4)); INSERT INTO codes VALUES {values}"
+        );
+        let schema = Schema::parse(&ddl, 1).ok()?;
+        Some((schema.check_declarations().is_ok(), schema.references[0].unknown.is_none()))
+    };
+    assert_eq!(parse("code > 0", "(1, 'a')"), Some((true, true)));
+    for check in
+        ["code > -1::oid", "code IN (1, '2'::money)", "code <> 3::oid", "code = 77::varchar(1) AND code > 9"]
+    {
+        assert_eq!(parse(check, "(1, 'a')"), Some((false, true)), "{check}");
+    }
+    for values in [
+        "(1, 'a') LIMIT 0",
+        "(1, 'a') ON CONFLICT (code) DO UPDATE SET name = 'b'",
+        "(1, 'a') ON CONFLICT ON CONSTRAINT codes_pkey DO NOTHING",
+        "(1, 'a'::name), (2, NULL); INSERT INTO codes VALUES (3, 'c')",
+        "(1, 1::numeric(9, 5))",
+    ] {
+        assert_eq!(parse("code > 0", values), Some((false, false)), "{values}");
+    }
+    assert_eq!(parse("code > 0", "(1, 'too long') LIMIT 1"), None);
+}

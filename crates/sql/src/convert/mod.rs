@@ -115,7 +115,7 @@ impl Converter<'_> {
     fn plan(&mut self, plan: &LogicalPlan) -> Result<Input> {
         self.ids.check_budget()?;
         let Output { rel, values, mut order } = match plan {
-            LogicalPlan::TableScan(scan) => self.scan(scan.table_name.table()).into(),
+            LogicalPlan::TableScan(scan) => self.scan(scan.table_name.table())?.into(),
             LogicalPlan::EmptyRelation(_) => (Rel::one_row(), Vec::new()).into(),
             LogicalPlan::Values(values) => self.values(&values.values)?.into(),
             LogicalPlan::MaterializedCte(df::MaterializedCtePlan::Cte(with)) => {
@@ -167,7 +167,11 @@ impl Converter<'_> {
         Ok(Input { rel, row: Row { names: plan.schema().clone(), values }, order })
     }
 
-    fn scan(&mut self, name: &str) -> (Rel, Vec<Typed>) {
+    fn scan(&mut self, name: &str) -> Result<(Rel, Vec<Typed>)> {
+        if let Some(why) = self.schema.reference(name).and_then(|reference| reference.unknown.as_ref()) {
+            return Err(SqlError::new(format!("the rows of {name} are not known: the schema has {why}"))
+                .help("ask the network's operators to change the schema"));
+        }
         let table =
             self.schema.all_tables().find(|table| table.name == name).expect("the planner has found it");
         let (mut columns, mut values) = (Vec::new(), Vec::new());
@@ -187,7 +191,7 @@ impl Converter<'_> {
         if let Some(table) = self.schema.table_number(name) {
             let mut rel = Rel::Scan { table, columns: columns.into_iter().zip(0..).collect() };
             self.materialize(&mut rel, &mut values);
-            return (rel, values);
+            return Ok((rel, values));
         }
         values.iter_mut().zip(&columns).for_each(|(value, &id)| value.scalar = id.into());
         let constant = |(datum, column): (&Datum, &schema::Column)| match datum {
@@ -197,7 +201,7 @@ impl Converter<'_> {
         };
         let rows = self.schema.reference(name).into_iter().flat_map(|reference| &reference.rows);
         let rows = rows.map(|row| row.iter().zip(&table.columns).map(constant).collect()).collect();
-        (Rel::Values { columns, rows }, values)
+        Ok((Rel::Values { columns, rows }, values))
     }
 
     fn project(&mut self, mut input: Input, exprs: &[Expr]) -> Result<Output> {
