@@ -16,3 +16,8 @@ SELECT enc_type, VAR_SAMP(charge), VAR_POP(dx_group), STDDEV(charge), STDDEV_POP
 SELECT (charge::float / 7)::numeric, (charge::float * 1e9)::numeric / 7, (1 / (dx_group * 1e9::float))::numeric / 7 FROM encounters;
 SELECT EXTRACT(EPOCH FROM admit_date::timestamp) * 1e9 / 7, EXTRACT(EPOCH FROM admit_date) * 1e9 / 7 FROM encounters;
 SELECT patient_id::numeric / 10 * 10, charge / 5 * 5, charge / 4 * 4, (dx_group / 3.0) % 0.7 FROM encounters;
+SELECT (SELECT MIN(x / (p.hospital_id + 6)) FROM patients p WHERE p.zip3 > x LIMIT 1) FROM (SELECT CASE WHEN dx_group = 3 THEN 1.0 ELSE 1.000000000000000000000000 END AS x FROM encounters) t;
+SELECT y / 7 FROM (SELECT CASE WHEN dx_group = 3 THEN 1.0 ELSE 1.000000000000000000000000 END AS x FROM encounters) t, LATERAL (SELECT x AS y FROM patients UNION SELECT x + 1 FROM medications) l;
+SELECT v, v / 3 FROM (VALUES (1.0 / 3), (2.5), (NULL), (SQRT(2.0))) t (v);
+SELECT dx_group * w, w / 7 FROM encounters LEFT JOIN (VALUES (3, 1.0 / 2), (2, 2 / 3.0)) t (k, w) ON k = dx_group;
+SELECT COUNT(*) FROM encounters JOIN (VALUES (2 / 3.0)) t (w) ON w = dx_group / 3.0;

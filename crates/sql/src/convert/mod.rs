@@ -28,6 +28,7 @@ use crate::*;
 use grouping::Formula;
 use numbers::{Number, NumberType};
 use padded::Padding;
+pub(crate) use scales::fixed as fixed_scales;
 use typed::{Kind, Typed};
 
 type Result<T> = std::result::Result<T, SqlError>;

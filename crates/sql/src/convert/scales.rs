@@ -51,7 +51,7 @@ pub(super) fn with_scale(value: Scalar, scale: Scalar) -> Scalar {
 }
 
 /// The scale of each of some columns: a literal, or another column.
-pub(super) type Scales = BTreeMap<ColumnId, Scalar>;
+pub(crate) type Scales = BTreeMap<ColumnId, Scalar>;
 
 /// Answers every [`Function::ScaleOf`] in `rel`, and gives the scales of those of its columns that are `wanted`.
 pub(super) fn provide(mut rel: Rel, wanted: &ColumnSet, ids: &mut ColumnIds) -> (Rel, Scales) {
@@ -95,6 +95,26 @@ pub(super) fn provide(mut rel: Rel, wanted: &ColumnSet, ids: &mut ColumnIds) -> 
         on_top.push((id, std::mem::replace(scale, id.into())));
     }
     (rel.extend(on_top), found)
+}
+
+/// The scales of those columns, anywhere in `rel`, that are known to have the same one in every row.
+pub(crate) fn fixed(rel: &Rel) -> Scales {
+    fn known(scalar: Scalar, scales: &Scales) -> Scalar {
+        let answer = match &scalar {
+            Scalar::Call(Function::ScaleOf, asked) => asked[0].as_column().and_then(|id| scales.get(&id)),
+            _ => None,
+        };
+        answer.cloned().unwrap_or_else(|| scalar.map_children(&mut |child| known(child, scales)))
+    }
+    let mut scales: Scales = rel.inputs().into_iter().flat_map(fixed).collect();
+    for id in rel.columns_made().into_iter().filter(|id| id.ty().is_number()) {
+        let mut sources = sources(rel, id).into_iter().map(|source| simplify(known(of(&source), &scales)));
+        let first = sources.next().unwrap_or(Scalar::integer(id.ty().scale().unwrap_or(0).into()));
+        if matches!(first, Scalar::Literal(..)) && sources.all(|other| other == first) {
+            scales.insert(id, first);
+        }
+    }
+    scales
 }
 
 fn answered(scalar: Scalar, scales: &Scales) -> Scalar {

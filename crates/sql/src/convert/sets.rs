@@ -29,6 +29,11 @@ impl Converter<'_> {
                 Ok::<_, SqlError>(column)
             };
             let varies = kind == Kind::Number(NumberType::VaryingNumeric);
+            if varies && are_formulas(&cells) {
+                let number = list((0..).take(cells.len()).map(Scalar::integer).collect())?;
+                values.push(Typed { scalar: by_number(number, cells), kind });
+                continue;
+            }
             let scale = varies.then(|| list(cells.iter().map(scales::of).collect())).transpose()?;
             let mut value = column_of(list(cells)?, kind);
             if let Some(scale) = scale {
@@ -131,4 +136,17 @@ type Aligned = (Vec<ColumnId>, Kind);
 
 fn column_of(column: ColumnId, kind: Kind) -> Typed {
     Typed { scalar: if kind == Kind::Null { Scalar::null(column.ty()) } else { column.into() }, kind }
+}
+
+/// Whether `cells` read no column, and some are no constants of the tree, as a quotient is not.
+fn are_formulas(cells: &[Scalar]) -> bool {
+    cells.iter().all(|cell| cell.columns().is_empty())
+        && cells.iter().any(|cell| !matches!(simplify(cell.clone()), Scalar::Literal(..)))
+}
+
+/// The one of `cells` whose place the column `number` holds.
+fn by_number(number: ColumnId, mut cells: Vec<Scalar>) -> Scalar {
+    let otherwise = Box::new(cells.pop().expect("a list has a row"));
+    let is_at = |place| Scalar::from(number).compare(Comparison::Eq, Scalar::integer(place));
+    simplify(Scalar::Case { branches: (0..).map(is_at).zip(cells).collect(), otherwise })
 }

@@ -12,12 +12,18 @@ pub(super) fn for_each_value(
     outer: &ColumnSet,
     ids: &mut ColumnIds,
 ) -> Result<(Rel, Scalar), SqlError> {
-    let (copy, mut names) = left.duplicate(ids);
+    let (mut copy, mut names) = left.duplicate(ids);
     names.retain(|id, _| outer.contains(id));
-    let domain = copy.aggregate(names.values().copied().collect(), Vec::new());
-    let same =
-        names.iter().map(|(&id, &copy)| Scalar::from(id).compare(Comparison::NotDistinct, copy.into()));
-    let link = Scalar::all(same);
+    let mut keys: Vec<(Scalar, ColumnId)> = names.iter().map(|(&id, &copy)| (id.into(), copy)).collect();
+    // `1.0` and `1.00` are two values here, since their quotients can differ.
+    let fixed = convert::fixed_scales(left);
+    for (&id, &twin) in names.iter().filter(|(id, _)| id.ty().is_number() && !fixed.contains_key(id)) {
+        let scale = |column: ColumnId| Scalar::Call(Function::ScaleOf, vec![column.into()]);
+        keys.push((scale(id), copy.materialize(scale(twin), ids)));
+    }
+    let domain = copy.aggregate(keys.iter().map(|(_, key)| *key).collect(), Vec::new());
+    let link =
+        Scalar::all(keys.into_iter().map(|(ours, key)| ours.compare(Comparison::NotDistinct, key.into())));
     Ok((push(domain, subquery.rename(&names), ids)?, link))
 }
 
