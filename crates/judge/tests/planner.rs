@@ -1,6 +1,6 @@
 //! The planner keeps a query's meaning: a relation has one value, and only the rows that it takes raise errors.
 
-use trefoil_judge::{Class, Data, Oracle, Plain, SCHEMA, Trials, Verdict};
+use trefoil_judge::{Class, Data, Oracle, Plain, Postgres, SCHEMA, Trials, Verdict};
 use trefoil_plan::{Disclosure, Options, compile};
 use trefoil_schema::{Datum, Schema, Sizes};
 
@@ -160,6 +160,40 @@ fn a_row_that_the_query_takes_raises_its_error() {
     });
 }
 
+/// So either is PostgreSQL's result, and ours may be the error.
+#[test]
+fn postgresqls_plan_decides_whether_a_row_without_a_match_raises_its_error() {
+    let mut postgres = Postgres::start().unwrap();
+    postgres
+        .load(
+            "CREATE TABLE people (id INT); CREATE TABLE stays (id INT, days INT); CREATE INDEX ON stays (id);
+             INSERT INTO people VALUES (1); INSERT INTO stays SELECT n, 1000 - n FROM generate_series(1, 1000) n; ANALYZE",
+        )
+        .unwrap();
+    for sql in [
+        "SELECT COUNT(*) FROM people JOIN stays USING (id) WHERE 100 / days >= 0",
+        "SELECT MAX(n) FROM people JOIN (SELECT id, SUM(100 / days) AS n FROM stays GROUP BY id) s USING (id)",
+    ] {
+        let mut error_without = |methods: [&str; 3]| {
+            let settings = methods.map(|method| format!("SET enable_{method} = off")).join("; ");
+            postgres.execute(&format!("RESET ALL; SET enable_nestloop = off; {settings}")).unwrap();
+            postgres.run(sql).unwrap().err()
+        };
+        assert_eq!(error_without(["hashjoin", "hashagg", "seqscan"]), None, "{sql}");
+        let error = error_without(["mergejoin", "indexscan", "sort"]);
+        assert_eq!(error.as_deref(), Some("division by zero"), "{sql}");
+    }
+}
+
+/// See journal/bugs/W74.
+#[test]
+#[should_panic(expected = "Refused(\"division by zero\")")]
+fn known_issue_a_subquery_that_no_row_reaches_raises_its_error() {
+    let sql =
+        "SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM patients WHERE birth_year = 2020";
+    assert_all_right(&mut with_one_zero(), sql);
+}
+
 #[test]
 fn sums_over_a_join_list_no_pairs() {
     let mut oracle = with_one_zero();
@@ -208,4 +242,14 @@ fn a_long_attrition_table_can_be_planned() {
         compile(&schema, &sizes, &attrition(28), &Options { disclosure, ..Options::default() }).unwrap();
     }
     assert_all_right(&mut with_one_zero(), &attrition(28));
+}
+
+#[test]
+fn a_public_table_whose_rows_are_not_known_cannot_be_read() {
+    let ddl = "CREATE TABLE visits (code INT); CREATE TABLE codes (code INT); INSERT INTO codes VALUES (1), (2) LIMIT 1";
+    let schema = Schema::parse(ddl, 1).unwrap();
+    assert!(trefoil_sql::parse(&schema, "SELECT COUNT(*) FROM visits").is_ok());
+    let error =
+        trefoil_sql::parse(&schema, "SELECT COUNT(*) FROM visits JOIN codes USING (code)").err().unwrap();
+    assert!(error.message.starts_with("the rows of codes are not known"), "{error}");
 }

@@ -51,3 +51,11 @@ SELECT p.sex, COUNT(DISTINCT 100 / e.length_of_stay), PERCENTILE_DISC(0.5) WITHI
 FROM patients p JOIN encounters e USING (patient_id) WHERE p.sex = 'F' GROUP BY 1;
 
 SELECT COUNT(*) FILTER (WHERE 100 / e.length_of_stay > 20) FROM medications m JOIN encounters e USING (encounter_id);
+
+SELECT CASE WHEN zip3 = 5 THEN (SELECT SUM(100 / length_of_stay) FROM encounters) END FROM patients;
+
+SELECT CASE WHEN (SELECT MIN(length_of_stay) FROM encounters) > 0 THEN (SELECT 100 / MIN(length_of_stay) FROM encounters) ELSE 0 END;
+
+SELECT COALESCE(birth_year, (SELECT SUM(100 / length_of_stay) FROM encounters)) FROM patients;
+
+SELECT CASE WHEN sex = 'F' THEN (SELECT SUM(100 / dx_group) / COUNT(*) FROM encounters) END FROM patients;

@@ -16,3 +16,5 @@ SELECT SUM(m.days_supply / e.length_of_stay) FROM encounters e JOIN medications 
 SELECT m.drug_id, SUM(100 / e.length_of_stay) FROM medications m JOIN encounters e USING (hospital_id) GROUP BY 1;
 
 SELECT LEAD(100 / length_of_stay) OVER (PARTITION BY patient_id ORDER BY admit_date) FROM encounters;
+
+SELECT CASE WHEN sex = 'F' THEN (SELECT SUM(100 / length_of_stay) FROM encounters) END FROM patients;

@@ -15,7 +15,8 @@ impl Converter<'_> {
     ) -> Result<Typed> {
         let operands = self.exprs(operands, input)?;
         let (rel, mut values) = self.within(&input.row, |this| this.plan(plan))?.into_parts();
-        let rel = crate::decorrelate::only_where(rel, &Scalar::all(self.guards.clone()));
+        let guard = Scalar::all(self.guards.clone());
+        let rel = crate::decorrelate::only_where(rel, &guard, &input.rel, &mut self.ids);
         match name {
             "exists" => Ok(self.mark(input, rel, Scalar::TRUE)?.into()),
             "scalar" => {

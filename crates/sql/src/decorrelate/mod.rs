@@ -79,14 +79,23 @@ fn can_fail_for(rel: &Rel, outer: &ColumnSet) -> bool {
         || rel.inputs().into_iter().any(|input| can_fail_for(input, outer))
 }
 
-/// A subquery that raises no error for the enclosing rows of which `guard` is not true. Its rows are then of no use.
-pub(crate) fn only_where(subquery: Rel, guard: &Scalar) -> Rel {
+/// A subquery that raises no error for the `enclosing` rows of which `guard` is not true. Its rows are then of no use.
+pub(crate) fn only_where(subquery: Rel, guard: &Scalar, enclosing: &Rel, ids: &mut ColumnIds) -> Rel {
+    let has_own_guard = *guard != Scalar::TRUE && guard.reads_only(&enclosing.columns());
     subquery.rewrite(&mut |node| {
-        if !node.can_fail_itself() || node.free_columns().is_empty() {
+        if !node.can_fail_itself() {
             return node;
         }
-        let mut guard = Some(guard.clone());
-        node.map_inputs(&mut |input| input.filter(guard.take().unwrap_or(Scalar::TRUE)))
+        let (is_correlated, mut is_first) = (!node.free_columns().is_empty(), true);
+        node.map_inputs(&mut |input| match std::mem::take(&mut is_first) {
+            true if is_correlated => input.filter(guard.clone()),
+            // It is the same for all rows, and is computed if any of them asks for it.
+            true if has_own_guard && ids.check_budget().is_ok() => {
+                let (copy, names) = enclosing.duplicate(ids);
+                input.join(JoinKind::Semi, copy.filter(guard.clone().rename(&names)), Scalar::TRUE)
+            }
+            _ => input,
+        })
     })
 }
 
