@@ -3,7 +3,7 @@
 
 use std::fmt::Write;
 
-use trefoil_schema::{Datum, Schema};
+use trefoil_schema::{Column, Datum, Domain, Schema};
 
 use crate::choices::Choices;
 
@@ -48,6 +48,14 @@ pub(crate) const DAYS: &[&str] = &[
     "1990-01-01",
     "2069-12-31",
 ];
+const TIMES: &[&str] = &[
+    "2020-01-01 00:00:00",
+    "2020-01-31 12:30:00",
+    "2020-01-01 23:59:59.999999",
+    "2020-02-29 00:00:01.5",
+    "1969-12-31 23:59:59.5",
+    "2020-01-02 00:00:00",
+];
 const PATIENTS: &[&str] = &[
     "1",
     "0",
@@ -77,6 +85,15 @@ impl Data {
     /// The data with this seed, for [`SCHEMA`]: some 80 rows, and as many again for other patients `scale - 1`
     /// times over. Plans depend on sizes, so larger data meets other rules.
     pub fn hostile(schema: &Schema, seed: u64, scale: usize) -> Data {
+        Data::drawn_from(&usual_values, schema, seed, scale)
+    }
+
+    /// The same for a schema of [`crate::random_schema`].
+    pub fn varied(schema: &Schema, seed: u64, scale: usize) -> Data {
+        Data::drawn_from(&values_with_edges, schema, seed, scale)
+    }
+
+    fn drawn_from(values: &Values, schema: &Schema, seed: u64, scale: usize) -> Data {
         let choices = &mut Choices::random(seed);
         let tables = [12, 40, 24].into_iter().enumerate().map(|(table, usual)| {
             let count = [usual, usual / 2, 1, 0][choices.weighted(&[34, 4, 1, 1])];
@@ -87,10 +104,13 @@ impl Data {
                 let mut row = if repeated {
                     rows[choices.below(rows.len().min(64))].clone()
                 } else {
-                    row(schema, table, choices)
+                    row(values, schema, table, choices)
                 };
                 if let Datum::Integer(patient) = &mut row[0] {
-                    *patient ^= ((place / count) as i64) << 8;
+                    let other = *patient ^ ((place / count) as i64) << 8;
+                    if schema.tables[table].columns[0].domain.has_ordinal(other.into()) {
+                        *patient = other;
+                    }
                 }
                 rows.push(row);
             }
@@ -120,15 +140,43 @@ impl Data {
     }
 }
 
-fn row(schema: &Schema, table: usize, choices: &mut Choices) -> Vec<Datum> {
+type Values = dyn Fn(&Column) -> Vec<Datum>;
+
+/// The values of the column's pool that it can hold.
+fn usual_values(column: &Column) -> Vec<Datum> {
+    let fitting = |datum: Datum| match &datum {
+        Datum::Text(text) => column.domain.has_text(text).then_some(datum),
+        _ => {
+            column.ty.datum(column.ty.ordinal(&datum).filter(|&ordinal| column.domain.has_ordinal(ordinal))?)
+        }
+    };
+    pool(&column.name).iter().filter_map(|text| fitting(column.ty.parse(text)?)).collect()
+}
+
+/// Those, and the values at the edges of its domain.
+fn values_with_edges(column: &Column) -> Vec<Datum> {
+    let numbers = |ordinals: &[i128]| ordinals.iter().filter_map(|&it| column.ty.datum(it)).collect();
+    let edges: Vec<Datum> = match &column.domain {
+        Domain::Range { min, max } => numbers(&[*min, *max, min.midpoint(*max), (-3).clamp(*min, *max)]),
+        Domain::Ordinals(list) => numbers(list),
+        Domain::Strings(list) => list.iter().cloned().map(Datum::Text).collect(),
+        Domain::Text { .. } => {
+            let texts = ["1 ", "", " ", "é", "a"].into_iter().filter(|text| column.domain.has_text(text));
+            texts.map(|text| Datum::Text(text.to_owned())).collect()
+        }
+    };
+    [usual_values(column), edges].concat()
+}
+
+fn row(values: &Values, schema: &Schema, table: usize, choices: &mut Choices) -> Vec<Datum> {
     let cells = schema.tables[table].columns.iter().map(|column| {
-        let pool = pool(&column.name);
+        let pool = values(column);
         if column.nullable && choices.chance(if column.name == "death_date" { 60 } else { 25 }) {
             return Datum::Null;
         }
         // Early values are the likelier. That also gives the first patient a long history.
         let weights: Vec<usize> = (0..pool.len()).map(|place| 120 / (place + 2)).collect();
-        column.ty.parse(pool[choices.weighted(&weights)]).expect("the pools hold valid values")
+        pool[choices.weighted(&weights)].clone()
     });
     cells.collect()
 }
@@ -151,6 +199,8 @@ pub(crate) fn pool(column: &str) -> &'static [&'static str] {
         "charge" => CHARGES,
         "drug_id" => DRUGS,
         "days_supply" => SUPPLIES,
+        "is_checked" => &["true", "false"],
+        "recorded_at" => TIMES,
         _ => DAYS,
     }
 }

@@ -11,6 +11,7 @@ mod mangle;
 mod network;
 mod plain;
 mod postgres;
+mod schemas;
 pub mod tpch;
 mod trial;
 
@@ -22,6 +23,7 @@ pub use mangle::{crashes, mangled};
 pub use network::Network;
 pub use plain::{Method, Plain, Run};
 pub use postgres::{Postgres, translation};
+pub use schemas::random_schema;
 pub use trial::{Case, Oracle, Summary, Trials, Verdict, is_ordered};
 
 /// An answer as text, with `None` for NULL.

@@ -39,6 +39,9 @@ enum Judge {
         queries: Vec<String>,
         #[arg(long, default_value_t = 20)]
         datasets: u64,
+        /// Gives each set of data a random schema.
+        #[arg(long)]
+        schemas: bool,
     },
     /// Runs TPC-H on a network of three parties on this machine, and prints each query's seconds and bytes.
     Tpch(tpch::Benchmark),
@@ -66,14 +69,14 @@ fn main() -> Result<ExitCode> {
     }
     let passed = match Judge::parse() {
         Judge::Random { queries, threads, show, show_sorted } => {
-            report(queries.run(threads, show)?, show, show_sorted)?
+            report(&queries, queries.run(threads, show)?, show, show_sorted)?
         }
-        Judge::Network { trefoil, queries } => report(queries.run_on_network(&trefoil)?, 1, 0)?,
-        Judge::Sql { queries, datasets } => {
+        Judge::Network { trefoil, queries } => report(&queries, queries.run_on_network(&trefoil)?, 1, 0)?,
+        Judge::Sql { queries, datasets, schemas } => {
             let mut oracle = Oracle::open()?;
-            queries
-                .iter()
-                .try_fold(true, |passed, query| given(&mut oracle, query, datasets).map(|ok| ok && passed))?
+            queries.iter().try_fold(true, |passed, query| {
+                given(&mut oracle, query, datasets, schemas).map(|ok| ok && passed)
+            })?
         }
         Judge::Tpch(benchmark) => benchmark.run()?,
         Judge::Mangle { seed, count } => {
@@ -90,7 +93,7 @@ fn main() -> Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn report(mut summary: Summary, show: usize, show_sorted: usize) -> Result<bool> {
+fn report(trials: &Trials, mut summary: Summary, show: usize, show_sorted: usize) -> Result<bool> {
     let schema = Schema::parse(SCHEMA, 18)?;
     summary.sorted.sort_by_key(|(method, sql)| (std::cmp::Reverse(*method), sql.len()));
     summary.sorted.iter().take(show_sorted).for_each(|(method, sql)| println!("-- {method:?}\n{sql};\n"));
@@ -100,7 +103,7 @@ fn report(mut summary: Summary, show: usize, show_sorted: usize) -> Result<bool>
     summary.failures.sort_by_key(|failure| (failure.data.tables.concat().len(), failure.sql.len()));
     for (place, failure) in summary.failures.iter().enumerate() {
         if place < show {
-            println!("{}", failure.report(&schema));
+            println!("{}{}", trials.own_schema(failure.seed).unwrap_or_default(), failure.report(&schema));
         } else {
             println!("-- seed {}: {:?}", failure.seed, failure.verdict);
         }
@@ -109,16 +112,25 @@ fn report(mut summary: Summary, show: usize, show_sorted: usize) -> Result<bool>
     Ok(summary.failures.is_empty())
 }
 
-fn given(oracle: &mut Oracle, query: &str, datasets: u64) -> Result<bool> {
+fn given(oracle: &mut Oracle, query: &str, datasets: u64, schemas: bool) -> Result<bool> {
     let sql = if Path::new(query).is_file() { std::fs::read_to_string(query)? } else { query.to_owned() };
     let (mut worst, mut all_rows) = (Method::Scans, 0);
     for seed in 0..datasets {
-        let data = Data::hostile(&oracle.schema, seed, 1);
+        let ddl = if schemas { random_schema(seed) } else { String::new() };
+        let data = if schemas {
+            oracle.define(&ddl)?;
+            Data::varied(&oracle.schema, seed, 1)
+        } else {
+            Data::hostile(&oracle.schema, seed, 1)
+        };
         oracle.load(&data)?;
         match oracle.judge(&sql)? {
             Verdict::Right { method, rows } => (worst, all_rows) = (worst.max(method), all_rows + rows),
             verdict => {
-                println!("{}", oracle.shrink_data(Case { seed, verdict, sql, data })?.report(&oracle.schema));
+                println!(
+                    "{ddl}{}",
+                    oracle.shrink_data(Case { seed, verdict, sql, data })?.report(&oracle.schema)
+                );
                 return Ok(false);
             }
         }

@@ -6,10 +6,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Mutex;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use trefoil_schema::Schema;
 
-use crate::{Choices, Class, Data, Method, Network, Plain, Postgres, Run, SCHEMA, query, translation};
+use crate::{
+    Choices, Class, Data, Method, Network, Plain, Postgres, Run, SCHEMA, query, random_schema, translation,
+};
 
 /// So many neighbouring seeds share their data, since loading it takes longer than a query.
 const SEEDS_PER_DATA: u64 = 10;
@@ -19,6 +21,7 @@ const SHRINK_TRIES: usize = 400;
 /// The engine and PostgreSQL, holding the same data.
 pub struct Oracle {
     pub schema: Schema,
+    ddl: String,
     pub plain: Plain,
     postgres: Postgres,
     /// If there is one, it answers in place of `plain`.
@@ -70,13 +73,26 @@ impl Oracle {
     pub fn open() -> Result<Oracle> {
         let schema = Schema::parse(SCHEMA, 18)?;
         let plain = Plain::new(&schema, &Data { tables: vec![Vec::new(); 3], padding: 0, chunk_len: 8 })?;
-        Ok(Oracle { schema, plain, postgres: Postgres::start()?, network: None, min_cell: None })
+        Ok(Oracle {
+            schema,
+            ddl: SCHEMA.to_owned(),
+            plain,
+            postgres: Postgres::start()?,
+            network: None,
+            min_cell: None,
+        })
+    }
+
+    /// Takes another schema, whose indexes come last, for the next [`Oracle::load`].
+    pub fn define(&mut self, ddl: &str) -> Result<()> {
+        (self.schema, self.ddl) = (Schema::parse(ddl, 18)?, ddl.to_owned());
+        Ok(())
     }
 
     /// Gives both sides `data`.
     pub fn load(&mut self, data: &Data) -> Result<()> {
         self.plain = Plain::new(&self.schema, data)?.guarded(self.min_cell);
-        let tables = SCHEMA.split("CREATE INDEX").next().unwrap_or_default();
+        let tables = self.ddl.split("CREATE INDEX").next().unwrap_or_default();
         self.postgres.load(&format!("{tables}{}", data.inserts(&self.schema)))
     }
 
@@ -216,7 +232,7 @@ impl Trials {
         let work = || -> Result<()> {
             let mut oracle = Oracle { min_cell: self.min_cell, ..Oracle::open()? };
             while let Some(group) = next(&groups) {
-                let mut data = Data::hostile(&oracle.schema, group, self.scale);
+                let mut data = self.data(&mut oracle, group)?;
                 if let Some(padding) = self.padding {
                     (data.padding, data.chunk_len) = (padding, 1 << 20);
                 }
@@ -247,13 +263,28 @@ impl Trials {
     /// Tries them on a real network, run by the program `trefoil`, which holds the first seed's data.
     pub fn run_on_network(&self, trefoil: &Path) -> Result<Summary> {
         let (mut oracle, mut summary) = (Oracle::open()?, Summary::default());
-        let data = Data::hostile(&oracle.schema, self.seed / SEEDS_PER_DATA, self.scale);
+        ensure!(self.class != Class::Schemas, "random schemas are tried only on plain bits");
+        let data = self.data(&mut oracle, self.seed / SEEDS_PER_DATA)?;
         oracle.load(&data)?;
         oracle.network = Some(Network::start(trefoil, &oracle.schema, &data)?);
         for seed in self.seeds() {
             summary.record(self.try_one(&mut oracle, &data, seed)?.0);
         }
         Ok(summary)
+    }
+
+    /// The DDL of the query with this seed, unless it is Tidewater's.
+    pub fn own_schema(&self, seed: u64) -> Option<String> {
+        (self.class == Class::Schemas).then(|| random_schema(seed / SEEDS_PER_DATA))
+    }
+
+    /// The data of a group of seeds. It gives `oracle` their schema.
+    fn data(&self, oracle: &mut Oracle, group: u64) -> Result<Data> {
+        let Some(ddl) = self.own_schema(group * SEEDS_PER_DATA) else {
+            return Ok(Data::hostile(&oracle.schema, group, self.scale));
+        };
+        oracle.define(&ddl)?;
+        Ok(Data::varied(&oracle.schema, group, self.scale))
     }
 
     /// The case of one seed, and the choices that made its query.

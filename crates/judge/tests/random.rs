@@ -29,6 +29,15 @@ fn random_general_queries_are_answered_as_postgresql_answers_them() {
 }
 
 #[test]
+fn random_queries_on_random_schemas_are_answered_as_postgresql_answers_them() {
+    let trials =
+        Trials { class: Class::Schemas, seed: 0, count: 200, scale: 1, padding: None, min_cell: None };
+    let summary = trials.run(4, 0).unwrap();
+    let failures: Vec<_> = summary.failures.iter().map(|failure| (failure.seed, &failure.verdict)).collect();
+    assert!(failures.is_empty() && summary.unjudged.len() * 10 <= summary.right, "{summary}: {failures:?}");
+}
+
+#[test]
 fn the_workload_is_answered_as_postgresql_answers_it() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workload/queries");
     let mut oracle = Oracle::open().unwrap();

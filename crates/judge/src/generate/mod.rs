@@ -23,6 +23,8 @@ pub enum Class {
     Ties,
     /// Either kind, with divisors that are zero in a few rows.
     Failing,
+    /// Either kind, on random schemas with columns of every type.
+    Schemas,
 }
 
 /// One query.
@@ -32,6 +34,7 @@ pub fn query(choices: &mut Choices, class: Class) -> String {
         choices,
         general,
         can_fail: class == Class::Failing,
+        has_every_type: class == Class::Schemas,
         ctes: Vec::new(),
         names: 0,
         fuel: 0,
@@ -47,6 +50,7 @@ struct Generator<'a> {
     choices: &'a mut Choices,
     general: bool,
     can_fail: bool,
+    has_every_type: bool,
     ctes: Vec<Cte>,
     /// How many names have been made up.
     names: usize,
@@ -82,6 +86,7 @@ enum Kind {
     Integer,
     Decimal,
     Date,
+    Timestamp,
     Text,
     Boolean,
     /// Only ever shown, since PostgreSQL's rounding errors would change what a comparison says.

@@ -64,7 +64,9 @@ impl Generator<'_> {
                 kind,
                 pool: crate::data::pool(name),
             };
-            Table { sql: name.to_owned(), columns: columns.iter().map(column).collect() }
+            let more = [("is_checked", Kind::Boolean), ("recorded_at", Kind::Timestamp)];
+            let columns = columns.iter().chain(more.iter().filter(|_| self.has_every_type));
+            Table { sql: name.to_owned(), columns: columns.map(column).collect() }
         };
         let alias = self.name("t");
         let columns = table.columns.iter().map(|column| column.with(format!("{alias}.{}", column.sql)));

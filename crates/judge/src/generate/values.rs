@@ -11,7 +11,7 @@ impl Generator<'_> {
 
     /// A column other than the patient, if there is one.
     pub(super) fn attribute(&mut self, columns: &[Value]) -> Value {
-        let kinds = [Kind::Integer, Kind::Decimal, Kind::Date, Kind::Text, Kind::Boolean];
+        let kinds = [Kind::Integer, Kind::Decimal, Kind::Date, Kind::Timestamp, Kind::Text, Kind::Boolean];
         self.column(columns, &kinds).unwrap_or_else(|| columns[0].clone())
     }
 
@@ -21,6 +21,7 @@ impl Generator<'_> {
         match value.kind {
             Kind::Text => format!("'{text}'"),
             Kind::Date => format!("DATE '{text}'"),
+            Kind::Timestamp => format!("TIMESTAMP '{text}'"),
             Kind::Boolean => self.choices.pick(&["true", "false"]).to_owned(),
             _ => text.to_owned(),
         }
@@ -83,6 +84,7 @@ impl Generator<'_> {
                 Kind::Integer => self.of_integer(x, &other),
                 Kind::Decimal => self.of_decimal(&value),
                 Kind::Date => self.of_date(x, &other),
+                Kind::Timestamp => self.of_timestamp(&value, &other),
                 Kind::Text => self.of_text(&value, &other),
                 _ => value,
             },
@@ -157,6 +159,17 @@ impl Generator<'_> {
                 Kind::Integer,
             ),
             _ => Value::new(format!("EXTRACT(YEAR FROM AGE({x}, {other}))"), Kind::Integer),
+        }
+    }
+
+    fn of_timestamp(&mut self, value: &Value, other: &str) -> Value {
+        let (x, unit) = (&value.sql, self.choices.pick(&["hour", "day", "month", "second", "year"]));
+        match self.choices.below(5) {
+            0 => Value::new(format!("CAST({x} AS DATE)"), Kind::Date),
+            1 => Value::new(format!("EXTRACT({unit} FROM {x})"), Kind::Decimal),
+            2 => Value::new(format!("EXTRACT(EPOCH FROM {x} - {other})"), Kind::Decimal),
+            3 => value.with(format!("DATE_TRUNC('{unit}', {x})")),
+            _ => value.with(format!("({x} + INTERVAL '1 {unit}')")),
         }
     }
 
