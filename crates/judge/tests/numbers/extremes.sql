@@ -27,3 +27,4 @@ WITH g AS (SELECT patient_id, enc_type, AVG(1 - length_of_stay) AS mean FROM enc
 SELECT COUNT(*) FROM g a WHERE EXISTS (SELECT 1 FROM g b WHERE b.patient_id = a.patient_id AND b.mean * 100 >= a.mean * 100);
 SELECT dx_group, FLOOR(3 * mean), RANK() OVER (ORDER BY mean)
 FROM (SELECT dx_group, AVG(1 - length_of_stay::float) AS mean FROM encounters GROUP BY 1) g;
+SELECT DATE_TRUNC('hour', t), DATE_TRUNC('minute', t), DATE_TRUNC('second', t), DATE_TRUNC('hour', d) FROM (SELECT admit_date - INTERVAL '50 years' + dx_group * INTERVAL '1234.567 seconds' AS t, admit_date AS d FROM encounters) e;

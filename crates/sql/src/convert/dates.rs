@@ -64,7 +64,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
                     let [value] = exactly(rest)?;
                     extracted(unit, value, name == "date_part")?.into()
                 }
-                "date_trunc" => timestamp(exactly(rest).and_then(|[value]| truncate(unit, date(value)?))?),
+                "date_trunc" => exactly(rest).and_then(|[value]| truncated(unit, value))?,
                 _ => {
                     exactly(rest).and_then(|[start, end]| boundaries(unit, date(start)?, date(end)?))?.into()
                 }
@@ -342,6 +342,24 @@ fn days_since_monday(date: Scalar) -> Scalar {
 /// A week belongs to the year of its Thursday (ISO 8601).
 fn thursday(date: Scalar) -> Scalar {
     with(date.clone().arithmetic(Subtract, days_since_monday(date)), Add, 3)
+}
+
+/// What `DATE_TRUNC` gives.
+fn truncated(unit: &str, value: Typed) -> Result<Typed> {
+    let day = date(value.clone())?;
+    let seconds = match unit {
+        "hour" => 3600,
+        "minute" => 60,
+        "second" => 1,
+        _ => return Ok(timestamp(truncate(unit, day)?)),
+    };
+    if value.kind != Kind::Instant {
+        return Ok(timestamp(day));
+    }
+    // From midnight, since a remainder of a time before 1970 would be negative.
+    let time_of_day = value.scalar.clone().arithmetic(Subtract, micros(day.into()));
+    let scalar = value.scalar.arithmetic(Subtract, with(time_of_day, Remainder, seconds * 1_000_000));
+    Ok(Typed { scalar, kind: Kind::Instant })
 }
 
 fn truncate(unit: &str, date: Scalar) -> Result<Scalar> {
