@@ -28,6 +28,8 @@ pub struct Oracle {
     network: Option<Network>,
     /// The disclosure policy's least cell, if there is a policy.
     min_cell: Option<u32>,
+    /// Whether the queries are generated.
+    is_of_trials: bool,
 }
 
 /// How one query fared.
@@ -80,6 +82,7 @@ impl Oracle {
             postgres: Postgres::start()?,
             network: None,
             min_cell: None,
+            is_of_trials: false,
         })
     }
 
@@ -112,7 +115,8 @@ impl Oracle {
             }
         };
         Ok(match (self.postgres.run(sql)?, outcome) {
-            (Ok(answer), Ok(run)) => {
+            (Ok(mut answer), Ok(run)) => {
+                answer.may_have_residue = self.is_of_trials && has_sums(sql);
                 // A translation has names and types of its own.
                 let columns =
                     answer.difference_in_columns(&run.columns).filter(|_| translation(sql).is_none());
@@ -174,6 +178,11 @@ impl Oracle {
     }
 }
 
+/// Whether its floats may come from sums, which PostgreSQL rounds in the order of its plan.
+fn has_sums(sql: &str) -> bool {
+    ["SUM(", "AVG(", "CORR(", "COVAR_", "REGR_"].iter().any(|name| sql.contains(name))
+}
+
 /// Whether this is one of the errors that docs/sql.md says we do not have: an overflow, or a missing function.
 fn is_only_postgresqls(error: &str) -> bool {
     let is_missing = ["function", "operator"].iter().any(|what| error.starts_with(what));
@@ -230,7 +239,7 @@ impl Trials {
         let groups = Mutex::new(seeds.start / SEEDS_PER_DATA..seeds.end.div_ceil(SEEDS_PER_DATA));
         let (summary, shrinks) = (Mutex::new(Summary::default()), Mutex::new(0..shrunk));
         let work = || -> Result<()> {
-            let mut oracle = Oracle { min_cell: self.min_cell, ..Oracle::open()? };
+            let mut oracle = Oracle { min_cell: self.min_cell, is_of_trials: true, ..Oracle::open()? };
             while let Some(group) = next(&groups) {
                 let mut data = self.data(&mut oracle, group)?;
                 if let Some(padding) = self.padding {
@@ -262,7 +271,8 @@ impl Trials {
 
     /// Tries them on a real network, run by the program `trefoil`, which holds the first seed's data.
     pub fn run_on_network(&self, trefoil: &Path) -> Result<Summary> {
-        let (mut oracle, mut summary) = (Oracle::open()?, Summary::default());
+        let (mut oracle, mut summary) =
+            (Oracle { is_of_trials: true, ..Oracle::open()? }, Summary::default());
         ensure!(self.class != Class::Schemas, "random schemas are tried only on plain bits");
         let data = self.data(&mut oracle, self.seed / SEEDS_PER_DATA)?;
         oracle.load(&data)?;

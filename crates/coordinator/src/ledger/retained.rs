@@ -2,8 +2,8 @@
 //!
 //! Each party grants or refuses a hold for itself, within its own limits, and writes it in its catalog and its
 //! store. Both may be old or empty, so the parties also tell each other what they hold: nothing is deleted that any
-//! of them holds, and a party answers for a snapshot that both others hold. One of those two is honest. A party that
-//! has missed or forgotten a change takes it from the other two, before it answers anybody.
+//! of them holds, up to this party's own limit, and a party answers for a snapshot that both others hold. One of those
+//! two is honest. A party that has missed or forgotten a change takes it from the other two, before it answers anybody.
 //!
 //! A withdrawal outranks a hold. A snapshot that has a withdrawn batch is no longer read, and is erased.
 
@@ -252,6 +252,16 @@ impl Ledger {
         for (party, Holdings { leases, .. }) in held.into_iter().enumerate() {
             leases.iter().for_each(|lease| _ = holders.entry(lease.snapshot).or_default().insert(party));
         }
+        // This party has granted every hold that counts, so it cannot have forgotten more than its limit allows.
+        // Beyond that, one other party's word would only fill its disk.
+        for peer in self.peers() {
+            let mut lone = 0;
+            holders.retain(|_, holders| {
+                let is_lone = holders.iter().eq([&peer]);
+                lone += usize::from(is_lone);
+                !is_lone || lone <= self.parts.kept_snapshots
+            });
+        }
         holders
     }
 
@@ -335,5 +345,12 @@ mod tests {
         let lie = || holdings(u64::MAX, &[7]);
         assert_eq!(followed(holdings(3, &[2]), lie(), holdings(5, &[2])), holdings(5, &[2]));
         assert_eq!(followed(holdings(3, &[2]), holdings(5, &[2]), lie()), holdings(5, &[2]));
+    }
+
+    #[test]
+    #[should_panic(expected = "it waits for its researcher")]
+    fn known_issue_a_hold_that_two_parties_have_lost_does_not_come_back_by_itself() {
+        let own = followed(Holdings::default(), holdings(5, &[2]), Holdings::default());
+        assert!(own == holdings(5, &[2]), "it waits for its researcher");
     }
 }
