@@ -54,8 +54,11 @@ const TIMESTAMPS: &[&str] = &[
     "TIMESTAMP",
 ];
 
+/// A column's name, and the types that it may have.
+type Candidates = (&'static str, &'static [&'static str]);
+
 /// Each table's name, and its columns after the patient and the hospital.
-const TABLES: [(&str, &[(&str, &[&str])]); 3] = [
+const TABLES: [(&str, &[Candidates]); 3] = [
     (
         "patients",
         &[
