@@ -33,8 +33,13 @@ fn random_queries_on_random_schemas_are_answered_as_postgresql_answers_them() {
     let trials =
         Trials { class: Class::Schemas, seed: 0, count: 200, scale: 1, padding: None, min_cell: None };
     let summary = trials.run(4, 0).unwrap();
-    let failures: Vec<_> = summary.failures.iter().map(|failure| (failure.seed, &failure.verdict)).collect();
-    assert!(failures.is_empty() && summary.unjudged.len() * 10 <= summary.right, "{summary}: {failures:?}");
+    let mut failures: Vec<_> =
+        summary.failures.iter().map(|failure| (failure.seed, &failure.verdict)).collect();
+    // docs/sql.md says that this is refused, and the generator does not know which of its texts are padded.
+    failures.retain(
+        |(_, verdict)| !matches!(verdict, Verdict::Refused(why) if why.starts_with("a CHAR(n) beside")),
+    );
+    assert!(failures.is_empty() && summary.right >= 190, "{summary}: {failures:?}");
 }
 
 #[test]
