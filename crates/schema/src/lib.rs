@@ -55,7 +55,7 @@ pub struct Schema {
     pub table_groups: Vec<TableGroup>,
     /// The public tables, which are not among `tables`.
     pub references: Vec<Reference>,
-    /// The comments that look like declarations and are none. See [`Schema::check_declarations`].
+    /// What the DDL says and this release cannot honour. See [`Schema::check_declarations`].
     unheeded: Vec<String>,
 }
 
