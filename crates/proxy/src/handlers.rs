@@ -89,7 +89,7 @@ impl PgWireServerHandlers for Handlers {
     }
 
     fn error_handler(&self) -> Arc<impl ErrorHandler> {
-        Arc::new(FatalDuringLogin)
+        Arc::new(Errors(self.session.clone()))
     }
 
     /// A cancel drops the query's future, and that cancels it on the cluster.
@@ -116,6 +116,17 @@ impl<L: StartupHandler> StartupHandler for Startup<L> {
             self.session.start(&startup.parameters)?;
         }
         self.login.on_startup(client, message).await
+    }
+}
+
+/// Hears of every error but those of simple queries.
+struct Errors(Arc<Session>);
+
+impl ErrorHandler for Errors {
+    fn on_error<C: ClientInfo>(&self, client: &C, error: &mut PgWireError) {
+        // With nothing to undo at once, it cannot fail.
+        _ = self.0.fail(None);
+        FatalDuringLogin.on_error(client, error);
     }
 }
 
@@ -193,11 +204,17 @@ impl SimpleQueryHandler for Session {
     where
         C: Sink<Message> + Unpin + Send,
     {
-        let mut responses = Vec::new();
+        let (mut responses, mut start) = (Vec::new(), self.point());
         for statement in text_of(query)?.statements().collect::<Vec<_>>() {
             match respond(self, client, statement, &Format::UnifiedText, None).await {
-                Ok(response) => responses.push(response),
+                Ok(response) => {
+                    if matches!(response, Response::TransactionEnd(_)) {
+                        start = self.point();
+                    }
+                    responses.push(response);
+                }
                 Err(error) => {
+                    self.fail(Some(start))?;
                     responses.push(Response::Error(error.into_info()));
                     break;
                 }

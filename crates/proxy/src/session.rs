@@ -46,13 +46,15 @@ pub enum Outcome {
     Ended(&'static str),
 }
 
+/// What can be gone back to: the settings, and the number of changes of views.
+pub(crate) type Point = (Settings, usize);
+
 /// One connection.
 pub struct Session {
     network: Arc<Network>,
     settings: Mutex<Settings>,
     views: Views,
-    /// With the settings, and the number of changes of views, at each point.
-    transaction: Mutex<Transaction<(Settings, usize)>>,
+    transaction: Mutex<Transaction<Point>>,
 }
 
 impl Session {
@@ -125,15 +127,27 @@ impl Session {
         })
     }
 
+    pub(crate) fn point(&self) -> Point {
+        (self.settings.lock().clone(), self.views.changes_made())
+    }
+
+    fn go_back(&self, (settings, changes): Point) -> Result<(), Error> {
+        *self.settings.lock() = settings;
+        self.views.undo_since(changes)
+    }
+
+    /// A statement has failed. As in PostgreSQL, its transaction can then only be rolled back. Outside one, the
+    /// statements that came in the same message, since `start`, are undone at once.
+    pub(crate) fn fail(&self, start: Option<Point>) -> Result<(), Error> {
+        let is_inside = self.transaction.lock().fail();
+        start.filter(|_| !is_inside).map_or(Ok(()), |start| self.go_back(start))
+    }
+
     /// No row is ever written, so all that a transaction can undo is settings and changes of views.
     fn control_transaction(&self, text: &Text<'_>) -> Result<Outcome, Error> {
         let (words, mut transaction) = (text.words(), self.transaction.lock());
         let (has, last) = (|word: &str| words.iter().any(|it| it == word), text.word(words.len() - 1));
-        let now = (self.settings.lock().clone(), self.views.changes_made());
-        let go_back = |(settings, changes)| {
-            *self.settings.lock() = settings;
-            self.views.undo_since(changes)
-        };
+        let (now, go_back) = (self.point(), |point| self.go_back(point));
         match words[0].as_str() {
             "begin" | "start" => {
                 check_transaction(text).map(|()| transaction.begin(now)).map(|()| Outcome::Began)
@@ -146,7 +160,7 @@ impl Session {
             _ if has("prepared") || has("chain") && !has("no") => {
                 Err(Error::new(NOT_SUPPORTED, "write a plain COMMIT or ROLLBACK"))
             }
-            "commit" | "end" => {
+            "commit" | "end" if !transaction.has_failed() => {
                 transaction.end();
                 Ok(Outcome::Ended("COMMIT"))
             }

@@ -72,6 +72,23 @@ def rollbacks():
         is_set = judge.execute("SHOW geqo_threshold", prepare=False).fetchone() == ("3",)
         assert count() == (3 if is_set else 4), statement
 
+    for messages in [
+        ["SET snapshot = 1; SELECT nothing"],
+        ["BEGIN", "SET snapshot = 1", "SELECT nothing", "COMMIT"],
+        ["BEGIN", "SET snapshot = 1", "SELECT nothing + %s", "COMMIT"],
+        ["BEGIN; SET snapshot = 1; COMMIT; SELECT nothing"],
+        ["BEGIN; SET snapshot = 1; SAVEPOINT a; SELECT nothing", "ROLLBACK TO a", "COMMIT"],
+    ]:
+        for message in messages:
+            for db, sql in [(proxy, message), (judge, message.replace("snapshot = 1", "geqo_threshold = 3"))]:
+                try:
+                    db.execute(sql, [1] if "%s" in sql else None, prepare=False)
+                except psycopg.Error:
+                    assert "nothing" in sql, sql
+        is_set = judge.execute("SHOW geqo_threshold", prepare=False).fetchone() == ("3",)
+        assert count() == (3 if is_set else 4), messages
+        proxy.execute("RESET ALL"), judge.execute("RESET ALL")
+
     views = "SELECT viewname FROM pg_views WHERE schemaname = 'public' AND viewname <> 'temp' ORDER BY 1"
     for statement in """
         CREATE VIEW v AS SELECT 1 AS n; CREATE VIEW w AS SELECT n + 10 AS n FROM v; CREATE TEMP VIEW temp AS SELECT 0 AS n;
