@@ -8,10 +8,13 @@ use trefoil_protocol::query::{MAX_OUTAGE, Refusal};
 use trefoil_store::upload::Failure;
 use trefoil_store::{History, Manifest, Position};
 
-use super::Ledger;
+use super::{Ledger, seconds};
 use crate::audit::now_s;
 
-/// A snapshot. No party deletes it, or any later one, while this lives.
+/// A party's own queries can put off an erasure so many times as long as another party's word: by default, for a day.
+const OWN_QUERIES_FACTOR: u32 = 24 * 60;
+
+/// A snapshot. No party deletes it, or any later one, while this lives; but `collect` limits that after a withdrawal.
 #[derive(Clone)]
 pub struct Pinned {
     /// Its number and digest.
@@ -98,13 +101,29 @@ impl Ledger {
         if is_readable { Ok(pinned) } else { Err(Refusal::SnapshotGone(position.number)) }
     }
 
+    /// Returns once a query on this snapshot has put off the erasure of a withdrawn batch for long enough. A corrupt
+    /// scheduler can keep it from ever ending.
+    pub(crate) fn await_erasure_due(&self, number: u64) -> impl Future<Output = ()> + use<> {
+        let (mut history, grace) =
+            (self.log.subscribe(), seconds(self.parts.timers.erasure_s) * OWN_QUERIES_FACTOR);
+        async move {
+            _ = history.wait_for(|history| history.withdrawn_from(number).is_some()).await;
+            tokio::time::sleep(grace).await;
+        }
+    }
+
     /// The oldest snapshot that a query at this party reads, or can still come to read.
     pub(super) fn oldest_in_use(&self) -> u64 {
+        self.oldest_pinned(|_, _| true)
+    }
+
+    /// The oldest pinned snapshot that `counts`, or else the newest.
+    pub(super) fn oldest_pinned(&self, counts: impl Fn(&History, u64) -> bool) -> u64 {
         // The head cannot move while it is borrowed, so no pin can slip in below the answer.
         let history = self.log.history();
         let mut pins = self.pins.0.lock();
         pins.retain(|_, pin| pin.strong_count() > 0);
-        pins.keys().next().copied().unwrap_or(history.head().number)
+        pins.keys().copied().find(|&number| counts(&history, number)).unwrap_or(history.head().number)
     }
 
     fn pin_in(&self, history: &History, position: Position) -> Pinned {
