@@ -18,6 +18,7 @@ use crate::catalog::{self, CatalogQuery};
 use crate::error::{Error, NOT_SUPPORTED, READ_ONLY};
 use crate::settings::{Settings, check_transaction};
 use crate::text::Text;
+use crate::transaction::Transaction;
 use crate::views::{self, View, Views};
 
 /// How long the parties are waited for, where the schema from the proxy's start would do.
@@ -45,17 +46,22 @@ pub enum Outcome {
     Ended(&'static str),
 }
 
+/// What can be gone back to: the settings, and the number of changes of views.
+pub(crate) type Point = (Settings, usize);
+
 /// One connection.
 pub struct Session {
     network: Arc<Network>,
     settings: Mutex<Settings>,
     views: Views,
+    transaction: Mutex<Transaction<Point>>,
 }
 
 impl Session {
     /// With no settings and no temporary views.
     pub fn new(network: Arc<Network>) -> Session {
-        Session { views: Views::new(network.notes.clone()), network, settings: Mutex::default() }
+        let (settings, transaction) = Default::default();
+        Session { views: Views::new(network.notes.clone()), network, settings, transaction }
     }
 
     /// The lasting views, and this session's temporary ones.
@@ -121,34 +127,45 @@ impl Session {
         })
     }
 
-    /// Nothing is ever written, so all that a transaction can undo is a setting.
+    pub(crate) fn point(&self) -> Point {
+        (self.settings.lock().clone(), self.views.changes_made())
+    }
+
+    fn go_back(&self, (settings, changes): Point) -> Result<(), Error> {
+        *self.settings.lock() = settings;
+        self.views.undo_since(changes)
+    }
+
+    /// A statement has failed. As in PostgreSQL, its transaction can then only be rolled back. Outside one, the
+    /// statements that came in the same message, since `start`, are undone at once.
+    pub(crate) fn fail(&self, start: Option<Point>) -> Result<(), Error> {
+        let is_inside = self.transaction.lock().fail();
+        start.filter(|_| !is_inside).map_or(Ok(()), |start| self.go_back(start))
+    }
+
+    /// No row is ever written, so all that a transaction can undo is settings and changes of views.
     fn control_transaction(&self, text: &Text<'_>) -> Result<Outcome, Error> {
-        let (words, mut settings) = (text.words(), self.settings.lock());
+        let (words, mut transaction) = (text.words(), self.transaction.lock());
         let (has, last) = (|word: &str| words.iter().any(|it| it == word), text.word(words.len() - 1));
-        let tag = match words[0].as_str() {
+        let (now, go_back) = (self.point(), |point| self.go_back(point));
+        match words[0].as_str() {
             "begin" | "start" => {
-                check_transaction(text)?;
-                settings.begin();
-                return Ok(Outcome::Began);
+                check_transaction(text).map(|()| transaction.begin(now)).map(|()| Outcome::Began)
             }
-            "savepoint" => return settings.save(last).map(|()| Outcome::Done("SAVEPOINT")),
-            "release" => return settings.release(&last).map(|()| Outcome::Done("RELEASE")),
+            "savepoint" => transaction.save(last, now).map(|()| Outcome::Done("SAVEPOINT")),
+            "release" => transaction.release(&last).map(|()| Outcome::Done("RELEASE")),
             "rollback" if has("to") => {
-                return settings.roll_back_to(&last).map(|()| Outcome::Done("ROLLBACK"));
+                go_back(transaction.back_to(&last)?).map(|()| Outcome::Done("ROLLBACK"))
             }
             _ if has("prepared") || has("chain") && !has("no") => {
-                return Err(Error::new(NOT_SUPPORTED, "write a plain COMMIT or ROLLBACK"));
+                Err(Error::new(NOT_SUPPORTED, "write a plain COMMIT or ROLLBACK"))
             }
-            "commit" | "end" => {
-                settings.commit();
-                "COMMIT"
+            "commit" | "end" if !transaction.has_failed() => {
+                transaction.end();
+                Ok(Outcome::Ended("COMMIT"))
             }
-            _ => {
-                settings.roll_back();
-                "ROLLBACK"
-            }
-        };
-        Ok(Outcome::Ended(tag))
+            _ => transaction.end().map_or(Ok(()), go_back).map(|()| Outcome::Ended("ROLLBACK")),
+        }
     }
 
     /// The tables of the snapshot that a query would read now.
