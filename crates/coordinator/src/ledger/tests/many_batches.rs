@@ -9,11 +9,11 @@ use crate::ledger::proposer::assemble;
 /// Enough for two parts, also after a withdrawal.
 const BATCHES: u64 = (BATCHES_PER_JOB + BATCHES_IN_LAST_JOB) as u64 + 8;
 
-/// Batch `k` has person `k`. The hospitals take turns.
-async fn loaded() -> Cluster {
+/// Batch `k` has person `k`, as far as the schema has people. The hospitals take turns.
+async fn loaded(batches: u64) -> Cluster {
     let cluster = Cluster::start();
-    let upload = async |k: u64| cluster.upload(1 + k as u32 % HOSPITALS, &format!("b{k}"), &[k]).await;
-    let uploads = futures::stream::iter(0..BATCHES).map(upload).buffer_unordered(32);
+    let upload = async |k: u64| cluster.upload(1 + k as u32 % HOSPITALS, &format!("b{k}"), &[k % 1000]).await;
+    let uploads = futures::stream::iter(0..batches).map(upload).buffer_unordered(32);
     uploads.try_collect::<Vec<_>>().await.unwrap();
     cluster
 }
@@ -50,6 +50,27 @@ async fn assert_parts_cannot_be_misused(cluster: &Cluster) {
     }
 }
 
+/// Each try leaves all its parts in the one folder.
+async fn assert_every_try_may_run(cluster: &Cluster) {
+    let newest = cluster.newest(0).await;
+    let (parent, schema, time_s) = (newest.position(), newest.manifest.schema, newest.time_s);
+    let first =
+        MergeCommand { parent, pending_changes: vec![], schema, anew: true, time_s, nonce: 2, after: None };
+    for round in 0..4 {
+        let mut order = first.clone();
+        loop {
+            let own = cluster.ledger(0).poll_all(&Request::Merge { order: order.clone(), round }).await;
+            let commitments = assemble(&own.unwrap()).unwrap();
+            if !cluster.ledger(0).has_made_part(&order) {
+                break;
+            }
+            order = order.followed_up(commitments);
+        }
+        // As after a minute, so that the next try makes new shares.
+        (0..PARTIES).for_each(|party| cluster.ledger(party).parts.jobs.end_merges(|_| true));
+    }
+}
+
 /// Waits until party 1 has stored something for the next snapshot.
 async fn await_part(cluster: &Cluster, number: u64) {
     let is_next =
@@ -59,7 +80,7 @@ async fn await_part(cluster: &Cluster, number: u64) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn many_batches_are_merged_in_parts_that_are_never_signed_and_do_not_stay() {
-    let cluster = loaded().await;
+    let cluster = loaded(BATCHES).await;
     withdraw(&cluster.hospitals[&1], "b0").await.unwrap();
     cluster.assert_holds(&Vec::from_iter(1..BATCHES)).await;
 
@@ -79,4 +100,16 @@ async fn many_batches_are_merged_in_parts_that_are_never_signed_and_do_not_stay(
         eventually(async || stored().await.is_ok_and(|stored| stored.len() == objects)).await;
     }
     assert_parts_cannot_be_misused(&cluster).await;
+    assert_every_try_may_run(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "uploads more than a thousand batches, which takes minutes"]
+async fn a_batch_is_withdrawn_from_among_more_than_a_thousand() {
+    let batches = 9 * BATCHES_PER_JOB as u64;
+    let cluster = loaded(batches).await;
+    withdraw(&cluster.hospitals[&1], "b0").await.unwrap();
+    let mut people = Vec::from_iter((1..batches).map(|k| k % 1000));
+    people.sort();
+    cluster.assert_holds(&people).await;
 }
