@@ -4,7 +4,7 @@
 
 **Cause.** It multiplied that time unchecked.
 
-**Fix.** It shows the time as the other commands do. Followers still sign any time: refusing would stop uploads whenever a clock is wrong.
+**Fix.** It shows the time as the other commands do. Followers [no longer sign any time](L102-followers-sign-any-time.md), but old logs may have one.
 
 **Test.** `any_time_that_a_proposer_chooses_can_be_listed` in `trefoil/src/hospital.rs`.
 

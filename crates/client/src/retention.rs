@@ -1,5 +1,6 @@
 //! Retained snapshots and detached queries. Each thing is asked of all three parties, and holds only if all agree.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join3;
@@ -100,6 +101,15 @@ impl RetentionClient {
     /// The holds that only one party has. They save a snapshot's files, and take room until they are released.
     pub async fn lone_leases(&self) -> Result<Vec<Lease>, Failure> {
         Ok(self.copies_of_leases().await?.into_iter().filter(|copies| copies.len() == 1).flatten().collect())
+    }
+
+    /// The kept snapshots that some party says it cannot read, each with the first such party and its reason.
+    pub async fn unreadable(&self) -> Result<BTreeMap<u64, Failure>, Failure> {
+        let lists = self.all::<Vec<(u64, String)>>(&RetentionRequest::Unreadable).await?;
+        let of_party = |(party, list): (Party, Vec<_>)| {
+            list.into_iter().map(move |(number, why)| (number, Failure::Refused(why).at(party)))
+        };
+        Ok(lists.into_iter().enumerate().rev().flat_map(of_party).collect())
     }
 
     /// The parties' copies of each hold, the longest first. No party counts twice.

@@ -15,7 +15,7 @@ use crate::{projection, secondary_indexes};
 /// The most batches that one job merges. Its plan names every plane of each.
 pub const BATCHES_PER_JOB: usize = 128;
 
-/// The most that are left for the last job of a merge anew. They differ widely in size, which makes a plan larger still.
+/// The most that are left for the last job of a merge. They differ widely in size, which makes a plan larger still.
 pub const BATCHES_IN_LAST_JOB: usize = 24;
 
 /// A compiled merge.

@@ -82,6 +82,8 @@ pub enum RetentionRequest {
     Withdrawals,
     /// For another party: gives the [`Standing`] of the detached query with this label.
     Standing(Digest),
+    /// Gives the number of each kept snapshot that cannot be read, and why.
+    Unreadable,
 }
 
 /// What a party tells the others of a detached query. The default is that of one which it does not have.
@@ -150,6 +152,9 @@ impl Question {
 pub struct Lease {
     /// The snapshot's number.
     pub snapshot: u64,
+    /// The snapshot's digest, since a log that operators have cut back uses its numbers again. An earlier release
+    /// noted none.
+    pub digest: Option<Digest>,
     /// When the snapshot was made, in seconds since 1970.
     pub made_s: u64,
     /// Who asked for it.

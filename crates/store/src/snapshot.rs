@@ -72,7 +72,7 @@ pub struct Change {
 pub struct Snapshot {
     /// The entry before.
     pub parent: Position,
-    /// Seconds since 1970 by the proposer's clock. It is shown to people; nothing depends on it.
+    /// When it was signed, in seconds since 1970. An earlier release signed any time that the proposer chose.
     pub time_s: u64,
     /// The batches that came and went.
     pub change: Change,

@@ -34,12 +34,15 @@ pub async fn snapshots(command: Snapshots) -> Result<(), Failure> {
     match command {
         Snapshots::List(profile) => {
             let retention = RetentionClient::new(&profile.load()?)?;
-            let row = |Lease { snapshot, made_s, researcher, until_s }| {
+            let row = |Lease { snapshot, made_s, researcher, until_s, .. }| {
                 vec![u64::to_string(&snapshot), moment(made_s), excerpt(&researcher), moment(until_s)]
             };
             let leases = retention.leases().await?.into_iter().map(row);
             println!("{}", grid(["snapshot", "made (UTC)", "kept for", "until (UTC)"], leases).trim_fmt());
             println!("The newest snapshot is {}.", retention.newest().await?);
+            for why in retention.unreadable().await?.into_values() {
+                eprintln!("Note: {why}.");
+            }
             for Lease { snapshot, researcher, .. } in retention.lone_leases().await? {
                 eprintln!(
                     "Note: only one party has the hold of {} on snapshot {snapshot}. `snapshots keep {snapshot}` renews \

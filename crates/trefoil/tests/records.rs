@@ -86,7 +86,7 @@ fn a_hold_that_two_parties_have_lost_twice_over_is_shown_and_can_be_renewed() {
     let network = Network::loaded(&[]);
     run(&network, "researcher", "snapshots keep", &["2"]).succeeds();
     network.upload(1, "second", "4,1,2022-01-01,a,1\n").succeeds();
-    restart_without(&network, &[0, 1], &["catalog", "store/records/kept-holds"]);
+    restart_without(&network, &[0, 1], &["catalog", "store/records/kept-leases"]);
     assert!(run(&network, "researcher", "snapshots list", &[]).stderr.contains("snapshots keep 2"));
     run(&network, "researcher", "snapshots keep", &["2"]).succeeds();
     assert_eq!(ask(&network, "query", &["--snapshot", "2", COUNT]).succeeds(), "n\n4\n");

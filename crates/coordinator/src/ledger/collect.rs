@@ -45,9 +45,11 @@ struct Evidence {
 }
 
 /// The oldest snapshots that queries at this party read, or the newest if there is none.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 struct InUse {
     any: u64,
+    /// Those before it, which were retained a moment ago. Their holds may end before their queries do.
+    retained: Vec<u64>,
     /// Of those that have a withdrawn batch. Queries on a kept snapshot from before the batch need never end.
     with_withdrawn: u64,
 }
@@ -161,7 +163,7 @@ impl Ledger {
     }
 
     /// Returns whether an entry should be made only to free what waits for one.
-    async fn sweep(&self, evidence: Evidence, lacks_room: bool) -> Result<bool, StoreError> {
+    async fn sweep(&self, evidence: Evidence, lacks_room: bool) -> Result<bool, Failure> {
         self.parts.jobs.end_merges(|folder| is_decided(folder, evidence.stored.max(evidence.erasable)));
         let is_settled = |pending: &PendingChange| pending.is_settled_in(&self.log.history());
         if let Err(error) = self.intake.forget(is_settled).await {
@@ -170,6 +172,10 @@ impl Ledger {
         }
         self.release_what_was_cut(evidence.erasable).await;
         let folders = BTreeSet::from_iter(self.parts.shares.folders().await?);
+        if self.has_unlisted_finds(&folders).await {
+            // A store may have been mounted, or a backup copied in, with the entries that list them.
+            self.log.check_entries().await?;
+        }
         if self.lacks_shares(&folders).await? {
             self.damage_found.notify_one();
         }
@@ -180,7 +186,7 @@ impl Ledger {
                     is_entry_needed |= self.has_long_been_unclaimed(folder) || lacks_room
                 }
                 Ok(_) => {}
-                Err(error @ (StoreError::Fenced | StoreError::WentBack)) => return Err(error),
+                Err(error @ (StoreError::Fenced | StoreError::WentBack)) => return Err(error.into()),
                 Err(error) => {
                     tracing::warn!(%folder, %error, "cannot delete shares that are no longer needed")
                 }
@@ -192,6 +198,14 @@ impl Ledger {
             Folder::Upload(_) => !folders.contains(&folder) && !self.intake.lists(folder),
         });
         Ok(is_entry_needed)
+    }
+
+    /// Whether some of `folders` are in no entry of the log, and may have been signed for.
+    async fn has_unlisted_finds(&self, folders: &BTreeSet<Folder>) -> bool {
+        let (rules, history) = (self.custodian.lock().await, self.log.history());
+        folders
+            .iter()
+            .any(|&folder| !rules.is_released(folder, 0) && history.datasets_in(folder, 0).next().is_none())
     }
 
     async fn sweep_folder(&self, folder: Folder, evidence: Evidence) -> Result<Verdict, StoreError> {
@@ -246,11 +260,11 @@ impl Ledger {
         let history = self.log.history();
         if history.datasets_in(folder, 0).next().is_some() {
             return match folder {
-                Folder::Upload(_) if is_over(&history, folder, evidence, in_use) => {
+                Folder::Upload(_) if is_over(&history, folder, evidence, &in_use) => {
                     Verdict::KeepOnly(BTreeSet::new())
                 }
                 Folder::Timelines { snapshot, .. } if snapshot <= evidence.stored.max(evidence.erasable) => {
-                    let needed = timelines_needed(&history, snapshot, evidence, in_use).chain(&held);
+                    let needed = timelines_needed(&history, snapshot, evidence, &in_use).chain(&held);
                     let objects = needed
                         .filter(|it| it.folder == folder)
                         .flat_map(|it| it.objects_of_party(self.party));
@@ -275,7 +289,8 @@ impl Ledger {
 
     fn in_use(&self) -> InUse {
         let with_withdrawn = self.oldest_pinned(|history, number| history.withdrawn_from(number).is_some());
-        InUse { any: self.oldest_in_use(), with_withdrawn }
+        let any = self.oldest_in_use();
+        InUse { any, retained: self.pinned_before(any), with_withdrawn }
     }
 
     fn has_long_been_unclaimed(&self, folder: Folder) -> bool {
@@ -312,7 +327,7 @@ fn is_erasable(history: &History, number: u64, evidence: Evidence) -> bool {
 }
 
 /// Whether the raw shares in `folder` are withdrawn or replaced, and no longer read.
-fn is_over(history: &History, folder: Folder, evidence: Evidence, in_use: InUse) -> bool {
+fn is_over(history: &History, folder: Folder, evidence: Evidence, in_use: &InUse) -> bool {
     let fate = history.sharing_since(folder, 0).and_then(|batch| history.batch(&batch.name));
     let is_erasable =
         fate.and_then(|(_, fate)| fate.withdrawn).is_some_and(|at| at.number <= evidence.erasable);
@@ -321,15 +336,16 @@ fn is_over(history: &History, folder: Folder, evidence: Evidence, in_use: InUse)
 }
 
 /// The timelines of the snapshots from number `first` on that some party may still read.
-fn timelines_needed(
-    history: &History,
+fn timelines_needed<'a>(
+    history: &'a History,
     first: u64,
     evidence: Evidence,
-    in_use: InUse,
-) -> impl Iterator<Item = &Dataset> {
+    in_use: &'a InUse,
+) -> impl Iterator<Item = &'a Dataset> {
     let numbers = first.max(evidence.oldest_needed.min(in_use.any))..=history.head().number;
     // No query begins on a snapshot with a withdrawn batch, so only one that runs here can need it.
     let needed = numbers
+        .chain(in_use.retained.iter().copied())
         .filter(move |&number| number >= in_use.with_withdrawn || !is_erasable(history, number, evidence));
     needed.filter_map(|number| history.snapshot(number)).flat_map(|snapshot| &snapshot.manifest.datasets)
 }

@@ -13,6 +13,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{BatchName, Dataset, Folder, ObjectId};
 
 use super::parties::Request;
+use super::repair::Condition;
 use super::{Ledger, POLL};
 
 const MAX_NAMED: usize = 20;
@@ -20,8 +21,8 @@ const MAX_NAMED: usize = 20;
 impl Ledger {
     /// What `status` reports.
     pub(crate) fn losses(&self) -> Losses {
-        let kept = self.leases().into_iter().map(|lease| lease.snapshot);
-        let numbers: BTreeSet<u64> = kept.chain([self.next_number() - 1]).collect();
+        let mut numbers = self.retained_numbers();
+        numbers.insert(self.next_number() - 1);
         let snapshots = numbers.into_iter().filter(|&number| self.has_lost_snapshot(number)).collect();
         Losses { batches: self.lost_batches().into_iter().collect(), snapshots }
     }
@@ -40,6 +41,40 @@ impl Ledger {
         let asking = self.peers().map(|peer| self.ask::<BTreeSet<BatchName>>(peer, &Request::LostBatches));
         let theirs: Vec<_> = join_all(asking).await.into_iter().map(Result::unwrap_or_default).collect();
         &self.lost_batches() | &(&theirs[0] & &theirs[1])
+    }
+
+    /// Whether shares of this snapshot are lost, from stores that are there. Two that are not mounted lack the rows of
+    /// the newest snapshot too, in any form, and then this fails.
+    pub(crate) async fn is_lost_for_good(self: &Arc<Self>, number: u64) -> Result<bool, Failure> {
+        if !self.has_lost_snapshot(number) {
+            return Ok(false);
+        }
+        let raw = || {
+            self.log.history().live_batches().flat_map(|it| it.manifest.datasets.clone()).collect::<Vec<_>>()
+        };
+        let newest = self.newest_known().manifest.datasets;
+        let has_the_rows = !self.has_lost(&newest) && self.restore(&newest).await?
+            || self.lost_batches().is_empty() && self.restore(&raw()).await?;
+        if !has_the_rows {
+            return Err(Failure::Unavailable(format!(
+                "shares of snapshot {number} and of acknowledged batches are missing, as when stores are not mounted"
+            )));
+        }
+        // They may have been mounted since the last look.
+        let timelines = self.log.history().snapshot(number).map(|it| it.manifest.datasets.clone());
+        for id in timelines
+            .iter()
+            .flatten()
+            .flat_map(|it| it.objects_of_party(self.party))
+            .map(|(_, id)| id)
+            .collect::<Vec<_>>()
+        {
+            let was_lost = self.lost.lock().contains(&id);
+            if was_lost && matches!(self.examine(id).await?, Condition::Lost) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(crate) fn has_lost_snapshot(&self, number: u64) -> bool {

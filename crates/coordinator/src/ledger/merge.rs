@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_ingest::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, Source};
+use trefoil_ingest::{BATCHES_IN_LAST_JOB, Merge, Origin, Source};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
 use trefoil_schema::Extent;
 use trefoil_store::upload::Failure;
@@ -29,7 +29,6 @@ pub(crate) struct MergeCommand {
     pub(crate) schema: SchemaId,
     /// Whether to make the timelines from the raw batches, and read none of the old ones. It changes no row.
     pub(crate) anew: bool,
-    pub(super) time_s: u64,
     pub(super) nonce: u64,
     /// In all but the merge's first job: the label of the job before, and the commitments to its part.
     pub(super) after: Option<(Digest, AllCommitments)>,
@@ -75,7 +74,7 @@ pub(crate) type OwnCommitments = Vec<Vec<[Commitment; 2]>>;
 /// Likewise, to all three shares.
 pub(crate) type AllCommitments = Vec<Vec<[Commitment; 3]>>;
 
-/// A merge that has ended here: a snapshot that lacks only the commitments to the third shares.
+/// A merge that has ended here: a snapshot that lacks only its time, and the commitments to the third shares.
 pub(super) struct Draft {
     /// The new timelines have no chunks yet.
     snapshot: Snapshot,
@@ -123,15 +122,15 @@ struct Sources {
     /// The old timelines. A job that makes a part has none.
     old: Option<Input>,
     batches: Vec<Input>,
-    /// How many batches the last job may have.
-    most: usize,
 }
 
 impl Sources {
     /// What the next job reads, and what it leaves to later ones.
     fn split(mut self) -> (Sources, Option<Sources>) {
-        match trefoil_ingest::next_part(&mut self.batches, self.most, |(manifest, _)| manifest.rows()) {
-            Some(batches) => (Sources { old: None, batches, most: BATCHES_PER_JOB }, Some(self)),
+        match trefoil_ingest::next_part(&mut self.batches, BATCHES_IN_LAST_JOB, |(manifest, _)| {
+            manifest.rows()
+        }) {
+            Some(batches) => (Sources { old: None, batches }, Some(self)),
             None => (self, None),
         }
     }
@@ -188,7 +187,7 @@ impl Ledger {
         let (change, changes_no_row) = self.change_for(&order, &parent)?;
         if changes_no_row {
             let (schema, manifest) = (self.schema_of(&parent.manifest).await?, parent.manifest.clone());
-            let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, manifest };
+            let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };
             return Ok(Arc::new(Draft {
                 snapshot,
                 schema,
@@ -197,6 +196,9 @@ impl Ledger {
                 changes_no_row,
                 remainder: None,
             }));
+        }
+        if order.anew && order.pending_changes.is_empty() {
+            self.ration_remerges(order.parent.number + 1)?;
         }
         let schema = self.schema_for(&order, &parent).await?;
         let sources = match &order.after {
@@ -229,7 +231,7 @@ impl Ledger {
             commitments_in(self.parts.jobs.run(job).await?)
         };
         let manifest = Manifest::new(schema.id, merge.sizes, timelines);
-        let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, manifest };
+        let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };
         Ok(Arc::new(Draft { snapshot, schema, table_groups, own, changes_no_row, remainder }))
     }
 
@@ -275,7 +277,10 @@ impl Ledger {
         let targets = self.targets_after(&parent.manifest).await?;
         let why =
             || format!("a merge was proposed into {}, which this party has not agreed to", order.schema);
-        targets.find(order.schema).cloned().ok_or_else(|| Failure::Unavailable(why()))
+        targets
+            .find(order.schema, !order.pending_changes.is_empty())
+            .cloned()
+            .ok_or_else(|| Failure::Unavailable(why()))
     }
 
     /// What an order asks for, if hospitals have asked this party for the same and it is still to do; and
@@ -320,13 +325,13 @@ impl Ledger {
         target: &Arc<RecordedSchema>,
         anew: bool,
     ) -> Result<Sources, Failure> {
-        let (mut manifests, mut most) = (vec![parent.manifest.clone()], BATCHES_PER_JOB);
-        if anew || !change.withdrawn.is_empty() {
+        let mut manifests = vec![parent.manifest.clone()];
+        // Before the first batch, the schema need not follow from the parent's.
+        if anew || !change.withdrawn.is_empty() || !self.has_had_a_batch() {
             let history = self.log.history();
             let kept = history.live_batches().filter(|batch| !change.withdrawn.contains(&batch.name));
             manifests =
                 [Manifest::empty(target)].into_iter().chain(kept.map(|it| it.manifest.clone())).collect();
-            most = BATCHES_IN_LAST_JOB;
         }
         for batch in &change.added {
             self.schema_of_batch(batch).await?;
@@ -342,7 +347,7 @@ impl Ledger {
             };
             sources.push((manifest.into(), schema));
         }
-        Ok(Sources { old: Some(sources.remove(0)), batches: sources, most })
+        Ok(Sources { old: Some(sources.remove(0)), batches: sources })
     }
 
     /// The snapshot of a merge that has ended here, once this party holds all of it durably.
@@ -350,11 +355,12 @@ impl Ledger {
         self: &Arc<Self>,
         order: &MergeCommand,
         commitments: AllCommitments,
+        time_s: u64,
     ) -> Result<Snapshot, Failure> {
         let unavailable = |why: &str| Failure::Unavailable(why.into());
         let draft = self.merges.result(&order.job_name()).filter(|draft| draft.remainder.is_none());
         let draft = draft.ok_or_else(|| unavailable("that merge has not ended here"))?;
-        let snapshot = draft.complete(self.party, commitments);
+        let snapshot = draft.complete(self.party, commitments).map(|it| Snapshot { time_s, ..it });
         let snapshot =
             snapshot.ok_or_else(|| unavailable("the proposal lists other shares than were merged here"))?;
         if !self.intake.not_passed(order.pending_changes.clone()).is_empty() {
@@ -381,8 +387,10 @@ impl Ledger {
         self: &Arc<Self>,
         order: &MergeCommand,
         commitments: AllCommitments,
+        time_s: u64,
     ) -> Result<Signature, Failure> {
-        Ok(self.log.sign(&self.vouch_for(order, commitments).await?).await?)
+        self.check_time(time_s).await?;
+        Ok(self.log.sign(&self.vouch_for(order, commitments, time_s).await?).await?)
     }
 
     /// Whether a merge has ended here, and some of what it stored is gone. Nothing can fetch that again, since no

@@ -13,6 +13,7 @@
 //! and what `custody` shows that no entry can come to list. `schemas` knows how each batch and snapshot is encoded, and which schema the next snapshot may have.
 
 pub(crate) mod check;
+mod clock;
 mod collect;
 mod custody;
 mod empty_entry;
@@ -27,6 +28,7 @@ mod remerge;
 mod repair;
 pub mod resolve;
 mod retained;
+mod retirements;
 mod room;
 mod running;
 mod schemas;
@@ -111,6 +113,8 @@ pub struct Ledger {
     /// Whether the store has just refused a write, while uploads wait.
     refuses_writes: watch::Sender<bool>,
     remerges: remerge::Remerges,
+    /// The number for which this party last began to merge anew, and when.
+    last_remerge: parking_lot::Mutex<Option<(u64, tokio::time::Instant)>>,
     repairing: repair::Repairing,
     /// Bounds the memory of objects on their way to a peer.
     lending: Semaphore,
@@ -118,14 +122,17 @@ pub struct Ledger {
     lent: parking_lot::Mutex<[u64; PARTIES]>,
     damage_found: Notify,
     log_scrub_due: Notify,
+    #[cfg(test)]
+    clock_error_s: std::sync::atomic::AtomicI64,
 }
 
 impl Ledger {
     /// Reads what the catalog has. Nothing is signed or answered until [`Ledger::run`] has caught up.
     pub async fn open(parts: Parts, store: &str) -> Result<Arc<Self>, StoreError> {
         let party = parts.endpoint.party();
-        let (term, key, keys) =
-            (parts.term.clone(), parts.signing_key.clone(), parts.endpoint.network().signing_keys());
+        let (term, key) = (parts.term.clone(), parts.signing_key.clone());
+        let keys =
+            retirements::after_losses(term.clone(), store, parts.endpoint.network().signing_keys()).await?;
         let log = Log::open(LogParts { term, copy: LogCopy::open(store)?, party, key, keys }).await?;
         Ok(Arc::new(Self {
             party,
@@ -147,11 +154,14 @@ impl Ledger {
             restored: watch::Sender::new(false),
             refuses_writes: watch::Sender::new(false),
             remerges: remerge::Remerges::default(),
+            last_remerge: Default::default(),
             repairing: repair::Repairing::default(),
             lending: Semaphore::new(repair::OBJECTS_AT_ONCE),
             lent: Default::default(),
             damage_found: Notify::new(),
             log_scrub_due: Notify::new(),
+            #[cfg(test)]
+            clock_error_s: 0.into(),
             parts,
         }))
     }

@@ -42,8 +42,8 @@ pub(crate) enum Request {
     Judge { order: CheckCommand, round: u64 },
     /// From the proposer: merge, and give the commitments.
     Merge { order: MergeCommand, round: u64 },
-    /// From the proposer: sign the snapshot of that merge, with these commitments.
-    Sign { order: MergeCommand, commitments: Vec<Vec<[Commitment; 3]>> },
+    /// From the proposer: sign the snapshot of that merge, with these commitments and this time.
+    Sign { order: MergeCommand, commitments: Vec<Vec<[Commitment; 3]>>, time_s: u64 },
     /// From the proposer: which of these pending changes have not passed here?
     NotPassed(Vec<Digest>),
     /// From the proposer: has what that merge made been lost here?
@@ -62,6 +62,8 @@ pub(crate) enum Request {
     LostBatches,
     /// To the proposer: shares wait here for an entry with this number, so one that changes nothing will do.
     EmptyEntry(u64),
+    /// The time, in seconds since 1970.
+    Clock,
 }
 
 /// The encoding of whatever the request's handler returns.
@@ -99,6 +101,7 @@ impl Ledger {
                 Request::SchemaRecord(id) => reply(self.parts.schemas.record(id).await),
                 Request::Remerge(snapshot) => reply(self.clone().remerge(snapshot).await),
                 Request::NewestHeld => reply(self.poll_newest_held().await),
+                Request::Clock => reply(Ok(self.clock_s())),
                 Request::LostBatches => reply(Ok(self.lost_batches())),
                 Request::EmptyEntry(number) => {
                     self.note_empty_entry_wanted(number);
@@ -108,7 +111,9 @@ impl Ledger {
                 Request::Leases(pending) => reply(Ok(self.intake.await_arrival(&pending).await)),
                 Request::Judge { order, round } => reply(self.poll_verdict(order, round).await),
                 Request::Merge { order, round } => reply(self.poll_merge(order, round).await),
-                Request::Sign { order, commitments } => reply(self.sign(&order, commitments).await),
+                Request::Sign { order, commitments, time_s } => {
+                    reply(self.sign(&order, commitments, time_s).await)
+                }
                 Request::NotPassed(pending_changes) => reply(Ok(self.intake.not_passed(pending_changes))),
                 Request::HasLost(order) => reply(self.has_lost_draft(&order).await),
                 Request::Abandon(order) => reply(self.abandon(&order).await),

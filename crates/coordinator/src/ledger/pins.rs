@@ -14,7 +14,8 @@ use crate::audit::now_s;
 /// A party's own queries can put off an erasure so many times as long as another party's word: by default, for a day.
 const OWN_QUERIES_FACTOR: u32 = 24 * 60;
 
-/// A snapshot. No party deletes it, or any later one, while this lives; but `collect` limits that after a withdrawal.
+/// A snapshot. No party deletes it while this lives, nor any later one unless it is retained; but `collect` limits that
+/// after a withdrawal.
 #[derive(Clone)]
 pub struct Pinned {
     /// Its number and digest.
@@ -93,7 +94,7 @@ impl Ledger {
         let is_readable = match replaced_s {
             None => true,
             Some(replaced_s) => {
-                let is_recent = now_s().saturating_sub(replaced_s) < MAX_OUTAGE.as_secs();
+                let is_recent = now_s().abs_diff(replaced_s) < MAX_OUTAGE.as_secs();
                 (was_admitted || is_recent && !is_withdrawn)
                     && self.missing(&pinned.manifest.datasets).await.map_err(Failure::from)?.is_empty()
             }
@@ -112,9 +113,17 @@ impl Ledger {
         }
     }
 
-    /// The oldest snapshot that a query at this party reads, or can still come to read.
+    /// The oldest snapshot that a query at this party reads, or can still come to read. Those that are retained do not
+    /// count, since queries on them may overlap without end.
     pub(super) fn oldest_in_use(&self) -> u64 {
-        self.oldest_pinned(|_, _| true)
+        let retained = self.retained_numbers();
+        self.oldest_pinned(|_, number| !retained.contains(&number))
+    }
+
+    /// The pinned snapshots that are older than number `limit`.
+    pub(super) fn pinned_before(&self, limit: u64) -> Vec<u64> {
+        let pins = self.pins.0.lock();
+        pins.range(..limit).filter(|(_, pin)| pin.strong_count() > 0).map(|(&number, _)| number).collect()
     }
 
     /// The oldest pinned snapshot that `counts`, or else the newest.

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::future::{join_all, try_join};
 use tokio::task::{AbortHandle, JoinSet};
@@ -35,7 +35,7 @@ const LONGEST_LULL: Duration = Duration::from_secs(10);
 const SILENCE: Duration = Duration::from_secs(5);
 /// No further batch is gathered once their descriptions take this much, so that all three parties will sign the entry.
 const BATCH_BYTES_PER_MERGE: usize = 1 << 20;
-/// So that an upload's merge is one job.
+/// So that an upload's merge makes one part at most.
 const PENDING_CHANGES_PER_MERGE: usize = trefoil_ingest::BATCHES_PER_JOB;
 /// A withdrawal takes only a name there, and those of lost batches have to go together.
 const WITHDRAWALS_PER_MERGE: usize = 1024;
@@ -210,15 +210,7 @@ impl Ledger {
                 (pending_changes, schema, false)
             }
         };
-        MergeCommand {
-            parent,
-            pending_changes,
-            schema,
-            anew,
-            time_s: now_s(),
-            nonce: random_number(),
-            after: None,
-        }
+        MergeCommand { parent, pending_changes, schema, anew, nonce: random_number(), after: None }
     }
 
     /// Waits until both other parties' network files ask for the `next` version too, which may be never.
@@ -322,11 +314,13 @@ impl Ledger {
             }
             *order = order.followed_up(commitments);
         };
-        let request = Request::Sign { order: order.clone(), commitments: commitments.clone() };
+        let time_s = self.median_time_s().await?;
+        let request = Request::Sign { order: order.clone(), commitments: commitments.clone(), time_s };
         let [first, second] = self.peers();
         let signatures = try_join(self.ask(first, &request), self.ask(second, &request));
         let collect = async {
-            let (snapshot, signatures) = try_join(self.vouch_for(order, commitments), signatures).await?;
+            let (snapshot, signatures) =
+                try_join(self.vouch_for(order, commitments, time_s), signatures).await?;
             Ok((snapshot, signatures.into()))
         };
         self.log.propose(collect).await
@@ -427,10 +421,6 @@ pub(crate) fn assemble(own: &[OwnCommitments; PARTIES]) -> Option<AllCommitments
         ours.iter().zip(theirs).map(|(ours, theirs)| [ours[0], ours[1], theirs[1]]).collect()
     };
     agree.then(|| own[0].iter().zip(&own[1]).map(timeline).collect())
-}
-
-fn now_s() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
 }
 
 fn random_number() -> u64 {

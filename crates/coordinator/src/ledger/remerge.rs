@@ -1,24 +1,27 @@
 //! Making the timelines anew from the raw batches: when an operator asks, when both copies of a part are lost, or when
 //! an earlier release has stored them in blocks.
 //!
-//! It changes no row, so the proposer alone decides on it, and the other parties do it on its word.
+//! It changes no row, so the proposer alone decides on it, and the other parties do it on its word. But
+//! each adds an entry to the log for good, so after a long run of entries that no hospital has asked for they slow down.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
-use trefoil_store::Folder;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
+use trefoil_store::{Change, Folder};
 
 use super::merge::MergeCommand;
 use super::parties::Request;
-use super::{Ledger, POLL};
+use super::{Ledger, POLL, seconds};
 
 /// After a failure, requests get that failure for this long. So a raw batch that is lost too does not keep the
 /// proposer from all else.
 const FAILURE_STANDS: Duration = Duration::from_secs(60);
+/// After so many entries in a row in which no batch comes or goes, merges anew are as rare as empty entries.
+pub(super) const MAX_IDLE_ENTRIES: u64 = 16;
 
 #[derive(Default)]
 struct State {
@@ -87,6 +90,21 @@ impl Ledger {
             return Err(Failure::Unavailable("some party is out of reach, or has no worker".into()));
         }
         Ok(answer)
+    }
+
+    /// Fails if this party has only just begun to merge anew for another number, in a long run of idle entries.
+    pub(super) fn ration_remerges(&self, number: u64) -> Result<(), Failure> {
+        let is_idle = {
+            let history = self.log.history();
+            let first = history.head().number.checked_sub(MAX_IDLE_ENTRIES);
+            first.is_some_and(|first| history.after(first).all(|it| it.snapshot.change == Change::default()))
+        };
+        let (mut last, pause) = (self.last_remerge.lock(), seconds(self.parts.timers.grace_s) / 2);
+        if is_idle && last.is_some_and(|(begun, at)| begun != number && at.elapsed() < pause) {
+            return Err(Failure::Unavailable("the timelines have been merged anew too often of late".into()));
+        }
+        *last = Some((number, Instant::now()));
+        Ok(())
     }
 
     /// At the proposer. If that fails, queries still read the spare rows, and the next upload's merge takes them out.

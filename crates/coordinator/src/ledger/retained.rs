@@ -6,6 +6,9 @@
 //! two is honest. A party that has missed or forgotten a change takes it from the other two, before it answers anybody.
 //!
 //! A withdrawal outranks a hold. A snapshot that has a withdrawn batch is no longer read, and is erased.
+//!
+//! A hold is on one snapshot, and not on its number. If operators drop that snapshot, the hold saves nothing, and keeps
+//! any other from being read or kept by that number.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,13 +20,15 @@ use trefoil_node::Retention;
 use trefoil_protocol::retention::Lease;
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Dataset, Merge, Mirrored, StoreError};
+use trefoil_store::{Dataset, History, Merge, Mirrored, StoreError, decode};
 use trefoil_wire::{PARTIES, Party};
 
 use super::{Ledger, Pinned};
 use crate::audit::{DAY_S, now_s};
 
-const KEY: &str = "kept/holds";
+const KEY: &str = "kept/leases";
+/// Where earlier releases kept [`OldHoldings`], in the catalog alone.
+const OLD_KEY: &str = "kept/holds";
 /// A hold stays on record for so long after its end, in case it was only the clock that had jumped.
 const REMEMBERED_S: u64 = 3650 * DAY_S;
 
@@ -34,6 +39,31 @@ pub(super) struct Holdings {
     /// For each researcher, a number that grows with each of their changes. It outlasts their holds, since only it
     /// tells a hold that was released from one that was forgotten.
     stamps: BTreeMap<String, u64>,
+}
+
+/// Leases with no digest, and stamps.
+type OldHoldings = (Vec<(u64, u64, String, u64)>, BTreeMap<String, u64>);
+
+impl From<OldHoldings> for Holdings {
+    fn from((leases, stamps): OldHoldings) -> Self {
+        let lease = |(snapshot, made_s, researcher, until_s)| Lease {
+            snapshot,
+            digest: None,
+            made_s,
+            researcher,
+            until_s,
+        };
+        Self { leases: leases.into_iter().map(lease).collect(), stamps }
+    }
+}
+
+/// Whether the log has the very snapshot that a lease is on. Without a digest, that is known by its time.
+fn is_in(history: &History, lease: &Lease) -> bool {
+    history.position(lease.snapshot).zip(history.snapshot(lease.snapshot)).is_some_and(
+        |(position, snapshot)| {
+            snapshot.time_s == lease.made_s && lease.digest.is_none_or(|digest| digest == position.digest)
+        },
+    )
 }
 
 impl Holdings {
@@ -66,7 +96,8 @@ impl Holdings {
                 lease.researcher != *researcher || one.find(lease).or(other.find(lease)).is_some()
             });
             for theirs in other.leases.iter().filter(|lease| lease.researcher == *researcher) {
-                let Some(twin) = one.find(theirs) else { continue };
+                let is_on_the_same = |it: &&Lease| (it.digest, it.made_s) == (theirs.digest, theirs.made_s);
+                let Some(twin) = one.find(theirs).filter(is_on_the_same) else { continue };
                 let until_s =
                     theirs.until_s.min(twin.until_s).max(self.find(theirs).map_or(0, |own| own.until_s));
                 self.leases
@@ -106,7 +137,11 @@ pub(super) struct Retained {
 
 impl Retained {
     pub(super) async fn open(term: Arc<Term>, store: &str) -> Result<Self, StoreError> {
-        let own = Mirrored::open(term, store, KEY).await?;
+        let own = Mirrored::open(term.clone(), store, KEY).await?;
+        if let Some(old) = term.catalog().get(OLD_KEY).await?.as_deref().and_then(decode::<OldHoldings>) {
+            own.put("", old.into()).await?;
+            term.write(&[(OLD_KEY, None)]).await?;
+        }
         Ok(Self { own, changing: Default::default(), elsewhere: Mutex::default() })
     }
 
@@ -161,7 +196,7 @@ impl Ledger {
         }
         let newest = self.pin_newest().await?;
         // The pin outlasts the write, so there is no moment at which neither protects the snapshot.
-        let _pinned = match self.pin_retained(number).await {
+        let pinned = match self.pin_retained(number).await {
             Err(Failure::Refused(_)) if self.can_still_be_kept(number, &newest).await? => {
                 self.pin(number).await?
             }
@@ -169,11 +204,17 @@ impl Ledger {
         };
         let made_s = self.log.history().snapshot(number).map(|snapshot| snapshot.time_s);
         let made_s = made_s.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
-        let until_s = now_s() + u64::from(days) * DAY_S;
+        let (digest, until_s) = (Some(pinned.position.digest), now_s() + u64::from(days) * DAY_S);
         self.change_leases(|own| {
             own.clear(researcher, number, stamp);
             check_room(&own.leases, researcher, number, limits)?;
-            own.leases.push(Lease { snapshot: number, made_s, researcher: researcher.to_owned(), until_s });
+            own.leases.push(Lease {
+                snapshot: number,
+                digest,
+                made_s,
+                researcher: researcher.to_owned(),
+                until_s,
+            });
             Ok(())
         })
         .await
@@ -184,7 +225,10 @@ impl Ledger {
     async fn can_still_be_kept(&self, number: u64, newest: &Pinned) -> Result<bool, Failure> {
         let timelines = self.timelines_of([number]);
         let is_saved = timelines == newest.manifest.datasets || self.holders().contains_key(&number);
-        Ok(is_saved && !timelines.is_empty() && self.missing(&timelines).await?.is_empty())
+        Ok(is_saved
+            && self.why_dropped(number).is_none()
+            && !timelines.is_empty()
+            && self.missing(&timelines).await?.is_empty())
     }
 
     /// Ends the researcher's lease on a snapshot, if they have one.
@@ -204,6 +248,9 @@ impl Ledger {
         if newest.position.number < number {
             self.level_with_peers().await?;
         }
+        if let Some(why) = self.why_dropped(number) {
+            return Err(Failure::Refused(why));
+        }
         let (head, withdrawn) = {
             let history = self.log.history();
             (history.head().number, history.withdrawn_from(number).cloned())
@@ -211,12 +258,8 @@ impl Ledger {
         let refusal = match withdrawn {
             Some(batch) => format!("snapshot {number} is erased: it had {batch}, which was withdrawn"),
             None if number > head => format!("there is no snapshot {number}; the newest is {head}"),
-            None if number < head && self.has_lost_snapshot(number) => {
-                format!(
-                    "snapshot {number} is lost: both holders of a share have lost it, and only a backup has it"
-                )
-            }
-            None if number >= newest.position.number || self.is_retained(number) => {
+            None if number < head && self.is_lost_for_good(number).await? => why_lost(number),
+            None if number >= newest.position.number || self.retained_numbers().contains(&number) => {
                 return self.pin(number).await;
             }
             None if self.holders().contains_key(&number) => {
@@ -229,6 +272,33 @@ impl Ledger {
         Err(Failure::Refused(refusal))
     }
 
+    /// Why this number must not be read, if it was kept for a snapshot that the log no longer has. This party must have
+    /// caught up.
+    fn why_dropped(&self, number: u64) -> Option<String> {
+        let (leases, history) = (self.leases(), self.log.history());
+        leases.iter().any(|lease| lease.snapshot == number && !is_in(&history, lease)).then(|| {
+            format!(
+                "the snapshot {number} that was kept is lost: the log has gone back. No other is read or kept by that \
+                 number until its holds are released"
+            )
+        })
+    }
+
+    /// The kept snapshots that cannot be read here, each with the reason.
+    pub async fn unreadable_snapshots(self: &Arc<Self>) -> Vec<(u64, String)> {
+        let mut unreadable = Vec::new();
+        if self.is_caught_up() {
+            for number in BTreeSet::from_iter(self.leases().iter().map(|lease| lease.snapshot)) {
+                let lost = match self.is_lost_for_good(number).await {
+                    Ok(is_lost) => is_lost.then(|| why_lost(number)),
+                    Err(failure) => Some(failure.to_string()),
+                };
+                unreadable.extend(self.why_dropped(number).or(lost).map(|why| (number, why)));
+            }
+        }
+        unreadable
+    }
+
     /// The timelines of the snapshots that any party holds. None of them may be deleted.
     pub(super) fn timelines_held_anywhere(&self) -> Vec<Dataset> {
         self.timelines_of(self.holders().into_keys())
@@ -236,21 +306,23 @@ impl Ledger {
 
     /// The timelines of the snapshots that this party answers for, and so has to keep sound.
     pub(super) fn retained_timelines(&self) -> Vec<Dataset> {
-        self.timelines_of(
-            self.holders().into_keys().filter(|&number| self.is_retained(number)).collect::<Vec<_>>(),
-        )
+        self.timelines_of(self.retained_numbers())
     }
 
-    fn is_retained(&self, number: u64) -> bool {
-        self.holders().get(&number).is_some_and(|holders| holders.contains(&self.party) || holders.len() > 1)
+    /// The numbers of those snapshots.
+    pub(super) fn retained_numbers(&self) -> BTreeSet<u64> {
+        let counts = |holders: &BTreeSet<Party>| holders.contains(&self.party) || holders.len() > 1;
+        self.holders().into_iter().filter(|(_, holders)| counts(holders)).map(|(number, _)| number).collect()
     }
 
     fn holders(&self) -> BTreeMap<u64, BTreeSet<Party>> {
         let mut held = self.retained.elsewhere.lock().clone();
         held[self.party] = self.holdings();
-        let mut holders = BTreeMap::<_, BTreeSet<_>>::new();
+        let (mut holders, history) = (BTreeMap::<_, BTreeSet<_>>::new(), self.log.history());
         for (party, Holdings { leases, .. }) in held.into_iter().enumerate() {
-            leases.iter().for_each(|lease| _ = holders.entry(lease.snapshot).or_default().insert(party));
+            for lease in leases.iter().filter(|lease| is_in(&history, lease)) {
+                holders.entry(lease.snapshot).or_default().insert(party);
+            }
         }
         // This party has granted every hold that counts, so it cannot have forgotten more than its limit allows.
         // Beyond that, one other party's word would only fill its disk.
@@ -288,6 +360,10 @@ impl Ledger {
     }
 }
 
+fn why_lost(number: u64) -> String {
+    format!("snapshot {number} is lost: both holders of a share have lost it, and only a backup has it")
+}
+
 /// Each retained snapshot costs a whole copy of the timelines. A second hold on the same one costs nothing.
 fn check_room(leases: &[Lease], researcher: &str, number: u64, limits: &Retention) -> Result<(), Failure> {
     let in_force = || leases.iter().filter(|lease| lease.until_s > now_s());
@@ -308,7 +384,8 @@ mod tests {
     use super::*;
 
     fn holdings(stamp: u64, snapshots: &[u64]) -> Holdings {
-        let lease = |&snapshot| Lease { snapshot, made_s: 0, researcher: "ada".into(), until_s: 9 };
+        let lease =
+            |&snapshot| Lease { snapshot, digest: None, made_s: 0, researcher: "ada".into(), until_s: 9 };
         Holdings { leases: snapshots.iter().map(lease).collect(), stamps: [("ada".into(), stamp)].into() }
     }
 
@@ -345,6 +422,13 @@ mod tests {
         let lie = || holdings(u64::MAX, &[7]);
         assert_eq!(followed(holdings(3, &[2]), lie(), holdings(5, &[2])), holdings(5, &[2]));
         assert_eq!(followed(holdings(3, &[2]), holdings(5, &[2]), lie()), holdings(5, &[2]));
+    }
+
+    #[test]
+    fn nor_can_it_move_a_hold_to_another_snapshot_of_that_number() {
+        let mut lie = holdings(5, &[2]);
+        lie.leases[0].digest = Some(Default::default());
+        assert_eq!(followed(holdings(3, &[2]), holdings(5, &[2]), lie), holdings(5, &[2]));
     }
 
     #[test]

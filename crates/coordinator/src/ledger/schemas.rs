@@ -53,6 +53,8 @@ pub(super) struct Targets {
     pub(super) unchanged: Arc<RecordedSchema>,
     /// The next version, if the network file asks for one.
     changed: Option<Result<Arc<RecordedSchema>, SchemaError>>,
+    /// Whether that is a new first version, which no batch of this one could follow.
+    starts_over: bool,
 }
 
 impl Targets {
@@ -62,7 +64,7 @@ impl Targets {
             .then(|| version.next(wanted).map(|next| Arc::new(RecordedSchema::new(next))));
         let anew = version.laid_out_anew()?;
         let unchanged = if anew == *version { current.clone() } else { Arc::new(RecordedSchema::new(anew)) };
-        Ok(Self { current: current.id, unchanged, changed })
+        Ok(Self { current: current.id, unchanged, changed, starts_over: false })
     }
 
     /// The next version, if the network file asks for one that the data can follow.
@@ -71,8 +73,9 @@ impl Targets {
     }
 
     /// The one with this name. The proposer can choose between them, and can name no other.
-    pub(super) fn find(&self, id: SchemaId) -> Option<&Arc<RecordedSchema>> {
-        [&self.unchanged].into_iter().chain(self.next_version()).find(|schema| schema.id == id)
+    pub(super) fn find(&self, id: SchemaId, has_batches: bool) -> Option<&Arc<RecordedSchema>> {
+        let next = self.next_version().filter(|_| !(self.starts_over && has_batches));
+        [&self.unchanged].into_iter().chain(next).find(|schema| schema.id == id)
     }
 }
 
@@ -196,26 +199,38 @@ impl Ledger {
         Ok(self.targets_after(manifest).await?.next_version().cloned())
     }
 
-    /// Whether a batch may be encoded under this schema: it is in force, or has been. Every version admits all the
-    /// rows of those before it, so a merge can convert the batch.
+    /// Whether a batch may be encoded under this schema: it is in force, or has been since the first batch came. From
+    /// then on every version admits all the rows of those before it, so a merge can convert the batch.
     pub(super) fn has_been_in_force(&self, id: SchemaId) -> bool {
         let history = self.log.history();
+        let before_batches =
+            history.after(0).take_while(|it| it.snapshot.change.added.is_empty()).count() as u64;
         match history.head().number {
             0 => id == self.parts.schemas.first.id,
-            _ => history.after(0).any(|entry| entry.snapshot.manifest.schema == id),
+            _ => history.after(before_batches.saturating_sub(1)).any(|it| it.snapshot.manifest.schema == id),
         }
+    }
+
+    /// Until then the network can take any schema, whatever empty entries its log has.
+    pub(super) fn has_had_a_batch(&self) -> bool {
+        self.log.history().batches().next().is_some()
     }
 
     /// What may follow a snapshot with this manifest, by this party's own network file.
     pub(super) async fn targets_after(self: &Arc<Self>, manifest: &Manifest) -> Result<Targets, Failure> {
-        let known = self.parts.schemas.targets.lock().clone();
-        if let Some(targets) = known.filter(|targets| targets.current == manifest.schema) {
+        let (known, is_empty) = (self.parts.schemas.targets.lock().clone(), !self.has_had_a_batch());
+        if let Some(targets) =
+            known.filter(|it| it.current == manifest.schema && (is_empty || !it.starts_over))
+        {
             return Ok(targets);
         }
         let (current, first) = (self.schema_of(manifest).await?, self.parts.schemas.first.clone());
         let _turn = self.parts.schemas.parsing.lock().await;
         let targets = blocking(move || Targets::new(current, &first.version.definition)).await?;
-        let targets = targets.map_err(|error| Failure::Refused(error.to_string()))?;
+        let mut targets = targets.map_err(|error| Failure::Refused(error.to_string()))?;
+        if is_empty && matches!(targets.changed, Some(Err(_))) {
+            (targets.changed, targets.starts_over) = (Some(Ok(self.parts.schemas.first.clone())), true);
+        }
         if let Some(Err(error)) = &targets.changed {
             tracing::error!(%error, "the network file's schema is not applied, and {} stays", targets.current);
         }

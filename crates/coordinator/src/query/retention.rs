@@ -66,9 +66,13 @@ impl Queries {
                 encode(&ledger.release(researcher, snapshot, stamp).await?)
             }
             RetentionRequest::Leases => encode(&ledger.leases()),
+            RetentionRequest::Unreadable => encode(&ledger.unreadable_snapshots().await),
             RetentionRequest::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
             RetentionRequest::StoredResult => encode(&detached.list(researcher)),
-            RetentionRequest::Look(ticket) => encode(&detached.look(researcher, ticket)?),
+            RetentionRequest::Look(ticket) => {
+                detached.check_progress(researcher, ticket)?;
+                encode(&detached.look(researcher, ticket)?)
+            }
             RetentionRequest::Fetch(ticket) => encode(&self.fetch(researcher, ticket).await?),
             RetentionRequest::Discard(ticket) => encode(&detached.discard(researcher, ticket).await?),
             RetentionRequest::Waiting

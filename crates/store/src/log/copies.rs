@@ -33,6 +33,11 @@ impl Log {
         self.list(Shelf::Vouched).await.map(drop)
     }
 
+    /// The same by a look at every entry's name. An earlier release's store has no note of what was vouched for.
+    pub async fn check_entries(&self) -> Result<(), LogError> {
+        self.list(Shelf::Entries).await.map(drop)
+    }
+
     /// Brings the second copy level with the log, and vouches for all that may be acknowledged.
     pub async fn update_copy(&self) -> Result<(), LogError> {
         let mut copied = self.copied.lock().await;

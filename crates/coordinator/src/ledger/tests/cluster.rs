@@ -14,10 +14,12 @@ use trefoil_node::dev::DevNetwork;
 use trefoil_node::{Config, Duty, Timers};
 use trefoil_protocol::schema::definition_of;
 use trefoil_schema::{Schema, SchemaVersion};
-use trefoil_store::{Dataset, Entry, Folder, RecordedSchema, SchemaId, Shares, Snapshot, catalog, decode};
+use trefoil_store::{
+    Dataset, Entry, Folder, Position, RecordedSchema, SchemaId, Shares, Snapshot, catalog, decode,
+};
 use trefoil_wire::{Network, PARTIES, Party, Policy, Profile, PublicKey, Role};
 
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, resolve};
 use crate::testing::{Node, eventually};
 
 pub const HOSPITALS: u32 = 4;
@@ -177,6 +179,22 @@ impl Cluster {
         let catalog = catalog::open(self.path(party, "catalog").to_str().unwrap()).await.unwrap();
         let entries = catalog.list("log/").await.unwrap();
         entries.iter().map(|(_, bytes)| Snapshot::clone(&decode::<Entry>(bytes).unwrap().snapshot)).collect()
+    }
+
+    /// All three lose their catalogs and this entry, which is not the last. Their operators accept the loss.
+    pub async fn lose_the_log_from(&self, Position { number, digest }: Position) {
+        (0..PARTIES).for_each(|party| self.kill_party(party));
+        for party in 0..PARTIES {
+            fs::remove_dir_all(self.path(party, "catalog")).unwrap();
+            fs::remove_file(self.path(party, &format!("store/log/{number:020}-{digest}"))).unwrap();
+            let config = self.keys.coordinator(party, 0, &self.path(party, "")).unwrap();
+            let config = Config { network: self.network.clone(), ..config };
+            let Duty::Coordinator(own) = &config.duty else { unreachable!() };
+            let strays = resolve::read_own(&config, own).await.unwrap().strays;
+            resolve::drop_strays(&config, own, &strays).await.unwrap();
+        }
+        (0..PARTIES).for_each(|party| self.start_party(party));
+        self.await_first_coordinators();
     }
 
     /// Checks that all three parties have one newest snapshot, hold all of it, and that it has just `people`.

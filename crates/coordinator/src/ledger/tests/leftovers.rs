@@ -1,10 +1,12 @@
 //! What one party's word, or a log that operators have cut back, can make the others keep.
 
-use trefoil_node::{Duty, Retention, Timers};
+use std::sync::atomic::Ordering;
+
+use trefoil_node::{Retention, Timers};
 
 use super::*;
 use crate::ledger::proposer::assemble;
-use crate::ledger::resolve;
+use crate::ledger::remerge::MAX_IDLE_ENTRIES;
 use crate::ledger::test_query::TestCommand;
 
 fn timelines_at(cluster: &Cluster, party: usize) -> usize {
@@ -14,7 +16,7 @@ fn timelines_at(cluster: &Cluster, party: usize) -> usize {
 /// An order that needs no hospital's word.
 async fn order_anew(cluster: &Cluster, nonce: u64) -> MergeCommand {
     let (parent, schema) = (cluster.newest(0).await.position(), cluster.first_schema);
-    MergeCommand { parent, pending_changes: Vec::new(), schema, anew: true, time_s: 0, nonce, after: None }
+    MergeCommand { parent, pending_changes: Vec::new(), schema, anew: true, nonce, after: None }
 }
 
 /// Has all three parties merge, as the proposer does.
@@ -74,7 +76,7 @@ async fn nor_do_the_runs_of_one_merge_that_it_has_had_signed() {
     cluster.upload(1, "base", &[1]).await.unwrap();
     let (order, proposer) = (order_anew(&cluster, 0).await, cluster.ledger(0));
     let commitments = assemble(&merge(&cluster, &order).await.unwrap()).unwrap();
-    let sign = Request::Sign { order: order.clone(), commitments };
+    let sign = Request::Sign { order: order.clone(), commitments, time_s: now_s() };
     proposer.ask::<trefoil_wire::Signature>(1, &sign).await.unwrap();
     let objects = async || cluster.shares(1).list(order.folder()).await.unwrap().len();
     let of_one_run = objects().await;
@@ -97,17 +99,8 @@ async fn a_withdrawal_erases_what_is_left_of_snapshots_that_were_given_up() {
         cluster.upload(hospital, &name, &[hospital.into()]).await.unwrap();
     }
     let log = cluster.log(0).await;
-    let (second, given_up) = (log[1].position(), log[6].manifest.datasets[0].folder);
-    (0..PARTIES).for_each(|party| cluster.kill_party(party));
-    for party in 0..PARTIES {
-        fs::remove_dir_all(cluster.path(party, "catalog")).unwrap();
-        fs::remove_file(cluster.path(party, &format!("store/log/{:020}-{}", 2, second.digest))).unwrap();
-        let config = cluster.keys.coordinator(party, 0, &cluster.path(party, "")).unwrap();
-        let Duty::Coordinator(own) = &config.duty else { unreachable!() };
-        let strays = resolve::read_own(&config, own).await.unwrap().strays;
-        resolve::drop_strays(&config, own, &strays).await.unwrap();
-    }
-    (0..PARTIES).for_each(|party| cluster.start_party(party));
+    let given_up = log[6].manifest.datasets[0].folder;
+    cluster.lose_the_log_from(log[1].position()).await;
     eventually(async || cluster.upload(2, "1", &[2]).await.is_ok()).await;
     assert!(cluster.shares(1).folders().await.unwrap().contains(&given_up), "a backup may yet turn up");
 
@@ -115,4 +108,49 @@ async fn a_withdrawal_erases_what_is_left_of_snapshots_that_were_given_up() {
     withdraw(&cluster.hospitals[&2], "1").await.unwrap();
     cluster.await_folders(vec![kept, cluster.newest(0).await.manifest.datasets[0].folder]).await;
     cluster.assert_holds(&[1]).await;
+}
+
+#[tokio::test]
+async fn a_party_cannot_flood_the_log_with_merges_anew() {
+    let cluster = Cluster::start_with_timers(Timers { grace_s: 3600, ..Timers::DEFAULT });
+    cluster.upload(1, "base", &[1]).await.unwrap();
+    let remerge = async |after| loop {
+        if let Some(made) = cluster.ledger(2).ask::<Option<u64>>(0, &Request::Remerge(after)).await? {
+            break Ok::<_, Failure>(made);
+        }
+    };
+    for after in 1..=MAX_IDLE_ENTRIES {
+        eventually(async || remerge(after).await.is_ok()).await;
+    }
+    let refused = remerge(MAX_IDLE_ENTRIES + 1).await;
+    assert!(refused.as_ref().is_err_and(|failure| failure.to_string().contains("too often")), "{refused:?}");
+    cluster.upload(1, "later", &[2]).await.unwrap();
+    eventually(async || remerge(MAX_IDLE_ENTRIES + 2).await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn a_follower_signs_no_time_that_only_the_proposer_vouches_for() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "base", &[1]).await.unwrap();
+    let order = order_anew(&cluster, 0).await;
+    let commitments = assemble(&merge(&cluster, &order).await.unwrap()).unwrap();
+    for (shift_s, follower) in [-3600, 3600, 0].into_iter().flat_map(|shift_s| [(shift_s, 1), (shift_s, 2)]) {
+        let time_s = now_s().saturating_add_signed(shift_s);
+        let sign = Request::Sign { order: order.clone(), commitments: commitments.clone(), time_s };
+        let signed = cluster.ledger(0).ask::<trefoil_wire::Signature>(follower, &sign).await;
+        assert_eq!(signed.is_ok(), shift_s == 0, "{shift_s} s from now");
+    }
+}
+
+#[tokio::test]
+async fn one_wrong_clock_neither_stops_an_upload_nor_dates_it() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "base", &[1]).await.unwrap();
+    for (party, shift_s) in [(0, 1 << 30), (1, -1 << 30), (2, 1 << 30), (0, -1 << 30)] {
+        let (clock, began_s) = (&cluster.ledger(party).clock_error_s, now_s());
+        clock.store(shift_s, Ordering::Relaxed);
+        let receipt = cluster.upload(1, &format!("{party}at{shift_s}"), &[]).await.unwrap().receipt;
+        assert!((began_s..=now_s()).contains(&receipt.time_s));
+        clock.store(0, Ordering::Relaxed);
+    }
 }

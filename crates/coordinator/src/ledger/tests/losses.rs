@@ -144,6 +144,8 @@ async fn a_kept_snapshot_that_is_lost_is_refused_and_named() {
     }
     let error = run(&researcher, "SELECT COUNT(*) FROM visits", Some(1), drop).await.map(drop).unwrap_err();
     assert!(error.to_string().contains("snapshot 1 is lost"), "{error}");
+    let listed = RetentionClient::new(&researcher).unwrap().unreadable().await.unwrap();
+    assert!(listed[&1].to_string().contains("snapshot 1 is lost"), "{listed:?}");
 }
 
 #[tokio::test]

@@ -30,13 +30,12 @@ async fn ask<T: serde::de::DeserializeOwned>(
 /// A part has only some of the rows, so to sign it, or to mistake one for another, would lose the rest.
 async fn assert_parts_cannot_be_misused(cluster: &Cluster) {
     let newest = cluster.newest(0).await;
-    let (parent, schema, time_s) = (newest.position(), newest.manifest.schema, newest.time_s);
-    let first =
-        MergeCommand { parent, pending_changes: vec![], schema, anew: true, time_s, nonce: 0, after: None };
+    let (parent, schema) = (newest.position(), newest.manifest.schema);
+    let first = MergeCommand { parent, pending_changes: vec![], schema, anew: true, nonce: 0, after: None };
     let merge = |order: &MergeCommand| Request::Merge { order: order.clone(), round: 0 };
     let commitments = assemble(&cluster.ledger(0).poll_all(&merge(&first)).await.unwrap()).unwrap();
 
-    let sign = Request::Sign { order: first.clone(), commitments: commitments.clone() };
+    let sign = Request::Sign { order: first.clone(), commitments: commitments.clone(), time_s: now_s() };
     let refusal = ask::<trefoil_wire::Signature>(cluster, 1, &sign).await.unwrap_err();
     assert!(refusal.to_string().contains("has not ended here"), "{refusal}");
     let swapped = first.followed_up(commitments.iter().rev().cloned().collect());
@@ -53,9 +52,8 @@ async fn assert_parts_cannot_be_misused(cluster: &Cluster) {
 /// Each try leaves all its parts in the one folder.
 async fn assert_every_try_may_run(cluster: &Cluster) {
     let newest = cluster.newest(0).await;
-    let (parent, schema, time_s) = (newest.position(), newest.manifest.schema, newest.time_s);
-    let first =
-        MergeCommand { parent, pending_changes: vec![], schema, anew: true, time_s, nonce: 2, after: None };
+    let (parent, schema) = (newest.position(), newest.manifest.schema);
+    let first = MergeCommand { parent, pending_changes: vec![], schema, anew: true, nonce: 2, after: None };
     for round in 0..4 {
         let mut order = first.clone();
         loop {

@@ -2,6 +2,7 @@
 
 pub mod cluster;
 mod deletion;
+mod kept;
 mod leftovers;
 mod log;
 mod losses;
@@ -29,6 +30,7 @@ use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
 use super::intake::PendingChange;
 use super::merge::{MergeCommand, OwnCommitments};
 use super::parties::Request;
+use crate::audit::now_s;
 use crate::testing::eventually;
 
 const LONG: Duration = Duration::from_secs(60);
@@ -254,7 +256,6 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
                 parent,
                 pending_changes: vec![pending.digest()],
                 schema: cluster.first_schema,
-                time_s: 0,
                 nonce: 0,
             };
             let client = posing_as(&cluster, 0, follower);
@@ -263,7 +264,11 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
                 assert_eq!(decode::<Option<OwnCommitments>>(&reply), Some(None));
             }
             assert!(
-                client.call(&Request::Sign { order, commitments: Vec::new() }, LONG).await.unwrap().is_err()
+                client
+                    .call(&Request::Sign { order, commitments: Vec::new(), time_s: now_s() }, LONG)
+                    .await
+                    .unwrap()
+                    .is_err()
             );
         }
     }
@@ -295,7 +300,6 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
         parent,
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
         schema: cluster.first_schema,
-        time_s: 0,
         nonce: 0,
     };
     let merge = Request::Merge { order: order.clone(), round: 0 };
@@ -311,8 +315,11 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
     let cheating = async {
         let own: [OwnCommitments; PARTIES] = tokio::join!(merged(0), merged(1), merged(2)).into();
         let (follower, signed) = (posing_as(&cluster, 0, 1), cluster.shares(1).folders().await.unwrap());
-        let sign =
-            Request::Sign { order: order.clone(), commitments: super::proposer::assemble(&own).unwrap() };
+        let sign = Request::Sign {
+            order: order.clone(),
+            commitments: super::proposer::assemble(&own).unwrap(),
+            time_s: now_s(),
+        };
         let abandon = Request::Abandon(order.clone());
         for request in [&sign, &abandon, &merge, &abandon] {
             follower.call(request, LONG).await.unwrap().unwrap();

@@ -72,15 +72,8 @@ async fn a_follower_neither_merges_into_nor_signs_a_schema_that_its_own_file_doe
     // This change moves no bit, so its merge would need nothing from the other parties.
     cluster.network.schema = format!("{SCHEMA} CREATE TABLE more (a INT);");
     let (parent, schema) = (cluster.newest(0).await.position(), second_version(&cluster));
-    let order = MergeCommand {
-        parent,
-        pending_changes: Vec::new(),
-        schema,
-        anew: false,
-        after: None,
-        time_s: 0,
-        nonce: 0,
-    };
+    let order =
+        MergeCommand { parent, pending_changes: Vec::new(), schema, anew: false, after: None, nonce: 0 };
     let follower = posing_as(&cluster, 0, 1);
     let refusal = loop {
         match follower.call(&Request::Merge { order: order.clone(), round: 0 }, LONG).await.unwrap() {
@@ -89,7 +82,13 @@ async fn a_follower_neither_merges_into_nor_signs_a_schema_that_its_own_file_doe
         }
     };
     assert!(refusal.to_string().contains("has not agreed to"), "{refusal}");
-    assert!(follower.call(&Request::Sign { order, commitments: Vec::new() }, LONG).await.unwrap().is_err());
+    assert!(
+        follower
+            .call(&Request::Sign { order, commitments: Vec::new(), time_s: now_s() }, LONG)
+            .await
+            .unwrap()
+            .is_err()
+    );
 }
 
 #[tokio::test]
@@ -210,4 +209,26 @@ async fn a_batch_that_is_lost_after_a_change_of_schema_and_key_can_be_sent_again
     cluster.upload(2, "second", &[5]).await.unwrap();
     withdraw(&cluster.hospitals[&2], "second").await.unwrap();
     assert_sum(&cluster, 40).await;
+}
+
+#[tokio::test]
+async fn a_network_that_has_only_empty_entries_can_take_any_schema() {
+    let mut cluster = Cluster::start();
+    let ask = async || posing_as(&cluster, 1, 0).call(&Request::EmptyEntry(1), LONG).await;
+    eventually(async || ask().await.is_ok() && cluster.log(2).await.len() == 1).await;
+    let narrower = SCHEMA.replace("BETWEEN 0 AND 1000", "BETWEEN 5 AND 500");
+    restart_with(&mut cluster, &[0, 1, 2], &narrower);
+    for party in 0..PARTIES {
+        eventually(async || match status(&cluster, party).await.schema_change {
+            SchemaChange::Refused(why) => panic!("{why}"),
+            change => change == SchemaChange::None,
+        })
+        .await;
+    }
+    cluster.upload(1, "first", &[10, 500]).await.unwrap();
+    assert_sum(&cluster, 510).await;
+    // No merge could convert a batch under the earlier schema.
+    assert!(!cluster.ledger(1).has_been_in_force(cluster.first_schema));
+    restart_with(&mut cluster, &[0, 1, 2], &narrower.replace("500", "400"));
+    eventually(async || matches!(status(&cluster, 0).await.schema_change, SchemaChange::Refused(_))).await;
 }

@@ -245,6 +245,11 @@ impl Detached {
         Ok(self.stage(&name, record.as_ref().ok_or_else(|| Failure::Refused(unknown()))?))
     }
 
+    /// Fails while one of them is stuck, so that nobody waits for it.
+    pub fn check_progress(&self, researcher: &str, ticket: Ticket) -> Result<(), Failure> {
+        self.running.lock().get(&name_of(researcher, ticket)).and_then(Running::obstacle).map_or(Ok(()), Err)
+    }
+
     /// What the other parties may know of the query with this label.
     pub fn standing(&self, label: Digest) -> Standing {
         let of_slot = |Slot { record, lineages, until_s, .. }| {

@@ -49,6 +49,10 @@ impl Running {
         self.run.progress()
     }
 
+    pub fn obstacle(&self) -> Option<Failure> {
+        self.run.obstacle.lock().clone()
+    }
+
     pub fn is_under_way(&self) -> bool {
         self.run.job.lock().as_ref().is_some_and(|job| job.view.borrow().ended.is_none())
     }
@@ -60,6 +64,8 @@ struct Run {
     /// The job, while it is open.
     job: parking_lot::Mutex<Option<OpenJob>>,
     has_stored: Notify,
+    /// Why it is stuck, if that may pass but is not worth a client's wait.
+    obstacle: parking_lot::Mutex<Option<Failure>>,
 }
 
 #[derive(Clone)]
@@ -111,7 +117,13 @@ impl Queries {
             })
             .into();
         let snapshot = self.ledger.pin_again(record.question.snapshot);
-        let run = Arc::new(Run { name: name.clone(), record, job, has_stored: Notify::new() });
+        let run = Arc::new(Run {
+            name: name.clone(),
+            record,
+            job,
+            has_stored: Notify::new(),
+            obstacle: None.into(),
+        });
         let mut running = self.detached.running.lock();
         let task = tokio::spawn(self.clone().see_through(run.clone(), snapshot));
         running.insert(name, Running { run, _task: AbortOnDropHandle::new(task) });
@@ -183,15 +195,22 @@ impl Queries {
     /// Returns if the query is stuck on a lost snapshot. Waiting is no use: its rows come back only in a later one.
     async fn await_loss(&self, run: &Run) -> Failure {
         let (number, mut furthest, mut last_hope) = (run.record.question.snapshot.number, 0, Instant::now());
-        while last_hope.elapsed() < LOSS_TIMEOUT {
+        loop {
             sleep(RETRY_PAUSE).await;
             // It may read none of what is lost.
             let done = run.progress().done;
             if done > furthest || !self.ledger.has_lost_snapshot(number) {
                 (furthest, last_hope) = (furthest.max(done), Instant::now());
             }
+            let is_stuck = last_hope.elapsed() >= LOSS_TIMEOUT;
+            let is_lost = if is_stuck { self.ledger.is_lost_for_good(number).await } else { Ok(false) };
+            if is_lost == Ok(true) {
+                return Failure::Unavailable(format!(
+                    "both holders of a share of snapshot {number} have lost it"
+                ));
+            }
+            *run.obstacle.lock() = is_lost.err();
         }
-        Failure::Unavailable(format!("both holders of a share of snapshot {number} have lost it"))
     }
 
     /// Opens the job as often as it takes. Returns only why it has been given up.

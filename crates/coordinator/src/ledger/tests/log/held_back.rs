@@ -41,13 +41,16 @@ async fn sign_and_hold_back(cluster: &Cluster) -> (MergeCommand, Entry) {
         };
         let snapshot = Snapshot {
             parent: parent.position(),
-            time_s: 0,
+            time_s: now_s(),
             manifest: Manifest::new(order.schema, sizes, all.iter().map(timeline).collect()),
             change: Change { added: vec![batch], withdrawn: vec![] },
         };
         let own = snapshot.position().sign(&settings(cluster, 0).1.signing_key);
-        let signatures =
-            [own, ask_to_sign(cluster, 1, &order, &all).await, ask_to_sign(cluster, 2, &order, &all).await];
+        let signatures = [
+            own,
+            ask_to_sign(cluster, 1, &order, &all, snapshot.time_s).await,
+            ask_to_sign(cluster, 2, &order, &all, snapshot.time_s).await,
+        ];
         cluster.kill_node(0, "coordinator");
         (order, Entry { snapshot: snapshot.into(), signatures })
     };
@@ -250,12 +253,14 @@ async fn a_proposer_cannot_flood_the_log_with_empty_entries() {
         schema: cluster.first_schema,
         anew: false,
         after: None,
-        time_s: 0,
         nonce: 0,
     };
     let merge = Request::Merge { order: order.clone(), round: 0 };
     let is_merged = |reply: Bytes| decode::<Option<OwnCommitments>>(&reply).unwrap().is_some();
     eventually(async || is_merged(follower.call(&merge, LONG).await.unwrap().unwrap())).await;
-    let refusal = follower.call(&Request::Sign { order, commitments: Vec::new() }, LONG).await.unwrap();
+    let refusal = follower
+        .call(&Request::Sign { order, commitments: Vec::new(), time_s: now_s() }, LONG)
+        .await
+        .unwrap();
     assert!(refusal.is_err_and(|failure| failure.to_string().contains("changes nothing")));
 }

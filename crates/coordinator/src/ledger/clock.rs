@@ -1,0 +1,44 @@
+//! The time in a snapshot, which receipts repeat. Two clocks must vouch for it, so no one party can falsify it, and no
+//! one wrong clock stops an upload. It need not be later than the one before, so a jump leaves no lasting trouble.
+
+use std::sync::Arc;
+
+use futures::future::join;
+use trefoil_store::commit::PROPOSER;
+use trefoil_store::upload::Failure;
+
+use super::Ledger;
+use super::parties::Request;
+use crate::audit::now_s;
+
+const MAX_SKEW_S: u64 = 300;
+
+impl Ledger {
+    pub(super) fn clock_s(&self) -> u64 {
+        #[cfg(test)]
+        let now_s =
+            || now_s().saturating_add_signed(self.clock_error_s.load(std::sync::atomic::Ordering::Relaxed));
+        now_s()
+    }
+
+    /// For the proposer: the middle one of the three parties' clocks.
+    pub(super) async fn median_time_s(self: &Arc<Self>) -> Result<u64, Failure> {
+        let [one, other] = self.peers().map(|peer| self.ask(peer, &Request::Clock));
+        let (one, other) = join(one, other).await;
+        let mut times = [self.clock_s(), one?, other?];
+        times.sort_unstable();
+        Ok(times[1])
+    }
+
+    /// For a follower: fails unless this is the time by its own clock, or by the other follower's.
+    pub(super) async fn check_time(self: &Arc<Self>, time_s: u64) -> Result<(), Failure> {
+        let is_near = |clock_s: u64| clock_s.abs_diff(time_s) <= MAX_SKEW_S;
+        let other = self.peers().into_iter().find(|&peer| peer != PROPOSER).expect("there are two followers");
+        if is_near(self.clock_s()) || is_near(self.ask(other, &Request::Clock).await?) {
+            return Ok(());
+        }
+        Err(Failure::Unavailable(
+            "no follower's clock shows the proposed time; set the parties' clocks".into(),
+        ))
+    }
+}
