@@ -15,6 +15,21 @@ impl Position {
     pub fn sign(&self, key: &PrivateKey) -> Signature {
         key.sign(SIGNING_CONTEXT, &encode(self))
     }
+
+    /// Checks that such a signature is by a key that `party` had at this place.
+    pub fn check_signature(
+        &self,
+        party: usize,
+        keys: &SigningKeys,
+        signature: &Signature,
+    ) -> Result<(), BadSignature> {
+        let number = self.number;
+        match keys.signer_of(SIGNING_CONTEXT, &encode(self), signature) {
+            Some(signer) if signer.may_sign(number) => Ok(()),
+            Some(_) => Err(BadSignature::RetiredKey { number, party }),
+            None => Err(BadSignature::Unknown { number, party }),
+        }
+    }
 }
 
 /// A complete entry: a snapshot that all three parties have signed.
@@ -51,15 +66,7 @@ impl Entry {
     /// Checks that each signature is by a key that its party had at this place in the log.
     pub fn check_signatures(&self, keys: &[SigningKeys; 3]) -> Result<(), BadSignature> {
         let position = self.snapshot.position();
-        let (message, number) = (encode(&position), position.number);
-        for (party, (keys, signature)) in keys.iter().zip(&self.signatures).enumerate() {
-            match keys.signer_of(SIGNING_CONTEXT, &message, signature) {
-                Some(signer) if signer.may_sign(number) => {}
-                Some(_) => return Err(BadSignature::RetiredKey { number, party }),
-                None => return Err(BadSignature::Unknown { number, party }),
-            }
-        }
-        Ok(())
+        (0..3).try_for_each(|party| position.check_signature(party, &keys[party], &self.signatures[party]))
     }
 
     /// Whether some party has signed it, with any key that it ever had.

@@ -94,6 +94,7 @@ pub struct Ledger {
     log: Log,
     pins: Pins,
     retained: Retained,
+    retirements: retirements::Retirements,
     intake: Intake,
     checks: Running<check::BitShares>,
     verdicts: Running<()>,
@@ -130,9 +131,8 @@ impl Ledger {
     /// Reads what the catalog has. Nothing is signed or answered until [`Ledger::run`] has caught up.
     pub async fn open(parts: Parts, store: &str) -> Result<Arc<Self>, StoreError> {
         let party = parts.endpoint.party();
-        let (term, key) = (parts.term.clone(), parts.signing_key.clone());
-        let keys =
-            retirements::after_losses(term.clone(), store, parts.endpoint.network().signing_keys()).await?;
+        let (term, key, keys) =
+            (parts.term.clone(), parts.signing_key.clone(), parts.endpoint.network().signing_keys());
         let log = Log::open(LogParts { term, copy: LogCopy::open(store)?, party, key, keys }).await?;
         Ok(Arc::new(Self {
             party,
@@ -140,6 +140,7 @@ impl Ledger {
             log: log.with_page_entries(parts.timers.log_page_entries),
             pins: Pins::default(),
             retained: Retained::open(parts.term.clone(), store).await?,
+            retirements: retirements::Retirements::open(parts.term.clone(), store).await?,
             intake: Intake::open(parts.term.clone(), seconds(parts.timers.abandon_s)).await?,
             checks: Running::default(),
             verdicts: Running::default(),

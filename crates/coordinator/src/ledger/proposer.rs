@@ -11,8 +11,8 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, SchemaId, decode, encode};
-use trefoil_wire::{PARTIES, random_bytes};
+use trefoil_store::{Digest, LogError, SchemaId, decode, encode};
+use trefoil_wire::{PARTIES, Signature, random_bytes};
 
 use super::check::CheckCommand;
 use super::intake::{PendingChange, PendingChanges, Stage};
@@ -321,7 +321,15 @@ impl Ledger {
         let collect = async {
             let (snapshot, signatures) =
                 try_join(self.vouch_for(order, commitments, time_s), signatures).await?;
-            Ok((snapshot, signatures.into()))
+            let (signatures, keys) = (<[Signature; 2]>::from(signatures), self.signing_keys());
+            // The log goes by the network file alone, and would store an entry that the other follower refuses.
+            for (follower, signature) in [first, second].into_iter().zip(&signatures) {
+                snapshot
+                    .position()
+                    .check_signature(follower, &keys[follower], signature)
+                    .map_err(LogError::from)?;
+            }
+            Ok((snapshot, signatures))
         };
         self.log.propose(collect).await
     }

@@ -15,7 +15,6 @@ use trefoil_wire::{Endpoint, PARTIES, Party, Service, rpc};
 
 use super::custody::Cut;
 use super::parties::{Request, decoded};
-use super::retirements;
 use super::sync::Standing;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -104,9 +103,6 @@ async fn drop_entries(
         let dropped = choose(&found);
         let Some(highest) = dropped.last().map(|position| position.number) else { return Ok(()) };
         let head = found.log.iter().filter(|position| !dropped.contains(position)).count() as u64;
-        if dropped.iter().all(|position| position.number > found.log.len() as u64) {
-            retirements::note_loss(term.clone(), &config.store, &config.network.signing_keys(), head).await?;
-        }
         Cut { head, highest }.record(term.clone(), &config.store).await?;
         Ok::<_, Failure>(
             StoredLog { catalog: term.catalog(), copy: &copy }.drop_entries(&term, &dropped).await?,

@@ -188,7 +188,6 @@ impl Cluster {
             fs::remove_dir_all(self.path(party, "catalog")).unwrap();
             fs::remove_file(self.path(party, &format!("store/log/{number:020}-{digest}"))).unwrap();
             let config = self.keys.coordinator(party, 0, &self.path(party, "")).unwrap();
-            let config = Config { network: self.network.clone(), ..config };
             let Duty::Coordinator(own) = &config.duty else { unreachable!() };
             let strays = resolve::read_own(&config, own).await.unwrap().strays;
             resolve::drop_strays(&config, own, &strays).await.unwrap();
