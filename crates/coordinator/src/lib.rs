@@ -16,6 +16,7 @@ mod testing;
 #[cfg(test)]
 mod tests;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,6 +45,8 @@ use crate::self_test::SelfTests;
 
 /// How long a standby waits for a sign of life before it takes over.
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(1500);
+const PORT_TIMEOUT: Duration = Duration::from_secs(10);
+const PORT_RETRY_PAUSE: Duration = Duration::from_millis(25);
 const COMPACTION_PERIOD: Duration = Duration::from_secs(10);
 /// While its metrics are read, a coordinator tests itself this often.
 const SELF_TEST_PERIOD: Duration = Duration::from_secs(10);
@@ -84,6 +87,22 @@ async fn keep_compacting(catalog: &dyn Catalog) {
             tracing::warn!(%error, "cannot compact the catalog");
         }
         tokio::time::sleep(COMPACTION_PERIOD).await;
+    }
+}
+
+/// A child that the last coordinator was just starting has a copy of its socket, until it runs its own program.
+async fn listen_when_free(address: SocketAddr) -> Result<std::net::TcpListener, NodeError> {
+    let deadline = tokio::time::Instant::now() + PORT_TIMEOUT;
+    loop {
+        match trefoil_node::listen(address) {
+            Err(NodeError::Listen(_, error))
+                if error.kind() == std::io::ErrorKind::AddrInUse
+                    && tokio::time::Instant::now() < deadline =>
+            {
+                tokio::time::sleep(PORT_RETRY_PAUSE).await
+            }
+            bound => return Ok(bound?.0),
+        }
     }
 }
 
@@ -137,7 +156,7 @@ async fn stand_and_serve(
         };
         let ledger = Ledger::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
-        let listener = trefoil_node::asynchronous(trefoil_node::listen(own.listen)?.0)?;
+        let listener = trefoil_node::asynchronous(listen_when_free(own.listen).await?)?;
         prober.note_listening();
         tracing::info!(address = %own.listen, "in charge");
 

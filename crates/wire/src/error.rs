@@ -45,6 +45,11 @@ impl WireError {
         }
     }
 
+    /// Of either end. It passes when the disk is repaired.
+    pub(crate) fn revocations_unreadable() -> Self {
+        Self::Io(io::Error::other("a node cannot read its list of revoked keys"))
+    }
+
     pub(crate) fn credentials(cause: impl ToString) -> Self {
         Self::Credentials(cause.to_string())
     }
@@ -52,13 +57,16 @@ impl WireError {
 
 impl From<io::Error> for WireError {
     fn from(error: io::Error) -> Self {
-        use rustls::AlertDescription::{CertificateExpired, CertificateRevoked};
+        use rustls::AlertDescription::{
+            BadCertificateStatusResponse, CertificateExpired, CertificateRevoked,
+        };
         use rustls::Error::{AlertReceived, InvalidCertificate};
         match error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>()) {
             Some(AlertReceived(CertificateExpired)) => {
                 Self::Refused("our certificate has expired; renew it".into())
             }
             Some(AlertReceived(CertificateRevoked)) => Self::Refused("our key has been revoked".into()),
+            Some(AlertReceived(BadCertificateStatusResponse)) => Self::revocations_unreadable(),
             Some(tls @ (AlertReceived(_) | InvalidCertificate(_))) => Self::Refused(tls.to_string()),
             _ if error.kind() == io::ErrorKind::UnexpectedEof => Self::Closed,
             _ => Self::Io(error),

@@ -226,7 +226,10 @@ impl Revocations {
 
     /// For a new connection. While the file cannot be read, there is none.
     pub(crate) fn admit(&self, peer: &Peer, key: &PublicKey) -> Result<(), WireError> {
-        self.read_file().inspect_err(|error| tracing::error!(%error, "cannot read the revoked keys"))?;
+        self.read_file().map_err(|error| {
+            tracing::error!(%error, "cannot read the revoked keys");
+            WireError::revocations_unreadable()
+        })?;
         self.check(peer, key)
     }
 }

@@ -132,7 +132,11 @@ impl ClientCertVerifier for Doorkeeper {
         let peer = peer.ok_or(CertificateError::ApplicationVerificationFailure)?;
         let verified = self.by_party[peer.party].verify_client_cert(certificate, intermediates, now)?;
         let key = key_in(certificate).ok_or(CertificateError::BadEncoding)?;
-        self.revocations.admit(&peer, &key).map_err(|_| CertificateError::Revoked)?;
+        self.revocations.admit(&peer, &key).map_err(|error| match error {
+            WireError::Revoked(_) => CertificateError::Revoked,
+            // Of the alerts, only this one says that the status is unknown, and nothing against the certificate.
+            _ => CertificateError::InvalidOcspResponse,
+        })?;
         Ok(verified)
     }
 

@@ -107,6 +107,7 @@ async fn a_detached_query_outlasts_a_late_party_a_spent_quota_and_an_early_expir
     tokio::time::sleep(Duration::from_secs(9)).await;
     cluster.start_node(2, "coordinator");
     cluster.start_node(0, "worker");
+    cluster.await_first_coordinators();
     let answer = RetentionClient::new(&ada(&cluster)).unwrap().fetch(ticket, drop).await.unwrap();
     assert_eq!(answer.rows.rows, [[Datum::Integer(2)]]);
 }

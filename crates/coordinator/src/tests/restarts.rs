@@ -93,3 +93,12 @@ async fn an_upload_goes_on_after_a_party_was_killed_while_it_took_the_shares() {
     assert_eq!(Some(cluster.newest(0).await.change.added[0].folder()), begun);
     cluster.assert_holds(&[1, 2]).await;
 }
+
+#[tokio::test]
+async fn a_coordinator_waits_for_a_port_that_is_still_held() {
+    let held = std::net::TcpListener::bind(("127.0.0.1", trefoil_node::dev::free_port().unwrap())).unwrap();
+    let mut listening = std::pin::pin!(crate::listen_when_free(held.local_addr().unwrap()));
+    assert!(futures::poll!(&mut listening).is_pending());
+    drop(held);
+    listening.await.unwrap();
+}

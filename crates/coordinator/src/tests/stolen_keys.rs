@@ -83,6 +83,18 @@ async fn no_client_talks_to_a_revoked_coordinator() {
     assert_no_client_comes(theft).await;
 }
 
+#[tokio::test]
+async fn a_list_that_cannot_be_read_is_an_outage_and_revokes_nobody() {
+    let Theft { cluster, .. } = Theft::begin().await;
+    let endpoint = Endpoint::client(&cluster.hospitals[&1]).unwrap();
+    std::fs::remove_file(cluster.path(1, "revoked")).unwrap();
+    let error = Status::ask(&endpoint, 1, LONG).await.err().expect("nobody is let in");
+    assert!(error.is_transient(), "{error}");
+    std::fs::write(cluster.path(1, "revoked"), "").unwrap();
+    cluster.await_ready();
+    cluster.upload(1, "second", &[2]).await.unwrap();
+}
+
 /// Each operator adds the lines that the other two send, and party 0 has sent one with a false signature.
 #[tokio::test]
 async fn nor_does_one_if_a_false_line_comes_before_the_revocation() {

@@ -62,7 +62,7 @@ impl Cluster {
     pub fn start_with_timers(timers: Timers) -> Self {
         let cluster = Self { timers, ..Self::stopped(SCHEMA, Policy::Open) };
         (0..PARTIES).for_each(|party| cluster.start_party(party));
-        cluster.await_first_coordinators();
+        cluster.await_ready();
         cluster
     }
 
@@ -74,6 +74,17 @@ impl Cluster {
                 assert!(Instant::now() < deadline, "a coordinator never listened");
                 std::thread::sleep(Duration::from_millis(10));
             }
+        }
+    }
+
+    /// Waits until every party has caught up with the others, and can run a job.
+    pub fn await_ready(&self) {
+        self.await_first_coordinators();
+        let deadline = Instant::now() + Duration::from_secs(120);
+        let is_ready = |ledger: Arc<Ledger>| ledger.is_caught_up() && ledger.parts.jobs.status().ready;
+        while !(0..PARTIES).all(|party| self.running_ledger(party).is_some_and(is_ready)) {
+            assert!(Instant::now() < deadline, "a party never became ready");
+            std::thread::sleep(Duration::from_millis(10));
         }
     }
 
@@ -114,10 +125,14 @@ impl Cluster {
 
     /// The ledger of a party's running coordinator.
     pub fn ledger(&self, party: Party) -> Arc<Ledger> {
+        self.running_ledger(party).expect("it is not running")
+    }
+
+    pub fn running_ledger(&self, party: Party) -> Option<Arc<Ledger>> {
         let is_wanted = |ledger: &Arc<Ledger>| {
             ledger.parts.signing_key.public() == self.network.parties[party].signing_key
         };
-        LEDGERS.lock().iter().rev().filter_map(Weak::upgrade).find(is_wanted).expect("it is not running")
+        LEDGERS.lock().iter().rev().filter_map(Weak::upgrade).find(is_wanted)
     }
 
     pub fn start_with(&self, party: Party, role: &'static str, config: Config) {

@@ -12,7 +12,12 @@ const BATCHES: u64 = (BATCHES_PER_JOB + BATCHES_IN_LAST_JOB) as u64 + 8;
 /// Batch `k` has person `k`, as far as the schema has people. The hospitals take turns.
 async fn loaded(batches: u64) -> Cluster {
     let cluster = Cluster::start();
-    let upload = async |k: u64| cluster.upload(1 + k as u32 % HOSPITALS, &format!("b{k}"), &[k % 1000]).await;
+    let send = async |k: u64| cluster.upload(1 + k as u32 % HOSPITALS, &format!("b{k}"), &[k % 1000]).await;
+    // On a busy machine, so many handshakes at once can take longer than a coordinator allows.
+    let upload = async |k: u64| match send(k).await {
+        Err(Failure::Unavailable(_)) => send(k).await,
+        outcome => outcome,
+    };
     let uploads = futures::stream::iter(0..batches).map(upload).buffer_unordered(32);
     uploads.try_collect::<Vec<_>>().await.unwrap();
     cluster

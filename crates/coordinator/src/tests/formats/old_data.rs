@@ -101,6 +101,7 @@ impl Fixture {
             .for_each(|(&number, it)| *it = keys.profile(Role::Hospital(number)).unwrap());
         (cluster.network, cluster.keys) = (keys.network.clone(), keys);
         (0..PARTIES).for_each(|party| cluster.start_party(party));
+        cluster.await_ready();
         cluster
     }
 }

@@ -1,0 +1,13 @@
+# T120. Five tests failed on a machine with ten times as much work as cores
+
+**How it showed.** In one run of the whole suite at a load of about 300. All five were failures to start or to connect, and none was a wrong result.
+
+**Causes and fixes.**
+
+- Two tests made a call before a node had started, or had caught up. `Cluster::start` and the fixtures now wait until all three parties are ready, and the other test waits for its restarted coordinator.
+- One coordinator found its port in use. Most likely a planner's process, which another test was just starting, still had a copy of the socket that had reserved it. The same can
+  happen to a real restart, so a coordinator now tries its port for 10 s: `a_coordinator_waits_for_a_port_that_is_still_held`.
+- Among 32 uploads at once, one could not connect for 15 s, and exited 3. That test's load now sends a batch once more after exit 3, as a hospital would.
+- In `one_partys_view_is_noise_and_planted_leaks_are_not`, an upload exited 3 since a party was not ready for 15 s. That is as promised, and the test is unchanged.
+
+**Cost.** A coordinator whose port is taken for good says so 10 s later.
