@@ -305,7 +305,7 @@ impl Report {
 fn signed_output(Entry { question, output, evidence, .. }: &Entry) -> Option<&Output> {
     output
         .as_ref()
-        .filter(|output| evidence.proof.as_ref().is_some_and(|proof| proof.is_signed(question, output)))
+        .filter(|output| evidence.proof.as_ref().is_some_and(|proof| proof.is_signed(question, Some(output))))
 }
 
 impl AuditedQuery {

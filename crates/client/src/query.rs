@@ -1,7 +1,7 @@
 //! Asks all three parties a query, and puts the result together. It exists in the clear nowhere else.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures::StreamExt;
 use futures::stream::{BoxStream, SelectAll, select_all};
@@ -10,7 +10,7 @@ use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
 use trefoil_operators::{DataError, Rows};
 use trefoil_protocol::approval::Basis;
-use trefoil_protocol::audit::{Proof, Question};
+use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Proof, Question};
 use trefoil_protocol::job::{Delivery, Outcome};
 pub use trefoil_protocol::query::Progress;
 use trefoil_protocol::query::{
@@ -26,7 +26,7 @@ use trefoil_wire::{
 
 use crate::retention::{RetentionClient, TIMEOUT};
 
-/// How often a query is sent afresh because a snapshot had reached some parties and not others.
+/// How often a query is sent afresh because a snapshot had reached some parties and not others, or a clock is off.
 const MAX_SUBMISSIONS: usize = 20;
 /// A party has one result for each attempt at the last task that it has verified.
 const MAX_OUTCOMES: usize = 64;
@@ -189,9 +189,13 @@ async fn submit(
     endpoint.await_revocations(TIMEOUT).await.map_err(|(party, error)| unanswered(error).at(party))?;
     let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
     let mut request = Request { nonce: Digest(random_bytes()), sql: sql.into(), reading };
+    let mut times_s = [UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()); PARTIES];
     for _ in 0..MAX_SUBMISSIONS {
-        let mut submission = Submission::new(profile, &endpoint, request.clone(), &basis);
+        let mut submission = Submission::new(profile, &endpoint, request.clone(), &basis, times_s);
         let offers = submission.offers(progress).await?;
+        let is_on_time =
+            (0..PARTIES).all(|party| offers[party].time_s.abs_diff(times_s[party]) < MAX_CLOCK_ERROR_S / 4);
+        times_s = offers.each_ref().map(|offer| offer.time_s);
         let numbers = offers.each_ref().map(|offer| offer.admission.snapshot.number);
         match &mut request.reading {
             Reading::Retained(number) if numbers != [*number; PARTIES] => {
@@ -200,6 +204,7 @@ async fn submit(
             Reading::Newest { at_least } if numbers != [numbers[0]; PARTIES] => {
                 *at_least = numbers.into_iter().fold(0, u64::max);
             }
+            _ if !is_on_time => {}
             _ => {
                 let offer = agreed(offers)?;
                 submission.confirm(profile, &offer);
@@ -244,6 +249,7 @@ fn unanswered(error: WireError) -> Failure {
 struct Submission {
     /// Its snapshot is set when it is confirmed.
     question: Question,
+    times_s: [u64; PARTIES],
     confirmed: Option<Admission>,
     outbox: Outbox,
     replies: SelectAll<BoxStream<'static, (Party, Result<Reply, Failure>)>>,
@@ -294,9 +300,14 @@ impl Drop for Submission {
 }
 
 impl Submission {
-    fn new(profile: &Profile, endpoint: &Endpoint, request: Request, basis: &Basis) -> Self {
+    fn new(
+        profile: &Profile,
+        endpoint: &Endpoint,
+        request: Request,
+        basis: &Basis,
+        times_s: [u64; PARTIES],
+    ) -> Self {
         let (outbox, signature) = (Outbox::default(), request.sign(&profile.key));
-        outbox.tell(Ask::Submit(request.clone(), signature.clone(), basis.clone()));
         let replies_of = |party| {
             let next = move |mut attachment: Attachment| async move {
                 Some(((party, attachment.next().await), attachment))
@@ -314,7 +325,10 @@ impl Submission {
             signature,
             snapshot: Default::default(),
         };
-        Self { question, confirmed: None, outbox, replies, said: Default::default() }
+        let (Question { request, signature, .. }, proof) =
+            (question.clone(), Proof::new(profile, &question, None, times_s));
+        outbox.tell(Ask::Submit(request, signature, basis.clone(), proof.into()));
+        Self { question, times_s, confirmed: None, outbox, replies, said: Default::default() }
     }
 
     async fn offers(&mut self, progress: &mut impl FnMut(Progress)) -> Result<[Offer; PARTIES], QueryError> {
@@ -328,7 +342,7 @@ impl Submission {
 
     fn confirm(&mut self, profile: &Profile, Offer { admission, output, .. }: &Offer) {
         self.question.snapshot = admission.snapshot;
-        let proof = Proof::new(profile, &self.question, output);
+        let proof = Proof::new(profile, &self.question, Some(output), self.times_s);
         self.outbox.tell(Ask::Confirm(
             Confirmation { snapshot: admission.snapshot, job: admission.job, proof }.into(),
         ));

@@ -8,10 +8,10 @@ use tokio::time::{Instant, sleep};
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Progress};
 pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket, Waiting};
-use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
+use trefoil_protocol::retention::{LeaseChange, RetentionReply, RetentionRequest};
 use trefoil_protocol::status::Status;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, Withdrawal, rpc};
+use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Role, Service, Withdrawal, rpc};
 
 use crate::query::{Answer, QueryError, alike};
 
@@ -25,6 +25,7 @@ const POLL: Duration = Duration::from_millis(200);
 
 /// A researcher's connections to the three parties.
 pub struct RetentionClient {
+    profile: Profile,
     endpoint: Endpoint,
     clients: [rpc::Client<RetentionRequest, RetentionReply>; PARTIES],
 }
@@ -34,7 +35,7 @@ impl RetentionClient {
     pub fn new(profile: &Profile) -> Result<RetentionClient, Failure> {
         let endpoint = Endpoint::client(profile)?;
         let clients = std::array::from_fn(|party| rpc::Client::coordinator(&endpoint, party, Service::Keep));
-        Ok(RetentionClient { endpoint, clients })
+        Ok(RetentionClient { profile: profile.clone(), endpoint, clients })
     }
 
     /// The number of the newest snapshot. It is the middle one of the three parties', so no one party sets it.
@@ -74,17 +75,25 @@ impl RetentionClient {
         let is_renewal = |lease: &Lease| lease.snapshot == snapshot && lease.researcher == researcher;
         let had_hold =
             self.all::<Vec<Lease>>(&RetentionRequest::Leases).await?.iter().flatten().any(is_renewal);
-        let kept = self.all::<()>(&RetentionRequest::Keep { snapshot, days, stamp: stamp() }).await;
+        let kept = self.change_lease(snapshot, Some(days)).await;
         if kept.is_err() && !had_hold {
             // A party that agreed should not spend its room on it. Failing that, the hold expires.
             _ = self.release(snapshot).await;
         }
-        kept.map(drop)
+        kept
     }
 
     /// Ends this researcher's lease on a snapshot.
     pub async fn release(&self, snapshot: u64) -> Result<(), Failure> {
-        self.all::<()>(&RetentionRequest::Release { snapshot, stamp: stamp() }).await.map(drop)
+        self.change_lease(snapshot, None).await
+    }
+
+    async fn change_lease(&self, snapshot: u64, days: Option<u32>) -> Result<(), Failure> {
+        let Role::Researcher(researcher) = self.profile.role.clone() else {
+            return Err(Failure::Refused("only a researcher can keep or release a snapshot".into()));
+        };
+        let signed = LeaseChange { researcher, snapshot, days, stamp: stamp() }.sign(&self.profile);
+        self.all::<()>(&RetentionRequest::ChangeLease(signed.into())).await.map(drop)
     }
 
     /// The holds that at least two parties have, which is what it takes for a snapshot to be read.

@@ -98,7 +98,7 @@ async fn frames(bytes: &[u8]) {
 }
 
 fn from_researcher(ask: Ask) {
-    if let Ask::Submit(request, signature, _) = ask {
+    if let Ask::Submit(request, signature, ..) = ask {
         _ = request.is_signed(&key(), &signature);
     }
 }

@@ -133,7 +133,7 @@ async fn stand_and_serve(
             signing_key,
             jobs: jobs.clone(),
             timers: own.timers,
-            kept_snapshots: own.retention.snapshots,
+            retention: own.retention.clone(),
         };
         let ledger = Ledger::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.

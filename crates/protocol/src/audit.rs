@@ -12,9 +12,9 @@ use crate::query::Request;
 
 /// How many records an auditor gets at once.
 pub const PAGE_RECORDS: u64 = 64;
+/// A party runs a query only if the time that was signed for it is this near to its own.
+pub const MAX_CLOCK_ERROR_S: u64 = 3600;
 const PROOF_CONTEXT: &str = "trefoil query's snapshot and output";
-/// Several times what a party issues.
-const MAX_CERTIFICATE_BYTES: usize = 2048;
 
 /// One link of the chain.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,7 +58,7 @@ pub enum Event {
         /// How.
         ending: Ending,
     },
-    /// The researcher has agreed to what the next record says that it gives out.
+    /// The researcher has agreed to what the next record says that it gives out; or has asked it, if it never runs.
     Confirmed {
         /// The number of the record of its asking.
         asked: u64,
@@ -83,10 +83,13 @@ pub enum Event {
     },
 }
 
-/// A researcher's signature on their name, the request, the snapshot, the study and the size of the result. With it,
-/// one party's copy of an entry is as good as two.
+/// A researcher's signature on their name, the request and its time; and if the query is to run, on the snapshot, the
+/// study and the size of the result. With it, one party's copy of an entry is as good as two.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Proof {
+    /// The time by each party's clock. The job's name covers all three, and each party checks only its own. So no
+    /// wrong clock stops a query, and the middle one is as good as an honest party's.
+    pub times_s: [u64; PARTIES],
     signature: Signature,
     /// They say whose the key is.
     certificates: [String; PARTIES],
@@ -94,32 +97,48 @@ pub struct Proof {
 
 impl Proof {
     /// Signs as the holder of `profile`.
-    pub fn new(profile: &Profile, question: &Question, output: &Output) -> Self {
-        let signature = profile.key.sign(PROOF_CONTEXT, &encode(&(question.identity(), output)));
-        Self { signature, certificates: profile.certificates.clone() }
+    pub fn new(
+        profile: &Profile,
+        question: &Question,
+        output: Option<&Output>,
+        times_s: [u64; PARTIES],
+    ) -> Self {
+        let signature = profile.key.sign(PROOF_CONTEXT, &statement(question, output, times_s));
+        Self { times_s, signature, certificates: profile.certificates.clone() }
     }
 
     /// Whether the holder of the question's key has signed this.
-    pub fn is_signed(&self, question: &Question, output: &Output) -> bool {
-        question.key.verifies(PROOF_CONTEXT, &encode(&(question.identity(), output)), &self.signature)
+    pub fn is_signed(&self, question: &Question, output: Option<&Output>) -> bool {
+        question.key.verifies(PROOF_CONTEXT, &statement(question, output, self.times_s), &self.signature)
     }
 
     /// Whether, besides, an honest party has certified that key for the researcher who is named.
-    pub fn holds(&self, question: &Question, output: &Output, network: &Network) -> bool {
-        self.certificates.iter().all(|certificate| certificate.len() <= MAX_CERTIFICATE_BYTES)
-            && self.is_signed(question, output)
+    pub fn holds(&self, question: &Question, output: Option<&Output>, network: &Network) -> bool {
+        self.is_signed(question, output)
             && network.certifies(
                 &self.certificates,
                 &Role::Researcher(question.researcher.clone()),
                 question.key,
             )
     }
+
+    /// The latest time at which the query can have begun to run.
+    pub fn latest_s(&self) -> u64 {
+        let mut times_s = self.times_s;
+        times_s.sort_unstable();
+        times_s[1].saturating_add(MAX_CLOCK_ERROR_S)
+    }
+}
+
+fn statement(question: &Question, output: Option<&Output>, times_s: [u64; PARTIES]) -> Vec<u8> {
+    let subject = if output.is_some() { question.identity() } else { question.submission() };
+    encode(&(subject, output, times_s))
 }
 
 /// On whose word a query ran, and its result left.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Evidence {
-    /// `None` if it never ran, or ran under a release that asked for none.
+    /// `None` if a crash cut it off before it ran, or it is from a release that asked for none.
     pub proof: Option<Proof>,
     /// The steward who released its result.
     pub released_by: Option<String>,

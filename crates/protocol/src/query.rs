@@ -61,8 +61,8 @@ impl Request {
 /// From the client.
 #[derive(Serialize, Deserialize)]
 pub enum Ask {
-    /// First on each connection.
-    Submit(Request, Signature, Basis),
+    /// First on each connection. The proof is for the audit log, in case the query never runs.
+    Submit(Request, Signature, Basis, Box<Proof>),
     /// The client has its answer, or wants none, and will not attach again.
     Leave,
     /// All three parties have made this offer. It follows the request on each later connection too.
@@ -78,6 +78,8 @@ pub struct Offer {
     pub output: Output,
     /// Covers all in its network file that a plan depends on. Honest parties' offers can differ only if this does.
     pub terms: Digest,
+    /// By its clock, in seconds since 1970.
+    pub time_s: u64,
 }
 
 /// A researcher's agreement to an offer.

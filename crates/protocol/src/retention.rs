@@ -6,14 +6,15 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
-use trefoil_wire::Withdrawal;
+use trefoil_store::{Digest, encode};
+use trefoil_wire::{Network, PARTIES, Profile, PublicKey, Role, Signature, Withdrawal};
 
 use crate::audit::Question;
 use crate::query::{Progress, Refusal, Request};
 
 const TICKET_DIGITS: usize = 12;
+const LEASE_CONTEXT: &str = "trefoil change of a lease";
 
 /// Names a detached query among those of its researcher. It is no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,22 +45,8 @@ impl FromStr for Ticket {
 /// A call on [`trefoil_wire::Service::Keep`]. Each may be repeated. Who asks is known from the certificate.
 #[derive(Serialize, Deserialize)]
 pub enum RetentionRequest {
-    /// Keep this snapshot for so many days from now.
-    Keep {
-        /// Its number.
-        snapshot: u64,
-        /// At most what the party allows.
-        days: u32,
-        /// Greater than that of my earlier changes, so that the parties can tell which of them has missed one.
-        stamp: u64,
-    },
-    /// End my lease on this snapshot.
-    Release {
-        /// Its number.
-        snapshot: u64,
-        /// As above.
-        stamp: u64,
-    },
+    /// Keep a snapshot, or end my lease on it.
+    ChangeLease(Box<SignedLeaseChange>),
     /// Gives every [`crate::retention::Lease`].
     Leases,
     /// Run this query on without me.
@@ -82,6 +69,50 @@ pub enum RetentionRequest {
     Withdrawals,
     /// For another party: gives the [`Standing`] of the detached query with this label.
     Standing(Digest),
+}
+
+/// A researcher's request to keep a snapshot, or to release it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeaseChange {
+    /// Who asks.
+    pub researcher: String,
+    /// The snapshot's number.
+    pub snapshot: u64,
+    /// For how long from now, within what the party allows. `None` ends the lease.
+    pub days: Option<u32>,
+    /// The time in microseconds since 1970, by which the parties tell which of them has missed a change.
+    pub stamp: u64,
+}
+
+/// It proves itself, so one party can pass it on to two that have lost it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SignedLeaseChange {
+    /// What was signed.
+    pub change: LeaseChange,
+    /// The researcher's.
+    pub key: PublicKey,
+    signature: Signature,
+    certificates: [String; PARTIES],
+}
+
+impl LeaseChange {
+    /// Signs as the holder of `profile`.
+    pub fn sign(self, profile: &Profile) -> SignedLeaseChange {
+        let (key, signature) = (profile.key.public(), profile.key.sign(LEASE_CONTEXT, &encode(&self)));
+        SignedLeaseChange { change: self, key, signature, certificates: profile.certificates.clone() }
+    }
+}
+
+impl SignedLeaseChange {
+    /// Whether it is signed with a key that an honest party has certified for the researcher who is named.
+    pub fn holds(&self, network: &Network) -> bool {
+        self.key.verifies(LEASE_CONTEXT, &encode(&self.change), &self.signature)
+            && network.certifies(
+                &self.certificates,
+                &Role::Researcher(self.change.researcher.clone()),
+                self.key,
+            )
+    }
 }
 
 /// What a party tells the others of a detached query. The default is that of one which it does not have.

@@ -82,10 +82,45 @@ fn nothing_that_a_client_was_told_is_lost_with_all_three_catalogs() {
 }
 
 #[test]
+fn a_hold_and_its_release_come_back_from_the_one_party_that_has_them() {
+    let network = Network::loaded(&[]);
+    run(&network, "researcher", "snapshots keep", &["2"]).succeeds();
+    network.upload(1, "second", "4,1,2022-01-01,a,1\n").succeeds();
+    // The second time, the witness is a party that had the hold from another.
+    for parties in [[0, 1], [1, 2]] {
+        restart_without(
+            &network,
+            &parties,
+            &["catalog", "store/records/kept-holds", "store/records/kept-signed"],
+        );
+        assert_eq!(ask(&network, "query", &["--snapshot", "2", COUNT]).succeeds(), "n\n4\n");
+    }
+
+    let holds = |party| network.path().join(format!("party-{party}/store/records/kept-holds"));
+    let files = [0, 1].into_iter().flat_map(|party| fs::read_dir(holds(party)).unwrap());
+    let backup: Vec<_> =
+        files.map(|file| file.unwrap().path()).map(|path| (fs::read(&path).unwrap(), path)).collect();
+    run(&network, "researcher", "snapshots release", &["2"]).succeeds();
+    network.kill(|node| node["party"] != 2);
+    for party in [0, 1] {
+        for lost in ["catalog", "store/records/kept-holds", "store/records/kept-signed"] {
+            fs::remove_dir_all(network.path().join(format!("party-{party}/{lost}"))).unwrap();
+        }
+        fs::create_dir(holds(party)).unwrap();
+    }
+    backup.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    Ended::of(&mut network.dev("up")).succeeds();
+    ask(&network, "query", &["--snapshot", "2", COUNT]).fails(2, &["not kept"]);
+    assert!(!run(&network, "researcher", "snapshots list", &[]).succeeds().contains("researcher"));
+}
+
+#[test]
 fn a_hold_that_two_parties_have_lost_twice_over_is_shown_and_can_be_renewed() {
     let network = Network::loaded(&[]);
     run(&network, "researcher", "snapshots keep", &["2"]).succeeds();
     network.upload(1, "second", "4,1,2022-01-01,a,1\n").succeeds();
+    // As with a hold that an earlier release has granted, no party has a signature for it.
+    restart_without(&network, &[0, 1, 2], &["catalog", "store/records/kept-signed"]);
     restart_without(&network, &[0, 1], &["catalog", "store/records/kept-holds"]);
     assert!(run(&network, "researcher", "snapshots list", &[]).stderr.contains("snapshots keep 2"));
     run(&network, "researcher", "snapshots keep", &["2"]).succeeds();

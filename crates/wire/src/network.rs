@@ -103,6 +103,9 @@ impl SigningKeys {
     }
 }
 
+/// Several times what a party issues. Certificates are stored with what their holder has signed.
+const MAX_CERTIFICATE_BYTES: usize = 2048;
+
 impl Network {
     /// Whether two parties, and so an honest one, have certified `key` for `role`. The certificates are a profile's.
     pub fn certifies(&self, certificates: &[String; PARTIES], role: &Role, key: PublicKey) -> bool {
@@ -113,7 +116,8 @@ impl Network {
                     && tls::is_issued_by(&self.parties[party].roots(), &certificate)
             })
         };
-        (0..PARTIES).filter(vouches).nth(1).is_some()
+        certificates.iter().all(|certificate| certificate.len() <= MAX_CERTIFICATE_BYTES)
+            && (0..PARTIES).filter(vouches).nth(1).is_some()
     }
 
     /// Those of parties 0, 1 and 2.

@@ -123,8 +123,12 @@ impl Audit {
         usage.check_asking(&question, max_queries, now)?;
         usage.add(asked, &question, now);
         self.append(&mut state, Event::Asked(Box::new(question.clone())));
-        let progress =
-            Mutex::new(Progress { last_record: asked, ending: Some(Ending::Abandoned), is_answered: false });
+        let progress = Mutex::new(Progress {
+            last_record: asked,
+            ending: Some(Ending::Abandoned),
+            is_answered: false,
+            proof: None,
+        });
         Ok(Trail { audit: self.clone(), question, asked, progress })
     }
 
@@ -135,7 +139,16 @@ impl Audit {
 
     /// Whether an earlier coordinator has charged for this question, within the last day.
     pub fn has_inherited(&self, question: &Question) -> bool {
-        let has_charged = |usage: &Usage| usage.has_charged(question.identity(), self.inherited);
+        self.has_charged_up_to(question, self.inherited)
+    }
+
+    /// Whether any coordinator of this party has.
+    pub fn has_charged(&self, question: &Question) -> bool {
+        self.has_charged_up_to(question, u64::MAX)
+    }
+
+    fn has_charged_up_to(&self, question: &Question, record: u64) -> bool {
+        let has_charged = |usage: &Usage| usage.has_charged(question.identity(), record);
         self.state.lock().usage.get(&question.researcher).is_some_and(has_charged)
     }
 
@@ -307,11 +320,17 @@ struct Progress {
     /// What is still to be recorded.
     ending: Option<Ending>,
     is_answered: bool,
+    /// That it was asked. It is recorded only if the query is never charged, since a charge has a proof of its own.
+    proof: Option<Proof>,
 }
 
 impl Trail {
     pub fn question(&self) -> &Question {
         &self.question
+    }
+
+    pub fn note_proof(&self, proof: Option<Proof>) {
+        self.progress.lock().proof = proof;
     }
 
     /// Checks that `output` is within its researcher's `budget_bits` for any 24 hours.
@@ -330,6 +349,7 @@ impl Trail {
         let usage = self.usage(&mut state);
         usage.check_output(&self.question, &output, budget_bits)?;
         usage.set_output(asked, &output);
+        progress.proof = None;
         if let Some(proof) = proof {
             self.audit.append(&mut state, Event::Confirmed { asked, proof: proof.into() });
         }
@@ -350,7 +370,7 @@ impl Trail {
             if !progress.is_answered {
                 let ended = Event::Ended { asked: self.asked, ending: Ending::Answered };
                 let last_record = self.audit.append(&mut self.audit.state.lock(), ended);
-                *progress = Progress { last_record, ending: None, is_answered: true };
+                *progress = Progress { last_record, ending: None, is_answered: true, proof: None };
             }
         }
         self.await_written().await
@@ -377,8 +397,12 @@ impl Trail {
 
 impl Drop for Trail {
     fn drop(&mut self) {
-        if let Some(ending) = self.progress.get_mut().ending.take() {
-            self.audit.append(&mut self.audit.state.lock(), Event::Ended { asked: self.asked, ending });
+        let (progress, mut state, asked) = (self.progress.get_mut(), self.audit.state.lock(), self.asked);
+        if let Some(proof) = progress.proof.take() {
+            self.audit.append(&mut state, Event::Confirmed { asked, proof: proof.into() });
+        }
+        if let Some(ending) = progress.ending.take() {
+            self.audit.append(&mut state, Event::Ended { asked, ending });
         }
     }
 }

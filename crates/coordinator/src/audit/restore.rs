@@ -1,17 +1,18 @@
 //! Copies into this party's audit log the queries that it has lost, and that the other parties' logs still have.
 //!
 //! One party may make things up. So a query is copied if both others give the same account of what it gave out, or if
-//! one has the researcher's [`Proof`](trefoil_protocol::audit::Proof) of that. Each copy names its witnesses.
+//! one has the researcher's [`Proof`] of that. Each copy names its witnesses.
 //!
 //! An old disk looks like any other, so the whole logs are compared whenever a coordinator takes charge, and daily.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use futures::future::join;
 use parking_lot::Mutex;
-use trefoil_protocol::audit::{Entry, Event, Page, Record, RemoteLog};
+use trefoil_protocol::audit::{Entry, Event, Page, Proof, Record, RemoteLog};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, decode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Role};
@@ -139,9 +140,9 @@ async fn bounded_page(log: &RemoteLog, number: u64) -> Result<Page, Failure> {
 
 /// The thief of a key proves nothing once it is revoked.
 fn is_proved(Entry { question, output, evidence, .. }: &Entry, endpoint: &Endpoint) -> bool {
-    let (Some(output), Some(proof)) = (output, &evidence.proof) else { return false };
+    let holds = |proof: &Proof| proof.holds(question, output.as_ref(), endpoint.network());
     !endpoint.revocations().is_revoked(endpoint.party(), &question.key)
-        && proof.holds(question, output, endpoint.network())
+        && evidence.proof.as_ref().is_some_and(holds)
 }
 
 /// Accounts are of the same thing if they agree on all that is charged. A submission that never ran has no snapshot.
@@ -189,7 +190,9 @@ impl Missing {
         if self.own.get(&subject) == Some(&Own::Whole) || is_hearsay || !entry.question.is_genuine() {
             return 0;
         }
-        entry.ending = entry.ending.map(shortened);
+        // A query that gives nothing out has no result, and a proof that it was asked must not pass for one.
+        let has_proof_of_asking = entry.output.is_none() && entry.evidence.proof.is_some();
+        entry.ending = entry.ending.filter(|it| !(has_proof_of_asking && it.has_result())).map(shortened);
         entry.evidence.released_by.take_if(|name| Role::Steward(name.clone()).check_name().is_err());
         let accounts = self.accounts.entry(subject).or_default();
         if let Some(known) = accounts.get_mut(&party) {
@@ -199,14 +202,17 @@ impl Missing {
         size_of(accounts.entry(party).or_insert(entry))
     }
 
-    /// What there is reason to copy, oldest first.
+    /// What there is reason to copy. The latest charges come first, since there may not be room for all.
     fn into_copies(self, is_proved: impl Fn(&Entry) -> bool, now_s: u64) -> Vec<Entry> {
         let mut copies = Vec::new();
         for (subject, accounts) in self.accounts {
             let restored_from: Vec<Party> = accounts.keys().copied().collect();
             let (has_two, have_ended) = (accounts.len() > 1, accounts.values().all(|it| it.ending.is_some()));
             let mut accounts: Vec<Entry> = accounts.into_values().collect();
-            let proved = accounts.iter().position(&is_proved);
+            for account in accounts.iter_mut().filter(|account| !is_proved(account)) {
+                account.evidence.proof = None;
+            }
+            let proved = accounts.iter().position(|account| account.evidence.proof.is_some());
             let is_wanted = match self.own.get(&subject) {
                 None => has_two || proved.is_some(),
                 Some(Own::LoneCopy) => has_two,
@@ -214,16 +220,18 @@ impl Missing {
                 Some(Own::Whole) => false,
             };
             if is_wanted {
+                let earlier_s = accounts.iter().map(|it| it.time_s).min().filter(|_| has_two).unwrap_or(0);
                 let mut copy = accounts.swap_remove(proved.unwrap_or(0));
-                copy.evidence.proof.take_if(|_| proved.is_none());
                 accounts.into_iter().for_each(|other| combine(&mut copy, other));
-                copies.push(Entry { time_s: copy.time_s.min(now_s), restored_from, ..copy });
+                // A later time than was signed needs both witnesses.
+                let latest_s = copy.evidence.proof.as_ref().map_or(u64::MAX, Proof::latest_s).max(earlier_s);
+                copies.push(Entry { time_s: copy.time_s.min(latest_s).min(now_s), restored_from, ..copy });
             }
         }
         let ran: BTreeSet<_> =
             copies.iter().filter(|it| it.output.is_some()).map(|it| it.question.submission()).collect();
         copies.retain(|copy| copy.output.is_some() || !ran.contains(&copy.question.submission()));
-        copies.sort_by_key(|copy| copy.time_s);
+        copies.sort_by_key(|copy| Reverse((copy.output.is_some(), copy.time_s)));
         copies
     }
 }
@@ -231,6 +239,8 @@ impl Missing {
 /// Where two accounts differ, takes that by which more has left the network, and more lately.
 fn combine(known: &mut Entry, other: Entry) {
     known.time_s = known.time_s.max(other.time_s);
+    let proofs = [known.evidence.proof.take(), other.evidence.proof];
+    known.evidence.proof = proofs.into_iter().flatten().max_by_key(Proof::latest_s);
     other.ending.into_iter().for_each(|ending| ending.add_to(&mut known.ending));
     known.evidence.released_by = known.evidence.released_by.take().or(other.evidence.released_by);
 }

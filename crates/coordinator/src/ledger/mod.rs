@@ -80,8 +80,8 @@ pub struct Parts {
     pub jobs: Jobs,
     /// How long its slow timers run.
     pub timers: Timers,
-    /// The most snapshots that it keeps for researchers.
-    pub kept_snapshots: usize,
+    /// The limits on what it keeps for researchers.
+    pub retention: trefoil_node::Retention,
 }
 
 /// One party's data, for one run of its coordinator.

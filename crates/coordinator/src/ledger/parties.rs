@@ -62,6 +62,8 @@ pub(crate) enum Request {
     LostBatches,
     /// To the proposer: shares wait here for an entry with this number, so one that changes nothing will do.
     EmptyEntry(u64),
+    /// The changes of their leases that this researcher has signed.
+    LeaseChanges(String),
 }
 
 /// The encoding of whatever the request's handler returns.
@@ -99,6 +101,7 @@ impl Ledger {
                 Request::SchemaRecord(id) => reply(self.parts.schemas.record(id).await),
                 Request::Remerge(snapshot) => reply(self.clone().remerge(snapshot).await),
                 Request::NewestHeld => reply(self.poll_newest_held().await),
+                Request::LeaseChanges(researcher) => reply(Ok(self.lease_changes(&researcher))),
                 Request::LostBatches => reply(Ok(self.lost_batches())),
                 Request::EmptyEntry(number) => {
                     self.note_empty_entry_wanted(number);

@@ -4,6 +4,7 @@
 //! store. Both may be old or empty, so the parties also tell each other what they hold: nothing is deleted that any
 //! of them holds, up to this party's own limit, and a party answers for a snapshot that both others hold. One of those
 //! two is honest. A party that has missed or forgotten a change takes it from the other two, before it answers anybody.
+//! From one alone it takes only what the researcher has signed.
 //!
 //! A withdrawal outranks a hold. A snapshot that has a withdrawn batch is no longer read, and is erased.
 
@@ -14,16 +15,22 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_node::Retention;
-use trefoil_protocol::retention::Lease;
+use trefoil_protocol::retention::{Lease, LeaseChange, SignedLeaseChange};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Dataset, Merge, Mirrored, StoreError};
-use trefoil_wire::{PARTIES, Party};
+use trefoil_store::{Dataset, Merge, Mirrored, StoreError, Versioned};
+use trefoil_wire::{PARTIES, Party, Role};
 
+use super::parties::Request;
 use super::{Ledger, Pinned};
 use crate::audit::{DAY_S, now_s};
 
 const KEY: &str = "kept/holds";
+const SIGNED_PREFIX: &str = "kept/signed/";
+/// How many of a researcher's signed changes are kept: those of their leases, and then their latest releases.
+const MAX_SIGNED: usize = 64;
+/// For how many researchers the other parties' signed changes are fetched in one round.
+const MAX_FETCHED: usize = 64;
 /// A hold stays on record for so long after its end, in case it was only the clock that had jumped.
 const REMEMBERED_S: u64 = 3650 * DAY_S;
 
@@ -98,6 +105,10 @@ impl Merge for Holdings {
 
 pub(super) struct Retained {
     own: Mirrored<Holdings>,
+    /// By researcher: their last change of each lease.
+    signed: Mirrored<Versioned<Vec<SignedLeaseChange>>>,
+    /// For each researcher whose signed changes have lately been fetched, the other parties' stamps then.
+    fetched: Mutex<BTreeMap<String, [u64; 2]>>,
     /// Held from the reading of `own` to the end of its writing.
     changing: tokio::sync::Mutex<()>,
     /// What each of the other parties last said that it holds.
@@ -106,8 +117,10 @@ pub(super) struct Retained {
 
 impl Retained {
     pub(super) async fn open(term: Arc<Term>, store: &str) -> Result<Self, StoreError> {
-        let own = Mirrored::open(term, store, KEY).await?;
-        Ok(Self { own, changing: Default::default(), elsewhere: Mutex::default() })
+        let own = Mirrored::open(term.clone(), store, KEY).await?;
+        let signed = Mirrored::open(term, store, SIGNED_PREFIX).await?;
+        let (fetched, changing, elsewhere) = Default::default();
+        Ok(Self { own, signed, fetched, changing, elsewhere })
     }
 
     pub(super) fn on_event(&self, peer: Party, holdings: Holdings) {
@@ -133,17 +146,140 @@ impl Ledger {
 
     /// Writes the holds again where the catalog or the store has lost them.
     pub(crate) async fn mend_leases(&self) -> Result<(), StoreError> {
-        self.retained.own.mend().await
+        self.retained.fetched.lock().clear();
+        self.retained.own.mend().await?;
+        self.retained.signed.mend().await
     }
 
     /// Makes good what this party's catalog has missed or lost, by what the others last said.
-    pub(super) async fn repair_leases(&self) -> Result<(), Failure> {
+    pub(super) async fn repair_leases(self: &Arc<Self>) -> Result<(), Failure> {
+        let (before, theirs) =
+            (self.holdings(), self.peers().map(|peer| self.retained.elsewhere.lock()[peer].clone()));
         self.change_leases(|own| {
-            let elsewhere = self.retained.elsewhere.lock();
-            own.follow(self.peers().map(|peer| &elsewhere[peer]));
+            own.follow(theirs.each_ref());
+            Ok(())
+        })
+        .await?;
+        let stamps_of = |researcher: &str| theirs.each_ref().map(|holdings| holdings.stamp(researcher));
+        let is_news = |researcher: &&String| {
+            Role::Researcher(researcher.to_string()).check_name().is_ok()
+                && stamps_of(researcher).iter().any(|&stamp| stamp > before.stamp(researcher))
+                && self.retained.fetched.lock().get(*researcher) != Some(&stamps_of(researcher))
+        };
+        let researchers: BTreeSet<_> = theirs
+            .iter()
+            .flat_map(|holdings| holdings.stamps.keys().filter(is_news).take(MAX_FETCHED))
+            .collect();
+        for researcher in researchers {
+            for signed in self.fetch_lease_changes(researcher).await? {
+                self.replay(&signed.change, &theirs).await?;
+                self.remember(signed).await?;
+            }
+            self.retained.fetched.lock().insert(researcher.clone(), stamps_of(researcher));
+        }
+        Ok(())
+    }
+
+    pub(super) fn lease_changes(&self, researcher: &str) -> Vec<SignedLeaseChange> {
+        self.retained.signed.get(researcher).map(|signed| signed.value).unwrap_or_default()
+    }
+
+    /// What the other parties can prove of a researcher's changes, oldest first.
+    async fn fetch_lease_changes(
+        self: &Arc<Self>,
+        researcher: &str,
+    ) -> Result<Vec<SignedLeaseChange>, Failure> {
+        let (mut changes, endpoint) = (Vec::new(), self.endpoint());
+        for peer in self.peers() {
+            let theirs: Vec<SignedLeaseChange> =
+                self.ask(peer, &Request::LeaseChanges(researcher.into())).await?;
+            changes.extend(theirs.into_iter().take(MAX_SIGNED).filter(|signed| {
+                signed.change.researcher == researcher
+                    && !endpoint.revocations().is_revoked(self.party, &signed.key)
+                    && signed.holds(endpoint.network())
+            }));
+        }
+        changes.sort_by_key(|signed| signed.change.stamp);
+        Ok(changes)
+    }
+
+    /// Makes a signed change that is later than any which this party has. A lease is granted within the usual limits, and
+    /// only if another party has it and neither has seen it end.
+    async fn replay(&self, change: &LeaseChange, theirs: &[Holdings; 2]) -> Result<(), Failure> {
+        let LeaseChange { researcher, snapshot, days, stamp } = change.clone();
+        let is_later = |own: &Holdings| stamp > own.stamp(&researcher);
+        if !is_later(&self.holdings()) {
+            return Ok(());
+        }
+        let (limits, mut lease) = (&self.parts.retention, None);
+        if let Some(days) = days {
+            let until_s = (stamp / 1_000_000).min(now_s()) + u64::from(days) * DAY_S;
+            let Some(asked) = self.lease_on(snapshot, &researcher, until_s) else { return Ok(()) };
+            let timelines = self.timelines_of([snapshot]);
+            let is_due = days <= limits.snapshot_days
+                && theirs.iter().any(|holdings| holdings.find(&asked).is_some())
+                && theirs.iter().all(|holdings| holdings.find(&asked).is_some() || is_later(holdings));
+            if !is_due || timelines.is_empty() || !self.missing(&timelines).await?.is_empty() {
+                return Ok(());
+            }
+            lease = Some(asked);
+        }
+        self.change_leases(|own| {
+            let mut changed = own.clone();
+            changed.clear(&researcher, snapshot, stamp);
+            if is_later(own)
+                && (lease.is_none() || check_room(&changed.leases, &researcher, snapshot, limits).is_ok())
+            {
+                changed.leases.extend(lease);
+                *own = changed;
+            }
             Ok(())
         })
         .await
+    }
+
+    /// Stores the signature for a change that is in force here.
+    async fn remember(&self, signed: SignedLeaseChange) -> Result<(), Failure> {
+        let (_turn, researcher) = (self.retained.changing.lock().await, signed.change.researcher.clone());
+        let (leases, earlier) = (self.leases(), self.retained.signed.get(&researcher));
+        let mut all = self.lease_changes(&researcher);
+        all.push(signed);
+        all.retain(|SignedLeaseChange { change, .. }| {
+            let is_its =
+                |lease: &Lease| (lease.snapshot, &lease.researcher) == (change.snapshot, &researcher);
+            leases.iter().any(is_its) == change.days.is_some()
+        });
+        all.sort_by_key(|signed| (signed.change.snapshot, Reverse(signed.change.stamp)));
+        all.dedup_by_key(|signed| signed.change.snapshot);
+        all.sort_by_key(|signed| Reverse((signed.change.days.is_some(), signed.change.stamp)));
+        all.truncate(MAX_SIGNED);
+        if all != self.lease_changes(&researcher) {
+            self.retained.signed.put(&researcher, Versioned::after(earlier.as_ref(), all)).await?;
+        }
+        Ok(())
+    }
+
+    /// Does what a researcher asks.
+    pub async fn change_lease(
+        self: &Arc<Self>,
+        researcher: &str,
+        signed: SignedLeaseChange,
+    ) -> Result<(), Failure> {
+        if signed.change.researcher != researcher || !signed.holds(self.endpoint().network()) {
+            let why = "the request lacks the signature of a key that two parties have certified";
+            return Err(Failure::Refused(why.into()));
+        }
+        let LeaseChange { snapshot, days, stamp, .. } = signed.change;
+        match days {
+            Some(days) => self.keep(researcher, snapshot, days, stamp, &self.parts.retention).await?,
+            None => self.release(researcher, snapshot, stamp).await?,
+        }
+        self.remember(signed).await
+    }
+
+    fn lease_on(&self, snapshot: u64, researcher: &str, until_s: u64) -> Option<Lease> {
+        let made_s = self.log.history().snapshot(snapshot)?.time_s;
+        Some(Lease { snapshot, made_s, researcher: researcher.to_owned(), until_s })
     }
 
     /// Keeps a snapshot for `days` from now, in place of any hold that the researcher has on it.
@@ -167,13 +303,12 @@ impl Ledger {
             }
             pinned => pinned?,
         };
-        let made_s = self.log.history().snapshot(number).map(|snapshot| snapshot.time_s);
-        let made_s = made_s.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
-        let until_s = now_s() + u64::from(days) * DAY_S;
+        let lease = self.lease_on(number, researcher, now_s() + u64::from(days) * DAY_S);
+        let lease = lease.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
         self.change_leases(|own| {
             own.clear(researcher, number, stamp);
             check_room(&own.leases, researcher, number, limits)?;
-            own.leases.push(Lease { snapshot: number, made_s, researcher: researcher.to_owned(), until_s });
+            own.leases.push(lease);
             Ok(())
         })
         .await
@@ -188,7 +323,7 @@ impl Ledger {
     }
 
     /// Ends the researcher's lease on a snapshot, if they have one.
-    pub async fn release(&self, researcher: &str, number: u64, stamp: u64) -> Result<(), Failure> {
+    async fn release(&self, researcher: &str, number: u64, stamp: u64) -> Result<(), Failure> {
         // A new stamp on an old catalog's holds would keep them from being repaired.
         self.await_caught_up().await?;
         self.change_leases(|own| {
@@ -259,7 +394,7 @@ impl Ledger {
             holders.retain(|_, holders| {
                 let is_lone = holders.iter().eq([&peer]);
                 lone += usize::from(is_lone);
-                !is_lone || lone <= self.parts.kept_snapshots
+                !is_lone || lone <= self.parts.retention.snapshots
             });
         }
         holders
@@ -305,7 +440,45 @@ fn check_room(leases: &[Lease], researcher: &str, number: u64, limits: &Retentio
 
 #[cfg(test)]
 mod tests {
+    use trefoil_client::retention::RetentionClient;
+
     use super::*;
+    use crate::ledger::tests::cluster::Cluster;
+    use crate::testing::eventually;
+
+    #[tokio::test]
+    async fn one_party_passes_on_only_holds_that_are_signed_current_and_within_the_limits() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let profile = |name: &str| cluster.keys.profile(Role::Researcher(name.into())).unwrap();
+        let keep = |name: &str, days| LeaseChange {
+            researcher: name.into(),
+            snapshot: 1,
+            days: Some(days),
+            stamp: (now_s() - 9) * 1_000_000,
+        };
+        let released = keep("released", 1).sign(&profile("released"));
+        RetentionClient::new(&profile("released")).unwrap().release(1).await.unwrap();
+        let claims = [
+            keep("forged", 1).sign(&profile("eve")),
+            released,
+            keep("too-long", 9999).sign(&profile("too-long")),
+            keep("valid", 1).sign(&profile("valid")),
+        ];
+        let (cheat, unbounded) =
+            (cluster.ledger(2), Retention { snapshot_days: u32::MAX, ..Retention::default() });
+        for signed in claims {
+            let name = signed.change.researcher.clone();
+            let earlier = cheat.retained.signed.get(&name);
+            cheat.retained.signed.put(&name, Versioned::after(earlier.as_ref(), vec![signed])).await.unwrap();
+            cheat.keep(&name, 1, 9999, u64::MAX, &unbounded).await.unwrap();
+        }
+        for ledger in [cluster.ledger(0), cluster.ledger(1)] {
+            eventually(async || ledger.retained.fetched.lock().contains_key("valid")).await;
+            let [lease] = &ledger.leases()[..] else { panic!("{:?}", ledger.leases()) };
+            assert!(lease.researcher == "valid" && lease.until_s <= now_s() + DAY_S);
+        }
+    }
 
     fn holdings(stamp: u64, snapshots: &[u64]) -> Holdings {
         let lease = |&snapshot| Lease { snapshot, made_s: 0, researcher: "ada".into(), until_s: 9 };
@@ -349,7 +522,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "it waits for its researcher")]
-    fn known_issue_a_hold_that_two_parties_have_lost_does_not_come_back_by_itself() {
+    fn known_issue_an_earlier_release_s_hold_that_two_parties_have_lost_does_not_come_back_by_itself() {
         let own = followed(Holdings::default(), holdings(5, &[2]), Holdings::default());
         assert!(own == holdings(5, &[2]), "it waits for its researcher");
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_protocol::approval::Permit;
-use trefoil_protocol::audit::Output;
+use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Output, Proof, Question};
 use trefoil_protocol::query::{Admission, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal};
 use trefoil_protocol::status::PlanningTerms;
 use trefoil_store::upload::Failure;
@@ -15,6 +15,7 @@ use trefoil_store::{Digest, Position};
 use super::room::Reservation;
 use super::turns::MAX_WAIT;
 use super::{Queries, Query, Started};
+use crate::audit::now_s;
 use crate::jobs::Prepared;
 use crate::ledger::Pinned;
 
@@ -52,10 +53,11 @@ impl Queries {
                 Failure::Unavailable("its network file has changed since the query began".into()).into()
             );
         }
-        if !proof.holds(trail.question(), &offer.output, self.ledger.endpoint().network()) {
+        if !proof.holds(trail.question(), Some(&offer.output), self.ledger.endpoint().network()) {
             let why = "the confirmation lacks the signature of a key that two parties have certified";
             return Err(Failure::Refused(why.into()).into());
         }
+        self.check_time(query, trail.question(), &proof)?;
         trail.charge(offer.output.clone(), Some(proof), *budget_bits)?;
         let view = self.jobs.open(&planned.job).await.map_err(Failure::from)?;
         Ok(Started {
@@ -66,9 +68,21 @@ impl Queries {
         })
     }
 
+    /// A party that loses its log dates the query by its proof, so an early time there would give a budget back.
+    fn check_time(&self, query: &Query, question: &Question, proof: &Proof) -> Result<(), Failure> {
+        let is_now = proof.times_s[self.ledger.endpoint().party()].abs_diff(now_s()) <= MAX_CLOCK_ERROR_S;
+        let is_resumed =
+            || self.inherited.lock().contains_key(&query.label) || self.audit.has_charged(question);
+        if query.times_s == Some(proof.times_s) && (is_now || is_resumed()) {
+            return Ok(());
+        }
+        Err(Failure::Unavailable("the query was signed for another time than this party's".into()))
+    }
+
     async fn record_and_plan(&self, query: &Query) -> Result<Planned, Refusal> {
         let snapshot = self.snapshot_for(query).await?;
         let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
+        trail.note_proof(query.proof.clone());
         // Only what the quota has let through is logged. The text is in the audit log.
         tracing::info!(researcher = query.researcher, query = ?query.label, text_bytes = query.request.sql.len(), "asked");
         *query.trail.lock() = Some(trail.clone());
@@ -95,6 +109,7 @@ impl Queries {
             admission: Admission { snapshot: snapshot.position, job: job.id, layout },
             output,
             terms,
+            time_s: now_s(),
         };
         Ok(Planned {
             offer,

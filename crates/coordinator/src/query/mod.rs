@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use trefoil_node::Retention;
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_protocol::approval::Basis;
-use trefoil_protocol::audit::Question;
+use trefoil_protocol::audit::{Proof, Question};
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::query::{Admission, Ask, Confirmation, Offer, Progress, Refusal, Reply, Request};
 use trefoil_protocol::retention::Ticket;
@@ -28,7 +28,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{
-    Channel, Links, Network, Policy, PublicKey, Receiver, Role, Sender, Signature, WireError,
+    Channel, Links, Network, PARTIES, Policy, PublicKey, Receiver, Role, Sender, Signature, WireError,
 };
 
 pub use self::compile::Compile;
@@ -72,13 +72,16 @@ pub(crate) struct Queries {
 
 /// It is cancelled when the last connection that is attached to it lets go.
 struct Query {
-    /// Covers the researcher, the request and its basis.
+    /// Covers the researcher, the request, its basis and its times.
     label: Digest,
     arrived: Instant,
     researcher: String,
     request: Request,
     basis: Basis,
     signed: (PublicKey, Signature),
+    /// As in its [`Proof`]. A detached query that is resumed has neither.
+    times_s: Option<[u64; PARTIES]>,
+    proof: Option<Proof>,
     /// Set before anything else is done for it.
     trail: Mutex<Option<Arc<Trail>>>,
     offer: watch::Sender<Option<Offer>>,
@@ -146,14 +149,22 @@ impl Queries {
     /// Serves one query to one client.
     pub async fn serve(&self, mut channel: Channel) {
         let Role::Researcher(researcher) = channel.peer.role.clone() else { return };
-        let Ok(Ask::Submit(request, signature, basis)) = channel.receiver.recv_within(SUBMIT_TIMEOUT).await
+        let Ok(Ask::Submit(request, signature, basis, proof)) =
+            channel.receiver.recv_within(SUBMIT_TIMEOUT).await
         else {
             return;
         };
         if !request.is_signed(&channel.peer_key, &signature) {
             return channel.refuse("the query's signature is false".into()).await;
         }
-        let query = match self.attach(researcher, request, basis, (channel.peer_key, signature)) {
+        let label = Digest::of("trefoil query", &(&researcher, &request, &basis, proof.times_s));
+        let mut query = Query::new(label, researcher, request, basis, (channel.peer_key, signature));
+        query.times_s = Some(proof.times_s);
+        // Without one it cannot be confirmed either, but it is still recorded.
+        if proof.holds(&query.question(Position::default()), None, self.ledger.endpoint().network()) {
+            query.proof = Some(*proof);
+        }
+        let query = match self.attach(query) {
             Ok(query) => query,
             Err(failure) => {
                 count(&EVENTS.queries, "failed");
@@ -195,30 +206,23 @@ impl Queries {
     }
 
     /// Finds the query, or adds it.
-    fn attach(
-        &self,
-        researcher: String,
-        request: Request,
-        basis: Basis,
-        signed: (PublicKey, Signature),
-    ) -> Result<Arc<Query>, Failure> {
-        let label = label_of(&researcher, &request, &basis);
+    fn attach(&self, new: Query) -> Result<Arc<Query>, Failure> {
         let mut by_label = self.by_label.lock();
         by_label.retain(|_, query| query.strong_count() > 0);
-        if let Some(query) = by_label.get(&label).and_then(Weak::upgrade) {
+        if let Some(query) = by_label.get(&new.label).and_then(Weak::upgrade) {
             return Ok(query);
         }
         let open: Vec<_> =
             by_label.values().filter_map(Weak::upgrade).filter(|query| !query.has_ended()).collect();
-        let own = open.iter().filter(|query| query.researcher == researcher).count();
+        let own = open.iter().filter(|query| query.researcher == new.researcher).count();
         if open.len() >= MAX_QUERIES || own >= MAX_QUERIES_EACH {
             return Err(Failure::Unavailable(format!(
                 "{} queries are waiting, {own} of them yours",
                 open.len()
             )));
         }
-        let query = Arc::new(Query::new(researcher, request, basis, signed));
-        by_label.insert(label, Arc::downgrade(&query));
+        let query = Arc::new(new);
+        by_label.insert(query.label, Arc::downgrade(&query));
         Ok(query)
     }
 
@@ -279,19 +283,23 @@ fn progress_of(view: &View) -> Progress {
     Progress { done, total, queued_behind: *queued_behind, has_checkpoints: *has_checkpoints }
 }
 
-fn label_of(researcher: &str, request: &Request, basis: &Basis) -> Digest {
-    Digest::of("trefoil query", &(researcher, request, basis))
-}
-
 impl Query {
-    fn new(researcher: String, request: Request, basis: Basis, signed: (PublicKey, Signature)) -> Self {
+    fn new(
+        label: Digest,
+        researcher: String,
+        request: Request,
+        basis: Basis,
+        signed: (PublicKey, Signature),
+    ) -> Self {
         Self {
-            label: label_of(&researcher, &request, &basis),
+            label,
             arrived: Instant::now(),
             researcher,
             request,
             basis,
             signed,
+            times_s: None,
+            proof: None,
             trail: Mutex::new(None),
             offer: watch::Sender::new(None),
             confirmation: watch::Sender::new(None),
@@ -388,7 +396,7 @@ mod tests {
         let key = PrivateKey::generate();
         let request = Request { nonce: Digest::default(), sql: String::new(), reading: Reading::Retained(0) };
         let signed = (key.public(), request.sign(&key));
-        let query = Query::new("ada".into(), request, Basis::SelfService, signed);
+        let query = Query::new(Digest::default(), "ada".into(), request, Basis::SelfService, signed);
         let (_job, view) =
             watch::channel(View { has_checkpoints: true, is_stalled: true, ..View::default() });
         _ = query.started.set(Ok(Started {

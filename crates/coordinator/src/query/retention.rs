@@ -59,12 +59,7 @@ impl Queries {
     ) -> RetentionReply {
         let (ledger, detached) = (&self.ledger, &self.detached);
         let encoded = match request {
-            RetentionRequest::Keep { snapshot, days, stamp } => {
-                encode(&ledger.keep(researcher, snapshot, days, stamp, &detached.limits).await?)
-            }
-            RetentionRequest::Release { snapshot, stamp } => {
-                encode(&ledger.release(researcher, snapshot, stamp).await?)
-            }
+            RetentionRequest::ChangeLease(signed) => encode(&ledger.change_lease(researcher, *signed).await?),
             RetentionRequest::Leases => encode(&ledger.leases()),
             RetentionRequest::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
             RetentionRequest::StoredResult => encode(&detached.list(researcher)),

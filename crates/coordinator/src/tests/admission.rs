@@ -10,9 +10,11 @@ use trefoil_client::audit::{Seen, audit};
 use trefoil_client::query::{QueryError, detach, run};
 use trefoil_client::retention::RetentionClient;
 use trefoil_node::{Config, CoordinatorConfig, Duty};
+use trefoil_protocol::audit::{Entries, MAX_CLOCK_ERROR_S, RemoteLog};
 use trefoil_protocol::query::{Ask, Reply};
 use trefoil_protocol::status::Status;
 use trefoil_schema::Datum;
+use trefoil_store::decode;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Policy, Profile, Role, Terms};
 
@@ -45,14 +47,25 @@ fn allow_one_query(config: &mut Config) {
 
 /// A profile that reaches party 0 through a front, whose first few offers are of an older snapshot.
 async fn through_lagging_front(cluster: &Cluster) -> Profile {
+    let offers = AtomicUsize::new(0);
+    let lag = move |reply: &mut Reply| {
+        if let Reply::Offered(offer) = reply {
+            offer.admission.snapshot.number -= u64::from(offers.fetch_add(1, Ordering::Relaxed) < 5);
+        }
+    };
+    through_front(cluster, lag).await
+}
+
+/// A profile that reaches party 0 through a front, which may `change` each reply.
+async fn through_front(cluster: &Cluster, change: impl Fn(&mut Reply) + Send + Sync + 'static) -> Profile {
     let mut profile = ada(cluster);
     let front = cluster.keys.coordinator(0, 0, &cluster.path(0, "")).unwrap().endpoint().unwrap();
     let (back, listener) =
         (Endpoint::client(&profile).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     profile.network.parties[0].coordinators = vec![listener.local_addr().unwrap().to_string()];
-    let offers = Arc::new(AtomicUsize::new(0));
+    let change = Arc::new(change);
     let relay = move |service, mut client: Channel| {
-        let (back, offers) = (back.clone(), offers.clone());
+        let (back, change) = (back.clone(), change.clone());
         async move {
             let Ok(mut real) = back.connect_coordinator(0, service).await else { return };
             let up = async {
@@ -62,10 +75,7 @@ async fn through_lagging_front(cluster: &Cluster) -> Profile {
             };
             let down = async {
                 while let Ok(mut reply) = real.receiver.recv::<Reply>().await {
-                    if let Reply::Offered(offer) = &mut reply {
-                        offer.admission.snapshot.number -=
-                            u64::from(offers.fetch_add(1, Ordering::Relaxed) < 5);
-                    }
+                    change(&mut reply);
                     client.sender.post(&reply);
                 }
             };
@@ -74,6 +84,27 @@ async fn through_lagging_front(cluster: &Cluster) -> Profile {
     };
     tokio::spawn(async move { front.listen(listener, relay).await });
     profile
+}
+
+#[tokio::test]
+async fn a_party_whose_clock_is_off_stops_no_query() {
+    let cluster = Cluster::start();
+    restart_with(&cluster, 1, allow_one_query);
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    // The nodes share one clock, so this one is off by no more than party 0 itself will take.
+    let ahead_s = MAX_CLOCK_ERROR_S / 2;
+    let set_ahead = move |reply: &mut Reply| {
+        if let Reply::Offered(offer) = reply {
+            offer.time_s += ahead_s;
+        }
+    };
+    let began_s = now_s();
+    run(&through_front(&cluster, set_ahead).await, COUNT, None, drop).await.unwrap();
+    let auditor = Endpoint::client(&cluster.keys.profile(Role::Auditor("eve".into())).unwrap()).unwrap();
+    let (page, mut entries) = (RemoteLog::new(&auditor, 1).page(0).await.unwrap(), Entries::default());
+    let mut entries = page.records.iter().rev().filter_map(|bytes| entries.take(decode(bytes)?));
+    let proof = entries.find(|entry| entry.output.is_some()).unwrap().evidence.proof.unwrap();
+    assert!(proof.times_s[0] >= began_s + ahead_s && proof.latest_s() <= now_s() + MAX_CLOCK_ERROR_S);
 }
 
 #[tokio::test]

@@ -112,7 +112,8 @@ async fn a_party_and_a_researcher_together_add_no_more_than_the_researcher_s_quo
     let profile = ada(&cluster);
     let signed = move || {
         let mut entry = unproved(&profile.key, "x".repeat(900_000), now_s() - 9 * DAY_S);
-        entry.evidence.proof = Some(Proof::new(&profile, &entry.question, entry.output.as_ref().unwrap()));
+        entry.evidence.proof =
+            Some(Proof::new(&profile, &entry.question, entry.output.as_ref(), [entry.time_s; 3]));
         Page { newest: 25, records: chain_of(&[entry]) }
     };
     cheat(&cluster, 3, signed).await;
@@ -142,6 +143,31 @@ async fn a_party_whose_log_has_no_end_does_not_keep_the_honest_logs_from_the_aud
     let report = tokio::time::timeout(Duration::from_secs(150), audit(&auditor, &Seen::default())).await;
     let Report { queries, notes, .. } = report.expect("the audit does not end").unwrap();
     assert!(queries.len() == 1 && notes[0].contains("party 0's log cannot be read"), "{notes:?}");
+}
+
+#[tokio::test]
+async fn a_refused_query_comes_back_from_the_one_party_that_has_it() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let has_one = async |is_wanted: fn(&[Account; 3]) -> bool| {
+        let report = audit(&auditor(&cluster), &Seen::default()).await;
+        report.is_ok_and(|report| report.queries.iter().any(|query| is_wanted(&query.accounts)))
+    };
+    // The client leaves at the first refusal, perhaps before party 2 has heard of the query.
+    eventually(async || {
+        assert!(trefoil_client::query::run(&ada(&cluster), "SELECT nothing", None, drop).await.is_err());
+        has_one(|accounts| matches!(accounts[2], Account::Ended(_))).await
+    })
+    .await;
+    [0, 1].into_iter().for_each(|party| cluster.kill_party(party));
+    for party in [0, 1] {
+        std::fs::remove_dir_all(cluster.path(party, "catalog")).unwrap();
+        _ = std::fs::remove_dir_all(cluster.path(party, "store/audit"));
+        cluster.start_party(party);
+    }
+    let is_restored =
+        |accounts: &[Account; 3]| accounts[..2].iter().all(|it| matches!(it, Account::Restored { .. }));
+    eventually(async || has_one(is_restored).await).await;
 }
 
 /// Waits until all three logs have so many queries.

@@ -1,10 +1,12 @@
 use trefoil_node::dev::DevNetwork;
-use trefoil_protocol::audit::{Ending, Evidence, Output, Proof, Question};
+use trefoil_protocol::audit::{Ending, Evidence, MAX_CLOCK_ERROR_S, Output, Proof, Question};
 use trefoil_protocol::query::{Reading, Request};
 use trefoil_store::Position;
 use trefoil_wire::{Policy, Profile};
 
 use super::*;
+
+const NOW_S: u64 = 9 * DAY_S;
 
 fn network() -> DevNetwork {
     DevNetwork::generate("CREATE TABLE t (a INT)".into(), 1, Policy::Open, 1).unwrap()
@@ -20,7 +22,8 @@ fn confirmed(profile: &Profile, researcher: &str) -> Entry {
     let (key, signature, snapshot) = (profile.key.public(), request.sign(&profile.key), Position::default());
     let question = Question { researcher: researcher.into(), key, request, signature, snapshot };
     let output = Output { study: None, bits: 9 };
-    let evidence = Evidence { proof: Some(Proof::new(profile, &question, &output)), released_by: None };
+    let evidence =
+        Evidence { proof: Some(Proof::new(profile, &question, Some(&output), [5; 3])), released_by: None };
     Entry { question, time_s: 5, output: Some(output), ending: None, restored_from: Vec::new(), evidence }
 }
 
@@ -30,7 +33,7 @@ fn copies(keys: &DevNetwork, own: &[Entry], accounts: &[(Party, Entry)]) -> Vec<
     let mut missing = Missing::default();
     own.iter().for_each(|entry| missing.note_own(entry, true));
     accounts.iter().for_each(|(party, entry)| _ = missing.note(*party, entry.clone()));
-    missing.into_copies(|entry| is_proved(entry, &endpoint), 99)
+    missing.into_copies(|entry| is_proved(entry, &endpoint), NOW_S)
 }
 
 #[test]
@@ -84,20 +87,70 @@ fn a_second_witness_corrects_the_first_once_and_a_lost_ending_comes_back() {
     }
 }
 
+/// `entry`, with its researcher's signature on these times.
+fn signed_for(profile: &Profile, times_s: [u64; PARTIES], mut entry: Entry) -> Entry {
+    entry.evidence.proof = Some(Proof::new(profile, &entry.question, entry.output.as_ref(), times_s));
+    entry
+}
+
 #[test]
-#[should_panic(expected = "it counts against today's budget")]
-fn known_issue_one_witness_can_date_an_old_query_today() {
+fn one_witness_cannot_date_an_old_query_today() {
     let keys = network();
-    let old = confirmed(&ada(&keys), "ada");
-    let copies = copies(&keys, &[], &[(1, old.clone()), (2, Entry { time_s: 99, ..old })]);
-    assert!(copies[0].time_s == 5, "it counts against today's budget");
+    let profile = ada(&keys);
+    // It has offered a false time too.
+    let old = signed_for(&profile, [5, 5, NOW_S], confirmed(&profile, "ada"));
+    let redated = Entry { time_s: NOW_S, ..old.clone() };
+    let mut forged = redated.clone();
+    forged.evidence.proof.as_mut().unwrap().times_s = [NOW_S; PARTIES];
+    let stripped = Entry { evidence: Evidence::default(), ..redated.clone() };
+    for lie in [redated, forged, stripped] {
+        for accounts in [&[(1, old.clone()), (2, lie.clone())][..], &[(2, lie)]] {
+            assert!(copies(&keys, &[], accounts).iter().all(|copy| copy.time_s <= 5 + MAX_CLOCK_ERROR_S));
+        }
+    }
+}
+
+#[test]
+fn a_witness_and_a_researcher_cannot_make_today_s_query_an_old_one() {
+    let keys = network();
+    let profile = ada(&keys);
+    let old = confirmed(&profile, "ada");
+    let today = signed_for(&profile, [NOW_S, NOW_S, 5], Entry { time_s: NOW_S, ..old.clone() });
+    // Once a query is charged, a party takes it again with any time.
+    let again = Entry { time_s: NOW_S, ..old.clone() };
+    assert_eq!(copies(&keys, &[], &[(1, again), (1, today), (2, old)])[0].time_s, NOW_S);
+}
+
+#[test]
+fn a_refused_query_is_copied_from_one_party_only_as_the_researcher_signed_it() {
+    let keys = network();
+    let (profile, ending) = (ada(&keys), Some(Ending::NotAnswered("refused".into())));
+    let refused = |profile: &Profile, name| {
+        signed_for(
+            profile,
+            [5; PARTIES],
+            Entry { output: None, ending: ending.clone(), ..confirmed(profile, name) },
+        )
+    };
+    let honest = refused(&profile, "ada");
+    assert_eq!(copies(&keys, &[], &[(1, honest.clone())])[0].ending, ending);
+
+    let output = Some(Output { study: None, bits: 9 });
+    for forged in
+        [refused(&profile, "innocent"), refused(&ada(&network()), "ada"), Entry { output, ..honest.clone() }]
+    {
+        assert!(copies(&keys, &[], &[(1, forged)]).is_empty());
+    }
+    assert_eq!(
+        copies(&keys, &[], &[(1, Entry { ending: Some(Ending::Answered), ..honest })])[0].ending,
+        None
+    );
 }
 
 #[test]
 #[should_panic(expected = "it stays in one log alone")]
-fn known_issue_a_refused_query_that_two_parties_have_lost_is_not_copied_back() {
+fn known_issue_an_earlier_release_s_query_that_two_parties_have_lost_is_not_copied_back() {
     let keys = network();
-    let (ending, evidence) = (Some(Ending::NotAnswered("refused".into())), Evidence::default());
-    let refused = Entry { output: None, ending, evidence, ..confirmed(&ada(&keys), "ada") };
-    assert!(copies(&keys, &[], &[(1, refused)]).len() == 1, "it stays in one log alone");
+    let old = Entry { evidence: Evidence::default(), ..confirmed(&ada(&keys), "ada") };
+    assert!(copies(&keys, &[], &[(1, old)]).len() == 1, "it stays in one log alone");
 }

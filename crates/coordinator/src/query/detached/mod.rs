@@ -395,7 +395,6 @@ mod tests {
 
     use super::*;
     use crate::ledger::tests::cluster::Cluster;
-    use crate::query::label_of;
 
     #[tokio::test]
     async fn an_earlier_release_s_unfinished_query_is_charged_for_its_larger_result() {
@@ -405,7 +404,8 @@ mod tests {
             (cluster.keys.profile(Role::Researcher("ada".into())).unwrap(), "SELECT SUM(person) FROM visits");
         let request =
             Request { nonce: Digest::default(), sql: sql.into(), reading: Reading::Newest { at_least: 0 } };
-        let (ticket, label) = (request.ticket(), label_of("ada", &request, &Basis::SelfService));
+        let (ticket, label) =
+            (request.ticket(), Digest::of("trefoil query", &("ada", &request, Basis::SelfService)));
         let (signature, snapshot) = (request.sign(&ada.key), cluster.newest(0).await.position());
         let record = encode(&Record {
             label,

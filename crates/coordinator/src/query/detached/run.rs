@@ -228,7 +228,8 @@ impl Queries {
         *snapshot = snapshot.take().or_else(|| self.ledger.pin_again(position));
         let pinned =
             snapshot.clone().ok_or_else(|| Failure::Unavailable("its snapshot is not in the log".into()))?;
-        let query = Query::new(researcher, request, run.record.basis.clone(), (key, signature));
+        let query =
+            Query::new(run.record.label, researcher, request, run.record.basis.clone(), (key, signature));
         let permit =
             query.basis.permit_again(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
         // Nobody is there to ask it again, so it waits its turn for as long as that takes.

@@ -30,8 +30,8 @@ const UNTIMED: [&str; 17] = [
     "to researcher: Refused",
 ];
 /// Fields that are drawn at random, or are read from a clock, or count what timing has caused.
-const UNTIMED_FIELDS: [&str; 8] =
-    ["serial", "nonce", "round", "run", "socket", "time_s", "rounds", "bytes_wasted"];
+const UNTIMED_FIELDS: [&str; 9] =
+    ["serial", "nonce", "round", "run", "socket", "time_s", "times_s", "rounds", "bytes_wasted"];
 
 /// Sender, receiver, lane, and how many came before it there.
 type Slot = (Party, Party, u8, u32);
