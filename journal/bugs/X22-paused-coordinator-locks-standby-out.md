@@ -9,5 +9,5 @@ would have exited anyway, on finding itself replaced.
 
 **Test.** `a_coordinator_that_is_paused_inside_a_write_keeps_no_standby_out` in `store/tests/catalog_in_a_folder.rs`.
 
-**Cost.** Such a takeover takes about 7 s. It needs Linux, and one account and process namespace; a holder that is frozen with its container is not
+**Cost.** Such a takeover takes about 7 s. It needs Linux 5.1 (X111), and one account and process namespace; a holder that is frozen with its container is not
 reached, and such coordinators need etcd.

@@ -5,8 +5,8 @@ query exited 2.
 
 **Cause.** A task's size was checked only against the largest worker that was present.
 
-**Fix.** A task goes only to a worker with the memory for it. If that is away, the query exits 3. A coordinator that has never seen such a worker
-still gives exit 2.
+**Fix.** A task goes only to a worker with the memory for it. If that is away, the query exits 3. A party that has had no such worker
+lately gives exit 2 (X83).
 
 **Test.** `a_large_task_passes_a_small_worker_by`.
 

@@ -1,5 +1,9 @@
-# X86. Another party's connections are not counted (open)
+# X86. Another party's connections were not counted
 
-- **How it shows.** A corrupt party can fill an honest node's memory with connections. It could stop the service in any case. Weakness 4 of docs/security.md.
-- **Cause.** A party may have any number of workers, so the network file gives no bound. None was tried.
-- **Test.** `known_issue_another_party_s_connections_are_not_counted`.
+- **How it showed.** By reading: a corrupt party could fill an honest node's memory with connections, each with 512 MiB of messages and 65,536 calls.
+- **Cause.** A party may have any number of workers, so the network file gives no bound.
+- **Fix.** Another party's coordinators have 8,192 connections at a listener, and so have its workers, gate connections included. Control connections share 512 MiB each way. A connection
+  has 1,024 calls in progress, and eight shares or pages of the audit log are read for a party at a time.
+- **Test.** `another_party_s_connections_are_counted_and_share_their_room`, `another_party_has_few_large_answers_made_at_once`. No test fills a gate listener.
+- **Cost.** A worker takes gates from 273 workers of each other party at a time, or more if they have under eight cores. The bounds still add up to gigabytes, most of all
+  at a gate listener, where each connection can have 4 MiB of a message on its way in.

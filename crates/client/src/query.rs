@@ -35,6 +35,11 @@ const MAX_LINES: usize = 40;
 /// How often a party may admit a query again, with no task done in between. A link that breaks at each long message
 /// would otherwise have the result sent for ever.
 const MAX_FRUITLESS_ADMISSIONS: usize = 12;
+/// How long one party is waited for, in all, while the other two have offered, admitted or answered. One of those is
+/// honest, so if they took longer than this, it has as long as they took.
+const LAST_PARTY_TIMEOUT: Duration = Duration::from_secs(90);
+/// For each bit of a result: two shares from each party, at 1 Mbit/s.
+const TIME_PER_BIT: Duration = Duration::from_micros(6);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// A query's result.
@@ -190,9 +195,12 @@ async fn submit(
     let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
     let mut request = Request { nonce: Digest(random_bytes()), sql: sql.into(), reading };
     let mut times_s = [UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()); PARTIES];
+    let mut waited = Waited::default();
     for _ in 0..MAX_SUBMISSIONS {
         let mut submission = Submission::new(profile, &endpoint, request.clone(), &basis, times_s);
+        submission.waited = waited;
         let offers = submission.offers(progress).await?;
+        waited = submission.waited;
         let is_on_time =
             (0..PARTIES).all(|party| offers[party].time_s.abs_diff(times_s[party]) < MAX_CLOCK_ERROR_S / 4);
         times_s = offers.each_ref().map(|offer| offer.time_s);
@@ -254,6 +262,14 @@ struct Submission {
     outbox: Outbox,
     replies: SelectAll<BoxStream<'static, (Party, Result<Reply, Failure>)>>,
     said: [Said; PARTIES],
+    waited: Waited,
+}
+
+/// How long a query has waited, over all its submissions.
+#[derive(Clone, Copy, Default)]
+struct Waited {
+    for_several: Duration,
+    for_the_last: Duration,
 }
 
 /// What one party has said.
@@ -328,7 +344,15 @@ impl Submission {
         let (Question { request, signature, .. }, proof) =
             (question.clone(), Proof::new(profile, &question, None, times_s));
         outbox.tell(Ask::Submit(request, signature, basis.clone(), proof.into()));
-        Self { question, times_s, confirmed: None, outbox, replies, said: Default::default() }
+        Self {
+            question,
+            times_s,
+            confirmed: None,
+            outbox,
+            replies,
+            said: Default::default(),
+            waited: Waited::default(),
+        }
     }
 
     async fn offers(&mut self, progress: &mut impl FnMut(Progress)) -> Result<[Offer; PARTIES], QueryError> {
@@ -349,9 +373,51 @@ impl Submission {
         self.confirmed = Some(admission.clone());
     }
 
+    /// Signs of life alone do not let one party hold a query for ever.
+    async fn next_reply(&mut self) -> Result<(Party, Result<Reply, Failure>), Failure> {
+        let (behind, began) = (self.parties_behind(), tokio::time::Instant::now());
+        if behind.len() > 1 {
+            let reply = self.replies.next().await.expect("the streams never end");
+            self.waited.for_several += began.elapsed();
+            return Ok(reply);
+        }
+        let left = self.time_for_the_last().saturating_sub(self.waited.for_the_last);
+        let reply = tokio::time::timeout(left, self.replies.next()).await;
+        self.waited.for_the_last += began.elapsed();
+        match (reply, behind.first()) {
+            (Ok(reply), _) if !left.is_zero() => Ok(reply.expect("the streams never end")),
+            (_, Some(&party)) => {
+                Err(Failure::Unavailable("it has fallen far behind the other two".into()).at(party))
+            }
+            (_, None) => Err(Failure::Unavailable("the parties have sent no result in common".into())),
+        }
+    }
+
+    /// Those that have not said what is next needed of all three.
+    fn parties_behind(&self) -> Vec<Party> {
+        let is_admitted = self.said.iter().all(|said| said.has_admitted);
+        let is_behind = |said: &Said| match self.confirmed {
+            None => said.offer.is_none(),
+            Some(_) if !is_admitted => !said.has_admitted,
+            Some(_) => said.outcomes.is_empty(),
+        };
+        (0..PARTIES).filter(|&party| is_behind(&self.said[party])).collect()
+    }
+
+    fn time_for_the_last(&self) -> Duration {
+        let two_have = |has: fn(&Said) -> bool| self.said.iter().filter(|said| has(said)).count() > 1;
+        let mut time = LAST_PARTY_TIMEOUT.max(self.waited.for_several);
+        if let Some(admission) =
+            self.confirmed.as_ref().filter(|_| two_have(|said| !said.outcomes.is_empty()))
+        {
+            time += TIME_PER_BIT * u32::try_from(admission.layout.output_bits()).unwrap_or(u32::MAX);
+        }
+        if two_have(|said| said.progress.has_checkpoints) { time + MAX_OUTAGE } else { time }
+    }
+
     /// Takes in the next reply of any party.
     async fn hear(&mut self, progress: &mut impl FnMut(Progress)) -> Result<(), QueryError> {
-        let (party, reply) = self.replies.next().await.expect("the streams never end");
+        let (party, reply) = self.next_reply().await?;
         let said = &mut self.said;
         match reply? {
             Reply::Progress(now) => {
@@ -518,6 +584,58 @@ mod tests {
     fn outcome(shares: [&Plane; 2]) -> Outcome {
         let groups = vec![vec![Delivery::Shares(shares.map(|share| Packed::new([share])))]];
         Outcome { groups, lineage: Digest::default(), traffic: Default::default() }
+    }
+
+    /// Each party sends its `replies` after `delay`, and signs of life for ever.
+    fn submission(delay: Duration, replies: [Vec<Reply>; PARTIES]) -> Submission {
+        let party = |(party, replies): (Party, Vec<Reply>)| {
+            let after = async |pause, reply| (tokio::time::sleep(pause).await, reply).1;
+            let signs = futures::stream::repeat(Reply::Progress(Progress::default()));
+            let replies = futures::stream::once(after(delay, futures::stream::iter(replies))).flatten();
+            let signs =
+                signs.then(move |sign| async move { (tokio::time::sleep(RETRY_PAUSE).await, sign).1 });
+            futures::stream::select(replies, signs).map(move |reply| (party, Ok(reply))).boxed()
+        };
+        let key = trefoil_wire::PrivateKey::generate();
+        let request = Request { nonce: Digest::default(), sql: String::new(), reading: Reading::Retained(0) };
+        let (researcher, snapshot, times_s, confirmed, outbox, said, waited) = Default::default();
+        let question =
+            Question { researcher, key: key.public(), signature: request.sign(&key), request, snapshot };
+        let replies = select_all(replies.into_iter().enumerate().map(party));
+        Submission { question, times_s, confirmed, outbox, replies, said, waited }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_party_that_only_gives_signs_of_life_holds_no_query_for_two_minutes() {
+        let offer: Offer = trefoil_store::decode(&[0; 256]).unwrap();
+        let admitted = Reply::Admitted(offer.admission.clone());
+        let shares = |lineage| {
+            Reply::Shares(Outcome {
+                groups: vec![],
+                lineage: Digest([lineage; 32]),
+                traffic: Default::default(),
+            })
+        };
+        let cases = [
+            (false, vec![Reply::Offered(offer.clone())], vec![]),
+            (true, vec![admitted.clone(), shares(0)], vec![]),
+            (true, vec![admitted.clone(), shares(0)], vec![admitted.clone()]),
+            (true, vec![admitted.clone(), shares(0)], vec![admitted, shares(1)]),
+        ];
+        let (slow, limit) = (Duration::from_secs(1000), Duration::from_secs(120));
+        for (is_confirmed, honest, last) in cases {
+            for (delay, expected) in
+                [(Duration::ZERO, limit / 2..limit), (slow, 2 * slow - limit..2 * slow + limit)]
+            {
+                let mut submission = submission(delay, [honest.clone(), last.clone(), honest.clone()]);
+                submission.confirmed = is_confirmed.then(|| offer.admission.clone());
+                let began = tokio::time::Instant::now();
+                while submission.hear(&mut drop).await.is_ok() {
+                    assert!(began.elapsed() < expected.end, "it waits on");
+                }
+                assert!(expected.contains(&began.elapsed()));
+            }
+        }
     }
 
     #[test]

@@ -234,7 +234,7 @@ impl Coordinator {
                     let audit = self.audit.clone();
                     async move { audit.page(page).await }
                 };
-                rpc::serve(channel, read).await;
+                rpc::serve_in_turns(channel, |_| true, read).await;
             }
             (Service::Schedule, Some(scheduler)) => scheduler.serve(channel).await,
             (Service::Schedule | Service::Fetch | Service::Revocations, _) => {

@@ -235,11 +235,9 @@ impl Status {
     /// Has it make a self-test first, after any that is under way.
     pub async fn test(endpoint: &Endpoint, party: Party, timeout: Duration) -> Result<Self, WireError> {
         let dial = endpoint.connect_coordinator(party, Service::SelfTest);
-        tokio::time::timeout(timeout, dial)
-            .await??
-            .receiver
-            .recv_within(timeout + 2 * SelfTest::TIMEOUT)
-            .await
+        let mut channel = tokio::time::timeout(timeout, dial).await??;
+        // A status is short, so no message in transit draws this out.
+        tokio::time::timeout(timeout + 2 * SelfTest::TIMEOUT, channel.receiver.recv()).await?
     }
 
     /// That of all the party's workers together.

@@ -160,6 +160,17 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// What a client may be told: nothing of the party's own paths and hosts.
+    pub fn for_others(&self) -> String {
+        match self {
+            Self::InputLost(input, _) => format!("the outputs of task {} are lost", input.task),
+            Self::Store(_) => "its store fails, and may be full".into(),
+            Self::Worker(_) => "its worker fails".into(),
+            Self::Broken(_) => "a link or a peer broke off".into(),
+            Self::Tampered(why) => why.clone(),
+        }
+    }
+
     pub fn broken(cause: impl ToString) -> Self {
         Self::Broken(cause.to_string())
     }

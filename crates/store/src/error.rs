@@ -1,8 +1,15 @@
 //! What can go wrong with a party's store and catalog.
 
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
 use crate::ObjectId;
 
-/// A failure of the store or the catalog. None of these texts holds anything secret.
+/// Clients can ask again and again, so what is withheld from them is logged at most this often.
+const WARNING_PERIOD: Duration = Duration::from_secs(1);
+
+/// A failure of the store or the catalog. None of these texts holds a key or a share.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     /// The object is missing, or differs from its commitment. Its other holder can repair it.
@@ -29,6 +36,25 @@ pub enum StoreError {
 }
 
 impl StoreError {
+    /// What others may be told. The party's own paths and hosts go to its log alone.
+    pub(crate) fn for_others(&self) -> String {
+        static LAST_WARNING: Mutex<Option<Instant>> = Mutex::new(None);
+        let what = match self {
+            Self::Objects(_) => "its store fails, and may be full",
+            Self::Catalog(_) => "its catalog fails, and may be full",
+            Self::Configuration(_) => "its store or its catalog cannot be used",
+            Self::Damaged(_) | Self::Inconsistent(_) | Self::Fenced | Self::WentBack => {
+                return self.to_string();
+            }
+        };
+        let mut last = LAST_WARNING.lock();
+        if last.is_none_or(|last| last.elapsed() >= WARNING_PERIOD) {
+            *last = Some(Instant::now());
+            tracing::warn!(error = %self, "a request has failed");
+        }
+        format!("{what}; the coordinator's log says why")
+    }
+
     pub(crate) fn catalog(cause: impl std::fmt::Display) -> Self {
         Self::Catalog(cause.to_string())
     }

@@ -137,14 +137,15 @@ impl From<WireError> for Failure {
 
 impl From<StoreError> for Failure {
     fn from(error: StoreError) -> Self {
-        Self::Unavailable(error.to_string())
+        Self::Unavailable(error.for_others())
     }
 }
 
 impl From<LogError> for Failure {
     fn from(error: LogError) -> Self {
         match error {
-            LogError::Store(_) | LogError::Refused(_) | LogError::Short(_) | LogError::TooLarge(_) => {
+            LogError::Store(error) => error.into(),
+            LogError::Refused(_) | LogError::Short(_) | LogError::TooLarge(_) => {
                 Self::Unavailable(error.to_string())
             }
             LogError::Forged(_) | LogError::Unchained(_) | LogError::Forked(_) => {

@@ -10,6 +10,8 @@ use tokio::time::{Instant, sleep_until};
 /// A wait is drawn out by messages in transit to at most this many times its length. A peer could otherwise make it
 /// last for ever.
 const MAX_EXTENSION: u32 = 20;
+/// Nor is it drawn out by more than their bytes would take at this rate, so a trickle gains nothing.
+const MIN_BYTES_PER_S: f64 = 8192.0;
 
 /// Clones share it.
 #[derive(Clone)]
@@ -20,12 +22,22 @@ struct State {
     is_within_message: bool,
     /// When a message that takes long, in either direction, was last known to get on.
     transfer: Instant,
+    /// Of all messages that have come, and that have begun to.
+    read_bytes: u64,
+    /// When all that has been queued would have left at the least rate.
+    sent_by: Instant,
 }
 
 impl Activity {
     pub fn new() -> Self {
         let now = Instant::now();
-        Self(Arc::new(Mutex::new(State { heard: now, is_within_message: false, transfer: now })))
+        Self(Arc::new(Mutex::new(State {
+            heard: now,
+            is_within_message: false,
+            transfer: now,
+            read_bytes: 0,
+            sent_by: now,
+        })))
     }
 
     pub fn note_bytes(&self, is_within_message: bool) {
@@ -35,6 +47,15 @@ impl Activity {
 
     pub fn note_transfer(&self) {
         self.0.lock().transfer = Instant::now();
+    }
+
+    pub fn note_read(&self, bytes: usize) {
+        self.0.lock().read_bytes += bytes as u64;
+    }
+
+    pub fn note_queued(&self, bytes: usize) {
+        let mut state = self.0.lock();
+        state.sent_by = state.sent_by.max(Instant::now()) + time_for(bytes as u64);
     }
 
     /// When the last byte came.
@@ -49,7 +70,12 @@ impl Activity {
 
     /// Returns once `timeout` has passed since the wait `began`, and since a message was last in transit.
     pub async fn expire(&self, began: Instant, timeout: Duration) {
-        let deadline = || (self.0.lock().transfer.max(began) + timeout).min(began + timeout * MAX_EXTENSION);
+        let read_before = self.0.lock().read_bytes;
+        let deadline = || {
+            let state = self.0.lock();
+            let earned = state.sent_by.max(began) + time_for(state.read_bytes - read_before);
+            (state.transfer.clamp(began, earned) + timeout).min(began + timeout * MAX_EXTENSION)
+        };
         loop {
             sleep_until(deadline()).await;
             if deadline() <= Instant::now() {
@@ -57,4 +83,8 @@ impl Activity {
             }
         }
     }
+}
+
+fn time_for(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / MIN_BYTES_PER_S)
 }

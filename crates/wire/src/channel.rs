@@ -105,6 +105,7 @@ impl Channel {
             signals,
             room: Room::new(&allowance.outgoing, MAX_FRAME_BYTES),
             turns: allowance.turns.clone(),
+            max_calls: allowance.max_calls,
             activity: activity.clone(),
             reader: reader.clone(),
         };
@@ -137,6 +138,7 @@ pub struct Sender {
     signals: mpsc::Sender<u32>,
     room: Room,
     turns: Arc<Semaphore>,
+    pub(crate) max_calls: usize,
     pub(crate) activity: Activity,
     reader: AbortHandle,
 }
@@ -169,7 +171,7 @@ impl Sender {
         self.reader.abort();
     }
 
-    /// Waits for one of the few turns that a client has, on all its connections together, to have something large in
+    /// Waits for one of the few turns that a client or another party has, on all its connections together, to have something large in
     /// this node's memory: an answer until it is sent, or a share object until it is stored.
     pub async fn turn(&self) -> OwnedSemaphorePermit {
         self.turns.clone().acquire_owned().await.expect("it is never closed")
@@ -185,6 +187,7 @@ impl Sender {
     }
 
     fn queue(&self, bytes: Vec<u8>, room: OwnedSemaphorePermit) -> Result<(), WireError> {
+        self.activity.note_queued(bytes.len());
         self.outgoing.send(Frame { refusal: false, bytes, _room: room }).map_err(|_| WireError::Closed)
     }
 }
@@ -261,8 +264,9 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         let mut bytes = Vec::with_capacity(len.min(4 << 20));
         let (mut body, mut noted) = ((&mut self.stream).take(len as u64), Instant::now());
         while bytes.len() < len {
-            if body.read_buf(&mut bytes).await? == 0 {
-                return Err(WireError::Closed);
+            match body.read_buf(&mut bytes).await? {
+                0 => return Err(WireError::Closed),
+                read => self.activity.note_read(read),
             }
             self.activity.note_bytes(true);
             if noted.elapsed() >= RECEIVING_PERIOD {
@@ -289,6 +293,13 @@ pub struct Receiver {
 impl Receiver {
     /// The next message. No message is lost if the call is cancelled.
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
+        self.recv_with(|bytes| postcard::from_bytes(bytes)).await
+    }
+
+    pub(crate) async fn recv_with<T>(
+        &mut self,
+        decode: impl FnOnce(&[u8]) -> postcard::Result<T>,
+    ) -> Result<T, WireError> {
         if self.next.is_none() {
             self.next = self.incoming.recv().await;
         }
@@ -299,10 +310,10 @@ impl Receiver {
                 &frame.bytes,
             ))));
         }
-        Ok(postcard::from_bytes(&frame.bytes)?)
+        Ok(decode(&frame.bytes)?)
     }
 
-    /// The next message, if it comes within `timeout`. The time in which one is in transit does not count.
+    /// The next message, if it comes within `timeout`. The time in which a long one is in transit does not count.
     pub async fn recv_within<T: DeserializeOwned>(&mut self, timeout: Duration) -> Result<T, WireError> {
         let (activity, began) = (self.activity.clone(), tokio::time::Instant::now());
         tokio::select! {

@@ -321,7 +321,7 @@ impl Endpoint {
         let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
         let (peer, peer_key) = tls::authenticated(stream.get_ref().1)?;
         // It is not refused, since the client should try again.
-        let allowance = guests.admit(&peer).ok_or(WireError::Closed)?;
+        let allowance = guests.admit(&peer, *party).ok_or(WireError::Closed)?;
         let watchdog =
             self.watchdog(PeerCredentials { peer: peer.clone(), key: peer_key, certificate: None });
         let mut channel =

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::channel::MAX_FRAME_BYTES;
 use crate::room::Allowance;
-use crate::{Peer, Role};
+use crate::{Party, Peer, Role};
 
 /// The most connections that have yet to show a certificate.
 const MAX_HANDSHAKES: usize = 1024;
@@ -20,6 +20,14 @@ const MAX_CLIENT_INCOMING_BYTES: usize = 128 << 20;
 /// How many stored results or pages are read for one client at once, and how many share objects of one hospital arrive.
 const READERS_TURNS: usize = 2;
 const HOSPITALS_TURNS: usize = 8;
+const MAX_CLIENT_CALLS: usize = 8;
+/// Of another party's coordinators, and again of its workers. A coordinator has one for each detached query that runs.
+/// A worker has up to 30 to each that it has lately worked with.
+const MAX_PARTY_CONNECTIONS: usize = 8192;
+/// So that one message of the greatest length leaves room for all others.
+const MAX_PARTY_BYTES: usize = 2 * MAX_FRAME_BYTES;
+const PARTIES_TURNS: usize = 8;
+const MAX_PARTY_CALLS: usize = 1024;
 
 type HangUp = Box<dyn FnOnce() + Send>;
 
@@ -86,22 +94,29 @@ fn source_of(address: IpAddr) -> IpAddr {
     }
 }
 
-/// Counts each client's connections. Nodes are not counted: a party can stop the service in any case.
+/// Counts the connections of each client, and of each other party's nodes.
 #[derive(Clone, Default)]
-pub(crate) struct Guests(Arc<Mutex<HashMap<Role, Arc<Allowance>>>>);
+pub(crate) struct Guests(Arc<Mutex<HashMap<Peer, Arc<Allowance>>>>);
 
 impl Guests {
-    /// What the connection must hold for as long as it lasts, or `None` if its client has too many.
-    pub fn admit(&self, peer: &Peer) -> Option<Arc<Allowance>> {
-        let (most, turns) = match peer.role {
-            Role::Coordinator | Role::Worker => return Some(Arc::new(Allowance::of_node())),
-            Role::Researcher(_) => (MAX_RESEARCHER_CONNECTIONS, READERS_TURNS),
-            Role::Hospital(_) => (MAX_OTHER_CLIENT_CONNECTIONS, HOSPITALS_TURNS),
-            Role::Auditor(_) | Role::Steward(_) => (MAX_OTHER_CLIENT_CONNECTIONS, READERS_TURNS),
+    /// What a connection to a node of `own_party` must hold for as long as it lasts, or `None` if `peer` has too many.
+    pub fn admit(&self, peer: &Peer, own_party: Party) -> Option<Arc<Allowance>> {
+        let client =
+            |turns| Allowance::new(MAX_CLIENT_INCOMING_BYTES, MAX_FRAME_BYTES, turns, MAX_CLIENT_CALLS);
+        let (most, new) = match peer.role {
+            Role::Coordinator | Role::Worker if peer.party == own_party => {
+                return Some(Arc::new(Allowance::of_node()));
+            }
+            Role::Coordinator | Role::Worker => (
+                MAX_PARTY_CONNECTIONS,
+                Allowance::new(MAX_PARTY_BYTES, MAX_PARTY_BYTES, PARTIES_TURNS, MAX_PARTY_CALLS),
+            ),
+            Role::Researcher(_) => (MAX_RESEARCHER_CONNECTIONS, client(READERS_TURNS)),
+            Role::Hospital(_) => (MAX_OTHER_CLIENT_CONNECTIONS, client(HOSPITALS_TURNS)),
+            Role::Auditor(_) | Role::Steward(_) => (MAX_OTHER_CLIENT_CONNECTIONS, client(READERS_TURNS)),
         };
         let mut guests = self.0.lock();
-        let new = || Arc::new(Allowance::new(MAX_CLIENT_INCOMING_BYTES, MAX_FRAME_BYTES, turns));
-        let held = guests.entry(peer.role.clone()).or_insert_with(new);
+        let held = guests.entry(peer.clone()).or_insert_with(|| new.into());
         (Arc::strong_count(held) <= most).then(|| held.clone())
     }
 }
@@ -128,18 +143,25 @@ mod tests {
     fn each_client_has_a_limit_of_its_own() {
         let (guests, hospital) =
             (Guests::default(), |number| Peer { party: 0, role: Role::Hospital(number) });
-        let mut held: Vec<_> = std::iter::from_fn(|| guests.admit(&hospital(1))).collect();
+        let mut held: Vec<_> = std::iter::from_fn(|| guests.admit(&hospital(1), 0)).collect();
         assert_eq!(held.len(), MAX_OTHER_CLIENT_CONNECTIONS);
-        assert!(guests.admit(&hospital(2)).is_some());
+        assert!(guests.admit(&hospital(2), 0).is_some());
         held.pop();
-        assert!(guests.admit(&hospital(1)).is_some());
+        assert!(guests.admit(&hospital(1), 0).is_some());
     }
 
     #[test]
-    #[should_panic(expected = "all are let in")]
-    fn known_issue_another_party_s_connections_are_not_counted() {
-        let (guests, peer) = (Guests::default(), Peer { party: 1, role: Role::Coordinator });
-        let held: Vec<_> = (0..100_000).map(|_| guests.admit(&peer)).collect();
-        assert!(held.iter().any(Option::is_none), "all are let in");
+    fn another_party_s_connections_are_counted_and_share_their_room() {
+        let (guests, node) = (Guests::default(), |party, role| Peer { party, role });
+        let held: Vec<_> =
+            (0..100_000).filter_map(|_| guests.admit(&node(1, Role::Coordinator), 0)).collect();
+        assert_eq!(held.len(), MAX_PARTY_CONNECTIONS);
+        assert!(Arc::ptr_eq(&held[0].incoming, &held[1].incoming));
+        assert!(
+            [node(1, Role::Worker), node(2, Role::Coordinator)]
+                .iter()
+                .all(|it| guests.admit(it, 0).is_some())
+        );
+        assert!(guests.admit(&node(1, Role::Coordinator), 1).is_some());
     }
 }

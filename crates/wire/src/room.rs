@@ -12,23 +12,25 @@ const FRAME_OVERHEAD_BYTES: usize = 64;
 /// What a connection has for itself in each direction, so that short messages never wait for another's long ones.
 const OWN_BYTES: usize = 64 << 10;
 
-/// What all the connections of one client have together. A node's connection has one for itself.
+/// What all the connections of one client, or of another party's nodes, have together. Any other has one for itself.
 pub(crate) struct Allowance {
     pub incoming: Arc<Semaphore>,
     pub outgoing: Arc<Semaphore>,
     /// See [`crate::Sender::turn`].
     pub turns: Arc<Semaphore>,
+    /// The most calls that each connection has in progress. Further ones wait.
+    pub max_calls: usize,
 }
 
 impl Allowance {
     pub fn of_node() -> Self {
-        Self::new(MAX_FRAME_BYTES, MAX_FRAME_BYTES, Semaphore::MAX_PERMITS)
+        Self::new(MAX_FRAME_BYTES, MAX_FRAME_BYTES, Semaphore::MAX_PERMITS, 1 << 16)
     }
 
-    pub fn new(incoming_bytes: usize, outgoing_bytes: usize, turns: usize) -> Self {
+    pub fn new(incoming_bytes: usize, outgoing_bytes: usize, turns: usize, max_calls: usize) -> Self {
         let [incoming, outgoing] = [incoming_bytes, outgoing_bytes]
             .map(|bytes| Arc::new(Semaphore::new(bytes + FRAME_OVERHEAD_BYTES)));
-        Self { incoming, outgoing, turns: Arc::new(Semaphore::new(turns)) }
+        Self { incoming, outgoing, turns: Arc::new(Semaphore::new(turns)), max_calls }
     }
 }
 

@@ -3,10 +3,12 @@
 use std::collections::HashMap;
 use std::future::Future;
 use std::marker::PhantomData;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -14,11 +16,10 @@ use tokio::sync::oneshot;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
-use crate::{Channel, Endpoint, Party, Peer, Receiver, Role, Sender, Service, WireError};
+use crate::{Channel, Endpoint, Party, Peer, Receiver, Sender, Service, WireError};
 
-/// The most calls that one connection of a node, and of a client, has in progress. Further ones wait.
-const MAX_NODE_CALLS: usize = 1 << 16;
-const MAX_CLIENT_CALLS: usize = 8;
+/// Set in a call's number, with nothing after it: the call has failed at the node, and has no answer.
+const FAILED: u64 = 1 << 63;
 /// While a call waits, a node that is silent for a period is asked for a sign of life. After so many periods it is
 /// taken to be paused or cut off. They are counted, so that a pause of our own proves nothing.
 const PING_PERIOD: Duration = Duration::from_secs(1);
@@ -32,23 +33,40 @@ where
     Response: Serialize + Send + Sync,
     F: Future<Output = Response> + Send + 'static,
 {
-    let Channel { sender, mut receiver, peer, .. } = channel;
-    let most = if peer.role.is_node() { MAX_NODE_CALLS } else { MAX_CLIENT_CALLS };
-    // A page of the audit log can be very large.
-    let takes_turns = matches!(peer.role, Role::Auditor(_));
+    serve_in_turns(channel, |_| false, handle).await
+}
+
+/// Like [`serve`], but a request whose answer `is_large` waits for a [`Sender::turn`].
+pub async fn serve_in_turns<Request, Response, F>(
+    channel: Channel,
+    is_large: impl Fn(&Request) -> bool,
+    handle: impl Fn(Request) -> F,
+) where
+    Request: DeserializeOwned,
+    Response: Serialize + Send + Sync,
+    F: Future<Output = Response> + Send + 'static,
+{
+    let Channel { sender, mut receiver, .. } = channel;
     let mut calls = JoinSet::new();
     loop {
         tokio::select! {
-            message = receiver.recv::<(u64, Request)>(), if calls.len() < most => {
+            message = receiver.recv::<(u64, Request)>(), if calls.len() < sender.max_calls => {
                 let Ok((id, request)) = message else { return };
-                let (response, sender) = (handle(request), sender.clone());
+                let (is_large, sender) = (is_large(&request), sender.clone());
+                let response = std::panic::catch_unwind(AssertUnwindSafe(|| handle(request))).ok();
                 calls.spawn(async move {
-                    let _turn = if takes_turns { Some(sender.turn().await) } else { None };
-                    sender.send(&(id, response.await)).await
+                    let answer = async {
+                        let _turn = if is_large { Some(sender.turn().await) } else { None };
+                        sender.send(&(id, response?.await)).await.ok()
+                    };
+                    // The caller of a handler that panicked, or whose answer is too long, must not wait for ever.
+                    match AssertUnwindSafe(answer).catch_unwind().await {
+                        Ok(Some(())) => Ok(()),
+                        _ => sender.send(&(id | FAILED)).await,
+                    }
                 });
             }
             Some(done) = calls.join_next() => {
-                // The caller of a handler that panicked, or whose answer cannot be sent, must not wait for ever.
                 if !matches!(done, Ok(Ok(()))) {
                     return;
                 }
@@ -125,7 +143,7 @@ impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Client<Req
 }
 
 /// The callers that wait for an answer, or why there will be none.
-type Waiting<Response> = Arc<Mutex<Result<HashMap<u64, oneshot::Sender<Response>>, WireError>>>;
+type Waiting<Response> = Arc<Mutex<Result<HashMap<u64, oneshot::Sender<Option<Response>>>, WireError>>>;
 
 struct Connection<Response> {
     sender: Sender,
@@ -150,7 +168,8 @@ impl<Response: DeserializeOwned + Send + 'static> Connection<Response> {
             drop(answer);
         }
         self.sender.send(&(id, request)).await.map_err(|_| self.failure())?;
-        answered.await.map_err(|_| self.failure())
+        let failed = || WireError::Io(std::io::Error::other("the call has failed at the node"));
+        answered.await.map_err(|_| self.failure())?.ok_or_else(failed)
     }
 
     async fn fall_silent(&self) {
@@ -182,7 +201,11 @@ impl<Response> Drop for Connection<Response> {
 
 async fn dispatch<Response: DeserializeOwned>(mut receiver: Receiver, waiting: Waiting<Response>) {
     loop {
-        let message = receiver.recv::<(u64, Response)>().await;
+        let decode = |bytes: &[u8]| {
+            let (id, rest) = postcard::take_from_bytes::<u64>(bytes)?;
+            Ok((id & !FAILED, (id & FAILED == 0).then(|| postcard::from_bytes(rest)).transpose()?))
+        };
+        let message = receiver.recv_with(decode).await;
         let mut waiting = waiting.lock();
         match message {
             Ok((id, response)) => {
@@ -199,6 +222,7 @@ async fn dispatch<Response: DeserializeOwned>(mut receiver: Receiver, waiting: W
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Role;
     use crate::testing::World;
 
     #[tokio::test]
@@ -224,22 +248,56 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the other call ends too")]
-    async fn known_issue_a_panic_in_one_call_ends_the_others_on_its_connection() {
+    async fn a_panic_in_one_call_ends_no_other_on_its_connection() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
-        let server = world.node(0, Role::Coordinator);
-        let panic_or_hang = |panics: bool| async move {
-            assert!(!panics);
-            std::future::pending::<()>().await
+        let (server, gate) = (world.node(0, Role::Coordinator), Arc::new(tokio::sync::Semaphore::new(0)));
+        let opened = gate.clone();
+        let wait_or_panic = move |case: u8| {
+            assert_ne!(case, 1);
+            let opened = opened.clone();
+            async move {
+                assert_ne!(case, 2);
+                opened.acquire().await.is_ok()
+            }
         };
         tokio::spawn(async move {
-            server.listen(listener, move |_, channel| serve(channel, panic_or_hang)).await
+            server.listen(listener, move |_, channel| serve(channel, wait_or_panic.clone())).await
         });
 
-        let client = Client::<bool, ()>::coordinator(&world.node(1, Role::Coordinator), 0, Service::Storage);
+        let client = Client::<u8, bool>::coordinator(&world.node(1, Role::Coordinator), 0, Service::Storage);
         let long = Duration::from_secs(60);
-        let (other, _) = tokio::join!(client.call(&false, long), client.call(&true, long));
-        assert!(matches!(other, Err(WireError::Timeout)), "the other call ends too");
+        let panics = async {
+            for case in [1, 2] {
+                assert!(client.call(&case, long).await.unwrap_err().is_transient());
+            }
+            gate.add_permits(1);
+        };
+        assert!(tokio::join!(biased; client.call(&0, long), panics).0.unwrap());
+    }
+
+    #[tokio::test]
+    async fn another_party_has_few_large_answers_made_at_once() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
+        let (server, begun) = (world.node(0, Role::Coordinator), Arc::new(AtomicU64::new(0)));
+        let hang_or_count = move |is_large: bool| {
+            let begun = begun.clone();
+            async move {
+                let before = begun.fetch_add(is_large.into(), Ordering::Relaxed);
+                if is_large { std::future::pending().await } else { before }
+            }
+        };
+        let serve = move |_, channel| serve_in_turns(channel, |&is_large| is_large, hang_or_count.clone());
+        tokio::spawn(async move { server.listen(listener, serve).await });
+
+        let (caller, mut connections) = (world.node(1, Role::Coordinator), Vec::new());
+        for _ in 0..4 {
+            let mut channel = caller.connect_coordinator(0, Service::Storage).await.unwrap();
+            (0..=20u64).for_each(|id| channel.sender.post(&(id, id < 20)));
+            let (_, begun) = channel.receiver.recv::<(u64, u64)>().await.unwrap();
+            assert!((1..=8).contains(&begun), "{begun}");
+            connections.push(channel);
+        }
     }
 }

@@ -5,14 +5,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::channel::SIGNALS;
 use crate::reconnecting::{ConnectionEvent, ReconnectingClient};
+use crate::shaping::Shaper;
 use crate::testing::World;
-use crate::{Channel, Endpoint, Role, Service, Shaping, WireError, rpc};
+use crate::{Channel, Endpoint, Peer, PrivateKey, Role, Service, Shaping, WireError, rpc};
 
 const LONG: Duration = Duration::from_secs(60);
 /// It takes over five seconds through [`pass_slowly`].
@@ -97,6 +100,33 @@ async fn a_call_waits_for_a_node_that_works_and_not_for_one_that_is_silent() {
         timeout(LONG, client.call(&seconds, 10 * LONG)).await.unwrap()
     };
     assert!(matches!(tokio::join!(call(10, false), call(0, true)), (Ok(()), Err(WireError::Timeout))));
+}
+
+#[tokio::test]
+async fn a_trickle_draws_no_wait_out() {
+    const WAIT: Duration = Duration::from_secs(2);
+    // A long frame that comes byte by byte, or word that a short request is still being taken.
+    let receiving = SIGNALS.end().to_le_bytes();
+    for (first, again) in [(1000u32.to_le_bytes(), &[0][..]), (receiving, &receiving)] {
+        let ((near, mut far), peer) =
+            (tokio::io::duplex(1 << 16), Peer { party: 0, role: Role::Coordinator });
+        let (key, shaper) = (PrivateKey::generate().public(), Arc::new(Shaper::new(0, Shaping::default())));
+        let mut channel =
+            Channel::over(near, peer, key, shaper, std::future::pending().boxed().shared(), None);
+        channel.sender.post(&"a request");
+        far.write_all(&first).await.unwrap();
+        let trickle = async {
+            for _ in 0..100 {
+                sleep(WAIT / 10).await;
+                far.write_all(again).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = channel.receiver.recv_within::<()>(WAIT) => assert!(matches!(ended, Err(WireError::Timeout))),
+            () = trickle => panic!("the wait has lasted ten times its length"),
+        }
+    }
 }
 
 #[tokio::test]

@@ -85,8 +85,8 @@ pub struct JobTable {
     pub(super) alarms: Alarms,
     /// Why the last query, and the last background job, was given up for making no progress; and when.
     given_up: [Option<(String, Instant)>; 2],
-    /// The most that one task may need, on any worker that this coordinator has known.
-    max_task_bytes: Option<u64>,
+    /// The most that one task may need, on any worker that this coordinator has known, or that the last one lately had.
+    pub(super) max_task_bytes: Option<u64>,
     scheduler: Option<Sender>,
     /// As the workers were last told.
     priorities: Vec<Priority>,
@@ -237,6 +237,11 @@ impl JobTable {
 
     pub fn worker_ids(&self) -> BTreeSet<WorkerId> {
         self.workers.keys().copied().collect()
+    }
+
+    /// The most that one task may need on the workers that are there now.
+    pub fn largest_worker(&self) -> Option<u64> {
+        self.workers.values().map(|session| session.member.capacity.max_task_bytes()).max()
     }
 
     pub fn job_names(&self) -> HashSet<String> {
@@ -614,8 +619,8 @@ impl JobTable {
             self.report(Report::Progress(id, name, progress));
         } else if let AttemptState::Failed(fault) = state {
             tracing::info!(job = ?id, task = name.task, %fault, "an attempt failed");
-            job.last_fault = Some(fault.to_string());
-            job.stagnation.note_fault(&fault);
+            job.last_fault = Some(fault.for_others());
+            job.stagnation.note_fault(name.task, &fault);
             job.has_missed_store |= matches!(fault, Fault::Store(_));
             if let Fault::InputLost(input, _) = fault {
                 self.fail_attempt(id, input);

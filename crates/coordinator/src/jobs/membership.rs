@@ -12,8 +12,14 @@ use trefoil_store::{decode, encode};
 use trefoil_wire::reconnecting::REDIAL;
 
 use super::Jobs;
+use crate::audit::{DAY_S, now_s};
 
 const KEY: &str = "roster";
+/// The most that a task could need on any worker, and when one so large was last there.
+const LARGEST_KEY: &str = "largest-worker";
+/// For so long a query that needs that worker is told to try again, and is not refused.
+const LARGEST_STANDS_S: u64 = DAY_S;
+const LARGEST_PERIOD_S: u64 = 3600;
 /// Long enough for a worker to give up dialling a coordinator that is paused.
 const RETURN_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Changes are written at most this often, however many workers come and go.
@@ -29,8 +35,24 @@ impl Jobs {
     async fn keep_membership(&self, term: &Term) {
         let stored = term.catalog().get(KEY).await.ok().flatten();
         let mut listed: BTreeSet<WorkerId> = stored.and_then(|bytes| decode(&bytes)).unwrap_or_default();
+        let stored = term.catalog().get(LARGEST_KEY).await.ok().flatten();
+        let (mut largest, mut seen_s): (u64, u64) =
+            stored.and_then(|bytes| decode(&bytes)).unwrap_or_default();
+        if now_s().abs_diff(seen_s) < LARGEST_STANDS_S {
+            let known = &mut self.job_table.lock().max_task_bytes;
+            *known = Some(largest).max(*known);
+        }
         self.await_workers(&listed).await;
         loop {
+            let (bytes, age_s) = (self.job_table.lock().largest_worker(), now_s().abs_diff(seen_s));
+            let is_due = |&bytes: &u64| {
+                bytes > largest || age_s >= if bytes == largest { LARGEST_PERIOD_S } else { LARGEST_STANDS_S }
+            };
+            if let Some(note) = bytes.filter(is_due).map(|bytes| (bytes, now_s()))
+                && term.write(&[(LARGEST_KEY, Some(&encode(&note)))]).await.is_ok()
+            {
+                (largest, seen_s) = note;
+            }
             let present = self.job_table.lock().worker_ids();
             if present != listed && term.write(&[(KEY, Some(&encode(&present)))]).await.is_ok() {
                 listed = present;

@@ -1,9 +1,10 @@
 //! When a job that has its turn, and gets nowhere, is given up.
 //!
 //! Whatever the cause, it shows in one way: the job has attempts, and none of them settles or gets on with a long task.
-//! The time in which it waits for room, or for a party that is away, does not count.
+//! The time in which it waits for room, or for a party that is away, does not count. A long task that keeps failing at its
+//! end does get on, so what its tries have wasted is counted apart.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use trefoil_protocol::query::MAX_OUTAGE;
@@ -18,6 +19,8 @@ const LIMIT: Duration = Duration::from_secs(80);
 const DEFERENCE: Duration = Duration::from_secs(3);
 /// More tries than chance and lateness explain.
 const FAILING_AFTER_TRIES: u8 = 12;
+/// More failures of one task by this party itself than a few bad workers explain.
+const FAILING_AFTER_FAULTS: u8 = 6;
 
 /// What would be lost with a job.
 #[derive(Clone, Copy)]
@@ -35,26 +38,49 @@ pub struct Stagnation {
     failing: HashSet<TaskIndex>,
     /// Why this party has failed an attempt meanwhile, in words that any client may read.
     own_cause: Option<&'static str>,
+    /// The most that one task has wasted in many tries, as of its last fault.
+    wasted: Duration,
+    /// All the time that has counted.
+    clock: Duration,
+    /// For the tasks that have been tried, and have not settled since.
+    tries: HashMap<TaskIndex, Tries>,
+}
+
+#[derive(Default)]
+struct Tries {
+    last_began: Duration,
+    /// How many this party has failed itself, and how long they had run.
+    faults: u8,
+    wasted: Duration,
 }
 
 impl Stagnation {
     pub fn note_try(&mut self, task: TaskIndex, tries: u8) {
+        self.tries.entry(task).or_default().last_began = self.clock;
         if tries >= FAILING_AFTER_TRIES {
             self.failing.insert(task);
         }
     }
 
-    pub fn note_fault(&mut self, fault: &Fault) {
-        match fault {
-            Fault::Store(_) => self.own_cause = Some("its store fails reads or writes, and may be full"),
-            Fault::Worker(_) => self.own_cause = Some("its workers fail"),
-            Fault::Broken(_) | Fault::InputLost(..) | Fault::Tampered(_) => {}
+    pub fn note_fault(&mut self, task: TaskIndex, fault: &Fault) {
+        self.own_cause = Some(match fault {
+            Fault::Store(_) => "its store fails reads or writes, and may be full",
+            Fault::Worker(_) => "its workers fail",
+            Fault::Broken(_) | Fault::InputLost(..) | Fault::Tampered(_) => return,
+        });
+        if let Some(tries) = self.tries.get_mut(&task) {
+            tries.wasted += self.clock - std::mem::replace(&mut tries.last_began, self.clock);
+            tries.faults = tries.faults.saturating_add(1);
+            if tries.faults >= FAILING_AFTER_FAULTS {
+                self.wasted = self.wasted.max(tries.wasted);
+            }
         }
     }
 
     pub fn note_settled(&mut self, task: TaskIndex) {
         self.failing.remove(&task);
-        (self.length, self.own_cause) = (Duration::ZERO, None);
+        self.tries.remove(&task);
+        (self.length, self.wasted, self.own_cause) = (Duration::ZERO, Duration::ZERO, None);
     }
 
     pub fn note_move(&mut self) {
@@ -65,6 +91,7 @@ impl Stagnation {
     pub fn pass(&mut self, time: Duration, has_attempts: bool) {
         if !self.failing.is_empty() || has_attempts {
             self.length += time;
+            self.clock += time;
         }
     }
 
@@ -78,7 +105,8 @@ impl Stagnation {
             Stake::Seconds | Stake::Checkpoints => LIMIT,
             Stake::DetachedCheckpoints => MAX_OUTAGE,
         };
-        self.length > limit + if self.own_cause.is_some() { Duration::ZERO } else { DEFERENCE }
+        self.length.max(self.wasted)
+            > limit + if self.own_cause.is_some() { Duration::ZERO } else { DEFERENCE }
     }
 
     pub fn cause(&self) -> &'static str {
@@ -111,15 +139,23 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it is tried on")]
-    fn known_issue_a_long_task_that_fails_only_at_its_end_uses_all_its_tries() {
-        let mut stagnation = Stagnation::default();
-        for tries in 1..=2 * FAILING_AFTER_TRIES {
+    fn a_long_task_that_fails_only_at_its_end_is_given_up_between_two_tries() {
+        let try_for = |stagnation: &mut Stagnation, tries, seconds| {
             stagnation.note_try(0, tries);
-            stagnation.pass(NOTICE, true);
-            stagnation.note_move();
-            stagnation.note_fault(&Fault::Store("full".into()));
-        }
-        assert!(stagnation.is_too_long(Stake::Seconds), "it is tried on");
+            for _ in 0..seconds {
+                stagnation.pass(Duration::from_secs(1), true);
+                stagnation.note_move();
+                assert!(!stagnation.is_too_long(Stake::Checkpoints));
+            }
+            stagnation.note_fault(0, &Fault::Store("full".into()));
+            stagnation.is_too_long(Stake::Checkpoints)
+        };
+        let mut stagnation = Stagnation::default();
+        assert_eq!((1..=32).find(|&tries| try_for(&mut stagnation, tries, 16)), Some(FAILING_AFTER_FAULTS));
+
+        // The short tries of an outage do not cut the long one short that follows.
+        let mut stagnation = Stagnation::default();
+        assert!((1..=20).all(|tries| !try_for(&mut stagnation, tries, 1)));
+        try_for(&mut stagnation, 21, 1000);
     }
 }

@@ -188,8 +188,10 @@ impl Ledger {
                 let (asker, key) = (channel.peer.party, String::from(channel.peer_key));
                 // Whatever is lent is logged with the key that asked for it.
                 let span = tracing::error_span!("asked", key);
-                rpc::serve(channel, |request| self.clone().answer(asker, request).instrument(span.clone()))
-                    .await;
+                rpc::serve_in_turns(channel, parties::Request::has_large_answer, |request| {
+                    self.clone().answer(asker, request).instrument(span.clone())
+                })
+                .await;
             }
             _ => channel.refuse("only member hospitals may upload".into()).await,
         }

@@ -66,6 +66,12 @@ pub(crate) enum Request {
     LeaseChanges(String),
 }
 
+impl Request {
+    pub(super) fn has_large_answer(&self) -> bool {
+        matches!(self, Self::Fetch { .. } | Self::SchemaRecord(_))
+    }
+}
+
 /// The encoding of whatever the request's handler returns.
 type Reply = Result<Bytes, Failure>;
 
@@ -132,7 +138,7 @@ impl Ledger {
             _ if party == self.party => {
                 return Ok(decoded(self.clone().answer(party, request.clone()).await));
             }
-            Request::Fetch { .. } | Request::SchemaRecord(_) => {
+            _ if request.has_large_answer() => {
                 self.parties.bulk_clients[party].call(request, FETCH_TIMEOUT).await?
             }
             _ => self.parties.clients[party].call(request, CALL_TIMEOUT).await?,

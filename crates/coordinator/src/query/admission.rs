@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trefoil_protocol::approval::Permit;
+use trefoil_protocol::approval::{Basis, Permit};
 use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Output, Proof, Question};
 use trefoil_protocol::query::{Admission, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal};
 use trefoil_protocol::status::PlanningTerms;
@@ -71,12 +71,17 @@ impl Queries {
     /// A party that loses its log dates the query by its proof, so an early time there would give a budget back.
     fn check_time(&self, query: &Query, question: &Question, proof: &Proof) -> Result<(), Failure> {
         let is_now = proof.times_s[self.ledger.endpoint().party()].abs_diff(now_s()) <= MAX_CLOCK_ERROR_S;
-        let is_resumed =
-            || self.inherited.lock().contains_key(&query.label) || self.audit.has_charged(question);
+        let is_resumed = || self.is_taken_over(query, question) || self.audit.has_charged(question);
         if query.times_s == Some(proof.times_s) && (is_now || is_resumed()) {
             return Ok(());
         }
         Err(Failure::Unavailable("the query was signed for another time than this party's".into()))
+    }
+
+    /// Whether the last coordinator had admitted it.
+    fn is_taken_over(&self, query: &Query, question: &Question) -> bool {
+        self.inherited.lock().contains_key(&query.label)
+            || self.in_charge_since.elapsed() < MAX_OUTAGE && self.audit.has_inherited(question)
     }
 
     async fn record_and_plan(&self, query: &Query) -> Result<Planned, Refusal> {
@@ -86,7 +91,9 @@ impl Queries {
         // Only what the quota has let through is logged. The text is in the audit log.
         tracing::info!(researcher = query.researcher, query = ?query.label, text_bytes = query.request.sql.len(), "asked");
         *query.trail.lock() = Some(trail.clone());
-        let permit = query.basis.permit(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
+        let permit =
+            if self.is_taken_over(query, trail.question()) { Basis::permit_again } else { Basis::permit };
+        let permit = permit(&query.basis, &self.policy_in_force(), &query.researcher, &query.request.sql)?;
         let planned = self.plan(query, snapshot, permit, MAX_WAIT).await?;
         // One party's refusal then costs nothing at the others.
         trail.check_budget(&planned.offer.output, planned.budget_bits)?;
@@ -124,9 +131,7 @@ impl Queries {
         let newest = self.ledger.pin_newest().await?;
         let confirmed = query.confirmation.borrow().as_ref().map(|confirmation| confirmation.snapshot);
         let inherited = self.inherited.lock().get(&query.label).copied();
-        let is_new_in_charge = self.in_charge_since.elapsed() < MAX_OUTAGE;
-        let has_charged =
-            |&position: &Position| is_new_in_charge && self.audit.has_inherited(&query.question(position));
+        let has_charged = |&position: &Position| self.is_taken_over(query, &query.question(position));
         if let Some(position) = inherited.or(confirmed.filter(has_charged)) {
             return self.ledger.pin_offered(position, true).await;
         }

@@ -51,6 +51,7 @@ const MAX_STALLED_LINGER: Duration = Duration::from_secs(60);
 const PIN_AFTER_END: Duration = Duration::from_secs(5);
 /// Time for the largest result to reach a client from all three parties at 1 Mbit/s.
 const MAX_STAY_AFTER_END: Duration = Duration::from_secs(3600);
+const MAX_CONFIRMATION_BYTES: usize = 16 << 10;
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The queries at one coordinator.
@@ -161,9 +162,9 @@ impl Queries {
         let mut query = Query::new(label, researcher, request, basis, (channel.peer_key, signature));
         query.times_s = Some(proof.times_s);
         // Without one it cannot be confirmed either, but it is still recorded.
-        if proof.holds(&query.question(Position::default()), None, self.ledger.endpoint().network()) {
-            query.proof = Some(*proof);
-        }
+        let network = self.ledger.endpoint().network();
+        query.proof =
+            Some(*proof).filter(|proof| proof.holds(&query.question(Position::default()), None, network));
         let query = match self.attach(query) {
             Ok(query) => query,
             Err(failure) => {
@@ -310,6 +311,10 @@ impl Query {
     /// Takes the client's confirmation. Returns when it leaves, or with an error when its connection breaks.
     async fn listen(&self, client: &mut Receiver) -> Result<(), WireError> {
         while let Ask::Confirm(confirmation) = client.recv().await? {
+            // It is kept unchecked for as long as the query waits to be planned.
+            if trefoil_store::encode(&confirmation).len() > MAX_CONFIRMATION_BYTES {
+                break;
+            }
             self.confirmation.send_modify(|first| _ = first.get_or_insert(*confirmation));
         }
         Ok(())
@@ -386,10 +391,37 @@ impl Query {
 
 #[cfg(test)]
 mod tests {
+    use trefoil_node::dev::DevNetwork;
     use trefoil_protocol::query::{MAX_OUTAGE, Reading};
     use trefoil_wire::PrivateKey;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_swollen_confirmation_is_not_kept() {
+        let keys = DevNetwork::generate(String::new(), 1, Policy::Open, 1).unwrap();
+        let mut profile = keys.profile(Role::Researcher("ada".into())).unwrap();
+        let request = Request { nonce: Digest::default(), sql: String::new(), reading: Reading::Retained(0) };
+        let signed = (profile.key.public(), request.sign(&profile.key));
+        for padding in [0, 3 << 20] {
+            let query = Query::new(
+                Digest::default(),
+                "ada".into(),
+                request.clone(),
+                Basis::SelfService,
+                signed.clone(),
+            );
+            profile.certificates[0] += &" ".repeat(padding);
+            let (snapshot, job) = Default::default();
+            let proof = Proof::new(&profile, &query.question(snapshot), None, [0; PARTIES]);
+            let ask = trefoil_store::encode(&Ask::Confirm(Confirmation { snapshot, job, proof }.into()));
+            let frame = [&(ask.len() as u32).to_le_bytes()[..], &ask].concat();
+            _ = query
+                .listen(&mut trefoil_wire::fuzzing::channel(profile.role.clone(), &frame).receiver)
+                .await;
+            assert_eq!(query.confirmation.borrow().is_some(), padding == 0);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_stalled_query_waits_for_its_client_only_while_a_party_is_away() {

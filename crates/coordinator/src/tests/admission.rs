@@ -188,6 +188,17 @@ async fn a_new_network_file_at_one_party_is_no_tampering() {
 }
 
 #[tokio::test]
+async fn a_client_is_not_told_where_a_party_s_store_is() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    // No file can be made below a file.
+    std::fs::create_dir_all(cluster.path(1, "store/records")).unwrap();
+    std::fs::write(cluster.path(1, "store/records/kept-holds"), "no folder").unwrap();
+    let told = RetentionClient::new(&ada(&cluster)).unwrap().keep(1, 1, "ada").await.unwrap_err().to_string();
+    assert!(told.contains("party 1") && told.contains("store") && !told.contains('/'), "{told}");
+}
+
+#[tokio::test]
 async fn a_snapshot_that_is_replaced_as_it_is_kept_gives_way_to_the_next() {
     let cluster = Cluster::start();
     cluster.upload(1, "first", &[1]).await.unwrap();

@@ -1,21 +1,39 @@
 //! A coordinator that is paused inside a write keeps SQLite's lock, and would keep its standby out.
 //!
-//! Once it has been replaced it can only exit, so it is ended at once. That takes Linux's `/proc`, and the same
+//! Once it has been replaced it can only exit, so it is ended at once. That takes Linux 5.1, its `/proc`, and the same
 //! account and process namespace.
 
 use std::fs;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::process::{Pid, Signal, kill_process};
-
 /// Ends the processes of this very program that are stopped, and hold a write lock on `file`.
 pub(super) fn end_holders_of(file: &Path) {
+    end_holders_in(Path::new("/proc"), file)
+}
+
+fn end_holders_in(processes: &Path, file: &Path) {
     // The file is not opened: closing it again would release this process's own locks.
-    let (Ok(file), Ok(locks)) = (fs::metadata(file), fs::read_to_string("/proc/locks")) else { return };
-    for pid in locks.lines().filter_map(|line| writer_in(line, file.ino())) {
-        if is_stopped(pid) && is_this_program(pid) && has_open(pid, &file) {
-            let ended = Pid::from_raw(pid).map(|pid| kill_process(pid, Signal::KILL));
+    let Ok(file) = fs::metadata(file) else { return };
+    let writers = || {
+        let locks = fs::read_to_string(processes.join("locks")).unwrap_or_default();
+        Vec::from_iter(locks.lines().filter_map(|line| writer_in(line, file.ino())))
+    };
+    for pid in writers() {
+        // A number can pass to another process, and may be another namespace's. An open folder stays with one process,
+        // so all is checked again, and the signal sent, through that.
+        let Ok(handle) = fs::File::open(processes.join(pid.to_string())) else { continue };
+        let process = Path::new("/proc/self/fd").join(handle.as_raw_fd().to_string());
+        if writers().contains(&pid)
+            && is_this_program(&process)
+            && has_open(&process, &file)
+            && is_stopped(&process)
+        {
+            #[cfg(target_os = "linux")]
+            let ended = rustix::process::pidfd_send_signal(&handle, rustix::process::Signal::KILL);
+            #[cfg(not(target_os = "linux"))]
+            let ended = "only on Linux";
             tracing::warn!(
                 pid,
                 ?ended,
@@ -33,18 +51,45 @@ fn writer_in(line: &str, inode: u64) -> Option<i32> {
     }
 }
 
-fn is_stopped(pid: i32) -> bool {
-    fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains("State:\tT"))
+fn is_stopped(process: &Path) -> bool {
+    fs::read_to_string(process.join("status")).is_ok_and(|status| status.contains("State:\tT"))
 }
 
-fn is_this_program(pid: i32) -> bool {
-    let name_of = |process: &str| fs::read(format!("/proc/{process}/comm")).ok();
-    name_of(&pid.to_string()).is_some_and(|name| Some(name) == name_of("self"))
+fn is_this_program(process: &Path) -> bool {
+    fs::read(process.join("comm")).is_ok_and(|name| fs::read("/proc/self/comm").is_ok_and(|own| own == name))
 }
 
 /// Some file systems show another device in `/proc/locks` than to `stat`, so the inode there proves nothing alone.
-fn has_open(pid: i32, file: &fs::Metadata) -> bool {
-    let open = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+fn has_open(process: &Path, file: &fs::Metadata) -> bool {
+    let open = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
     open.filter_map(|it| fs::metadata(it.path()).ok())
         .any(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[test]
+    fn a_number_that_means_another_process_here_ends_nobody() {
+        let mut bystander = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        // What the `/proc` of another namespace shows, where a paused coordinator has the bystander's number.
+        let (processes, file) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+        let (pid, inode) = (bystander.id(), file.as_file().metadata().unwrap().ino());
+        let process = processes.path().join(pid.to_string());
+        fs::write(
+            processes.path().join("locks"),
+            format!("1: POSIX ADVISORY WRITE {pid} 8:1:{inode} 120 120"),
+        )
+        .unwrap();
+        fs::create_dir_all(process.join("fd")).unwrap();
+        fs::write(process.join("status"), "State:\tT (stopped)").unwrap();
+        fs::write(process.join("comm"), fs::read("/proc/self/comm").unwrap()).unwrap();
+        std::os::unix::fs::symlink(file.path(), process.join("fd/3")).unwrap();
+
+        end_holders_in(processes.path(), file.path());
+        assert!(bystander.wait().unwrap().success());
+    }
 }

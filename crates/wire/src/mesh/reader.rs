@@ -13,7 +13,7 @@ use trefoil_bits::Assembly;
 use super::inbox::{Inboxes, Message};
 use super::{BACKGROUND_NICENESS, Greeting, Header, lower_priority};
 use crate::endpoint::{self, HANDSHAKE_TIMEOUT, VERSION};
-use crate::limits::ConnectionLimits;
+use crate::limits::{ConnectionLimits, Guests};
 use crate::revocation::RECHECK_PERIOD;
 use crate::{Endpoint, Peer, PublicKey, Role, WireError, tls};
 
@@ -24,7 +24,7 @@ const LONG_BYTES: usize = 4 << 10;
 
 /// Starts a thread that accepts connections for as long as `inboxes` lives.
 pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<Inboxes>) -> io::Result<()> {
-    let connection_limits = ConnectionLimits::default();
+    let (connection_limits, guests) = (ConnectionLimits::default(), Guests::default());
     let accept = move || {
         for socket in listener.incoming().take_while(|_| inboxes.strong_count() > 0) {
             let Ok((handle, socket)) = socket.and_then(|socket| Ok((socket.try_clone()?, socket))) else {
@@ -34,13 +34,16 @@ pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<In
             };
             let Ok(from) = socket.peer_addr() else { continue };
             let seat = connection_limits.enter(from.ip(), move || _ = handle.shutdown(Shutdown::Both));
-            let (endpoint, inboxes) = (endpoint.clone(), inboxes.clone());
+            let (endpoint, inboxes, guests) = (endpoint.clone(), inboxes.clone(), guests.clone());
             // If no thread can be had the connection is dropped, and the peer's attempt fails.
             _ = thread::Builder::new().name("gate reader".into()).spawn(move || {
                 let greeted = Reader::greet(&endpoint, socket);
                 drop(seat);
                 match greeted {
-                    Ok((reader, greeting)) => reader.run(&greeting, &inboxes),
+                    Ok((reader, greeting)) => match guests.admit(&reader.peer, endpoint.party()) {
+                        Some(_counted) => reader.run(&greeting, &inboxes),
+                        None => tracing::debug!(peer = %reader.peer, "too many gate connections"),
+                    },
                     Err(error) if error.is_transient() => tracing::debug!(%error, "a gate connection failed"),
                     Err(error) => tracing::warn!(%error, "turned a gate connection away"),
                 }

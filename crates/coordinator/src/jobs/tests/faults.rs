@@ -4,9 +4,12 @@ use std::fs;
 use std::path::PathBuf;
 
 use trefoil_protocol::schedule::Placement;
+use trefoil_store::catalog::{self, Term};
+use trefoil_store::decode;
 
 use super::puppeteer::{Puppeteer, name};
 use super::*;
+use crate::testing::Node;
 
 const ROWS: Shape = Shape { chunks: 1, len: 128 };
 
@@ -127,9 +130,27 @@ async fn a_job_that_is_resumed_before_its_large_worker_is_back_is_not_refused_fo
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it is refused for good")]
-async fn known_issue_a_new_query_is_refused_for_good_before_a_large_worker_is_back() {
-    let (rig, job) = small_worker_and_large_task().await;
-    let error = rig.jobs[&0].open(&job).await.err();
-    assert!(!matches!(error, Some(JobError::TooLarge(_))), "it is refused for good");
+async fn a_new_query_is_not_refused_for_good_before_a_large_worker_is_back() {
+    let (mut rig, job) = small_worker_and_large_task().await;
+    assert!(matches!(rig.jobs[&0].open(&job).await, Err(JobError::TooLarge(_))));
+    let catalog = catalog::open(rig.party_dir(0).join("catalog").to_str().unwrap()).await.unwrap();
+    let term = Term::win(catalog.clone(), "a", Duration::from_secs(1)).await;
+    let large = Node::start(rig.keys.worker(0, 2, 1 << 20, &rig.party_dir(0)).unwrap());
+    let lists_both = async || {
+        let listed = catalog.get("roster").await.unwrap();
+        listed.and_then(|bytes| decode::<Vec<WorkerId>>(&bytes)).is_some_and(|listed| listed.len() >= 2)
+    };
+    eventually(async || rig.jobs[&0].worker_ids().len() == 2).await;
+    tokio::select! {
+        () = rig.jobs[&0].keep_records(&term) => unreachable!(),
+        () = eventually(lists_both) => drop(large),
+    }
+
+    rig.start_coordinator(0);
+    let jobs = &rig.jobs[&0];
+    let lists_one = async || !lists_both().await && jobs.worker_ids().len() == 1;
+    tokio::select! {
+        () = jobs.keep_records(&term) => unreachable!(),
+        () = eventually(lists_one) => assert!(!matches!(jobs.open(&job).await, Err(JobError::TooLarge(_)))),
+    }
 }
