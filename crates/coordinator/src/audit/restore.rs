@@ -109,7 +109,8 @@ async fn restore(audit: &Audit, endpoint: &Endpoint, comparison: &mut Comparison
     audit.flush().await;
     let note_own = |begun: Begun, entry| missing.note_own(&entry, begun.number <= audit.inherited);
     read_since(began_s.saturating_sub(ARRIVAL_S), usize::MAX, |page| audit.page(page), note_own).await?;
-    let entries = missing.into_copies(|entry| is_proved(entry, endpoint), began_s);
+    let endpoint = endpoint.clone();
+    let entries = missing.choose(move |entry| is_proved(entry, &endpoint), began_s).await?;
     if !entries.is_empty() {
         tracing::warn!(queries = entries.len(), "restoring the audit log from the other parties");
     }
@@ -200,6 +201,16 @@ impl Missing {
             return 0;
         }
         size_of(accounts.entry(party).or_insert(entry))
+    }
+
+    /// A day's proofs take seconds to check, and the coordinator must not fall silent meanwhile.
+    async fn choose(
+        self,
+        is_proved: impl Fn(&Entry) -> bool + Send + 'static,
+        now_s: u64,
+    ) -> Result<Vec<Entry>, Failure> {
+        let chosen = tokio::task::spawn_blocking(move || self.into_copies(is_proved, now_s)).await;
+        chosen.map_err(|error| Failure::Unavailable(error.to_string()))
     }
 
     /// What there is reason to copy. The latest charges come first, since there may not be room for all.

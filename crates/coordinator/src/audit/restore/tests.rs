@@ -147,6 +147,15 @@ fn a_refused_query_is_copied_from_one_party_only_as_the_researcher_signed_it() {
     );
 }
 
+#[tokio::test]
+async fn a_coordinator_works_on_while_it_checks_proofs() {
+    let (mut missing, (heartbeat, heard)) = (Missing::default(), std::sync::mpsc::channel());
+    missing.note(1, confirmed(&ada(&network()), "ada"));
+    let is_proved = move |_: &Entry| heard.recv_timeout(Duration::from_secs(30)).is_ok();
+    let (copies, _) = join(missing.choose(is_proved, NOW_S), async { heartbeat.send(()) }).await;
+    assert_eq!(copies.unwrap().len(), 1);
+}
+
 #[test]
 #[should_panic(expected = "it stays in one log alone")]
 fn known_issue_an_earlier_release_s_query_that_two_parties_have_lost_is_not_copied_back() {
