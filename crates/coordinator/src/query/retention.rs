@@ -61,9 +61,13 @@ impl Queries {
         let encoded = match request {
             RetentionRequest::ChangeLease(signed) => encode(&ledger.change_lease(researcher, *signed).await?),
             RetentionRequest::Leases => encode(&ledger.leases()),
+            RetentionRequest::Unreadable => encode(&ledger.unreadable_snapshots().await),
             RetentionRequest::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
             RetentionRequest::StoredResult => encode(&detached.list(researcher)),
-            RetentionRequest::Look(ticket) => encode(&detached.look(researcher, ticket)?),
+            RetentionRequest::Look(ticket) => {
+                detached.check_progress(researcher, ticket)?;
+                encode(&detached.look(researcher, ticket)?)
+            }
             RetentionRequest::Fetch(ticket) => encode(&self.fetch(researcher, ticket).await?),
             RetentionRequest::Discard(ticket) => encode(&detached.discard(researcher, ticket).await?),
             RetentionRequest::Waiting

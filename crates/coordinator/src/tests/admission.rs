@@ -193,7 +193,7 @@ async fn a_client_is_not_told_where_a_party_s_store_is() {
     cluster.upload(1, "first", &[1]).await.unwrap();
     // No file can be made below a file.
     std::fs::create_dir_all(cluster.path(1, "store/records")).unwrap();
-    std::fs::write(cluster.path(1, "store/records/kept-holds"), "no folder").unwrap();
+    std::fs::write(cluster.path(1, "store/records/kept-leases"), "no folder").unwrap();
     let told = RetentionClient::new(&ada(&cluster)).unwrap().keep(1, 1, "ada").await.unwrap_err().to_string();
     assert!(told.contains("party 1") && told.contains("store") && !told.contains('/'), "{told}");
 }
