@@ -152,7 +152,7 @@ async fn stand_and_serve(
             signing_key,
             jobs: jobs.clone(),
             timers: own.timers,
-            kept_snapshots: own.retention.snapshots,
+            retention: own.retention.clone(),
         };
         let ledger = Ledger::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
@@ -253,7 +253,7 @@ impl Coordinator {
                     let audit = self.audit.clone();
                     async move { audit.page(page).await }
                 };
-                rpc::serve(channel, read).await;
+                rpc::serve_in_turns(channel, |_| true, read).await;
             }
             (Service::Schedule, Some(scheduler)) => scheduler.serve(channel).await,
             (Service::Schedule | Service::Fetch | Service::Revocations, _) => {
