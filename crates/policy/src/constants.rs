@@ -205,6 +205,7 @@ impl Guard<'_> {
                 Function::Abs
                 | Function::Floor
                 | Function::RoundHalfToEven
+                | Function::Short
                 | Function::Float
                 | Function::Numeric(Numeric::Quotient | Numeric::Mean | Numeric::Root | Numeric::OfFloat)
                 | Function::Sqrt,

@@ -34,6 +34,21 @@ pub(crate) fn prepared(tokens: Vec<TokenWithSpan>, text: &str) -> Result<Vec<Tok
             Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("isnull") => {
                 return Err(SqlError::unsupported("ISNULL").help("write IS NULL").at(token.span, text));
             }
+            // PostgreSQL folds only ASCII, and a schema's names are folded whole.
+            Token::Word(word)
+                if word.quote_style.is_none()
+                    && word.value.to_lowercase() != word.value.to_ascii_lowercase() =>
+            {
+                let error = SqlError::unsupported("a capital letter outside ASCII in a name without quotes");
+                return Err(error.help("write it in lower case, or in double quotes").at(token.span, text));
+            }
+            // The parser would take `0b1` for 0, with an alias.
+            Token::Word(word)
+                if word.quote_style.is_none()
+                    && matches!(prepared.last(), Some(TokenWithSpan { token: Token::Number(..), .. })) =>
+            {
+                return Err(SqlError::new("a number runs into a name here").at(token.span, text));
+            }
             Token::Word(word) => keyword = word.keyword,
             Token::LParen => open.push(match earlier {
                 [_, Keyword::POSITION] => {

@@ -97,6 +97,17 @@ impl Evaluator<'_> {
         Ratio::new(numerator, ratio.unit).over(ratio.divisor).no_smaller_than(ratio.least)
     }
 
+    /// See [`trefoil_sql::Function::Short`].
+    pub(super) fn short(&mut self, value: &Value) -> Value {
+        let (number, most) = (value.number(self.c), BigInt::from(999_999_999_999_999_i64));
+        let (number, is_inside) = clamped(self.c, &number, -&most, most);
+        self.raise(
+            "a double precision of more than 15 digits is not supported here; cast it to NUMERIC",
+            !is_inside,
+        );
+        if is_inside == Wire::ONE { value.clone() } else { Value::exact(value.ty(), number) }
+    }
+
     fn limited(&mut self, number: Number) -> Number {
         let most = BigInt::one() << MAX_BITS;
         let (number, is_inside) = clamped(self.c, &number, -&most, most);

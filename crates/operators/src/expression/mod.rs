@@ -152,6 +152,7 @@ impl Evaluator<'_> {
             Function::Numeric(operation) => self.numeric(operation, operands, None),
             Function::Scale(operation) => self.scale(operation, operands),
             Function::QuotientText => self.quotient_text(operands),
+            Function::Short => self.short(first),
             Function::WithScale => first.clone(),
             Function::RowScale => operands[1].clone(),
             Function::ScaleOf => unreachable!("the front end has answered it"),

@@ -220,7 +220,7 @@ impl Bounds {
             }
             Function::Greatest => Bound { low: constants().fold(any.low, |low, it| low.max(it.low)), ..any },
             Function::Abs => Bound { low: 0.0, high: first.high.abs().max(first.low.abs()), ..first },
-            Function::Floor | Function::RoundHalfToEven => first.as_whole(),
+            Function::Floor | Function::RoundHalfToEven | Function::Short => first.as_whole(),
             Function::Extract(DatePart::Year | DatePart::AstronomicalYear) => {
                 Bound::whole(1969.0 + first.low / DAYS_IN_YEAR, 1971.0 + first.high / DAYS_IN_YEAR)
             }

@@ -258,7 +258,10 @@ impl Binder<'_> {
     fn any(&mut self, left: Expr, op: &BinaryOperator, right: Expr) -> Result<Expr> {
         match right {
             Expr::Subquery(query) => self.subquery(&format!("any {op}"), *query, row(left)),
-            Expr::Array(Array { elem, named: true }) if *op == BinaryOperator::Eq => self.in_list(left, elem),
+            Expr::Array(Array { elem, named: true }) if *op == BinaryOperator::Eq => match left {
+                Expr::Tuple(_) => self.in_list(left, elem),
+                _ => self.call("in array", [left].into_iter().chain(elem)),
+            },
             other => self.refuse("ANY or ALL of anything but a subquery", other.span()),
         }
     }
@@ -318,7 +321,36 @@ impl Binder<'_> {
             Interval { fields: None, precision: None } => ("interval", None),
             _ => return self.refuse(format!("the type {to}"), value.span()),
         };
-        self.call(name, [value].into_iter().chain(parameter))
+        // Casts to different types are different keys of a grouping, though we compute them alike.
+        let width = match &to {
+            SmallInt(_) | Int2(_) | Varchar(_) | CharacterVarying(_) => Some(0),
+            Numeric(digits) | Decimal(digits) | Dec(digits) => match digits {
+                ExactNumberInfo::None => None,
+                ExactNumberInfo::Precision(digits) | ExactNumberInfo::PrecisionAndScale(digits, _) => {
+                    Some(*digits)
+                }
+            },
+            _ => None,
+        };
+        let cast = self.call(name, [value].into_iter().chain(parameter))?;
+        Ok(width.into_iter().fold(cast, |cast, width| call("of width", [cast, number(width)])))
+    }
+}
+
+/// Whether `expr` ends as `INTERVAL '1' WEEK` does. PostgreSQL knows no such field, and may take it for an alias.
+pub(super) fn ends_in_foreign_unit(expr: &Expr) -> bool {
+    use DateTimeField::*;
+    match expr {
+        Expr::BinaryOp { right: last, .. }
+        | Expr::UnaryOp { expr: last, .. }
+        | Expr::Between { high: last, .. }
+        | Expr::IsDistinctFrom(_, last)
+        | Expr::IsNotDistinctFrom(_, last) => ends_in_foreign_unit(last),
+        Expr::Interval(Interval { value, leading_field: Some(unit), .. }) => {
+            matches!(&**value, Expr::Value(count) if constants::quoted_text(&count.value).is_some())
+                && !matches!(unit, Year | Month | Day | Hour | Minute | Second)
+        }
+        _ => false,
     }
 }
 

@@ -20,7 +20,8 @@ impl Binder<'_> {
             let (constraint, sides) = match join_operator {
                 _ if *global => return self.refuse("this kind of join", span),
                 CrossJoin(JoinConstraint::None) => continue,
-                Join(on) | Inner(on) | Left(on) | LeftOuter(on) => (on, [true, false]),
+                Join(on) | Inner(on) => (on, [false, false]),
+                Left(on) | LeftOuter(on) => (on, [true, false]),
                 Right(on) | RightOuter(on) => (on, [false, true]),
                 FullOuter(on) => (on, [true, true]),
                 _ => return self.refuse("this kind of join", span),
@@ -49,7 +50,7 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// Makes one column of each pair that USING names, from the `sides` whose rows the join always keeps.
+    /// Makes one column of each pair that USING names, from the `sides` whose rows the join always keeps, if any.
     /// The two tables' columns begin at `starts` in the scope. Returns the join's condition.
     fn merge(
         &mut self,
@@ -58,9 +59,13 @@ impl Binder<'_> {
         sides: [bool; 2],
         span: Span,
     ) -> Result<Expr> {
+        let is_inner = sides == [false; 2];
+        let sides = if is_inner { [true, false] } else { sides };
         let (mut merged, mut equalities) = (Vec::new(), vec![Expr::value(Value::Boolean(true))]);
         for name in names {
-            self.merges += 1;
+            self.merges += 2;
+            let (exchange, is_exchanged) =
+                (number(self.merges + 1), self.widened.contains(&(self.merges + 1)));
             let (id, is_widened) = (number(self.merges), self.widened.contains(&self.merges));
             let (left, right) = self.scope().columns[starts[0]..].split_at_mut(starts[1] - starts[0]);
             let [Some(left), Some(right)] = [left, right].map(|side| {
@@ -71,11 +76,13 @@ impl Binder<'_> {
             };
             (left.merged, right.merged) = (true, true);
             equalities.push(match sides {
+                [true, false] if is_inner => call("using", [left.expr(span), right.expr(span), id, exchange]),
                 [true, false] => call("using", [left.expr(span), right.expr(span), id]),
                 [false, true] => call("using", [right.expr(span), left.expr(span), id]),
                 _ => call("=", [left.expr(span), right.expr(span)]),
             });
             let (mut sources, mut widened_by) = (Vec::new(), Vec::new());
+            let (sides, is_widened) = if is_exchanged { ([false, true], false) } else { (sides, is_widened) };
             for (column, is_kept) in [left, right].into_iter().zip(sides) {
                 if is_kept || is_widened {
                     if is_kept { &mut sources } else { &mut widened_by }.extend(column.sources.clone());

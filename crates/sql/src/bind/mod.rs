@@ -384,6 +384,11 @@ impl Binder<'_> {
 
     fn item(&mut self, item: SelectItem) -> Result<Vec<Item>> {
         let (name, expr) = match item {
+            SelectItem::UnnamedExpr(expr) if expr::ends_in_foreign_unit(&expr) => {
+                return Err(SqlError::unsupported("this unit after an interval's text")
+                    .help("put the unit inside the quotes")
+                    .at(expr.span(), self.text));
+            }
             SelectItem::UnnamedExpr(expr) => (self.heading(&expr)?, expr),
             SelectItem::ExprWithAlias { expr, alias } => (self.alias(&alias)?, expr),
             SelectItem::Wildcard(options) => return self.star(None, &options),
@@ -479,7 +484,7 @@ impl Binder<'_> {
     }
 
     /// To PostgreSQL, two equal outputs that are each grouped by are two keys, and a set can leave out either.
-    /// A key that has no place stands for the first such output.
+    /// A key that has no place stands for the first such output. A constant is a key only in its own place.
     fn tell_equal_outputs_apart<'k>(
         &mut self,
         keys: impl Iterator<Item = (&'k mut Expr, Option<usize>)>,
@@ -492,8 +497,8 @@ impl Binder<'_> {
                 continue;
             };
             match place.cmp(first_places.entry(&originals[place]).or_insert(place)) {
-                Ordering::Equal => {}
-                Ordering::Greater => {
+                Ordering::Equal if !items[place].levels_read.is_empty() => {}
+                Ordering::Equal | Ordering::Greater => {
                     *key = call("copy", [originals[place].clone(), number(place)]);
                     items[place].expr = key.clone();
                 }

@@ -89,6 +89,12 @@ impl Binder<'_> {
     pub(super) fn column(&mut self, parts: &[Ident]) -> Result<Expr> {
         let span = Span::union_iter(parts.iter().map(|part| part.span));
         let (table, name) = match parts {
+            [name]
+                if name.quote_style.is_none()
+                    && ["current_role", "current_schema"].contains(&fold(name).as_str()) =>
+            {
+                return self.refuse(format!("the function {}", fold(name)), span);
+            }
             [name] => (None, fold(name)),
             [table, name] => (Some(fold(table)), fold(name)),
             [schema, table, name] if fold(schema) == "public" => (Some(fold(table)), fold(name)),

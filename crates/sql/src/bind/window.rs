@@ -57,6 +57,14 @@ impl Binder<'_> {
     }
 
     fn frame(&self, WindowFrame { units, start_bound, end_bound }: WindowFrame) -> Result<WindowFrame> {
+        let place = |bound: &WindowFrameBound| match bound {
+            WindowFrameBound::Preceding(_) => 0,
+            WindowFrameBound::CurrentRow => 1,
+            WindowFrameBound::Following(_) => 2,
+        };
+        if place(&start_bound) > place(end_bound.as_ref().unwrap_or(&WindowFrameBound::CurrentRow)) {
+            return Err(SqlError::new("a frame cannot start on a later side of its row than it ends"));
+        }
         let distance = |distance: Option<Box<Expr>>| distance.map(|it| self.distance(&it, units)).transpose();
         let end = |bound| match bound {
             WindowFrameBound::CurrentRow => Ok(bound),

@@ -12,7 +12,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
     };
     let scalar = match name {
         "same" => return exactly(arguments).map(|[value]| value),
-        "copy" => return exactly(arguments).map(|[value, _place]| value),
+        "copy" | "of width" => return exactly(arguments).map(|[value, _place]| value),
         "and" => Scalar::all(conditions(arguments)?),
         "or" => Scalar::any(conditions(arguments)?),
         "not" => !Scalar::all(conditions(arguments)?),
@@ -30,6 +30,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         }
         "as bpchar" => return exactly(arguments).and_then(|[value]| padded::cast(value)),
         "in" => in_list(arguments)?,
+        "in array" => in_array(arguments)?,
         "as boolean" => match exactly(arguments)? {
             [value] if matches!(value.kind, Kind::Number(ty) if ty.is_integer()) => {
                 value.scalar.cast(Type::Boolean)
@@ -65,8 +66,12 @@ fn floats_if_untyped(name: &str, arguments: Vec<Typed>) -> Result<Vec<Typed>> {
 /// The result has the type that the first argument is compared as.
 fn null_if(value: Typed, other: Typed) -> Result<Typed> {
     let mut value = value.like(&other)?;
-    if let (Kind::Number(_), Kind::Number(NumberType::Float)) = (value.kind, other.kind) {
+    if matches!(value.kind, Kind::Number(_)) && other.kind.is_float() {
         value = value.number()?.float().into();
+    }
+    // PostgreSQL would drop the padding beside a `text`, and keep it beside a `varchar`.
+    if matches!(value.kind, Kind::Padded(_)) && other.kind == Kind::Plain {
+        return Err(padded::beside_text());
     }
     let Typed { scalar, kind } = value;
     let kind = match (kind, other.kind) {
@@ -88,8 +93,38 @@ fn choice(function: Function, arguments: Vec<Typed>) -> Result<Typed> {
     Ok(Typed { scalar: Scalar::Call(function, choices), kind })
 }
 
+/// `x IN (...)`. PostgreSQL finds a common type for `x` and the constants, and compares each column by itself.
+fn in_list(arguments: Vec<Typed>) -> Result<Scalar> {
+    let (tested, list) = arguments.split_first().expect("something is tested");
+    let any = |test: fn(&Typed) -> bool| list.iter().any(test);
+    let rounds_some = !tested.kind.is_float()
+        && any(|it| it.kind.is_float())
+        && any(|it| !it.kind.is_float() && it.kind != Kind::Null);
+    let cuts_some =
+        tested.kind == Kind::Plain && any(Typed::is_timestamp) && any(|it| it.kind == Kind::Literal);
+    if (rounds_some || cuts_some) && any(|it| !it.scalar.columns().is_empty()) {
+        return Err(SqlError::unsupported("a list of columns and other values of such different types")
+            .help("cast them to one type, or join the comparisons with OR"));
+    }
+    equals_any(arguments)
+}
+
+/// `x = ANY (ARRAY[...])`. The elements have their common type before they meet `x`.
+fn in_array(mut arguments: Vec<Typed>) -> Result<Scalar> {
+    let is_padded = matches!(arguments[0].kind, Kind::Padded(_));
+    if is_padded || !arguments[1..].iter().all(Typed::is_untyped) {
+        let (elements, kind) = unify(arguments.split_off(1))?;
+        let typed = |scalar: Scalar| {
+            let is_null = scalar == Scalar::null(Type::Text);
+            Typed { scalar: simplify(scalar), kind: if is_null { Kind::Null } else { kind } }
+        };
+        arguments.extend(elements.into_iter().map(typed));
+    }
+    equals_any(arguments)
+}
+
 /// The first argument is the one tested. Simplifying gathers the equalities with constants into a list.
-fn in_list(mut arguments: Vec<Typed>) -> Result<Scalar> {
+fn equals_any(mut arguments: Vec<Typed>) -> Result<Scalar> {
     padded::admit_constants(&mut arguments);
     arguments.iter().try_for_each(Typed::check_comparable)?;
     let (mut choices, _) = unify(arguments)?;

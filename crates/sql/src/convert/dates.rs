@@ -1,8 +1,9 @@
-//! Dates, timestamps and intervals.
+//! Dates and timestamps, and the calls that make or read an interval.
 
 use trefoil_schema::calendar::MICROS_PER_DAY;
 
-use super::numbers::{self, fraction, negate};
+use super::intervals::{days, negated, scaled};
+use super::numbers::{self, fraction};
 use super::typed::exactly;
 use super::*;
 use crate::interval::Interval;
@@ -59,6 +60,12 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
             let unit =
                 unit.ok_or_else(|| SqlError::new(format!("{name} first takes a unit, such as 'year'")))?;
             let (unit, rest) = (unit.strip_suffix('s').unwrap_or(&unit), arguments.split_off(1));
+            // A quoted literal keeps its time of day.
+            let rest = rest.into_iter().map(|value| match value.kind {
+                Kind::Literal if !name.ends_with("diff") => value.like(&timestamp(Scalar::null(Type::Date))),
+                _ => Ok(value),
+            });
+            let rest = rest.collect::<Result<_>>()?;
             match name {
                 "date_part" | "extract" => {
                     let [value] = exactly(rest)?;
@@ -84,11 +91,6 @@ fn part(part: DatePart, date: Scalar) -> Scalar {
 
 fn timestamp(date: Scalar) -> Typed {
     Typed { scalar: date, kind: Kind::Timestamp }
-}
-
-/// An interval of so many days.
-pub(super) fn days(count: Scalar, is_justified: bool) -> Typed {
-    Typed { scalar: count, kind: Kind::Interval { months: 0, is_justified } }
 }
 
 /// So many microseconds, in days.
@@ -136,22 +138,12 @@ pub(super) fn micros(value: Typed) -> Scalar {
     }
 }
 
-pub(super) fn parse_interval(text: &str) -> Result<Typed> {
-    let interval = Interval::parse(text)?;
-    let (day, time) = (i128::from(MICROS_PER_DAY), i128::from(interval.micros));
-    let micros = i128::from(interval.days) * day + time;
-    let scalar =
-        if micros % day == 0 { Scalar::integer(micros / day) } else { in_days(Scalar::integer(micros)) };
-    let is_justified = micros / day == interval.days.into();
-    Ok(Typed { scalar, kind: Kind::Interval { months: interval.months, is_justified } })
-}
-
 /// `INTERVAL '3 days'`, `INTERVAL '3' DAY` or `INTERVAL (n) DAY`.
 fn interval(arguments: Vec<Typed>) -> Result<Typed> {
     let texts: Vec<_> = arguments.iter().map(Typed::as_text).collect();
     match texts[..] {
-        [Some(text)] => parse_interval(text),
-        [Some(count), Some(unit)] => parse_interval(&Interval::spelled(count, unit)?),
+        [Some(text)] => intervals::parse(text),
+        [Some(count), Some(unit)] => intervals::parse(&Interval::spelled(count, unit)?),
         [None, Some(unit)] => so_many(arguments[0].clone(), unit),
         _ => Err(made_from_text()),
     }
@@ -161,7 +153,7 @@ fn interval(arguments: Vec<Typed>) -> Result<Typed> {
 fn joined_interval(count: Typed, rest: &Typed) -> Result<Typed> {
     let rest = rest.as_text().ok_or_else(made_from_text)?;
     match count.as_text() {
-        Some(count) => parse_interval(&format!("{count}{rest}")),
+        Some(count) => intervals::parse(&format!("{count}{rest}")),
         None => so_many(count, rest),
     }
 }
@@ -170,7 +162,16 @@ fn so_many(count: Typed, unit: &str) -> Result<Typed> {
     if !Interval::is_unit(unit) {
         return Err(made_from_text());
     }
-    operator("*", parse_interval(&format!("1 {unit}"))?, count)
+    let (one, count) = (intervals::parse(&format!("1 {unit}"))?, count.number()?);
+    // PostgreSQL reads the whole part exactly, and so any fraction that comes to whole microseconds.
+    let (length, digits) = (one.scalar.clone(), count.scalar.ty().scale());
+    let has_fraction_of_a_second = Interval::parse(&format!("1 {unit}"))?.micros % 1_000_000 != 0;
+    if digits.is_none_or(|digits| digits > if has_fraction_of_a_second { 0 } else { 6 }) {
+        return Err(made_from_text());
+    }
+    let kind = scaled(one, Multiply, count.clone())?.kind;
+    let days = numbers::arithmetic(Multiply, length, count.scalar)?;
+    Ok(Typed { scalar: if days.ty() == Type::Integer { days } else { in_days(in_micros(days)) }, kind })
 }
 
 fn made_from_text() -> SqlError {
@@ -183,59 +184,18 @@ fn operator(symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
     Ok(match (symbol, left.kind, right.kind) {
         ("+", ..) if right.is_time() && !left.is_time() => operator(symbol, right, left)?,
         ("*", ..) if is_interval(&right) && !is_interval(&left) => operator(symbol, right, left)?,
-        ("*", Kind::Interval { .. }, _) => scaled(left, right.number()?.scalar)?,
-        ("/", Kind::Interval { .. }, _) => {
-            scaled(left, fraction(Scalar::integer(1), right.number()?.scalar))?
-        }
+        ("*", Kind::Interval { .. }, _) => scaled(left, Multiply, right.number()?)?,
+        ("/", Kind::Interval { .. }, _) => scaled(left, Divide, right.number()?)?,
         ("-", _, Kind::Interval { .. }) => operator("+", left, negated(right)?)?,
-        ("+", Kind::Interval { months, .. }, Kind::Interval { months: more, .. }) => {
-            let is_justified = is_whole_days(&left) && is_whole_days(&right);
-            let kind =
-                Kind::Interval { months: months.checked_add(more).ok_or_else(too_long)?, is_justified };
-            Typed { scalar: numbers::arithmetic(Add, left.scalar, right.scalar)?, kind }
-        }
+        ("+", Kind::Interval { .. }, Kind::Interval { .. }) => intervals::sum(left, right)?,
         ("+", _, Kind::Interval { months, .. }) => later(left, months, right.scalar)?,
-        ("-", ..) if right.is_time() || right.kind == Kind::Literal => difference(left, right)?,
+        ("-", ..) if right.is_time() || right.is_untyped() => difference(left, right)?,
         ("+" | "-", Kind::Plain, _) if left.is_time() => {
             let days = right.expect(Type::Integer).map_err(|_| mismatch)?;
             left.scalar.arithmetic(if symbol == "+" { Add } else { Subtract }, days).into()
         }
         _ => return Err(mismatch),
     })
-}
-
-fn too_long() -> SqlError {
-    SqlError::new("the interval is too long")
-}
-
-/// Whether an interval has no hours, minutes or seconds.
-fn is_whole_days(interval: &Typed) -> bool {
-    matches!(interval.kind, Kind::Interval { is_justified: true, .. })
-        && interval.scalar.ty() == Type::Integer
-}
-
-fn negated(interval: Typed) -> Result<Typed> {
-    let Kind::Interval { months, is_justified } = interval.kind else {
-        return Err(SqlError::new(format!("there is no - {}", interval.type_name())));
-    };
-    let kind = Kind::Interval { months: months.checked_neg().ok_or_else(too_long)?, is_justified };
-    Ok(Typed { scalar: negate(interval.scalar), kind })
-}
-
-/// `interval * factor`.
-fn scaled(interval: Typed, factor: Scalar) -> Result<Typed> {
-    let months = match interval.kind {
-        Kind::Interval { months, .. } if months != 0 => {
-            let factor = simplify(factor.clone()).as_number().filter(|_| factor.ty() == Type::Integer);
-            let factor =
-                factor.ok_or_else(|| SqlError::unsupported("months times anything but a whole constant"))?;
-            i32::try_from(factor).ok().and_then(|factor| months.checked_mul(factor)).ok_or_else(too_long)?
-        }
-        _ => 0,
-    };
-    let kind = Kind::Interval { months, is_justified: is_whole_days(&interval) };
-    let days = numbers::arithmetic(Multiply, interval.scalar, factor)?;
-    Ok(Typed { scalar: if days.ty() == Type::Integer { days } else { in_days(in_micros(days)) }, kind })
 }
 
 /// The timestamp that is so many months, and then days, after `start`.
@@ -270,17 +230,37 @@ fn difference(end: Typed, start: Typed) -> Result<Typed> {
 /// What `EXTRACT` gives, or `DATE_PART`. Seconds have six digits after their point, but for those of a date.
 fn extracted(unit: &str, value: Typed, is_float: bool) -> Result<Number> {
     let has_micros = matches!(unit, "epoch" | "second") && value.kind != Kind::Plain;
-    let scalar = extract(unit, value)?;
+    let scalar = extract(unit, value.clone())?;
     let is_whole = scalar.ty() == Type::Integer;
     let scalar = if is_whole { scalar } else { scalar.cast(Type::Decimal { scale: 6 }) };
     Ok(match (is_float, has_micros) {
-        (true, _) => {
-            Number { scalar: if is_whole { scalar } else { scalar.nearest_float() }, ty: NumberType::Float }
-        }
+        (true, _) if is_whole => Number { scalar, ty: NumberType::Float },
+        (true, _) => Number { scalar: float_seconds(unit, &value, scalar)?, ty: NumberType::Float },
         (_, true) => {
             Number { scalar: scales::with_scale(scalar, Scalar::integer(6)), ty: NumberType::VaryingNumeric }
         }
         _ => Number { scalar, ty: NumberType::Numeric },
+    })
+}
+
+/// The `exact` seconds of `value`, as `DATE_PART` gives them: it rounds the part that it counts in microseconds, and then the sum.
+fn float_seconds(unit: &str, value: &Typed, exact: Scalar) -> Result<Scalar> {
+    const MILLION: i64 = 1_000_000;
+    let (whole, micros) = match value.kind {
+        Kind::Interval { .. } if unit == "epoch" => {
+            intervals::parts(value).map(|[days, micros]| (with(days, Multiply, 86_400), micros))?
+        }
+        _ if unit == "epoch" => (Scalar::integer(0), value.scalar.clone()),
+        _ => {
+            let micros = with(exact, Multiply, MILLION).cast(Type::Integer);
+            (with(micros.clone(), Divide, MILLION), with(micros, Remainder, MILLION))
+        }
+    };
+    let part = fraction(micros.nearest_float(), Scalar::integer(MILLION.into())).nearest_float();
+    Ok(if whole.as_number() == Some(0) {
+        part
+    } else {
+        numbers::arithmetic(Add, whole, part)?.nearest_float()
     })
 }
 

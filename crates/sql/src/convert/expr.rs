@@ -48,6 +48,9 @@ impl Converter<'_> {
         };
         match value {
             Ok(value) if value.scalar.size() > MAX_SIZE => Err(SqlError::too_complex()),
+            Ok(value) if self.respells_key(&value.scalar) => {
+                Err(self.locate(grouping::respelled_key(), expr))
+            }
             value => value.map_err(|error| self.locate(error, expr)),
         }
     }
@@ -75,6 +78,8 @@ impl Converter<'_> {
     /// `arguments` are `when, then, when, then, ..., otherwise`.
     fn case(&mut self, operand: Option<Typed>, arguments: &[Expr], input: &mut Input) -> Result<Typed> {
         let (outer_guards, mut conditions, mut values) = (self.guards.len(), Vec::new(), Vec::new());
+        // A quoted operand is a text, whatever it is compared with.
+        let operand = operand.map(|it| if it.kind == Kind::Literal { it.scalar.into() } else { it });
         for branch in arguments.chunks(2) {
             let [when, then] = branch else {
                 values.push(self.expr(&branch[0], input)?);
@@ -112,8 +117,24 @@ impl Converter<'_> {
     }
 
     /// The condition on a pair of columns that USING merges. Notes whether the one that is kept lacks their common type.
-    fn using(&mut self, arguments: Vec<Typed>) -> Result<Typed> {
+    ///
+    /// An inner join has a second number, which is noted if the other column is to be kept. PostgreSQL keeps one that needs no
+    /// cast, and of two `numeric`s that depends on whether they have a declared precision.
+    fn using(&mut self, mut arguments: Vec<Typed>) -> Result<Typed> {
+        let exchange = arguments.split_off(3).pop();
         let [kept, other, number] = exactly(arguments)?;
+        if let (Some(exchange), Kind::Number(ours), Kind::Number(theirs)) = (exchange, kept.kind, other.kind)
+            && !theirs.is_integer()
+            && !theirs.is_float()
+            && (theirs == NumberType::VaryingNumeric || kept.scalar.ty().scale() != other.scalar.ty().scale())
+        {
+            if ours.is_integer() {
+                self.widened.insert(exchange.constant()?);
+            } else if ours == NumberType::Numeric {
+                return Err(SqlError::unsupported("USING of numerics with different digits")
+                    .help("write the condition with ON"));
+            }
+        }
         let (_, kind) = unify(vec![kept.clone(), other.clone()])?;
         if (Typed { kind, ..other.clone() }).type_name() != kept.type_name() && !kept.is_untyped() {
             self.widened.insert(number.constant()?);

@@ -29,6 +29,7 @@ impl Converter<'_> {
         };
         let mut values: Vec<Typed> =
             keys.iter().map(|key| self.expr(key, &mut input)).collect::<Result<_>>()?;
+        let definitions: Vec<Scalar> = values.iter().map(|value| value.scalar.clone()).collect();
         self.keys(&mut input.rel, &mut values)?;
         let calls = node
             .aggr_expr
@@ -51,9 +52,58 @@ impl Converter<'_> {
             self.ids.check_budget()?;
         }
         let (rel, mut values) = self.union_of(branches)?;
+        self.note_derived_keys(&keys, definitions, &values)?;
         // DataFusion has a column of its own here, which nothing reads.
         values.insert(keys.len(), Scalar::null(Type::Integer).into());
         Ok((rel, values))
+    }
+
+    /// If a key of grouping sets can be computed from other keys, an expression may read either it or them, and the two are
+    /// NULL in different rows. PostgreSQL decides by its own form of each, in which `n::int` may be `n`, and `NOT` has
+    /// moved inward. So such a key is taken only in its own spelling.
+    fn note_derived_keys(
+        &mut self,
+        keys: &[&Expr],
+        definitions: Vec<Scalar>,
+        outputs: &[Typed],
+    ) -> Result<()> {
+        fn in_terms_of(value: Scalar, others: &BTreeMap<&Scalar, &Scalar>) -> Scalar {
+            match others.get(&value) {
+                Some(&output) => output.clone(),
+                None => value.map_children(&mut |child| in_terms_of(child, others)),
+            }
+        }
+        let definitions: Vec<Scalar> = definitions.into_iter().map(simplify).collect();
+        let columns: ColumnSet = outputs.iter().flat_map(|output| output.scalar.columns()).collect();
+        let is_copy = |key: &Expr| matches!(key, Expr::ScalarFunction(call) if call.name() == "copy");
+        let originals =
+            || (0..keys.len()).filter(|&it| !is_copy(keys[it]) && !definitions[it].columns().is_empty());
+        for place in originals().filter(|&place| !matches!(keys[place], Expr::Column(_))) {
+            let others = originals().filter(|&other| other != place);
+            let others = others.map(|other| (&definitions[other], &outputs[other].scalar)).collect();
+            let derived = in_terms_of(definitions[place].clone(), &others);
+            if !derived.reads_only(&columns) {
+                continue;
+            }
+            match derived {
+                Scalar::Column(_) | Scalar::And(_) | Scalar::Or(_) => return Err(respelled_key()),
+                _ if derived.ty() == Type::Boolean => {
+                    self.derived_keys.extend([!outputs[place].scalar.clone()])
+                }
+                _ => {}
+            }
+            self.derived_keys.insert(derived);
+        }
+        Ok(())
+    }
+
+    /// Whether `value` has one of the `derived_keys` in it.
+    pub(super) fn respells_key(&self, value: &Scalar) -> bool {
+        let mut is_found = false;
+        if !self.derived_keys.is_empty() {
+            simplify(value.clone()).walk(&mut |node| is_found |= self.derived_keys.contains(node));
+        }
+        is_found
     }
 
     /// Groups by the `keys` that are `present`. The others come out as NULL.
@@ -145,6 +195,11 @@ impl Converter<'_> {
             }
             return statistics::call(name, exactly(arguments)?, filter, &mut self.ids);
         }
+        if let ("avg", [interval @ Typed { kind: Kind::Interval { months: 0, .. }, .. }]) =
+            (name, &arguments[..])
+        {
+            return intervals::mean(interval, distinct, filter, &mut self.ids);
+        }
         let is_descending =
             name == "percentile_cont" && arguments.last().is_some_and(|it| it.scalar == Scalar::TRUE);
         let (function, Typed { scalar: mut argument, kind }) = function(name, arguments)?;
@@ -162,17 +217,21 @@ impl Converter<'_> {
     }
 }
 
+pub(super) fn respelled_key() -> SqlError {
+    SqlError::unsupported("a key of grouping sets that can be computed from other keys, in this spelling")
+        .help("compute the keys in a subquery, and group by its columns")
+}
+
 /// What SQL makes of the exact aggregate in the column `id`.
 fn rounded(name: &str, function: AggregateFunction, id: ColumnId, kind: Kind) -> Scalar {
     use AggregateFunction::*;
     let (exact, is_root) = (Scalar::from(id), name.starts_with("stddev"));
     let numeric = |operation, scale| Scalar::Call(Function::Numeric(operation), vec![exact.clone(), scale]);
     match (function, kind) {
-        (Avg, Kind::Interval { .. }) => dates::in_days(dates::in_micros(exact)),
-        (Variance { .. }, Kind::Number(NumberType::Float)) if is_root => {
+        (Variance { .. }, _) if kind.is_float() && is_root => {
             Scalar::Call(Function::Sqrt, vec![exact.nearest_float()])
         }
-        (Sum | Avg | Variance { .. }, Kind::Number(NumberType::Float)) => exact.nearest_float(),
+        (Sum | Avg | Variance { .. }, _) if kind.is_float() => exact.nearest_float(),
         (Avg, _) => numeric(Numeric::Mean, scales::of(&exact)),
         (Variance { .. }, _) => {
             let of_squares = scales::of(&exact).arithmetic(Arithmetic::Multiply, Scalar::integer(2));
@@ -211,8 +270,9 @@ fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typ
         "stddev_pop" | "stddev_samp" | "stddev" => Variance { sample: name != "stddev_pop" },
         _ => return Err(SqlError::unsupported(format!("{name} here"))),
     };
-    if let (Sum | Avg, Kind::Interval { months: 0, .. }) = (function, value.kind) {
-        return Ok((function, dates::days(value.scalar, false)));
+    if let (Sum, Kind::Interval { months: 0, has_days, .. }) = (function, value.kind) {
+        let kind = Kind::Interval { months: 0, is_justified: intervals::is_whole_days(&value), has_days };
+        return Ok((function, Typed { kind, ..value }));
     }
     let Number { scalar, ty } = value.number()?;
     let ty = match function {
@@ -229,7 +289,7 @@ fn ordered_as_float(value: Number) -> Typed {
         Scalar::Call(Function::Float, mut of) if of[0].ty() != Type::Double => of.remove(0),
         other => other,
     };
-    Number { scalar, ty: NumberType::Float }.into()
+    Number { scalar, ty: value.ty.max(NumberType::Float) }.into()
 }
 
 /// PostgreSQL multiplies the number of rows by the nearest float. That of 0.55 is so far above it that, of 100

@@ -4,6 +4,7 @@ mod calls;
 mod dates;
 mod expr;
 mod grouping;
+mod intervals;
 mod null_constants;
 mod numbers;
 mod padded;
@@ -28,7 +29,7 @@ use crate::*;
 use grouping::Formula;
 use numbers::{Number, NumberType};
 use padded::Padding;
-pub(crate) use scales::fixed as fixed_scales;
+pub(crate) use scales::{fixed as fixed_scales, with_scale};
 use typed::{Kind, Typed};
 
 type Result<T> = std::result::Result<T, SqlError>;
@@ -51,6 +52,7 @@ pub(crate) fn convert(
         outer: Vec::new(),
         guards: Vec::new(),
         texts: BTreeMap::new(),
+        derived_keys: BTreeSet::new(),
         shared_plans: BTreeMap::new(),
         shared: BTreeMap::new(),
     };
@@ -84,6 +86,8 @@ struct Converter<'a> {
     guards: Vec<Scalar>,
     /// The values of each public column of text.
     texts: BTreeMap<ColumnId, BTreeSet<Constant>>,
+    /// The keys of grouping sets that can be computed from other keys, in terms of those.
+    derived_keys: BTreeSet<Scalar>,
     /// The CTEs that are too large to copy, and those of them that have been converted.
     shared_plans: BTreeMap<u64, std::sync::Arc<LogicalPlan>>,
     shared: BTreeMap<u64, shared::Converted>,
@@ -127,7 +131,13 @@ impl Converter<'_> {
                 self.shared(scan.id.as_u64())?
             }
             LogicalPlan::SubqueryAlias(df::SubqueryAlias { input, .. })
-            | LogicalPlan::Subquery(df::Subquery { subquery: input, .. }) => self.plan(input)?.into(),
+            | LogicalPlan::Subquery(df::Subquery { subquery: input, .. }) => {
+                // The query around it reads only its outputs.
+                let derived_keys = std::mem::take(&mut self.derived_keys);
+                let output = self.plan(input)?.into();
+                self.derived_keys = derived_keys;
+                output
+            }
             LogicalPlan::Projection(projection) => {
                 let input = self.plan(&projection.input)?;
                 self.project(input, &projection.expr)?

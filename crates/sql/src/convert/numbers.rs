@@ -25,6 +25,8 @@ pub(super) enum NumberType {
     VaryingNumeric,
     /// `double precision`. The tree holds the very value of the float: as an integer if it is whole, or as a double.
     Float,
+    /// A `double precision` whose zero may be `-0` in PostgreSQL. Only its text would tell, and the tree keeps no such sign.
+    FloatWithSignedZero,
 }
 
 impl NumberType {
@@ -42,6 +44,10 @@ impl NumberType {
         self <= NumberType::BigInt
     }
 
+    pub(super) fn is_float(self) -> bool {
+        self >= NumberType::Float
+    }
+
     /// The type of an average, or of a quotient that is not of integers.
     pub(super) fn of_quotient(self) -> NumberType {
         self.max(NumberType::VaryingNumeric)
@@ -50,7 +56,7 @@ impl NumberType {
     /// The type of `function(self)`, for a function that exists only for `numeric` and `double precision`.
     /// PostgreSQL gives an integer to the second.
     fn of_result(self, of_numeric: NumberType) -> NumberType {
-        if self.is_integer() || self == NumberType::Float { NumberType::Float } else { of_numeric }
+        if self.is_integer() || self.is_float() { self.max(NumberType::Float) } else { of_numeric }
     }
 }
 
@@ -79,7 +85,10 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Number> {
         let right = right.like(&left)?;
         return binary(name, left.number()?, right.number()?);
     }
-    let [value] = exactly(arguments)?;
+    let [mut value] = exactly(arguments)?;
+    if name == "as double" {
+        value = value.like(&Number { scalar: Scalar::integer(0), ty: NumberType::Float }.into())?;
+    }
     let integer = if name == "as bigint" { NumberType::BigInt } else { NumberType::Integer };
     let scalar = match (name, value.kind, value.scalar.ty()) {
         ("as integer" | "as bigint", _, Type::Boolean) => value.scalar.cast(Type::Integer),
@@ -108,13 +117,27 @@ fn binary(name: &str, left: Number, right: Number) -> Result<Number> {
 fn unary(name: &str, number: Number) -> Result<Number> {
     let Number { scalar: value, ty } = number.clone();
     let scalar = match name {
+        "negate" if ty.is_float() && !number.is_positive_constant() => {
+            return Ok(Number { scalar: negate(value), ty: NumberType::FloatWithSignedZero });
+        }
         "negate" => negate(value),
-        "abs" => Scalar::Call(Function::Abs, vec![value]),
+        "abs" => {
+            return Ok(Number {
+                scalar: Scalar::Call(Function::Abs, vec![value]),
+                ty: ty.min(NumberType::Float),
+            });
+        }
         "as double" => return Ok(number.float()),
         "as numeric" => return Ok(number.numeric()),
         _ if ty.is_integer() => return unary(name, number.float()),
         "sqrt" | "ln" | "exp" | "log" | "log10" => return Ok(inexact(name, number)),
         _ => {
+            let may_rise_to_zero = ty.is_float() && value.ty() != Type::Integer && name != "floor";
+            let ty = match name {
+                "sign" => ty.min(NumberType::Float),
+                _ if may_rise_to_zero => NumberType::FloatWithSignedZero,
+                _ => ty,
+            };
             let scalar = match name {
                 "sign" => sign(value)?,
                 "floor" => floor(value),
@@ -131,7 +154,7 @@ fn unary(name: &str, number: Number) -> Result<Number> {
 
 /// A root, a logarithm or an exponential of a `numeric` or a float.
 fn inexact(name: &str, number: Number) -> Number {
-    if number.ty != NumberType::Float {
+    if !number.ty.is_float() {
         let ten = Number { scalar: Scalar::integer(10), ty: NumberType::Numeric };
         return match name {
             "sqrt" => numeric(Numeric::Root, vec![number]),
@@ -148,7 +171,7 @@ fn inexact(name: &str, number: Number) -> Number {
         _ => fraction(call(Function::Ln, number.scalar), call(Function::Ln, Scalar::integer(10)))
             .nearest_float(),
     };
-    Number { scalar, ty: NumberType::Float }
+    Number { scalar, ty: if name == "sqrt" { number.ty } else { NumberType::Float } }
 }
 
 /// `operation` of some `numeric`s.
@@ -167,7 +190,14 @@ impl Number {
     /// `self <operator> other`.
     pub(super) fn arithmetic(self, operator: Arithmetic, other: Number) -> Result<Number> {
         let ty = self.ty.max(other.ty);
-        if ty == NumberType::Float {
+        if ty.is_float() {
+            let keeps_sign =
+                other.is_positive_constant() || operator == Multiply && self.is_positive_constant();
+            let ty = if matches!(operator, Add | Subtract) || keeps_sign {
+                ty
+            } else {
+                NumberType::FloatWithSignedZero
+            };
             let (left, right) = (self.float().scalar, other.float().scalar);
             let exact =
                 if operator == Divide { fraction(left, right) } else { arithmetic(operator, left, right)? };
@@ -183,6 +213,10 @@ impl Number {
             scalar = scales::with_scale(scalar.cast(exact_type), scale);
         }
         Ok(Number { scalar, ty })
+    }
+
+    fn is_positive_constant(&self) -> bool {
+        self.scalar.unconverted().as_number().is_some_and(|number| number > 0)
     }
 
     /// If this is `x / factor`, and the factor is 2, 5 or a power of ten: the type of `x`. `x / 10 * 10` is then as
@@ -208,16 +242,16 @@ impl Number {
     /// As a `double precision`, which holds every `integer`.
     pub(super) fn float(self) -> Number {
         let scalar = match (self.ty, self.scalar.ty().scale()) {
-            (NumberType::Integer | NumberType::Float, _) => self.scalar,
+            (ty, _) if ty == NumberType::Integer || ty.is_float() => self.scalar,
             (_, Some(0)) => self.scalar.cast(Type::Integer).nearest_float(),
             _ => self.scalar.nearest_float(),
         };
-        Number { scalar, ty: NumberType::Float }
+        Number { scalar, ty: self.ty.max(NumberType::Float) }
     }
 
     /// As a `numeric`.
     fn numeric(self) -> Number {
-        if self.ty != NumberType::Float {
+        if !self.ty.is_float() {
             return Number { ty: self.ty.max(NumberType::Numeric), ..self };
         }
         let ty =
@@ -227,7 +261,7 @@ impl Number {
 
     /// A half goes away from zero, but that of a float goes to the even side.
     pub(super) fn nearest_integer(self) -> Scalar {
-        if self.ty == NumberType::Float && self.scalar.ty().scale() != Some(0) {
+        if self.ty.is_float() && self.scalar.ty().scale() != Some(0) {
             return Scalar::Call(Function::RoundHalfToEven, vec![self.scalar]);
         }
         self.scalar.cast(Type::Integer)
@@ -313,8 +347,7 @@ fn with_digits(value: Scalar, digits: i8, is_cut: bool) -> Result<Number> {
 fn power(base: Number, exponent: Number) -> Result<Number> {
     let ty = base.ty.max(exponent.ty).of_result(NumberType::VaryingNumeric);
     let halves = halves(simplify(exponent.scalar.clone()).unconverted());
-    let (base, exponent) =
-        if ty == NumberType::Float { (base.float(), exponent.float()) } else { (base, exponent) };
+    let (base, exponent) = if ty.is_float() { (base.float(), exponent.float()) } else { (base, exponent) };
     let exact = match halves {
         Some(halves) if halves % 2 == 0 && (1..=MAX_MULTIPLIED_POWER).contains(&(halves / 2).abs()) => {
             let times_base = |so_far, _| arithmetic(Multiply, so_far, base.scalar.clone());
@@ -323,12 +356,11 @@ fn power(base: Number, exponent: Number) -> Result<Number> {
         }
         _ => None,
     };
-    let scalar = match (ty, exact) {
-        (NumberType::Float, Some(exact)) => exact.nearest_float(),
-        (NumberType::Float, None) if halves == Some(1) => Scalar::Call(Function::Sqrt, vec![base.scalar]),
-        (NumberType::Float, None) => {
-            Scalar::Call(Function::Power, vec![base.scalar, exponent.scalar]).nearest_float()
-        }
+    let ty = if ty.is_float() && !base.is_positive_constant() { NumberType::FloatWithSignedZero } else { ty };
+    let scalar = match (ty.is_float(), exact) {
+        (true, Some(exact)) => exact.nearest_float(),
+        (true, None) if halves == Some(1) => Scalar::Call(Function::Sqrt, vec![base.scalar]),
+        (true, None) => Scalar::Call(Function::Power, vec![base.scalar, exponent.scalar]).nearest_float(),
         (_, Some(exact)) => Scalar::Call(Function::Numeric(Numeric::WholePower), vec![exact, base.scale()]),
         (_, None) => numeric(Numeric::Power, vec![base, exponent]).scalar,
     };

@@ -46,7 +46,7 @@ pub(super) fn of(value: &Scalar) -> Scalar {
 }
 
 /// `value`, known to have this scale.
-pub(super) fn with_scale(value: Scalar, scale: Scalar) -> Scalar {
+pub(crate) fn with_scale(value: Scalar, scale: Scalar) -> Scalar {
     if of(&value) == scale { value } else { Scalar::Call(Function::WithScale, vec![value, scale]) }
 }
 

@@ -14,7 +14,7 @@ impl Converter<'_> {
             let cells = rows.iter().map(|row| self.expr(&row[place], &mut nothing)).collect::<Result<_>>()?;
             let (cells, kind) = unify(cells)?;
             // A float that is not whole is no constant of the tree, so it is made from the number that is written.
-            let are_floats = kind == Kind::Number(NumberType::Float);
+            let are_floats = kind.is_float();
             let cells = if are_floats { written(cells)? } else { cells };
             let mut list = |cells: Vec<Scalar>| {
                 let column = self.ids.fresh(cells[0].ty());

@@ -11,15 +11,22 @@ pub(super) fn handles(name: &str) -> bool {
 
 /// `name(y, x)` over the rows that pass `filter`.
 pub(super) fn call(name: &str, [y, x]: [Typed; 2], filter: Scalar, ids: &mut ColumnIds) -> Result<Formula> {
-    let (y, x) = (y.number()?.scalar, x.number()?.scalar);
+    let (y, x) = (argument(y)?, argument(x)?);
     let filter = Scalar::all([filter, !y.clone().is_null(), !x.clone().is_null()]);
     let mut pairs = Pairs { filter, aggregates: Vec::new(), ids };
     let scalar = pairs.statistic(name, &y, &x)?;
     let value = match name {
         "regr_count" => Number { scalar, ty: NumberType::BigInt },
-        _ => Number { scalar: scalar.nearest_float(), ty: NumberType::Float },
+        _ => Number { scalar: scalar.nearest_float(), ty: NumberType::FloatWithSignedZero },
     };
     Ok(Formula { aggregates: pairs.aggregates, value: value.into() })
+}
+
+/// PostgreSQL makes floats of the arguments, so two that differ only after their 15th digit may be equal.
+/// A decimal is spared that cost.
+fn argument(value: Typed) -> Result<Scalar> {
+    let number = value.number()?;
+    Ok(if matches!(number.scalar.ty().scale(), Some(1..)) { number.scalar } else { number.float().scalar })
 }
 
 /// The rows in which neither argument is NULL, and the aggregates that have been asked of them.

@@ -154,7 +154,9 @@ fn zero_padded(number: Number, format: &str) -> Result<Scalar> {
     if !(1..=15).contains(&zeros.len()) || zeros.bytes().any(|symbol| symbol != b'0') {
         return Err(SqlError::unsupported(format!("the format '{format}'")));
     }
-    if number.ty == NumberType::Float && number.scalar.ty() != Type::Integer {
+    if number.ty == NumberType::FloatWithSignedZero
+        || number.ty.is_float() && number.scalar.ty() != Type::Integer
+    {
         return Err(SqlError::unsupported("TO_CHAR of a double precision").help("cast it to NUMERIC"));
     }
     let (value, width) = (number.nearest_integer(), zeros.len() as u32);
@@ -225,7 +227,11 @@ fn to_text(value: Typed) -> Result<Scalar> {
             Scalar::Call(Function::Numeric(Numeric::Quotient), operands),
         ) => Ok(Scalar::Call(Function::QuotientText, operands)),
         (Kind::Number(NumberType::Float), scalar) if scalar.ty().scale() == Some(0) => {
-            Ok(scalar.cast(Type::Text))
+            Ok(Scalar::Call(Function::Short, vec![scalar]).cast(Type::Text))
+        }
+        (Kind::Number(NumberType::FloatWithSignedZero), scalar) if scalar.ty().scale() == Some(0) => {
+            Err(SqlError::unsupported("making text of a double precision that may be -0")
+                .help("cast it to BIGINT first"))
         }
         (Kind::Number(ty), scalar) if ty <= NumberType::Numeric && scalar.ty() != Type::Double => {
             Ok(scalar.cast(Type::Text))

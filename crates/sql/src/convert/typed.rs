@@ -34,9 +34,17 @@ pub(super) enum Kind {
         months: i32,
         /// Whether the whole days are known to be counted as days. `'36 hours'` has none.
         is_justified: bool,
+        /// Whether any of it may be counted as days.
+        has_days: bool,
     },
     /// What `AGE` gives. The scalar counts its whole months.
     Age,
+}
+
+impl Kind {
+    pub(super) fn is_float(self) -> bool {
+        matches!(self, Kind::Number(ty) if ty.is_float())
+    }
 }
 
 impl From<Scalar> for Typed {
@@ -54,7 +62,7 @@ impl Typed {
             Kind::Number(NumberType::Integer) => "integer".to_owned(),
             Kind::Number(NumberType::BigInt) => "bigint".to_owned(),
             Kind::Number(NumberType::Numeric | NumberType::VaryingNumeric) => "numeric".to_owned(),
-            Kind::Number(NumberType::Float) => "double precision".to_owned(),
+            Kind::Number(_) => "double precision".to_owned(),
             _ => self.scalar.ty().to_string(),
         }
     }
@@ -85,7 +93,7 @@ impl Typed {
                 return Err(SqlError::unsupported("an interval in the answer").help(help));
             }
             Kind::Timestamp | Kind::Instant => Some(DeclaredType::Timestamp),
-            Kind::Number(NumberType::Float) => Some(DeclaredType::Float),
+            kind if kind.is_float() => Some(DeclaredType::Float),
             Kind::Number(ty) if !ty.is_integer() && self.scalar.ty() == Type::Integer => {
                 Some(DeclaredType::Numeric)
             }
@@ -128,7 +136,7 @@ impl Typed {
             _ => return Ok(self),
         };
         let reader = match (model.kind, ty) {
-            (Kind::Interval { .. }, _) => return dates::parse_interval(text),
+            (Kind::Interval { .. }, _) => return intervals::parse(text),
             (Kind::Instant | Kind::Timestamp, _) => schema::Type::Timestamp,
             (Kind::Padded(_), _) => return Ok(padded::literal(text)),
             (_, Type::Text) => return Ok(self.scalar.into()),
@@ -138,7 +146,12 @@ impl Typed {
         };
         let literal = |value: i128, ty| Scalar::Literal(Constant::Number(value), ty);
         let number = |scalar, own: NumberType| match model.kind {
-            Kind::Number(NumberType::Float) => Number { scalar, ty: own }.float().into(),
+            kind if kind.is_float() => {
+                let is_minus_zero = text.contains('-') && Scalar::as_number(&scalar) == Some(0);
+                let float = Number { scalar, ty: own }.float();
+                Number { ty: if is_minus_zero { NumberType::FloatWithSignedZero } else { float.ty }, ..float }
+                    .into()
+            }
             Kind::Number(ty) => Number { scalar, ty: ty.max(own) }.into(),
             _ => Typed::from(scalar),
         };
@@ -161,6 +174,10 @@ impl Typed {
         })
     }
 
+    pub(super) fn is_timestamp(&self) -> bool {
+        matches!(self.kind, Kind::Timestamp | Kind::Instant)
+    }
+
     /// Whether this is a date or a timestamp.
     pub(super) fn is_time(&self) -> bool {
         self.kind == Kind::Instant || self.scalar.ty() == Type::Date
@@ -171,14 +188,16 @@ impl Typed {
 pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
     let text = Typed::from(Scalar::null(Type::Text));
     // A literal is read as the common type, so it keeps its time of day beside a timestamp.
-    let is_timestamp = |value: &&Typed| matches!(value.kind, Kind::Timestamp | Kind::Instant);
-    let model = values.iter().find(is_timestamp).or_else(|| values.iter().find(|value| !value.is_untyped()));
+    let model = values
+        .iter()
+        .find(|value| value.is_timestamp())
+        .or_else(|| values.iter().find(|value| !value.is_untyped()));
     if model.is_none() && values.iter().all(|value| value.kind == Kind::Null) {
         return Ok((values.into_iter().map(|value| value.scalar).collect(), Kind::Null));
     }
     let model = model.unwrap_or(&text).clone();
     let values: Vec<Typed> = values.into_iter().map(|value| value.like(&model)).collect::<Result<_>>()?;
-    let has_float = values.iter().any(|value| value.kind == Kind::Number(NumberType::Float));
+    let has_float = values.iter().any(|value| value.kind.is_float());
     let as_float = |value: Typed| match value.kind {
         Kind::Number(ty) if has_float => Number { scalar: value.scalar, ty }.float().into(),
         _ => value,
@@ -197,10 +216,11 @@ pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
             (Kind::Padded(_), _) | (_, Kind::Padded(_)) if ty == other => return Err(padded::beside_text()),
             (Kind::Number(ours), Kind::Number(theirs)) => (wider(ty, other), Kind::Number(ours.max(theirs))),
             (
-                Kind::Interval { months, is_justified },
-                Kind::Interval { months: theirs, is_justified: too },
+                Kind::Interval { months, is_justified, has_days },
+                Kind::Interval { months: theirs, is_justified: too, has_days: or_theirs },
             ) if months == theirs => {
-                (wider(ty, other), Kind::Interval { months, is_justified: is_justified && too })
+                let (is_justified, has_days) = (is_justified && too, has_days || or_theirs);
+                (wider(ty, other), Kind::Interval { months, is_justified, has_days })
             }
             _ => {
                 return Err(SqlError::new(format!(
@@ -238,7 +258,7 @@ pub(super) fn compare(how: Comparison, left: Typed, right: Typed) -> Result<Scal
     let in_days = |value: Typed| match value.kind {
         Kind::Interval { months, .. } if months != 0 => {
             let more = Scalar::integer(i128::from(months) * 30).cast(value.scalar.ty());
-            dates::days(value.scalar.arithmetic(Arithmetic::Add, more), false)
+            intervals::days(value.scalar.arithmetic(Arithmetic::Add, more), false)
         }
         _ => value,
     };

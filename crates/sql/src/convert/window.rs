@@ -66,6 +66,15 @@ impl Converter<'_> {
         {
             key = Some(self.expr(&only.expr, input)?).filter(|_| over.order.len() == 1);
         }
+        // PostgreSQL rounds the sum of a large float and a distance.
+        if let Some(key) = key.as_ref().filter(|key| key.kind.is_float() && key.scalar.ty() == Type::Integer)
+        {
+            let unchecked = over.order[0].column;
+            let checked =
+                self.output(&mut input.rel, Scalar::Call(Function::Short, vec![key.scalar.clone()]));
+            let keys = over.order.iter_mut().chain(&mut input.order);
+            keys.filter(|key| key.column == unchecked).for_each(|key| key.column = checked);
+        }
         let frame = frame(&call.window_frame, &over.order, key.as_ref())?;
         if let WindowFunctionDefinition::AggregateUDF(_) = function {
             let formula =

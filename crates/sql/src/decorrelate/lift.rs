@@ -3,16 +3,22 @@
 use super::limit_each;
 use crate::*;
 
+/// The enclosing rows, and those of their columns that a subquery reads.
+pub(super) struct Outer<'a> {
+    pub(super) rows: &'a Rel,
+    pub(super) columns: &'a ColumnSet,
+}
+
 /// A relation that reads none of the columns `outer`, and conditions that pick from it the rows of `rel`.
 /// `None` if some operator is in the way.
-pub(super) fn lift(rel: Rel, outer: &ColumnSet, ids: &mut ColumnIds) -> Option<(Rel, Vec<Scalar>)> {
-    if rel.free_columns().is_disjoint(outer) {
+pub(super) fn lift(rel: Rel, outer: &Outer, ids: &mut ColumnIds) -> Option<(Rel, Vec<Scalar>)> {
+    if rel.free_columns().is_disjoint(outer.columns) {
         return Some((rel, Vec::new()));
     }
     let (node, terms) = match rel {
         Rel::Filter { input, predicate } => {
             let (input, mut terms) = lift(*input, outer, ids)?;
-            let local = divide(predicate, outer, &mut terms);
+            let local = divide(predicate, outer.columns, &mut terms);
             (input.filter(local), terms)
         }
         Rel::Project { input, mut columns } => {
@@ -26,7 +32,7 @@ pub(super) fn lift(rel: Rel, outer: &ColumnSet, ids: &mut ColumnIds) -> Option<(
             let (right, more) = lift(*right, outer, ids)?;
             let mut on = Scalar::all(more.into_iter().chain([on]));
             if kind == JoinKind::Inner {
-                on = divide(on, outer, &mut terms);
+                on = divide(on, outer.columns, &mut terms);
             }
             (left.join(kind, right, on), terms)
         }
@@ -45,8 +51,8 @@ pub(super) fn lift(rel: Rel, outer: &ColumnSet, ids: &mut ColumnIds) -> Option<(
         }
         _ => return None,
     };
-    let node = node.map_scalars(&mut |scalar| localize(scalar, &terms, outer));
-    node.columns_read().is_disjoint(outer).then_some((node, terms))
+    let node = localize(node, &terms, outer);
+    node.columns_read().is_disjoint(outer.columns).then_some((node, terms))
 }
 
 /// Moves the conjuncts that read outer columns to `lifted`, and returns the rest.
@@ -57,11 +63,20 @@ fn divide(condition: Scalar, outer: &ColumnSet, lifted: &mut Vec<Scalar>) -> Sca
 }
 
 /// Replaces outer columns with what `terms` say they equal. Rows for which that is untrue will be dropped.
-fn localize(scalar: Scalar, terms: &[Scalar], outer: &ColumnSet) -> Scalar {
-    scalar.substitute(&|id| {
-        let mut equalities = terms.iter().filter_map(|term| term.as_equality_with(outer));
-        equalities.find(|(_, theirs)| theirs.as_column() == Some(id)).map(|(ours, _)| ours.clone())
-    })
+fn localize(node: Rel, terms: &[Scalar], outer: &Outer) -> Rel {
+    let local = |id: ColumnId| {
+        let mut equalities = terms.iter().filter_map(|term| term.as_equality_with(outer.columns));
+        let ours = equalities.find(|(_, theirs)| theirs.as_column() == Some(id))?.0.clone();
+        if !id.ty().is_number() {
+            return Some((id, ours));
+        }
+        // Equal numbers can have different scales.
+        let scale = convert::fixed_scales(outer.rows).remove(&id)?;
+        let own = ours.as_column().and_then(|own| convert::fixed_scales(&node).remove(&own));
+        Some((id, if own.as_ref() == Some(&scale) { ours } else { convert::with_scale(ours, scale) }))
+    };
+    let locals: Vec<_> = node.columns_read().intersection(outer.columns).copied().filter_map(local).collect();
+    node.map_scalars(&mut |scalar| scalar.inline(&locals))
 }
 
 /// Lifts from the input of an operator that works on groups, adding `keys` until each condition keeps or
@@ -69,7 +84,7 @@ fn localize(scalar: Scalar, terms: &[Scalar], outer: &ColumnSet) -> Scalar {
 fn lift_past_groups(
     input: Rel,
     keys: &mut Vec<ColumnId>,
-    outer: &ColumnSet,
+    outer: &Outer,
     ids: &mut ColumnIds,
 ) -> Option<(Rel, Vec<Scalar>)> {
     let (mut input, mut terms) = lift(input, outer, ids)?;

@@ -8,6 +8,7 @@ mod lift;
 mod nearest;
 
 use crate::*;
+use lift::Outer;
 
 /// `left` joined with `right`, which may read the columns of `left`, and is evaluated for each of its rows.
 pub(crate) fn apply(
@@ -59,15 +60,17 @@ pub(crate) fn apply(
         core => {
             // With its conditions lifted, the subquery would meet rows that no row of `left` asks for.
             let may_lift = !can_fail_for(&core, &outer);
-            let (left, right, link) =
-                if may_lift && let Some((right, terms)) = lift::lift(core.clone(), &outer, ids) {
-                    (left, right, Scalar::all(terms))
-                } else if may_lift && let Some(parts) = nearest::split(&left, &core, &outer, ids) {
-                    parts
-                } else {
-                    let (right, link) = domain::for_each_value(&left, core, &outer, ids)?;
-                    (left, right, link)
-                };
+            let (left, right, link) = if may_lift
+                && let Some((right, terms)) =
+                    lift::lift(core.clone(), &Outer { rows: &left, columns: &outer }, ids)
+            {
+                (left, right, Scalar::all(terms))
+            } else if may_lift && let Some(parts) = nearest::split(&left, &core, &outer, ids) {
+                parts
+            } else {
+                let (right, link) = domain::for_each_value(&left, core, &outer, ids)?;
+                (left, right, link)
+            };
             Ok(join_and_compute(left, kind, right, Scalar::all([link, on]), outputs, ids))
         }
     }

@@ -3,7 +3,7 @@
 //! If the inequality is on the first key of the order, the subquery can be asked in two steps that need
 //! no pairs of rows: what is the best value of that key, and which is the first row with that value?
 
-use super::lift::{key_equalities, lift};
+use super::lift::{Outer, key_equalities, lift};
 use super::{apply, limit_each};
 use crate::*;
 
@@ -17,7 +17,7 @@ pub(super) fn split(
 ) -> Option<(Rel, Rel, Scalar)> {
     let Rel::Sort { input, keys, offset: 0, limit: Some(1) } = subquery else { return None };
     let (first, others) = keys.split_first()?;
-    let (mut rows, mut terms) = lift((**input).clone(), outer, ids)?;
+    let (mut rows, mut terms) = lift((**input).clone(), &Outer { rows: left, columns: outer }, ids)?;
     let mut partition = Vec::new();
     key_equalities(&mut rows, &mut terms, &mut partition, ids);
     let (copy, names) = rows.duplicate(ids);

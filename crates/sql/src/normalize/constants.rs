@@ -74,9 +74,10 @@ fn number(node: &Scalar) -> Option<i128> {
         (Scalar::Cast(_, Type::Boolean), &[value]) => Some((value != 0).into()),
         (Scalar::Cast(from, to), &[value]) => rescale(value, from.ty().scale().unwrap_or(0), to.scale()?),
         // No integer of 15 digits is rounded on its way to a float, or back.
-        (Scalar::Call(Function::Float | Function::Numeric(Numeric::OfFloat), _), &[value]) => {
-            (value.unsigned_abs() < 10_u128.pow(15)).then_some(value)
-        }
+        (
+            Scalar::Call(Function::Float | Function::Numeric(Numeric::OfFloat) | Function::Short, _),
+            &[value],
+        ) => (value.unsigned_abs() < 10_u128.pow(15)).then_some(value),
         (Scalar::Call(Function::Abs, _), &[value]) => value.checked_abs(),
         (Scalar::Call(Function::Floor, of), &[value]) => {
             Some(value.div_euclid(10_i128.checked_pow(of[0].ty().scale()?.into())?))

@@ -198,6 +198,8 @@ pub enum Function {
     },
     /// The integer that a text spells. Any other text is an error.
     ReadInteger,
+    /// An integer as it is. One of more than 15 digits is an error, since as a float it has no plain text or exact sums.
+    Short,
 }
 
 /// An operation of which PostgreSQL rounds the result to a scale that it chooses row by row.
