@@ -106,6 +106,6 @@ macro_rules! files {
 }
 
 files!(
-    front_end, functions, order, types, aggregates, dates, errors, joins, names, numbers, public, rules,
-    sets, subqueries, text, windows
+    corners, front_end, functions, order, types, aggregates, dates, errors, joins, names, numbers, public,
+    rules, sets, subqueries, text, windows
 );
