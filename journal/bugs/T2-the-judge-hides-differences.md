@@ -9,5 +9,3 @@ compared. An answer where PostgreSQL has an error is wrong, unless that error is
 That showed one more bug, W40: an average or a quotient was described as `double precision`, also to clients of the proxy. It is now `numeric` (`Kind::Numeric`).
 
 **Test.** Every test of the judge. With the stricter one, those of `numbers.rs` fail on the old arithmetic.
-
-**Not done.** The generator still knows only the Tidewater schema.

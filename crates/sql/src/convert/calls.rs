@@ -89,6 +89,9 @@ fn choice(function: Function, arguments: Vec<Typed>) -> Result<Typed> {
     if arguments.is_empty() {
         return Err(SqlError::new("expected at least one argument"));
     }
+    if function != Function::Coalesce {
+        arguments.iter().try_for_each(Typed::check_comparable)?;
+    }
     let (choices, kind) = unify(arguments)?;
     Ok(Typed { scalar: Scalar::Call(function, choices), kind })
 }

@@ -1,0 +1,13 @@
+# W101. Intervals were multiplied, divided and averaged exactly
+
+**How it showed.** `EXTRACT(EPOCH FROM AVG(b - a))` of timestamps, and `(b - a) / 7`, were often a microsecond off. `DATE_PART('epoch', b - a)` and `DATE_PART('second', ...)` were off in their last bit.
+
+**Cause.** PostgreSQL keeps an interval's days and microseconds apart, and rounds each in floats. We rounded the whole length, once.
+
+**Fix.** `convert/intervals.rs` takes PostgreSQL's steps. An interval's kind says how its length is divided, and where it cannot, the operation is refused.
+
+**Test.** `judge/tests/behaviour/corners.slt`, against PostgreSQL.
+
+**Cost.** A fraction of an interval costs a few operations on floats; whole days times an integer cost what they did. Refused: scaling, averaging or taking `DATE_PART('epoch', ...)` of an
+interval that has days and perhaps more than 24 hours besides, such as a `SUM` of differences of timestamps (`EXTRACT(EPOCH FROM ...)` of it is exact); `AVG(DISTINCT ...)` of such differences;
+and `(x || ' days')::interval` where `x` has more than six decimals.
