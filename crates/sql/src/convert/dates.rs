@@ -248,7 +248,9 @@ fn float_seconds(unit: &str, value: &Typed, exact: Scalar) -> Result<Scalar> {
     const MILLION: i64 = 1_000_000;
     let (whole, micros) = match value.kind {
         Kind::Interval { .. } if unit == "epoch" => {
-            intervals::parts(value).map(|[days, micros]| (with(days, Multiply, 86_400), micros))?
+            let [days, micros] = intervals::parts(value)?;
+            let zero = || Scalar::integer(0);
+            (days.map_or_else(zero, |days| with(days, Multiply, 86_400)), micros.unwrap_or_else(zero))
         }
         _ if unit == "epoch" => (Scalar::integer(0), value.scalar.clone()),
         _ => {

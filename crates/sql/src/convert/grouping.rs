@@ -59,8 +59,8 @@ impl Converter<'_> {
     }
 
     /// If a key of grouping sets can be computed from other keys, an expression may read either it or them, and the two are
-    /// NULL in different rows. PostgreSQL decides by its own form of each, in which `n::int` may be `n`, and `NOT` has
-    /// moved inward. So such a key is taken only in its own spelling.
+    /// NULL in different rows. PostgreSQL decides by its own form of each, in which `n::int` may be `n`, `NOT` has
+    /// moved inward and `AND`s are merged. So such a key is taken only in its own spelling.
     fn note_derived_keys(
         &mut self,
         keys: &[&Expr],
@@ -85,25 +85,32 @@ impl Converter<'_> {
             if !derived.reads_only(&columns) {
                 continue;
             }
-            match derived {
-                Scalar::Column(_) | Scalar::And(_) | Scalar::Or(_) => return Err(respelled_key()),
-                _ if derived.ty() == Type::Boolean => {
-                    self.derived_keys.extend([!outputs[place].scalar.clone()])
-                }
-                _ => {}
+            if derived.as_column().is_some() {
+                return Err(respelled_key());
+            }
+            if derived.ty() == Type::Boolean {
+                self.derived_keys.insert(!outputs[place].scalar.clone());
             }
             self.derived_keys.insert(derived);
         }
         Ok(())
     }
 
-    /// Whether `value` has one of the `derived_keys` in it.
+    /// Whether `value` has one of the `derived_keys` in it, or joins such a condition with others.
     pub(super) fn respells_key(&self, value: &Scalar) -> bool {
         let mut is_found = false;
         if !self.derived_keys.is_empty() {
-            simplify(value.clone()).walk(&mut |node| is_found |= self.derived_keys.contains(node));
+            simplify(value.clone()).walk(&mut |node| {
+                is_found |= self.derived_keys.contains(node)
+                    || matches!(node, Scalar::And(terms) | Scalar::Or(terms) if terms.iter().any(|it| self.is_derived_condition(it)));
+            });
         }
         is_found
+    }
+
+    /// Whether `value` is the column of a Boolean key that can be computed from other keys.
+    pub(super) fn is_derived_condition(&self, value: &Scalar) -> bool {
+        value.as_column().is_some() && self.derived_keys.contains(&!value.clone())
     }
 
     /// Groups by the `keys` that are `present`. The others come out as NULL.

@@ -11,7 +11,6 @@ use super::*;
 use crate::interval::Interval;
 use Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};
 
-const ZERO: Scalar = Scalar::Literal(Constant::Number(0), Type::Integer);
 const DAY: Scalar = Scalar::Literal(Constant::Number(MICROS_PER_DAY as i128), Type::Integer);
 
 /// An interval of so many days.
@@ -66,14 +65,14 @@ pub(super) fn sum(a: Typed, b: Typed) -> Result<Typed> {
     Ok(Typed { scalar: arithmetic(Add, a.scalar, b.scalar)?, kind })
 }
 
-/// The days and the microseconds that PostgreSQL keeps.
-pub(super) fn parts(interval: &Typed) -> Result<[Scalar; 2]> {
+/// The days and the microseconds that PostgreSQL keeps, but for a part that is always zero.
+pub(super) fn parts(interval: &Typed) -> Result<[Option<Scalar>; 2]> {
     let micros = in_micros(interval.scalar.clone());
     match interval.kind {
-        _ if is_whole_days(interval) => Ok([interval.scalar.clone(), ZERO]),
-        _ if !has_days(interval) => Ok([ZERO, micros]),
+        _ if is_whole_days(interval) => Ok([Some(interval.scalar.clone()), None]),
+        _ if !has_days(interval) => Ok([None, Some(micros)]),
         Kind::Interval { is_justified: true, .. } => {
-            Ok([micros.clone().arithmetic(Divide, DAY), micros.arithmetic(Remainder, DAY)])
+            Ok([micros.clone().arithmetic(Divide, DAY), micros.arithmetic(Remainder, DAY)].map(Some))
         }
         _ => Err(SqlError::unsupported(
             "this arithmetic on an interval of days and perhaps more than 24 hours",
@@ -99,56 +98,56 @@ pub(super) fn scaled(interval: Typed, operator: Arithmetic, factor: Number) -> R
     let scalar = if is_justified && is_whole_multiple {
         interval.scalar.arithmetic(Multiply, factor.scalar)
     } else {
-        scaled_parts(parts(&interval)?, operator, factor)?
+        let scale = |part| float(part).arithmetic(operator, factor.clone());
+        let [days, micros] = parts(&interval)?.map(|part| part.map(scale).transpose());
+        length(days?, micros?)?
     };
     Ok(Typed { scalar, kind })
 }
 
 /// `AVG`, which divides the sum of the days and that of the microseconds.
 pub(super) fn mean(interval: &Typed, distinct: bool, filter: Scalar, ids: &mut ColumnIds) -> Result<Formula> {
-    let (parts, mut aggregates) = (parts(interval)?, Vec::new());
-    if distinct && !parts.contains(&ZERO) {
+    use AggregateFunction::{Avg, Count, Sum};
+    let ([days, micros], mut aggregates) = (parts(interval)?, Vec::new());
+    if distinct && days.is_some() && micros.is_some() {
         return Err(SqlError::unsupported("AVG of DISTINCT intervals that have both days and hours"));
     }
-    let mut aggregate = |function, argument| {
-        let id = ids.fresh(Type::Integer);
-        aggregates.push((id, Aggregate { function, argument, distinct, filter: filter.clone() }));
+    let mut of = |function, argument| {
+        let aggregate = Aggregate { function, argument, distinct, filter: filter.clone() };
+        let id = ids.fresh(aggregate.ty());
+        aggregates.push((id, aggregate));
         Scalar::from(id)
     };
-    let count = aggregate(AggregateFunction::Count, interval.scalar.clone());
-    let count = Number {
-        scalar: Scalar::Call(Function::Greatest, vec![count, Scalar::integer(1)]),
-        ty: NumberType::BigInt,
-    };
-    let has_any = parts != [ZERO, ZERO];
-    let sums = parts
-        .map(|part| if part == ZERO && has_any { part } else { aggregate(AggregateFunction::Sum, part) });
-    let kind =
-        Kind::Interval { months: 0, is_justified: is_whole_days(interval), has_days: has_days(interval) };
-    Ok(Formula { aggregates, value: Typed { scalar: scaled_parts(sums, Divide, count)?, kind } })
+    // A sum of days is a float as it is, and one of microseconds need not be.
+    let days = days.map(|days| Number { scalar: of(Avg, days).nearest_float(), ty: NumberType::Float });
+    let micros = micros.map(|micros| {
+        let count = Scalar::Call(Function::Greatest, vec![of(Count, micros.clone()), Scalar::integer(1)]);
+        float(of(Sum, micros)).arithmetic(Divide, float(count))
+    });
+    let kind = Kind::Interval { months: 0, is_justified: is_whole_days(interval), has_days: has_days(interval) };
+    Ok(Formula { aggregates, value: Typed { scalar: length(days, micros.transpose()?)?, kind } })
 }
 
-/// The length that `interval_mul` or `interval_div` of PostgreSQL 15 gives, step by step.
-fn scaled_parts([days, micros]: [Scalar; 2], operator: Arithmetic, factor: Number) -> Result<Scalar> {
-    let float = |scalar| Number { scalar, ty: NumberType::BigInt }.float();
-    let (million, factor) = (float(Scalar::integer(1_000_000)), factor.float());
-    let time = float(micros.clone()).arithmetic(operator, factor.clone())?;
-    if days == ZERO {
-        return Ok(in_days(time.nearest_integer()));
-    }
-    let days = float(days).arithmetic(operator, factor)?;
+fn float(integer: Scalar) -> Number {
+    Number { scalar: integer, ty: NumberType::BigInt }.float()
+}
+
+/// What `interval_mul` and `interval_div` of PostgreSQL 15 make of the scaled [`parts`], step by step.
+fn length(days: Option<Number>, micros: Option<Number>) -> Result<Scalar> {
+    let Some(days) = days else {
+        return Ok(in_days(micros.expect("an interval has a part").nearest_integer()));
+    };
+    let million = float(Scalar::integer(1_000_000));
     let whole = truncate(days.scalar.clone())?;
     // The rest of a float is a float.
     let rest = Number { scalar: arithmetic(Subtract, days.scalar, whole.clone())?, ty: NumberType::Float };
     let seconds = rest.arithmetic(Multiply, float(Scalar::integer(86_400)))?;
     let rest = seconds.arithmetic(Multiply, million.clone())?.nearest_integer();
     let whole = whole.arithmetic(Multiply, DAY);
-    if micros == ZERO {
-        return Ok(in_days(whole.arithmetic(Add, rest)));
-    }
+    let Some(micros) = micros else { return Ok(in_days(whole.arithmetic(Add, rest))) };
     // What has been rounded to a whole day counts as one. The remainder goes to seconds and back.
     let within_day = rest.clone().arithmetic(Remainder, DAY);
     let whole = whole.arithmetic(Add, rest.arithmetic(Subtract, within_day.clone()));
     let rest = float(within_day).arithmetic(Divide, million.clone())?.arithmetic(Multiply, million)?;
-    Ok(in_days(whole.arithmetic(Add, time.arithmetic(Add, rest)?.nearest_integer())))
+    Ok(in_days(whole.arithmetic(Add, micros.arithmetic(Add, rest)?.nearest_integer())))
 }

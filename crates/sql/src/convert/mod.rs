@@ -86,7 +86,8 @@ struct Converter<'a> {
     guards: Vec<Scalar>,
     /// The values of each public column of text.
     texts: BTreeMap<ColumnId, BTreeSet<Constant>>,
-    /// The keys of grouping sets that can be computed from other keys, in terms of those.
+    /// The keys of grouping sets that can be computed from other keys, in terms of those; and the negation of each
+    /// that is a Boolean.
     derived_keys: BTreeSet<Scalar>,
     /// The CTEs that are too large to copy, and those of them that have been converted.
     shared_plans: BTreeMap<u64, std::sync::Arc<LogicalPlan>>,
@@ -295,6 +296,9 @@ impl Converter<'_> {
             expr::conjuncts(predicate).into_iter().partition(|x| expr::has_subquery(x));
         for term in plain.into_iter().chain(nested) {
             let term = self.condition(term, &mut input)?;
+            if self.is_derived_condition(&term) {
+                return Err(grouping::respelled_key());
+            }
             input.rel = input.rel.filter(term);
         }
         Ok(input)
