@@ -124,7 +124,8 @@ pub(super) fn mean(interval: &Typed, distinct: bool, filter: Scalar, ids: &mut C
         let count = Scalar::Call(Function::Greatest, vec![of(Count, micros.clone()), Scalar::integer(1)]);
         float(of(Sum, micros)).arithmetic(Divide, float(count))
     });
-    let kind = Kind::Interval { months: 0, is_justified: is_whole_days(interval), has_days: has_days(interval) };
+    let kind =
+        Kind::Interval { months: 0, is_justified: is_whole_days(interval), has_days: has_days(interval) };
     Ok(Formula { aggregates, value: Typed { scalar: length(days, micros.transpose()?)?, kind } })
 }
 
