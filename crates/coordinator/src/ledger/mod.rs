@@ -13,6 +13,7 @@
 //! and what `custody` shows that no entry can come to list. `schemas` knows how each batch and snapshot is encoded, and which schema the next snapshot may have.
 
 pub(crate) mod check;
+mod clock;
 mod collect;
 mod custody;
 mod empty_entry;
@@ -27,6 +28,7 @@ mod remerge;
 mod repair;
 pub mod resolve;
 mod retained;
+mod retirements;
 mod room;
 mod running;
 mod schemas;
@@ -92,6 +94,7 @@ pub struct Ledger {
     log: Log,
     pins: Pins,
     retained: Retained,
+    retirements: retirements::Retirements,
     intake: Intake,
     checks: Running<check::BitShares>,
     verdicts: Running<()>,
@@ -111,6 +114,8 @@ pub struct Ledger {
     /// Whether the store has just refused a write, while uploads wait.
     refuses_writes: watch::Sender<bool>,
     remerges: remerge::Remerges,
+    /// The number for which this party last began to merge anew, and when.
+    last_remerge: parking_lot::Mutex<Option<(u64, tokio::time::Instant)>>,
     repairing: repair::Repairing,
     /// Bounds the memory of objects on their way to a peer.
     lending: Semaphore,
@@ -118,6 +123,8 @@ pub struct Ledger {
     lent: parking_lot::Mutex<[u64; PARTIES]>,
     damage_found: Notify,
     log_scrub_due: Notify,
+    #[cfg(test)]
+    clock_error_s: std::sync::atomic::AtomicI64,
 }
 
 impl Ledger {
@@ -133,6 +140,7 @@ impl Ledger {
             log: log.with_page_entries(parts.timers.log_page_entries),
             pins: Pins::default(),
             retained: Retained::open(parts.term.clone(), store).await?,
+            retirements: retirements::Retirements::open(parts.term.clone(), store).await?,
             intake: Intake::open(parts.term.clone(), seconds(parts.timers.abandon_s)).await?,
             checks: Running::default(),
             verdicts: Running::default(),
@@ -147,11 +155,14 @@ impl Ledger {
             restored: watch::Sender::new(false),
             refuses_writes: watch::Sender::new(false),
             remerges: remerge::Remerges::default(),
+            last_remerge: Default::default(),
             repairing: repair::Repairing::default(),
             lending: Semaphore::new(repair::OBJECTS_AT_ONCE),
             lent: Default::default(),
             damage_found: Notify::new(),
             log_scrub_due: Notify::new(),
+            #[cfg(test)]
+            clock_error_s: 0.into(),
             parts,
         }))
     }
