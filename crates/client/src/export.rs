@@ -18,7 +18,8 @@ const DECIMAL_DIGITS: u8 = 38;
 /// NULL is an empty field and the empty string a quoted one, a difference that CSV libraries do not make.
 pub fn csv(Rows { columns, rows, .. }: &Rows) -> String {
     let quote = |text: &str| {
-        let is_plain = !text.is_empty() && !text.contains([',', '"', '\n', '\r']);
+        // To PostgreSQL's COPY, a line of `\.` is the end of the rows.
+        let is_plain = !["", "\\."].contains(&text) && !text.contains([',', '"', '\n', '\r']);
         if is_plain { text.to_owned() } else { format!("\"{}\"", text.replace('"', "\"\"")) }
     };
     let field = |datum: &Datum| if let Datum::Text(text) = datum { quote(text) } else { datum.to_string() };
@@ -136,6 +137,13 @@ mod tests {
     #[test]
     fn csv_tells_null_from_the_empty_string() {
         assert_eq!(csv(&sample()), "\"a, b\",total,day\n\"\",-1.50,1970-01-02\n\"say \"\"no\"\"\",,\n");
+    }
+
+    #[test]
+    fn no_row_of_a_csv_passes_for_the_end_of_the_rows() {
+        let columns = vec![Heading { name: "x".into(), kind: Kind::Text }];
+        let rows = Rows { columns, rows: vec![vec![Datum::Text("\\.".into())]], suppression: None };
+        assert_eq!(csv(&rows), "x\n\"\\.\"\n");
     }
 
     #[test]

@@ -50,11 +50,12 @@ function cautions(steps, strata, minCell) {
   ].filter(Boolean);
 }
 
-export function cohortCards(answer, labels, minCell) {
+export function cohortCards(answer, labels, minCell, definitions) {
   const rowsOf = (step) => answer.rows.filter((row) => row[0] !== null && Number(row[0]) === step);
   const steps = labels.map((label, step) => ({ label, patients: countIn(rowsOf(step)[0]) }));
   // A band's label begins with its number only so that the rows sort.
-  const strata = rowsOf(labels.length).map((row) => row.slice(2).map((value) => value && value.replace(/^\d: /, "")));
+  const label = (value, at) => (value && definitions[at]?.cuts?.length > 0 ? value.replace(/^\d: /, "") : value);
+  const strata = rowsOf(labels.length).map((row) => row.slice(2).map(label));
   const rows = steps.map((step, index) => stepRow(step, index, steps));
   const figure = h("figure", {}, canvas("Attrition", steps.length * ROW - 8, rows));
   const notes = cautions(steps, strata, minCell);

@@ -131,7 +131,7 @@ export function cohortTab(network, snapshot, openInEditor) {
     return { elements: h("p.empty.alone", {}, "A cohort needs a table that is indexed by patient and date. This schema has none.") };
   }
   const [builder, sql] = [h("div.builder"), h("pre.code")];
-  const cards = (answer, order) => cohortCards(answer, order.steps, network.minCell);
+  const cards = (answer, order) => cohortCards(answer, order.steps, network.minCell, order.cohort.strata);
   const placeholder = h("p.empty", {}, "Define a cohort on the left, and run it to see how many patients each step leaves.");
   const runner = createRunner({ snapshot, cards, placeholder });
   let cohort;

@@ -44,7 +44,8 @@ export function remover(form, label, list, item) {
 /** A whole number at `owner[field]`. An empty field is `null`. */
 export function numberField(form, label, owner, field, { min = -32767, max = 32767, placeholder = "any" } = {}) {
   const oninput = ({ target }) => {
-    owner[field] = target.value === "" ? null : Number(target.value);
+    // A browser gives no value for "3-" either, and that must be refused rather than mean "any".
+    owner[field] = target.validity.badInput ? "no number" : target.value === "" ? null : Number(target.value);
     form.changed();
   };
   return h("input.short", { type: "number", "aria-label": label, value: owner[field], min, max, placeholder, oninput });

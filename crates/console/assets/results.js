@@ -30,9 +30,10 @@ export function tableCard(answer) {
 }
 
 /** A chart of one numeric column by another column, and perhaps by a third. `null` if there is none to draw. */
-export function chartCard(title, { columns, rows }) {
+export function chartCard(title, { columns, rows, count: allRows = rows.length }) {
   const numeric = columns.map((_, at) => at).filter((at) => columns[at].kind === "number");
   if (columns.length < 2 || numeric.length === 0 || rows.length === 0) return null;
+  if (allRows > rows.length) return card(title, null, h("p.empty", {}, "There are too many rows for a chart."));
   const y = numeric.at(-1);
   const others = columns.map((_, at) => at).filter((at) => at !== y);
   const distinct = (of) => new Set(rows.map((row) => JSON.stringify(of.map((at) => row[at])))).size;

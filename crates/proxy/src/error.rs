@@ -12,6 +12,7 @@ pub const CONNECTION_FAILURE: &str = "08006";
 pub const NOT_SUPPORTED: &str = "0A000";
 pub const DATA_EXCEPTION: &str = "22000";
 pub const READ_ONLY: &str = "25006";
+pub const FAILED_TRANSACTION: &str = "25P02";
 pub const LOGIN_REFUSED: &str = "28000";
 pub const DEPENDENT_OBJECTS: &str = "2BP01";
 /// The class "syntax error or access rule violation".
@@ -59,6 +60,10 @@ impl Error {
         let span = span.and_then(own).filter(|span| text.get(span.clone()).is_some());
         let position = span.as_ref().map(|span| text[..span.start].chars().count() + 1);
         Error { code, message, hint: help, span, position }
+    }
+
+    pub(crate) fn with_hint(self, hint: impl Display) -> Error {
+        Error { hint: Some(hint.to_string()), ..self }
     }
 
     /// The same, for one who is shown another text.

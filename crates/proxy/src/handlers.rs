@@ -18,11 +18,12 @@ use pgwire::api::results::{
 use pgwire::api::stmt::{QueryParser, StoredStatement};
 use pgwire::api::store::PortalStore;
 use pgwire::api::{
-    ClientInfo, ClientPortalStore, ConnectionManager, ErrorHandler, PgWireConnectionState,
+    ClientInfo, ClientPortalStore, ConnectionManager, DEFAULT_NAME, ErrorHandler, PgWireConnectionState,
     PgWireServerHandlers, Type,
 };
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
-use pgwire::messages::extendedquery::Execute;
+use pgwire::messages::extendedquery::{self, Execute};
+use pgwire::messages::response::{ReadyForQuery, TransactionStatus};
 use pgwire::messages::{PgWireBackendMessage as Message, PgWireFrontendMessage};
 use trefoil_client::query::Progress;
 use trefoil_operators::{Heading, Rows};
@@ -30,8 +31,9 @@ use trefoil_operators::{Heading, Rows};
 use crate::catalog::SERVER_VERSION;
 use crate::error::{BAD_QUERY, DATA_EXCEPTION, Error, LOGIN_REFUSED};
 use crate::session::{Outcome, Session};
-use crate::text::Text;
-use crate::values;
+use crate::text::{Literal, Text};
+use crate::transaction::Status;
+use crate::{untyped, values};
 
 const NOTICE_EVERY: Duration = Duration::from_secs(5);
 /// `pgwire` reserves room for all the rows that a client allows. A larger limit is beyond any answer's size.
@@ -119,13 +121,14 @@ impl<L: StartupHandler> StartupHandler for Startup<L> {
     }
 }
 
-/// Hears of every error but those of simple queries.
+/// Hears of every error but those that a simple query gives as its responses.
 struct Errors(Arc<Session>);
 
 impl ErrorHandler for Errors {
     fn on_error<C: ClientInfo>(&self, client: &C, error: &mut PgWireError) {
-        // With nothing to undo at once, it cannot fail.
-        _ = self.0.fail(None);
+        if let Err(worse) = self.0.fail() {
+            *error = worse.into();
+        }
         FatalDuringLogin.on_error(client, error);
     }
 }
@@ -168,7 +171,7 @@ async fn respond(
     described: Option<&Vec<Heading>>,
 ) -> Result<Response, Error> {
     let (report, progress) = tokio::sync::watch::channel(Progress::default());
-    let mut running = std::pin::pin!(session.execute(sql, move |now| _ = report.send(now)));
+    let mut running = std::pin::pin!(session.run(sql, move |now| _ = report.send(now)));
     let outcome = loop {
         if let Ok(outcome) = tokio::time::timeout(NOTICE_EVERY, &mut running).await {
             break outcome?;
@@ -198,28 +201,33 @@ async fn respond(
     })
 }
 
+/// Ends what the client sent together. `pgwire` would not know by itself that a savepoint has ended a failure.
+fn sync(session: &Session, client: &mut impl ClientInfo) {
+    client.set_transaction_status(match session.sync() {
+        Status::Implicit => TransactionStatus::Idle,
+        Status::Begun => TransactionStatus::Transaction,
+        Status::Failed => TransactionStatus::Error,
+    });
+}
+
 #[async_trait]
 impl SimpleQueryHandler for Session {
     async fn do_query<C>(&self, client: &mut C, query: &str) -> PgWireResult<Vec<Response>>
     where
-        C: Sink<Message> + Unpin + Send,
+        C: ClientInfo + Sink<Message> + Unpin + Send,
     {
-        let (mut responses, mut start) = (Vec::new(), self.point());
+        let mut responses = Vec::new();
         for statement in text_of(query)?.statements().collect::<Vec<_>>() {
             match respond(self, client, statement, &Format::UnifiedText, None).await {
-                Ok(response) => {
-                    if matches!(response, Response::TransactionEnd(_)) {
-                        start = self.point();
-                    }
-                    responses.push(response);
-                }
+                Ok(response) => responses.push(response),
                 Err(error) => {
-                    self.fail(Some(start))?;
+                    self.fail()?;
                     responses.push(Response::Error(error.into_info()));
                     break;
                 }
             }
         }
+        sync(self, client);
         Ok(if responses.is_empty() { vec![Response::EmptyQuery] } else { responses })
     }
 }
@@ -258,16 +266,22 @@ impl Prepared {
     }
 
     fn bound<'a>(&self, value: impl Fn(usize) -> (FieldFormat, Option<&'a [u8]>)) -> Result<String, Error> {
+        Text::new(&self.sql)?.bound(&self.literals(value)?, None)
+    }
+
+    fn literals<'a>(
+        &self,
+        value: impl Fn(usize) -> (FieldFormat, Option<&'a [u8]>),
+    ) -> Result<Vec<Literal>, Error> {
         let literal = |(index, ty): (usize, &Option<Type>)| {
             let (format, bytes) = value(index);
             values::literal(ty.as_ref(), format, bytes)
         };
-        Text::new(&self.sql)?
-            .bound(&self.types.iter().enumerate().map(literal).collect::<Result<Vec<_>, _>>()?)
+        self.types.iter().enumerate().map(literal).collect()
     }
 }
 
-fn bound(portal: &Portal<Prepared>) -> Result<String, Error> {
+fn literals(portal: &Portal<Prepared>) -> Result<Vec<Literal>, Error> {
     let (prepared, given) = (&portal.statement.statement, portal.parameters.len());
     if given < prepared.types.len() {
         return Err(Error::new(
@@ -275,7 +289,7 @@ fn bound(portal: &Portal<Prepared>) -> Result<String, Error> {
             format!("{given} parameters were given, not {}", prepared.types.len()),
         ));
     }
-    prepared.bound(|index| {
+    prepared.literals(|index| {
         (values::format_of(&portal.parameter_format, index), portal.parameters[index].as_deref())
     })
 }
@@ -329,6 +343,17 @@ impl ExtendedQueryHandler for Extended {
         self._on_execute(client, message).await
     }
 
+    async fn on_sync<C>(&self, client: &mut C, _: extendedquery::Sync) -> PgWireResult<()>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<Message> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore<Statement = Prepared>,
+        PgWireError: From<C::Error>,
+    {
+        sync(&self.0, client);
+        client.portal_store().rm_portal(DEFAULT_NAME);
+        Ok(client.send(Message::ReadyForQuery(ReadyForQuery::new(client.transaction_status()))).await?)
+    }
+
     async fn do_describe_statement<C>(
         &self,
         _: &mut C,
@@ -354,7 +379,9 @@ impl ExtendedQueryHandler for Extended {
     where
         C: Send,
     {
-        let columns = portal.statement.statement.describe(&self.0, &bound(portal)?).await?;
+        let prepared = &portal.statement.statement;
+        let sql = Text::new(&prepared.sql)?.bound(&literals(portal)?, None)?;
+        let columns = prepared.describe(&self.0, &sql).await?;
         Ok(DescribePortalResponse::new(values::fields(&columns, &portal.result_column_format)))
     }
 
@@ -362,8 +389,11 @@ impl ExtendedQueryHandler for Extended {
     where
         C: Sink<Message> + Unpin + Send,
     {
-        let described = portal.statement.statement.described.get();
-        respond(&self.0, client, &bound(portal)?, &portal.result_column_format, described)
+        let prepared = &portal.statement.statement;
+        let (text, literals) = (Text::new(&prepared.sql)?, literals(portal)?);
+        untyped::check(&self.0, &text, &literals).await?;
+        let sql = text.bound(&literals, None)?;
+        respond(&self.0, client, &sql, &portal.result_column_format, prepared.described.get())
             .await
             .map_err(PgWireError::from)
     }

@@ -12,6 +12,7 @@ mod session;
 mod settings;
 mod text;
 mod transaction;
+mod untyped;
 mod values;
 mod views;
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::task::block_in_place;
 use trefoil_client::explain;
 use trefoil_client::notes::Notes;
 use trefoil_client::query::{self, Progress};
@@ -15,10 +16,10 @@ use trefoil_schema::{Datum, Schema};
 use trefoil_wire::{Endpoint, Profile};
 
 use crate::catalog::{self, CatalogQuery};
-use crate::error::{Error, NOT_SUPPORTED, READ_ONLY};
+use crate::error::{Error, FAILED_TRANSACTION, NOT_SUPPORTED, READ_ONLY};
 use crate::settings::{Settings, check_transaction};
 use crate::text::Text;
-use crate::transaction::Transaction;
+use crate::transaction::{Status, Transaction};
 use crate::views::{self, View, Views};
 
 /// How long the parties are waited for, where the schema from the proxy's start would do.
@@ -47,7 +48,7 @@ pub enum Outcome {
 }
 
 /// What can be gone back to: the settings, and the number of changes of views.
-pub(crate) type Point = (Settings, usize);
+type Point = (Settings, usize);
 
 /// One connection.
 pub struct Session {
@@ -95,9 +96,29 @@ impl Session {
         }
     }
 
-    /// Runs one statement. Dropping the future cancels it on the cluster.
+    /// Runs a statement that was sent by itself. Dropping the future cancels it on the cluster.
     pub async fn execute(&self, statement: &str, progress: impl FnMut(Progress)) -> Result<Outcome, Error> {
+        let outcome = self.run(statement, progress).await;
+        if outcome.is_err() {
+            self.fail()?;
+        }
+        self.sync();
+        outcome
+    }
+
+    /// Runs one of the statements that end with the next [`Session::sync`] or [`Session::fail`].
+    pub(crate) async fn run(
+        &self,
+        statement: &str,
+        progress: impl FnMut(Progress),
+    ) -> Result<Outcome, Error> {
         let text = Text::new(statement)?;
+        let ends = ["commit", "end", "rollback", "abort"].contains(&text.word(0).as_str());
+        if self.transaction.lock().status() == Status::Failed && !ends {
+            let why = "current transaction is aborted, commands ignored until end of transaction block";
+            return Err(Error::new(FAILED_TRANSACTION, why));
+        }
+        self.transaction.lock().enter(self.point());
         Ok(match (text.word(0).as_str(), text.word(1).as_str()) {
             ("" | "select" | "with" | "values", _) => Outcome::Rows(self.select(&text, progress).await?),
             ("explain", _) => Outcome::Rows(self.explain(&Text::new(text.from(1))?).await?),
@@ -108,11 +129,13 @@ impl Session {
             }
             ("deallocate", _) => Outcome::Done("DEALLOCATE"),
             ("create", _) => {
-                self.views.create(&text, &*self.likely_schema().await)?;
+                let schema = self.likely_schema().await;
+                block_in_place(|| self.views.create(&text, &schema))?;
                 Outcome::Done("CREATE VIEW")
             }
             ("drop", "view") => {
-                self.views.drop(&text, &*self.likely_schema().await)?;
+                let schema = self.likely_schema().await;
+                block_in_place(|| self.views.drop(&text, &schema))?;
                 Outcome::Done("DROP VIEW")
             }
             ("insert" | "update" | "delete" | "copy" | "truncate" | "alter" | "drop", _) => {
@@ -127,20 +150,28 @@ impl Session {
         })
     }
 
-    pub(crate) fn point(&self) -> Point {
+    fn point(&self) -> Point {
         (self.settings.lock().clone(), self.views.changes_made())
     }
 
     fn go_back(&self, (settings, changes): Point) -> Result<(), Error> {
         *self.settings.lock() = settings;
-        self.views.undo_since(changes)
+        block_in_place(|| self.views.undo_since(changes))
     }
 
-    /// A statement has failed. As in PostgreSQL, its transaction can then only be rolled back. Outside one, the
-    /// statements that came in the same message, since `start`, are undone at once.
-    pub(crate) fn fail(&self, start: Option<Point>) -> Result<(), Error> {
-        let is_inside = self.transaction.lock().fail();
-        start.filter(|_| !is_inside).map_or(Ok(()), |start| self.go_back(start))
+    /// A statement has failed. An implicit transaction is undone at once, and another can only be rolled back.
+    pub(crate) fn fail(&self) -> Result<(), Error> {
+        let start = self.transaction.lock().fail();
+        start.map_or(Ok(()), |start| self.go_back(start))
+    }
+
+    /// The statements that were sent together have ended, and so has an implicit transaction.
+    pub(crate) fn sync(&self) -> Status {
+        let mut transaction = self.transaction.lock();
+        if transaction.status() == Status::Implicit {
+            transaction.end();
+        }
+        transaction.status()
     }
 
     /// No row is ever written, so all that a transaction can undo is settings and changes of views.
@@ -150,7 +181,7 @@ impl Session {
         let (now, go_back) = (self.point(), |point| self.go_back(point));
         match words[0].as_str() {
             "begin" | "start" => {
-                check_transaction(text).map(|()| transaction.begin(now)).map(|()| Outcome::Began)
+                check_transaction(text).map(|()| transaction.begin()).map(|()| Outcome::Began)
             }
             "savepoint" => transaction.save(last, now).map(|()| Outcome::Done("SAVEPOINT")),
             "release" => transaction.release(&last).map(|()| Outcome::Done("RELEASE")),
@@ -160,7 +191,7 @@ impl Session {
             _ if has("prepared") || has("chain") && !has("no") => {
                 Err(Error::new(NOT_SUPPORTED, "write a plain COMMIT or ROLLBACK"))
             }
-            "commit" | "end" if !transaction.has_failed() => {
+            "commit" | "end" if transaction.status() != Status::Failed => {
                 transaction.end();
                 Ok(Outcome::Ended("COMMIT"))
             }
@@ -190,7 +221,8 @@ impl Session {
     async fn ask_catalog(&self, text: &Text<'_>) -> Result<Option<Rows>, Error> {
         let Some(question) = CatalogQuery::of(text) else { return Ok(None) };
         let (schema, views) = (self.likely_schema().await, self.views()?);
-        tokio::task::spawn_blocking(move || catalog::answer(&question, &schema, &views))
+        let settings = self.settings.lock().clone();
+        tokio::task::spawn_blocking(move || catalog::answer(&question, &schema, &views, &settings))
             .await
             .unwrap_or_else(|error| Err(Error::new(NOT_SUPPORTED, error)))
     }

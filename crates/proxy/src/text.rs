@@ -9,18 +9,31 @@ use sqlparser::tokenizer::{Location, Token, Tokenizer};
 
 use crate::error::{BAD_QUERY, Error};
 
+/// What may come between a table and a parenthesis, and is no alias.
+const AFTER_TABLE: [Keyword; 11] = {
+    use Keyword::*;
+    [AND, EXCEPT, HAVING, INTERSECT, JOIN, LIMIT, ON, OR, UNION, USING, WHERE]
+};
+
 /// A parameter's value, as SQL.
 pub(crate) struct Literal {
-    pub constant: String,
+    /// `None` is NULL.
+    pub value: Option<String>,
     /// The type that it is cast to, if one was declared.
     pub ty: Option<String>,
+}
+
+impl Literal {
+    fn constant(&self) -> String {
+        self.value.as_ref().map_or("NULL".to_owned(), |value| format!("'{}'", value.replace('\'', "''")))
+    }
 }
 
 impl fmt::Display for Literal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.ty {
-            Some(ty) => write!(f, "CAST({} AS {ty})", self.constant),
-            None => f.write_str(&self.constant),
+            Some(ty) => write!(f, "CAST({} AS {ty})", self.constant()),
+            None => f.write_str(&self.constant()),
         }
     }
 }
@@ -102,13 +115,41 @@ impl<'a> Text<'a> {
         Some(items.map(item).collect::<Option<Vec<_>>>()?.join(", "))
     }
 
-    /// Whether its meaning depends on which columns a table has, and in what order: by `*` or `NATURAL`.
-    pub(crate) fn takes_all_columns(&self) -> bool {
+    /// Whether its meaning may depend on which columns `table` has, and in what order: by `*`, `NATURAL`, `TABLE`, or
+    /// an alias that names the columns by their places.
+    pub(crate) fn takes_all_columns(&self, table: &str) -> bool {
         let is_wildcard = |at: usize| {
             self.tokens[at].0 == Token::Mul
-                && (self.word(at + 1) == "from" || matches!(self.tokens.get(at + 1), Some((Token::Comma, _))))
+                && (self.word(at + 1) == "from"
+                    || self.token(at + 1) == Some(&Token::Comma)
+                    || at > 0 && self.tokens[at - 1].0 == Token::Period)
         };
-        (0..self.tokens.len()).any(|at| is_wildcard(at) || self.word(at) == "natural")
+        // A join in parentheses may have such an alias too.
+        let renames = |at: usize| {
+            let alias = at + 1 + usize::from(self.is_any_of(at + 1, &[Keyword::AS]));
+            (self.word(at) == table || self.tokens[at].0 == Token::RParen && self.closes_join(at))
+                && !self.word(alias).is_empty()
+                && !self.is_any_of(alias, &AFTER_TABLE)
+                && self.token(alias + 1) == Some(&Token::LParen)
+        };
+        (0..self.tokens.len()).any(|at| {
+            is_wildcard(at) || renames(at) || self.is_any_of(at, &[Keyword::NATURAL, Keyword::TABLE])
+        })
+    }
+
+    /// Whether the parentheses that end at token number `at` hold a join, and no query.
+    fn closes_join(&self, at: usize) -> bool {
+        let (mut depth, mut has_join) = (0, false);
+        for inner in (0..at).rev() {
+            match self.tokens[inner].0 {
+                Token::RParen => depth += 1,
+                Token::LParen if depth == 0 => break,
+                Token::LParen => depth -= 1,
+                _ if depth == 0 && self.is_any_of(inner, &[Keyword::SELECT]) => return false,
+                _ => has_join |= self.is_any_of(inner, &[Keyword::JOIN]),
+            }
+        }
+        has_join
     }
 
     /// The highest `n` of any `$n`.
@@ -116,8 +157,50 @@ impl<'a> Text<'a> {
         self.placeholders().map(|(number, _)| number).max().unwrap_or(0)
     }
 
-    /// The text with each `$n` replaced by `literals[n - 1]`.
-    pub(crate) fn bound(&self, literals: &[Literal]) -> Result<String, Error> {
+    /// The numbers of the tokens that are `$number`.
+    pub(crate) fn places_of(&self, number: usize) -> Vec<usize> {
+        self.placeholders().filter(|(other, _)| *other == number).map(|(_, at)| at).collect()
+    }
+
+    /// Whether `::` and the same type follow each of these tokens.
+    pub(crate) fn have_one_cast(&self, places: &[usize]) -> bool {
+        let is_alike = |at: usize| self.word(at + 2) == self.word(places[0] + 2);
+        places.iter().all(|&at| self.token(at + 1) == Some(&Token::DoubleColon) && is_alike(at))
+    }
+
+    /// Whether token number `at`, with any cast after it, is one whole side of a comparison or a test, or a count of rows.
+    pub(crate) fn is_only_compared(&self, at: usize) -> bool {
+        use Keyword::*;
+        let compares = |at: usize| {
+            use Token::{Eq, Gt, GtEq, Lt, LtEq, Neq};
+            matches!(self.token(at), Some(Eq | Neq | Lt | LtEq | Gt | GtEq))
+                || self.is_any_of(at, &[BETWEEN, IS])
+        };
+        let is_cast = self.token(at + 1) == Some(&Token::DoubleColon);
+        let (before, after) = (at.saturating_sub(1), if is_cast { at + 3 } else { at + 1 });
+        let opens = self.is_any_of(before, &[AND, OR, NOT, WHERE, ON, WHEN, HAVING, LIMIT, OFFSET]);
+        let closes = matches!(self.token(after), None | Some(Token::RParen | Token::Comma | Token::Word(_)));
+        // A cast to a text or an integer may spell or round a number otherwise than its type would have.
+        let is_tested = !is_cast || self.is_any_of(after, &[IS]);
+        // Two constants with no type are compared as texts.
+        let meets_untyped = |operator: usize, other: usize| {
+            compares(operator)
+                && matches!(self.token(other), Some(Token::Placeholder(_) | Token::SingleQuotedString(_)))
+                && !self.is_any_of(other.saturating_sub(1), &[DATE, TIMESTAMP, INTERVAL])
+        };
+        is_tested
+            && !meets_untyped(before, at.saturating_sub(2))
+            && !meets_untyped(after, after + 1)
+            && ((compares(before) || opens) && (closes || compares(after))
+                || self.token(before) == Some(&Token::LParen) && compares(after))
+    }
+
+    /// The text with each `$n` replaced by `literals[n - 1]`. The `exception` is a token's number, and other SQL for it.
+    pub(crate) fn bound(
+        &self,
+        literals: &[Literal],
+        exception: Option<(usize, &str)>,
+    ) -> Result<String, Error> {
         let (mut bound, mut done, is_in_list) = (String::new(), 0, self.select_lists());
         for (number, at) in self.placeholders() {
             let literal = number.checked_sub(1).and_then(|index| literals.get(index));
@@ -125,7 +208,11 @@ impl<'a> Text<'a> {
                 literal.ok_or_else(|| Error::new(BAD_QUERY, format!("there is no parameter ${number}")))?;
             // Only a plain constant may follow FETCH FIRST.
             let is_count = at >= 2 && self.is_any_of(at - 2, &[Keyword::FETCH]);
-            let sql = if is_count { literal.constant.clone() } else { literal.to_string() };
+            let sql = match exception {
+                Some((place, sql)) if place == at => sql.to_owned(),
+                _ if is_count => literal.constant(),
+                _ => literal.to_string(),
+            };
             let place = &self.tokens[at].1;
             bound.extend([&self.text[done..place.start], " ", &sql, " "]);
             done = place.end;
@@ -159,15 +246,17 @@ impl<'a> Text<'a> {
 
     fn ends_select_list(&self, at: usize) -> bool {
         use Keyword::{EXCEPT, FETCH, FROM, GROUP, HAVING, INTERSECT, LIMIT, OFFSET, ORDER, UNION, WHERE};
-        // These come before such a word in IS DISTINCT FROM, WITHIN GROUP and an alias.
-        let goes_on = at > 0 && self.is_any_of(at - 1, &[Keyword::DISTINCT, Keyword::WITHIN, Keyword::AS]);
+        // These come before such a word in IS DISTINCT FROM, WITHIN GROUP, an alias and a column's name.
+        let goes_on = at > 0
+            && (self.is_any_of(at - 1, &[Keyword::DISTINCT, Keyword::WITHIN, Keyword::AS])
+                || self.token(at - 1) == Some(&Token::Period));
         let clauses = [FROM, WHERE, GROUP, HAVING, ORDER, LIMIT, OFFSET, FETCH, UNION, INTERSECT, EXCEPT];
         !goes_on && self.is_any_of(at, &clauses)
     }
 
     /// If token number `at` is a whole column with no alias, in any parentheses, the number of its last token.
     fn end_of_column(&self, at: usize, is_in_list: &[bool]) -> Option<usize> {
-        let token = |at: usize| self.tokens.get(at).map(|(token, _)| token);
+        let token = |at: usize| self.token(at);
         let (mut before, mut after) = (at.checked_sub(1)?, at + 1);
         while (token(before), token(after)) == (Some(&Token::LParen), Some(&Token::RParen)) {
             (before, after) = (before.checked_sub(1)?, after + 1);
@@ -177,6 +266,10 @@ impl<'a> Text<'a> {
         let ends =
             matches!(token(after), None | Some(Token::Comma | Token::RParen)) || self.ends_select_list(after);
         (is_in_list[before + 1] && begins && ends).then_some(after - 1)
+    }
+
+    fn token(&self, at: usize) -> Option<&Token> {
+        self.tokens.get(at).map(|(token, _)| token)
     }
 
     fn is_any_of(&self, at: usize, keywords: &[Keyword]) -> bool {
@@ -201,7 +294,8 @@ mod tests {
         let text = Text::new("SELECT 'é;$1' -- ;$3\n, $2 ; ;\nselect $1-$1;").unwrap();
         assert_eq!(text.statements().collect::<Vec<_>>(), ["SELECT 'é;$1' -- ;$3\n, $2", "select $1-$1"]);
         assert_eq!(text.parameters(), 2);
-        let bound = text.bound(&["-1", "'b'"].map(|it| Literal { constant: it.into(), ty: None })).unwrap();
-        assert_eq!(bound, "SELECT 'é;$1' -- ;$3\n,  'b'  ; ;\nselect  -1 - -1 ;");
+        let bound =
+            text.bound(&["-1", "b"].map(|it| Literal { value: Some(it.into()), ty: None }), None).unwrap();
+        assert_eq!(bound, "SELECT 'é;$1' -- ;$3\n,  'b'  ; ;\nselect  '-1' - '-1' ;");
     }
 }

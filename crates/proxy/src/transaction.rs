@@ -2,39 +2,57 @@
 
 use crate::error::{BAD_QUERY, Error, UNDEFINED_OBJECT};
 
-/// The state at `BEGIN`, which has no name, and then that at each savepoint. It is empty outside a transaction.
+/// As in PostgreSQL, every statement is in a transaction. Without a `BEGIN`, it is an implicit one, which ends with the
+/// statements that the client sent together.
 #[derive(Default)]
 pub struct Transaction<State> {
+    /// The state before its first statement, which has no name, and then that at each savepoint.
     points: Vec<(String, State)>,
-    /// Whether a statement has failed since the last point that was gone back to.
-    has_failed: bool,
+    status: Status,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Status {
+    #[default]
+    Implicit,
+    Begun,
+    /// A statement has failed, and only a rollback is taken.
+    Failed,
 }
 
 impl<State: Clone> Transaction<State> {
-    pub fn begin(&mut self, state: State) {
+    pub fn status(&self) -> Status {
+        self.status
+    }
+
+    /// A statement is about to run in this `state`.
+    pub fn enter(&mut self, state: State) {
         if self.points.is_empty() {
             self.points.push((String::new(), state));
         }
     }
 
-    /// Returns the state at `BEGIN`, if there was one.
+    pub fn begin(&mut self) {
+        self.status = Status::Begun;
+    }
+
+    /// Returns the state before its first statement, if it had one.
     pub fn end(&mut self) -> Option<State> {
-        self.has_failed = false;
+        self.status = Status::Implicit;
         self.points.drain(..).next().map(|(_, state)| state)
     }
 
-    /// Notes that a statement has failed. Returns whether that was inside a transaction.
-    pub fn fail(&mut self) -> bool {
-        self.has_failed = !self.points.is_empty();
-        self.has_failed
-    }
-
-    pub fn has_failed(&self) -> bool {
-        self.has_failed
+    /// Notes that a statement has failed. An implicit transaction ends with that, and returns the state to go back to.
+    pub fn fail(&mut self) -> Option<State> {
+        if self.status == Status::Implicit {
+            return self.end();
+        }
+        self.status = Status::Failed;
+        None
     }
 
     pub fn save(&mut self, savepoint: String, state: State) -> Result<(), Error> {
-        if self.points.is_empty() {
+        if self.status == Status::Implicit {
             return Err(Error::new(BAD_QUERY, "SAVEPOINT can only be used in transaction blocks"));
         }
         self.points.push((savepoint, state));
@@ -45,7 +63,7 @@ impl<State: Clone> Transaction<State> {
     pub fn back_to(&mut self, savepoint: &str) -> Result<State, Error> {
         let place = self.place_of(savepoint)?;
         self.points.truncate(place + 1);
-        self.has_failed = false;
+        self.status = Status::Begun;
         Ok(self.points[place].1.clone())
     }
 

@@ -107,52 +107,60 @@ fn numeric(units: i128, scale: u8) -> Vec<u8> {
     head.into_iter().chain(digits).flat_map(u16::to_be_bytes).collect()
 }
 
-fn read_numeric(bytes: &[u8]) -> Option<Datum> {
-    let words: Vec<u16> = bytes.as_chunks().0.iter().map(|&pair| u16::from_be_bytes(pair)).collect();
-    let (&[_, weight, sign @ (0 | NEGATIVE), scale], digits) = words.split_first_chunk()? else {
+/// Its text. As in PostgreSQL, digits beyond its scale are cut off.
+fn read_numeric(bytes: &[u8]) -> Option<String> {
+    let (pairs, []) = bytes.as_chunks() else { return None };
+    let words: Vec<u16> = pairs.iter().map(|&pair| u16::from_be_bytes(pair)).collect();
+    let (&[count, weight, sign, scale], digits) = words.split_first_chunk()?;
+    if digits.len() != usize::from(count) || digits.iter().any(|&digit| digit >= 10_000) {
         return None;
+    }
+    let sign = match sign {
+        0 => "",
+        NEGATIVE => "-",
+        0xC000 => return Some("NaN".to_owned()),
+        0xD000 => return Some("Infinity".to_owned()),
+        0xF000 => return Some("-Infinity".to_owned()),
+        _ => return None,
     };
-    let whole =
-        digits.iter().try_fold(0i128, |sum, &digit| sum.checked_mul(10_000)?.checked_add(digit.into()))?;
-    let exponent = 4 * (i32::from(weight as i16) + 1 - digits.len() as i32) + i32::from(scale);
-    let factor = 10i128.checked_pow(exponent.unsigned_abs())?;
-    let units = if exponent < 0 { whole / factor } else { whole.checked_mul(factor)? };
-    Some(Datum::Decimal {
-        units: if sign == NEGATIVE { -units } else { units },
-        scale: scale.try_into().ok()?,
-    })
+    let weight = i32::from(weight as i16);
+    let four = |power: i32| {
+        format!("{:04}", usize::try_from(weight - power).ok().and_then(|at| digits.get(at)).unwrap_or(&0))
+    };
+    let whole: String = (0..=weight).rev().map(four).collect();
+    let fraction: String = (1..=scale.div_ceil(4)).map(|place| four(-i32::from(place))).collect();
+    let point = if scale > 0 { "." } else { "" };
+    Some(format!("{sign}{:0>1}{point}{}", whole.trim_start_matches('0'), &fraction[..scale.into()]))
 }
 
 /// A parameter as SQL. Whatever its bytes, it is one literal, of the type that was declared.
 pub fn literal(ty: Option<&Type>, format: FieldFormat, bytes: Option<&[u8]>) -> Result<Literal, Error> {
     let name = ty.map_or("unknown", Type::name);
-    let text = match (bytes, format) {
-        (None, _) => None,
-        (Some(bytes), FieldFormat::Text) => Some(String::from_utf8(bytes.into()).ok()),
-        (Some(bytes), FieldFormat::Binary) => Some(read_binary(name, bytes)),
-    };
-    let text = text
-        .map(|text| text.ok_or_else(|| Error::new(DATA_EXCEPTION, format!("a malformed {name} parameter"))));
-    let constant = match text.transpose()? {
-        None => "NULL".to_owned(),
-        // Drivers write small and large numbers so, and SQL takes an exponent only outside quotes.
-        Some(text) if matches!(name, "numeric" | "float8") && has_exponent(&text) => text,
-        Some(text) => format!("'{}'", text.replace('\'', "''")),
-    };
+    let refuse = |why: String, hint: &str| Err(Error::new(NOT_SUPPORTED, why).with_hint(hint));
     let ty = match name {
         "unknown" => None,
         "name" => Some("text"),
         "oid" => Some("int8"),
-        "int2" | "int4" | "int8" | "numeric" | "float4" | "float8" | "bool" | "date" | "timestamp"
-        | "interval" | "text" | "varchar" | "bpchar" => Some(name),
+        "int2" | "int4" | "int8" | "numeric" | "float8" | "bool" | "date" | "timestamp" | "interval"
+        | "text" | "varchar" | "bpchar" => Some(name),
+        "float4" => {
+            return refuse("parameters of type real are not supported".into(), "send a double precision");
+        }
         _ => return Err(Error::new(NOT_SUPPORTED, format!("parameters of type {name} are not supported"))),
     };
-    Ok(Literal { constant, ty: ty.map(str::to_owned) })
-}
-
-/// Whether it is one number, such as `-1.5e-7`, and nothing else.
-fn has_exponent(text: &str) -> bool {
-    text.contains(['e', 'E']) && text.parse::<f64>().is_ok()
+    let value = match (bytes, format, ty) {
+        (None, ..) => None,
+        (Some(bytes), FieldFormat::Text, _) => Some(String::from_utf8(bytes.into()).ok()),
+        // The bytes of a number or of an interval may happen to be text.
+        (Some(_), FieldFormat::Binary, None | Some("interval")) => {
+            let why = format!("a parameter of type {name} is not supported in binary");
+            return refuse(why, "send it as text, or declare another type");
+        }
+        (Some(bytes), FieldFormat::Binary, _) => Some(read_binary(name, bytes)),
+    };
+    let malformed = || Error::new(DATA_EXCEPTION, format!("a malformed {name} parameter"));
+    let value = value.map(|value| value.ok_or_else(malformed)).transpose()?;
+    Ok(Literal { value, ty: ty.map(str::to_owned) })
 }
 
 fn read_binary(ty: &str, bytes: &[u8]) -> Option<String> {
@@ -162,12 +170,9 @@ fn read_binary(ty: &str, bytes: &[u8]) -> Option<String> {
         "int2" => i16::from_be_bytes(bytes.try_into().ok()?).to_string(),
         "int4" => int4()?.to_string(),
         "oid" => (int4()? as u32).to_string(),
-        // Its bytes are three numbers, and may happen to be text.
-        "interval" => return None,
         "int8" => int8()?.to_string(),
-        "float4" => f32::from_bits(int4()? as u32).to_string(),
         "float8" => f64::from_bits(int8()? as u64).to_string(),
-        "numeric" => read_numeric(bytes)?.to_string(),
+        "numeric" => read_numeric(bytes)?,
         "bool" => (*bytes.first()? != 0).to_string(),
         "date" => Datum::Date(int4()?.checked_add(EPOCH_DAY)?).to_string(),
         "timestamp" => Datum::Timestamp(int8()?.checked_add(EPOCH_MICROS)?).to_string(),
@@ -181,8 +186,13 @@ mod tests {
 
     #[test]
     fn numerics_survive_their_binary_form() {
-        for (units, scale) in [(0, 0), (-5, 2), (123_456_789, 2), (10_000, 0), (7, 9)] {
-            assert_eq!(read_numeric(&numeric(units, scale)), Some(Datum::Decimal { units, scale }));
+        for (units, scale) in
+            [(0, 0), (-5, 2), (123_456_789, 2), (10_000, 0), (7, 9), (i128::MAX, 1), (1, 60)]
+        {
+            assert_eq!(
+                read_numeric(&numeric(units, scale)),
+                Some(Datum::Decimal { units, scale }.to_string())
+            );
         }
     }
 

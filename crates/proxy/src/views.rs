@@ -26,7 +26,7 @@ pub struct View {
     pub definition: String,
     /// What it gives.
     pub columns: Vec<Heading>,
-    /// The columns that the tables which it names had when it was made.
+    /// The columns that the tables and views which it names had when it was made.
     #[serde(default)]
     table_columns: BTreeMap<String, Vec<String>>,
 }
@@ -112,7 +112,7 @@ impl Views {
         if schema.all_tables().any(|table| table.name == name) {
             return Err(taken());
         }
-        let table_columns = table_columns(&Text::new(&definition)?, schema);
+        let table_columns = table_columns(&name, &Text::new(&definition)?, schema, &self.all()?);
         self.change(is_temporary, &name, schema, |views| {
             let view = View { name: name.clone(), definition, columns: Vec::new(), table_columns };
             match views.iter_mut().find(|view| view.name == name) {
@@ -167,7 +167,11 @@ impl Views {
             for last in 0..views.len() {
                 let select = format!("SELECT * FROM \"{}\"", views[last].name.replace('"', "\"\""));
                 let columns = columns(&views[..=last], &Text::new(&select)?, schema);
-                views[last].columns = columns.map_err(Error::without_place)?;
+                let (columns, view) = (columns.map_err(Error::without_place)?, &mut views[last]);
+                // Another view keeps its names. If it would have others, it is refused while this change stands.
+                if view.name == name || names(&view.columns) == names(&columns) {
+                    view.columns = columns;
+                }
             }
             *temporary = views.split_off(lists[0].len());
             *lasting = views;
@@ -186,12 +190,23 @@ impl Views {
     }
 }
 
-fn table_columns(definition: &Text<'_>, schema: &Schema) -> BTreeMap<String, Vec<String>> {
+fn names(columns: &[Heading]) -> Vec<String> {
+    columns.iter().map(|column| column.name.clone()).collect()
+}
+
+/// The columns of each table and each other view that the view `name` may read.
+fn table_columns(
+    name: &str,
+    definition: &Text<'_>,
+    schema: &Schema,
+    views: &[View],
+) -> BTreeMap<String, Vec<String>> {
+    let tables = schema
+        .all_tables()
+        .map(|it| (it.name.clone(), it.columns.iter().map(|it| it.name.clone()).collect()));
+    let views = views.iter().map(|view| (view.name.clone(), names(&view.columns)));
     let words = definition.words();
-    let named = schema.all_tables().filter(|table| words.contains(&table.name));
-    named
-        .map(|table| (table.name.clone(), table.columns.iter().map(|it| it.name.clone()).collect()))
-        .collect()
+    views.chain(tables).filter(|(other, _)| other != name && words.contains(other)).collect()
 }
 
 /// Those of the `views` that a query may use, in their order.
@@ -216,15 +231,18 @@ pub fn check(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<(), Er
             return Err(Error::new(DUPLICATE_TABLE, why));
         }
         let definition = Text::new(definition)?;
-        let (now, words) = (table_columns(&definition, schema), definition.words());
-        for (table, then) in then {
-            let now = now.get(table).map_or(&[][..], Vec::as_slice);
-            // Names are looked up anew in each query, and a new column may come before the one that was meant.
-            let why = match now.iter().find(|column| !then.contains(column) && words.contains(column)) {
-                _ if definition.takes_all_columns() && now != then => {
+        let (now, words) = (table_columns(name, &definition, schema, views), definition.words());
+        for (table, then, now) in then.iter().filter_map(|(table, then)| Some((table, then, now.get(table)?)))
+        {
+            // Names are looked up anew in each query, and the column that is found may not be the one that was meant.
+            let has_changed = |column: &&String| then.contains(column) != now.contains(column);
+            let why = match now.iter().chain(then).filter(has_changed).find(|column| words.contains(column)) {
+                _ if now != then && definition.takes_all_columns(table) => {
                     format!("takes all columns of {table}, and those have changed")
                 }
-                Some(column) => format!("has the name {column}, which has since become a column of {table}"),
+                Some(column) => {
+                    format!("has the name {column}, and {table} has since gained or lost such a column")
+                }
                 None => continue,
             };
             return Err(Error::new(
@@ -270,11 +288,29 @@ mod tests {
         };
         let definition =
             "old AS (SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.id = t.id AND age > 60))";
-        let table_columns = table_columns(&Text::new(definition).unwrap(), &schema(""));
+        let table_columns = table_columns("old", &Text::new(definition).unwrap(), &schema(""), &[]);
         let views =
             [View { name: "old".into(), definition: definition.into(), columns: Vec::new(), table_columns }];
         let query = Text::new("SELECT COUNT(*) FROM old").unwrap();
         assert!(check(&views, &query, &schema(", weight INT")).is_ok());
         assert!(check(&views, &query, &schema(", age INT")).is_err());
+    }
+
+    #[test]
+    fn columns_that_a_view_takes_by_their_places_cannot_change_places() {
+        let schema = |columns: &str| Schema::parse(&format!("CREATE TABLE t ({columns})"), 1).unwrap();
+        for (query, is_by_place) in [
+            ("SELECT a FROM t x (a, b)", true),
+            ("SELECT a FROM (t CROSS JOIN (SELECT 1) one) AS x (a, b)", true),
+            ("SELECT t.* AS x FROM t", true),
+            ("SELECT high * 2, COUNT(*) FROM t WHERE (low > 1) GROUP BY 1", false),
+        ] {
+            let definition = format!("v AS ({query})");
+            let table_columns =
+                table_columns("v", &Text::new(&definition).unwrap(), &schema("high INT, low INT"), &[]);
+            let views = [View { name: "v".into(), definition, columns: Vec::new(), table_columns }];
+            let checked = check(&views, &Text::new("SELECT * FROM v").unwrap(), &schema("low INT, high INT"));
+            assert_eq!(checked.is_err(), is_by_place, "{query}");
+        }
     }
 }

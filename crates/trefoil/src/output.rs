@@ -82,7 +82,10 @@ pub fn moment(time_s: u64) -> String {
 }
 
 fn table(Rows { columns, rows, .. }: &Rows) -> String {
-    let cells = rows.iter().map(|row| row.iter().map(Datum::to_string).collect());
+    // As `psql` does. A hospital's text could otherwise move the cursor, and write over other cells.
+    let shown = |c: char| if c.is_control() && c != '\n' { c.escape_default().to_string() } else { c.into() };
+    let cell = |datum: &Datum| datum.to_string().chars().map(shown).collect();
+    let cells = rows.iter().map(|row| row.iter().map(cell).collect());
     let mut table = grid(columns.iter().map(|column| &column.name), cells);
     for (column, heading) in table.column_iter_mut().zip(columns) {
         if matches!(heading.kind, Kind::Integer | Kind::Decimal { .. } | Kind::Numeric | Kind::Double) {
@@ -90,4 +93,20 @@ fn table(Rows { columns, rows, .. }: &Rows) -> String {
         }
     }
     format!("{}\n({} row{})\n", table.trim_fmt(), rows.len(), if rows.len() == 1 { "" } else { "s" })
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_operators::Heading;
+
+    use super::*;
+
+    #[test]
+    fn no_text_writes_over_another_cell() {
+        let columns = [("n", Kind::Integer), ("ward", Kind::Text)]
+            .map(|(name, kind)| Heading { name: name.into(), kind });
+        let rows = vec![vec![Datum::Integer(1), Datum::Text("\r 9\x1b[1A".into())]];
+        let shown = table(&Rows { columns: columns.into(), rows, suppression: None });
+        assert!(shown.contains(r" 1 | \r 9\u{1b}[1A"), "{shown:?}");
+    }
 }

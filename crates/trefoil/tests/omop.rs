@@ -49,3 +49,19 @@ fn the_sample_loads_as_it_is_and_gives_postgresqls_answers() {
         assert_eq!(wanted.difference(&network.run(&format!("\n{sql}")).unwrap(), true), None, "{sql}");
     }
 }
+
+#[test]
+fn a_vocabulary_is_taken_as_it_is_or_not_at_all() {
+    let folder = tempfile::tempdir().unwrap();
+    let schema = |rows: &str| {
+        let file = folder.path().join("CONCEPT.csv");
+        fs::write(&file, format!("concept_id,concept_name,concept_code\n{rows}\n")).unwrap();
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../presets/omop/schema");
+        let made = Command::new(script).arg(file).output().unwrap();
+        made.status.success().then(|| String::from_utf8(made.stdout).unwrap())
+    };
+    for rows in ["1,Diabetes, type 2,E11", "1,\"Type\" 2,E11", "1,a,\"E11\n2,b,E12", "1_0,a,E11"] {
+        assert_eq!(schema(rows).map(|it| it.lines().last().map(str::to_owned)), None, "{rows}");
+    }
+    assert!(schema("1,\"a\r\nb\",c\u{85}d").unwrap().contains("(1, 'a\r\nb', 'c\u{85}d')"));
+}

@@ -199,3 +199,54 @@ fn a_constant_keeps_its_type_in_a_query_of_the_catalog() {
 fn a_rollback_undoes_settings_and_views() {
     as_in_postgresql("rollbacks", true);
 }
+
+#[test]
+fn a_parameter_with_no_type_has_one_type_in_all_its_places() {
+    as_in_postgresql("untyped", false);
+}
+
+#[test]
+fn a_parameter_with_no_type_is_not_guessed_from_its_bytes() {
+    as_in_postgresql("binary", false);
+}
+
+#[test]
+fn numbers_and_dates_are_read_as_drivers_write_them() {
+    as_in_postgresql("spellings", false);
+}
+
+#[test]
+fn a_query_of_the_catalog_gives_postgresqls_values_or_an_error() {
+    as_in_postgresql("catalog_values", false);
+}
+
+#[test]
+fn a_view_does_not_change_with_the_columns_of_another() {
+    as_in_postgresql("views", false);
+}
+
+#[test]
+fn statements_that_are_sent_together_fail_together() {
+    as_in_postgresql("failures", true);
+}
+
+#[test]
+fn a_change_of_views_that_waits_holds_up_no_other_connection() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    proxy.psql("CREATE VIEW first AS SELECT 1").succeeds();
+    let notes = std::fs::File::open(network.path().join("profiles/researcher.notes")).unwrap();
+    notes.lock().unwrap();
+    // More than the proxy has threads.
+    let create = |name| {
+        proxy.client("psql").args(["-Xqc", &format!("CREATE VIEW {name} AS SELECT 2")]).spawn().unwrap()
+    };
+    let waiting = ["a", "b", "c"].map(create);
+    let is_waiter = |line: &&str| line.contains("->") && line.contains(&format!(" {} ", proxy.process.id()));
+    support::eventually(|| {
+        std::fs::read_to_string("/proc/locks").unwrap().lines().filter(is_waiter).count() == 3
+    });
+    proxy.psql("SHOW timezone").succeeds();
+    drop(notes);
+    assert!(waiting.into_iter().all(|mut psql| psql.wait().unwrap().success()));
+}

@@ -2,20 +2,23 @@
 //!
 //! Clients ask with SQL of every kind, so the catalog is a real database in memory.
 
+mod casts;
 mod translate;
 
 use std::collections::HashMap;
 
 use pgwire::api::Type as PgType;
 use regex_lite::Regex;
+use rusqlite::config::DbConfig;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::limits::Limit;
 use rusqlite::types::Value;
 use rusqlite::{Connection, params};
 use trefoil_operators::{Heading, Kind, Rows};
-use trefoil_schema::{Datum, Schema, Type};
+use trefoil_schema::{Column, Datum, Schema, Type};
 
 use crate::error::{Error, NOT_SUPPORTED};
+use crate::settings::Settings;
 use crate::text::Text;
 use crate::values;
 use crate::views::View;
@@ -34,7 +37,7 @@ const MAX_STEPS: i32 = 50_000_000;
 const MAX_VALUE_BYTES: i32 = 1 << 20;
 
 /// The functions whose value is the same for all arguments. `None` is NULL.
-const CONSTANT_FUNCTIONS: [(&str, Option<&str>); 14] = [
+const CONSTANT_FUNCTIONS: [(&str, Option<&str>); 13] = [
     ("version", Some(concat!("PostgreSQL 15.0 (Trefoil ", env!("CARGO_PKG_VERSION"), ")"))),
     ("current_schema", Some("public")),
     ("current_database", Some("trefoil")),
@@ -42,7 +45,6 @@ const CONSTANT_FUNCTIONS: [(&str, Option<&str>); 14] = [
     ("pg_table_is_visible", Some("1")),
     ("pg_type_is_visible", Some("1")),
     ("pg_collation_is_visible", Some("1")),
-    ("current_setting", None),
     ("pg_get_expr", None),
     ("pg_get_constraintdef", None),
     ("pg_get_serial_sequence", None),
@@ -50,6 +52,10 @@ const CONSTANT_FUNCTIONS: [(&str, Option<&str>); 14] = [
     ("obj_description", None),
     ("col_description", None),
 ];
+
+fn is_catalog_function(name: &str) -> bool {
+    name == "current_setting" || CONSTANT_FUNCTIONS.iter().any(|known| known.0 == name)
+}
 
 /// A statement that may be a question about the catalog, and that is short and plain enough to be parsed here.
 pub struct CatalogQuery(String);
@@ -59,9 +65,7 @@ impl CatalogQuery {
     pub fn of(text: &Text<'_>) -> Option<CatalogQuery> {
         let words = text.words();
         let is_of_catalog = |word: &String| {
-            word.starts_with("pg_")
-                || word == "information_schema"
-                || CONSTANT_FUNCTIONS.iter().any(|it| it.0 == word)
+            word.starts_with("pg_") || word == "information_schema" || is_catalog_function(word)
         };
         // The parser reads the argument of each POSITION twice.
         let is_plain =
@@ -72,23 +76,35 @@ impl CatalogQuery {
 }
 
 /// The answer, or `None` if it is not a question about the catalog after all.
-pub fn answer(query: &CatalogQuery, schema: &Schema, views: &[View]) -> Result<Option<Rows>, Error> {
+pub fn answer(
+    query: &CatalogQuery,
+    schema: &Schema,
+    views: &[View],
+    settings: &Settings,
+) -> Result<Option<Rows>, Error> {
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
-        let answering = thread.spawn_scoped(scope, || answer_here(&query.0, schema, views))?;
+        let answering = thread.spawn_scoped(scope, || answer_here(&query.0, schema, views, settings))?;
         answering.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).transpose()
     })
 }
 
-fn answer_here(sql: &str, schema: &Schema, views: &[View]) -> Option<Result<Rows, Error>> {
-    let unsupported =
-        |error| Error::new(NOT_SUPPORTED, format!("this query of the catalog is not supported: {error}"));
+fn answer_here(
+    sql: &str,
+    schema: &Schema,
+    views: &[View],
+    settings: &Settings,
+) -> Option<Result<Rows, Error>> {
+    let unsupported = |error: String| {
+        Error::new(NOT_SUPPORTED, format!("this query of the catalog is not supported: {error}"))
+    };
     let is_own =
         |name: &str| schema.all_tables().any(|it| it.name == name) || views.iter().any(|it| it.name == name);
     Some(match translate(sql, is_own)? {
-        Translation::Sqlite(sql) => {
-            build(schema, views).and_then(|mut it| select(&mut it, &sql)).map_err(unsupported)
-        }
+        Translation::Sqlite(sql, booleans) => build(schema, views, settings)
+            .and_then(|mut it| select(&mut it, &sql, &booleans))
+            .map_err(|error| unsupported(error.to_string())),
+        Translation::Unsupported(what) => Err(unsupported(what)),
         Translation::NoRows(names) => Ok(Rows {
             suppression: None,
             columns: names.into_iter().map(|name| Heading { name, kind: Kind::Text }).collect(),
@@ -98,9 +114,9 @@ fn answer_here(sql: &str, schema: &Schema, views: &[View]) -> Option<Result<Rows
 }
 
 /// It is made for each question, since another connection may have changed the views.
-fn build(schema: &Schema, views: &[View]) -> rusqlite::Result<Connection> {
+fn build(schema: &Schema, views: &[View], settings: &Settings) -> rusqlite::Result<Connection> {
     let tables = schema.all_tables().map(|table| {
-        let columns = table.columns.iter().map(|it| (&it.name, type_and_modifier(it.ty), !it.nullable));
+        let columns = table.columns.iter().map(|it| (&it.name, type_and_modifier(it), !it.nullable));
         (&table.name, "r", columns.collect::<Vec<_>>())
     });
     let views = views.iter().map(|view| {
@@ -122,14 +138,17 @@ fn build(schema: &Schema, views: &[View]) -> rusqlite::Result<Connection> {
             )?;
         }
     }
-    add_functions(&database)?;
+    add_functions(&database, settings.clone())?;
+    casts::add_functions(&database)?;
+    // SQLite would take an unknown name in double quotes for a text.
+    database.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
     database.execute_batch(include_str!("derived.sql"))?;
     Ok(database)
 }
 
 /// A modifier packs a length, or a precision and a scale, and then adds 4.
-fn type_and_modifier(ty: Type) -> (PgType, i64) {
-    match ty {
+fn type_and_modifier(column: &Column) -> (PgType, i64) {
+    match column.ty {
         Type::Boolean => (PgType::BOOL, -1),
         Type::SmallInt => (PgType::INT2, -1),
         Type::Integer => (PgType::INT4, -1),
@@ -139,15 +158,19 @@ fn type_and_modifier(ty: Type) -> (PgType, i64) {
         }
         Type::Date => (PgType::DATE, -1),
         Type::Timestamp => (PgType::TIMESTAMP, -1),
+        Type::Text { bytes } if column.is_padded => (PgType::BPCHAR, bytes as i64 + 4),
         Type::Text { bytes } => (PgType::VARCHAR, bytes as i64 + 4),
     }
 }
 
-fn add_functions(database: &Connection) -> rusqlite::Result<()> {
+fn add_functions(database: &Connection, settings: Settings) -> rusqlite::Result<()> {
     let flags = FunctionFlags::SQLITE_DETERMINISTIC;
     for (name, value) in CONSTANT_FUNCTIONS {
         database.create_scalar_function(name, -1, flags, move |_| Ok(value))?;
     }
+    database.create_scalar_function("current_setting", 1, flags, move |call| {
+        settings.show(&call.get::<String>(0)?.to_lowercase()).map_err(|error| casts::failure(error.message))
+    })?;
     database.create_scalar_function("regexp", 2, flags, |call| {
         let pattern = Regex::new(&call.get::<String>(0)?)
             .map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?;
@@ -175,19 +198,20 @@ fn add_functions(database: &Connection) -> rusqlite::Result<()> {
     })
 }
 
-fn select(database: &mut Connection, sql: &str) -> rusqlite::Result<Rows> {
+fn select(database: &mut Connection, sql: &str, booleans: &[usize]) -> rusqlite::Result<Rows> {
     database.progress_handler(MAX_STEPS, Some(|| true))?;
     database.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
     let mut statement = database.prepare(sql)?;
-    let heading = |column: rusqlite::Column<'_>| {
+    let heading = |(number, column): (usize, rusqlite::Column<'_>)| {
         let kind = match column.decl_type() {
+            _ if booleans.contains(&number) => Kind::Boolean,
             Some("BOOLEAN") => Kind::Boolean,
             Some("INTEGER") => Kind::Integer,
             _ => Kind::Text,
         };
         Heading { name: column.name().to_owned(), kind }
     };
-    let mut columns: Vec<Heading> = statement.columns().map(heading).collect();
+    let mut columns: Vec<Heading> = statement.columns().enumerate().map(heading).collect();
     let values = statement.query_map([], |row| (0..columns.len()).map(|index| row.get(index)).collect());
     let values: Vec<Vec<Value>> = values?.collect::<Result<_, _>>()?;
     // An expression has no declared type, so its values tell.

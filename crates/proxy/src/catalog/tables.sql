@@ -29,7 +29,7 @@ CREATE TABLE pg_catalog.pg_type (
 INSERT INTO pg_type (oid, typname, sql_name) VALUES
     (16, 'bool', 'boolean'), (20, 'int8', 'bigint'), (21, 'int2', 'smallint'), (23, 'int4', 'integer'),
     (25, 'text', 'text'), (701, 'float8', 'double precision'), (1043, 'varchar', 'character varying'),
-    (1082, 'date', 'date'), (1114, 'timestamp', 'timestamp without time zone'), (1700, 'numeric', 'numeric');
+    (1042, 'bpchar', 'character'), (1082, 'date', 'date'), (1114, 'timestamp', 'timestamp without time zone'), (1700, 'numeric', 'numeric');
 
 -- Clients join these, and find nothing.
 CREATE TABLE pg_catalog.pg_am (oid INTEGER, amname TEXT);

@@ -142,11 +142,22 @@ impl Typed {
             Kind::Number(ty) => Number { scalar, ty: ty.max(own) }.into(),
             _ => Typed::from(scalar),
         };
-        Ok(match reader.parse(text) {
+        let otherwise = || match reader {
+            schema::Type::BigInt => scientific(text),
+            // JDBC writes a zone after every date, and PostgreSQL ignores it.
+            schema::Type::Date => without_zone(text, reader),
+            _ => None,
+        };
+        Ok(match reader.parse(text).or_else(otherwise) {
             Some(Datum::Boolean(value)) => Scalar::boolean(value).into(),
             Some(Datum::Integer(value)) => number(Scalar::integer(value.into()), NumberType::Integer),
             Some(Datum::Decimal { units, scale }) if scale <= MAX_SCALE => {
                 number(literal(units, Type::Decimal { scale }), NumberType::Numeric)
+            }
+            Some(Datum::Decimal { .. }) => {
+                return Err(SqlError::unsupported(format!(
+                    "a number with over {MAX_SCALE} digits after its point"
+                )));
             }
             Some(Datum::Date(day)) => literal(day.into(), Type::Date).into(),
             Some(Datum::Timestamp(micros)) => {
@@ -157,6 +168,14 @@ impl Typed {
                     _ => Typed { scalar: Scalar::integer(micros.into()), kind: Kind::Instant },
                 }
             }
+            // PostgreSQL would heed it beside a timestamp that DATE_TRUNC or a series has made of a date.
+            _ if reader == schema::Type::Timestamp && without_zone(text, reader).is_some() => {
+                let help = "leave it out; in JDBC, give setObject a LocalDateTime";
+                return Err(SqlError::unsupported(format!("the time zone in '{text}'")).help(help));
+            }
+            _ if reader == schema::Type::BigInt && text.trim().parse::<f64>().is_ok() => {
+                return Err(SqlError::unsupported(format!("the number '{text:.60}'")));
+            }
             _ => return Err(SqlError::new(format!("'{text}' is not a valid {}", model.type_name()))),
         })
     }
@@ -165,6 +184,27 @@ impl Typed {
     pub(super) fn is_time(&self) -> bool {
         self.kind == Kind::Instant || self.scalar.ty() == Type::Date
     }
+}
+
+/// The value before an offset such as `+02` or `-03:30`.
+fn without_zone(text: &str, ty: schema::Type) -> Option<Datum> {
+    let (value, offset) =
+        text.trim().rsplit_once(['+', '-']).filter(|(value, _)| value.contains([' ', 'T']))?;
+    let is_offset = offset.split(':').all(|part| part.len() == 2 && part.parse::<u8>().is_ok());
+    ty.parse(value).filter(|_| is_offset)
+}
+
+/// A number with an exponent. An upload takes none, since a spreadsheet writes one where it has dropped digits.
+fn scientific(text: &str) -> Option<Datum> {
+    let (mantissa, exponent) = text.trim().split_once(['e', 'E']).filter(|(it, _)| it.trim_end() == *it)?;
+    let (units, scale) = match schema::Type::BigInt.parse(mantissa)? {
+        Datum::Integer(units) => (units.into(), 0),
+        Datum::Decimal { units, scale } => (units, scale),
+        _ => return None,
+    };
+    let scale = i32::from(scale).checked_sub(exponent.parse().ok()?)?;
+    let units = units.checked_mul(10_i128.checked_pow(scale.min(0).unsigned_abs())?)?;
+    Some(Datum::Decimal { units, scale: scale.max(0).try_into().ok()? })
 }
 
 /// The values, all as the one type that can hold them, and that type's kind.

@@ -15,6 +15,11 @@ public class Analysis {
                 rows.next();
                 expect(rows.getBigDecimal(1) + " " + rows.getDate(2), "109.50 2021-03-09");
             }
+            statement = connection.prepareStatement("SELECT SUM(cost) FROM visits WHERE day = ?");
+            statement.setDate(1, Date.valueOf("2021-03-09"));
+            ResultSet sum = statement.executeQuery();
+            sum.next();
+            expect(sum.getString(1), "99.00");
             ResultSet tables = connection.getMetaData().getTables(null, "public", "%", new String[] {"TABLE"});
             tables.next();
             expect(tables.getString("TABLE_NAME"), "visits");

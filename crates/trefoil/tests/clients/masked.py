@@ -49,5 +49,22 @@ with sync_playwright() as playwright:
         return chart.querySelector("rect title").textContent;
     }""")
     assert hint == "icu: 0.0004", hint
+    drawn = page.evaluate("""async () => {
+        const columns = [{ name: "day", kind: "number" }, { name: "n", kind: "number" }];
+        const rows = Array.from({ length: 2000 }, (_, day) => [`${day}`, "1"]);
+        const { chartCard } = await import("./results.js");
+        return [2000, 2001].map((count) => chartCard("Chart", { columns, rows, count }).querySelector("svg") !== null);
+    }""")
+    assert drawn == [True, False], drawn
+    labels = page.evaluate("""async () => {
+        const columns = ["step", "criterion", "stage", "patients"].map((name, at) => ({ name, kind: at % 3 ? "text" : "number" }));
+        const answer = { columns, rows: [["0", "All", null, "40"], ["1", "Stratum", "4: 2 sites", "40"]], stats: { bytes_sent: [0] }, seconds: 1 };
+        const { cohortCards } = await import("./attrition.js");
+        return [[], [4]].map((cuts) => cohortCards(answer, ["All"], 11, [{ cuts }])[1].querySelector("rect title").textContent);
+    }""")
+    assert labels == ["4: 2 sites: 40", "2 sites: 40"], labels
+    figures(page, events("visits"), [aged(18)])
+    page.get_by_label("To age").press_sequentially("65-")
+    expect(page.locator("#cohort .problem")).to_be_visible()
     for path in sys.argv[2:]:
         page.screenshot(path=path, full_page=True)

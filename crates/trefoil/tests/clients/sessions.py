@@ -8,7 +8,7 @@ from datetime import date
 from decimal import Decimal
 
 import psycopg
-from psycopg.types.numeric import Int4
+from psycopg.types.numeric import Float4, Int4
 
 proxy = psycopg.connect(autocommit=True)
 judge = psycopg.connect(sys.argv[1], port=5432, autocommit=True)
@@ -21,11 +21,24 @@ def compare(sql, *values, has_names=True):
     assert not has_names or names(ours) == names(theirs), (sql, names(ours))
 
 
+def answer(db, sql, values=None):
+    """The rows as text, or None for an error. The parameters are $1 and so on, and have no types."""
+    result = db.pgconn.exec_params(sql.encode(), values and [value and value.encode() for value in values])
+    rows = [[result.get_value(row, at) for at in range(result.nfields)] for row in range(result.ntuples)]
+    return None if result.error_message else rows
+
+
+def assert_same(sql, *values, may_refuse=False):
+    ours, theirs = (answer(db, sql, values) for db in [proxy, judge])
+    assert ours == theirs or may_refuse and ours is None, (sql, values, ours, theirs, proxy.pgconn.error_message)
+
+
 def names():
     day = date(2020, 1, 1)
     compare("SELECT %s, id FROM t ORDER BY date", day)
     compare("SELECT DISTINCT ON (date) ((%s)), id IS DISTINCT FROM 1, %s FROM t ORDER BY date", day, day)
     compare("SELECT id, (SELECT %s), %s AS x, %s y, %s::text, GREATEST(id, %s, 2) FROM t ORDER BY date, %s, id", day, 1, 2, 3, 4, 5)
+    compare("SELECT x.limit, %s, id FROM (SELECT *, 1 AS limit FROM t) x ORDER BY date", day)
     compare("SELECT %s UNION ALL VALUES (1), (%s) ORDER BY 1", 7, 8)
 
 
@@ -101,6 +114,131 @@ def rollbacks():
         compare(views)
         if statement.split()[0] in ["ROLLBACK", "COMMIT"]:
             compare("SELECT w.n + temp.n FROM w, temp")
+
+
+def untyped():
+    for sql, value in [
+        ("SELECT 1.5 * $1, $1 / 2 > 2", "5"),
+        ("SELECT 1.5 * $1, COALESCE($1, 5) / 2 > 2", None),
+        ("SELECT SUM(id * $1), $1 / 2 > 2 FROM t WHERE 1.5 * $1 > 0", "5"),
+        ("SELECT id + $1, 'x' || $1 FROM t ORDER BY 1", "007"),
+        ("SELECT $1::int, $1::text", "007"),
+        ("SELECT id FROM t WHERE id < $1 AND $1 < '10' ORDER BY 1", "5"),
+        ("SELECT id FROM t WHERE date <= $1 AND date + interval '1 hour' <= $1 ORDER BY 1", "2020-02-03 10:00"),
+        ("SELECT id * 1.5 * $1, $1 / 2 > 2 FROM t GROUP BY id * 1.5 * $1 ORDER BY 1", "5"),
+        ("SELECT 'a'::bpchar = $1, 'a'::text = $1", "a "),
+    ]:
+        assert answer(judge, sql, [value]) is not None, sql
+        assert_same(sql, value, may_refuse=True)
+    for sql, value in [
+        ("SELECT id FROM t WHERE id = $1 OR id * 0.5 > $1 OR $1 > id ORDER BY 1 LIMIT $1", "2"),
+        ("SELECT id FROM t WHERE ($1::int IS NULL OR id = $1) ORDER BY 1", None),
+        ("SELECT id FROM t WHERE date BETWEEN $1 AND '2021-01-01' OR date + interval '1 hour' < $1 ORDER BY 1", "2020-12-03"),
+        ("SELECT id / $1 * $1, id + $1 FROM t ORDER BY 1, 2", "2"),
+        ("SELECT $1::int / 2, 1.5 * $1::int", "5"),
+        ("SELECT id + $1 FROM t GROUP BY id + $1 ORDER BY 1", "1"),
+        ("SELECT $1 || id, UPPER($1) FROM t ORDER BY 1", "e11"),
+    ]:
+        assert answer(judge, sql, [value]) is not None, sql
+        assert_same(sql, value)
+
+
+def binary():
+    # To PostgreSQL, these are the bytes of 825373492.
+    result = proxy.pgconn.exec_params(b"SELECT $1 + 0", [b"1234"], [0], [1])
+    assert b"not supported in binary" in result.error_message, result.get_value(0, 0)
+
+
+def spellings():
+    for digits in ["1" * 37 + ".1", "-" + "9" * 8 + "." + "9" * 30, "0E-10", "1E+30", "-1.5E-7", "10000"]:
+        compare("SELECT %b, %t", Decimal(digits), Decimal(digits))
+    for sql in ["'1e-5'::float8 = 0.00001::float8", "'1.50e1'::numeric", "2.5 * ' -1E+2 '", "'12e-3'::numeric", "'1 e5'::numeric"]:
+        assert_same(f"SELECT {sql}")
+    for day in ["2020-02-03 +01", "2020-02-03 -03:30", "2020-02-03 23:00:00-08", "2020-02-03 +x"]:
+        assert_same("SELECT id FROM t WHERE date = $1", day)
+    assert_same("SELECT id FROM t WHERE DATE_TRUNC('day', date) = $1", "2020-02-03 01:00:00+01", may_refuse=True)
+    for value in [Float4(0.1), float("nan"), 1e300, Decimal("Infinity"), Decimal("1E-40")]:
+        for place in ["%t", "%b"]:
+            try:
+                raise AssertionError(proxy.execute(f"SELECT {place}", [value]).fetchall())
+            except psycopg.Error as error:
+                assert "not supported" in str(error), error
+
+
+def catalog_values():
+    column, columns = "FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum = 2", "FROM information_schema.columns WHERE table_name = 't'"
+    for sql in [
+        f"SELECT attrelid::regclass, attrelid::regclass::text, atttypid::regtype, attnotnull::text, attnum::text < '10' {column}",
+        f"SELECT attname, 'f' = attnotnull, 'a''''b', 'x\\''y' {column} AND attrelid::regclass::text = 't' AND atttypid = 'date'::regtype",
+        f"SELECT EXISTS (SELECT 1 {columns}), current_setting('transaction_isolation')",
+        f"SELECT column_name {columns} ORDER BY NULLIF(ordinal_position, 1)",
+        f"SELECT column_name {columns} AND column_name LIKE 'd\\ate'",
+        "SELECT COUNT(*) FROM pg_attribute WHERE attrelid = 'nothing'::regclass",
+        "SELECT COUNT(*) FROM pg_attribute WHERE attrelid = 'elsewhere.t'::regclass",
+        "WITH pg_enum AS (SELECT id FROM t) SELECT id FROM pg_enum ORDER BY 1",
+        "WITH pg_days AS (SELECT '2020-01-01'::date + 1 AS day) SELECT * FROM pg_days",
+    ]:
+        assert_same(sql)
+    for sql in [f"SELECT attnum::numeric / 3 {column}", f"SELECT '2020-01-01'::date + attnum {column}", f'SELECT "numeric_scale" {columns}']:
+        assert_same(sql, may_refuse=True)
+
+
+def views():
+    def run(*statements):
+        for statement in statements:
+            assert_same(statement)
+
+    run(
+        "CREATE VIEW v AS SELECT 1 AS one FROM t",
+        "CREATE VIEW w AS SELECT DISTINCT * FROM v",
+        "CREATE VIEW x AS SELECT id FROM t WHERE EXISTS (SELECT 1 FROM v WHERE id > 2)",
+        "CREATE VIEW y AS SELECT SUM(one) AS total FROM v",
+        "CREATE VIEW z AS SELECT * FROM w",
+        "BEGIN",
+        "CREATE OR REPLACE VIEW v AS SELECT 2 AS one, id FROM t",
+        "SELECT total::int FROM y",
+        "SAVEPOINT a",
+    )
+    for view in "wxz":
+        assert_same(f"SELECT COUNT(*) FROM {view}", may_refuse=True)
+        run("ROLLBACK TO a")
+    run("ROLLBACK", *(f"SELECT COUNT(*) FROM {view}" for view in "wxz"))
+
+
+def failures():
+    """Each list is sent as one message of the simple protocol, and then as one pipeline."""
+    for messages in [
+        [["SET snapshot = 1", "SELECT nothing"]],
+        [["SET snapshot = 1", "ROLLBACK"]],
+        [["SET snapshot = 1", "BEGIN"], ["ROLLBACK"]],
+        [["SET snapshot = 1", "COMMIT", "SELECT nothing"]],
+        [["SET snapshot = 1"], ["BEGIN"], ["ROLLBACK"]],
+        [["BEGIN", "SET snapshot = 1", "SELECT nothing"], ["SAVEPOINT a"], ["ROLLBACK TO a"], ["COMMIT"]],
+        [["BEGIN", "SET snapshot = never"], ["SELECT 1"], ["ROLLBACK"]],
+        [["BEGIN", "SET snapshot = 1", "SAVEPOINT a", "SELECT nothing"], ["ROLLBACK TO a"], ["SELECT 1"], ["COMMIT"]],
+    ]:
+        for is_pipeline in [False, True]:
+            for message in messages:
+                theirs = [it.replace("snapshot", "geqo_threshold").replace("= 1", "= 3") for it in message]
+                assert send(proxy, message, is_pipeline) == send(judge, theirs, is_pipeline), (messages, message)
+            is_set = answer(judge, "SHOW geqo_threshold") == [[b"3"]]
+            assert answer(proxy, "SELECT COUNT(*) FROM t") == [[b"3" if is_set else b"4"]], (messages, is_pipeline)
+            answer(proxy, "RESET ALL"), answer(judge, "RESET ALL")
+
+
+def send(db, statements, is_pipeline):
+    """Returns whether one has failed, and the transaction's status."""
+    if not is_pipeline:
+        return bool(db.pgconn.exec_("; ".join(statements).encode()).error_message), db.pgconn.transaction_status
+    db.pgconn.nonblocking, has_failed = 0, False
+    db.pgconn.enter_pipeline_mode()
+    for statement in statements:
+        db.pgconn.send_query_params(statement.encode(), None)
+    db.pgconn.pipeline_sync()
+    while (result := db.pgconn.get_result()) is None or result.status != psycopg.pq.ExecStatus.PIPELINE_SYNC:
+        has_failed |= result is not None and result.status == psycopg.pq.ExecStatus.FATAL_ERROR
+    db.pgconn.exit_pipeline_mode()
+    return has_failed, db.pgconn.transaction_status
 
 
 globals()[sys.argv[2]]()
