@@ -1,120 +1,15 @@
-//! The rows of "When things break" in `docs/operators.md`, and the other guides' procedures, with real processes.
-//!
-//! Each test starts from a log whose first page has left the catalog, and from more batches than one job merges.
+//! The rows of "When things break" in `docs/operators.md`, and the other guides' procedures, with real processes and
+//! a log of 130 snapshots. Those of links and of a full disk are in `links.rs`.
 
 mod support;
 
-use std::fs::{self, File};
-use std::process::Command;
-use std::sync::LazyLock;
+use std::fs::File;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
+use support::aged::*;
+use support::eventually;
 use support::site::{COUNT, Site, stop};
-use support::{Ended, eventually};
-
-/// Each is a snapshot, and a batch of three rows.
-const NIGHTS: usize = 130;
-const OPEN: &str = "--min-cell 0";
-const CLIENTS: [(&str, &str); 3] = [("hospital", "1"), ("researcher", "ada"), ("auditor", "eve")];
-const NODES: [&str; 6] =
-    ["coordinator-0", "coordinator-1", "coordinator-2", "worker-0", "worker-1", "worker-2"];
-const DISKS: &str = "store-? catalog-?";
-
-/// An archive of a stopped network. Its folder `early` has the disks as they were after the first night.
-static ARCHIVE: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    if let Ok(it) = fs::read("/tmp/clients/archive") { return it; } // TEMP
-    let mut site = Site::new();
-    site.agree(OPEN);
-    start_all(&mut site);
-    CLIENTS.iter().for_each(|(role, name)| _ = site.enrol(role, name, [9; 3]));
-    upload(&site, "night-1");
-    offline(&mut site, &format!("mkdir early; cp -a {DISKS} early"));
-    (2..=NIGHTS).for_each(|night| _ = upload(&site, &format!("night-{night}")));
-    eventually(|| (0..3).all(|p| site.folder.path().join(format!("store-{p}/log-pages/0/content")).exists()));
-    site.nodes.values_mut().for_each(stop);
-    shell(&site, "rm -r work *.log coordinator-? worker-?; tar -cf .archive *");
-    shell(&site, "cp .archive /tmp/clients/archive"); // TEMP
-    fs::read(site.folder.path().join(".archive")).unwrap()
-});
-
-/// That network, moved to addresses of its own. Each party has a second one, for a standby.
-fn aged() -> (Site, [u16; 3]) {
-    let (archive, mut site) = (&*ARCHIVE, Site::new());
-    fs::write(site.folder.path().join(".archive"), archive).unwrap();
-    shell(&site, "tar -xf .archive");
-    let standbys = [(); 3].map(|()| trefoil_node::dev::free_port().unwrap());
-    for (p, port) in standbys.iter().enumerate() {
-        site.publish(
-            p,
-            &format!("move --keys keys-{p} {} --coordinator 127.0.0.1:{port}", site.addresses(p)),
-        );
-    }
-    put_new_file_in_force(&mut site);
-    assert_batches(&site, NIGHTS);
-    (site, standbys)
-}
-
-fn put_new_file_in_force(site: &mut Site) {
-    site.agree(OPEN);
-    start_all(site);
-    CLIENTS.iter().for_each(|(_, name)| site.certify(name, [9; 3]));
-}
-
-fn start_all(site: &mut Site) {
-    (0..3).for_each(|p| ["coordinator", "worker"].into_iter().for_each(|role| _ = site.start(p, role)));
-}
-
-fn upload_line(batch: &str) -> String {
-    format!("upload --profile 1 --work-dir work --batch {batch} visits=visits.csv")
-}
-
-/// Returns the file with the receipt.
-fn upload(site: &Site, batch: &str) -> String {
-    site.ok(&format!("{} --receipt {batch}.receipt", upload_line(batch)));
-    format!("{batch}.receipt")
-}
-
-fn shell(site: &Site, script: &str) -> String {
-    Ended::of(Command::new("sh").args(["-ec", script]).current_dir(&site.folder)).succeeds()
-}
-
-/// Runs a script while all nodes are down.
-fn offline(site: &mut Site, script: &str) {
-    site.nodes.values_mut().for_each(stop);
-    shell(site, script);
-    NODES.iter().for_each(|name| site.spawn(name));
-}
-
-fn once(site: &Site, line: &str) -> Ended {
-    Ended::of(&mut site.command(line))
-}
-
-fn signal(site: &Site, node: &str, signal: Signal) {
-    kill_process(Pid::from_child(&site.nodes[node]), signal).unwrap();
-}
-
-#[track_caller]
-fn assert_batches(site: &Site, batches: usize) {
-    assert_eq!(site.ok(&format!("{COUNT} ada")).lines().nth(1), Some(&*(3 * batches).to_string()));
-}
-
-#[track_caller]
-fn await_status(site: &Site, code: Option<i32>, words: &str) {
-    eventually(|| {
-        let status = once(site, "status --profile eve");
-        eprintln!("{status:?}");
-        code.is_none_or(|code| status.code == Some(code)) && status.stdout.contains(words)
-    });
-}
-
-/// The network takes one more batch, and has so many then. Nobody sees anything wrong.
-#[track_caller]
-fn assert_recovered(site: &Site, batches: usize) {
-    upload(site, &format!("check-{batches}"));
-    assert_batches(site, batches);
-    await_status(site, Some(0), "");
-    site.ok("batches --profile 1");
-}
+use trefoil_store::{catalog, encode};
 
 fn resolve(site: &mut Site, coordinators: &[&str], arguments: &str) {
     for name in coordinators {
@@ -164,12 +59,7 @@ fn a_worker_keeps_failing_its_tasks() {
 fn a_coordinator_dies_or_is_paused_or_has_its_log_on_a_full_disk() {
     let (mut site, standbys) = aged();
     for (p, how) in [(0, Signal::KILL), (2, Signal::STOP)] {
-        let (first, standby) = (format!("coordinator-{p}"), format!("standby-{p}"));
-        site.ok(&format!(
-            "party coordinator --keys keys-{p} --network network --name b --listen 127.0.0.1:{} --catalog catalog-{p} \
-             --store store-{p} --revoked revoked-{p} --out {standby}",
-            standbys[p]
-        ));
+        let (first, standby) = (format!("coordinator-{p}"), make_standby(&site, p, standbys[p]));
         let full = File::options().write(true).open("/dev/full").unwrap();
         let node = site.command(&format!("node --config {standby}")).stderr(full).spawn().unwrap();
         site.nodes.insert(standby, node);
@@ -410,4 +300,33 @@ fn the_schema_changes_while_all_work_goes_on() {
     upload(&site, "night-3");
     site.ok("withdraw --profile 1 --batch night-70");
     assert_batches(&site, NIGHTS + 2);
+}
+
+#[test]
+fn a_job_makes_no_progress() {
+    let (mut site, _) = aged();
+    shell(&site, "mkdir half; ln -s ../store-1/probe half");
+    site.nodes.get_mut("worker-1").map(stop);
+    start_another_worker(&mut site, "broken", "half");
+    await_status(&site, None, "keeps failing its tasks");
+    once(&site, &format!("{COUNT} ada")).fails(3, &["no progress"]);
+    start_another_worker(&mut site, "broken", "store-1");
+    assert_recovered(&site, NIGHTS + 1);
+}
+
+/// The shipped program cannot cheat, so the record of a failed proof is planted.
+#[tokio::test]
+async fn an_alarm_stands_until_it_is_acknowledged() {
+    let (mut site, _) = aged();
+    let (key, alarm) =
+        (format!("alarms/{}", "07".repeat(32)), encode(&(false, 1_u64, [7_u8; 32], "a false proof")));
+    let catalog = catalog::open(site.folder.path().join("catalog-1").to_str().unwrap()).await.unwrap();
+    assert!(catalog.swap(&[], &[(&key, Some(&alarm))]).await.unwrap());
+    drop(catalog);
+    for _restart in 0..2 {
+        site.spawn("coordinator-1");
+        await_status(&site, Some(4), "a false proof");
+    }
+    site.expect("acknowledge --config coordinator-1", 0, "a false proof");
+    assert_recovered(&site, NIGHTS + 1);
 }

@@ -218,3 +218,42 @@ fn a_full_disk_refuses_uploads_and_shows_in_status_while_queries_go_on() {
     Ended::of(&mut network.dev("down")).succeeds();
     run(&format!("umount {store}"));
 }
+
+#[test]
+fn a_long_log_outlasts_dead_links_and_a_full_disk() {
+    use support::aged::*;
+
+    if !is_inside() {
+        return;
+    }
+    let (mut site, standbys) = aged();
+    site.write("spare", &site.read("worker-1"));
+    site.spawn("spare");
+    let workers = || {
+        let statuses: Value =
+            serde_json::from_str(&once(&site, "status --json --profile eve").stdout).unwrap();
+        statuses[1]["workers"].as_array().cloned().unwrap_or_default()
+    };
+    eventually(|| workers().len() == 2);
+    cut([workers()[0]["address"].as_str().unwrap().parse::<SocketAddr>().unwrap().port()]);
+    await_status(&site, Some(0), "is dead");
+    assert_recovered(&site, NIGHTS + 1);
+    heal();
+
+    site.spawn(&make_standby(&site, 2, standbys[2]));
+    cut([site.ports[2]]);
+    assert_recovered(&site, NIGHTS + 2);
+    heal();
+
+    offline(
+        &mut site,
+        "mv store-1 old; mkdir store-1; mount -t tmpfs -o size=32m disk store-1; cp -a old/. store-1",
+    );
+    assert_recovered(&site, NIGHTS + 3);
+    shell(&site, "cat /dev/zero >store-1/ballast || true");
+    await_status(&site, Some(3), "Party 1 cannot write to its store");
+    assert_batches(&site, NIGHTS + 3);
+    shell(&site, "rm store-1/ballast");
+    assert_recovered(&site, NIGHTS + 4);
+    shell(&site, "umount --lazy store-1");
+}

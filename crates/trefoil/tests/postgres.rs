@@ -91,6 +91,7 @@ fn a_lasting_view_and_a_kept_snapshot_serve_the_proxy_and_the_shell() {
     };
     let script = "\\format csv\nSELECT COUNT(*) AS \"a;\"\n  FROM payers; SET snapshot = 2;\nSELECT COUNT(*) AS b FROM payers";
     assert_eq!(shell(script).succeeds(), "a;\n2\nb\n1\n");
+    assert_eq!(shell("\\format csv\r\nSELECT LENGTH('a\x08\r\n') AS n;\r\n").succeeds(), "n\n4\n");
     assert!(shell("\\d visits").succeeds().contains("one of 'a', 'b,c', 'icu'"));
     shell("SELECT wards FROM paid;\nSELECT 1;").fails(2, &["wards", "here"]);
 }

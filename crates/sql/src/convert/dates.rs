@@ -41,7 +41,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         "date" => exactly(arguments).and_then(|[value]| date(value))?.into(),
         "as timestamp" => {
             let [value] = exactly(arguments)?;
-            let value = value.like(&timestamp(Scalar::null(Type::Date)))?;
+            let value = value.without_zone().like(&timestamp(Scalar::null(Type::Date)))?;
             if value.kind == Kind::Instant { value } else { timestamp(date(value)?) }
         }
         "make_date" => {

@@ -145,7 +145,7 @@ impl Typed {
         let otherwise = || match reader {
             schema::Type::BigInt => scientific(text),
             // JDBC writes a zone after every date, and PostgreSQL ignores it.
-            schema::Type::Date => without_zone(text, reader),
+            schema::Type::Date => reader.parse(before_zone(text)?),
             _ => None,
         };
         Ok(match reader.parse(text).or_else(otherwise) {
@@ -169,8 +169,9 @@ impl Typed {
                 }
             }
             // PostgreSQL would heed it beside a timestamp that DATE_TRUNC or a series has made of a date.
-            _ if reader == schema::Type::Timestamp && without_zone(text, reader).is_some() => {
-                let help = "leave it out; in JDBC, give setObject a LocalDateTime";
+            _ if reader == schema::Type::Timestamp && before_zone(text).is_some() => {
+                let help =
+                    "cast it to timestamp, which drops the zone; in JDBC, give setObject a LocalDateTime";
                 return Err(SqlError::unsupported(format!("the time zone in '{text}'")).help(help));
             }
             _ if reader == schema::Type::BigInt && text.trim().parse::<f64>().is_ok() => {
@@ -180,18 +181,25 @@ impl Typed {
         })
     }
 
+    /// A quoted time without its zone, as a cast to `timestamp` reads it.
+    pub(super) fn without_zone(self) -> Typed {
+        match self.as_text().and_then(before_zone) {
+            Some(time) => Typed { scalar: Scalar::Literal(Constant::Text(time.into()), Type::Text), ..self },
+            None => self,
+        }
+    }
+
     /// Whether this is a date or a timestamp.
     pub(super) fn is_time(&self) -> bool {
         self.kind == Kind::Instant || self.scalar.ty() == Type::Date
     }
 }
 
-/// The value before an offset such as `+02` or `-03:30`.
-fn without_zone(text: &str, ty: schema::Type) -> Option<Datum> {
-    let (value, offset) =
-        text.trim().rsplit_once(['+', '-']).filter(|(value, _)| value.contains([' ', 'T']))?;
+/// The date or the timestamp before an offset such as `+02` or `-03:30`.
+fn before_zone(text: &str) -> Option<&str> {
+    let (time, offset) = text.trim().rsplit_once(['+', '-']).filter(|(time, _)| time.contains([' ', 'T']))?;
     let is_offset = offset.split(':').all(|part| part.len() == 2 && part.parse::<u8>().is_ok());
-    ty.parse(value).filter(|_| is_offset)
+    (is_offset && schema::Type::Timestamp.parse(time).is_some()).then_some(time)
 }
 
 /// A number with an exponent. An upload takes none, since a spreadsheet writes one where it has dropped digits.

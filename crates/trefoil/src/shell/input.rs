@@ -1,6 +1,7 @@
 //! Reading a statement: when it is complete, and what Tab offers.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::io::{IsTerminal, stdin};
 
 use rustyline::completion::Completer;
 use rustyline::error::ReadlineError;
@@ -25,7 +26,7 @@ pub fn read(
     let mut entry = String::new();
     loop {
         if pending.is_empty() {
-            match editor.readline(if entry.is_empty() { "trefoil=> " } else { "trefoil-> " }) {
+            match read_line(editor, if entry.is_empty() { "trefoil=> " } else { "trefoil-> " }) {
                 Ok(text) => pending.extend(text.split('\n').map(|line| format!("{line}\n"))),
                 Err(ReadlineError::Eof) if !entry.is_empty() => return Ok(entry),
                 Err(error) => return Err(error),
@@ -36,6 +37,18 @@ pub fn read(
         if entry.trim_start().starts_with('\\') || Text::new(&entry).is_ok_and(|text| text.is_finished()) {
             return Ok(entry);
         }
+    }
+}
+
+/// A script is read as it is. The editor would drop its carriage returns, and obey its backspaces.
+fn read_line(editor: &mut Editor<Input, FileHistory>, prompt: &str) -> Result<String, ReadlineError> {
+    if stdin().is_terminal() {
+        return editor.readline(prompt);
+    }
+    let mut line = String::new();
+    match stdin().read_line(&mut line)? {
+        0 => Err(ReadlineError::Eof),
+        _ => Ok(line.strip_suffix('\n').unwrap_or(&line).to_owned()),
     }
 }
 

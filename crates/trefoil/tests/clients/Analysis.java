@@ -15,7 +15,8 @@ public class Analysis {
                 rows.next();
                 expect(rows.getBigDecimal(1) + " " + rows.getDate(2), "109.50 2021-03-09");
             }
-            statement = connection.prepareStatement("SELECT SUM(cost) FROM visits WHERE day = ?");
+            statement = connection.prepareStatement("SELECT SUM(cost) FROM visits WHERE day = ? AND day < ?");
+            statement.setObject(2, java.time.LocalDateTime.of(2021, 3, 9, 0, 1));
             statement.setDate(1, Date.valueOf("2021-03-09"));
             ResultSet sum = statement.executeQuery();
             sum.next();

@@ -156,6 +156,7 @@ def spellings():
         assert_same(f"SELECT {sql}")
     for day in ["2020-02-03 +01", "2020-02-03 -03:30", "2020-02-03 23:00:00-08", "2020-02-03 +x"]:
         assert_same("SELECT id FROM t WHERE date = $1", day)
+    assert_same("SELECT $1::timestamp", "2020-02-03 01:00:00.5+05:30")
     assert_same("SELECT id FROM t WHERE DATE_TRUNC('day', date) = $1", "2020-02-03 01:00:00+01", may_refuse=True)
     for value in [Float4(0.1), float("nan"), 1e300, Decimal("Infinity"), Decimal("1E-40")]:
         for place in ["%t", "%b"]:

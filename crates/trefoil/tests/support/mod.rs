@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test binary uses a part of it")]
 
+pub mod aged;
 pub mod site;
 
 use std::path::{Path, PathBuf};

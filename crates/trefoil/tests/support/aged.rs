@@ -1,0 +1,121 @@
+//! A network that has run for months: the first page of its log has left the catalog, and it has more batches than one
+//! job merges. Each test program makes it once, and each test gets a copy.
+
+use std::fs;
+use std::process::Command;
+use std::sync::LazyLock;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::site::{COUNT, Site, stop};
+use super::{Ended, eventually};
+
+/// Each is a snapshot, and a batch of three rows.
+pub const NIGHTS: usize = 130;
+pub const OPEN: &str = "--min-cell 0";
+pub const CLIENTS: [(&str, &str); 3] = [("hospital", "1"), ("researcher", "ada"), ("auditor", "eve")];
+pub const NODES: [&str; 6] =
+    ["coordinator-0", "coordinator-1", "coordinator-2", "worker-0", "worker-1", "worker-2"];
+pub const DISKS: &str = "store-? catalog-?";
+
+/// An archive of a stopped network. Its folder `early` has the disks as they were after the first night.
+static ARCHIVE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let mut site = Site::new();
+    site.agree(OPEN);
+    start_all(&mut site);
+    CLIENTS.iter().for_each(|(role, name)| _ = site.enrol(role, name, [9; 3]));
+    upload(&site, "night-1");
+    offline(&mut site, &format!("mkdir early; cp -a {DISKS} early"));
+    (2..=NIGHTS).for_each(|night| _ = upload(&site, &format!("night-{night}")));
+    eventually(|| (0..3).all(|p| site.folder.path().join(format!("store-{p}/log-pages/0/content")).exists()));
+    site.nodes.values_mut().for_each(stop);
+    shell(&site, "rm -r work *.log coordinator-? worker-?; tar -cf .archive *");
+    fs::read(site.folder.path().join(".archive")).unwrap()
+});
+
+/// That network, moved to addresses of its own. Each party has a second one, for a standby.
+pub fn aged() -> (Site, [u16; 3]) {
+    let (archive, mut site) = (&*ARCHIVE, Site::new());
+    fs::write(site.folder.path().join(".archive"), archive).unwrap();
+    shell(&site, "tar -xf .archive");
+    let standbys = [(); 3].map(|()| trefoil_node::dev::free_port().unwrap());
+    for (p, port) in standbys.iter().enumerate() {
+        site.publish(
+            p,
+            &format!("move --keys keys-{p} {} --coordinator 127.0.0.1:{port}", site.addresses(p)),
+        );
+    }
+    put_new_file_in_force(&mut site);
+    assert_batches(&site, NIGHTS);
+    (site, standbys)
+}
+
+pub fn put_new_file_in_force(site: &mut Site) {
+    site.agree(OPEN);
+    start_all(site);
+    CLIENTS.iter().for_each(|(_, name)| site.certify(name, [9; 3]));
+}
+
+pub fn start_all(site: &mut Site) {
+    (0..3).for_each(|p| ["coordinator", "worker"].into_iter().for_each(|role| _ = site.start(p, role)));
+}
+
+pub fn upload_line(batch: &str) -> String {
+    format!("upload --profile 1 --work-dir work --batch {batch} visits=visits.csv")
+}
+
+/// Returns the file with the receipt.
+pub fn upload(site: &Site, batch: &str) -> String {
+    site.ok(&format!("{} --receipt {batch}.receipt", upload_line(batch)));
+    format!("{batch}.receipt")
+}
+
+pub fn shell(site: &Site, script: &str) -> String {
+    Ended::of(Command::new("sh").args(["-ec", script]).current_dir(&site.folder)).succeeds()
+}
+
+/// Runs a script while all nodes are down.
+pub fn offline(site: &mut Site, script: &str) {
+    site.nodes.values_mut().for_each(stop);
+    shell(site, script);
+    NODES.iter().for_each(|name| site.spawn(name));
+}
+
+pub fn once(site: &Site, line: &str) -> Ended {
+    Ended::of(&mut site.command(line))
+}
+
+pub fn signal(site: &Site, node: &str, signal: Signal) {
+    kill_process(Pid::from_child(&site.nodes[node]), signal).unwrap();
+}
+
+#[track_caller]
+pub fn assert_batches(site: &Site, batches: usize) {
+    assert_eq!(site.ok(&format!("{COUNT} ada")).lines().nth(1), Some(&*(3 * batches).to_string()));
+}
+
+#[track_caller]
+pub fn await_status(site: &Site, code: Option<i32>, words: &str) {
+    eventually(|| {
+        let status = once(site, "status --profile eve");
+        code.is_none_or(|code| status.code == Some(code)) && (status.stdout + &status.stderr).contains(words)
+    });
+}
+
+/// The network takes one more batch, and has so many then. Nobody sees anything wrong.
+#[track_caller]
+pub fn assert_recovered(site: &Site, batches: usize) {
+    upload(site, &format!("check-{batches}"));
+    assert_batches(site, batches);
+    await_status(site, Some(0), "");
+    site.ok("batches --profile 1");
+}
+
+/// Party `p`'s second coordinator, whose settings are in the file with the name that is returned.
+pub fn make_standby(site: &Site, p: usize, port: u16) -> String {
+    site.ok(&format!(
+        "party coordinator --keys keys-{p} --network network --name b --listen 127.0.0.1:{port} --catalog catalog-{p} \
+         --store store-{p} --revoked revoked-{p} --out standby-{p}"
+    ));
+    format!("standby-{p}")
+}
