@@ -4,15 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::future::{join_all, try_join};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, SchemaId, decode, encode};
-use trefoil_wire::{PARTIES, random_bytes};
+use trefoil_store::{Digest, LogError, SchemaId, decode, encode};
+use trefoil_wire::{PARTIES, Signature, random_bytes};
 
 use super::check::CheckCommand;
 use super::intake::{PendingChange, PendingChanges, Stage};
@@ -35,7 +35,7 @@ const LONGEST_LULL: Duration = Duration::from_secs(10);
 const SILENCE: Duration = Duration::from_secs(5);
 /// No further batch is gathered once their descriptions take this much, so that all three parties will sign the entry.
 const BATCH_BYTES_PER_MERGE: usize = 1 << 20;
-/// So that an upload's merge is one job.
+/// So that an upload's merge makes one part at most.
 const PENDING_CHANGES_PER_MERGE: usize = trefoil_ingest::BATCHES_PER_JOB;
 /// A withdrawal takes only a name there, and those of lost batches have to go together.
 const WITHDRAWALS_PER_MERGE: usize = 1024;
@@ -210,15 +210,7 @@ impl Ledger {
                 (pending_changes, schema, false)
             }
         };
-        MergeCommand {
-            parent,
-            pending_changes,
-            schema,
-            anew,
-            time_s: now_s(),
-            nonce: random_number(),
-            after: None,
-        }
+        MergeCommand { parent, pending_changes, schema, anew, nonce: random_number(), after: None }
     }
 
     /// Waits until both other parties' network files ask for the `next` version too, which may be never.
@@ -322,12 +314,22 @@ impl Ledger {
             }
             *order = order.followed_up(commitments);
         };
-        let request = Request::Sign { order: order.clone(), commitments: commitments.clone() };
+        let time_s = self.median_time_s().await?;
+        let request = Request::Sign { order: order.clone(), commitments: commitments.clone(), time_s };
         let [first, second] = self.peers();
         let signatures = try_join(self.ask(first, &request), self.ask(second, &request));
         let collect = async {
-            let (snapshot, signatures) = try_join(self.vouch_for(order, commitments), signatures).await?;
-            Ok((snapshot, signatures.into()))
+            let (snapshot, signatures) =
+                try_join(self.vouch_for(order, commitments, time_s), signatures).await?;
+            let (signatures, keys) = (<[Signature; 2]>::from(signatures), self.signing_keys());
+            // The log goes by the network file alone, and would store an entry that the other follower refuses.
+            for (follower, signature) in [first, second].into_iter().zip(&signatures) {
+                snapshot
+                    .position()
+                    .check_signature(follower, &keys[follower], signature)
+                    .map_err(LogError::from)?;
+            }
+            Ok((snapshot, signatures))
         };
         self.log.propose(collect).await
     }
@@ -427,10 +429,6 @@ pub(crate) fn assemble(own: &[OwnCommitments; PARTIES]) -> Option<AllCommitments
         ours.iter().zip(theirs).map(|(ours, theirs)| [ours[0], ours[1], theirs[1]]).collect()
     };
     agree.then(|| own[0].iter().zip(&own[1]).map(timeline).collect())
-}
-
-fn now_s() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
 }
 
 fn random_number() -> u64 {
