@@ -155,11 +155,22 @@ impl Typed {
             Kind::Number(ty) => Number { scalar, ty: ty.max(own) }.into(),
             _ => Typed::from(scalar),
         };
-        Ok(match reader.parse(text) {
+        let otherwise = || match reader {
+            schema::Type::BigInt => scientific(text),
+            // JDBC writes a zone after every date, and PostgreSQL ignores it.
+            schema::Type::Date => reader.parse(before_zone(text)?),
+            _ => None,
+        };
+        Ok(match reader.parse(text).or_else(otherwise) {
             Some(Datum::Boolean(value)) => Scalar::boolean(value).into(),
             Some(Datum::Integer(value)) => number(Scalar::integer(value.into()), NumberType::Integer),
             Some(Datum::Decimal { units, scale }) if scale <= MAX_SCALE => {
                 number(literal(units, Type::Decimal { scale }), NumberType::Numeric)
+            }
+            Some(Datum::Decimal { .. }) => {
+                return Err(SqlError::unsupported(format!(
+                    "a number with over {MAX_SCALE} digits after its point"
+                )));
             }
             Some(Datum::Date(day)) => literal(day.into(), Type::Date).into(),
             Some(Datum::Timestamp(micros)) => {
@@ -170,18 +181,56 @@ impl Typed {
                     _ => Typed { scalar: Scalar::integer(micros.into()), kind: Kind::Instant },
                 }
             }
+            // PostgreSQL would heed it beside a timestamp that DATE_TRUNC or a series has made of a date.
+            _ if reader == schema::Type::Timestamp && before_zone(text).is_some() => {
+                let help =
+                    "cast it to timestamp, which drops the zone; in JDBC, give setObject a LocalDateTime";
+                return Err(SqlError::unsupported(format!("the time zone in '{text}'")).help(help));
+            }
+            _ if reader == schema::Type::BigInt && text.trim().parse::<f64>().is_ok() => {
+                return Err(SqlError::unsupported(format!("the number '{text:.60}'")));
+            }
             _ => return Err(SqlError::new(format!("'{text}' is not a valid {}", model.type_name()))),
         })
     }
 
+<<<<<<< HEAD
     pub(super) fn is_timestamp(&self) -> bool {
         matches!(self.kind, Kind::Timestamp | Kind::Instant)
+=======
+    /// A quoted time without its zone, as a cast to `timestamp` reads it.
+    pub(super) fn without_zone(self) -> Typed {
+        match self.as_text().and_then(before_zone) {
+            Some(time) => Typed { scalar: Scalar::Literal(Constant::Text(time.into()), Type::Text), ..self },
+            None => self,
+        }
+>>>>>>> ready/clients
     }
 
     /// Whether this is a date or a timestamp.
     pub(super) fn is_time(&self) -> bool {
         self.kind == Kind::Instant || self.scalar.ty() == Type::Date
     }
+}
+
+/// The date or the timestamp before an offset such as `+02` or `-03:30`.
+fn before_zone(text: &str) -> Option<&str> {
+    let (time, offset) = text.trim().rsplit_once(['+', '-']).filter(|(time, _)| time.contains([' ', 'T']))?;
+    let is_offset = offset.split(':').all(|part| part.len() == 2 && part.parse::<u8>().is_ok());
+    (is_offset && schema::Type::Timestamp.parse(time).is_some()).then_some(time)
+}
+
+/// A number with an exponent. An upload takes none, since a spreadsheet writes one where it has dropped digits.
+fn scientific(text: &str) -> Option<Datum> {
+    let (mantissa, exponent) = text.trim().split_once(['e', 'E']).filter(|(it, _)| it.trim_end() == *it)?;
+    let (units, scale) = match schema::Type::BigInt.parse(mantissa)? {
+        Datum::Integer(units) => (units.into(), 0),
+        Datum::Decimal { units, scale } => (units, scale),
+        _ => return None,
+    };
+    let scale = i32::from(scale).checked_sub(exponent.parse().ok()?)?;
+    let units = units.checked_mul(10_i128.checked_pow(scale.min(0).unsigned_abs())?)?;
+    Some(Datum::Decimal { units, scale: scale.max(0).try_into().ok()? })
 }
 
 /// The values, all as the one type that can hold them, and that type's kind.
