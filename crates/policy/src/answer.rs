@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use trefoil_sql::{ColumnId, ColumnSet, Field, JoinKind, Rel, Scalar, Type, normalize};
 
 use crate::cells::Cells;
+use crate::scales::Scales;
 use crate::{Guard, Known, Place, Result, coalesce, refusal};
 
 /// A query, with the columns that enforce the policy on it.
@@ -12,7 +13,8 @@ use crate::{Guard, Known, Place, Result, coalesce, refusal};
 pub struct Guarded {
     pub rel: Rel,
     /// True in the rows that may not be shown. With suppression they are left out, after any LIMIT has counted
-    /// them. Without, one of them withholds the answer. NULL where it cannot be told, which fails the query.
+    /// them. Without, one of them withholds the answer. NULL where that cannot be told of the row or of a cell in it,
+    /// which fails the query.
     pub small_row: Option<ColumnId>,
     /// With suppression: for a column of the answer, the column that is true where it must be masked.
     pub small_cells: BTreeMap<ColumnId, ColumnId>,
@@ -34,6 +36,7 @@ impl Guarded {
 
 impl Guard<'_> {
     pub(crate) fn answer(&mut self, mut rel: Rel, fields: &[Field]) -> Result<Guarded> {
+        self.scales = Scales::new(&rel, fields);
         let (body, keys, end, is_paged) = match &mut rel {
             Rel::Sort { input, keys, offset, limit } => {
                 let end = limit.map(|limit| limit.saturating_add(*offset));
@@ -69,14 +72,18 @@ impl Guard<'_> {
 
         let (mut flags, mut guarded) = (Vec::new(), Guarded::open(Rel::one_row()));
         let mut small_row = match self.disclosure.suppresses {
-            true => self.is_left_out(&cells.row),
+            true => self.is_hidden(&cells.row),
             false => self.any_is_small(&cells.row),
         };
         for field in fields {
-            let is_small = self.is_masked(field, &cells)?;
+            let mut is_small = self.is_masked(field, &cells)?;
             if !self.disclosure.suppresses {
                 small_row = Scalar::any([small_row, is_small]);
             } else if is_small != Scalar::FALSE {
+                if self.has_estimates {
+                    let is_unknown = Scalar::all([is_small.clone().is_null(), Scalar::null(Type::Boolean)]);
+                    (small_row, is_small) = (Scalar::any([small_row, is_unknown]), coalesce(is_small, Scalar::TRUE));
+                }
                 guarded
                     .small_cells
                     .insert(field.column, self.find_or_add(&mut flags, is_small, Type::Boolean));
@@ -108,7 +115,8 @@ impl Guard<'_> {
     fn is_masked(&self, field: &Field, cells: &Cells) -> Result<Scalar> {
         match self.lineage.of(&field.column.into()).reveals {
             None => {
-                Ok(self.any_is_small(&(&cells.supports_of(&ColumnSet::from([field.column])) - &cells.row)))
+                let own = &cells.supports_of(&ColumnSet::from([field.column])) - &cells.row;
+                Ok(if self.disclosure.suppresses { self.is_hidden(&own) } else { self.any_is_small(&own) })
             }
             Some(_) if self.disclosure.suppresses => Ok(Scalar::TRUE),
             Some(column) => Err(refusal(

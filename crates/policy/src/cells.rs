@@ -1,8 +1,7 @@
 //! Carries supports through the operators that read cells.
 //!
 //! A value that is computed within one row has all the supports of what it reads. One that sums up many rows, as a
-//! grand total does, has at least as many patients as the largest of them, and as they have different witnesses (see
-//! `estimates`). So a small row that is not itself shown hides nothing.
+//! grand total does, has the patients of them all (see `members` and `estimates`). So a small row that is not itself shown hides nothing.
 //!
 //! Self-service is stricter: there it has the supports of the smallest, since a total less the rows that are shown
 //! would be the row that is not.
@@ -10,14 +9,14 @@
 use std::collections::BTreeMap;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, Function, JoinKind, Rel,
+    Aggregate, AggregateFunction, Bound, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, Function, JoinKind, Rel,
     Scalar, Type, WindowFunction,
 };
 
 use crate::borrowed::copying;
 use crate::counting::{aggregates_of, columns_read_by};
-use crate::estimates::{greatest, together};
-use crate::{Guard, coalesce, pass_through, unless_zero};
+use crate::members::{Members, Recount};
+use crate::{Guard, coalesce, pass_through};
 
 /// The supports of a relation of cells. Each is one of its columns.
 #[derive(Clone, Default)]
@@ -28,8 +27,8 @@ pub(crate) struct Cells {
     pub columns: BTreeMap<ColumnId, ColumnSet>,
     /// The supports that count no patient in two rows.
     pub additive: ColumnSet,
-    /// For some of the others, a column that names one of their patients (see `borrowed`).
-    pub witnesses: BTreeMap<ColumnId, ColumnId>,
+    /// Whom the supports count, where that is known.
+    pub members: BTreeMap<ColumnId, Members>,
 }
 
 impl Cells {
@@ -40,6 +39,12 @@ impl Cells {
     /// Whether it rests on nobody, as constants do.
     pub fn is_public(&self) -> bool {
         self.all().is_empty()
+    }
+
+    /// Whom a `combined` support has to count in `rel`, if it is only a bound, and they can be listed.
+    fn members_of(&self, combined: &Aggregate, rel: &Rel) -> Option<&Members> {
+        let members = self.members.get(&combined.argument.as_column()?)?;
+        (combined.function == AggregateFunction::Max && rel.is_unique_on(&members.keys().collect())).then_some(members)
     }
 
     fn all(&self) -> ColumnSet {
@@ -97,7 +102,7 @@ impl Guard<'_> {
             Rel::Project { columns, .. } => {
                 cells.columns =
                     columns.iter().map(|(id, value)| (*id, cells.supports_of(&value.columns()))).collect();
-                let needed = cells.all().into_iter().chain(cells.witnesses.values().copied());
+                let needed = cells.all().into_iter().chain(cells.members.values().flat_map(Members::keys));
                 needed.for_each(|column| pass_through(&mut node, column));
             }
             Rel::Filter { .. } => cells.row.extend(cells.supports_of(&node.columns_read())),
@@ -206,7 +211,7 @@ impl Guard<'_> {
         row.extend(right.row.iter().filter(|_| !is_lookup));
 
         let (mut columns, mut supports) = (BTreeMap::new(), Vec::new());
-        let witnesses = left.witnesses.clone().into_iter().chain(right.witnesses.clone()).collect();
+        let members = left.members.clone().into_iter().chain(right.members.clone()).collect();
         let sides =
             [(ours, theirs, left, *kind == JoinKind::Full), (theirs, ours, right, *kind != JoinKind::Inner)];
         for (side, other, cells, may_be_absent) in sides {
@@ -221,7 +226,7 @@ impl Guard<'_> {
                 columns.insert(id, own);
             }
         }
-        (node.extend(supports), Cells { row, columns, additive: ColumnSet::new(), witnesses })
+        (node.extend(supports), Cells { row, columns, additive: ColumnSet::new(), members })
     }
 
     /// A support that is NULL where there is no row, as one that is 0 there if none must look like a few.
@@ -269,16 +274,13 @@ impl Guard<'_> {
             _ => unreachable!("nothing else has aggregates"),
         };
         let is_join = matches!(node, Rel::Join { .. });
-        // A count of distinct witnesses would make a join list all its pairs.
-        let witness_of = |support| rows.witnesses.get(&support).copied().filter(|_| !is_join);
-        let (aggregates, mut counted, mut supports) = (aggregates_of(&mut node), Vec::new(), Vec::new());
-        for (id, aggregate) in aggregates.clone() {
+        let (mut counted, mut recounts, mut supports) = (Vec::new(), Vec::new(), Vec::new());
+        for (id, aggregate) in aggregates_of(&mut node).clone() {
             let read = &grouped_by | &columns_read_by(&aggregate);
             let mut own = cells.supports_of(&read);
             for support in &rows.row | &rows.supports_of(&read) {
                 for combined in self.combined(rows, support, &aggregate) {
-                    let combined =
-                        self.add_combined((aggregates, |it| it), &mut counted, combined, witness_of(support));
+                    let combined = self.add_combined(&mut node, &mut counted, &mut recounts, rows, combined);
                     let combined = self.or_nobody(&mut supports, combined);
                     cells.additive.extend((!is_join && rows.additive.contains(&support)).then_some(combined));
                     own.insert(combined);
@@ -289,52 +291,58 @@ impl Guard<'_> {
         if !is_join && !grouped_by.is_empty() {
             for support in &rows.row | &rows.supports_of(&grouped_by) {
                 for combined in self.combined(rows, support, &Aggregate::count_rows()) {
-                    cells.row.insert(self.add_combined(
-                        (aggregates, |it| it),
-                        &mut counted,
-                        combined,
-                        witness_of(support),
-                    ));
+                    cells.row.insert(self.add_combined(&mut node, &mut counted, &mut recounts, rows, combined));
                 }
             }
         }
+        let node = self.recounted(node, recounts, &mut cells);
         self.tested(node.extend(counted).extend(supports), cells, test)
+    }
+
+    /// Adds a `combined` support of some `rows` to an aggregate or a join. Where it is only a bound, one of the `recounts`
+    /// takes its place, or else an estimate among the `columns`.
+    fn add_combined(
+        &mut self,
+        node: &mut Rel,
+        columns: &mut Vec<(ColumnId, Scalar)>,
+        recounts: &mut Vec<Recount>,
+        rows: &Cells,
+        combined: Aggregate,
+    ) -> ColumnId {
+        let members = if let Rel::Aggregate { input, .. } = node { rows.members_of(&combined, input) } else { None };
+        let aggregates = aggregates_of(node);
+        let Some(members) = members else { return self.add_estimated((aggregates, |it| it), columns, combined) };
+        let filter = has_members(&combined);
+        let largest = self.find_or_add(aggregates, combined, Type::Integer);
+        self.recount(recounts, members, filter, largest)
     }
 
     /// Adds a `combined` support to the `folds`, which are aggregates or window functions. If it is that of the largest
     /// row, it is only a bound: an estimate takes its place, as one more of the `columns` that are computed from those.
-    fn add_combined<T: PartialEq>(
+    fn add_estimated<T: PartialEq>(
         &mut self,
         (folds, as_fold): (&mut Vec<(ColumnId, T)>, impl Fn(Aggregate) -> T),
         columns: &mut Vec<(ColumnId, Scalar)>,
         combined: Aggregate,
-        witness: Option<ColumnId>,
     ) -> ColumnId {
         let id = self.find_or_add(folds, as_fold(combined.clone()), Type::Integer);
         if combined.function != AggregateFunction::Max {
             return id;
         }
-        let Aggregate { argument, filter, .. } = combined;
-        let all = self.all_behind(argument, witness.is_some(), filter.clone());
-        let mut fold = |it| Scalar::from(self.find_or_add(folds, as_fold(it), Type::Integer));
-        let (mut low, mut high) = (id.into(), fold(all));
-        if let Some(witness) = witness {
-            let function = AggregateFunction::Count;
-            let named = fold(Aggregate { function, argument: witness.into(), distinct: true, filter });
-            (low, high) = (greatest(low, unless_zero(named.clone())), unless_zero(together(named, high)));
-        }
-        let estimate = self.estimate(low, high);
+        let all = self.all_behind(combined.argument, false, combined.filter);
+        let high = self.find_or_add(folds, as_fold(all), Type::Integer);
+        let estimate = self.estimate(id.into(), high.into());
         self.find_or_add(columns, estimate, Type::Integer)
     }
 
     fn window_of_cells(&mut self, mut node: Rel, mut cells: Cells) -> (Rel, Cells) {
-        let Rel::Window { partition, order, functions, .. } = &mut node else {
+        let Rel::Window { input, partition, order, functions } = node.clone() else {
             unreachable!("it is a window")
         };
         let placed_by = partition.iter().copied().chain(order.iter().map(|key| key.column)).collect();
-        let (partition, mut strictest, mut supports) = (partition.clone(), Vec::new(), Vec::new());
+        let (mut strictest, mut supports) = (Vec::new(), Vec::new());
         let (rows, mut counted) = (cells.clone(), Vec::new());
-        for (id, function) in functions.clone() {
+        for (id, function) in functions {
             let read = function.scalars().into_iter().flat_map(Scalar::columns).collect();
             let mut own = rows.supports_of(&placed_by);
             if self.is_self_service {
@@ -349,7 +357,7 @@ impl Guard<'_> {
                 }
             } else {
                 for support in &rows.row | &rows.supports_of(&read) {
-                    for moved in self.over_the_same_rows(functions, &mut counted, &rows, support, &function) {
+                    for moved in self.over_the_same_rows(&mut node, &mut counted, (&input, &rows), support, &function) {
                         own.insert(self.or_nobody(&mut supports, moved));
                     }
                 }
@@ -362,23 +370,42 @@ impl Guard<'_> {
         (node.extend(counted).extend(supports), cells)
     }
 
-    /// Adds to a window the supports of what `function` takes from other rows. A rank takes no value from them.
+    /// Adds to a `window` of `input` the supports of what `function` takes from other rows. A rank takes no value from them.
     fn over_the_same_rows(
         &mut self,
-        functions: &mut Vec<(ColumnId, WindowFunction)>,
+        window: &mut Rel,
         counted: &mut Vec<(ColumnId, Scalar)>,
-        rows: &Cells,
+        (input, rows): (&Rel, &Cells),
         support: ColumnId,
         function: &WindowFunction,
     ) -> Vec<ColumnId> {
-        match function {
-            WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => Vec::new(),
-            WindowFunction::Aggregate(of, frame) => {
-                let over = |it| WindowFunction::Aggregate(it, *frame);
-                let each = self.combined(rows, support, of).into_iter();
-                each.map(|it| self.add_combined((functions, over), counted, it, None)).collect()
-            }
-            _ => vec![self.find_or_add(functions, copying(function, support), Type::Integer)],
-        }
+        let WindowFunction::Aggregate(of, frame) = function else {
+            let moved = (!function.scalars().is_empty()).then(|| copying(function, support));
+            return Vec::from_iter(moved.map(|it| self.find_or_add(functions_of(window), it, Type::Integer)));
+        };
+        let over = |it| WindowFunction::Aggregate(it, *frame);
+        // A row is shown only if it has enough patients itself, and they are then enough for any frame that has it.
+        let has_own_row = !matches!(frame.start, Bound::Offset(1..)) && !matches!(frame.end, Bound::Offset(..0));
+        let is_enough = has_own_row && rows.row.contains(&support) && of.filter == Scalar::TRUE;
+        let each = self.combined(rows, support, of);
+        let add = |combined: Aggregate| {
+            let members = rows.members_of(&combined, input).filter(|_| !is_enough);
+            let count = members.and_then(|it| self.recounted_over(window, *frame, it, &has_members(&combined), input));
+            let Some(count) = count else { return self.add_estimated((functions_of(window), over), counted, combined) };
+            let largest = self.find_or_add(functions_of(window), over(combined), Type::Integer);
+            let support = self.at_least_largest(count, largest);
+            self.find_or_add(counted, support, Type::Integer)
+        };
+        each.into_iter().map(add).collect()
     }
+}
+
+fn functions_of(window: &mut Rel) -> &mut Vec<(ColumnId, WindowFunction)> {
+    let Rel::Window { functions, .. } = window else { unreachable!("it is a window") };
+    functions
+}
+
+/// The cells that a `combined` support reads. After an outer join, a row may have none.
+fn has_members(combined: &Aggregate) -> Scalar {
+    Scalar::all([combined.filter.clone(), !combined.argument.clone().is_null()])
 }

@@ -4,6 +4,7 @@
 //! already; a count of rows, if each patient has one; or else a count of distinct patients.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use trefoil_sql::{
     Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar, Type, simplify,
@@ -11,21 +12,25 @@ use trefoil_sql::{
 
 use crate::cells::{Cells, as_group_join};
 use crate::constants::Contributions;
+use crate::members::{Members, Source};
 use crate::rows::Patient;
 use crate::{Guard, Known, Place, coalesce, unless_zero};
 
 /// The aggregates of one node, with the counts that are added to them.
+#[derive(Default)]
 pub(crate) struct Counts {
-    aggregates: Vec<(ColumnId, Aggregate)>,
+    pub aggregates: Vec<(ColumnId, Aggregate)>,
     /// The columns of the rows that are never NULL.
     not_null: ColumnSet,
     /// The supports, which are computed from the counts.
     pub supports: Vec<(ColumnId, Scalar)>,
     /// The supports that can be added up, because no patient is in two groups.
     additive: ColumnSet,
-    /// See [`Cells::witnesses`]. It is `None` unless an aggregate may read them.
-    witnesses: Option<BTreeMap<ColumnId, ColumnId>>,
-    place: Place,
+    /// The rows, if the patients of several of their groups may have to be counted together, and those of each support.
+    source: Option<Rc<Source>>,
+    members: BTreeMap<ColumnId, Members>,
+    /// Whether the supports go straight to the answer.
+    is_shown: bool,
 }
 
 /// Who is counted.
@@ -53,11 +58,11 @@ impl Guard<'_> {
         }
         let not_null = source.not_null(self.schema);
         let keys = if let Rel::Aggregate { keys, .. } = &node { keys.clone() } else { Vec::new() };
+        let is_shown = place == Place::Shown;
+        let source = (!is_shown && !keys.is_empty() && !self.is_self_service)
+            .then(|| Rc::new(Source { rows: source.clone(), keys: keys.iter().map(|&key| (key, key)).collect() }));
         let asked = std::mem::take(aggregates_of(&mut node));
-        let (supports, additive) = Default::default();
-        let is_summed_up = place == Place::Aggregated && !keys.is_empty() && !self.is_self_service;
-        let witnesses = is_summed_up.then(BTreeMap::new);
-        let mut counts = Counts { aggregates: asked.clone(), not_null, supports, additive, witnesses, place };
+        let mut counts = Counts { aggregates: asked.clone(), not_null, source, is_shown, ..Counts::default() };
 
         let mut cells = inputs.pop().map(Known::into_cells).unwrap_or_default();
         let of_left = cells.supports_of(&node.columns_read());
@@ -68,8 +73,9 @@ impl Guard<'_> {
         for (id, aggregate) in &asked {
             let (mut supports, read) = (of_left.clone(), &chosen_by | &columns_read_by(aggregate));
             for &who in everyone.iter().filter(|who| who.bears_on_any(&read)) {
+                supports.extend(self.supports_of_digits(&mut counts, who, *id, aggregate));
+                // A scale is never read without the aggregate that it rounds.
                 if aggregate.is_scale() {
-                    supports.extend(self.supports_of_scale(&mut counts, who, aggregate));
                     continue;
                 }
                 supports.extend(self.supports(&mut counts, who, *id, aggregate));
@@ -82,13 +88,13 @@ impl Guard<'_> {
         // The keys of a group tell about its patients too.
         for &who in everyone.iter().filter(|who| !keys.is_empty() && who.bears_on_any(&chosen_by)) {
             let count = self.count(&mut counts, who, Scalar::TRUE);
-            cells.row.insert(self.witnessed(&mut counts, who, count, Scalar::TRUE));
+            cells.row.insert(self.with_members(&mut counts, who, count, Scalar::TRUE));
         }
         keys.iter().for_each(|&key| self.lineage.share(key));
 
         // A row on the right of a join can be in several groups.
         if matches!(node, Rel::Aggregate { .. }) {
-            (cells.additive, cells.witnesses) = (counts.additive, counts.witnesses.unwrap_or_default());
+            (cells.additive, cells.members) = (counts.additive, counts.members);
         }
         *aggregates_of(&mut node) = counts.aggregates;
         let mut node = node.extend(counts.supports);
@@ -107,11 +113,11 @@ impl Guard<'_> {
     ) -> Vec<ColumnId> {
         if who.is_counted_by(of) {
             let is_counted = Scalar::all([of.filter.clone(), !of.argument.clone().is_null()]);
-            return vec![self.witnessed(counts, who, id.into(), is_counted)];
+            return vec![self.with_members(counts, who, id.into(), is_counted)];
         }
         let Contributions { present, own } = self.contributions(of);
         let all = self.count(counts, who, present.clone());
-        let mut supports = vec![self.witnessed(counts, who, all.clone(), present)];
+        let mut supports = vec![self.with_members(counts, who, all.clone(), present)];
         let Some((own, varies)) = own else { return supports };
         let count = self.count(counts, who, own.clone());
         supports.push(if varies {
@@ -119,15 +125,15 @@ impl Guard<'_> {
             let at_least_one = coalesce(unless_zero(count), Scalar::integer(1));
             let count =
                 all.compare(Comparison::Eq, Scalar::integer(0)).choose(Scalar::integer(0), at_least_one);
-            self.witnessed(counts, Counted { is_unique: false, ..who }, count, own)
+            self.with_members(counts, Counted { is_unique: false, ..who }, count, own)
         } else {
-            self.witnessed(counts, who, count, own)
+            self.with_members(counts, who, count, own)
         });
         supports
     }
 
-    /// The support from a `count` of the patients with a `condition`, with a witness if it will need one.
-    fn witnessed(
+    /// The support from a `count` of the patients with a `condition`, who are its members.
+    fn with_members(
         &mut self,
         counts: &mut Counts,
         who: Counted<'_>,
@@ -135,12 +141,8 @@ impl Guard<'_> {
         condition: Scalar,
     ) -> ColumnId {
         let support = self.as_support(counts, who, count);
-        if let (Some(witnesses), Some(patient), false) = (&mut counts.witnesses, who.patient, who.is_unique) {
-            let first = Aggregate {
-                filter: simplify(condition),
-                ..Aggregate::new(AggregateFunction::Min, patient.column.into())
-            };
-            witnesses.insert(support, self.find_or_add(&mut counts.aggregates, first, patient.column.ty()));
+        if let (Some(source), Some(patient)) = (counts.source.clone(), who.patient.cloned()) {
+            counts.members.insert(support, Members { source, patient, condition: simplify(condition) });
         }
         support
     }
@@ -152,7 +154,7 @@ impl Guard<'_> {
         who: Counted<'_>,
         mut count: Scalar,
     ) -> ColumnId {
-        if counts.place != Place::Shown {
+        if !counts.is_shown {
             count = self.capped(count);
         }
         let support = if self.disclosure.shows_zeros { unless_zero(count) } else { count };

@@ -2,8 +2,8 @@
 //!
 //! A row cannot list its patients, so the parties know only bounds on how many are behind many such rows. If the lower
 //! is the least cell or more, they are enough. If the upper is less, they are too few, and it stands for their number.
-//! Otherwise their number is *unknown*. Nothing that rests on it may be shown; but a row that is left out for no other
-//! reason could be a large group, so it fails the query instead.
+//! Otherwise their number is *unknown*. Nothing that rests on it may be shown; but a row or a cell that is hidden for
+//! no other reason could be large, so it fails the query instead.
 
 use trefoil_sql::{Aggregate, AggregateFunction, Arithmetic, ColumnSet, Comparison, Function, Scalar, Type};
 
@@ -69,8 +69,8 @@ impl Guard<'_> {
         }
     }
 
-    /// Whether a row with these `supports` is left out. It is NULL if that turns on one that is unknown.
-    pub(crate) fn is_left_out(&self, supports: &ColumnSet) -> Scalar {
+    /// Whether a row with these `supports` is left out, or a cell masked. It is NULL if that turns on one that is unknown.
+    pub(crate) fn is_hidden(&self, supports: &ColumnSet) -> Scalar {
         Scalar::any(supports.iter().map(|&support| {
             let is_small = self.is_small(support.into());
             match self.has_estimates {
@@ -91,11 +91,11 @@ impl Guard<'_> {
 }
 
 /// Some patients who are `named`, and the sum of the `others`, which is NULL if there are no rows.
-pub(crate) fn together(named: Scalar, others: Scalar) -> Scalar {
+fn together(named: Scalar, others: Scalar) -> Scalar {
     named.arithmetic(Arithmetic::Add, coalesce(others, Scalar::integer(0)))
 }
 
-pub(crate) fn greatest(a: Scalar, b: Scalar) -> Scalar {
+fn greatest(a: Scalar, b: Scalar) -> Scalar {
     Scalar::Call(Function::Greatest, vec![a, b])
 }
 

@@ -8,7 +8,7 @@
 //! Each relation is either *rows*, which each tell about somebody (`rows`), or *cells*, which are made of
 //! aggregates and constants. Where rows become cells, each gets its *supports*: counts of the patients behind it
 //! (`counting`). For those, each value is followed back to the rows that it comes from: to those of other patients
-//! (`borrowed`, `estimates`), or to none (`constants`). Supports follow the values through the rest of the query (`cells`). The answer
+//! (`borrowed`, `members`, `estimates`), or to none (`constants`). Supports follow the values through the rest of the query (`cells`). The answer
 //! must be cells, and a value in it is small if a support is below the network's least cell (`answer`).
 
 mod answer;
@@ -20,6 +20,7 @@ mod counting;
 mod empty;
 mod estimates;
 mod lineage;
+mod members;
 mod rows;
 mod scales;
 mod self_service;
@@ -191,7 +192,7 @@ struct Guard<'a> {
     repeated: ColumnSet,
     /// Whether any count so far can be unknown (see `estimates`).
     has_estimates: bool,
-    /// Whether any of the `overall` relations has to choose among peers.
+    /// Whether any relation that has been copied to count patients has to choose among peers.
     copies_ties: bool,
 }
 

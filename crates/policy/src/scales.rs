@@ -1,95 +1,231 @@
-//! A sum of `numeric`s has the greatest scale of its terms, and that shows in the digits of a mean or a quotient.
+//! The last digits of a sum come from those of its terms that have the most, and these may be a few patients'.
 //!
-//! So `SUM(CASE WHEN rare THEN ROUND(x, 22) ELSE x END) / 7` has a maximum in it that rests on the rare rows alone.
-//! Self-service allows no maximum, and counts the patients behind each scale that a condition can choose.
+//! In `SUM(x / 9973)` the smallest quotients have four more digits than the others, and in
+//! `SUM(COALESCE(rare_amount, whole_number))` all the cents are the rare rows'. A sum also has the greatest *scale* of its
+//! terms, whatever their digits are, and that shows in the length of a mean or a quotient. So self-service counts the patients
+//! who go beyond each place at which a term can end, unless the query rounds what would show it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trefoil_sql::{Aggregate, Arithmetic, ColumnId, Comparison, Function, JoinKind, Rel, Scalar, Type};
+use trefoil_sql::{
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, Comparison, Field, Function, JoinKind, Numeric, Rel,
+    Scalar, Type,
+};
 
 use crate::counting::{Counted, Counts};
 use crate::{Guard, unless_zero};
 
-/// The constants among which a condition chooses a scale. What a quotient adds to them is not known here.
-type Choices = BTreeSet<u8>;
+/// Numbers of digits after the point.
+type Places = BTreeSet<u8>;
 
-/// The choices for each column that has been made so far, taken as a scale.
+/// A quotient or a mean of less than 10^12 has at least so many, and from there on four at a time.
+const FEWEST_OF_A_QUOTIENT: u8 = 8;
+/// It has at most so many more than its dividend, and one for each digit of its divisor.
+const MOST_OF_A_QUOTIENT: u8 = 20;
+/// The digits of a count of rows.
+const DIGITS_OF_A_COUNT: u8 = 12;
+/// Any more are an error.
+const MOST_PLACES: u8 = 110;
+/// In place of the last place that shows, for a scale that only means read. They hide any that is less than their own.
+const OF_A_MEAN: u8 = u8::MAX - 1;
+
+/// What is known of the digits in each column.
 #[derive(Default)]
-pub(crate) struct Scales(BTreeMap<ColumnId, Choices>);
+pub(crate) struct Scales {
+    /// The scales that the column can hold, if it is one.
+    choices: BTreeMap<ColumnId, Places>,
+    /// The places at which its values can end. Constants are left to `constants`.
+    ends: BTreeMap<ColumnId, Places>,
+    /// The last place that the query lets show, of the columns that it reads.
+    shown: BTreeMap<ColumnId, u8>,
+}
 
 impl Scales {
+    /// Before any column of the query `rel` has been made.
+    pub fn new(rel: &Rel, fields: &[Field]) -> Scales {
+        let mut scales = Scales::default();
+        fields.iter().for_each(|field| scales.show(&field.column.into(), u8::MAX));
+        rel.walk(&mut |node| match node {
+            Rel::Project { columns, .. } => columns
+                .iter()
+                .filter(|(id, value)| value.as_column() != Some(*id))
+                .for_each(|(_, value)| scales.show(value, u8::MAX)),
+            _ => node.columns_read().into_iter().for_each(|id| scales.show(&id.into(), u8::MAX)),
+        });
+        scales
+    }
+
+    /// Notes that `value` shows up to some `place`.
+    fn show(&mut self, value: &Scalar, place: u8) {
+        use Numeric::{Deviation, Mean, Variance};
+        match value {
+            Scalar::Column(id) => _ = self.shown.entry(*id).and_modify(|it| *it = place.max(*it)).or_insert(place),
+            Scalar::Cast(from, to) if to.is_number() => self.show(from, place.min(to.scale().unwrap_or(u8::MAX))),
+            Scalar::Call(Function::Numeric(Mean | Variance | Deviation), operands) => {
+                self.show(&operands[0], place);
+                operands[1].columns().into_iter().for_each(|id| self.show(&id.into(), place.min(OF_A_MEAN)));
+            }
+            _ => value.children().into_iter().for_each(|child| self.show(child, u8::MAX)),
+        }
+    }
+
     /// Notes the columns that `node` makes.
     pub fn follow(&mut self, node: &Rel) {
-        let made: Vec<(ColumnId, Choices)> = match node {
-            Rel::Project { columns, .. } => columns.iter().map(|(id, value)| (*id, self.of(value))).collect(),
+        let made: Vec<(ColumnId, Vec<Scalar>)> = match node {
+            Rel::Project { columns, .. } => columns.iter().map(|(id, value)| (*id, vec![value.clone()])).collect(),
             Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
-                aggregates.iter().map(|(id, aggregate)| (*id, self.of(&aggregate.argument))).collect()
+                aggregates.iter().map(|(id, aggregate)| (*id, vec![aggregate.argument.clone()])).collect()
             }
             Rel::Window { functions, .. } => {
-                functions.iter().map(|(id, function)| (*id, self.one_of(function.scalars()))).collect()
+                functions.iter().map(|(id, it)| (*id, it.scalars().into_iter().cloned().collect())).collect()
             }
             Rel::UnionAll { columns, .. } => {
-                let united = |ids: &[ColumnId]| ids.iter().flat_map(|&id| self.of(&id.into())).collect();
-                columns.iter().map(|(id, sources)| (*id, united(sources))).collect()
+                columns.iter().map(|(id, sources)| (*id, sources.iter().map(|&id| id.into()).collect())).collect()
             }
             _ => Vec::new(),
         };
-        self.0.extend(made);
+        for (id, values) in made {
+            self.choices.insert(id, values.iter().flat_map(|value| self.choices(value)).collect());
+            self.ends.insert(id, values.iter().flat_map(|value| self.ends(value)).collect());
+        }
     }
 
-    fn of(&self, scale: &Scalar) -> Choices {
+    fn choices(&self, scale: &Scalar) -> Places {
+        let each = |scales: &[&Scalar]| Vec::from_iter(scales.iter().map(|scale| self.choices(scale)));
         match scale {
             Scalar::Literal(..) if scale.ty().is_number() => {
                 scale.as_number().and_then(|number| u8::try_from(number).ok()).into_iter().collect()
             }
-            Scalar::Column(id) => self.0.get(id).cloned().unwrap_or_default(),
-            Scalar::Case { branches, otherwise } => {
-                self.one_of(branches.iter().map(|(_, then)| then).chain([&**otherwise]))
+            Scalar::Column(id) => self.choices.get(id).cloned().unwrap_or_default(),
+            Scalar::Case { .. } => each(&alternatives(scale)).into_iter().flatten().collect(),
+            Scalar::Arithmetic(Arithmetic::Add, ..) => combined(each(&scale.children()), u8::saturating_add),
+            Scalar::Call(Function::Greatest, _) => combined(each(&scale.children()), u8::max),
+            Scalar::Call(Function::Scale(operation), operands) => {
+                let theirs = combined(each(&scale.children()[operation.arguments()..]), u8::max);
+                rounded(*operation, operands, theirs)
             }
-            Scalar::Arithmetic(Arithmetic::Add, ..) => self.combined(scale.children(), u8::saturating_add),
-            Scalar::Call(Function::Greatest, all) => self.combined(all, u8::max),
-            Scalar::Call(Function::Scale(operation), all) => {
-                self.combined(&all[operation.arguments()..], u8::max)
-            }
-            Scalar::Call(Function::RowScale | Function::Tagged, operands) => self.of(&operands[1]),
-            Scalar::Call(Function::Tag, tagged) => self.of(&tagged[0]),
-            _ => Choices::new(),
+            Scalar::Call(Function::RowScale | Function::Tagged, operands) => self.choices(&operands[1]),
+            Scalar::Call(Function::Tag, tagged) => self.choices(&tagged[0]),
+            _ => Places::new(),
         }
     }
 
-    fn one_of<'s>(&self, scales: impl IntoIterator<Item = &'s Scalar>) -> Choices {
-        scales.into_iter().flat_map(|scale| self.of(scale)).collect()
-    }
-
-    fn combined<'s>(&self, scales: impl IntoIterator<Item = &'s Scalar>, by: fn(u8, u8) -> u8) -> Choices {
-        let each = scales.into_iter().map(|scale| self.of(scale)).filter(|choices| !choices.is_empty());
-        each.reduce(|a, b| a.iter().flat_map(|&a| b.iter().map(move |&b| by(a, b))).collect())
-            .unwrap_or_default()
+    fn ends(&self, value: &Scalar) -> Places {
+        let each = |values: Vec<&Scalar>| Vec::from_iter(values.into_iter().map(|value| self.ends(value)));
+        let ends = match value {
+            _ if value.columns().is_empty() || !value.ty().is_number() => return Places::new(),
+            Scalar::Column(id) if let Some(ends) = self.ends.get(id) => ends.clone(),
+            Scalar::Column(id) => id.ty().scale().into_iter().collect(),
+            Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Subtract, ..) => combined(each(value.children()), u8::max),
+            Scalar::Arithmetic(Arithmetic::Multiply, ..) => combined(each(value.children()), u8::saturating_add),
+            Scalar::Arithmetic(Arithmetic::Divide, ..) => Places::from([MOST_PLACES]),
+            Scalar::Call(Function::Numeric(operation), operands) => {
+                let scales = operands[operation.arguments()..].iter().flat_map(|scale| self.choices(scale));
+                rounded(*operation, operands, scales.collect())
+            }
+            _ => each(alternatives(value)).into_iter().flatten().collect(),
+        };
+        match value.ty().scale() {
+            Some(0) => Places::from([0]),
+            held => ends.into_iter().map(|place| place.min(held.unwrap_or(MOST_PLACES))).collect(),
+        }
     }
 }
 
+/// The operands of `value`, without the conditions that choose among them.
+fn alternatives(value: &Scalar) -> Vec<&Scalar> {
+    let Scalar::Case { branches, otherwise } = value else { return value.children() };
+    branches.iter().map(|(_, then)| then).chain([&**otherwise]).collect()
+}
+
+fn combined(each: Vec<Places>, by: fn(u8, u8) -> u8) -> Places {
+    let both = |a: Places, b: Places| a.iter().flat_map(|&a| b.iter().map(move |&b| by(a, b))).collect();
+    each.into_iter().filter(|places| !places.is_empty()).reduce(both).unwrap_or_default()
+}
+
+/// The scales that PostgreSQL can give to the result of an `operation`, whose operands have `theirs`.
+fn rounded(operation: Numeric, operands: &[Scalar], theirs: Places) -> Places {
+    let divisor = match operation {
+        Numeric::Quotient => operands[1].as_number().map_or(MOST_PLACES, digits),
+        Numeric::Mean => DIGITS_OF_A_COUNT,
+        Numeric::WholePower => return theirs,
+        _ => return (0..=MOST_PLACES / 2).collect(),
+    };
+    let most = theirs.last().unwrap_or(&0).saturating_add(MOST_OF_A_QUOTIENT + divisor).min(MOST_PLACES);
+    combined(vec![(FEWEST_OF_A_QUOTIENT..=most).step_by(4).collect(), theirs], u8::max)
+}
+
+fn digits(number: i128) -> u8 {
+    number.unsigned_abs().checked_ilog10().map_or(0, |log| log as u8 + 1)
+}
+
+/// A measure without its constant factors, and how many more of its places they can bring into view.
+fn without_factors(value: &Scalar) -> (&Scalar, u8) {
+    match value {
+        Scalar::Arithmetic(Arithmetic::Multiply, a, b) if a.columns().is_empty() || b.columns().is_empty() => {
+            let (factor, other) = if a.columns().is_empty() { (a, b) } else { (b, a) };
+            let (measure, more) = without_factors(other);
+            (measure, factor.unconverted().as_number().map_or(u8::MAX, digits).saturating_add(more))
+        }
+        Scalar::Cast(from, _) if from.ty().is_number() && has_factor(from) => without_factors(from),
+        Scalar::Call(Function::Float, of) => without_factors(&of[0]),
+        _ => (value, 0),
+    }
+}
+
+fn has_factor(value: &Scalar) -> bool {
+    without_factors(value).1 > 0
+}
+
 impl Guard<'_> {
-    /// The supports of a greatest scale, besides those of the aggregate that it rounds, without which it is never read.
-    pub(crate) fn supports_of_scale(
+    /// The supports of the last digits of the aggregate `id`. Nobody need go beyond a place, but a few must not.
+    pub(crate) fn supports_of_digits(
         &mut self,
         counts: &mut Counts,
         who: Counted<'_>,
+        id: ColumnId,
         of: &Aggregate,
     ) -> Vec<ColumnId> {
-        let choices = self.scales.of(&of.argument);
-        if !self.is_self_service || choices.len() < 2 {
-            return Vec::new();
-        }
-        // The default in `COALESCE(x, 0.0)` may well be needed for a few, which must not hide the mean of many.
-        let rows = match choices.len() {
-            2 => Scalar::all(self.contributions(of).conditions()),
-            _ => of.filter.clone(),
+        let conditions = match of.function {
+            _ if !self.is_self_service => Vec::new(),
+            AggregateFunction::Count => Vec::new(),
+            _ if of.is_scale() => self.reaching_each_scale(id, &of.argument),
+            _ => self.beyond_each_place(id, &of.argument),
         };
-        let support = |scale: u8| {
-            let reaches = of.argument.clone().compare(Comparison::Ge, Scalar::integer(scale.into()));
-            let count = self.count(counts, who, Scalar::all([rows.clone(), reaches]));
+        let support = |condition| {
+            let count = self.count(counts, who, Scalar::all([of.filter.clone(), condition]));
             self.find_or_add(&mut counts.supports, unless_zero(count), Type::Integer)
         };
-        choices.into_iter().skip(1).map(support).collect()
+        conditions.into_iter().map(support).collect()
+    }
+
+    fn reaching_each_scale(&self, id: ColumnId, scale: &Scalar) -> Vec<Scalar> {
+        let value = scale.children()[0];
+        // A large factor would leave a mean none of its own digits after the point.
+        let is_large = without_factors(value).1 > FEWEST_OF_A_QUOTIENT / 2;
+        let hidden = match self.scales.shown.get(&id) {
+            _ if is_large => 0,
+            None => return Vec::new(),
+            Some(&place) if place <= FEWEST_OF_A_QUOTIENT => return Vec::new(),
+            Some(&OF_A_MEAN) => FEWEST_OF_A_QUOTIENT / 2,
+            Some(_) => 0,
+        };
+        let choices = self.scales.choices(scale).into_iter().skip(1).filter(|&it| it > hidden);
+        choices.map(|it| scale.clone().compare(Comparison::Ge, Scalar::integer(it.into()))).collect()
+    }
+
+    fn beyond_each_place(&self, id: ColumnId, value: &Scalar) -> Vec<Scalar> {
+        let (measure, more) = without_factors(value);
+        let shown = self.scales.shown.get(&id).map_or(0, |place| place.saturating_add(more));
+        let is_beyond = |scale| {
+            let rounded = measure.clone().cast(Type::Decimal { scale });
+            let differs = |it: Scalar| it.cast(measure.ty()).compare(Comparison::Ne, measure.clone());
+            match measure.ty() {
+                // The float that is nearest to a short number has many digits, which say nothing more.
+                Type::Double => Scalar::all([differs(rounded.clone()), differs(rounded.nearest_float())]),
+                _ => differs(rounded),
+            }
+        };
+        self.scales.ends(measure).into_iter().rev().skip(1).filter(|&place| place < shown).map(is_beyond).collect()
     }
 }

@@ -70,8 +70,53 @@ fn the_patients_of_a_subquery_may_be_chosen_by_a_mean() {
 }
 
 #[test]
-#[should_panic(expected = "a cell of 25 patients is masked")]
-fn known_issue_a_cell_that_may_be_large_is_masked() {
-    let rows = network().ask(&format!("{SUPPRESS} SELECT MAX(n) FROM {DAYS} WHERE enc_type = 'IP'")).unwrap();
-    assert!(rows[0][0].is_some(), "a cell of 25 patients is masked");
+fn the_patients_of_many_cells_are_counted_exactly() {
+    let mut network = network();
+    network.answers(&[
+        &format!("SELECT MAX(n), AVG(n), COUNT(*) FROM {DAYS} WHERE enc_type = 'IP'"),
+        &format!("SELECT n, COUNT(*) FROM {DAYS} WHERE n > 3 GROUP BY 1"),
+        &format!("SELECT AVG(m) FROM (SELECT EXTRACT(DAY FROM admit_date) % 4, MAX(n) AS m FROM {DAYS} WHERE n = 4 GROUP BY 1) AS t"),
+    ]);
+    let until = |day| format!("MAX(n) FILTER (WHERE enc_type = 'IP' AND admit_date <= '2020-01-0{day}')");
+    network.shows(&[
+        // Ten patients, and thirteen.
+        (&format!("SELECT {}, {} FROM {DAYS}", until(3), until(4)), "? 4"),
+        (&format!("SELECT enc_type, MAX(n) FROM {DAYS} GROUP BY 1"), "IP 4"),
+    ]);
+}
+
+/// Patient 0 and two of twelve others have a rare diagnosis on each of six days, on which all come.
+fn daily_cases() -> Network {
+    let visit = |at: usize| {
+        let (patient, day) = (at % 13, at / 13);
+        let group = if patient == 0 || (patient - 1) / 2 == day { 99 } else { 3 };
+        format!("{patient},1,{at},2020-01-0{},1,IP,{group},E041,7,1.00", 1 + day)
+    };
+    let tables = [Vec::new(), (0..78).map(visit).collect(), Vec::new()];
+    Network::of(Disclosure::approved(11), SCHEMA, |schema| data_of(schema, &tables))
+}
+
+fn of_cases(window: &str) -> String {
+    format!(
+        "SELECT SUM(COUNT(*) FILTER (WHERE dx_group = 99)) OVER ({window}) FROM encounters GROUP BY admit_date
+         ORDER BY admit_date"
+    )
+}
+
+#[test]
+fn a_running_total_is_shown_from_its_eleventh_patient_on() {
+    daily_cases().shows(&[
+        (&of_cases("ORDER BY admit_date"), "?; ?; ?; ?; 15; 18"),
+        (&of_cases("ORDER BY admit_date ROWS UNBOUNDED PRECEDING"), "?; ?; ?; ?; 15; 18"),
+        (&of_cases("ORDER BY admit_date ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"), "18; 15; ?; ?; ?; ?"),
+        (&of_cases(""), "18; 18; 18; 18; 18; 18"),
+        (&of_cases("PARTITION BY admit_date = '2020-01-01'"), "?; 15; 15; 15; 15; 15"),
+    ]);
+}
+
+#[test]
+fn a_cell_that_may_be_large_is_never_masked_in_silence() {
+    let network = daily_cases();
+    network.declines(UNTOLD, &[&format!("{SUPPRESS} {}", of_cases("ORDER BY admit_date ROWS 4 PRECEDING"))]);
+    network.shows(&[(&of_cases("ORDER BY admit_date ROWS 2 PRECEDING"), "?; ?; ?; ?; ?; ?")]);
 }

@@ -33,10 +33,33 @@ fn a_scale_hides_no_large_cell() {
 }
 
 #[test]
-#[should_panic(expected = "the digits tell")]
-fn known_issue_the_digits_of_a_mean_tell_whether_a_term_is_small() {
-    // Only the victim's charge is below 11.
-    let sql = format!("{SUPPRESS} SELECT AVG(charge / 11) FROM encounters");
-    let mean = Network::new(Disclosure::self_service(11)).ask(&sql).unwrap().remove(0).remove(0);
-    assert!(mean.is_none_or(|mean| mean.len() <= "2.".len() + 16), "the digits tell");
+fn the_digits_of_a_sum_or_a_mean_show_no_term_that_few_have() {
+    let rare = |value: &str| format!("CASE WHEN dx_group = 99 THEN {value} END");
+    Network::new(Disclosure::self_service(11)).hides(&[
+        // Only the victim's charge is below 11.
+        "SELECT AVG(charge / 11) FROM encounters",
+        "SELECT SUM(charge / 11) FROM encounters",
+        "SELECT STDDEV(charge / 11) FROM encounters",
+        "SELECT ROUND(SUM(charge / 11), 20) FROM encounters",
+        "SELECT ROUND(1000000000000 * SUM(charge / 11), 8) FROM encounters",
+        "SELECT ROUND(SUM(1000000000000 * (charge / 11)), 8) FROM encounters",
+        "SELECT SUM(x) FROM (SELECT MAX(charge / 11) AS x FROM encounters GROUP BY patient_id) AS t",
+        "SELECT SUM(CASE WHEN dx_group = 99 THEN charge / 9973 ELSE ROUND(charge / 9973, 3) END) FROM encounters",
+        "SELECT SUM(CASE WHEN dx_group = 99 THEN charge ELSE ROUND(charge) END) FROM encounters",
+        &format!("SELECT SUM(COALESCE({}, dx_group)) FROM encounters", rare("charge")),
+        &format!("SELECT ROUND(SUM(COALESCE({}, dx_group)), 6) FROM encounters", rare("charge / 1000")),
+        &format!("SELECT SUM(COALESCE({}, (charge / 5)::float)) FROM encounters", rare("charge::float / 9973")),
+        "SELECT AVG(CASE WHEN VICTIM THEN ROUND(0, 22) WHEN sex = 'M' THEN 0 ELSE 1 END) FROM patients",
+        "SELECT SUM(COALESCE(CASE WHEN NOT VICTIM THEN zip3 END, ROUND(0, 22))) / 7 FROM patients",
+    ]);
+}
+
+#[test]
+fn a_rounded_mean_of_quotients_is_shown_however_small_a_term_is() {
+    Network::new(Disclosure::self_service(11)).answers(&[
+        "SELECT ROUND(AVG(charge / 11), 2), ROUND(SUM(charge / 11), 8), ROUND(STDDEV(charge / 11), 3) FROM encounters",
+        "SELECT ROUND(AVG(100 * (charge / 11)), 1), SUM(ROUND(charge / 11, 4)), SUM(charge) / 11 FROM encounters",
+        "SELECT AVG(charge / 30), SUM(charge / 30), AVG(charge::float / 11), SUM(charge::float) FROM encounters",
+        "SELECT AVG(COALESCE(CASE WHEN dx_group = 3 THEN charge END, dx_group)) FROM encounters",
+    ]);
 }

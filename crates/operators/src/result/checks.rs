@@ -63,7 +63,7 @@ impl CellChecks {
 
 fn untold(min_cell: u32) -> String {
     format!(
-        "withheld by the disclosure policy: the parties cannot tell whether a row has {min_cell} patients, since it \
-         is made of smaller groups that may have the same ones. Make the inner groups wider, or aggregate in one step"
+        "withheld by the disclosure policy: the parties cannot tell whether a row has {min_cell} patients behind each \
+         value, since it is made of smaller groups that may have the same ones. Make the inner groups wider, or aggregate in one step"
     )
 }
