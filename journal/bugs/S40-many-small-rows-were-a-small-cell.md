@@ -5,8 +5,8 @@ patients.
 
 **Cause.** Where a patient can be in several rows, their total had only as many patients as the largest of them.
 
-**Fix.** Each row also names one of its patients, and different ones are counted, as in S7.
+**Fix.** The rows are joined back to their patients, who are counted exactly (see W95).
 
 **Test.** `many_small_rows_add_up_to_a_large_cell` in `judge/tests/policy/approved.rs`.
 
-**Cost.** An aggregate of aggregates takes a minimum of identifiers, which usually sorts.
+**Cost.** An aggregate of aggregates usually sorts.

@@ -15,5 +15,5 @@ OVER ()` is shown under a study just where `MIN(x)` is.
 **Test.** `a_constant_pads_no_cell_wherever_it_is_put_in` and `one_patients_value_is_not_spread_over_others` in `judge/tests/policy/main.rs`. In
 `generated.rs`, PostgreSQL keeps the set of patients behind each value of generated queries, and every shown cell must have 11.
 
-**Cost.** See W1. A cell is also masked if it is made of rows that each have few patients, and that name few different ones, though all together they
+**Cost.** See W1. A query also fails if a cell is made of rows that each have few patients, and that name few different ones, though all together they
 may be enough (see W95).

@@ -6,14 +6,13 @@ Nothing said that a row was missing. A window, a subquery or a grouped join did 
 **Cause.** A row that sums up several patients keeps their number and one of them. That gives a lower bound on the patients behind many such rows, and a bound below
 the least cell was taken for a small cell.
 
-**Fix.** The parties also work out an upper bound (`policy/src/estimates.rs`). A row is left out only if that is below the least cell. If the least cell lies between
-the two bounds, the query fails, and says why.
+**Fix.** An aggregate of cells, and a window over them that reaches an end of its partition, join a copy of the cells back to their rows, and count the patients
+exactly (`policy/src/members.rs`). Elsewhere the parties work out an upper bound too (`policy/src/estimates.rs`). A row is left out, or a cell masked, only if that is
+below the least cell. If the least cell lies between the two bounds, the query fails, and says why.
 
-**Test.** `a_row_that_may_be_large_is_never_left_out_in_silence` and `a_row_that_is_surely_small_is_still_left_out`, in `judge/tests/policy/estimates.rs`.
+A first fix had only the bounds, and still masked a cell between them: to fail there would have taken every running total with a small beginning from a study. Ten identifiers
+in each row would give exact counts too, at ten times the rows. To join back what a row takes from other patients would list pairs, under a bound that large cells would pass.
 
-**Cost.** A query whose row is in fact small can now fail where it had the other rows: three patients who each come on the same six days, for one. A few more narrow
-aggregates in such queries. No plan of self-service changes.
+**Test.** `judge/tests/policy/estimates.rs`. The generators in `generated.rs` now also fail on a large cell that is masked.
 
-**Still open.** A *cell* between the two bounds is masked, in a row that is shown, though it may be large (`known_issue_a_cell_that_may_be_large_is_masked`). The client counts it
-among the masked cells. To fail there too would take every running total with a small beginning from a study. An exact count needs ten identifiers for each cell of each
-inner row, a sort of the stored rows to find them, and ten times the inner rows to count them. That was not built.
+**Cost.** COSTS A query whose row or cell is in fact small can fail where it had the rest: a sliding total of a few cases a day, for one. No plan of self-service changes.

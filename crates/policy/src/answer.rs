@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_sql::{ColumnId, ColumnSet, Field, JoinKind, Rel, Scalar, Type, normalize};
+use trefoil_sql::{ColumnId, ColumnSet, Field, Rel, Scalar, Type, normalize};
 
 use crate::cells::Cells;
 use crate::scales::Scales;
@@ -66,9 +66,10 @@ impl Guard<'_> {
                 Rel::Sort { input: Box::new(rows), keys, offset: 0, limit: end },
                 &mut cells,
                 &repeated,
+                Place::Shown,
             );
         }
-        rows = self.with_overall_supports(rows, &mut cells);
+        rows = self.with_overall_supports(rows, &mut cells, &sorted_by);
 
         let (mut flags, mut guarded) = (Vec::new(), Guarded::open(Rel::one_row()));
         let mut small_row = match self.disclosure.suppresses {
@@ -133,16 +134,5 @@ impl Guard<'_> {
             let is_small = self.any_is_small(&(&cells.supports_of(&ColumnSet::from([*id])) | &cells.row));
             *value = is_small.choose(Scalar::null(id.ty()), value.clone());
         }
-    }
-
-    /// Adds the supports that the whole answer rests on.
-    fn with_overall_supports(&mut self, rows: Rel, cells: &mut Cells) -> Rel {
-        let (rels, supports): (Vec<Rel>, ColumnSet) = std::mem::take(&mut self.overall).into_iter().unzip();
-        let beside = |left: Rel, right| left.join(JoinKind::Inner, right, Scalar::TRUE);
-        let Some(overall) = rels.into_iter().reduce(beside) else { return rows };
-        for own in cells.columns.values_mut().chain([&mut cells.row]).filter(|own| !own.is_empty()) {
-            own.extend(&supports);
-        }
-        beside(rows, overall)
     }
 }

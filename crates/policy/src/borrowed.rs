@@ -4,13 +4,15 @@
 //! A row cannot list them. So it names one of them, a *witness*, and says how many they are. Behind a cell there are at
 //! least as many patients as it has different witnesses, and as stand behind any one of its rows (see `estimates`).
 
+use std::rc::Rc;
+
 use trefoil_sql::{
     Aggregate, AggregateFunction, Bound, ColumnId, ColumnSet, Comparison, Frame, FrameUnit, JoinKind, Rel,
     Scalar, SortKey, Type, WindowFunction, simplify,
 };
 
 use crate::cells::as_group_join;
-use crate::counting::{aggregates_of, columns_read_by};
+use crate::counting::aggregates_of;
 use crate::rows::{Patient, Rows};
 use crate::{Guard, unless_zero};
 
@@ -58,14 +60,15 @@ impl Guard<'_> {
         let mut found = Witnesses::new();
         for mut patient in std::mem::take(&mut rows.patients) {
             if let Some(key) = patient.told_by(&keys, &not_null) {
-                patient.column = key;
+                (patient.column, patient.bears_on) = (key, None);
                 patient.copies.retain(|copy| keys.contains(copy));
                 rows.patients.push(patient);
                 continue;
             }
             for (column, condition) in self.conditions(&patient, &keys, aggregates) {
+                let pool = self.pool(input, &patient, &condition);
                 let behind = self.summed_up(&mut found, &patient, condition, Named::Distinct, |it| it);
-                found.add(Patient { chosen_by: Some(keys.clone()), ..behind }, column);
+                found.add(Patient { chosen_by: Some(keys.clone()), pool, ..behind }, column);
             }
         }
         aggregates.extend(found.folds);
@@ -91,6 +94,7 @@ impl Guard<'_> {
                 .all(|term| term.as_equality_with(&theirs).is_some() || term.columns().is_disjoint(&theirs));
         for patient in &others {
             for (id, condition) in self.conditions(patient, &on.columns(), aggregates) {
+                let pool = self.pool(right, patient, &condition);
                 // A count of distinct patients would make the join list all its pairs.
                 let alike = keys.iter().chain([&condition]).filter(|it| is_alike(it));
                 let is_first = self.first_of_patient(right, patient, alike.cloned().collect(), Vec::new());
@@ -99,7 +103,7 @@ impl Guard<'_> {
                 let chosen_by = Some(&(&on.columns() | &condition.columns()) - &right.columns())
                     .filter(|ours| ours.iter().all(|id| id.ty() != Type::Double));
                 let behind =
-                    Patient { chosen_by, ..self.summed_up(&mut found, patient, condition, named, |it| it) };
+                    Patient { chosen_by, pool, ..self.summed_up(&mut found, patient, condition, named, |it| it) };
                 id.into_iter().for_each(|id| found.add(behind.clone(), Some(id)));
             }
         }
@@ -150,12 +154,14 @@ impl Guard<'_> {
                         |id: ColumnId| self.find_or_add(&mut found.folds, copying(function, id), id.ty());
                     let behind = Patient {
                         among: patient.among.map(&mut moved),
+                        pool: patient.pool.clone(),
                         ..Patient::new(moved(patient.column))
                     };
                     found.add(behind, Some(*id));
                     continue;
                 };
                 for condition in self.contributions(aggregate).conditions().map(simplify) {
+                    let pool = self.pool(input, patient, &condition);
                     let alike = keys.iter().map(|&key| key.into()).chain([condition.clone()]).collect();
                     let is_first = self.first_of_patient(input, patient, alike, order.clone());
                     let named = Named::Firsts { is_first, are_all: has_every_first(frame) };
@@ -168,7 +174,7 @@ impl Guard<'_> {
                         FrameUnit::Range => Some(placed_by.clone()),
                         FrameUnit::Rows => None,
                     };
-                    found.add(Patient { chosen_by, ..behind }, Some(*id));
+                    found.add(Patient { chosen_by, pool, ..behind }, Some(*id));
                 }
             }
         }
@@ -187,12 +193,22 @@ impl Guard<'_> {
     ) -> Vec<(Option<ColumnId>, Scalar)> {
         let mut conditions = Vec::from_iter(patient.bears_on_any(chosen_by).then_some((None, Scalar::TRUE)));
         for (id, aggregate) in aggregates.iter().filter(|(id, _)| !self.flags.contains(id)) {
-            if patient.bears_on_any(&(chosen_by | &columns_read_by(aggregate))) {
+            if patient.bears_on_any(&(chosen_by | &self.read_by(aggregate))) {
                 conditions
                     .extend(self.contributions(aggregate).conditions().map(|it| (Some(*id), simplify(it))));
             }
         }
         conditions
+    }
+
+    /// See [`Patient::pool`], for a witness of the `rows` that meet a `condition`.
+    fn pool(&mut self, rows: &Rel, patient: &Patient, condition: &Scalar) -> Option<Rc<Rel>> {
+        if patient.among.is_some() {
+            return patient.pool.clone();
+        }
+        let filter = if condition.reads_only(&rows.columns()) && !condition.can_fail() { condition.clone() } else { Scalar::TRUE };
+        let count = Aggregate { distinct: true, filter, ..Aggregate::new(AggregateFunction::Count, patient.column.into()) };
+        Some(Rc::new(rows.clone().aggregate(Vec::new(), vec![(self.ids.fresh(Type::Integer), count)])))
     }
 
     /// Those whom `patient` stands for in all the rows with a `condition`.
@@ -225,7 +241,7 @@ impl Guard<'_> {
         let low = fold(self, count);
         let high = if are_all { low.clone() } else { fold(self, rows) };
         let among = match patient.among {
-            Some(_) => self.behind_witnesses(patient, &condition, [low, high], fold),
+            Some(_) => self.behind_witnesses(patient, &condition, [low, high], None, fold),
             None if are_all => self.capped(low),
             None => self.estimate(low, high),
         };

@@ -16,7 +16,7 @@ use trefoil_sql::{
 use crate::borrowed::copying;
 use crate::counting::{aggregates_of, columns_read_by};
 use crate::members::{Members, Recount};
-use crate::{Guard, coalesce, pass_through};
+use crate::{Guard, Place, coalesce, pass_through};
 
 /// The supports of a relation of cells. Each is one of its columns.
 #[derive(Clone, Default)]
@@ -47,7 +47,7 @@ impl Cells {
         (combined.function == AggregateFunction::Max && rel.is_unique_on(&members.keys().collect())).then_some(members)
     }
 
-    fn all(&self) -> ColumnSet {
+    pub fn all(&self) -> ColumnSet {
         self.columns.values().flatten().chain(&self.row).copied().collect()
     }
 }
@@ -92,7 +92,7 @@ pub(crate) fn weakest(supports: &ColumnSet) -> Scalar {
 
 impl Guard<'_> {
     /// An operator whose inputs are all cells.
-    pub(crate) fn of_cells(&mut self, mut node: Rel, mut inputs: Vec<Cells>) -> (Rel, Cells) {
+    pub(crate) fn of_cells(&mut self, mut node: Rel, mut inputs: Vec<Cells>, place: Place) -> (Rel, Cells) {
         if let Rel::UnionAll { .. } = node {
             let cells = self.union_of_cells(&mut node, &inputs);
             return (node, cells);
@@ -109,9 +109,9 @@ impl Guard<'_> {
             Rel::Sort { limit: Some(_), .. } | Rel::Sort { offset: 1.., .. } => {
                 cells.row.extend(cells.supports_of(&node.columns_read()));
                 let supports = cells.row.clone();
-                node = self.rest_on_page(node, &mut cells, &supports);
+                node = self.rest_on_page(node, &mut cells, &supports, place);
             }
-            Rel::Window { .. } => return self.window_of_cells(node, cells),
+            Rel::Window { .. } => return self.window_of_cells(node, cells, place),
             Rel::Aggregate { .. } => return self.aggregate_of_cells(node, Cells::default(), &cells),
             Rel::Join { kind, .. } if kind.keeps_right_columns() => {
                 return self.join_of_cells(node, inputs.remove(0), cells);
@@ -124,29 +124,19 @@ impl Guard<'_> {
 
     /// Which rows a LIMIT keeps depends on how many come before them. So each rests on the `supports` of all, up to the
     /// end of the page. Resting on just those before it would show the place of a small row.
-    pub(crate) fn rest_on_page(&mut self, sort: Rel, cells: &mut Cells, supports: &ColumnSet) -> Rel {
+    pub(crate) fn rest_on_page(&mut self, sort: Rel, cells: &mut Cells, supports: &ColumnSet, place: Place) -> Rel {
         let Rel::Sort { input, keys, offset, limit } = sort else { unreachable!("it is a sort") };
-        let function = if self.is_self_service { AggregateFunction::Min } else { AggregateFunction::Max };
-        let (mut functions, mut estimates) = (Vec::new(), Vec::new());
-        for &support in supports {
-            let most = self.at_most(support.into());
-            let may_be_unknown = self.has_estimates && !self.is_self_service;
-            let mut over_page = |value| {
-                let over = WindowFunction::Aggregate(Aggregate::new(function, value), Frame::WHOLE);
-                self.find_or_add(&mut functions, over, Type::Integer)
-            };
-            let mut of_page = over_page(support.into());
-            if may_be_unknown {
-                let high = over_page(most).into();
-                let estimate = self.estimate(of_page.into(), high);
-                of_page = self.find_or_add(&mut estimates, estimate, Type::Integer);
-            }
-            cells.row.insert(of_page);
-        }
         let end = limit.map(|limit| limit.saturating_add(offset));
-        let input = Box::new(Rel::Sort { input, keys: keys.clone(), offset: 0, limit: end });
-        let page =
-            Rel::Window { input, partition: Vec::new(), order: Vec::new(), functions }.extend(estimates);
+        let first = Rel::Sort { input, keys: keys.clone(), offset: 0, limit: end };
+        let (partition, order, functions, mut counted) = Default::default();
+        let mut page = Rel::Window { input: Box::new(first.clone()), partition, order, functions };
+        let (rows, all) = (cells.clone(), WindowFunction::Aggregate(Aggregate::count_rows(), Frame::WHOLE));
+        for &support in supports {
+            let of_page = self.over_the_same_rows(&mut page, &mut counted, (&first, &rows, place), support, &all);
+            self.nested.extend(&of_page);
+            cells.row.extend(of_page);
+        }
+        let page = page.extend(counted);
         if offset == 0 { page } else { Rel::Sort { input: Box::new(page), keys, offset, limit } }
     }
 
@@ -162,24 +152,6 @@ impl Guard<'_> {
         (test.applied(node), cells)
     }
 
-    /// Notes that `node` puts the `cells` of `input` into rows, where nothing follows their supports. So they bear on
-    /// the whole answer. In a union they are rows of nobody.
-    pub(crate) fn read_into_rows(&mut self, node: &Rel, input: &Rel, mut cells: Cells) {
-        cells.columns.retain(|id, _| !self.flags.contains(id));
-        if cells.is_public() {
-            return;
-        }
-        if matches!(node, Rel::UnionAll { .. }) {
-            self.disclosure.shows_zeros = false;
-        } else {
-            let (id, least) = (
-                self.ids.fresh(Type::Integer),
-                Aggregate::new(AggregateFunction::Min, weakest(&cells.all())),
-            );
-            self.rest_answer_on(&input.clone().aggregate(Vec::new(), vec![(id, least)]), id);
-        }
-    }
-
     fn union_of_cells(&mut self, union: &mut Rel, inputs: &[Cells]) -> Cells {
         let Rel::UnionAll { columns, .. } = union.clone() else { unreachable!("it is a union") };
         let mut made: BTreeMap<Vec<ColumnSet>, ColumnId> = BTreeMap::new();
@@ -189,8 +161,11 @@ impl Guard<'_> {
             }
             let (values, is_repeated) =
                 (each.iter().map(weakest).collect(), each.iter().any(|it| !it.is_disjoint(&self.repeated)));
+            let mut resting = each.iter().filter(|it| !it.is_empty());
+            let is_nested = resting.next().is_some_and(|it| it.is_subset(&self.nested)) && resting.next().is_none();
             let united = *made.entry(each).or_insert_with(|| self.add_to_union(union, values));
             self.repeated.extend(is_repeated.then_some(united));
+            self.nested.extend(is_nested.then_some(united));
             ColumnSet::from([united])
         };
         let row = united(inputs.iter().map(|cells| cells.row.clone()).collect());
@@ -236,6 +211,7 @@ impl Guard<'_> {
         }
         let id = self.find_or_add(supports, coalesce(support.into(), Scalar::integer(0)), Type::Integer);
         self.repeated.extend(self.repeated.contains(&support).then_some(id));
+        self.nested.extend(self.nested.contains(&support).then_some(id));
         id
     }
 
@@ -326,16 +302,18 @@ impl Guard<'_> {
         combined: Aggregate,
     ) -> ColumnId {
         let id = self.find_or_add(folds, as_fold(combined.clone()), Type::Integer);
-        if combined.function != AggregateFunction::Max {
+        let is_nested = combined.argument.as_column().is_some_and(|support| self.nested.contains(&support));
+        if combined.function != AggregateFunction::Max || is_nested {
+            self.nested.extend(is_nested.then_some(id));
             return id;
         }
-        let all = self.all_behind(combined.argument, false, combined.filter);
+        let all = self.all_behind(combined.argument, None, combined.filter);
         let high = self.find_or_add(folds, as_fold(all), Type::Integer);
         let estimate = self.estimate(id.into(), high.into());
         self.find_or_add(columns, estimate, Type::Integer)
     }
 
-    fn window_of_cells(&mut self, mut node: Rel, mut cells: Cells) -> (Rel, Cells) {
+    fn window_of_cells(&mut self, mut node: Rel, mut cells: Cells, place: Place) -> (Rel, Cells) {
         let Rel::Window { input, partition, order, functions } = node.clone() else {
             unreachable!("it is a window")
         };
@@ -357,7 +335,7 @@ impl Guard<'_> {
                 }
             } else {
                 for support in &rows.row | &rows.supports_of(&read) {
-                    for moved in self.over_the_same_rows(&mut node, &mut counted, (&input, &rows), support, &function) {
+                    for moved in self.over_the_same_rows(&mut node, &mut counted, (&input, &rows, place), support, &function) {
                         own.insert(self.or_nobody(&mut supports, moved));
                     }
                 }
@@ -375,7 +353,7 @@ impl Guard<'_> {
         &mut self,
         window: &mut Rel,
         counted: &mut Vec<(ColumnId, Scalar)>,
-        (input, rows): (&Rel, &Cells),
+        (input, rows, place): (&Rel, &Cells, Place),
         support: ColumnId,
         function: &WindowFunction,
     ) -> Vec<ColumnId> {
@@ -386,15 +364,23 @@ impl Guard<'_> {
         let over = |it| WindowFunction::Aggregate(it, *frame);
         // A row is shown only if it has enough patients itself, and they are then enough for any frame that has it.
         let has_own_row = !matches!(frame.start, Bound::Offset(1..)) && !matches!(frame.end, Bound::Offset(..0));
-        let is_enough = has_own_row && rows.row.contains(&support) && of.filter == Scalar::TRUE;
+        let is_enough = place < Place::Aggregated && has_own_row && rows.row.contains(&support) && of.filter == Scalar::TRUE;
+        let is_running = frame.start == Bound::Unbounded || frame.end == Bound::Unbounded;
+        let is_nested = is_running && matches!(window, Rel::Window { partition, .. } if partition.is_empty());
         let each = self.combined(rows, support, of);
         let add = |combined: Aggregate| {
             let members = rows.members_of(&combined, input).filter(|_| !is_enough);
             let count = members.and_then(|it| self.recounted_over(window, *frame, it, &has_members(&combined), input));
-            let Some(count) = count else { return self.add_estimated((functions_of(window), over), counted, combined) };
-            let largest = self.find_or_add(functions_of(window), over(combined), Type::Integer);
-            let support = self.at_least_largest(count, largest);
-            self.find_or_add(counted, support, Type::Integer)
+            let is_exact = count.is_some() || combined.function == AggregateFunction::Sum;
+            let id = if let Some(count) = count {
+                let largest = self.find_or_add(functions_of(window), over(combined), Type::Integer);
+                let support = self.at_least_largest(count, largest);
+                self.find_or_add(counted, support, Type::Integer)
+            } else {
+                self.add_estimated((functions_of(window), over), counted, combined)
+            };
+            self.nested.extend((is_nested && is_exact).then_some(id));
+            id
         };
         each.into_iter().map(add).collect()
     }

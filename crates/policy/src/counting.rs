@@ -4,6 +4,7 @@
 //! already; a count of rows, if each patient has one; or else a count of distinct patients.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::rc::Rc;
 
 use trefoil_sql::{
@@ -19,7 +20,9 @@ use crate::{Guard, Known, Place, coalesce, unless_zero};
 /// The aggregates of one node, with the counts that are added to them.
 #[derive(Default)]
 pub(crate) struct Counts {
-    pub aggregates: Vec<(ColumnId, Aggregate)>,
+    aggregates: Vec<(ColumnId, Aggregate)>,
+    /// Each pool that a count reads, its copy, and the column of that.
+    pools: Vec<(Rc<Rel>, Rel, ColumnId)>,
     /// The columns of the rows that are never NULL.
     not_null: ColumnSet,
     /// The supports, which are computed from the counts.
@@ -61,7 +64,7 @@ impl Guard<'_> {
         let is_shown = place == Place::Shown;
         let source = (!is_shown && !keys.is_empty() && !self.is_self_service)
             .then(|| Rc::new(Source { rows: source.clone(), keys: keys.iter().map(|&key| (key, key)).collect() }));
-        let asked = std::mem::take(aggregates_of(&mut node));
+        let asked = take(aggregates_of(&mut node));
         let mut counts = Counts { aggregates: asked.clone(), not_null, source, is_shown, ..Counts::default() };
 
         let mut cells = inputs.pop().map(Known::into_cells).unwrap_or_default();
@@ -71,7 +74,7 @@ impl Guard<'_> {
             _ => keys.iter().copied().collect(),
         };
         for (id, aggregate) in &asked {
-            let (mut supports, read) = (of_left.clone(), &chosen_by | &columns_read_by(aggregate));
+            let (mut supports, read) = (of_left.clone(), &chosen_by | &self.read_by(aggregate));
             for &who in everyone.iter().filter(|who| who.bears_on_any(&read)) {
                 supports.extend(self.supports_of_digits(&mut counts, who, *id, aggregate));
                 // A scale is never read without the aggregate that it rounds.
@@ -94,10 +97,9 @@ impl Guard<'_> {
 
         // A row on the right of a join can be in several groups.
         if matches!(node, Rel::Aggregate { .. }) {
-            (cells.additive, cells.members) = (counts.additive, counts.members);
+            (cells.additive, cells.members) = (take(&mut counts.additive), take(&mut counts.members));
         }
-        *aggregates_of(&mut node) = counts.aggregates;
-        let mut node = node.extend(counts.supports);
+        let mut node = counts.put_in(node);
         if self.is_self_service && !keys.is_empty() {
             node = self.check_other_groups(node, &mut cells);
         }
@@ -167,13 +169,26 @@ impl Guard<'_> {
     pub(crate) fn count(&mut self, counts: &mut Counts, who: Counted<'_>, condition: Scalar) -> Scalar {
         let named = Scalar::from(self.count_named(counts, who, condition.clone()));
         let Some(patient) = who.patient.filter(|patient| patient.among.is_some()) else { return named };
-        self.behind_witnesses(patient, &condition, [named.clone(), named], |guard, it| {
+        let pool = patient.pool.as_ref().map(|pool| self.size_of(counts, pool));
+        self.behind_witnesses(patient, &condition, [named.clone(), named], pool, |guard, it| {
             let ty = it.ty();
             guard.find_or_add(&mut counts.aggregates, it, ty).into()
         })
     }
 
-    /// The same, of those whom the rows name.
+    /// The column that will hold the count of a `pool`.
+    fn size_of(&mut self, counts: &mut Counts, pool: &Rc<Rel>) -> ColumnId {
+        if let Some((.., size)) = counts.pools.iter().find(|(known, ..)| Rc::ptr_eq(known, pool)) {
+            return *size;
+        }
+        self.copies_ties |= pool.has_open_ties();
+        let copy = pool.duplicate(self.ids).0;
+        let size = copy.columns_made()[0];
+        counts.pools.push((pool.clone(), copy, size));
+        size
+    }
+
+    /// The number of those whom the rows with a `condition` name.
     fn count_named(&mut self, counts: &mut Counts, who: Counted<'_>, condition: Scalar) -> ColumnId {
         let patient = who.patient.map_or(Scalar::TRUE, |patient| patient.column.into());
         let terms = counts.terms(condition.clone());
@@ -204,6 +219,11 @@ impl Guard<'_> {
         self.find_or_add(&mut counts.aggregates, count, Type::Integer)
     }
 
+    /// What an aggregate reads of its rows, with their multiplicity.
+    pub(crate) fn read_by(&self, aggregate: &Aggregate) -> ColumnSet {
+        columns_read_by(aggregate).into_iter().chain([self.multiplicity]).collect()
+    }
+
     pub(crate) fn find_or_add<T: PartialEq>(
         &mut self,
         columns: &mut Vec<(ColumnId, T)>,
@@ -232,6 +252,13 @@ impl Counted<'_> {
 }
 
 impl Counts {
+    /// Gives an aggregate, or a group join, these aggregates and what is computed from them.
+    pub fn put_in(self, mut node: Rel) -> Rel {
+        *aggregates_of(&mut node) = self.aggregates;
+        let beside = |node: Rel, (_, pool, _)| node.join(JoinKind::Inner, pool, Scalar::TRUE);
+        self.pools.into_iter().fold(node, beside).extend(self.supports)
+    }
+
     pub fn is_never_null(&self, value: &Scalar) -> bool {
         value.never_null(&self.not_null)
     }

@@ -5,7 +5,7 @@
 //! Otherwise their number is *unknown*. Nothing that rests on it may be shown; but a row or a cell that is hidden for
 //! no other reason could be large, so it fails the query instead.
 
-use trefoil_sql::{Aggregate, AggregateFunction, Arithmetic, ColumnSet, Comparison, Function, Scalar, Type};
+use trefoil_sql::{Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Function, Scalar, Type};
 
 use crate::rows::Patient;
 use crate::{Guard, coalesce};
@@ -24,19 +24,20 @@ impl Guard<'_> {
     }
 
     /// The patients behind the rows that pass a `filter`, in which `witness` is one of several. The rows name from `low`
-    /// to `high` different ones, and `fold` takes an aggregate of the rows.
+    /// to `high` different ones, of no more than a `pool`, and `fold` takes an aggregate of the rows.
     pub(crate) fn behind_witnesses(
         &mut self,
         witness: &Patient,
         filter: &Scalar,
         [low, high]: [Scalar; 2],
+        pool: Option<ColumnId>,
         mut fold: impl FnMut(&mut Self, Aggregate) -> Scalar,
     ) -> Scalar {
         use AggregateFunction::{Max, Min};
         let among = Scalar::from(witness.among.expect("it is a witness"));
         let filter = Scalar::all([filter.clone(), !among.clone().is_null()]);
         let (most, others) =
-            (self.at_most(among.clone()), self.all_behind(among.clone(), true, filter.clone()));
+            (self.at_most(among.clone()), self.all_behind(among.clone(), Some(witness.column), filter.clone()));
         let mut high = together(high, fold(self, others));
         let mut of = |function, value| {
             fold(self, Aggregate { filter: filter.clone(), ..Aggregate::new(function, value) })
@@ -49,6 +50,7 @@ impl Guard<'_> {
             high = Scalar::all(values.map(is_same)).choose(of(Max, most), high);
         }
         let low = greatest(low, of(Max, among));
+        let high = pool.into_iter().fold(high, |high, pool| Scalar::Call(Function::Least, vec![high, pool.into()]));
         self.estimate(low, high)
     }
 
@@ -57,16 +59,14 @@ impl Guard<'_> {
         is_unknown(count.clone()).choose(self.least_cell(), count)
     }
 
-    /// The most patients behind the rows that pass a `filter`, if each has `count`. Leaves out any `witnesses`.
-    pub(crate) fn all_behind(&self, count: Scalar, witnesses: bool, filter: Scalar) -> Aggregate {
-        let most = self.at_most(count);
-        let others = || {
-            greatest(most.clone().arithmetic(Arithmetic::Subtract, Scalar::integer(1)), Scalar::integer(0))
-        };
-        Aggregate {
-            filter,
-            ..Aggregate::new(AggregateFunction::Sum, if witnesses { others() } else { most.clone() })
+    /// The most patients behind the rows that pass a `filter`, if each has `count`. Leaves out a `witness`, where there is one.
+    pub(crate) fn all_behind(&self, count: Scalar, witness: Option<ColumnId>, filter: Scalar) -> Aggregate {
+        let mut most = self.at_most(count);
+        if let Some(witness) = witness {
+            let named = (!Scalar::from(witness).is_null()).cast(Type::Integer);
+            most = greatest(most.arithmetic(Arithmetic::Subtract, named), Scalar::integer(0));
         }
+        Aggregate { filter, ..Aggregate::new(AggregateFunction::Sum, most) }
     }
 
     /// Whether a row with these `supports` is left out, or a cell masked. It is NULL if that turns on one that is unknown.

@@ -24,6 +24,7 @@ mod members;
 mod rows;
 mod scales;
 mod self_service;
+mod subqueries;
 pub mod template;
 
 use std::collections::BTreeMap;
@@ -41,6 +42,7 @@ use constants::StandIn;
 use lineage::Lineage;
 use rows::Rows;
 use scales::Scales;
+use subqueries::Overall;
 
 /// What the policy demands of one query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,13 +185,16 @@ struct Guard<'a> {
     ids: &'a mut ColumnIds,
     lineage: Lineage<'a>,
     scales: Scales,
-    /// Relations of one row, each with a support that every value of the answer depends on.
-    overall: Vec<(Rel, ColumnId)>,
+    overall: Vec<Overall>,
     /// What can stand in for the data in each column, and the columns that have been added to say where.
     stand_ins: BTreeMap<ColumnId, StandIn>,
     flags: ColumnSet,
     /// The supports of the cells that a join or a window has copied to many rows.
     repeated: ColumnSet,
+    /// The supports of which, in any two rows, one counts all the patients of the other. The greatest is then exact.
+    nested: ColumnSet,
+    /// No column, but how often each row is there, which a patient can bear on as on a column.
+    multiplicity: ColumnId,
     /// Whether any count so far can be unknown (see `estimates`).
     has_estimates: bool,
     /// Whether any relation that has been copied to count patients has to choose among peers.
@@ -202,6 +207,7 @@ impl<'a> Guard<'a> {
             disclosure,
             is_self_service: disclosure.clearance == Clearance::SelfService,
             schema,
+            multiplicity: ids.fresh(Type::Integer),
             ids,
             lineage: Lineage::default(),
             scales: Scales::default(),
@@ -209,6 +215,7 @@ impl<'a> Guard<'a> {
             stand_ins: BTreeMap::new(),
             flags: ColumnSet::new(),
             repeated: ColumnSet::new(),
+            nested: ColumnSet::new(),
             has_estimates: false,
             copies_ties: false,
         }
@@ -216,6 +223,12 @@ impl<'a> Guard<'a> {
 
     /// `rel` with the columns that the checks need.
     fn relation(&mut self, rel: Rel, place: Place) -> (Rel, Known) {
+        if rel.is_guard()
+            && let Rel::Join { kind, left, right, on } = rel
+        {
+            let (left, known) = self.relation(*left, place);
+            return (left.join(kind, *right, on), known);
+        }
         let (mut node, known) = self.inputs(rel, place);
         self.lineage.follow(&node, self.schema);
         self.scales.follow(&node);
@@ -224,13 +237,18 @@ impl<'a> Guard<'a> {
             let (node, cells) = self.counted(node, known, place);
             (node, Known::Cells(cells))
         } else if self.stays_cells(&node, &known) {
-            let (node, cells) = self.of_cells(node, known.into_iter().map(Known::into_cells).collect());
+            let (node, cells) = self.of_cells(node, known.into_iter().map(Known::into_cells).collect(), place);
             (node, Known::Cells(cells))
         } else {
             let (node, rows) = self.of_rows(node, known);
             (node, Known::Rows(rows))
         };
         self.stand_ins.extend(stand_ins);
+        if let (rel, Known::Cells(cells)) = &guarded
+            && rel.is_unique_on(&ColumnSet::new())
+        {
+            self.nested.extend(cells.all());
+        }
         guarded
     }
 
@@ -304,13 +322,6 @@ impl<'a> Guard<'a> {
     /// A count of patients in the few bits that matter, for other operators to move.
     fn capped(&self, count: Scalar) -> Scalar {
         Scalar::Call(Function::Least, vec![count, Scalar::integer(self.disclosure.min_cell.into())])
-    }
-
-    /// Makes every value of the answer depend on a `support` in a copy of `rel`, which has one row.
-    fn rest_answer_on(&mut self, rel: &Rel, support: ColumnId) {
-        self.copies_ties |= rel.has_open_ties();
-        let (rel, names) = rel.duplicate(self.ids);
-        self.overall.push((rel, names[&support]));
     }
 
     /// Adds to a union a column with this value in each input.

@@ -81,7 +81,7 @@ impl Guard<'_> {
                 found.push(self.count(&mut counts, who, condition.clone()));
                 cells.members.insert(recount.id, Members { source: source.clone(), patient, condition });
             }
-            let counted = source.rows.clone().aggregate(source.keys.iter().map(|it| it.1).collect(), counts.aggregates);
+            let counted = counts.put_in(source.rows.clone().aggregate(source.keys.iter().map(|it| it.1).collect(), Vec::new()));
             let found = self.beside_cells(&mut node, &source, counted, found);
             let supports = own.iter().zip(found).map(|(it, count)| (it.id, self.at_least_largest(count.into(), it.largest)));
             node = node.extend(supports.collect());

@@ -3,9 +3,12 @@
 //! A join that is not on the patient makes rows about several. Each of them is then counted separately; or one
 //! patient's value, copied to a thousand rows, would pass for a thousand patients'.
 
+use std::rc::Rc;
+
 use trefoil_schema::{Schema, TablePrivacy};
 use trefoil_sql::{ColumnId, ColumnSet, Function, JoinKind, Rel, Scalar, Type, WindowFunction};
 
+use crate::cells::{Cells, weakest};
 use crate::counting::columns_read_by;
 use crate::lineage::is_declared;
 use crate::{Guard, Known, Place, coalesce, pass_through};
@@ -29,13 +32,15 @@ pub(crate) struct Patient {
     pub among: Option<ColumnId>,
     /// For such a witness, if they are known: columns whose values decide who those several are.
     pub chosen_by: Option<ColumnSet>,
+    /// For such a witness, if it is known: one row that counts all whom it could stand for, with the query's own ids.
+    pub pool: Option<Rc<Rel>>,
     /// The only columns that tell about this patient. With `None`, the row does by being there.
     pub bears_on: Option<ColumnSet>,
 }
 
 impl Patient {
     pub fn new(column: ColumnId) -> Patient {
-        Patient { column, copies: ColumnSet::from([column]), among: None, chosen_by: None, bears_on: None }
+        Patient { column, copies: ColumnSet::from([column]), among: None, chosen_by: None, pool: None, bears_on: None }
     }
 
     /// Whether `value` is this patient, or NULL.
@@ -97,14 +102,18 @@ impl Guard<'_> {
     /// An operator whose output is rows, and the patients in them.
     pub(crate) fn of_rows(&mut self, mut node: Rel, known: Vec<Known>) -> (Rel, Rows) {
         let mut inputs = Vec::new();
-        for (input, known) in node.inputs().into_iter().zip(known) {
-            inputs.push(match known {
-                Known::Rows(rows) => Some(rows),
-                Known::Cells(cells) => {
-                    self.read_into_rows(&node, input, cells);
+        for (place, known) in known.into_iter().enumerate() {
+            inputs.push(match (known, &mut node) {
+                (Known::Rows(rows), _) => Some(rows),
+                (Known::Cells(cells), Rel::UnionAll { inputs, .. }) => self.as_rows(&mut inputs[place], cells),
+                (Known::Cells(cells), node) => {
+                    self.read_into_rows(node.inputs()[place], &cells);
                     None
                 }
             });
+        }
+        if matches!(node, Rel::Window { .. } | Rel::Sort { .. }) {
+            inputs.iter_mut().flatten().for_each(|rows| rows.choose_by(&ColumnSet::from([self.multiplicity])));
         }
         let mut next = || inputs.remove(0).unwrap_or(Rows { patients: Vec::new(), is_public: true });
         let rows = match &node {
@@ -112,7 +121,7 @@ impl Guard<'_> {
             Rel::Aggregate { .. } => return self.grouped(node, next()),
             Rel::Window { .. } => return self.windowed(node, next()),
             Rel::Join { .. } => return self.joined(node, next(), next()),
-            Rel::UnionAll { .. } => self.united(&mut node, &inputs),
+            Rel::UnionAll { .. } => self.united(&mut node, inputs),
             Rel::Project { columns, .. } => projected(next(), columns),
             _ => {
                 let mut rows = next();
@@ -125,6 +134,21 @@ impl Guard<'_> {
             needed.chain([patient.column]).for_each(|column| pass_through(&mut node, column));
         }
         (node, rows)
+    }
+
+    /// Cells that are united with rows. Each has its number of patients, and names none. `None` if they rest on nobody.
+    fn as_rows(&mut self, input: &mut Rel, mut cells: Cells) -> Option<Rows> {
+        cells.columns.retain(|id, _| !self.flags.contains(id));
+        if cells.is_public() {
+            return None;
+        }
+        Some(Rows { patients: vec![self.unnamed(input, weakest(&cells.all()), Type::Boolean)], is_public: false })
+    }
+
+    /// Adds to `rel` so many patients, `among` whom none is named, as a witness of some type would be.
+    fn unnamed(&mut self, rel: &mut Rel, among: Scalar, ty: Type) -> Patient {
+        let among = Some(rel.materialize(among, self.ids));
+        Patient { among, ..Patient::new(rel.materialize(Scalar::null(ty), self.ids)) }
     }
 
     /// Reads the patient, whether or not the query does. Where there is none, it numbers the rows.
@@ -149,6 +173,7 @@ impl Guard<'_> {
 
     fn joined(&mut self, mut node: Rel, mut left: Rows, mut right: Rows) -> (Rel, Rows) {
         let Rel::Join { kind, right: theirs, on, .. } = &node else { unreachable!("it is a join") };
+        let may_repeat = *kind == JoinKind::Left && !theirs.matches_once(on);
         let (kind, columns, on) = (kind.clone(), theirs.columns(), on.clone());
         [&mut left, &mut right].into_iter().for_each(|side| side.choose_by(&on.columns()));
         if let JoinKind::Group(aggregates) = &kind {
@@ -175,21 +200,36 @@ impl Guard<'_> {
         if !kind.keeps_right_columns() && !others.is_empty() {
             return self.matched(node, left, others);
         }
+        // A row on the left of an outer join is there whoever matches it.
+        if matches!(kind, JoinKind::Left | JoinKind::Single) && left.patients.iter().any(|it| it.bears_on.is_none()) {
+            let told = ColumnSet::from_iter(columns.into_iter().chain(may_repeat.then_some(self.multiplicity)));
+            others.iter_mut().for_each(|other| _ = other.bears_on.get_or_insert_with(|| told.clone()));
+        }
         left.patients.extend(others);
         (node, left)
     }
 
-    /// The first patients of all inputs are counted together. An input is `None` if it is cells.
-    fn united(&mut self, union: &mut Rel, inputs: &[Option<Rows>]) -> Rows {
-        let each: Vec<&[Patient]> =
-            inputs.iter().map(|rows| rows.as_ref().map_or(&[][..], |it| &it.patients)).collect();
-        let Some(ty) = each.iter().copied().flatten().next().map(|patient| patient.column.ty()) else {
+    /// The first patients of all inputs are counted together. An input is `None` if it is constants.
+    fn united(&mut self, union: &mut Rel, mut inputs: Vec<Option<Rows>>) -> Rows {
+        let types = inputs.iter().flatten().filter_map(|rows| Some(rows.patients.first()?.column.ty()));
+        let Some(ty) = types.min_by_key(|ty| *ty == Type::Boolean) else {
             return Rows { patients: Vec::new(), is_public: true };
         };
-        let firsts: Vec<_> =
-            each.iter().map(|of| of.first().filter(|first| first.column.ty() == ty)).collect();
-        let has_uncounted = inputs.iter().zip(&firsts).any(|(rows, first)| rows.is_some() && first.is_none());
-        self.disclosure.shows_zeros &= !has_uncounted;
+        let Rel::UnionAll { inputs: rels, .. } = union else { unreachable!("it is a union") };
+        for (rel, rows) in rels.iter_mut().zip(&mut inputs).filter_map(|(rel, rows)| Some((rel, rows.as_mut()?))) {
+            match rows.patients.first_mut() {
+                None => self.disclosure.shows_zeros = false,
+                // Those who are named in another way can only be counted by their rows.
+                Some(first) if first.column.ty() != ty => {
+                    let is_named = (!Scalar::from(first.column).is_null()).cast(Type::Integer);
+                    *first = self.unnamed(rel, first.among.map_or(is_named, Scalar::from), ty);
+                }
+                Some(_) => {}
+            }
+        }
+        let each: Vec<&[Patient]> =
+            inputs.iter().map(|rows| rows.as_ref().map_or(&[][..], |it| &it.patients)).collect();
+        let firsts: Vec<_> = each.iter().map(|of| of.first()).collect();
 
         let Rel::UnionAll { columns, .. } = &*union else { unreachable!("it is a union") };
         let columns = columns.clone();
@@ -208,10 +248,11 @@ impl Guard<'_> {
                     .iter()
                     .filter(|(_, sources)| own.contains(&sources[place]))
                     .map(|(id, _)| *id)
+                    .chain(own.get(&self.multiplicity).copied())
                     .collect()
             };
-            let united = self.united_patient(union, &sources, other.column.ty());
             let bears_on = other.bears_on.as_ref().map(columns_among);
+            let united = self.united_patient(union, &sources, other.column.ty());
             patients.push(Patient { bears_on, copies: ColumnSet::from([united.column]), ..united });
         }
         Rows { patients, is_public: false }

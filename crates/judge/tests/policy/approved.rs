@@ -152,3 +152,67 @@ fn an_aggregate_without_parts_is_answered_beside_its_count_of_patients() {
         "SELECT AVG(DISTINCT charge), COUNT(DISTINCT patient_id) FROM encounters",
     ]);
 }
+
+#[test]
+fn the_guard_of_a_subquery_hides_nothing() {
+    let mean = "(SELECT SUM(10000 / zip3) FROM patients)";
+    network().answers(&[
+        &format!("SELECT COUNT(*), AVG(COALESCE(NULLIF(birth_year, 1900), {mean})) FROM patients"),
+        &format!("WITH p AS (SELECT * FROM patients) SELECT SUM(zip3 + CASE WHEN VICTIM THEN {mean} ELSE 1 END) FROM p"),
+    ]);
+    network().shows(&[(
+        &format!("SELECT sex, CASE WHEN COUNT(*) FILTER (WHERE VICTIM) = 1 THEN {mean} END FROM patients GROUP BY 1 ORDER BY 1"),
+        "F ?; M ?",
+    )]);
+    network().hides(&[
+        &format!("SELECT COUNT(*) FROM encounters WHERE EXISTS (SELECT 1 FROM patients WHERE CASE WHEN VICTIM THEN {mean} END > 0)"),
+        "SELECT SUM(CASE WHEN sex = 'F' THEN (SELECT SUM(10000 / zip3) FROM patients WHERE VICTIM) END) FROM patients",
+    ]);
+}
+
+#[test]
+fn a_small_subquery_masks_only_what_it_feeds() {
+    let both = "(SELECT MAX(zip3) FILTER (WHERE VICTIM) AS own, MIN(zip3) AS least FROM patients) AS s";
+    network().shows(&[
+        (&format!("SELECT sex, COUNT(*), MAX(zip3 + own), MAX(zip3 + least) FROM patients, {both} GROUP BY 1 ORDER BY 1"), "F 29 ? 460; M 11 ? 461"),
+        (&format!("SELECT sex, COUNT(*), MAX(zip3 + own) FROM patients, {both} GROUP BY 1 ORDER BY 3"), ""),
+        (&format!("SELECT zip3 = own, COUNT(*) FROM patients, {both} GROUP BY 1"), ""),
+        (&format!("SELECT sex, COUNT(*) FROM patients, {both} GROUP BY 1 HAVING MAX(zip3 + own) > 0"), ""),
+        (&format!("SELECT COUNT(*), SUM(x) FROM (SELECT MAX(own - zip3) AS x FROM patients, {both} GROUP BY patient_id) AS t"), "40 ?"),
+    ]);
+}
+
+#[test]
+fn few_matches_in_an_outer_join_leave_no_large_row_out() {
+    let rare = "FROM encounters WHERE dx_group = 99";
+    let on = "AS e ON e.provider_id = p.zip3 - 224";
+    network().shows(&[
+        (&format!("SELECT sex, COUNT(*) FROM patients p LEFT JOIN (SELECT * {rare}) {on} GROUP BY 1 ORDER BY 1"), "F 29; M ?"),
+        (
+            &format!("SELECT sex, COUNT(*), MAX(n) FROM patients p LEFT JOIN (SELECT provider_id, COUNT(*) AS n {rare} GROUP BY 1) {on}
+                      GROUP BY 1 ORDER BY 1"),
+            "F 29 ?; M 11 ?",
+        ),
+    ]);
+    network().hides(&[
+        "SELECT MAX(p.zip3) FROM patients p LEFT JOIN patients v ON v.VICTIM AND v.zip3 <= p.zip3 WHERE COALESCE(v.zip3, 0) = 0",
+        &format!("SELECT SUM(n) FROM (SELECT COUNT(*) AS n FROM patients p LEFT JOIN (SELECT * {rare}) {on} GROUP BY p.patient_id) AS t"),
+        &format!("SELECT MAX(n) FROM (SELECT ROW_NUMBER() OVER (PARTITION BY p.patient_id) AS n FROM patients p
+                  LEFT JOIN (SELECT * {rare}) {on}) AS t"),
+    ]);
+}
+
+#[test]
+fn a_page_of_small_rows_adds_up_to_a_large_cell() {
+    let page = |rows| format!("SELECT SUM(n) FROM (SELECT charge, COUNT(*) AS n FROM encounters GROUP BY 1 ORDER BY 1 LIMIT {rows}) AS t");
+    network().shows(&[(&page(10), "?"), (&page(11), "63")]);
+}
+
+#[test]
+fn a_cell_that_is_united_with_rows_keeps_its_patients() {
+    let united = |which| format!(
+        "SELECT k, SUM(n) FROM (SELECT 'all' AS k, COUNT(*) AS n FROM patients WHERE {which} UNION ALL SELECT sex, 1 FROM patients) AS t
+         GROUP BY 1 ORDER BY 1"
+    );
+    network().shows(&[(&united("zip3 = 230"), "F 29; M 11; all 30"), (&united("zip3 = 231"), "F 29; M 11")]);
+}

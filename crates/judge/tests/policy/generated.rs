@@ -99,6 +99,17 @@ const STEPS: [&str; 12] = [
     "SELECT 0::bigint AS patient_id, k, FOLD(PADDED) AS x {, UNITE(who) AS who} FROM T GROUP BY patient_id % 23, k",
     "SELECT patient_id, k, x {, who} FROM T, generate_series(1, 3) AS s (g)",
 ];
+/// More steps, in which a few patients stand beside many: as the matches of an outer join, as the readers of a guarded
+/// subquery, as a cell among rows, or as the small groups of a page or of a running total.
+const MIXING_STEPS: [&str; 6] = [
+    "SELECT patient_id, k, x {, who} FROM T LEFT JOIN (SELECT hospital_id FROM patients WHERE zip3 < 202) AS repeating ON k = hospital_id",
+    "SELECT patient_id, k, x {, who} FROM T WHERE CASE WHEN k = 1 AND patient_id < 3 THEN (SELECT SUM(1000 / zip3) FROM patients) ELSE 1 END > 0",
+    "SELECT patient_id, k, x {, who} FROM T UNION ALL SELECT NULL, 3, FOLD(x) {, UNITE(who)} FROM T",
+    "SELECT 0::bigint AS patient_id, k, FOLD(x) AS x {, UNITE(who) AS who} FROM T GROUP BY patient_id % 23, k ORDER BY patient_id % 23, k LIMIT 40",
+    "SELECT 0::bigint AS patient_id, k, FOLD(FOLD(x)) OVER w AS x {, UNITE(UNITE(who)) OVER w AS who} FROM T GROUP BY patient_id % 5, k
+     WINDOW w AS (PARTITION BY k ORDER BY patient_id % 5)",
+    "SELECT patient_id, k, x {, who} FROM T, (SELECT MIN(zip3) FILTER (WHERE birth_year < 1952) AS few, MIN(zip3) AS many FROM patients) AS s WHERE many > 0",
+];
 const PADDED: [&str; 9] = [
     "x",
     "x + 1",
@@ -110,11 +121,12 @@ const PADDED: [&str; 9] = [
     "CASE WHEN x IS NULL THEN 7 ELSE 2 * x END",
     "LENGTH(CONCAT(x, 'a'))",
 ];
+const CELLS: [&str; 3] = ["FOLD(PADDED)", "AVG(PADDED)", "COUNT(DISTINCT PADDED)"];
 const UNITE: &str = "CREATE FUNCTION either(bigint[], bigint[]) RETURNS bigint[] LANGUAGE sql AS 'SELECT ARRAY(SELECT UNNEST($1) UNION SELECT UNNEST($2))';
                      CREATE AGGREGATE unite(bigint[]) (sfunc = either, stype = bigint[], initcond = '{}');";
 
 /// A query of a key and a cell, and the same for PostgreSQL with the patients behind the cell.
-fn query_of_cells(choices: &mut Choices) -> [String; 2] {
+fn query_of_cells(choices: &mut Choices, ways: &[&str], cells: &[&str]) -> [String; 2] {
     let rare = format!("birth_year < {}", 1950 + [1, 5, 10, 11, 20, 21, 22, 30, 45][choices.below(9)]);
     let mut sql = format!("WITH t0 AS ({})", one_of(choices, &SOURCES).replace("RARE", &rare));
     let steps = choices.below(3);
@@ -124,12 +136,12 @@ fn query_of_cells(choices: &mut Choices) -> [String; 2] {
             .replace("FOLD", one_of(choices, &["SUM", "SUM", "MAX", "MIN"]))
     };
     for step in 0..steps {
-        let text = format!("{} ", one_of(choices, &STEPS));
+        let text = format!("{} ", one_of(choices, ways));
         // A minimum that comes out as one of the zeros has nobody's data in it.
         let without_zeros = "{SELECT patient_id, k, x, CASE WHEN x <> 0 THEN who END AS who FROM (}";
         sql += &format!(", t{} AS ({without_zeros}{}{{) AS s}})", step + 1, fill(choices, &text, step));
     }
-    let cell = one_of(choices, &["FOLD(PADDED)", "AVG(PADDED)", "COUNT(DISTINCT PADDED)"]);
+    let cell = one_of(choices, cells);
     sql +=
         &fill(choices, &format!(" SELECT k, {cell} {{, CARDINALITY(UNITE(who))}} FROM T GROUP BY 1"), steps);
     [sql.split(['{', '}']).step_by(2).collect(), sql.replace(['{', '}'], "")]
@@ -144,12 +156,12 @@ fn sixty_patients(schema: &Schema) -> Data {
     data_of(schema, &[(0..60).map(patient).collect(), Vec::new(), (0..120).map(fill).collect()])
 }
 
-fn every_shown_cell_has_eleven_patients(disclosure: Disclosure) {
+fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], cells: &[&str]) {
     let mut network = Network::of(disclosure, SCHEMA, sixty_patients);
     network.postgres.execute(UNITE).unwrap();
     let (mut shown, mut hidden, mut untold) = (0, 0, 0);
     for seed in seeds(100) {
-        let [sql, counting] = query_of_cells(&mut Choices::random(seed));
+        let [sql, counting] = query_of_cells(&mut Choices::random(seed), ways, cells);
         let rows = match network.ask(&format!("{SUPPRESS} {sql}")) {
             Err(error) if error.contains("self-service does not allow") => continue,
             Err(error) if error.contains("cannot tell whether a row has") => {
@@ -160,13 +172,17 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure) {
         };
         for wanted in network.postgres.run(&counting).unwrap().unwrap().rows {
             let patients: u32 = wanted[2].as_ref().unwrap().parse().unwrap();
-            let Some(cell) = rows.iter().find(|row| row[0] == wanted[0]).and_then(|row| row[1].as_ref())
-            else {
+            let row = rows.iter().find(|row| row[0] == wanted[0]);
+            let Some(cell) = row.and_then(|row| row[1].as_ref()) else {
+                // A row needs patients of its own, and `STEPS` can bring it others. A few who repeat rows bear on its cell.
+                let may_be_hidden = if row.is_some() { wanted[1].is_none() || sql.contains("repeating") } else { ways == STEPS };
+                // Self-service hides for complements too.
+                assert!(patients < 11 || may_be_hidden || !disclosure.shows_zeros, "seed {seed}: {patients} patients are hidden: {sql}");
                 hidden += 1;
                 continue;
             };
             assert!(
-                patients >= 11 || patients == 0 && disclosure.shows_zeros,
+                patients >= 11 || patients == 0 && (disclosure.shows_zeros || cells != CELLS),
                 "seed {seed}: {patients} patients: {sql}"
             );
             let [got, wanted] =
@@ -181,10 +197,22 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure) {
 
 #[test]
 fn every_cell_that_a_study_shows_has_eleven_patients() {
-    every_shown_cell_has_eleven_patients(Disclosure::approved(11));
+    every_shown_cell_has_eleven_patients(Disclosure::approved(11), &STEPS, &CELLS);
 }
 
 #[test]
 fn every_cell_that_self_service_shows_has_eleven_patients() {
-    every_shown_cell_has_eleven_patients(Disclosure::self_service(11));
+    every_shown_cell_has_eleven_patients(Disclosure::self_service(11), &STEPS, &CELLS);
+}
+
+#[test]
+fn a_study_shows_just_the_large_cells_where_few_patients_stand_beside_many() {
+    every_shown_cell_has_eleven_patients(Disclosure::approved(11), &MIXING_STEPS, &CELLS);
+}
+
+/// Everybody is behind the whole part of these cells, and the fraction is that of `x`.
+#[test]
+fn every_fraction_that_self_service_shows_has_eleven_patients() {
+    let cells = ["SUM(COALESCE(NULLIF(x, 0) / 1000.0, k))", "AVG(COALESCE(NULLIF(x, 0) / 997.0, k))"];
+    every_shown_cell_has_eleven_patients(Disclosure::self_service(11), &[STEPS[5]], &cells);
 }

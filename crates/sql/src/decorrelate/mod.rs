@@ -91,7 +91,7 @@ pub(crate) fn only_where(subquery: Rel, guard: &Scalar, enclosing: &Rel, ids: &m
             true if is_correlated => input.filter(guard.clone()),
             // It is the same for all rows, and is computed if any of them asks for it.
             true if has_own_guard && ids.check_budget().is_ok() => {
-                let (copy, names) = enclosing.duplicate(ids);
+                let (copy, names) = enclosing.duplicate_as(true, ids);
                 input.join(JoinKind::Semi, copy.filter(guard.clone().rename(&names)), Scalar::TRUE)
             }
             _ => input,

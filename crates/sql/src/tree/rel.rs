@@ -292,11 +292,29 @@ impl Rel {
 
     /// A copy with fresh ids that can stand in the same query, and the new id of each old one.
     pub fn duplicate(&self, ids: &mut ColumnIds) -> (Rel, BTreeMap<ColumnId, ColumnId>) {
+        self.duplicate_as(false, ids)
+    }
+
+    /// The same. If it `is_guard`, the copy must become the right side of one.
+    pub(crate) fn duplicate_as(&self, is_guard: bool, ids: &mut ColumnIds) -> (Rel, BTreeMap<ColumnId, ColumnId>) {
         let mut names = BTreeMap::new();
         self.walk(&mut |node| {
-            names.extend(node.columns_made().into_iter().map(|id| (id, ids.fresh(id.ty()))))
+            for id in node.columns_made() {
+                let mut new = ids.fresh(id.ty());
+                new.in_guard = is_guard || id.in_guard;
+                names.insert(id, new);
+            }
         });
         (self.clone().rename(&names), names)
+    }
+
+    /// Whether this is a semi join that only keeps a subquery from failing where no row reads it. No value depends on it.
+    pub fn is_guard(&self) -> bool {
+        fn is_marked(rel: &Rel) -> bool {
+            let own_inputs = if matches!(rel, Rel::Join { kind: JoinKind::Semi, .. }) { 1 } else { usize::MAX };
+            rel.columns_made().iter().any(|id| id.in_guard) || rel.inputs().into_iter().take(own_inputs).any(is_marked)
+        }
+        matches!(self, Rel::Join { kind: JoinKind::Semi, right, on, .. } if *on == Scalar::TRUE && is_marked(right))
     }
 
     /// Every id in this node that is not inside an expression.

@@ -105,7 +105,7 @@ impl Rel {
     pub fn with_copies(self, ids: &mut ColumnIds) -> Rel {
         self.rewrite(&mut |node| {
             let Rel::Shared { source, columns } = node else { return node };
-            let (copy, names) = source.rel.duplicate(ids);
+            let (copy, names) = source.rel.duplicate_as(columns.iter().any(|(id, _)| id.in_guard), ids);
             copy.with_copies(ids).project(columns.iter().map(|(id, own)| (*id, names[own].into())).collect())
         })
     }

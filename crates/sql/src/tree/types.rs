@@ -66,6 +66,8 @@ pub enum Constant {
 pub struct ColumnId {
     pub(crate) number: u32,
     ty: Type,
+    /// See [`Rel::is_guard`](super::Rel::is_guard).
+    pub(super) in_guard: bool,
 }
 
 impl ColumnId {
@@ -88,7 +90,7 @@ impl ColumnIds {
     /// An id that the query has not used yet.
     pub fn fresh(&mut self, ty: Type) -> ColumnId {
         self.next += 1;
-        ColumnId { number: self.next, ty }
+        ColumnId { number: self.next, ty, in_guard: false }
     }
 
     /// Refuses a query that has grown beyond reason, as nested subqueries can by being copied.

@@ -1,0 +1,88 @@
+//! Cells that are read into rows, as a scalar subquery's are. No support travels with them there, so the answer rests on
+//! a copy of them: as far as they feed it, or all of it if they decide which rows there are.
+
+use std::collections::BTreeMap;
+
+use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, JoinKind, Rel, Scalar, Type};
+
+use crate::Guard;
+use crate::cells::{Cells, weakest};
+
+/// A relation of one row, with supports of the answer.
+pub(crate) struct Overall {
+    rel: Rel,
+    /// Each with the columns that rest on it, in the query's own tree. With `None`, the whole answer does.
+    supports: Vec<(ColumnId, Option<ColumnSet>)>,
+}
+
+impl Guard<'_> {
+    /// Makes every value of the answer depend on a `support` in a copy of `rel`, which has one row.
+    pub(crate) fn rest_answer_on(&mut self, rel: &Rel, support: ColumnId) {
+        self.rest_on_copy(rel, vec![(support, None)]);
+    }
+
+    fn rest_on_copy(&mut self, rel: &Rel, supports: Vec<(ColumnId, Option<ColumnSet>)>) {
+        self.copies_ties |= rel.has_open_ties();
+        let (rel, names) = rel.duplicate(self.ids);
+        let supports = supports.into_iter().map(|(id, columns)| (names[&id], columns)).collect();
+        self.overall.push(Overall { rel, supports });
+    }
+
+    /// Notes that a join puts the `cells` of its `input` into rows.
+    pub(crate) fn read_into_rows(&mut self, input: &Rel, cells: &Cells) {
+        let mut readers: BTreeMap<&ColumnSet, Option<ColumnSet>> = BTreeMap::new();
+        for (id, supports) in cells.columns.iter().filter(|(id, _)| !self.flags.contains(id)) {
+            readers.entry(supports).or_default().get_or_insert_default().insert(*id);
+        }
+        readers.insert(&cells.row, None);
+        let (mut least, mut supports) = (Vec::new(), Vec::new());
+        for (own, columns) in readers.into_iter().filter(|(own, _)| !own.is_empty()) {
+            let id = self.ids.fresh(Type::Integer);
+            least.push((id, Aggregate::new(AggregateFunction::Min, weakest(own))));
+            supports.push((id, columns));
+        }
+        if !supports.is_empty() {
+            self.rest_on_copy(&input.clone().aggregate(Vec::new(), least), supports);
+        }
+    }
+
+    /// Adds the overall supports to the `rows` of the answer, which is `sorted_by` some columns.
+    pub(crate) fn with_overall_supports(&mut self, rows: Rel, cells: &mut Cells, sorted_by: &ColumnSet) -> Rel {
+        let mut rels = Vec::new();
+        for Overall { rel, supports } in std::mem::take(&mut self.overall) {
+            rels.push(rel);
+            for (support, columns) in supports {
+                let fed = columns.and_then(|columns| fed_by(&rows, columns)).filter(|fed| fed.is_disjoint(sorted_by));
+                if let Some(fed) = fed {
+                    (&fed & &rows.columns()).into_iter().for_each(|id| _ = cells.columns.entry(id).or_default().insert(support));
+                } else {
+                    let all = cells.columns.values_mut().chain([&mut cells.row]);
+                    all.filter(|own| !own.is_empty()).for_each(|own| _ = own.insert(support));
+                }
+            }
+        }
+        let beside = |left: Rel, right| left.join(JoinKind::Inner, right, Scalar::TRUE);
+        rels.into_iter().reduce(beside).into_iter().fold(rows, beside)
+    }
+}
+
+/// Some `columns` of a tree, and all that are computed from them. `None` if one of those decides which rows there are.
+fn fed_by(node: &Rel, columns: ColumnSet) -> Option<ColumnSet> {
+    let mut fed = node.inputs().into_iter().try_fold(columns, |fed, input| fed_by(input, fed))?;
+    let reads = |scalars: Vec<&Scalar>| scalars.into_iter().any(|it| !it.columns().is_disjoint(&fed));
+    let of_aggregates = |all: &[(ColumnId, Aggregate)]| {
+        Vec::from_iter(all.iter().filter(|(_, it)| reads(it.scalars())).map(|(id, _)| *id))
+    };
+    let made = match node {
+        _ if node.columns_read().is_disjoint(&fed) => Vec::new(),
+        Rel::Project { columns, .. } => columns.iter().filter(|(_, it)| reads(vec![it])).map(|(id, _)| *id).collect(),
+        Rel::UnionAll { columns, .. } => {
+            columns.iter().filter(|(_, ids)| ids.iter().any(|id| fed.contains(id))).map(|(id, _)| *id).collect()
+        }
+        Rel::Aggregate { keys, aggregates, .. } if !keys.iter().any(|key| fed.contains(key)) => of_aggregates(aggregates),
+        Rel::Window { .. } | Rel::Join { kind: JoinKind::Group(_) | JoinKind::Mark(_), .. } => node.columns_made(),
+        _ => return None,
+    };
+    fed.extend(made);
+    Some(fed)
+}
