@@ -7,7 +7,7 @@ did the same, and so did the smallest quotient in `SUM(charge / 9973)`.
 
 **Fix.** For each place at which a term can end, the patients whose terms go beyond it are counted, unless the query rounds that place away (`policy/src/scales.rs`).
 
-**Test.** `the_digits_of_a_sum_or_a_mean_show_no_term_that_few_have` in `judge/tests/policy/scales.rs`, and `every_fraction_that_self_service_shows_has_eleven_patients`
+**Test.** `the_digits_of_a_sum_or_a_mean_show_no_term_that_few_have` in `judge/tests/policy/scales.rs`, and `all_digits_that_self_service_shows_have_eleven_patients`
 in `generated.rs`.
 
 **Cost.** A rounding in each row and a count of patients, for each such place. Sums of stored amounts and of whole numbers have none.

@@ -1,6 +1,6 @@
 # W142. Under a study, a cell that was united with rows was left out
 
-**How it showed.** In `SELECT k, SUM(n) FROM (SELECT 'all' AS k, COUNT(*) AS n ... UNION ALL SELECT sex, 1 ...) GROUP BY 1`, the row of all patients was missing.
+**How it showed.** In `SELECT k, SUM(n) FROM (SELECT 'all' AS k, COUNT(*) AS n ... UNION ALL SELECT sex, x ...) GROUP BY 1`, the row of all patients was missing.
 
 **Cause.** In a union with rows, a cell was a row of nobody. So were the rows of a table whose patients have keys of another type than the first table's.
 

@@ -83,7 +83,8 @@ impl Guard<'_> {
             } else if is_small != Scalar::FALSE {
                 if self.has_estimates {
                     let is_unknown = Scalar::all([is_small.clone().is_null(), Scalar::null(Type::Boolean)]);
-                    (small_row, is_small) = (Scalar::any([small_row, is_unknown]), coalesce(is_small, Scalar::TRUE));
+                    (small_row, is_small) =
+                        (Scalar::any([small_row, is_unknown]), coalesce(is_small, Scalar::TRUE));
                 }
                 guarded
                     .small_cells

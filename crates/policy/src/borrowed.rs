@@ -102,8 +102,11 @@ impl Guard<'_> {
                 // A fraction may not have been rounded yet, and could then not be compared across rows.
                 let chosen_by = Some(&(&on.columns() | &condition.columns()) - &right.columns())
                     .filter(|ours| ours.iter().all(|id| id.ty() != Type::Double));
-                let behind =
-                    Patient { chosen_by, pool, ..self.summed_up(&mut found, patient, condition, named, |it| it) };
+                let behind = Patient {
+                    chosen_by,
+                    pool,
+                    ..self.summed_up(&mut found, patient, condition, named, |it| it)
+                };
                 id.into_iter().for_each(|id| found.add(behind.clone(), Some(id)));
             }
         }
@@ -206,8 +209,16 @@ impl Guard<'_> {
         if patient.among.is_some() {
             return patient.pool.clone();
         }
-        let filter = if condition.reads_only(&rows.columns()) && !condition.can_fail() { condition.clone() } else { Scalar::TRUE };
-        let count = Aggregate { distinct: true, filter, ..Aggregate::new(AggregateFunction::Count, patient.column.into()) };
+        let filter = if condition.reads_only(&rows.columns()) && !condition.can_fail() {
+            condition.clone()
+        } else {
+            Scalar::TRUE
+        };
+        let count = Aggregate {
+            distinct: true,
+            filter,
+            ..Aggregate::new(AggregateFunction::Count, patient.column.into())
+        };
         Some(Rc::new(rows.clone().aggregate(Vec::new(), vec![(self.ids.fresh(Type::Integer), count)])))
     }
 

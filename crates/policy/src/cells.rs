@@ -9,8 +9,8 @@
 use std::collections::BTreeMap;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Bound, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, Function, JoinKind, Rel,
-    Scalar, Type, WindowFunction,
+    Aggregate, AggregateFunction, Bound, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, Function,
+    JoinKind, Rel, Scalar, Type, WindowFunction,
 };
 
 use crate::borrowed::copying;
@@ -44,7 +44,8 @@ impl Cells {
     /// Whom a `combined` support has to count in `rel`, if it is only a bound, and they can be listed.
     fn members_of(&self, combined: &Aggregate, rel: &Rel) -> Option<&Members> {
         let members = self.members.get(&combined.argument.as_column()?)?;
-        (combined.function == AggregateFunction::Max && rel.is_unique_on(&members.keys().collect())).then_some(members)
+        (combined.function == AggregateFunction::Max && rel.is_unique_on(&members.keys().collect()))
+            .then_some(members)
     }
 
     pub fn all(&self) -> ColumnSet {
@@ -124,7 +125,13 @@ impl Guard<'_> {
 
     /// Which rows a LIMIT keeps depends on how many come before them. So each rests on the `supports` of all, up to the
     /// end of the page. Resting on just those before it would show the place of a small row.
-    pub(crate) fn rest_on_page(&mut self, sort: Rel, cells: &mut Cells, supports: &ColumnSet, place: Place) -> Rel {
+    pub(crate) fn rest_on_page(
+        &mut self,
+        sort: Rel,
+        cells: &mut Cells,
+        supports: &ColumnSet,
+        place: Place,
+    ) -> Rel {
         let Rel::Sort { input, keys, offset, limit } = sort else { unreachable!("it is a sort") };
         let end = limit.map(|limit| limit.saturating_add(offset));
         let first = Rel::Sort { input, keys: keys.clone(), offset: 0, limit: end };
@@ -132,7 +139,8 @@ impl Guard<'_> {
         let mut page = Rel::Window { input: Box::new(first.clone()), partition, order, functions };
         let (rows, all) = (cells.clone(), WindowFunction::Aggregate(Aggregate::count_rows(), Frame::WHOLE));
         for &support in supports {
-            let of_page = self.over_the_same_rows(&mut page, &mut counted, (&first, &rows, place), support, &all);
+            let of_page =
+                self.over_the_same_rows(&mut page, &mut counted, (&first, &rows, place), support, &all);
             self.nested.extend(&of_page);
             cells.row.extend(of_page);
         }
@@ -162,7 +170,8 @@ impl Guard<'_> {
             let (values, is_repeated) =
                 (each.iter().map(weakest).collect(), each.iter().any(|it| !it.is_disjoint(&self.repeated)));
             let mut resting = each.iter().filter(|it| !it.is_empty());
-            let is_nested = resting.next().is_some_and(|it| it.is_subset(&self.nested)) && resting.next().is_none();
+            let is_nested =
+                resting.next().is_some_and(|it| it.is_subset(&self.nested)) && resting.next().is_none();
             let united = *made.entry(each).or_insert_with(|| self.add_to_union(union, values));
             self.repeated.extend(is_repeated.then_some(united));
             self.nested.extend(is_nested.then_some(united));
@@ -267,7 +276,13 @@ impl Guard<'_> {
         if !is_join && !grouped_by.is_empty() {
             for support in &rows.row | &rows.supports_of(&grouped_by) {
                 for combined in self.combined(rows, support, &Aggregate::count_rows()) {
-                    cells.row.insert(self.add_combined(&mut node, &mut counted, &mut recounts, rows, combined));
+                    cells.row.insert(self.add_combined(
+                        &mut node,
+                        &mut counted,
+                        &mut recounts,
+                        rows,
+                        combined,
+                    ));
                 }
             }
         }
@@ -285,9 +300,12 @@ impl Guard<'_> {
         rows: &Cells,
         combined: Aggregate,
     ) -> ColumnId {
-        let members = if let Rel::Aggregate { input, .. } = node { rows.members_of(&combined, input) } else { None };
+        let members =
+            if let Rel::Aggregate { input, .. } = node { rows.members_of(&combined, input) } else { None };
         let aggregates = aggregates_of(node);
-        let Some(members) = members else { return self.add_estimated((aggregates, |it| it), columns, combined) };
+        let Some(members) = members else {
+            return self.add_estimated((aggregates, |it| it), columns, combined);
+        };
         let filter = has_members(&combined);
         let largest = self.find_or_add(aggregates, combined, Type::Integer);
         self.recount(recounts, members, filter, largest)
@@ -335,7 +353,13 @@ impl Guard<'_> {
                 }
             } else {
                 for support in &rows.row | &rows.supports_of(&read) {
-                    for moved in self.over_the_same_rows(&mut node, &mut counted, (&input, &rows, place), support, &function) {
+                    for moved in self.over_the_same_rows(
+                        &mut node,
+                        &mut counted,
+                        (&input, &rows, place),
+                        support,
+                        &function,
+                    ) {
                         own.insert(self.or_nobody(&mut supports, moved));
                     }
                 }
@@ -363,14 +387,19 @@ impl Guard<'_> {
         };
         let over = |it| WindowFunction::Aggregate(it, *frame);
         // A row is shown only if it has enough patients itself, and they are then enough for any frame that has it.
-        let has_own_row = !matches!(frame.start, Bound::Offset(1..)) && !matches!(frame.end, Bound::Offset(..0));
-        let is_enough = place < Place::Aggregated && has_own_row && rows.row.contains(&support) && of.filter == Scalar::TRUE;
+        let has_own_row =
+            !matches!(frame.start, Bound::Offset(1..)) && !matches!(frame.end, Bound::Offset(..0));
+        let is_enough = place < Place::Aggregated
+            && has_own_row
+            && rows.row.contains(&support)
+            && of.filter == Scalar::TRUE;
         let is_running = frame.start == Bound::Unbounded || frame.end == Bound::Unbounded;
         let is_nested = is_running && matches!(window, Rel::Window { partition, .. } if partition.is_empty());
         let each = self.combined(rows, support, of);
         let add = |combined: Aggregate| {
             let members = rows.members_of(&combined, input).filter(|_| !is_enough);
-            let count = members.and_then(|it| self.recounted_over(window, *frame, it, &has_members(&combined), input));
+            let count = members
+                .and_then(|it| self.recounted_over(window, *frame, it, &has_members(&combined), input));
             let is_exact = count.is_some() || combined.function == AggregateFunction::Sum;
             let id = if let Some(count) = count {
                 let largest = self.find_or_add(functions_of(window), over(combined), Type::Integer);

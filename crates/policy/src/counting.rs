@@ -62,10 +62,12 @@ impl Guard<'_> {
         let not_null = source.not_null(self.schema);
         let keys = if let Rel::Aggregate { keys, .. } = &node { keys.clone() } else { Vec::new() };
         let is_shown = place == Place::Shown;
-        let source = (!is_shown && !keys.is_empty() && !self.is_self_service)
-            .then(|| Rc::new(Source { rows: source.clone(), keys: keys.iter().map(|&key| (key, key)).collect() }));
+        let source = (!is_shown && !keys.is_empty() && !self.is_self_service).then(|| {
+            Rc::new(Source { rows: source.clone(), keys: keys.iter().map(|&key| (key, key)).collect() })
+        });
         let asked = take(aggregates_of(&mut node));
-        let mut counts = Counts { aggregates: asked.clone(), not_null, source, is_shown, ..Counts::default() };
+        let mut counts =
+            Counts { aggregates: asked.clone(), not_null, source, is_shown, ..Counts::default() };
 
         let mut cells = inputs.pop().map(Known::into_cells).unwrap_or_default();
         let of_left = cells.supports_of(&node.columns_read());

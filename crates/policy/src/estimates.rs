@@ -5,7 +5,9 @@
 //! Otherwise their number is *unknown*. Nothing that rests on it may be shown; but a row or a cell that is hidden for
 //! no other reason could be large, so it fails the query instead.
 
-use trefoil_sql::{Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Function, Scalar, Type};
+use trefoil_sql::{
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Function, Scalar, Type,
+};
 
 use crate::rows::Patient;
 use crate::{Guard, coalesce};
@@ -36,8 +38,10 @@ impl Guard<'_> {
         use AggregateFunction::{Max, Min};
         let among = Scalar::from(witness.among.expect("it is a witness"));
         let filter = Scalar::all([filter.clone(), !among.clone().is_null()]);
-        let (most, others) =
-            (self.at_most(among.clone()), self.all_behind(among.clone(), Some(witness.column), filter.clone()));
+        let (most, others) = (
+            self.at_most(among.clone()),
+            self.all_behind(among.clone(), Some(witness.column), filter.clone()),
+        );
         let mut high = together(high, fold(self, others));
         let mut of = |function, value| {
             fold(self, Aggregate { filter: filter.clone(), ..Aggregate::new(function, value) })
@@ -50,7 +54,9 @@ impl Guard<'_> {
             high = Scalar::all(values.map(is_same)).choose(of(Max, most), high);
         }
         let low = greatest(low, of(Max, among));
-        let high = pool.into_iter().fold(high, |high, pool| Scalar::Call(Function::Least, vec![high, pool.into()]));
+        if let Some(pool) = pool {
+            high = Scalar::Call(Function::Least, vec![coalesce(high, Scalar::integer(0)), pool.into()]);
+        }
         self.estimate(low, high)
     }
 

@@ -237,7 +237,8 @@ impl<'a> Guard<'a> {
             let (node, cells) = self.counted(node, known, place);
             (node, Known::Cells(cells))
         } else if self.stays_cells(&node, &known) {
-            let (node, cells) = self.of_cells(node, known.into_iter().map(Known::into_cells).collect(), place);
+            let (node, cells) =
+                self.of_cells(node, known.into_iter().map(Known::into_cells).collect(), place);
             (node, Known::Cells(cells))
         } else {
             let (node, rows) = self.of_rows(node, known);

@@ -81,9 +81,14 @@ impl Guard<'_> {
                 found.push(self.count(&mut counts, who, condition.clone()));
                 cells.members.insert(recount.id, Members { source: source.clone(), patient, condition });
             }
-            let counted = counts.put_in(source.rows.clone().aggregate(source.keys.iter().map(|it| it.1).collect(), Vec::new()));
+            let counted = counts.put_in(
+                source.rows.clone().aggregate(source.keys.iter().map(|it| it.1).collect(), Vec::new()),
+            );
             let found = self.beside_cells(&mut node, &source, counted, found);
-            let supports = own.iter().zip(found).map(|(it, count)| (it.id, self.at_least_largest(count.into(), it.largest)));
+            let supports = own
+                .iter()
+                .zip(found)
+                .map(|(it, count)| (it.id, self.at_least_largest(count.into(), it.largest)));
             node = node.extend(supports.collect());
             next = recounts.first().map(|it| it.members.source.clone());
         }
@@ -100,8 +105,11 @@ impl Guard<'_> {
         filter: &Scalar,
         cells: &Rel,
     ) -> Option<Scalar> {
-        let Rel::Window { input, partition, order, functions } = window else { unreachable!("it is a window") };
-        let placed_by: ColumnSet = partition.iter().copied().chain(order.iter().map(|key| key.column)).collect();
+        let Rel::Window { input, partition, order, functions } = window else {
+            unreachable!("it is a window")
+        };
+        let placed_by: ColumnSet =
+            partition.iter().copied().chain(order.iter().map(|key| key.column)).collect();
         let is_whole = (frame.start, frame.end) == (Bound::Unbounded, Bound::Unbounded);
         let has_an_end = frame.start == Bound::Unbounded || frame.end == Bound::Unbounded;
         // Of peers, a count of rows may take another than the one that has the patient first.
@@ -135,16 +143,25 @@ impl Guard<'_> {
     /// The support from a `count` of members. The `largest` of their cells can say that there is something to hide where
     /// nobody is counted, or that there are enough where the count is unknown.
     pub(crate) fn at_least_largest(&self, count: Scalar, largest: ColumnId) -> Scalar {
-        let is_nobody = coalesce(count.clone(), Scalar::integer(0)).compare(Comparison::Eq, Scalar::integer(0));
+        let is_nobody =
+            coalesce(count.clone(), Scalar::integer(0)).compare(Comparison::Eq, Scalar::integer(0));
         Scalar::any([is_nobody, !self.is_small(largest.into())]).choose(largest.into(), self.capped(count))
     }
 
     /// Adds to the `cells` of a `source` some `counts`, which read a copy of those cells that has been `counted`.
-    fn beside_cells(&mut self, cells: &mut Rel, source: &Source, mut counted: Rel, counts: Vec<Scalar>) -> Vec<ColumnId> {
+    fn beside_cells(
+        &mut self,
+        cells: &mut Rel,
+        source: &Source,
+        mut counted: Rel,
+        counts: Vec<Scalar>,
+    ) -> Vec<ColumnId> {
         let counts = Vec::from_iter(counts.into_iter().map(|count| counted.materialize(count, self.ids)));
         let (counted, names) = counted.duplicate(self.ids);
         let on = same_keys(source.keys.iter().map(|(ours, theirs)| (*ours, names[theirs])));
-        let only = |count| (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Max, names[count].into()));
+        let only = |count| {
+            (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Max, names[count].into()))
+        };
         let counts = Vec::from_iter(counts.iter().map(only));
         let added = counts.iter().map(|(id, _)| *id).collect();
         *cells = cells.take().join(JoinKind::Group(counts), counted, on);

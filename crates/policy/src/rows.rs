@@ -40,7 +40,14 @@ pub(crate) struct Patient {
 
 impl Patient {
     pub fn new(column: ColumnId) -> Patient {
-        Patient { column, copies: ColumnSet::from([column]), among: None, chosen_by: None, pool: None, bears_on: None }
+        Patient {
+            column,
+            copies: ColumnSet::from([column]),
+            among: None,
+            chosen_by: None,
+            pool: None,
+            bears_on: None,
+        }
     }
 
     /// Whether `value` is this patient, or NULL.
@@ -105,7 +112,9 @@ impl Guard<'_> {
         for (place, known) in known.into_iter().enumerate() {
             inputs.push(match (known, &mut node) {
                 (Known::Rows(rows), _) => Some(rows),
-                (Known::Cells(cells), Rel::UnionAll { inputs, .. }) => self.as_rows(&mut inputs[place], cells),
+                (Known::Cells(cells), Rel::UnionAll { inputs, .. }) => {
+                    self.as_rows(&mut inputs[place], cells)
+                }
                 (Known::Cells(cells), node) => {
                     self.read_into_rows(node.inputs()[place], &cells);
                     None
@@ -113,7 +122,10 @@ impl Guard<'_> {
             });
         }
         if matches!(node, Rel::Window { .. } | Rel::Sort { .. }) {
-            inputs.iter_mut().flatten().for_each(|rows| rows.choose_by(&ColumnSet::from([self.multiplicity])));
+            inputs
+                .iter_mut()
+                .flatten()
+                .for_each(|rows| rows.choose_by(&ColumnSet::from([self.multiplicity])));
         }
         let mut next = || inputs.remove(0).unwrap_or(Rows { patients: Vec::new(), is_public: true });
         let rows = match &node {
@@ -142,7 +154,10 @@ impl Guard<'_> {
         if cells.is_public() {
             return None;
         }
-        Some(Rows { patients: vec![self.unnamed(input, weakest(&cells.all()), Type::Boolean)], is_public: false })
+        Some(Rows {
+            patients: vec![self.unnamed(input, weakest(&cells.all()), Type::Boolean)],
+            is_public: false,
+        })
     }
 
     /// Adds to `rel` so many patients, `among` whom none is named, as a witness of some type would be.
@@ -201,8 +216,11 @@ impl Guard<'_> {
             return self.matched(node, left, others);
         }
         // A row on the left of an outer join is there whoever matches it.
-        if matches!(kind, JoinKind::Left | JoinKind::Single) && left.patients.iter().any(|it| it.bears_on.is_none()) {
-            let told = ColumnSet::from_iter(columns.into_iter().chain(may_repeat.then_some(self.multiplicity)));
+        if matches!(kind, JoinKind::Left | JoinKind::Single)
+            && left.patients.iter().any(|it| it.bears_on.is_none())
+        {
+            let told =
+                ColumnSet::from_iter(columns.into_iter().chain(may_repeat.then_some(self.multiplicity)));
             others.iter_mut().for_each(|other| _ = other.bears_on.get_or_insert_with(|| told.clone()));
         }
         left.patients.extend(others);
@@ -216,7 +234,9 @@ impl Guard<'_> {
             return Rows { patients: Vec::new(), is_public: true };
         };
         let Rel::UnionAll { inputs: rels, .. } = union else { unreachable!("it is a union") };
-        for (rel, rows) in rels.iter_mut().zip(&mut inputs).filter_map(|(rel, rows)| Some((rel, rows.as_mut()?))) {
+        for (rel, rows) in
+            rels.iter_mut().zip(&mut inputs).filter_map(|(rel, rows)| Some((rel, rows.as_mut()?)))
+        {
             match rows.patients.first_mut() {
                 None => self.disclosure.shows_zeros = false,
                 // Those who are named in another way can only be counted by their rows.

@@ -59,8 +59,12 @@ impl Scales {
     fn show(&mut self, value: &Scalar, place: u8) {
         use Numeric::{Deviation, Mean, Variance};
         match value {
-            Scalar::Column(id) => _ = self.shown.entry(*id).and_modify(|it| *it = place.max(*it)).or_insert(place),
-            Scalar::Cast(from, to) if to.is_number() => self.show(from, place.min(to.scale().unwrap_or(u8::MAX))),
+            Scalar::Column(id) => {
+                _ = self.shown.entry(*id).and_modify(|it| *it = place.max(*it)).or_insert(place)
+            }
+            Scalar::Cast(from, to) if to.is_number() => {
+                self.show(from, place.min(to.scale().unwrap_or(u8::MAX)))
+            }
             Scalar::Call(Function::Numeric(Mean | Variance | Deviation), operands) => {
                 self.show(&operands[0], place);
                 operands[1].columns().into_iter().for_each(|id| self.show(&id.into(), place.min(OF_A_MEAN)));
@@ -72,16 +76,19 @@ impl Scales {
     /// Notes the columns that `node` makes.
     pub fn follow(&mut self, node: &Rel) {
         let made: Vec<(ColumnId, Vec<Scalar>)> = match node {
-            Rel::Project { columns, .. } => columns.iter().map(|(id, value)| (*id, vec![value.clone()])).collect(),
+            Rel::Project { columns, .. } => {
+                columns.iter().map(|(id, value)| (*id, vec![value.clone()])).collect()
+            }
             Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
                 aggregates.iter().map(|(id, aggregate)| (*id, vec![aggregate.argument.clone()])).collect()
             }
             Rel::Window { functions, .. } => {
                 functions.iter().map(|(id, it)| (*id, it.scalars().into_iter().cloned().collect())).collect()
             }
-            Rel::UnionAll { columns, .. } => {
-                columns.iter().map(|(id, sources)| (*id, sources.iter().map(|&id| id.into()).collect())).collect()
-            }
+            Rel::UnionAll { columns, .. } => columns
+                .iter()
+                .map(|(id, sources)| (*id, sources.iter().map(|&id| id.into()).collect()))
+                .collect(),
             _ => Vec::new(),
         };
         for (id, values) in made {
@@ -116,8 +123,12 @@ impl Scales {
             _ if value.columns().is_empty() || !value.ty().is_number() => return Places::new(),
             Scalar::Column(id) if let Some(ends) = self.ends.get(id) => ends.clone(),
             Scalar::Column(id) => id.ty().scale().into_iter().collect(),
-            Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Subtract, ..) => combined(each(value.children()), u8::max),
-            Scalar::Arithmetic(Arithmetic::Multiply, ..) => combined(each(value.children()), u8::saturating_add),
+            Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Subtract, ..) => {
+                combined(each(value.children()), u8::max)
+            }
+            Scalar::Arithmetic(Arithmetic::Multiply, ..) => {
+                combined(each(value.children()), u8::saturating_add)
+            }
             Scalar::Arithmetic(Arithmetic::Divide, ..) => Places::from([MOST_PLACES]),
             Scalar::Call(Function::Numeric(operation), operands) => {
                 let scales = operands[operation.arguments()..].iter().flat_map(|scale| self.choices(scale));
@@ -159,22 +170,24 @@ fn digits(number: i128) -> u8 {
     number.unsigned_abs().checked_ilog10().map_or(0, |log| log as u8 + 1)
 }
 
-/// A measure without its constant factors, and how many more of its places they can bring into view.
-fn without_factors(value: &Scalar) -> (&Scalar, u8) {
+/// A measure without its constant factors, and its last place that shows if `value` does up to some `place`.
+fn without_factors(value: &Scalar, place: u8) -> (&Scalar, u8) {
     match value {
-        Scalar::Arithmetic(Arithmetic::Multiply, a, b) if a.columns().is_empty() || b.columns().is_empty() => {
+        Scalar::Arithmetic(Arithmetic::Multiply, a, b)
+            if a.columns().is_empty() || b.columns().is_empty() =>
+        {
             let (factor, other) = if a.columns().is_empty() { (a, b) } else { (b, a) };
-            let (measure, more) = without_factors(other);
-            (measure, factor.unconverted().as_number().map_or(u8::MAX, digits).saturating_add(more))
+            without_factors(
+                other,
+                factor.unconverted().as_number().map_or(u8::MAX, digits).saturating_add(place),
+            )
         }
-        Scalar::Cast(from, _) if from.ty().is_number() && has_factor(from) => without_factors(from),
-        Scalar::Call(Function::Float, of) => without_factors(&of[0]),
-        _ => (value, 0),
+        Scalar::Cast(from, to) if from.ty().is_number() && without_factors(from, 0).1 > 0 => {
+            without_factors(from, place.min(to.scale().unwrap_or(u8::MAX)))
+        }
+        Scalar::Call(Function::Float, of) => without_factors(&of[0], place),
+        _ => (value, place),
     }
-}
-
-fn has_factor(value: &Scalar) -> bool {
-    without_factors(value).1 > 0
 }
 
 impl Guard<'_> {
@@ -202,7 +215,7 @@ impl Guard<'_> {
     fn reaching_each_scale(&self, id: ColumnId, scale: &Scalar) -> Vec<Scalar> {
         let value = scale.children()[0];
         // A large factor would leave a mean none of its own digits after the point.
-        let is_large = without_factors(value).1 > FEWEST_OF_A_QUOTIENT / 2;
+        let is_large = without_factors(value, 0).1 > FEWEST_OF_A_QUOTIENT / 2;
         let hidden = match self.scales.shown.get(&id) {
             _ if is_large => 0,
             None => return Vec::new(),
@@ -215,8 +228,7 @@ impl Guard<'_> {
     }
 
     fn beyond_each_place(&self, id: ColumnId, value: &Scalar) -> Vec<Scalar> {
-        let (measure, more) = without_factors(value);
-        let shown = self.scales.shown.get(&id).map_or(0, |place| place.saturating_add(more));
+        let (measure, shown) = without_factors(value, self.scales.shown.get(&id).copied().unwrap_or(0));
         let is_beyond = |scale| {
             let rounded = measure.clone().cast(Type::Decimal { scale });
             let differs = |it: Scalar| it.cast(measure.ty()).compare(Comparison::Ne, measure.clone());
@@ -226,6 +238,13 @@ impl Guard<'_> {
                 _ => differs(rounded),
             }
         };
-        self.scales.ends(measure).into_iter().rev().skip(1).filter(|&place| place < shown).map(is_beyond).collect()
+        self.scales
+            .ends(measure)
+            .into_iter()
+            .rev()
+            .skip(1)
+            .filter(|&place| place < shown)
+            .map(is_beyond)
+            .collect()
     }
 }

@@ -47,14 +47,23 @@ impl Guard<'_> {
     }
 
     /// Adds the overall supports to the `rows` of the answer, which is `sorted_by` some columns.
-    pub(crate) fn with_overall_supports(&mut self, rows: Rel, cells: &mut Cells, sorted_by: &ColumnSet) -> Rel {
+    pub(crate) fn with_overall_supports(
+        &mut self,
+        rows: Rel,
+        cells: &mut Cells,
+        sorted_by: &ColumnSet,
+    ) -> Rel {
         let mut rels = Vec::new();
         for Overall { rel, supports } in std::mem::take(&mut self.overall) {
             rels.push(rel);
             for (support, columns) in supports {
-                let fed = columns.and_then(|columns| fed_by(&rows, columns)).filter(|fed| fed.is_disjoint(sorted_by));
+                let fed = columns
+                    .and_then(|columns| fed_by(&rows, columns))
+                    .filter(|fed| fed.is_disjoint(sorted_by));
                 if let Some(fed) = fed {
-                    (&fed & &rows.columns()).into_iter().for_each(|id| _ = cells.columns.entry(id).or_default().insert(support));
+                    (&fed & &rows.columns())
+                        .into_iter()
+                        .for_each(|id| _ = cells.columns.entry(id).or_default().insert(support));
                 } else {
                     let all = cells.columns.values_mut().chain([&mut cells.row]);
                     all.filter(|own| !own.is_empty()).for_each(|own| _ = own.insert(support));
@@ -75,12 +84,20 @@ fn fed_by(node: &Rel, columns: ColumnSet) -> Option<ColumnSet> {
     };
     let made = match node {
         _ if node.columns_read().is_disjoint(&fed) => Vec::new(),
-        Rel::Project { columns, .. } => columns.iter().filter(|(_, it)| reads(vec![it])).map(|(id, _)| *id).collect(),
-        Rel::UnionAll { columns, .. } => {
-            columns.iter().filter(|(_, ids)| ids.iter().any(|id| fed.contains(id))).map(|(id, _)| *id).collect()
+        Rel::Project { columns, .. } => {
+            columns.iter().filter(|(_, it)| reads(vec![it])).map(|(id, _)| *id).collect()
         }
-        Rel::Aggregate { keys, aggregates, .. } if !keys.iter().any(|key| fed.contains(key)) => of_aggregates(aggregates),
-        Rel::Window { .. } | Rel::Join { kind: JoinKind::Group(_) | JoinKind::Mark(_), .. } => node.columns_made(),
+        Rel::UnionAll { columns, .. } => columns
+            .iter()
+            .filter(|(_, ids)| ids.iter().any(|id| fed.contains(id)))
+            .map(|(id, _)| *id)
+            .collect(),
+        Rel::Aggregate { keys, aggregates, .. } if !keys.iter().any(|key| fed.contains(key)) => {
+            of_aggregates(aggregates)
+        }
+        Rel::Window { .. } | Rel::Join { kind: JoinKind::Group(_) | JoinKind::Mark(_), .. } => {
+            node.columns_made()
+        }
         _ => return None,
     };
     fed.extend(made);

@@ -204,15 +204,29 @@ fn few_matches_in_an_outer_join_leave_no_large_row_out() {
 
 #[test]
 fn a_page_of_small_rows_adds_up_to_a_large_cell() {
-    let page = |rows| format!("SELECT SUM(n) FROM (SELECT charge, COUNT(*) AS n FROM encounters GROUP BY 1 ORDER BY 1 LIMIT {rows}) AS t");
+    let page = |rows| {
+        format!(
+            "SELECT SUM(n) FROM (SELECT charge, COUNT(*) AS n FROM encounters GROUP BY 1 ORDER BY 1 LIMIT {rows}) AS t"
+        )
+    };
     network().shows(&[(&page(10), "?"), (&page(11), "63")]);
 }
 
 #[test]
 fn a_cell_that_is_united_with_rows_keeps_its_patients() {
-    let united = |which| format!(
-        "SELECT k, SUM(n) FROM (SELECT 'all' AS k, COUNT(*) AS n FROM patients WHERE {which} UNION ALL SELECT sex, 1 FROM patients) AS t
+    let united = |which| {
+        format!(
+        "SELECT k, SUM(n) FROM (SELECT 'all' AS k, COUNT(*) AS n FROM patients WHERE {which} UNION ALL SELECT sex, hospital_id FROM patients) AS t
          GROUP BY 1 ORDER BY 1"
-    );
+    )
+    };
     network().shows(&[(&united("zip3 = 230"), "F 29; M 11; all 30"), (&united("zip3 = 231"), "F 29; M 11")]);
+}
+
+#[test]
+#[should_panic(expected = "a cell of 40 patients is masked")]
+fn known_issue_a_count_of_few_distinct_pairs_is_masked() {
+    let rows =
+        network().ask(&format!("{SUPPRESS} SELECT COUNT(DISTINCT (sex, race)) FROM patients")).unwrap();
+    assert!(rows[0][0].is_some(), "a cell of 40 patients is masked");
 }

@@ -108,7 +108,10 @@ fn a_running_total_is_shown_from_its_eleventh_patient_on() {
     daily_cases().shows(&[
         (&of_cases("ORDER BY admit_date"), "?; ?; ?; ?; 15; 18"),
         (&of_cases("ORDER BY admit_date ROWS UNBOUNDED PRECEDING"), "?; ?; ?; ?; 15; 18"),
-        (&of_cases("ORDER BY admit_date ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"), "18; 15; ?; ?; ?; ?"),
+        (
+            &of_cases("ORDER BY admit_date ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"),
+            "18; 15; ?; ?; ?; ?",
+        ),
         (&of_cases(""), "18; 18; 18; 18; 18; 18"),
         (&of_cases("PARTITION BY admit_date = '2020-01-01'"), "?; 15; 15; 15; 15; 15"),
     ]);

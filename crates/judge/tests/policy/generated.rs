@@ -175,9 +175,16 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
             let row = rows.iter().find(|row| row[0] == wanted[0]);
             let Some(cell) = row.and_then(|row| row[1].as_ref()) else {
                 // A row needs patients of its own, and `STEPS` can bring it others. A few who repeat rows bear on its cell.
-                let may_be_hidden = if row.is_some() { wanted[1].is_none() || sql.contains("repeating") } else { ways == STEPS };
+                let may_be_hidden = if row.is_some() {
+                    wanted[1].is_none() || sql.contains("repeating")
+                } else {
+                    ways == STEPS
+                };
                 // Self-service hides for complements too.
-                assert!(patients < 11 || may_be_hidden || !disclosure.shows_zeros, "seed {seed}: {patients} patients are hidden: {sql}");
+                assert!(
+                    patients < 11 || may_be_hidden || !disclosure.shows_zeros,
+                    "seed {seed}: {patients} patients are hidden: {sql}"
+                );
                 hidden += 1;
                 continue;
             };
@@ -210,9 +217,13 @@ fn a_study_shows_just_the_large_cells_where_few_patients_stand_beside_many() {
     every_shown_cell_has_eleven_patients(Disclosure::approved(11), &MIXING_STEPS, &CELLS);
 }
 
-/// Everybody is behind the whole part of these cells, and the fraction is that of `x`.
+/// Everybody is behind these cells, but some of their digits are those of `x` alone.
 #[test]
-fn every_fraction_that_self_service_shows_has_eleven_patients() {
-    let cells = ["SUM(COALESCE(NULLIF(x, 0) / 1000.0, k))", "AVG(COALESCE(NULLIF(x, 0) / 997.0, k))"];
+fn all_digits_that_self_service_shows_have_eleven_patients() {
+    let cells = [
+        "SUM(COALESCE(NULLIF(x, 0) / 7.0, ROUND((k + 7) / 7.0, 1)))",
+        "AVG(COALESCE(NULLIF(x, 0) / 7.0, ROUND((k + 7) / 7.0, 1)))",
+        "SUM(COALESCE(NULLIF(x, 0), k / 1000000.0))",
+    ];
     every_shown_cell_has_eleven_patients(Disclosure::self_service(11), &[STEPS[5]], &cells);
 }

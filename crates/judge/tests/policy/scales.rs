@@ -48,7 +48,7 @@ fn the_digits_of_a_sum_or_a_mean_show_no_term_that_few_have() {
         "SELECT SUM(CASE WHEN dx_group = 99 THEN charge ELSE ROUND(charge) END) FROM encounters",
         &format!("SELECT SUM(COALESCE({}, dx_group)) FROM encounters", rare("charge")),
         &format!("SELECT ROUND(SUM(COALESCE({}, dx_group)), 6) FROM encounters", rare("charge / 1000")),
-        &format!("SELECT SUM(COALESCE({}, (charge / 5)::float)) FROM encounters", rare("charge::float / 9973")),
+        &format!("SELECT SUM(COALESCE({}, ROUND(charge / 9973, 3)::float)) FROM encounters", rare("charge::float / 9973")),
         "SELECT AVG(CASE WHEN VICTIM THEN ROUND(0, 22) WHEN sex = 'M' THEN 0 ELSE 1 END) FROM patients",
         "SELECT SUM(COALESCE(CASE WHEN NOT VICTIM THEN zip3 END, ROUND(0, 22))) / 7 FROM patients",
     ]);
@@ -58,6 +58,7 @@ fn the_digits_of_a_sum_or_a_mean_show_no_term_that_few_have() {
 fn a_rounded_mean_of_quotients_is_shown_however_small_a_term_is() {
     Network::new(Disclosure::self_service(11)).answers(&[
         "SELECT ROUND(AVG(charge / 11), 2), ROUND(SUM(charge / 11), 8), ROUND(STDDEV(charge / 11), 3) FROM encounters",
+        "SELECT SUM(ROUND(100 * (charge / 11), 1)), AVG(LEAST(1.0, charge / 30)), AVG(COALESCE(charge / 30, dx_group / 30.0)) FROM encounters",
         "SELECT ROUND(AVG(100 * (charge / 11)), 1), SUM(ROUND(charge / 11, 4)), SUM(charge) / 11 FROM encounters",
         "SELECT AVG(charge / 30), SUM(charge / 30), AVG(charge::float / 11), SUM(charge::float) FROM encounters",
         "SELECT AVG(COALESCE(CASE WHEN dx_group = 3 THEN charge END, dx_group)) FROM encounters",

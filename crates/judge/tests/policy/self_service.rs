@@ -66,6 +66,11 @@ fn only_counts_and_plain_measures_by_coarse_keys_are_allowed() {
         "SELECT SUM(birth_year + (VICTIM)::integer * zip3) FROM patients",
         "SELECT SUM(birth_year / 10000.0 + zip3) FROM patients",
         "SELECT SUM(birth_year * 1000 + zip3) FROM patients",
+        "SELECT SUM(COALESCE(CASE WHEN VICTIM THEN zip3 END, birth_year / 1000000.0)) FROM patients",
+        "SELECT SUM(GREATEST(zip3 * (VICTIM)::integer, birth_year * (1 / 1000000.0))) FROM patients",
+        "SELECT SUM(COALESCE(CASE WHEN VICTIM THEN zip3 END, birth_year / 1000000::float)) FROM patients",
+        "SELECT SUM(COALESCE(own, other)) FROM (SELECT MAX(zip3) FILTER (WHERE VICTIM) AS own, SUM(birth_year / 1000000.0) AS other
+         FROM patients GROUP BY patient_id) AS t",
         "SELECT SUM(y + y) FROM (SELECT x + x AS y FROM (SELECT zip3 + zip3 AS x FROM patients) AS a) AS b",
         "SELECT k, COUNT(*) FILTER (WHERE sex = 'F' OR VICTIM AND zip3 > k) FROM patients, generate_series(1, 999) AS s(k) GROUP BY 1",
         "SELECT admit_date, COUNT(*) FROM encounters GROUP BY 1",

@@ -30,25 +30,41 @@ pub(super) struct Bound {
     terms: Option<u32>,
     /// Whether it has been scaled, or made zero for some rows. Added to another value, it would then be a weight.
     is_weighed: bool,
+    /// What it has been divided by, unless it is a whole constant. A choice among values that differ in this is a weight too.
+    divisor: Option<f64>,
 }
 
 impl Bound {
-    const UNKNOWN: Bound =
-        Bound { low: f64::MIN, high: f64::MAX, values: f64::MAX, terms: None, is_weighed: false };
-    const NULL: Bound =
-        Bound { low: f64::MAX, high: f64::MIN, values: 0.0, terms: Some(0), is_weighed: false };
+    const UNKNOWN: Bound = Bound {
+        low: f64::MIN,
+        high: f64::MAX,
+        values: f64::MAX,
+        terms: None,
+        is_weighed: false,
+        divisor: Some(1.0),
+    };
+    const NULL: Bound = Bound {
+        low: f64::MAX,
+        high: f64::MIN,
+        values: 0.0,
+        terms: Some(0),
+        is_weighed: false,
+        divisor: None,
+    };
     const COUNT: Bound = Bound { low: 0.0, terms: Some(1), ..Bound::UNKNOWN };
 
     fn whole(low: f64, high: f64) -> Bound {
-        Bound { low, high, values: high - low + 1.0, terms: Some(1), is_weighed: false }
+        Bound { low, high, values: high - low + 1.0, terms: Some(1), ..Bound::UNKNOWN }
     }
 
     fn either(self, other: Bound) -> Bound {
+        let are_alike = self.divisor.zip(other.divisor).is_none_or(|(a, b)| a.total_cmp(&b).is_eq());
         Bound {
+            divisor: self.divisor.or(other.divisor),
             low: self.low.min(other.low),
             high: self.high.max(other.high),
             values: self.values + other.values,
-            terms: self.terms.zip(other.terms).map(|(a, b)| a.max(b)),
+            terms: self.terms.zip(other.terms).filter(|_| are_alike).map(|(a, b)| a.max(b)),
             is_weighed: self.is_weighed || other.is_weighed,
         }
     }
@@ -56,7 +72,13 @@ impl Bound {
     /// The same, with no more values than the whole numbers in its range.
     fn as_whole(self) -> Bound {
         let (low, high) = (self.low.floor(), self.high.ceil());
-        Bound { low, high, values: self.values.min(high - low + 1.0).max(0.0), ..self }
+        Bound {
+            low,
+            high,
+            values: self.values.min(high - low + 1.0).max(0.0),
+            divisor: self.divisor.and(Some(1.0)),
+            ..self
+        }
     }
 
     fn is_indicator(self) -> bool {
@@ -188,7 +210,12 @@ impl Bounds {
                 ((if a.low >= 0.0 { 0.0 } else { -reach }, reach), None)
             }
         };
+        let divisor = match operator {
+            Arithmetic::Divide => Some(a.divisor.unwrap_or(1.0) * b.high),
+            _ => a.divisor.into_iter().chain(b.divisor).reduce(|a, b| a * b),
+        };
         Bound {
+            divisor,
             low: low.max(f64::MIN),
             high: high.min(f64::MAX),
             values: (a.values * b.values).min(f64::MAX),
@@ -255,9 +282,10 @@ impl Bounds {
             Sum if argument.low >= 0.0 => Bound {
                 terms: argument.terms,
                 is_weighed: argument.is_weighed && argument.high > 1.0,
+                divisor: argument.divisor.or(Some(1.0)),
                 ..Bound::COUNT
             },
-            Sum => Bound { terms: argument.terms, is_weighed: argument.is_weighed, ..Bound::UNKNOWN },
+            Sum => Bound { low: f64::MIN, high: f64::MAX, values: f64::MAX, ..argument },
             _ => Bound::UNKNOWN,
         }
     }
@@ -290,7 +318,7 @@ fn literal(constant: &Constant, ty: Type) -> Bound {
                 high: number,
                 values: 1.0,
                 terms: (number.abs() <= MAX_CONSTANT && number.fract() == 0.0).then_some(0),
-                is_weighed: false,
+                ..Bound::NULL
             }
         }
     }
@@ -310,6 +338,6 @@ fn stored(column: &Column) -> Bound {
         high: high / unit,
         values,
         terms: (high - low < MAX_MEASURE_VALUES).then_some(1),
-        is_weighed: false,
+        ..Bound::UNKNOWN
     }
 }

@@ -296,7 +296,11 @@ impl Rel {
     }
 
     /// The same. If it `is_guard`, the copy must become the right side of one.
-    pub(crate) fn duplicate_as(&self, is_guard: bool, ids: &mut ColumnIds) -> (Rel, BTreeMap<ColumnId, ColumnId>) {
+    pub(crate) fn duplicate_as(
+        &self,
+        is_guard: bool,
+        ids: &mut ColumnIds,
+    ) -> (Rel, BTreeMap<ColumnId, ColumnId>) {
         let mut names = BTreeMap::new();
         self.walk(&mut |node| {
             for id in node.columns_made() {
@@ -311,8 +315,10 @@ impl Rel {
     /// Whether this is a semi join that only keeps a subquery from failing where no row reads it. No value depends on it.
     pub fn is_guard(&self) -> bool {
         fn is_marked(rel: &Rel) -> bool {
-            let own_inputs = if matches!(rel, Rel::Join { kind: JoinKind::Semi, .. }) { 1 } else { usize::MAX };
-            rel.columns_made().iter().any(|id| id.in_guard) || rel.inputs().into_iter().take(own_inputs).any(is_marked)
+            let own_inputs =
+                if matches!(rel, Rel::Join { kind: JoinKind::Semi, .. }) { 1 } else { usize::MAX };
+            rel.columns_made().iter().any(|id| id.in_guard)
+                || rel.inputs().into_iter().take(own_inputs).any(is_marked)
         }
         matches!(self, Rel::Join { kind: JoinKind::Semi, right, on, .. } if *on == Scalar::TRUE && is_marked(right))
     }
