@@ -230,3 +230,14 @@ fn known_issue_a_count_of_few_distinct_pairs_is_masked() {
         network().ask(&format!("{SUPPRESS} SELECT COUNT(DISTINCT (sex, race)) FROM patients")).unwrap();
     assert!(rows[0][0].is_some(), "a cell of 40 patients is masked");
 }
+
+#[test]
+#[should_panic(expected = "a row of 11 patients is left out")]
+fn known_issue_the_order_of_a_window_leaves_a_row_out() {
+    let sql = "SELECT sex, RANK() OVER (ORDER BY COUNT(*) FILTER (WHERE VICTIM)) FROM patients GROUP BY 1";
+    assert_eq!(
+        network().ask(&format!("{SUPPRESS} {sql}")).unwrap().len(),
+        2,
+        "a row of 11 patients is left out"
+    );
+}
