@@ -5,7 +5,7 @@ did the same, and so did the smallest quotient in `SUM(charge / 9973)`.
 
 **Cause.** Every patient had a term, so the cell was large. But only one term had digits in those places.
 
-**Fix.** For each place at which a term can end, the patients whose terms go beyond it are counted, unless the query rounds that place away (`policy/src/scales.rs`).
+**Fix.** That choice is now refused (S111). For the rest, for each place at which a term can end, the patients whose terms go beyond it are counted, unless the query rounds that place away (`policy/src/scales.rs`).
 
 **Test.** `the_digits_of_a_sum_or_a_mean_show_no_term_that_few_have` in `judge/tests/policy/scales.rs`, and `all_digits_that_self_service_shows_have_eleven_patients`
 in `generated.rs`.

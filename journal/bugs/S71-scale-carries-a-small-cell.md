@@ -11,5 +11,6 @@ by how they are read: a mean that is rounded to eight places or fewer shows no s
 **Test.** `a_scale_carries_no_small_cell_out_of_self_service`, `the_digits_of_a_sum_or_a_mean_show_no_term_that_few_have` and
 `a_rounded_mean_of_quotients_is_shown_however_small_a_term_is`, in `judge/tests/policy/scales.rs`.
 
-**Cost.** Some more counts of patients for a mean of quotients that is not rounded, which a few small terms now mask. That mask tells that there are a few, as that of
+**Cost.** Some more counts of patients for a mean of quotients that is not rounded, which a few small terms now mask. With S110, `AVG(charge / 7)` takes 31,000 gates a row, and 4,600 if it is rounded.
+That mask tells that there are a few, as that of
 `COUNT(*) ... WHERE charge >= 5000` does; docs/policy.md has always said so of masks. To refuse such means would tell nothing, but would take them from everybody.

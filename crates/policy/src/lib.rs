@@ -195,6 +195,8 @@ struct Guard<'a> {
     nested: ColumnSet,
     /// No column, but how often each row is there, which a patient can bear on as on a column.
     multiplicity: ColumnId,
+    /// The row numbers that stand for patients, each with its table.
+    numbered: BTreeMap<ColumnId, usize>,
     /// Whether any count so far can be unknown (see `estimates`).
     has_estimates: bool,
     /// Whether any relation that has been copied to count patients has to choose among peers.
@@ -216,6 +218,7 @@ impl<'a> Guard<'a> {
             flags: ColumnSet::new(),
             repeated: ColumnSet::new(),
             nested: ColumnSet::new(),
+            numbered: BTreeMap::new(),
             has_estimates: false,
             copies_ties: false,
         }

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use trefoil_schema::{Schema, TablePrivacy};
-use trefoil_sql::{ColumnId, ColumnSet, Function, JoinKind, Rel, Scalar, Type, WindowFunction};
+use trefoil_sql::{Arithmetic, ColumnId, ColumnSet, Function, JoinKind, Rel, Scalar, Type, WindowFunction};
 
 use crate::cells::{Cells, weakest};
 use crate::counting::columns_read_by;
@@ -169,7 +169,7 @@ impl Guard<'_> {
     /// Reads the patient, whether or not the query does. Where there is none, it numbers the rows.
     fn scan(&mut self, mut node: Rel) -> (Rel, Rows) {
         let Rel::Scan { table, columns } = &mut node else { unreachable!("it is a scan") };
-        let table = &self.schema.tables[*table];
+        let (number, table) = (*table, &self.schema.tables[*table]);
         if table.privacy == TablePrivacy::Public {
             return (node, Rows { patients: Vec::new(), is_public: true });
         }
@@ -180,6 +180,7 @@ impl Guard<'_> {
         } else {
             let id = self.ids.fresh(Type::Integer);
             let functions = vec![(id, WindowFunction::RowNumber)];
+            self.numbered.insert(id, number);
             node = Rel::Window { input: Box::new(node), partition: Vec::new(), order: Vec::new(), functions };
             id
         };
@@ -243,6 +244,13 @@ impl Guard<'_> {
                 Some(first) if first.column.ty() != ty => {
                     let is_named = (!Scalar::from(first.column).is_null()).cast(Type::Integer);
                     *first = self.unnamed(rel, first.among.map_or(is_named, Scalar::from), ty);
+                }
+                // Row numbers must not pass for those of another table, or for keys.
+                Some(first) if let Some(&table) = self.numbered.get(&first.column) => {
+                    let tables = Scalar::integer(-(self.schema.tables.len() as i128));
+                    let apart = Scalar::from(first.column).arithmetic(Arithmetic::Multiply, tables);
+                    let apart = apart.arithmetic(Arithmetic::Add, Scalar::integer(table as i128));
+                    *first = Patient::new(rel.materialize(apart, self.ids));
                 }
                 Some(_) => {}
             }

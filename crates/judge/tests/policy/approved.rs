@@ -241,3 +241,14 @@ fn known_issue_the_order_of_a_window_leaves_a_row_out() {
         "a row of 11 patients is left out"
     );
 }
+
+#[test]
+fn the_rows_of_a_table_without_patients_are_not_taken_for_patients_in_a_union() {
+    let ddl = "CREATE TABLE visits (person INT NOT NULL, days SMALLINT NOT NULL); CREATE INDEX ON visits (person);
+               COMMENT ON COLUMN visits.person IS 'trefoil: patient'; CREATE TABLE notes (days SMALLINT NOT NULL);";
+    let tables = [(1..=8).map(|at| format!("{at},1")).collect(), vec!["1".to_owned(); 8]];
+    Network::of(Disclosure::approved(11), ddl, |schema| data_of(schema, &tables)).shows(&[
+        ("SELECT SUM(days) FROM (SELECT days FROM visits UNION ALL SELECT days FROM notes) AS t", "16"),
+        ("SELECT SUM(days) FROM (SELECT days FROM notes UNION ALL SELECT days FROM notes) AS t", "?"),
+    ]);
+}
