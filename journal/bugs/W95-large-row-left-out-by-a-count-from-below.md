@@ -16,4 +16,4 @@ in each row would give exact counts too, at ten times the rows. To join back wha
 **Test.** `judge/tests/policy/estimates.rs`. The generators in `generated.rs` now also fail on a large cell that is masked.
 
 **Cost.** At 75 million rows, a mean of daily counts takes 9,400 gates a row. A total of charges by kind takes 220, and 680 with its share of the whole; a running total by year takes 4,200.
-A share of a plain count takes no more than before, and the analysts' queries have a geometric mean of 172. A query whose row or cell is in fact small can fail where it had the rest: a sliding total of a few cases a day, for one. No plan of self-service changes.
+`provider_panels` sends twice as much. A share of a plain count needs no sort, and the analysts' queries have a geometric mean of 172. A query whose row or cell is in fact small can fail where it had the rest: a sliding total of a few cases a day, for one. No plan of self-service changes.
