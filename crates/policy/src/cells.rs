@@ -1,8 +1,7 @@
 //! Carries supports through the operators that read cells.
 //!
 //! A value that is computed within one row has all the supports of what it reads. One that sums up many rows, as a
-//! grand total does, has at least as many patients as the largest of them, and as they have different witnesses (see
-//! `estimates`). So a small row that is not itself shown hides nothing.
+//! grand total does, has the patients of them all (see `members` and `estimates`). So a small row that is not itself shown hides nothing.
 //!
 //! Self-service is stricter: there it has the supports of the smallest, since a total less the rows that are shown
 //! would be the row that is not.
@@ -10,14 +9,14 @@
 use std::collections::BTreeMap;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, Function, JoinKind, Rel,
-    Scalar, Type, WindowFunction,
+    Aggregate, AggregateFunction, Bound, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, Function,
+    JoinKind, Rel, Scalar, Type, WindowFunction,
 };
 
 use crate::borrowed::copying;
 use crate::counting::{aggregates_of, columns_read_by};
-use crate::estimates::{greatest, together};
-use crate::{Guard, coalesce, pass_through, unless_zero};
+use crate::members::{Members, Recount};
+use crate::{Guard, Place, coalesce, pass_through};
 
 /// The supports of a relation of cells. Each is one of its columns.
 #[derive(Clone, Default)]
@@ -28,8 +27,8 @@ pub(crate) struct Cells {
     pub columns: BTreeMap<ColumnId, ColumnSet>,
     /// The supports that count no patient in two rows.
     pub additive: ColumnSet,
-    /// For some of the others, a column that names one of their patients (see `borrowed`).
-    pub witnesses: BTreeMap<ColumnId, ColumnId>,
+    /// Whom the supports count, where that is known.
+    pub members: BTreeMap<ColumnId, Members>,
 }
 
 impl Cells {
@@ -42,7 +41,14 @@ impl Cells {
         self.all().is_empty()
     }
 
-    fn all(&self) -> ColumnSet {
+    /// Whom a `combined` support has to count in `rel`, if it is only a bound, and they can be listed.
+    fn members_of(&self, combined: &Aggregate, rel: &Rel) -> Option<&Members> {
+        let members = self.members.get(&combined.argument.as_column()?)?;
+        (combined.function == AggregateFunction::Max && rel.is_unique_on(&members.keys().collect()))
+            .then_some(members)
+    }
+
+    pub fn all(&self) -> ColumnSet {
         self.columns.values().flatten().chain(&self.row).copied().collect()
     }
 }
@@ -87,7 +93,7 @@ pub(crate) fn weakest(supports: &ColumnSet) -> Scalar {
 
 impl Guard<'_> {
     /// An operator whose inputs are all cells.
-    pub(crate) fn of_cells(&mut self, mut node: Rel, mut inputs: Vec<Cells>) -> (Rel, Cells) {
+    pub(crate) fn of_cells(&mut self, mut node: Rel, mut inputs: Vec<Cells>, place: Place) -> (Rel, Cells) {
         if let Rel::UnionAll { .. } = node {
             let cells = self.union_of_cells(&mut node, &inputs);
             return (node, cells);
@@ -97,16 +103,16 @@ impl Guard<'_> {
             Rel::Project { columns, .. } => {
                 cells.columns =
                     columns.iter().map(|(id, value)| (*id, cells.supports_of(&value.columns()))).collect();
-                let needed = cells.all().into_iter().chain(cells.witnesses.values().copied());
+                let needed = cells.all().into_iter().chain(cells.members.values().flat_map(Members::keys));
                 needed.for_each(|column| pass_through(&mut node, column));
             }
             Rel::Filter { .. } => cells.row.extend(cells.supports_of(&node.columns_read())),
             Rel::Sort { limit: Some(_), .. } | Rel::Sort { offset: 1.., .. } => {
                 cells.row.extend(cells.supports_of(&node.columns_read()));
                 let supports = cells.row.clone();
-                node = self.rest_on_page(node, &mut cells, &supports);
+                node = self.rest_on_page(node, &mut cells, &supports, place);
             }
-            Rel::Window { .. } => return self.window_of_cells(node, cells),
+            Rel::Window { .. } => return self.window_of_cells(node, cells, place),
             Rel::Aggregate { .. } => return self.aggregate_of_cells(node, Cells::default(), &cells),
             Rel::Join { kind, .. } if kind.keeps_right_columns() => {
                 return self.join_of_cells(node, inputs.remove(0), cells);
@@ -119,29 +125,26 @@ impl Guard<'_> {
 
     /// Which rows a LIMIT keeps depends on how many come before them. So each rests on the `supports` of all, up to the
     /// end of the page. Resting on just those before it would show the place of a small row.
-    pub(crate) fn rest_on_page(&mut self, sort: Rel, cells: &mut Cells, supports: &ColumnSet) -> Rel {
+    pub(crate) fn rest_on_page(
+        &mut self,
+        sort: Rel,
+        cells: &mut Cells,
+        supports: &ColumnSet,
+        place: Place,
+    ) -> Rel {
         let Rel::Sort { input, keys, offset, limit } = sort else { unreachable!("it is a sort") };
-        let function = if self.is_self_service { AggregateFunction::Min } else { AggregateFunction::Max };
-        let (mut functions, mut estimates) = (Vec::new(), Vec::new());
-        for &support in supports {
-            let most = self.at_most(support.into());
-            let may_be_unknown = self.has_estimates && !self.is_self_service;
-            let mut over_page = |value| {
-                let over = WindowFunction::Aggregate(Aggregate::new(function, value), Frame::WHOLE);
-                self.find_or_add(&mut functions, over, Type::Integer)
-            };
-            let mut of_page = over_page(support.into());
-            if may_be_unknown {
-                let high = over_page(most).into();
-                let estimate = self.estimate(of_page.into(), high);
-                of_page = self.find_or_add(&mut estimates, estimate, Type::Integer);
-            }
-            cells.row.insert(of_page);
-        }
         let end = limit.map(|limit| limit.saturating_add(offset));
-        let input = Box::new(Rel::Sort { input, keys: keys.clone(), offset: 0, limit: end });
-        let page =
-            Rel::Window { input, partition: Vec::new(), order: Vec::new(), functions }.extend(estimates);
+        let first = Rel::Sort { input, keys: keys.clone(), offset: 0, limit: end };
+        let (partition, order, functions, mut counted) = Default::default();
+        let mut page = Rel::Window { input: Box::new(first.clone()), partition, order, functions };
+        let (rows, all) = (cells.clone(), WindowFunction::Aggregate(Aggregate::count_rows(), Frame::WHOLE));
+        for &support in supports {
+            let of_page =
+                self.over_the_same_rows(&mut page, &mut counted, (&first, &rows, place), support, &all);
+            self.nested.extend(&of_page);
+            cells.row.extend(of_page);
+        }
+        let page = page.extend(counted);
         if offset == 0 { page } else { Rel::Sort { input: Box::new(page), keys, offset, limit } }
     }
 
@@ -157,24 +160,6 @@ impl Guard<'_> {
         (test.applied(node), cells)
     }
 
-    /// Notes that `node` puts the `cells` of `input` into rows, where nothing follows their supports. So they bear on
-    /// the whole answer. In a union they are rows of nobody.
-    pub(crate) fn read_into_rows(&mut self, node: &Rel, input: &Rel, mut cells: Cells) {
-        cells.columns.retain(|id, _| !self.flags.contains(id));
-        if cells.is_public() {
-            return;
-        }
-        if matches!(node, Rel::UnionAll { .. }) {
-            self.disclosure.shows_zeros = false;
-        } else {
-            let (id, least) = (
-                self.ids.fresh(Type::Integer),
-                Aggregate::new(AggregateFunction::Min, weakest(&cells.all())),
-            );
-            self.rest_answer_on(&input.clone().aggregate(Vec::new(), vec![(id, least)]), id);
-        }
-    }
-
     fn union_of_cells(&mut self, union: &mut Rel, inputs: &[Cells]) -> Cells {
         let Rel::UnionAll { columns, .. } = union.clone() else { unreachable!("it is a union") };
         let mut made: BTreeMap<Vec<ColumnSet>, ColumnId> = BTreeMap::new();
@@ -184,8 +169,12 @@ impl Guard<'_> {
             }
             let (values, is_repeated) =
                 (each.iter().map(weakest).collect(), each.iter().any(|it| !it.is_disjoint(&self.repeated)));
+            let mut resting = each.iter().filter(|it| !it.is_empty());
+            let is_nested =
+                resting.next().is_some_and(|it| it.is_subset(&self.nested)) && resting.next().is_none();
             let united = *made.entry(each).or_insert_with(|| self.add_to_union(union, values));
             self.repeated.extend(is_repeated.then_some(united));
+            self.nested.extend(is_nested.then_some(united));
             ColumnSet::from([united])
         };
         let row = united(inputs.iter().map(|cells| cells.row.clone()).collect());
@@ -206,7 +195,7 @@ impl Guard<'_> {
         row.extend(right.row.iter().filter(|_| !is_lookup));
 
         let (mut columns, mut supports) = (BTreeMap::new(), Vec::new());
-        let witnesses = left.witnesses.clone().into_iter().chain(right.witnesses.clone()).collect();
+        let members = left.members.clone().into_iter().chain(right.members.clone()).collect();
         let sides =
             [(ours, theirs, left, *kind == JoinKind::Full), (theirs, ours, right, *kind != JoinKind::Inner)];
         for (side, other, cells, may_be_absent) in sides {
@@ -221,7 +210,7 @@ impl Guard<'_> {
                 columns.insert(id, own);
             }
         }
-        (node.extend(supports), Cells { row, columns, additive: ColumnSet::new(), witnesses })
+        (node.extend(supports), Cells { row, columns, additive: ColumnSet::new(), members })
     }
 
     /// A support that is NULL where there is no row, as one that is 0 there if none must look like a few.
@@ -231,6 +220,7 @@ impl Guard<'_> {
         }
         let id = self.find_or_add(supports, coalesce(support.into(), Scalar::integer(0)), Type::Integer);
         self.repeated.extend(self.repeated.contains(&support).then_some(id));
+        self.nested.extend(self.nested.contains(&support).then_some(id));
         id
     }
 
@@ -269,16 +259,13 @@ impl Guard<'_> {
             _ => unreachable!("nothing else has aggregates"),
         };
         let is_join = matches!(node, Rel::Join { .. });
-        // A count of distinct witnesses would make a join list all its pairs.
-        let witness_of = |support| rows.witnesses.get(&support).copied().filter(|_| !is_join);
-        let (aggregates, mut counted, mut supports) = (aggregates_of(&mut node), Vec::new(), Vec::new());
-        for (id, aggregate) in aggregates.clone() {
+        let (mut counted, mut recounts, mut supports) = (Vec::new(), Vec::new(), Vec::new());
+        for (id, aggregate) in aggregates_of(&mut node).clone() {
             let read = &grouped_by | &columns_read_by(&aggregate);
             let mut own = cells.supports_of(&read);
             for support in &rows.row | &rows.supports_of(&read) {
                 for combined in self.combined(rows, support, &aggregate) {
-                    let combined =
-                        self.add_combined((aggregates, |it| it), &mut counted, combined, witness_of(support));
+                    let combined = self.add_combined(&mut node, &mut counted, &mut recounts, rows, combined);
                     let combined = self.or_nobody(&mut supports, combined);
                     cells.additive.extend((!is_join && rows.additive.contains(&support)).then_some(combined));
                     own.insert(combined);
@@ -290,51 +277,68 @@ impl Guard<'_> {
             for support in &rows.row | &rows.supports_of(&grouped_by) {
                 for combined in self.combined(rows, support, &Aggregate::count_rows()) {
                     cells.row.insert(self.add_combined(
-                        (aggregates, |it| it),
+                        &mut node,
                         &mut counted,
+                        &mut recounts,
+                        rows,
                         combined,
-                        witness_of(support),
                     ));
                 }
             }
         }
+        let node = self.recounted(node, recounts, &mut cells);
         self.tested(node.extend(counted).extend(supports), cells, test)
+    }
+
+    /// Adds a `combined` support of some `rows` to an aggregate or a join. Where it is only a bound, one of the `recounts`
+    /// takes its place, or else an estimate among the `columns`.
+    fn add_combined(
+        &mut self,
+        node: &mut Rel,
+        columns: &mut Vec<(ColumnId, Scalar)>,
+        recounts: &mut Vec<Recount>,
+        rows: &Cells,
+        combined: Aggregate,
+    ) -> ColumnId {
+        let members =
+            if let Rel::Aggregate { input, .. } = node { rows.members_of(&combined, input) } else { None };
+        let aggregates = aggregates_of(node);
+        let Some(members) = members else {
+            return self.add_estimated((aggregates, |it| it), columns, combined);
+        };
+        let filter = has_members(&combined);
+        let largest = self.find_or_add(aggregates, combined, Type::Integer);
+        self.recount(recounts, members, filter, largest)
     }
 
     /// Adds a `combined` support to the `folds`, which are aggregates or window functions. If it is that of the largest
     /// row, it is only a bound: an estimate takes its place, as one more of the `columns` that are computed from those.
-    fn add_combined<T: PartialEq>(
+    fn add_estimated<T: PartialEq>(
         &mut self,
         (folds, as_fold): (&mut Vec<(ColumnId, T)>, impl Fn(Aggregate) -> T),
         columns: &mut Vec<(ColumnId, Scalar)>,
         combined: Aggregate,
-        witness: Option<ColumnId>,
     ) -> ColumnId {
         let id = self.find_or_add(folds, as_fold(combined.clone()), Type::Integer);
-        if combined.function != AggregateFunction::Max {
+        let is_nested = combined.argument.as_column().is_some_and(|support| self.nested.contains(&support));
+        if combined.function != AggregateFunction::Max || is_nested {
+            self.nested.extend(is_nested.then_some(id));
             return id;
         }
-        let Aggregate { argument, filter, .. } = combined;
-        let all = self.all_behind(argument, witness.is_some(), filter.clone());
-        let mut fold = |it| Scalar::from(self.find_or_add(folds, as_fold(it), Type::Integer));
-        let (mut low, mut high) = (id.into(), fold(all));
-        if let Some(witness) = witness {
-            let function = AggregateFunction::Count;
-            let named = fold(Aggregate { function, argument: witness.into(), distinct: true, filter });
-            (low, high) = (greatest(low, unless_zero(named.clone())), unless_zero(together(named, high)));
-        }
-        let estimate = self.estimate(low, high);
+        let all = self.all_behind(combined.argument, None, combined.filter);
+        let high = self.find_or_add(folds, as_fold(all), Type::Integer);
+        let estimate = self.estimate(id.into(), high.into());
         self.find_or_add(columns, estimate, Type::Integer)
     }
 
-    fn window_of_cells(&mut self, mut node: Rel, mut cells: Cells) -> (Rel, Cells) {
-        let Rel::Window { partition, order, functions, .. } = &mut node else {
+    fn window_of_cells(&mut self, mut node: Rel, mut cells: Cells, place: Place) -> (Rel, Cells) {
+        let Rel::Window { input, partition, order, functions } = node.clone() else {
             unreachable!("it is a window")
         };
         let placed_by = partition.iter().copied().chain(order.iter().map(|key| key.column)).collect();
-        let (partition, mut strictest, mut supports) = (partition.clone(), Vec::new(), Vec::new());
+        let (mut strictest, mut supports) = (Vec::new(), Vec::new());
         let (rows, mut counted) = (cells.clone(), Vec::new());
-        for (id, function) in functions.clone() {
+        for (id, function) in functions {
             let read = function.scalars().into_iter().flat_map(Scalar::columns).collect();
             let mut own = rows.supports_of(&placed_by);
             if self.is_self_service {
@@ -349,7 +353,13 @@ impl Guard<'_> {
                 }
             } else {
                 for support in &rows.row | &rows.supports_of(&read) {
-                    for moved in self.over_the_same_rows(functions, &mut counted, &rows, support, &function) {
+                    for moved in self.over_the_same_rows(
+                        &mut node,
+                        &mut counted,
+                        (&input, &rows, place),
+                        support,
+                        &function,
+                    ) {
                         own.insert(self.or_nobody(&mut supports, moved));
                     }
                 }
@@ -362,23 +372,55 @@ impl Guard<'_> {
         (node.extend(counted).extend(supports), cells)
     }
 
-    /// Adds to a window the supports of what `function` takes from other rows. A rank takes no value from them.
+    /// Adds to a `window` of `input` the supports of what `function` takes from other rows. A rank takes no value from them.
     fn over_the_same_rows(
         &mut self,
-        functions: &mut Vec<(ColumnId, WindowFunction)>,
+        window: &mut Rel,
         counted: &mut Vec<(ColumnId, Scalar)>,
-        rows: &Cells,
+        (input, rows, place): (&Rel, &Cells, Place),
         support: ColumnId,
         function: &WindowFunction,
     ) -> Vec<ColumnId> {
-        match function {
-            WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => Vec::new(),
-            WindowFunction::Aggregate(of, frame) => {
-                let over = |it| WindowFunction::Aggregate(it, *frame);
-                let each = self.combined(rows, support, of).into_iter();
-                each.map(|it| self.add_combined((functions, over), counted, it, None)).collect()
-            }
-            _ => vec![self.find_or_add(functions, copying(function, support), Type::Integer)],
-        }
+        let WindowFunction::Aggregate(of, frame) = function else {
+            let moved = (!function.scalars().is_empty()).then(|| copying(function, support));
+            return Vec::from_iter(moved.map(|it| self.find_or_add(functions_of(window), it, Type::Integer)));
+        };
+        let over = |it| WindowFunction::Aggregate(it, *frame);
+        // A row is shown only if it has enough patients itself, and they are then enough for any frame that has it.
+        let has_own_row =
+            !matches!(frame.start, Bound::Offset(1..)) && !matches!(frame.end, Bound::Offset(..0));
+        let is_enough = place < Place::Aggregated
+            && has_own_row
+            && rows.row.contains(&support)
+            && of.filter == Scalar::TRUE;
+        let is_running = frame.start == Bound::Unbounded || frame.end == Bound::Unbounded;
+        let is_nested = is_running && matches!(window, Rel::Window { partition, .. } if partition.is_empty());
+        let each = self.combined(rows, support, of);
+        let add = |combined: Aggregate| {
+            let members = rows.members_of(&combined, input).filter(|_| !is_enough);
+            let count = members
+                .and_then(|it| self.recounted_over(window, *frame, it, &has_members(&combined), input));
+            let is_exact = count.is_some() || combined.function == AggregateFunction::Sum;
+            let id = if let Some(count) = count {
+                let largest = self.find_or_add(functions_of(window), over(combined), Type::Integer);
+                let support = self.at_least_largest(count, largest);
+                self.find_or_add(counted, support, Type::Integer)
+            } else {
+                self.add_estimated((functions_of(window), over), counted, combined)
+            };
+            self.nested.extend((is_nested && is_exact).then_some(id));
+            id
+        };
+        each.into_iter().map(add).collect()
     }
+}
+
+fn functions_of(window: &mut Rel) -> &mut Vec<(ColumnId, WindowFunction)> {
+    let Rel::Window { functions, .. } = window else { unreachable!("it is a window") };
+    functions
+}
+
+/// The cells that a `combined` support reads. After an outer join, a row may have none.
+fn has_members(combined: &Aggregate) -> Scalar {
+    Scalar::all([combined.filter.clone(), !combined.argument.clone().is_null()])
 }
