@@ -1,11 +1,12 @@
-# W145 (open). Under a study, a count of few distinct pairs is masked
+# W145. Under a study, a count of few distinct pairs was masked
 
-**How it shows.** `COUNT(DISTINCT (sex, race))` is masked, or withholds the answer, if there are fewer than 11 such pairs, however many patients have them.
-`SELECT COUNT(*) FROM (SELECT DISTINCT sex, race ...)` is answered.
+**How it showed.** `COUNT(DISTINCT (sex, race))` was masked, or withheld the answer, if there were fewer than 11 such pairs, however many patients had them.
 
-**Cause.** It is converted to a count of the first row of each pair, and the policy counts the patients of those rows alone.
+**Cause.** It is converted to a count of the first row of each pair, and the policy counted the patients of those rows alone.
 
-**Considered, and not built.** The policy cannot tell that count from one after `DISTINCT ON`, once the normal form has made a filter of it. A count of distinct dense ranks would read all rows,
-but its window is not by patient, so self-service would lose `COUNT(DISTINCT (patient_id, day))`.
+**Fix.** A count of first rows that reads nothing but their partition is the same whichever rows are first, so all the rows are behind it (`policy/src/distinct_rows.rs`).
+That holds after `DISTINCT ON` too, so the two need not be told apart. As for one column, enough patients must have a member that is neither NULL nor a stand-in.
 
-**Test.** `known_issue_a_count_of_few_distinct_pairs_is_masked` in `judge/tests/policy/approved.rs`.
+**Test.** `a_count_of_few_distinct_pairs_has_the_patients_of_all_its_rows` in `judge/tests/policy/approved.rs`.
+
+**Cost.** The patients of all the rows are counted. No plan changes in self-service, or where the patient is among the members.

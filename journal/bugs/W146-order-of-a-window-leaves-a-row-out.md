@@ -1,10 +1,12 @@
-# W146 (open). A small cell in the order of a window leaves its row out, as it would in `ORDER BY`
+# W146. A small cell in the order of a window left its row out
 
-**How it shows.** With suppression, `SELECT sex, RANK() OVER (ORDER BY COUNT(*) FILTER (WHERE rare)) ... GROUP BY 1` has no row for a large group with a few rare patients.
-With `ORDER BY sex` it has the row, and the rank is masked.
+**How it showed.** With suppression, `SELECT sex, RANK() OVER (ORDER BY COUNT(*) FILTER (WHERE rare)) ... GROUP BY 1` had no row for a large group with a few rare patients.
 
-**Cause.** An answer without `ORDER BY` comes in the order of its last window, as PostgreSQL's does. The small cell then decides the row's place.
+**Cause.** An answer without `ORDER BY` comes in the order of its last window, as PostgreSQL's does. The small cell then decided the row's place.
 
-**Considered, and not built.** The policy could drop an order that the query has not asked for. The tree does not say which those are, and the rows would come in another order than PostgreSQL's.
+**Fix.** A statement says which columns only a window has asked to order by. Such a key is masked like any cell, before the rows are ordered, so its row stays and sorts as a NULL.
+The other rows keep PostgreSQL's order.
 
-**Test.** `known_issue_the_order_of_a_window_leaves_a_row_out` in `judge/tests/policy/approved.rs`.
+**Test.** `the_order_of_a_window_leaves_no_row_out_and_tells_nothing` in `judge/tests/policy/approved.rs`.
+
+**Cost.** Under a `LIMIT` or an `OFFSET` that would give another page than PostgreSQL's. With suppression, such a query is refused if the key can be masked, and is told to add an `ORDER BY`.

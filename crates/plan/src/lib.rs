@@ -143,7 +143,7 @@ pub fn check_policy(
 
 fn plan(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result<Query, PlanError> {
     let (text, options) = settings::take(text, options)?;
-    let Statement { rel, fields, mut ids } = trefoil_sql::parse(schema, &text)?;
+    let Statement { rel, fields, implied_order, mut ids } = trefoil_sql::parse(schema, &text)?;
     // The stored order of peers follows all their columns, those that self-service may not read among them.
     let rel = match options.disclosure.map(|disclosure| disclosure.clearance) {
         Some(Clearance::SelfService) => {
@@ -152,7 +152,7 @@ fn plan(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result
         Some(Clearance::Approved) | None => rel,
     };
     let query = match options.disclosure {
-        Some(disclosure) => disclosure.guard(rel, &fields, schema, &mut ids)?,
+        Some(disclosure) => disclosure.guard(rel, &fields, &implied_order, schema, &mut ids)?,
         None => Guarded::open(rel),
     };
     let query = Guarded { rel: narrow::keys(query.rel), ..query };

@@ -35,7 +35,12 @@ impl Guarded {
 }
 
 impl Guard<'_> {
-    pub(crate) fn answer(&mut self, mut rel: Rel, fields: &[Field]) -> Result<Guarded> {
+    pub(crate) fn answer(
+        &mut self,
+        mut rel: Rel,
+        fields: &[Field],
+        implied_order: &ColumnSet,
+    ) -> Result<Guarded> {
         self.scales = Scales::new(&rel, fields);
         let (body, keys, end, is_paged) = match &mut rel {
             Rel::Sort { input, keys, offset, limit } => {
@@ -44,7 +49,10 @@ impl Guard<'_> {
             }
             body => (body, Vec::new(), None, false),
         };
-        let sorted_by: ColumnSet = keys.iter().map(|key| key.column).collect();
+        let (implied, sorted_by): (ColumnSet, ColumnSet) = keys
+            .iter()
+            .map(|key| key.column)
+            .partition(|key| self.disclosure.suppresses && implied_order.contains(key));
         let (mut rows, Known::Cells(mut cells)) = self.relation(body.take(), Place::Shown) else {
             let help = "use COUNT, SUM or AVG, and GROUP BY something that many patients share";
             return Err(refusal(
@@ -54,11 +62,8 @@ impl Guard<'_> {
         };
         // A row's place in the order would tell what is masked in it.
         cells.row.extend(cells.supports_of(&sorted_by));
-        self.mask_before_errors(
-            &mut rows,
-            &cells,
-            if is_paged { &sorted_by } else { const { &ColumnSet::new() } },
-        );
+        let paged_by = if is_paged { &sorted_by | &implied } else { ColumnSet::new() };
+        self.mask_before_errors(&mut rows, &cells, &paged_by);
         // A short page tells how many rows were left out. That must not be the value of a small cell.
         let repeated = &cells.row & &self.repeated;
         if is_paged && self.disclosure.suppresses && self.is_self_service && !repeated.is_empty() {
@@ -69,7 +74,7 @@ impl Guard<'_> {
                 Place::Shown,
             );
         }
-        rows = self.with_overall_supports(rows, &mut cells, &sorted_by);
+        rows = self.with_overall_supports(rows, &mut cells, &sorted_by, 0);
 
         let (mut flags, mut guarded) = (Vec::new(), Guarded::open(Rel::one_row()));
         let mut small_row = match self.disclosure.suppresses {
@@ -90,6 +95,25 @@ impl Guard<'_> {
                     .small_cells
                     .insert(field.column, self.find_or_add(&mut flags, is_small, Type::Boolean));
             }
+        }
+        // Nobody has asked for a window's order. So a small cell in it is masked like any other, and its row sorts as a NULL.
+        for key in implied {
+            let own = &cells.supports_of(&ColumnSet::from([key])) - &cells.row;
+            if own.is_empty() {
+                continue;
+            }
+            if is_paged {
+                let why = "the order of a window would decide which rows are on the page, and a masked cell can be in it";
+                return Err(refusal(
+                    why,
+                    "give the query an ORDER BY of its own, or leave out LIMIT and OFFSET",
+                ));
+            }
+            let is_small = self.any_is_small(&own);
+            guarded
+                .small_cells
+                .entry(key)
+                .or_insert_with(|| self.find_or_add(&mut flags, is_small, Type::Boolean));
         }
         if self.disclosure.suppresses && !is_paged {
             // Only the rows of which it cannot be told are left for the result to deal with.

@@ -144,11 +144,13 @@ impl Guard<'_> {
             unreachable!("it is a window")
         };
         let (keys, not_null) = (ColumnSet::from_iter(partition.iter().copied()), input.not_null(self.schema));
-        let placed_by = &keys | &order.iter().map(|key| key.column).collect();
+        // A row that is repeated is its own neighbour.
+        let placed_by: ColumnSet = &keys | &order.iter().map(|key| key.column).collect();
+        let decided_by = &placed_by | &ColumnSet::from([self.multiplicity]);
         let mut found = Witnesses::new();
         for patient in rows.patients.iter().filter(|patient| patient.told_by(&keys, &not_null).is_none()) {
             for (id, function) in functions.iter() {
-                let read = &placed_by | &function.scalars().into_iter().flat_map(Scalar::columns).collect();
+                let read = &decided_by | &function.scalars().into_iter().flat_map(Scalar::columns).collect();
                 if function.scalars().is_empty() || !patient.bears_on_any(&read) {
                     continue;
                 }
@@ -181,7 +183,7 @@ impl Guard<'_> {
                 }
             }
         }
-        functions.iter().for_each(|(id, _)| rows.derive(*id, &placed_by));
+        functions.iter().for_each(|(id, _)| rows.derive(*id, &decided_by));
         functions.extend(found.folds);
         rows.patients.extend(found.patients);
         (node.extend(found.counts), rows)

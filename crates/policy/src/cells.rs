@@ -102,7 +102,7 @@ impl Guard<'_> {
         match &node {
             Rel::Project { columns, .. } => {
                 cells.columns =
-                    columns.iter().map(|(id, value)| (*id, cells.supports_of(&value.columns()))).collect();
+                    columns.iter().map(|(id, value)| (*id, self.supports_of_value(&cells, value))).collect();
                 let needed = cells.all().into_iter().chain(cells.members.values().flat_map(Members::keys));
                 needed.for_each(|column| pass_through(&mut node, column));
             }
@@ -187,14 +187,34 @@ impl Guard<'_> {
         cells
     }
 
+    fn supports_of_value(&self, cells: &Cells, value: &Scalar) -> ColumnSet {
+        let supports = cells.supports_of(&value.columns());
+        let is_merged = matches!(value, Scalar::Call(Function::Coalesce, keys) if keys.iter().all(|key| key.as_column().is_some()));
+        match self.merged_keys.get(&value.columns()) {
+            Some(apart) if is_merged => &supports - apart,
+            _ => supports,
+        }
+    }
+
     fn join_of_cells(&mut self, node: Rel, left: Cells, right: Cells) -> (Rel, Cells) {
         let Rel::Join { kind, left: ours, right: theirs, on } = &node else { unreachable!("it is a join") };
-        let mut row = &left.row | &(&left.supports_of(&on.columns()) | &right.supports_of(&on.columns()));
+        let mut row = &left.supports_of(&on.columns()) | &right.supports_of(&on.columns());
         // A row that may have one match or none is there either way.
         let is_lookup = *kind == JoinKind::Single || *kind == JoinKind::Left && theirs.matches_once(on);
-        row.extend(right.row.iter().filter(|_| !is_lookup));
-
         let (mut columns, mut supports) = (BTreeMap::new(), Vec::new());
+        // In a full join that holds of both sides, so the larger will do.
+        let is_either = *kind == JoinKind::Full
+            && theirs.matches_once(on)
+            && ours.matches_once(on)
+            && [&left.row, &right.row].iter().all(|it| !it.is_empty());
+        if is_either {
+            let larger = Scalar::Call(Function::Greatest, vec![weakest(&left.row), weakest(&right.row)]);
+            let larger = self.find_or_add(&mut supports, larger, Type::Integer);
+            self.repeated.extend((!(&left.row | &right.row).is_disjoint(&self.repeated)).then_some(larger));
+            row.insert(larger);
+        } else {
+            row.extend(left.row.iter().chain(right.row.iter().filter(|_| !is_lookup)));
+        }
         let members = left.members.clone().into_iter().chain(right.members.clone()).collect();
         let sides =
             [(ours, theirs, left, *kind == JoinKind::Full), (theirs, ours, right, *kind != JoinKind::Inner)];
@@ -210,7 +230,13 @@ impl Guard<'_> {
                 columns.insert(id, own);
             }
         }
-        (node.extend(supports), Cells { row, columns, additive: ColumnSet::new(), members })
+        let cells = Cells { row, columns, additive: ColumnSet::new(), members };
+        for term in on.conjuncts().iter().filter(|_| is_either) {
+            if let Some((Scalar::Column(_), Scalar::Column(_))) = term.as_equality_with(&theirs.columns()) {
+                self.merged_keys.insert(term.columns(), cells.supports_of(&term.columns()));
+            }
+        }
+        (node.extend(supports), cells)
     }
 
     /// A support that is NULL where there is no row, as one that is 0 there if none must look like a few.

@@ -72,6 +72,14 @@ impl Contributions {
 impl Guard<'_> {
     /// Which rows really bear on an aggregate.
     pub(crate) fn contributions(&self, of: &Aggregate) -> Contributions {
+        if let Some(count) = self.distinct_rows.iter().find(|it| it.count == *of) {
+            let is_own = |id: &ColumnId| {
+                let member = Scalar::from(*id);
+                Scalar::all([!member.clone().is_null(), self.stand_in(&member).is_own(&member)])
+            };
+            let own = Scalar::all([count.filter.clone(), Scalar::any(count.members.iter().map(is_own))]);
+            return Contributions { present: count.filter.clone(), own: Some((own, false)) };
+        }
         // A scale comes from the rows that its number does.
         let value = match &of.argument {
             Scalar::Call(Function::RowScale | Function::Tagged, operands) => &operands[0],

@@ -221,9 +221,11 @@ impl Guard<'_> {
         self.find_or_add(&mut counts.aggregates, count, Type::Integer)
     }
 
-    /// What an aggregate reads of its rows, with their multiplicity.
+    /// What an aggregate reads of its rows, with their multiplicity if that can change its value.
     pub(crate) fn read_by(&self, aggregate: &Aggregate) -> ColumnSet {
-        columns_read_by(aggregate).into_iter().chain([self.multiplicity]).collect()
+        let is_extreme = matches!(aggregate.function, AggregateFunction::Min | AggregateFunction::Max);
+        let counts_repeats = !aggregate.distinct && !is_extreme;
+        columns_read_by(aggregate).into_iter().chain(counts_repeats.then_some(self.multiplicity)).collect()
     }
 
     pub(crate) fn find_or_add<T: PartialEq>(

@@ -17,6 +17,7 @@ mod cells;
 mod complements;
 mod constants;
 mod counting;
+mod distinct_rows;
 mod empty;
 mod estimates;
 mod lineage;
@@ -39,6 +40,7 @@ use trefoil_sql::{
 pub use answer::Guarded;
 use cells::Cells;
 use constants::StandIn;
+use distinct_rows::DistinctRows;
 use lineage::Lineage;
 use rows::Rows;
 use scales::Scales;
@@ -78,7 +80,14 @@ impl Disclosure {
     }
 
     /// Refuses a query that may not be asked, and adds to any other the checks that depend on data.
-    pub fn guard(self, rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnIds) -> Result<Guarded> {
+    pub fn guard(
+        self,
+        rel: Rel,
+        fields: &[Field],
+        implied_order: &ColumnSet,
+        schema: &Schema,
+        ids: &mut ColumnIds,
+    ) -> Result<Guarded> {
         let rel = empty::without_rows(with_copies(rel, fields, schema, ids)?, fields, schema, ids);
         // A `CHAR(n)` key is the patient, however it is padded. The answer trims it again, for the counts too.
         let rel = rel.without_trimming(schema);
@@ -91,17 +100,19 @@ impl Disclosure {
         if is_self_service {
             guard.check_filters(&rel, true);
         }
-        let guarded = guard.answer(rel, fields)?;
+        let guarded = guard.answer(rel, fields, implied_order)?;
         // A copy that counts patients must choose among peers as its original does. Self-service has no open ties.
         let Some(rel) = with_ties.filter(|_| guard.copies_ties) else { return Ok(guarded) };
         let rel = break_ties(rel, &fields.iter().map(|field| field.column).collect(), Ties::All, ids);
-        Guard::new(self, schema, ids).answer(rel, fields)
+        Guard::new(self, schema, ids).answer(rel, fields, implied_order)
     }
 
     /// Refuses a query on a snapshot of `schema`, unless the `stricter` declarations of the same tables allow it and
     /// ask for the same checks. They cannot add any, since only some parties may have them yet.
     pub fn check_stricter(self, query: Statement, schema: &Schema, stricter: &Schema) -> Result<()> {
-        let guarded = |schema| self.guard(query.rel.clone(), &query.fields, schema, &mut query.ids.clone());
+        let guarded = |schema| {
+            self.guard(query.rel.clone(), &query.fields, &query.implied_order, schema, &mut query.ids.clone())
+        };
         if guarded(stricter)? == guarded(schema)? {
             return Ok(());
         }
@@ -186,6 +197,9 @@ struct Guard<'a> {
     lineage: Lineage<'a>,
     scales: Scales,
     overall: Vec<Overall>,
+    distinct_rows: Vec<DistinctRows>,
+    /// The two columns of each key of a full join of cells, and the supports that they need only when read apart.
+    merged_keys: BTreeMap<ColumnSet, ColumnSet>,
     /// What can stand in for the data in each column, and the columns that have been added to say where.
     stand_ins: BTreeMap<ColumnId, StandIn>,
     flags: ColumnSet,
@@ -214,6 +228,8 @@ impl<'a> Guard<'a> {
             lineage: Lineage::default(),
             scales: Scales::default(),
             overall: Vec::new(),
+            distinct_rows: Vec::new(),
+            merged_keys: BTreeMap::new(),
             stand_ins: BTreeMap::new(),
             flags: ColumnSet::new(),
             repeated: ColumnSet::new(),
@@ -232,6 +248,7 @@ impl<'a> Guard<'a> {
             let (left, known) = self.relation(*left, place);
             return (left.join(kind, *right, on), known);
         }
+        let rel = self.note_distinct_rows(rel);
         let (mut node, known) = self.inputs(rel, place);
         self.lineage.follow(&node, self.schema);
         self.scales.follow(&node);
@@ -265,10 +282,15 @@ impl<'a> Guard<'a> {
             _ => place.max(Place::Inside),
         };
         let is_join = matches!(rel, Rel::Join { .. }) && below != Place::AmongRows;
+        let is_shown_union = matches!(rel, Rel::UnionAll { .. }) && place == Place::Shown;
         let mut unguarded: Vec<Rel> = rel.inputs().into_iter().filter(|_| is_join).cloned().collect();
         let (mut known, mut overall) = (Vec::new(), vec![self.overall.len()]);
         let mut node = rel.map_inputs(&mut |input| {
-            let (input, of_input) = self.relation(input, below);
+            let (mut input, mut of_input) = self.relation(input, below);
+            // What one input of a union has read bears on no other.
+            if is_shown_union && let Known::Cells(cells) = &mut of_input {
+                input = self.with_overall_supports(input, cells, &ColumnSet::new(), overall[0]);
+            }
             known.push(of_input);
             overall.push(self.overall.len());
             input

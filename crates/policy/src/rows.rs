@@ -3,6 +3,7 @@
 //! A join that is not on the patient makes rows about several. Each of them is then counted separately; or one
 //! patient's value, copied to a thousand rows, would pass for a thousand patients'.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use trefoil_schema::{Schema, TablePrivacy};
@@ -108,12 +109,12 @@ impl Guard<'_> {
 
     /// An operator whose output is rows, and the patients in them.
     pub(crate) fn of_rows(&mut self, mut node: Rel, known: Vec<Known>) -> (Rel, Rows) {
-        let mut inputs = Vec::new();
+        let (mut inputs, mut behind) = (Vec::new(), BTreeMap::new());
         for (place, known) in known.into_iter().enumerate() {
             inputs.push(match (known, &mut node) {
                 (Known::Rows(rows), _) => Some(rows),
                 (Known::Cells(cells), Rel::UnionAll { inputs, .. }) => {
-                    self.as_rows(&mut inputs[place], cells)
+                    self.as_rows(&mut inputs[place], cells, &mut behind)
                 }
                 (Known::Cells(cells), node) => {
                     self.read_into_rows(node.inputs()[place], &cells);
@@ -121,7 +122,7 @@ impl Guard<'_> {
                 }
             });
         }
-        if matches!(node, Rel::Window { .. } | Rel::Sort { .. }) {
+        if matches!(node, Rel::Sort { .. }) {
             inputs
                 .iter_mut()
                 .flatten()
@@ -133,7 +134,7 @@ impl Guard<'_> {
             Rel::Aggregate { .. } => return self.grouped(node, next()),
             Rel::Window { .. } => return self.windowed(node, next()),
             Rel::Join { .. } => return self.joined(node, next(), next()),
-            Rel::UnionAll { .. } => self.united(&mut node, inputs),
+            Rel::UnionAll { .. } => self.united(&mut node, inputs, &behind),
             Rel::Project { columns, .. } => projected(next(), columns),
             _ => {
                 let mut rows = next();
@@ -149,15 +150,29 @@ impl Guard<'_> {
     }
 
     /// Cells that are united with rows. Each has its number of patients, and names none. `None` if they rest on nobody.
-    fn as_rows(&mut self, input: &mut Rel, mut cells: Cells) -> Option<Rows> {
+    /// Where a column can have fewer than its row, the column with their number is noted as `behind` it.
+    fn as_rows(
+        &mut self,
+        input: &mut Rel,
+        mut cells: Cells,
+        behind: &mut BTreeMap<ColumnId, ColumnId>,
+    ) -> Option<Rows> {
         cells.columns.retain(|id, _| !self.flags.contains(id));
         if cells.is_public() {
             return None;
         }
-        Some(Rows {
-            patients: vec![self.unnamed(input, weakest(&cells.all()), Type::Boolean)],
-            is_public: false,
-        })
+        cells.columns.retain(|_, own| !own.is_subset(&cells.row));
+        // A row with no keys has at least the patients of its largest cell.
+        let of_row = match cells.row.is_empty() {
+            true => BTreeSet::from_iter(cells.columns.values()),
+            false => BTreeSet::from([&cells.row]),
+        };
+        for (id, own) in cells.columns.iter().filter(|(_, own)| of_row != BTreeSet::from([*own])) {
+            behind.insert(*id, input.materialize(weakest(&(own | &cells.row)), self.ids));
+        }
+        let largest =
+            of_row.into_iter().map(weakest).reduce(|a, b| Scalar::Call(Function::Greatest, vec![a, b]))?;
+        Some(Rows { patients: vec![self.unnamed(input, largest, Type::Boolean)], is_public: false })
     }
 
     /// Adds to `rel` so many patients, `among` whom none is named, as a witness of some type would be.
@@ -188,7 +203,14 @@ impl Guard<'_> {
     }
 
     fn joined(&mut self, mut node: Rel, mut left: Rows, mut right: Rows) -> (Rel, Rows) {
-        let Rel::Join { kind, right: theirs, on, .. } = &node else { unreachable!("it is a join") };
+        let Rel::Join { kind, left: ours, right: theirs, on } = &node else { unreachable!("it is a join") };
+        // A join that drops rows is a filter of them too.
+        if matches!(kind, JoinKind::Inner | JoinKind::Semi | JoinKind::Anti) {
+            self.filter_by(ours, &mut left, &on.columns());
+        }
+        if *kind == JoinKind::Inner {
+            self.filter_by(theirs, &mut right, &on.columns());
+        }
         let may_repeat = *kind == JoinKind::Left && !theirs.matches_once(on);
         let (kind, columns, on) = (kind.clone(), theirs.columns(), on.clone());
         [&mut left, &mut right].into_iter().for_each(|side| side.choose_by(&on.columns()));
@@ -229,7 +251,12 @@ impl Guard<'_> {
     }
 
     /// The first patients of all inputs are counted together. An input is `None` if it is constants.
-    fn united(&mut self, union: &mut Rel, mut inputs: Vec<Option<Rows>>) -> Rows {
+    fn united(
+        &mut self,
+        union: &mut Rel,
+        mut inputs: Vec<Option<Rows>>,
+        behind: &BTreeMap<ColumnId, ColumnId>,
+    ) -> Rows {
         let types = inputs.iter().flatten().filter_map(|rows| Some(rows.patients.first()?.column.ty()));
         let Some(ty) = types.min_by_key(|ty| *ty == Type::Boolean) else {
             return Rows { patients: Vec::new(), is_public: true };
@@ -262,6 +289,19 @@ impl Guard<'_> {
         let Rel::UnionAll { columns, .. } = &*union else { unreachable!("it is a union") };
         let columns = columns.clone();
         let mut patients = vec![self.united_patient(union, &firsts, ty)];
+        for (id, sources) in
+            columns.iter().filter(|(_, sources)| sources.iter().any(|id| behind.contains_key(id)))
+        {
+            let of_column = |(first, source): (&Option<&Patient>, _)| {
+                first.map(|first| Patient {
+                    among: behind.get(source).copied().or(first.among),
+                    ..first.clone()
+                })
+            };
+            let each = Vec::from_iter(firsts.iter().zip(sources).map(of_column));
+            let united = self.united_patient(union, &Vec::from_iter(each.iter().map(Option::as_ref)), ty);
+            patients.push(Patient { bears_on: Some(ColumnSet::from([*id])), ..united });
+        }
         // Any further one is counted by itself, beside those of the inputs that have just one.
         for (place, other) in
             each.iter().enumerate().flat_map(|(place, of)| of.iter().skip(1).map(move |it| (place, it)))

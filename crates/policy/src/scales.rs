@@ -29,6 +29,14 @@ const MOST_PLACES: u8 = 110;
 /// In place of the last place that shows, for a scale that only means read. They hide any that is less than their own.
 const OF_A_MEAN: u8 = u8::MAX - 1;
 
+/// A value that has been divided by constants. That moves its last digits, and does not hide them.
+#[derive(Clone)]
+struct Divided {
+    divisors: Vec<Scalar>,
+    /// The places at which it could end before.
+    ends: Places,
+}
+
 /// What is known of the digits in each column.
 #[derive(Default)]
 pub(crate) struct Scales {
@@ -36,6 +44,7 @@ pub(crate) struct Scales {
     choices: BTreeMap<ColumnId, Places>,
     /// The places at which its values can end. Constants are left to `constants`.
     ends: BTreeMap<ColumnId, Places>,
+    divided: BTreeMap<ColumnId, Divided>,
     /// The last place that the query lets show, of the columns that it reads.
     shown: BTreeMap<ColumnId, u8>,
 }
@@ -94,7 +103,31 @@ impl Scales {
         for (id, values) in made {
             self.choices.insert(id, values.iter().flat_map(|value| self.choices(value)).collect());
             self.ends.insert(id, values.iter().flat_map(|value| self.ends(value)).collect());
+            let divided = self.divided_among(&values);
+            self.divided.extend(divided.map(|divided| (id, divided)));
         }
+    }
+
+    fn divided(&self, value: &Scalar) -> Option<Divided> {
+        match value {
+            _ if value.columns().is_empty() || !value.ty().is_number() || value.ty() == Type::Integer => None,
+            Scalar::Column(id) => self.divided.get(id).cloned(),
+            Scalar::Arithmetic(Arithmetic::Divide, ..)
+            | Scalar::Call(Function::Numeric(Numeric::Quotient), _) => {
+                let [dividend, divisor] = value.arguments()[..] else { unreachable!("it has two operands") };
+                let undivided = || Divided { divisors: Vec::new(), ends: self.ends(dividend) };
+                let mut divided = self.divided(dividend).unwrap_or_else(undivided);
+                divided.divisors.push(divisor.unconverted().clone());
+                divisor.columns().is_empty().then_some(divided)
+            }
+            _ => self.divided_among(alternatives(value)),
+        }
+    }
+
+    /// The allow-list has seen to it that the `values` of a choice are divided alike.
+    fn divided_among<'s>(&self, values: impl IntoIterator<Item = &'s Scalar>) -> Option<Divided> {
+        let each = values.into_iter().filter_map(|value| self.divided(value));
+        each.reduce(|a, b| Divided { ends: &a.ends | &b.ends, ..a })
     }
 
     fn choices(&self, scale: &Scalar) -> Places {
@@ -123,17 +156,20 @@ impl Scales {
             _ if value.columns().is_empty() || !value.ty().is_number() => return Places::new(),
             Scalar::Column(id) if let Some(ends) = self.ends.get(id) => ends.clone(),
             Scalar::Column(id) => id.ty().scale().into_iter().collect(),
-            Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Subtract, ..) => {
-                combined(each(value.children()), u8::max)
-            }
             Scalar::Arithmetic(Arithmetic::Multiply, ..) => {
                 combined(each(value.children()), u8::saturating_add)
             }
             Scalar::Arithmetic(Arithmetic::Divide, ..) => Places::from([MOST_PLACES]),
             Scalar::Call(Function::Numeric(operation), operands) => {
                 let scales = operands[operation.arguments()..].iter().flat_map(|scale| self.choices(scale));
-                rounded(*operation, operands, scales.collect())
+                let mut ends = rounded(*operation, operands, scales.collect());
+                // The mean of one value ends where that does.
+                if *operation == Numeric::Mean {
+                    ends.extend(self.ends(&operands[0]));
+                }
+                ends
             }
+            // A sum ends where any of its terms does, since a constant can stand in for the others.
             _ => each(alternatives(value)).into_iter().flatten().collect(),
         };
         match value.ty().scale() {
@@ -229,22 +265,30 @@ impl Guard<'_> {
 
     fn beyond_each_place(&self, id: ColumnId, value: &Scalar) -> Vec<Scalar> {
         let (measure, shown) = without_factors(value, self.scales.shown.get(&id).copied().unwrap_or(0));
-        let is_beyond = |scale| {
-            let rounded = measure.clone().cast(Type::Decimal { scale });
-            let differs = |it: Scalar| it.cast(measure.ty()).compare(Comparison::Ne, measure.clone());
-            match measure.ty() {
-                // The float that is nearest to a short number has many digits, which say nothing more.
-                Type::Double => Scalar::all([differs(rounded.clone()), differs(rounded.nearest_float())]),
-                _ => differs(rounded),
-            }
-        };
-        self.scales
-            .ends(measure)
-            .into_iter()
-            .rev()
-            .skip(1)
-            .filter(|&place| place < shown)
-            .map(is_beyond)
-            .collect()
+        let mut conditions = beyond_each_of(measure, &self.scales.ends(measure), shown);
+        if let Some(Divided { divisors, ends }) = self.scales.divided(measure)
+            && let Some(&scale) = ends.last()
+        {
+            let times = |value: Scalar, divisor| value.arithmetic(Arithmetic::Multiply, divisor);
+            let dividend = divisors.into_iter().fold(measure.clone(), times);
+            let dividend =
+                if scale <= FEWEST_OF_A_QUOTIENT { dividend.cast(Type::Decimal { scale }) } else { dividend };
+            conditions.extend(beyond_each_of(&dividend, &ends, shown));
+        }
+        conditions
     }
+}
+
+/// Whether `measure` has digits beyond each of its `ends` but the last, as far as they are `shown`.
+fn beyond_each_of(measure: &Scalar, ends: &Places, shown: u8) -> Vec<Scalar> {
+    let is_beyond = |&scale| {
+        let rounded = measure.clone().cast(Type::Decimal { scale });
+        let differs = |it: Scalar| it.cast(measure.ty()).compare(Comparison::Ne, measure.clone());
+        match measure.ty() {
+            // The float that is nearest to a short number has many digits, which say nothing more.
+            Type::Double => Scalar::all([differs(rounded.clone()), differs(rounded.nearest_float())]),
+            _ => differs(rounded),
+        }
+    };
+    ends.iter().rev().skip(1).filter(|&&place| place < shown).map(is_beyond).collect()
 }

@@ -46,15 +46,16 @@ impl Guard<'_> {
         }
     }
 
-    /// Adds the overall supports to the `rows` of the answer, which is `sorted_by` some columns.
+    /// Adds the overall supports, from the `first` on, to some `rows` of the answer, which is `sorted_by` some columns.
     pub(crate) fn with_overall_supports(
         &mut self,
         rows: Rel,
         cells: &mut Cells,
         sorted_by: &ColumnSet,
+        first: usize,
     ) -> Rel {
         let mut rels = Vec::new();
-        for Overall { rel, supports } in std::mem::take(&mut self.overall) {
+        for Overall { rel, supports } in self.overall.split_off(first) {
             rels.push(rel);
             for (support, columns) in supports {
                 let fed = columns

@@ -45,6 +45,8 @@ pub struct Statement {
     pub rel: Rel,
     /// The columns of the answer. `rel` may have more, to sort by.
     pub fields: Vec<Field>,
+    /// The columns that a window is ordered by, and no `ORDER BY` of a query. The answer may come in their order.
+    pub implied_order: ColumnSet,
     /// The source of ids for the columns that later rewrites add.
     pub ids: ColumnIds,
 }
@@ -89,12 +91,12 @@ pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
 }
 
 fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
-    let Statement { rel, fields, mut ids } = typed_tree(schema, text)?;
+    let Statement { rel, fields, implied_order, mut ids } = typed_tree(schema, text)?;
     let wanted = fields.iter().map(|field| field.column).collect();
     let rel = break_ties(rel, &wanted, Ties::OfCopies, &mut ids);
     let rel = rel.map_shared(&mut |shared, outputs| normalize(shared, outputs, schema, &mut ids));
     let rel = normalize(rel, &wanted, schema, &mut ids);
-    Ok(Statement { rel, fields, ids })
+    Ok(Statement { rel, fields, implied_order, ids })
 }
 
 /// The binder knows no types. So where USING turns out to merge a column with one of a wider type, the query is bound

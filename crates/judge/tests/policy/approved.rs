@@ -224,22 +224,79 @@ fn a_cell_that_is_united_with_rows_keeps_its_patients() {
 }
 
 #[test]
-#[should_panic(expected = "a cell of 40 patients is masked")]
-fn known_issue_a_count_of_few_distinct_pairs_is_masked() {
-    let rows =
-        network().ask(&format!("{SUPPRESS} SELECT COUNT(DISTINCT (sex, race)) FROM patients")).unwrap();
-    assert!(rows[0][0].is_some(), "a cell of 40 patients is masked");
+fn a_count_of_few_distinct_pairs_has_the_patients_of_all_its_rows() {
+    let rare = "CASE WHEN dx_group = 99 THEN admit_date END";
+    let mut network = network();
+    network.answers(&[
+        "SELECT COUNT(DISTINCT (sex, race)) FROM patients",
+        "SELECT COUNT(*), COUNT(DISTINCT (sex, race)), COUNT(DISTINCT (zip3, birth_year)) FROM patients",
+        "SELECT sex, COUNT(DISTINCT (zip3, race)) FROM patients GROUP BY 1",
+        "SELECT COUNT(DISTINCT (sex, race)) FILTER (WHERE zip3 = 230) FROM patients",
+        "SELECT COUNT(DISTINCT (patient_id, admit_date)) FROM encounters",
+        "SELECT COUNT(*) FROM (SELECT DISTINCT ON (sex) zip3 FROM patients ORDER BY sex, birth_year) AS t",
+    ]);
+    network.hides(&[
+        "SELECT COUNT(DISTINCT (sex, race)) FILTER (WHERE zip3 = 231) FROM patients",
+        "SELECT COUNT(DISTINCT (admit_date, charge)) FROM encounters WHERE dx_group = 99",
+        &format!("SELECT COUNT(DISTINCT ({rare}, 1)) FROM encounters"),
+        &format!("SELECT COUNT(DISTINCT (COALESCE({rare}, DATE '2000-01-01'), dx_group = 99)) FROM encounters"),
+        &format!("SELECT COUNT(DISTINCT ({rare}, 1)) FILTER (WHERE charge > 0) FROM encounters GROUP BY enc_type"),
+        // These ask about the first rows themselves.
+        "SELECT COUNT(*) FROM (SELECT DISTINCT ON (sex) zip3 FROM patients ORDER BY sex, birth_year) AS t WHERE zip3 = 231",
+        "SELECT COUNT(*), MAX(zip3) FROM (SELECT DISTINCT ON (sex) zip3 FROM patients ORDER BY sex, birth_year) AS t",
+    ]);
 }
 
 #[test]
-#[should_panic(expected = "a row of 11 patients is left out")]
-fn known_issue_the_order_of_a_window_leaves_a_row_out() {
-    let sql = "SELECT sex, RANK() OVER (ORDER BY COUNT(*) FILTER (WHERE VICTIM)) FROM patients GROUP BY 1";
-    assert_eq!(
-        network().ask(&format!("{SUPPRESS} {sql}")).unwrap().len(),
-        2,
-        "a row of 11 patients is left out"
-    );
+fn the_order_of_a_window_leaves_no_row_out_and_tells_nothing() {
+    let ranked = |order: &str| format!("SELECT sex, RANK() OVER (ORDER BY {order}) FROM patients GROUP BY 1");
+    let few = "COUNT(*) FILTER (WHERE VICTIM)";
+    let own = "MAX(zip3) FILTER (WHERE VICTIM OR sex = 'F')";
+    let network = network();
+    network.shows(&[
+        (&ranked(few), "F 1; M ?"),
+        // The place is the same, whichever side of the women's value the victim's is on.
+        (&ranked(own), "F 1; M ?"),
+        (&ranked(&format!("-{own}")), "F 2; M ?"),
+        (&ranked("COUNT(*)"), "M 1; F 2"),
+        (&format!("{} ORDER BY {few}", ranked(few)), "F 1"),
+        (&format!("{} ORDER BY 1 LIMIT 5", ranked(few)), "F 1; M ?"),
+        (&format!("{} LIMIT 1", ranked("COUNT(*)")), "M 1"),
+    ]);
+    network.declines("the order of a window", &[&format!("{SUPPRESS} {} LIMIT 5", ranked(few))]);
+    Network::new(Disclosure::self_service(11)).shows(&[(&ranked(few), "F ?; M ?")]);
+}
+
+#[test]
+fn few_matches_in_an_outer_join_mask_only_what_they_can_change() {
+    let joined =
+        "FROM patients p LEFT JOIN encounters e ON e.dx_group = 99 AND e.hospital_id = p.hospital_id";
+    let over = |function| {
+        format!(
+            "SELECT sex, MAX(zip3), MAX(x) FROM (SELECT sex, zip3, {function} AS x {joined}) AS t GROUP BY 1 ORDER BY 1"
+        )
+    };
+    network().shows(&[
+        (
+            &format!("SELECT sex, COUNT(DISTINCT p.patient_id), MAX(zip3), SUM(zip3) {joined} GROUP BY 1 ORDER BY 1"),
+            "F 29 230 ?; M 11 231 ?",
+        ),
+        (&over("MAX(charge) OVER (PARTITION BY p.patient_id)"), "F 230 ?; M 231 ?"),
+        (&over("COUNT(*) OVER (PARTITION BY p.patient_id)"), "F 230 ?; M 231 ?"),
+        (&over("RANK() OVER (ORDER BY zip3)"), "F 230 ?; M 231 ?"),
+    ]);
+}
+
+#[test]
+fn a_join_does_not_pick_the_rows_that_one_patient_has_not_matched() {
+    let unmatched = "SELECT MAX(p.zip3) FROM patients p LEFT JOIN patients v ON v.VICTIM AND v.zip3 = p.zip3";
+    network().hides(&[
+        &format!("{unmatched} JOIN patients w ON w.hospital_id = COALESCE(v.zip3, 1)"),
+        &format!(
+            "{unmatched} WHERE EXISTS (SELECT 1 FROM patients w WHERE w.hospital_id = COALESCE(v.zip3, 1))"
+        ),
+        &format!("{unmatched} WHERE NOT EXISTS (SELECT 1 FROM patients w WHERE w.zip3 = v.zip3)"),
+    ]);
 }
 
 #[test]
@@ -251,4 +308,50 @@ fn the_rows_of_a_table_without_patients_are_not_taken_for_patients_in_a_union() 
         ("SELECT SUM(days) FROM (SELECT days FROM visits UNION ALL SELECT days FROM notes) AS t", "16"),
         ("SELECT SUM(days) FROM (SELECT days FROM notes UNION ALL SELECT days FROM notes) AS t", "?"),
     ]);
+}
+
+#[test]
+fn a_small_cell_that_is_united_with_rows_leaves_its_large_row_in() {
+    let united = "(SELECT 'all' AS k, COUNT(*) AS n, COUNT(*) FILTER (WHERE VICTIM) AS few FROM patients
+                  UNION ALL SELECT sex, zip3, zip3 FROM patients) AS t";
+    network().shows(&[
+        (
+            &format!("SELECT k, MAX(n), MAX(few) FROM {united} GROUP BY 1 ORDER BY 1"),
+            "F 230 230; M 231 231; all 40 ?",
+        ),
+        (&format!("SELECT k, MAX(n + few) FROM {united} GROUP BY 1 ORDER BY 1"), "F 460; M 462; all ?"),
+        (&format!("SELECT few, MAX(n) FROM {united} GROUP BY 1 ORDER BY 1"), "230 230"),
+        (&format!("SELECT k, MAX(n) FROM {united} WHERE n - few = 39 GROUP BY 1"), ""),
+        (&format!("SELECT SUM(few) FROM {united}"), "9211"),
+    ]);
+}
+
+#[test]
+fn a_small_subquery_masks_no_other_input_of_a_union() {
+    let own = "(SELECT MAX(zip3) FROM patients WHERE VICTIM)";
+    let all = "UNION ALL SELECT 'all', COUNT(*) FROM patients ORDER BY 1";
+    network().shows(&[
+        (&format!("SELECT sex, MAX(zip3 + {own}) FROM patients GROUP BY 1 {all}"), "F ?; M ?; all 40"),
+        (&format!("SELECT sex, COUNT(*) FROM patients WHERE zip3 < {own} GROUP BY 1 {all}"), "all 40"),
+    ]);
+}
+
+#[test]
+fn a_full_join_of_cells_keeps_a_row_that_is_large_on_either_side() {
+    let by_sex = |which| format!("(SELECT sex, COUNT(*) AS n FROM patients WHERE {which} GROUP BY 1)");
+    let joined = |columns, a, b| {
+        format!(
+            "SELECT {columns} FROM {} AS a FULL JOIN {} AS b USING (sex) ORDER BY 1",
+            by_sex(a),
+            by_sex(b)
+        )
+    };
+    network().shows(&[
+        (&joined("sex, a.n, b.n", "TRUE", "VICTIM"), "F 29 ?; M 11 ?"),
+        (&joined("sex, a.n, b.n, a.sex", "VICTIM", "TRUE"), "F ? 29 ?; M ? 11 ?"),
+        (&joined("sex, a.n, b.n", "VICTIM", "zip3 = 230"), "F ? 29"),
+        (&joined("SUM(a.n), SUM(b.n), COUNT(a.n)", "TRUE", "VICTIM").replace("ORDER BY 1", ""), "40 ? 2"),
+        (&joined("COUNT(*)", "VICTIM", "birth_year = 1950 AND zip3 = 231").replace("ORDER BY 1", ""), "?"),
+    ]);
+    Network::new(Disclosure::self_service(11)).shows(&[(&joined("sex, a.n, b.n", "TRUE", "birth_year = 1951"), "F 29 ?; M 11 ?")]);
 }

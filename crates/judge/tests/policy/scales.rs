@@ -64,3 +64,23 @@ fn a_rounded_mean_of_quotients_is_shown_however_small_a_term_is() {
         "SELECT AVG(COALESCE(CASE WHEN dx_group = 3 THEN charge END, dx_group)) FROM encounters",
     ]);
 }
+
+#[test]
+fn no_division_addition_or_mean_hides_that_the_last_digits_are_one_patients() {
+    let rare = "CASE WHEN dx_group = 99 THEN charge END";
+    let mut network = Network::new(Disclosure::self_service(11));
+    network.hides(&[
+        &format!("SELECT SUM(COALESCE({rare}, dx_group) / 1000) FROM encounters"),
+        &format!("SELECT ROUND(SUM(COALESCE({rare}, dx_group) / 7), 6) FROM encounters"),
+        &format!("SELECT SUM(COALESCE({rare}, dx_group) / 365.25::float) FROM encounters"),
+        &format!("SELECT ROUND(SUM(COALESCE({rare} / 1000, ROUND(charge) / 1000)), 6) FROM encounters"),
+        &format!("SELECT ROUND(SUM(x), 6) FROM (SELECT MAX(COALESCE({rare}, dx_group) / 1000) AS x FROM encounters GROUP BY patient_id) AS t"),
+        &format!("SELECT SUM(dx_group + COALESCE({rare}, 0)) FROM encounters"),
+        "SELECT ROUND(SUM(x), 8) FROM (SELECT AVG(dx_group) FILTER (WHERE dx_group > 3) AS x FROM encounters GROUP BY patient_id) AS t",
+    ]);
+    network.answers(&[
+        "SELECT SUM(dx_group + charge), SUM(dx_group + COALESCE(charge, 0)) FROM encounters",
+        "SELECT ROUND(SUM(COALESCE(CASE WHEN dx_group = 3 THEN charge END, dx_group) / 7), 6) FROM encounters",
+        "SELECT ROUND(AVG(x), 2) FROM (SELECT AVG(dx_group) AS x FROM encounters GROUP BY patient_id) AS t",
+    ]);
+}

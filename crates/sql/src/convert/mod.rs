@@ -53,6 +53,8 @@ pub(crate) fn convert(
         guards: Vec::new(),
         texts: BTreeMap::new(),
         derived_keys: BTreeSet::new(),
+        implied_order: ColumnSet::new(),
+        asked_order: ColumnSet::new(),
         shared_plans: BTreeMap::new(),
         shared: BTreeMap::new(),
     };
@@ -72,7 +74,8 @@ pub(crate) fn convert(
         return Err(SqlError::too_complex());
     }
     let rel = scales::provide(rel, &ColumnSet::new(), &mut converter.ids).0;
-    Ok(Statement { rel, fields, ids: converter.ids })
+    let implied_order = &converter.implied_order - &converter.asked_order;
+    Ok(Statement { rel, fields, implied_order, ids: converter.ids })
 }
 
 struct Converter<'a> {
@@ -89,6 +92,9 @@ struct Converter<'a> {
     /// The keys of grouping sets that can be computed from other keys, in terms of those; and the negation of each
     /// that is a Boolean.
     derived_keys: BTreeSet<Scalar>,
+    /// The columns that windows have left their rows in the order of, and those that an `ORDER BY` has.
+    implied_order: ColumnSet,
+    asked_order: ColumnSet,
     /// The CTEs that are too large to copy, and those of them that have been converted.
     shared_plans: BTreeMap<u64, std::sync::Arc<LogicalPlan>>,
     shared: BTreeMap<u64, shared::Converted>,
@@ -271,6 +277,7 @@ impl Converter<'_> {
             })?,
         };
         let keys = self.within(&unselected, |this| this.sort_keys(&sort.expr, &mut input))?;
+        self.asked_order.extend(keys.iter().map(|key| key.column));
         Ok(Input { order: refined(keys, &[], &input.order), ..input })
     }
 

@@ -42,6 +42,7 @@ impl Converter<'_> {
         for (_, over) in windows {
             // PostgreSQL leaves the rows as it has sorted them for the window.
             if over.partition.is_empty() && !over.order.is_empty() {
+                self.implied_order.extend(over.order.iter().map(|key| key.column));
                 order = refined(over.order.clone(), &[], &input.order);
             }
             rel = over.apply(rel, &input.order, &mut self.ids);

@@ -27,7 +27,7 @@ const SCHEMA: &str = "
 pub fn before_and_after(rule: &dyn Rule, expression: &str) -> String {
     let (schema, options) = (Schema::parse(SCHEMA, 1).unwrap(), Options::default());
     let sizes = Sizes::new(&schema, vec![1000; 3]);
-    let Statement { rel, fields, ids } =
+    let Statement { rel, fields, ids, .. } =
         trefoil_sql::parse(&schema, &format!("SELECT {expression}, t.d FROM t")).unwrap();
     let mut lowering = Lowering::new(&schema, &sizes, &options, ids, false);
     let mut translator = Translator::new(&mut lowering, &rel).unwrap();
