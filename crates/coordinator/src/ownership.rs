@@ -89,3 +89,22 @@ impl WorkerCheck {
         refused.keys().map(sentence).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trefoil_node::dev::DevNetwork;
+    use trefoil_wire::Policy;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_running_coordinator_stops_when_another_party_s_store_is_put_in_the_place_of_its_own() {
+        let keys = DevNetwork::generate("CREATE TABLE t (a INT)".into(), 1, Policy::Open, 1).unwrap();
+        let store = tempfile::tempdir().unwrap();
+        let store = store.path().to_str().unwrap();
+        let [own, other] = [0, 1].map(|party| Owner::new(party, keys.network.signing_keys(), store).unwrap());
+        other.claim_store().await.unwrap();
+        let ended = timeout(30 * PERIOD, keep_marking(&own, &Scratch::open(store).unwrap())).await;
+        assert!(matches!(ended, Ok(StoreError::Configuration(_))));
+    }
+}

@@ -44,3 +44,19 @@ impl AuditTail {
         self.bucket.delete(files).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_stays_until_all_its_records_are_in_full_pages() {
+        let store = tempfile::tempdir().unwrap();
+        let tail = AuditTail::open(store.path().to_str().unwrap()).unwrap();
+        let records = [1, 2, 3].map(|number| (Position { number, ..Position::default() }, Vec::new()));
+        tail.append(&records[..1]).await.unwrap();
+        tail.append(&records[1..]).await.unwrap();
+        tail.delete_before(3).await.unwrap();
+        assert_eq!(tail.read().await.unwrap(), records[1..]);
+    }
+}

@@ -266,3 +266,33 @@ impl<Id: Copy + Eq> Replica<Id> {
         if self.is_proposal_valid { Ok(()) } else { Err(Refusal::Interrupted) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One round of party 1, in which party 0 has `log` and party 2 has nothing. Returns whether it ends level.
+    fn run_round(replica: &mut Replica<u8>, log: &[u8]) -> Result<bool, Fork> {
+        let question = replica.begin_round();
+        let answers = [Answer::from_log(0, log, question), Answer::from_log(2, &[], question)];
+        replica.entries_to_store(question, &answers)?.into_iter().for_each(|id| replica.stored(id));
+        Ok(replica.end_round(&answers))
+    }
+
+    #[test]
+    fn a_party_takes_no_rival_of_what_it_owes() {
+        let mut replica = Replica::recover(1, vec![1]);
+        replica.owe(2, 2);
+        assert_eq!(run_round(&mut replica, &[1, 9]), Err(Fork { parties: [1, 0], number: 2 }));
+        assert_eq!(run_round(&mut replica, &[1, 2]), Ok(true));
+    }
+
+    #[test]
+    fn a_party_with_a_rival_of_its_own_entry_takes_no_more() {
+        let mut replica = Replica::recover(1, vec![1]);
+        replica.owe(2, 9);
+        // As when the write was under way as the rival was found.
+        replica.stored(2);
+        assert_eq!(run_round(&mut replica, &[1, 2, 3]), Err(Fork { parties: [1, 1], number: 2 }));
+    }
+}

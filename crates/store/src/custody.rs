@@ -78,3 +78,34 @@ impl<F: Copy + Ord> Custody<F> {
         self.covered.retain(|&folder, &mut number| number > stored || !is_gone(folder));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn released_at(rules: &Custody<char>, folder: char) -> Option<u64> {
+        (0..20).find(|&stored| rules.is_released(folder, stored))
+    }
+
+    #[test]
+    fn what_an_earlier_run_may_have_signed_waits_for_the_last_number_that_it_worked_on() {
+        let mut rules = Custody::recover([('a', 5)].into());
+        rules.note_found('b', 2);
+        rules.note_reached(7);
+        rules.note_found('c', 2);
+        rules.note_signed('d', 2);
+        rules.note_signed('a', 2);
+        rules.forget(4, |_| true);
+        assert_eq!(['a', 'b', 'c', 'd'].map(|folder| released_at(&rules, folder)), [5, 5, 7, 7].map(Some));
+    }
+
+    #[test]
+    fn an_operator_gives_up_no_later_entry_than_was_dropped() {
+        let mut rules = Custody::recover([('a', 5)].into());
+        rules.give_up(4, 2);
+        assert_eq!(released_at(&rules, 'a'), Some(5));
+        rules.give_up(5, 2);
+        rules.note_found('b', 2);
+        assert_eq!(['a', 'b'].map(|folder| released_at(&rules, folder)), [Some(2); 2]);
+    }
+}

@@ -142,4 +142,12 @@ mod tests {
         assert_eq!(judge(0, &logs, &log(&[1])), Verdict::Undecided { number: 2, rival: 2 });
         assert_eq!(judge(0, &logs, &log(&[1, 2])), Verdict::GiveWay { number: 2 });
     }
+
+    #[test]
+    fn a_receipt_speaks_for_all_before_it_and_for_nothing_after() {
+        let (own, rival) = (log(&[1, 9, 8]), log(&[1, 2]));
+        assert_eq!(judge(0, &[own.clone(), log(&[]), log(&[])], &[rival[1], own[2]]), Verdict::NoFork);
+        assert_eq!(judge_strays(0, &own, &rival[1..], &own[..1]), Verdict::Undecided { number: 2, rival: 0 });
+        assert_eq!(judge_strays(0, &own[..1], &own[2..], &own), Verdict::NoFork);
+    }
 }

@@ -273,4 +273,68 @@ mod tests {
         assert!(matches!(old.put("", [2].into()).await, Err(StoreError::Fenced)));
         assert_eq!(open(&new_catalog, &store).await.get(""), Some([1].into()));
     }
+
+    #[tokio::test]
+    async fn a_write_that_has_reached_only_the_catalog_is_made_good_by_the_next() {
+        let [catalog, store, new_catalog] = folders();
+        let (sets, root) = (open(&catalog, &store).await, store.path().join(ROOT));
+        sets.put("", [1].into()).await.unwrap();
+        std::fs::remove_dir_all(&root).and_then(|()| std::fs::write(&root, "no folder")).unwrap();
+        sets.put("", [2].into()).await.unwrap_err();
+        std::fs::remove_file(&root).unwrap();
+        sets.put("", [1].into()).await.unwrap();
+        assert_eq!(open(&new_catalog, &store).await.get(""), Some([1].into()));
+    }
+
+    #[tokio::test]
+    async fn a_running_coordinator_mends_the_loss_of_both_copies_and_their_return_from_a_backup() {
+        let [catalog, store] = folders();
+        let sets = open(&catalog, &store).await;
+        sets.put("", [1, 2].into()).await.unwrap();
+        for old in [None, Some(encode(&Set::from([1])))] {
+            sets.term.write(&[("sets/", old.as_deref())]).await.unwrap();
+            std::fs::remove_dir_all(store.path().join(ROOT)).unwrap();
+            sets.mend().await.unwrap();
+            let Copies { in_catalog, in_store, .. } = sets.copies().await.unwrap().remove("").unwrap();
+            assert_eq!([in_catalog, in_store], [Some([1, 2].into()), Some([1, 2].into())]);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_store_that_backups_were_copied_over_says_what_all_of_them_do_until_it_is_removed() {
+        let [catalog, store] = folders();
+        let sets = open(&catalog, &store).await;
+        for value in [1, 2] {
+            let file = Path::from(format!("{}/{value}", sets.folder()));
+            sets.reserve.put_checked(&file, encode(&("", Set::from([value])))).await.unwrap();
+        }
+        let sets = open(&catalog, &store).await;
+        assert_eq!(sets.get(""), Some([1, 2].into()));
+        sets.remove("").await.unwrap();
+        assert_eq!(open(&catalog, &store).await.get(""), None);
+    }
+
+    #[test]
+    fn a_later_version_holds_over_one_that_was_forgotten_or_is_ahead_of_the_clock() {
+        let (forgotten, ahead) =
+            (Versioned { version: 7, value: 0 }, Versioned { version: 1 << 62, value: 0 });
+        for (old, new) in
+            [(&forgotten, Versioned::after(None, 1)), (&ahead, Versioned::after(Some(&ahead), 1))]
+        {
+            assert_eq!(merged(Some(old.clone()), new.clone()), new);
+            assert_eq!(merged(Some(new.clone()), old.clone()), new);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_record_whose_removal_has_failed_halfway_is_written_again_before_it_is_told() {
+        let [catalog, store, new_store] = folders();
+        let (sets, root) = (open(&catalog, &store).await, store.path().join(ROOT));
+        sets.put("", [1].into()).await.unwrap();
+        std::fs::remove_dir_all(&root).and_then(|()| std::fs::write(&root, "no folder")).unwrap();
+        sets.remove("").await.unwrap_err();
+        std::fs::remove_file(&root).unwrap();
+        sets.put("", [1].into()).await.unwrap();
+        assert_eq!(open(&catalog, &new_store).await.get(""), Some([1].into()));
+    }
 }

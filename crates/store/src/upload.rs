@@ -213,4 +213,22 @@ mod tests {
         let shown = crate::decode::<Failure>(&crate::encode(&sent)).unwrap().to_string();
         assert!(shown.starts_with(r"é\n\u{1b}[2J\u{202e}x") && shown.len() < 5000);
     }
+
+    #[test]
+    fn an_acknowledgment_is_not_upheld_by_other_rows_or_by_a_withdrawal_that_is_undone() {
+        let at = |number| crate::Position { number, ..Default::default() };
+        let receipt = |name: &str, content, added, withdrawn: Option<u64>| Receipt {
+            name: BatchName { hospital: 1, name: name.into() },
+            content: Digest([content; 32]),
+            schema: crate::Manifest::default().schema,
+            table_rows: Vec::new(),
+            time_s: 0,
+            fate: Fate { added: at(added), withdrawn: withdrawn.map(at) },
+        };
+        let (held, withdrawn) = (receipt("a", 1, 1, None), receipt("a", 1, 1, Some(2)));
+        assert!(withdrawn.upholds(&held) && receipt("a", 1, 3, None).upholds(&held));
+        assert!(!receipt("b", 1, 1, None).upholds(&held));
+        assert!(!receipt("a", 2, 3, None).upholds(&held));
+        assert!(!held.upholds(&withdrawn));
+    }
 }

@@ -8,7 +8,10 @@ use std::time::Duration;
 use tempfile::TempDir;
 use trefoil_store::catalog::{self, Term};
 use trefoil_store::commit::Question;
-use trefoil_store::{BatchName, Change, Log, LogCopy, LogError, LogParts, Snapshot, StoreError};
+use trefoil_store::{
+    BatchName, Change, Digest, Entry, Excerpt, Log, LogCopy, LogError, LogParts, Owner, Position, Shortfall,
+    Snapshot, StoreError, StoredLog, decode, encode,
+};
 use trefoil_wire::{PrivateKey, SigningKey, SigningKeys};
 
 /// Two pages, and a few entries more than the catalog keeps in any case.
@@ -282,4 +285,231 @@ async fn no_cell_is_too_large_for_etcd_and_no_entry_for_a_frame() {
     assert!(parties.commit(change_of(16 << 20)).await.unwrap_err().to_string().contains("too large"));
     assert!(parties.restart().await);
     assert_eq!(parties.lengths(), [1; 3]);
+}
+
+impl Parties {
+    async fn catalog(&self, party: usize) -> Arc<dyn catalog::Catalog> {
+        catalog::open(self.path(party, "catalog").to_str().unwrap()).await.unwrap()
+    }
+
+    async fn set_cell(&self, party: usize, key: &str, value: Option<&[u8]>) {
+        assert!(self.catalog(party).await.swap(&[], &[(key, value)]).await.unwrap());
+    }
+
+    fn entry(&self, number: u64) -> Entry {
+        self.logs[0].history().after(number - 1).next().unwrap().clone()
+    }
+
+    fn file(&self, party: usize, shelf: &str, number: u64) -> PathBuf {
+        let digest = self.entry(number).snapshot.position().digest;
+        self.path(party, &format!("store/{shelf}/{number:020}-{digest}"))
+    }
+
+    /// Drops the entries and strays from this number on, as an operator does.
+    async fn drop_from(&self, party: usize, number: u64) {
+        let term = Term::win(self.catalog(party).await, "a", Duration::from_secs(1)).await;
+        let copy = LogCopy::open(self.path(party, "store").to_str().unwrap()).unwrap();
+        let stored = StoredLog { catalog: term.catalog(), copy: &copy };
+        let all = stored.positions(&self.listed).await.unwrap().concat();
+        stored
+            .drop_entries(&term, &all.into_iter().filter(|it| it.number >= number).collect())
+            .await
+            .unwrap();
+    }
+}
+
+fn key_of(number: u64) -> String {
+    format!("log/{number:020}")
+}
+
+/// Damage that still decodes: to the snapshot, and to one signature.
+fn damaged(entry: &Entry) -> [Vec<u8>; 2] {
+    let snapshot = Snapshot { time_s: 1, ..Snapshot::clone(&entry.snapshot) }.into();
+    let signatures = [0, 1, 1].map(|party| entry.signatures[party].clone());
+    [Entry { snapshot, ..entry.clone() }, Entry { signatures, ..entry.clone() }].map(|it| encode(&it))
+}
+
+#[tokio::test]
+async fn a_note_in_the_catalog_or_the_name_of_a_file_is_trace_enough() {
+    for is_note in [true, false] {
+        let mut parties = Parties::with_entries(2).await;
+        for party in 0..3 {
+            parties.set_cell(party, &key_of(2), None).await;
+            if is_note {
+                parties.lose(party, "store");
+            } else {
+                parties.set_cell(party, "vouched", None).await;
+                parties.lose(party, "store/log-vouched");
+                fs::write(parties.file(party, "log", 2), "damage").unwrap();
+            }
+        }
+        parties.assert_stopped().await;
+        for party in 0..3 {
+            parties.drop_from(party, 2).await;
+        }
+        assert!(parties.restart().await);
+    }
+}
+
+#[tokio::test]
+async fn damage_that_still_decodes_stops_nothing_and_is_repaired() {
+    let mut parties = Parties::with_entries(2).await;
+    let (file, sound) = (parties.file(0, "log", 1), [1, 2].map(|number| encode(&parties.entry(number))));
+    for (in_file, in_cell) in damaged(&parties.entry(1)).into_iter().zip(damaged(&parties.entry(2))) {
+        let note = (Position { number: 9, digest: Digest::default() }, Digest::default());
+        parties.set_cell(0, "vouched", Some(&encode(&note))).await;
+        parties.set_cell(0, &key_of(2), Some(&in_cell)).await;
+        fs::write(&file, in_file).unwrap();
+        assert!(parties.restart().await);
+        parties.logs[0].scrub().await.unwrap();
+        let cell = parties.catalog(0).await.get(&key_of(2)).await.unwrap().unwrap();
+        assert_eq!([fs::read(&file).unwrap(), cell], sound);
+    }
+}
+
+#[tokio::test]
+async fn a_sound_copy_of_an_entry_is_used_though_a_later_one_is_damaged() {
+    let parties = Parties::with_entries(2).await;
+    parties.lose(0, "catalog");
+    fs::write(parties.file(0, "log-vouched", 2), &damaged(&parties.entry(2))[1]).unwrap();
+    assert_eq!(parties.open(0).await.unwrap().history().head().number, 2);
+}
+
+#[tokio::test]
+async fn the_beginning_of_a_write_that_never_ended_is_no_trace() {
+    let mut parties = Parties::with_entries(1).await;
+    parties.set_cell(0, &format!("{}+0001", key_of(2)), Some(b"the second half")).await;
+    assert!(parties.restart().await);
+}
+
+#[tokio::test]
+async fn a_party_goes_on_once_another_has_filled_its_hole() {
+    let mut parties = Parties::with_entries(3).await;
+    (0..3).for_each(|party| parties.lose(party, "catalog"));
+    // Party 0 alone has the later entries, and one of the others' files cannot be read.
+    fs::remove_file(parties.file(0, "log", 1)).unwrap();
+    for party in [1, 2] {
+        parties.lose(party, "store/log-vouched");
+        [2, 3].into_iter().for_each(|number| fs::remove_file(parties.file(party, "log", number)).unwrap());
+    }
+    parties.set_cell(2, &key_of(2), Some(b"damage")).await;
+    assert!(parties.restart().await);
+    assert_eq!(parties.lengths(), [3; 3]);
+    assert!(parties.logs.iter().all(|log| log.shortfall().is_none()));
+}
+
+#[tokio::test]
+async fn a_scrub_of_a_running_log_finds_what_has_been_lost_since_the_last() {
+    let parties = Parties::with_entries(LONG).await;
+    let (page, head) = (parties.path(0, "store/log-pages/0/content"), parties.logs[0].history().head());
+    let sound = fs::read(&page).unwrap();
+    fs::remove_file(&page).unwrap();
+    parties.set_cell(0, "vouched", None).await;
+    parties.logs[0].scrub().await.unwrap();
+    assert_eq!(fs::read(&page).unwrap(), sound);
+    let note = parties.catalog(0).await.get("vouched").await.unwrap().unwrap();
+    assert_eq!(decode::<(Position, Digest)>(&note).unwrap().0, head);
+}
+
+#[tokio::test]
+async fn a_rival_on_any_shelf_or_page_of_a_running_log_stops_it_and_is_not_written_over() {
+    let rival = Parties::with_entries(LONG).await;
+    for shelf in ["log", "log-vouched", "log-pages/0"] {
+        let parties = Parties::with_entries(0).await;
+        for _ in 0..LONG {
+            parties.commit(change_of(1)).await.unwrap();
+        }
+        parties.acknowledge().await;
+        let file = fs::read_dir(rival.path(0, "store").join(shelf)).unwrap().next().unwrap().unwrap();
+        let copy = parties.path(0, "store").join(shelf).join(file.file_name());
+        fs::copy(file.path(), &copy).unwrap();
+        let log = &parties.logs[0];
+        let ended = if shelf == "log-vouched" { log.check_vouched().await } else { log.scrub().await };
+        assert!(matches!(ended, Err(LogError::Short(Shortfall::Rival(_)))), "{shelf}: {ended:?}");
+        assert_eq!(fs::read(copy).unwrap(), fs::read(file.path()).unwrap());
+    }
+}
+
+#[tokio::test]
+async fn entries_that_an_operator_drops_are_set_aside_and_do_not_come_back() {
+    for lost in ["store/log", "catalog"] {
+        let parties = Parties::with_entries(LONG).await;
+        parties.lose(0, lost);
+        parties.lose(0, "store/log-vouched");
+        parties.drop_from(0, 10).await;
+        assert!((10..=LONG).all(|number| parties.file(0, "log-dropped", number).exists()));
+        // The coordinator that was deposed for it is still running.
+        parties.logs[0].update_copy().await.unwrap_err();
+        let log = parties.open(0).await.unwrap();
+        assert_eq!((log.history().head().number, log.shortfall()), (9, None));
+    }
+}
+
+#[tokio::test]
+async fn storage_from_before_marks_is_known_by_its_log() {
+    let (parties, strangers) = (Parties::with_entries(1).await, Parties::with_entries(0).await);
+    for (keys, is_own) in [(&strangers.listed, false), (&parties.listed, true)] {
+        let owner = Owner::new(0, keys.clone(), parties.path(0, "store").to_str().unwrap()).unwrap();
+        assert_eq!(owner.claim_store().await.is_ok(), is_own);
+        assert_eq!(owner.claim_catalog(&*parties.catalog(0).await).await.is_ok(), is_own);
+    }
+}
+
+#[tokio::test]
+async fn of_two_parties_that_claim_empty_storage_at_once_one_at_most_gets_it_and_no_other_mark_stays() {
+    let parties = Parties::with_entries(0).await;
+    for round in 3..23 {
+        let (store, catalog) = (parties.path(round, "store"), parties.catalog(round).await);
+        let [a, b] =
+            [0, 1].map(|party| Owner::new(party, parties.listed.clone(), store.to_str().unwrap()).unwrap());
+        let winners =
+            |(a, b): (Result<(), _>, Result<(), _>)| usize::from(a.is_ok()) + usize::from(b.is_ok());
+        let won = winners(tokio::join!(a.claim_store(), b.claim_store()));
+        assert!(won < 2 && fs::read_dir(store.join("owner")).map_or(0, Iterator::count) == won);
+        let won = winners(tokio::join!(a.claim_catalog(&*catalog), b.claim_catalog(&*catalog)));
+        assert!(won < 2 && catalog.list("owner/").await.unwrap().len() == won);
+    }
+}
+
+#[tokio::test]
+async fn no_party_leaves_the_size_of_an_entry_to_the_others() {
+    let parties = Parties::with_entries(0).await;
+    let snapshot = Snapshot { change: change_of(16 << 20), ..Snapshot::default() };
+    assert!(matches!(parties.logs[1].sign(&snapshot).await, Err(LogError::TooLarge(_))));
+    let signatures = [1, 2].map(|party| snapshot.position().sign(&parties.keys[party]));
+    let proposed = parties.logs[0].propose(async { Ok((snapshot, signatures)) }).await;
+    assert!(matches!(proposed, Err(LogError::TooLarge(_))));
+}
+
+#[tokio::test]
+async fn a_follower_that_starts_again_takes_back_nothing_that_it_has_vouched_for() {
+    let mut parties = Parties::with_entries(2).await;
+    let note = parties.catalog(1).await.get("vouched").await.unwrap();
+    for has_lost_store in [false, true] {
+        if has_lost_store {
+            parties.lose(1, "store");
+        }
+        parties.logs[1] = parties.open(1).await.unwrap();
+        // The proposer makes out that it has only the first.
+        let ask = async |question| {
+            let shown = parties.logs[2].excerpt(question).await?;
+            let base = parties.logs[0].history().position(1);
+            Ok::<_, LogError>([(0, Excerpt { length: 1, base, ..shown.clone() }), (2, shown)])
+        };
+        assert!(parties.logs[1].run_round(ask).await.unwrap());
+        parties.logs[1].update_copy().await.unwrap();
+        assert!(has_lost_store || parties.file(1, "log-vouched", 2).exists());
+        assert_eq!(parties.catalog(1).await.get("vouched").await.unwrap(), note);
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_is_lost_under_its_owner_is_private_again() {
+    use std::os::unix::fs::PermissionsExt;
+    let parties = Parties::with_entries(0).await;
+    let store = parties.path(0, "store");
+    let owner = Owner::new(0, parties.listed.clone(), store.to_str().unwrap()).unwrap();
+    parties.lose(0, "store");
+    owner.claim_store().await.unwrap();
+    assert_eq!(store.metadata().unwrap().permissions().mode() & 0o777, 0o700);
 }

@@ -473,4 +473,15 @@ mod tests {
         };
         tokio::time::timeout(timeout, refused).await.unwrap();
     }
+
+    #[tokio::test]
+    async fn a_node_dials_nobody_while_its_list_of_revoked_keys_cannot_be_read() {
+        let (world, list) = (mirror().await, tempfile::NamedTempFile::new().unwrap());
+        let (credential, file) = (world.credential(1, Role::Coordinator), Some(list.path().into()));
+        let node =
+            Endpoint::node_with_revocations(&world.network, &credential, Shaping::default(), file).unwrap();
+        seen_as(&node, 0, Service::Storage).await.unwrap();
+        list.close().unwrap();
+        assert!(matches!(seen_as(&node, 0, Service::Storage).await, Err(WireError::Credentials(_))));
+    }
 }

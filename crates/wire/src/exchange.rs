@@ -197,5 +197,10 @@ mod tests {
         client.last_heard.roots.lock()[2] = Some(roots);
         let ended = channel.receiver.recv_within::<()>(Duration::from_secs(60)).await;
         assert!(matches!(ended, Err(WireError::Revoked(_))));
+
+        for heard in &client.last_heard.at {
+            *heard.lock().await = Some(Instant::now());
+        }
+        assert!(matches!(client.connect_coordinator(0, Service::Storage).await, Err(WireError::Refused(_))));
     }
 }

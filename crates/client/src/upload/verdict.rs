@@ -153,4 +153,13 @@ mod tests {
         };
         assert_eq!(tokio::time::timeout(30 * ASK_AGAIN_AFTER, of(ask)).await, Ok(Ok(vec![0, 1, 2])));
     }
+
+    #[test]
+    fn one_party_s_word_that_a_batch_is_lost_sends_no_rows_again() {
+        let (folder, schema) =
+            (trefoil_store::Folder::Upload(Default::default()), trefoil_store::Manifest::default().schema);
+        let lost = |content| LostSharing { folder, schema, content: trefoil_store::Digest([content; 32]) };
+        assert_eq!(lost_sharing(&[1, 2, 2].map(|it| Outcome::Lost(lost(it)))), Some(lost(2)));
+        assert_eq!(lost_sharing(&[Outcome::Lost(lost(1))]), None);
+    }
 }

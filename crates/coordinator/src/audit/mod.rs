@@ -397,3 +397,6 @@ fn cannot_write() -> Failure {
 pub(crate) fn now_s() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
 }
+
+#[cfg(test)]
+mod tests;

@@ -209,4 +209,36 @@ mod tests {
         let (head, strays) = pages.recover().await.unwrap();
         assert_eq!((head, strays.len()), (own[2].0, rival.len()));
     }
+
+    #[tokio::test]
+    async fn the_chain_goes_on_after_a_gap_and_never_begins_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let catalog = trefoil_store::catalog::open(folder.path().join("catalog").to_str().unwrap()).await;
+        let term = Term::win(catalog.unwrap(), "a", Duration::from_secs(1)).await;
+        let (pages, mut head) =
+            (Pages::open(term.into(), folder.path().to_str().unwrap()).unwrap(), Position::default());
+        let link = |asked| {
+            let record =
+                Record { previous: head, time_s: 0, event: Event::Ended { asked, ending: Ending::Answered } };
+            head = record.position();
+            (head, encode(&record))
+        };
+        let chain = Vec::from_iter((1..PAGE_RECORDS + 4).map(link));
+        let (first_page, rest) = chain.split_at(PAGE_RECORDS as usize - 1);
+        let recovered = async || {
+            let (end, strays) = pages.recover().await.unwrap();
+            (end, strays.len())
+        };
+        // The catalog still knows where the chain ended, though the page is lost.
+        pages.append(first_page).await.unwrap();
+        pages.archive_before(1).await.unwrap();
+        std::fs::remove_dir_all(folder.path().join("audit")).unwrap();
+        assert_eq!(recovered().await, (first_page[first_page.len() - 1].0, 0));
+
+        assert!(pages.scrub(1).await.unwrap());
+        for record in [&rest[0], &rest[3]] {
+            pages.tail.append(std::slice::from_ref(record)).await.unwrap();
+            assert_eq!(recovered().await, (record.0, 0));
+        }
+    }
 }

@@ -335,6 +335,9 @@ fn timelines_needed(
 }
 
 #[cfg(test)]
+mod grounds;
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

@@ -446,4 +446,15 @@ mod tests {
         intake.enter(pending, Stage::Passed).unwrap();
         assert!(intake.not_passed(vec![digest]).is_empty());
     }
+
+    #[tokio::test]
+    async fn what_was_abandoned_does_not_come_back_as_passed() {
+        let (folder, pending) = (tempfile::tempdir().unwrap(), withdrawal("night"));
+        let intake = Intake::open(term_in(&folder).await, ABANDONED_AFTER).await.unwrap();
+        intake.enter(pending.clone(), Stage::Passed).unwrap();
+        tokio::time::pause();
+        tokio::time::advance(ABANDONED_AFTER + POLL).await;
+        assert!(intake.touch(&pending.digest()).is_none());
+        assert!(Waiting::resume(pending, 0, ABANDONED_AFTER).stage == Stage::Arriving);
+    }
 }

@@ -436,3 +436,44 @@ fn now_s() -> u64 {
 fn random_number() -> u64 {
     u64::from_le_bytes(random_bytes())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::tests::cluster::Cluster;
+
+    #[tokio::test]
+    async fn a_new_sharing_gets_an_entry_of_its_own() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let old = Arc::new(cluster.newest(0).await.change.added[0].clone());
+        let changes = [
+            PendingChange::Withdraw(old.name.clone()),
+            PendingChange::Resend { lost: old.folder(), batch: old },
+        ];
+        let admitted = changes.iter().map(|it| (Instant::now(), it.digest(), it.clone())).collect();
+        let merged = cluster.ledger(0).mergeable(admitted).await;
+        assert!(merged.iter().map(|(_, digest, _)| *digest).eq([changes[1].digest()]));
+    }
+
+    #[tokio::test]
+    async fn an_order_with_other_fields_is_not_carried_on() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let (ledger, parent, schema) =
+            (cluster.ledger(1), cluster.newest(1).await.position(), cluster.first_schema);
+        let order = MergeCommand {
+            parent,
+            pending_changes: vec![],
+            schema,
+            anew: true,
+            time_s: 0,
+            nonce: 0,
+            after: None,
+        };
+        for (stored, is_own) in [(encode(&order), true), (encode(&(&order, 7_u8)), false)] {
+            ledger.parts.term.write(&[(ORDER_KEY, Some(&stored))]).await.unwrap();
+            assert_eq!(ledger.interrupted_order().await.is_some(), is_own);
+        }
+    }
+}

@@ -189,3 +189,19 @@ impl Ledger {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::tests::cluster::Cluster;
+
+    #[tokio::test]
+    async fn no_party_goes_by_a_log_that_is_below_its_word() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let trace = format!("store/log-vouched/{:020}-{}", 9, trefoil_store::Digest([9; 32]));
+        std::fs::write(cluster.path(2, &trace), "").unwrap();
+        assert!(cluster.ledger(2).level_with_peers_and_store().await.is_err());
+        assert!(!matches!(cluster.ledger(1).run_round().await, Ok(Some(_))));
+    }
+}

@@ -173,3 +173,15 @@ async fn old_stores_at_all_three_parties_hide_no_query_however_old() {
     (0..3).for_each(|party| cluster.start_node(party, "coordinator"));
     await_queries(&cluster, 64).await;
 }
+
+#[tokio::test]
+async fn nor_do_they_add_a_record_that_is_too_large_to_be_written() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::Open);
+    let profile = ada(&cluster);
+    let output = Output { study: Some("x".repeat(2 << 20)), bits: 1 };
+    let mut entry =
+        Entry { output: Some(output.clone()), ..unproved(&profile.key, "SELECT 1".into(), now_s()) };
+    entry.evidence.proof = Some(Proof::new(&profile, &entry.question, &output));
+    cheat(&cluster, 2, move || Page { newest: 1, records: chain_of(std::slice::from_ref(&entry)) }).await;
+    assert_eq!(bytes_in_log(&cluster, 1).await, 0);
+}

@@ -3,6 +3,7 @@
 mod admission;
 mod audit_logs;
 mod cheating;
+mod confirmations;
 #[cfg(target_os = "linux")]
 mod floods;
 mod formats;

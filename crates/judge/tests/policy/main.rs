@@ -1,6 +1,7 @@
 //! The disclosure policy: attacks on one patient fail, and honest queries get their exact answers.
 
 mod approved;
+mod borrowed;
 mod declarations;
 mod estimates;
 mod generated;

@@ -101,3 +101,59 @@ fn known_issue_a_refused_query_that_two_parties_have_lost_is_not_copied_back() {
     let refused = Entry { output: None, ending, evidence, ..confirmed(&ada(&keys), "ada") };
     assert!(copies(&keys, &[], &[(1, refused)]).len() == 1, "it stays in one log alone");
 }
+
+#[test]
+fn a_key_that_is_revoked_proves_nothing() {
+    let keys = network();
+    let endpoint = keys.coordinator(0, 0, std::path::Path::new("")).unwrap().endpoint().unwrap();
+    let entry = confirmed(&ada(&keys), "ada");
+    assert!(is_proved(&entry, &endpoint));
+    endpoint.revocations().learn(vec![trefoil_wire::Revocation::new(keys.authority(0), entry.question.key)]);
+    assert!(!is_proved(&entry, &endpoint));
+}
+
+#[test]
+fn a_proof_takes_two_parties_certificates_for_this_very_key() {
+    let keys = network();
+    let is_copied = |profile: &Profile| !copies(&keys, &[], &[(2, confirmed(profile, "ada"))]).is_empty();
+    let (real, mut made_up) = (ada(&keys), ada(&keys));
+    assert!(is_copied(&made_up));
+    made_up.certificates[0] = real.certificates[0].clone();
+    assert!(is_copied(&made_up));
+    made_up.certificates[1] = real.certificates[1].clone();
+    assert!(!is_copied(&made_up), "party 2 has made up a key for a real researcher");
+
+    let mut padded = real;
+    padded.certificates[2].push_str(&"\n".repeat(1 << 20));
+    assert!(!is_copied(&padded));
+}
+
+#[test]
+fn what_no_signature_covers_is_bounded_or_left_out_of_a_copy() {
+    let keys = network();
+    let honest = confirmed(&ada(&keys), "ada");
+    let mut account =
+        Entry { time_s: u64::MAX, ending: Some(Ending::NotAnswered("x".repeat(9999))), ..honest.clone() };
+    account.evidence.released_by = Some("no\nname".into());
+    let copy = copies(&keys, &[], &[(2, account)]).remove(0);
+    assert_eq!((copy.time_s, &copy.evidence.released_by), (99, &None));
+    assert!(matches!(copy.ending, Some(Ending::NotAnswered(reason)) if reason.len() < 1000));
+
+    let mut unsigned = honest.clone();
+    unsigned.question.signature = confirmed(&ada(&keys), "ada").question.signature;
+    assert!(copies(&keys, &[], &[(2, unsigned)]).is_empty());
+
+    let [false_proof, no_proof] = [confirmed(&ada(&keys), "ada").evidence, Evidence::default()]
+        .map(|evidence| Entry { evidence, ..honest.clone() });
+    assert_eq!(copies(&keys, &[], &[(1, false_proof), (2, no_proof)])[0].evidence.proof, None);
+}
+
+#[test]
+fn neither_an_offer_that_ran_later_nor_a_query_that_has_not_ended_is_copied_beside_it() {
+    let keys = network();
+    let ran = confirmed(&ada(&keys), "ada");
+    let offered = Entry { output: None, evidence: Evidence::default(), ..ran.clone() };
+    let accounts = [(1, offered.clone()), (2, offered), (1, ran.clone()), (2, ran.clone())];
+    assert_eq!(copies(&keys, &[], &accounts).len(), 1);
+    assert!(copies(&keys, &[ran], &accounts).is_empty());
+}

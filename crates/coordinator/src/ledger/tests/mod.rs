@@ -7,6 +7,7 @@ mod log;
 mod losses;
 mod many_batches;
 mod one_partys_word;
+mod preconditions;
 mod results;
 mod schemas;
 

@@ -438,4 +438,35 @@ mod tests {
         let report = audit(&auditor, &Seen::default()).await.unwrap();
         assert!(report.findings.is_empty() && report.queries[0].output_bits > Some(1));
     }
+
+    #[tokio::test]
+    async fn what_becomes_of_a_discarded_query_does_not_touch_the_next_with_its_ticket() {
+        let [catalog, store, new_catalog, new_store] = [(); 4].map(|()| tempfile::tempdir().unwrap());
+        let open = async |catalog: &tempfile::TempDir, store: &tempfile::TempDir| {
+            let catalog = catalog::open(catalog.path().to_str().unwrap()).await.unwrap();
+            let term = Term::win(catalog, "a", Duration::from_secs(1)).await;
+            Detached::open(term.into(), store.path().to_str().unwrap(), Retention::default()).await.unwrap()
+        };
+        let key = trefoil_wire::PrivateKey::generate();
+        let request = Request { nonce: Digest::default(), sql: String::new(), reading: Reading::Retained(0) };
+        let (key, signature, snapshot) = (key.public(), request.sign(&key), Default::default());
+        let record = Record {
+            label: Digest([1; 32]),
+            question: Question { researcher: "ada".into(), key, request, signature, snapshot },
+            basis: Basis::Release,
+            output_bits: 1,
+            released_by: None,
+            since_s: 0,
+            until_s: 0,
+            ending: None,
+        };
+        let detached = open(&catalog, &store).await;
+        detached.write("ticket", Slot::of(record)).await.unwrap();
+        detached.update("ticket", Digest([2; 32]), |_| panic!("it is another query's")).await.unwrap();
+        detached.update("ticket", Digest([1; 32]), |slot| slot.is_fetched = true).await.unwrap();
+
+        // Nor does a backup bring it back, once a party that had lost all of it has written something else.
+        open(&new_catalog, &new_store).await.write("ticket", Slot::default()).await.unwrap();
+        assert_eq!(open(&new_catalog, &store).await.records().count(), 0);
+    }
 }

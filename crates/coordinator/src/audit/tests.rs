@@ -1,0 +1,156 @@
+use futures::FutureExt;
+use tempfile::TempDir;
+use trefoil_node::dev::DevNetwork;
+use trefoil_protocol::audit::Evidence;
+use trefoil_protocol::query::{Reading, Request};
+use trefoil_wire::{Policy, Profile, Role};
+
+use super::*;
+
+const BUDGET: Option<u64> = Some(10);
+
+fn ada() -> Profile {
+    let keys = DevNetwork::generate("CREATE TABLE t (a INT)".into(), 1, Policy::Open, 1).unwrap();
+    keys.profile(Role::Researcher("ada".into())).unwrap()
+}
+
+fn question(profile: &Profile, nonce: u8) -> Question {
+    let request =
+        Request { nonce: Digest([nonce; 32]), sql: "SELECT 1".into(), reading: Reading::Retained(0) };
+    let (key, signature, snapshot) = (profile.key.public(), request.sign(&profile.key), Position::default());
+    Question { researcher: "ada".into(), key, request, signature, snapshot }
+}
+
+fn bits(bits: u64) -> Output {
+    Output { study: None, bits }
+}
+
+/// Nothing is written but by [`write`].
+async fn open(catalog: &TempDir, store: &TempDir) -> Arc<Audit> {
+    let catalog = trefoil_store::catalog::open(catalog.path().to_str().unwrap()).await.unwrap();
+    let term = Term::win(catalog, "a", Duration::from_secs(1)).await;
+    Audit::open(term.into(), store.path().to_str().unwrap(), Quota::default()).await.unwrap()
+}
+
+fn folders<const N: usize>() -> [TempDir; N] {
+    std::array::from_fn(|_| TempDir::new().unwrap())
+}
+
+async fn write(audit: &Audit) {
+    tokio::select! {
+        () = audit.flush() => {}
+        never = audit.keep_writing() => match never {},
+    }
+}
+
+async fn entries(audit: &Audit) -> Vec<Entry> {
+    let mut entries = Vec::new();
+    read_since(0, usize::MAX, |page| audit.page(page), |_, entry| entries.push(entry)).await.unwrap();
+    entries
+}
+
+#[tokio::test]
+async fn nothing_leaves_before_its_record_is_durable_and_no_record_says_so_too_soon() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    let trail = audit.admit(question(&ada, 0)).unwrap();
+    let proof = Proof::new(&ada, trail.question(), &bits(1));
+    trail.charge(bits(1), Some(proof.clone()), None).unwrap();
+    for ending in [None, Some(Ending::Answered)] {
+        assert!(trail.clear_for_answer().now_or_never().is_none());
+        write(&audit).await;
+        let entry = entries(&audit).await.remove(0);
+        assert_eq!((entry.ending, entry.evidence.proof), (ending, Some(proof.clone())));
+    }
+    trail.clear_for_answer().await.unwrap();
+    assert!(audit.end_detached(Digest::default(), Ending::Answered).now_or_never().is_none());
+}
+
+#[tokio::test]
+async fn two_offers_cannot_both_be_charged_to_the_rest_of_a_budget() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    let trails = [0, 1].map(|nonce| audit.admit(question(&ada, nonce)).unwrap());
+    assert!(trails.iter().all(|trail| trail.check_budget(&bits(6), BUDGET).is_ok()));
+    assert_eq!(trails.map(|trail| trail.charge(bits(6), None, BUDGET).is_ok()), [true, false]);
+}
+
+#[tokio::test]
+async fn a_request_that_was_charged_runs_again_for_nothing_only_on_the_same_terms() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let (audit, first) = (open(&catalog, &store).await, question(&ada, 0));
+    let charge = |question: &Question, output| audit.admit(question.clone())?.charge(output, None, BUDGET);
+    charge(&first, bits(6)).unwrap();
+    charge(&first, bits(6)).unwrap();
+    let later = Question { snapshot: Position { number: 1, ..first.snapshot }, ..first.clone() };
+    assert!(charge(&later, bits(1)).is_err());
+    assert!(charge(&first, Output { study: Some("other".into()), bits: 1 }).is_err());
+    assert!(charge(&first, bits(11)).is_err());
+    assert!((0..100).any(|_| audit.admit(first.clone()).is_err()), "it is compiled without end");
+
+    let uncharged = question(&ada, 1);
+    audit.admit(uncharged.clone()).unwrap();
+    write(&audit).await;
+    let successor = open(&catalog, &store).await;
+    assert_eq!([&first, &later, &uncharged].map(|it| successor.has_inherited(it)), [true, false, false]);
+}
+
+#[test]
+fn what_was_asked_while_the_clock_was_ahead_counts_for_one_day() {
+    let (mut usage, ada) = (Usage::default(), ada());
+    usage.add(1, &question(&ada, 0), 100 * DAY_S);
+    assert!(usage.check_asking(&question(&ada, 1), Some(1), DAY_S).is_err());
+    assert!(usage.check_asking(&question(&ada, 1), Some(1), 2 * DAY_S).is_ok());
+}
+
+#[tokio::test]
+async fn one_party_s_copy_is_charged_only_with_the_researcher_s_proof() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    let trail = audit.admit(question(&ada, 0)).unwrap();
+    for (nonce, is_proved) in [(1, false), (2, true)] {
+        let question = question(&ada, nonce);
+        let proof = is_proved.then(|| Proof::new(&ada, &question, &bits(6)));
+        let (output, evidence) = (Some(bits(6)), Evidence { proof, released_by: None });
+        let copy =
+            Entry { question, time_s: now_s(), output, ending: None, restored_from: vec![2], evidence };
+        audit.add_copy(&mut audit.state.lock(), copy);
+        assert_eq!(trail.check_budget(&bits(6), BUDGET).is_err(), is_proved);
+    }
+}
+
+#[tokio::test]
+async fn the_queries_of_a_rival_chain_are_copied_before_their_records_are_deleted() {
+    let ([catalog, store, other_catalog, other_store], ada) = (folders(), ada());
+    for (catalog, store, nonces) in [(&catalog, &store, 0..40), (&other_catalog, &other_store, 40..41)] {
+        let audit = open(catalog, store).await;
+        nonces.for_each(|nonce| drop(audit.admit(question(&ada, nonce)).unwrap()));
+        write(&audit).await;
+    }
+    // This coordinator falls before it has written anything, but has had its time to archive.
+    let audit = open(&catalog, &other_store).await;
+    _ = tokio::time::timeout(Duration::from_millis(500), audit.keep_archiving()).await;
+    let audit = open(&catalog, &other_store).await;
+    write(&audit).await;
+    assert_eq!(entries(&audit).await.len(), 41);
+}
+
+#[tokio::test]
+async fn a_record_that_is_larger_than_a_write_holds_up_no_other() {
+    let [catalog, store] = folders();
+    let audit = open(&catalog, &store).await;
+    let steward = "x".repeat(BYTES_PER_WRITE);
+    audit.append(&mut audit.state.lock(), Event::Released { identity: Digest::default(), steward });
+    assert_eq!(audit.next_group().len(), 1);
+}
+
+#[tokio::test]
+async fn a_log_of_endings_without_beginnings_is_not_read_on() {
+    let page = async |number| {
+        assert!(number == 0 || number > 900, "it fills the memory");
+        let event = Event::Ended { asked: number, ending: Ending::Answered };
+        let records = vec![encode(&Record { previous: Position::default(), time_s: 1, event })];
+        Ok::<_, Failure>(Page { newest: 1000, records })
+    };
+    read_since(0, 10, page, |_, _| ()).await.unwrap();
+}

@@ -1,0 +1,185 @@
+//! Each ground for a deletion by itself, put to the ledger of a real party.
+
+use std::fs;
+
+use trefoil_node::Timers;
+use trefoil_store::catalog::{self, Term};
+use trefoil_store::{Batch, Digest, Snapshot};
+
+use super::*;
+use crate::ledger::intake::Stage;
+use crate::ledger::merge::MergeCommand;
+use crate::ledger::tests::cluster::Cluster;
+use crate::testing::eventually;
+
+const RIVAL: Folder = Folder::Timelines { snapshot: 1, nonce: 1 };
+
+/// Snapshots 1 and 2 add a batch each, and 3 withdraws the second.
+async fn with_a_withdrawal() -> (Cluster, Vec<Snapshot>) {
+    let cluster = Cluster::start();
+    cluster.upload(1, "kept", &[1]).await.unwrap();
+    cluster.upload(2, "taken", &[2]).await.unwrap();
+    trefoil_client::upload::withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    let log = cluster.log(1).await;
+    (cluster, log)
+}
+
+/// Party 1's ledger, which does nothing by itself any more.
+fn halted(cluster: &Cluster) -> Arc<Ledger> {
+    let ledger = cluster.ledger(1);
+    cluster.kill_node(1, "coordinator");
+    ledger
+}
+
+fn put_folder(cluster: &Cluster, folder: Folder) -> std::path::PathBuf {
+    let path = cluster.path(1, &format!("store/{folder}"));
+    fs::create_dir_all(&path).unwrap();
+    path
+}
+
+fn evidence(stored: u64, oldest_needed: u64, erasable: u64) -> Evidence {
+    Evidence { stored, oldest_needed, erasable }
+}
+
+async fn is_condemned(ledger: &Ledger, folder: Folder, evidence: Evidence) -> bool {
+    match ledger.verdict_on(folder, evidence, &mut *ledger.custodian.lock().await) {
+        Verdict::KeepOnly(objects) => objects.is_empty(),
+        Verdict::Unwanted => true,
+        Verdict::Keep | Verdict::Undecided => false,
+    }
+}
+
+#[tokio::test]
+async fn what_the_log_lists_goes_only_on_evidence_and_never_under_a_query() {
+    let (cluster, log) = with_a_withdrawal().await;
+    let ledger = halted(&cluster);
+    let [first, second] = [0, 1].map(|index| log[index].manifest.datasets[0].folder);
+    let (raw, rival) = (log[1].change.added[0].folder(), Folder::Timelines { snapshot: 3, nonce: 1 });
+    for (folder, too_little, enough) in [
+        (first, evidence(3, 1, 3), evidence(3, 2, 0)),
+        (second, evidence(3, 2, 2), evidence(3, 2, 3)),
+        (second, evidence(1, 3, 0), evidence(3, 3, 0)),
+        (raw, evidence(2, 2, 2), evidence(3, 0, 0)),
+        (raw, evidence(2, 2, 2), evidence(0, 0, 3)),
+        (rival, evidence(2, 2, 2), evidence(0, 0, 3)),
+    ] {
+        assert!(!is_condemned(&ledger, folder, too_little).await, "{folder} goes too soon");
+        assert!(is_condemned(&ledger, folder, enough).await, "{folder} stays");
+    }
+    for (index, folder) in [(0, first), (1, second), (1, raw)] {
+        let _query = ledger.pin_again(log[index].position());
+        for evidence in [evidence(3, 3, 0), evidence(3, 3, 3)] {
+            assert!(!is_condemned(&ledger, folder, evidence).await, "{folder} goes under a query");
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_party_s_word_keeps_one_old_timeline_and_its_silence_frees_none() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let ledger = cluster.ledger(1);
+    let _query = ledger.newest_known();
+    for name in ["second", "third"] {
+        cluster.upload(1, name, &[2]).await.unwrap();
+    }
+    eventually(async || ledger.may_drop(2, 3).await).await;
+    assert!(!ledger.may_drop(2, 4).await, "nobody has said that it holds snapshot 4");
+    let weigh = async |stored, oldest_in_use| {
+        let it = Collector::default().weigh(&ledger, Agreement { stored, oldest_in_use }, 3).await;
+        (it.stored, it.oldest_needed, it.erasable)
+    };
+    assert_eq!(weigh(3, 1).await, (3, 1, 3));
+    assert_eq!(weigh(0, 0).await, (2, 0, 2));
+    cluster.kill_party(2);
+    assert_eq!(weigh(3, 3).await, (3, 2, 2));
+}
+
+#[tokio::test]
+async fn an_upload_that_is_not_signed_stays_while_it_waits_and_for_a_while_after() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let ledger = halted(&cluster);
+    let mut batch = Batch { nonce: Digest([7; 32]), ..cluster.newest(1).await.change.added[0].clone() };
+    let folder = batch.folder();
+    batch.manifest.datasets.iter_mut().for_each(|dataset| dataset.folder = folder);
+    drop(ledger.claim(folder).await.unwrap());
+    let path = put_folder(&cluster, folder);
+    assert!(matches!(ledger.sweep_folder(folder, evidence(1, 1, 1)).await.unwrap(), Verdict::Unwanted));
+    assert!(path.exists(), "it can no longer be resumed");
+
+    ledger.intake.enter(PendingChange::Add(batch.into()), Stage::Arrived).unwrap();
+    ledger.discard(folder).await.unwrap();
+    assert!(path.exists(), "it is deleted while it waits");
+}
+
+#[tokio::test]
+async fn nothing_grows_old_while_a_party_is_silent() {
+    let cluster = Cluster::start_with_timers(Timers { grace_s: 3600, ..Timers::DEFAULT });
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let (ledger, folder) = (halted(&cluster), Folder::Upload(Digest::default()));
+    drop(ledger.claim(folder).await.unwrap());
+    put_folder(&cluster, folder);
+    ledger.has_long_been_unclaimed(folder);
+    let before = ledger.custodian.unclaimed.lock()[&folder];
+    Collector::default().collect(&ledger, None).await.unwrap();
+    assert!(ledger.custodian.unclaimed.lock().get(&folder).is_none_or(|since| *since > before));
+}
+
+#[tokio::test]
+async fn a_party_that_finds_itself_below_its_word_answers_and_deletes_nothing() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let (ledger, begun) = (halted(&cluster), Folder::Upload(Digest::default()));
+    drop(ledger.claim(begun).await.unwrap());
+    let paths = [begun, RIVAL].map(|folder| put_folder(&cluster, folder));
+    fs::write(cluster.path(1, &format!("store/log-vouched/{:020}-{}", 9, Digest([9; 32]))), "").unwrap();
+    ledger.log.check_vouched().await.unwrap_err();
+
+    assert!(ledger.pin_newest().await.is_err());
+    ledger.discard(begun).await.unwrap();
+    Collector::default().collect(&ledger, Some(Agreement { stored: 1, oldest_in_use: 1 })).await.unwrap();
+    assert!(paths.iter().all(|path| path.exists()));
+}
+
+#[tokio::test]
+async fn a_coordinator_that_has_been_replaced_deletes_nothing() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let (ledger, path) = (halted(&cluster), put_folder(&cluster, RIVAL));
+    let catalog = catalog::open(cluster.path(1, "catalog").to_str().unwrap()).await.unwrap();
+    let _successor = Term::seize(catalog, crate::ELECTION_TIMEOUT).await;
+    assert!(matches!(ledger.sweep(evidence(1, 1, 1), false).await, Err(StoreError::Fenced)));
+    assert!(path.exists());
+}
+
+#[tokio::test]
+async fn a_merge_that_is_asked_about_does_not_grow_old() {
+    let cluster = Cluster::start_with_timers(Timers { grace_s: 0, ..Timers::DEFAULT });
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let (parent, schema) = (cluster.newest(1).await.position(), cluster.first_schema);
+    let order = MergeCommand {
+        parent,
+        pending_changes: vec![],
+        schema,
+        anew: true,
+        time_s: 0,
+        nonce: 0,
+        after: None,
+    };
+    let ledger = cluster.ledger(1);
+    ledger.poll_merge(order.clone(), 0).await.unwrap();
+    assert!((0..2).all(|_| !ledger.has_long_been_unclaimed(order.folder())));
+}
+
+#[tokio::test]
+async fn a_folder_that_was_there_before_its_upload_is_not_taken_for_unsigned() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let (ledger, folder) = (halted(&cluster), Folder::Upload(Digest::default()));
+    let object = put_folder(&cluster, folder).join(Digest::default().to_string());
+    fs::write(&object, "shares").unwrap();
+    drop(ledger.claim(folder).await.unwrap());
+    ledger.discard(folder).await.unwrap();
+    assert!(object.exists());
+}

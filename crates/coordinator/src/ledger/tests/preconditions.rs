@@ -1,0 +1,304 @@
+//! What a party checks for itself before it signs, gives a receipt or reads an old snapshot, though an honest caller
+//! has checked it too.
+
+use std::collections::BTreeSet;
+
+use futures::FutureExt;
+use trefoil_node::{Duty, Retention, Timers};
+use trefoil_protocol::query::Refusal;
+use trefoil_store::Position;
+
+use super::*;
+use crate::ledger::custody::{Custodian, Cut};
+use crate::ledger::intake::Stage;
+use crate::ledger::merge::AllCommitments;
+use crate::ledger::proposer::assemble;
+use crate::ledger::resolve;
+
+async fn start_with_a_batch(timers: Timers) -> (Cluster, Batch) {
+    let cluster = Cluster::start_with_timers(timers);
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let batch = cluster.newest(0).await.change.added[0].clone();
+    (cluster, batch)
+}
+
+fn shared_afresh(batch: &Batch) -> Batch {
+    let mut batch = Batch { nonce: Digest([7; 32]), ..batch.clone() };
+    let folder = batch.folder();
+    batch.manifest.datasets.iter_mut().for_each(|dataset| dataset.folder = folder);
+    batch
+}
+
+async fn order_for(cluster: &Cluster, pending_changes: Vec<Digest>) -> MergeCommand {
+    let (parent, schema) = (cluster.newest(0).await.position(), cluster.first_schema);
+    MergeCommand { parent, pending_changes, schema, anew: true, time_s: 0, nonce: 0, after: None }
+}
+
+async fn merge(cluster: &Cluster, order: &MergeCommand) -> AllCommitments {
+    let request = Request::Merge { order: order.clone(), round: 0 };
+    assemble(&cluster.ledger(0).poll_all(&request).await.unwrap()).unwrap()
+}
+
+/// Party 1's first answer to hospital 1 that is not to wait.
+async fn answer_to(cluster: &Cluster, request: upload::Request) -> Result<Reply, Failure> {
+    let endpoint = Endpoint::client(&cluster.hospitals[&1]).unwrap();
+    let client = rpc::Client::coordinator(&endpoint, 1, Service::Storage);
+    loop {
+        match client.call(&request, LONG).await {
+            Ok(Ok(Reply::Noted)) => {}
+            Ok(answer) => return answer,
+            Err(error) => assert!(error.is_transient(), "{error}"),
+        }
+    }
+}
+
+#[track_caller]
+fn assert_fails<T>(ending: Result<T, Failure>, words: &str) {
+    let failure = ending.err().expect("it has not failed");
+    assert!(failure.to_string().contains(words), "{failure}");
+}
+
+#[tokio::test]
+async fn no_receipt_is_given_while_the_store_cannot_say_so() {
+    let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
+    let shelf = cluster.path(1, "store/log-vouched");
+    // The party makes the folder again whenever it finds it gone.
+    while fs::remove_dir_all(&shelf).and_then(|()| fs::write(&shelf, "no folder")).is_err() {}
+    for request in [upload::Request::Submit(batch), upload::Request::List(None)] {
+        let answer = answer_to(&cluster, request).await;
+        assert!(matches!(answer, Err(Failure::Unavailable(_))), "{answer:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_lost_batch_is_replaced_only_by_a_new_sharing_of_the_same_rows() {
+    let (cluster, old) = start_with_a_batch(Timers::DEFAULT).await;
+    let resend =
+        async |batch| answer_to(&cluster, upload::Request::Resend { batch, lost: old.folder() }).await;
+    assert_fails(resend(Batch { content: Digest([1; 32]), ..shared_afresh(&old) }).await, "other rows");
+    assert_fails(resend(old.clone()).await, "shared afresh");
+
+    let pending = PendingChange::Resend { batch: shared_afresh(&old).into(), lost: old.folder() };
+    let order = order_for(&cluster, vec![pending.digest()]).await;
+    cluster.ledger(1).intake.enter(pending, Stage::Passed).unwrap();
+    assert_fails(
+        cluster.ledger(0).ask::<()>(1, &Request::Merge { order, round: 0 }).await,
+        "change rows too",
+    );
+}
+
+#[tokio::test]
+async fn one_party_cannot_have_a_batch_called_lost() {
+    let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
+    let [honest, liar] = [1, 2].map(|party| cluster.ledger(party));
+    // The liar's own ledger soon finds the object sound.
+    eventually(async || {
+        liar.lost.lock().insert(batch.manifest.datasets[0].object(0, 2));
+        assert!(honest.batches_lost_anywhere().await.is_empty());
+        !liar.lost_batches().is_empty()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_merge_is_not_signed_once_its_shares_are_lost_or_its_hospital_has_gone() {
+    let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
+    cluster.upload(2, "second", &[2]).await.unwrap();
+    let pending = PendingChange::Withdraw(batch.name);
+    let order = order_for(&cluster, vec![pending.digest()]).await;
+    let _hold = super::log::hold_the_proposer(&cluster).await;
+    (0..PARTIES).for_each(|party| _ = cluster.ledger(party).intake.enter(pending.clone(), Stage::Passed));
+    let commitments = merge(&cluster, &order).await;
+
+    cluster.ledger(1).intake.fail(&pending.digest(), Failure::Unavailable("given up".into()));
+    assert_fails(cluster.ledger(1).sign(&order, commitments.clone()).await, "abandoned");
+    fs::remove_dir_all(cluster.path(2, &format!("store/{}", order.folder()))).unwrap();
+    assert!(cluster.ledger(2).sign(&order, commitments).await.is_err());
+}
+
+#[tokio::test]
+async fn a_signature_is_remembered_in_this_run_and_the_next() {
+    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    let (ledger, store) = (cluster.ledger(1), cluster.path(1, "store"));
+    let [signed, also_signed, found] = [1, 2, 3].map(|byte| Folder::Upload(Digest([byte; 32])));
+    drop(ledger.claim(signed).await.unwrap());
+    ledger.record_signature(5, [signed].into()).await.unwrap();
+    ledger.record_signature(5, [also_signed].into()).await.unwrap();
+    // A late request for an earlier number takes nothing back.
+    ledger.record_signature(3, [signed].into()).await.unwrap();
+    assert!(!ledger.custodian.lock().await.is_released(signed, 4));
+
+    for (present, last) in [(vec![], 5), (vec![Folder::Timelines { snapshot: 8, nonce: 0 }], 8)] {
+        let next =
+            Custodian::open(ledger.parts.term.clone(), store.to_str().unwrap(), &present).await.unwrap();
+        let mut rules = next.lock().await;
+        assert!(rules.signed().eq([signed, also_signed]));
+        rules.note_found(found, 2);
+        assert!(!rules.is_released(signed, 4) && !rules.is_released(found, last - 1));
+        assert!(rules.is_released(found, last));
+    }
+}
+
+#[tokio::test]
+async fn a_party_signs_no_third_merge_for_one_number() {
+    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    // Or the proposer would take the number, and so free the others.
+    let ledger = cluster.ledger(1);
+    cluster.kill_party(0);
+    let sign = async |nonce| {
+        ledger.record_signature(2, BTreeSet::from([Folder::Timelines { snapshot: 2, nonce }])).await
+    };
+    for nonce in [0, 1, 0] {
+        sign(nonce).await.unwrap();
+    }
+    assert_fails(sign(2).await, "keeps 2 other merges");
+}
+
+#[tokio::test]
+async fn a_client_cannot_name_a_snapshot_that_is_foreign_stale_withdrawn_or_gone() {
+    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    let (proposer, ledger) = (cluster.ledger(0), cluster.ledger(1));
+    let is_readable = async |position, was_admitted| match ledger.pin_offered(position, was_admitted).await {
+        Err(Refusal::Failed(failure)) => panic!("{failure}"),
+        pinned => pinned.is_ok(),
+    };
+    // Queries keep both on the disk. By the proposer's clock, the first was replaced in 1970.
+    let stale = ledger.newest_known();
+    let order = order_for(&cluster, Vec::new()).await;
+    let commitments = merge(&cluster, &order).await;
+    let signed = async {
+        let sign = async |party| cluster.ledger(party).sign(&order, commitments.clone()).await;
+        Ok::<_, Failure>((
+            proposer.vouch_for(&order, commitments.clone()).await?,
+            [sign(1).await?, sign(2).await?],
+        ))
+    };
+    proposer.log.propose(signed).await.unwrap();
+    eventually(async || cluster.log(2).await.len() == 2).await;
+    assert!(is_readable(stale.position, true).await && !is_readable(stale.position, false).await);
+    assert!(!is_readable(Position { number: 2, digest: Digest::default() }, true).await);
+
+    let withdrawn = ledger.newest_known();
+    eventually(async || withdraw(&cluster.hospitals[&1], "first").await.is_ok()).await;
+    let position = withdrawn.position;
+    assert!(is_readable(position, true).await && !is_readable(position, false).await);
+    drop((stale, withdrawn));
+    cluster.await_folders(Vec::new()).await;
+    assert!(!is_readable(position, true).await);
+}
+
+#[tokio::test]
+async fn an_old_snapshot_can_be_kept_only_if_a_hold_has_saved_it() {
+    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    let (ledger, limits) = (cluster.ledger(1), Retention::default());
+    let query = ledger.newest_known();
+    cluster.upload(2, "second", &[2]).await.unwrap();
+    assert_fails(ledger.keep("ada", 1, 1, 1, &limits).await, "is not kept");
+
+    // Party 2's word for a hold comes too late.
+    let claim = cluster.ledger(2).newest_known();
+    let folder = cluster.path(1, &format!("store/{}", claim.manifest.datasets[0].folder));
+    cluster.ledger(2).keep("ada", 2, 1, 1, &limits).await.unwrap();
+    cluster.upload(3, "third", &[3]).await.unwrap();
+    drop(query);
+    fs::remove_dir_all(folder).unwrap();
+    assert_fails(ledger.keep("ada", 2, 1, 2, &limits).await, "is not kept");
+}
+
+#[tokio::test]
+async fn no_entry_is_dropped_from_another_party_s_store_or_catalog() {
+    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    (0..PARTIES).for_each(|party| cluster.kill_party(party));
+    let [own, other] = [1, 2].map(|party| cluster.keys.coordinator(1, 0, &cluster.path(party, "")).unwrap());
+    for (with_store, with_catalog) in [(&own, &other), (&other, &own)] {
+        let Duty::Coordinator(settings) = &with_catalog.duty else { unreachable!() };
+        assert_fails(resolve::give_way(with_store, settings, 1).await, "belongs to party 2");
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_signed_for_a_batch_of_which_both_holders_lack_a_share() {
+    let (cluster, old) = start_with_a_batch(Timers::DEFAULT).await;
+    let pending = PendingChange::Resend { batch: shared_afresh(&old).into(), lost: old.folder() };
+    let order = MergeCommand { anew: false, ..order_for(&cluster, vec![pending.digest()]).await };
+    let _hold = super::log::hold_the_proposer(&cluster).await;
+    (0..PARTIES).for_each(|party| _ = cluster.ledger(party).intake.enter(pending.clone(), Stage::Passed));
+    let commitments = merge(&cluster, &order).await;
+    assert_fails(cluster.ledger(1).sign(&order, commitments).await, "are lost");
+}
+
+#[tokio::test]
+async fn a_timeline_that_is_lost_after_it_was_read_gets_no_receipt_and_frees_no_other() {
+    let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
+    let (ledger, folder) = (cluster.ledger(1), cluster.newest(0).await.manifest.datasets[0].folder);
+    eventually(async || ledger.poll_newest_held().await == Ok(Some(1))).await;
+    // So it is not merged anew.
+    cluster.kill_node(0, "worker");
+    let path = |party| cluster.path(party, &format!("store/{folder}"));
+    // A party may fetch its shares again before their other holder has lost them.
+    eventually(async || {
+        (0..PARTIES).for_each(|party| _ = fs::remove_dir_all(path(party)));
+        ledger.restore(&ledger.newest_known().manifest.datasets).await == Ok(false)
+    })
+    .await;
+    assert_fails(ledger.poll_newest_held().await, "is lost");
+    assert_fails(answer_to(&cluster, upload::Request::Submit(batch)).await, "are lost");
+}
+
+#[tokio::test]
+async fn no_share_is_found_sound_while_a_deletion_is_under_way() {
+    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    let ledger = cluster.ledger(1);
+    let _deletion = ledger.custodian.lock().await;
+    assert!(ledger.clone().inspect(Vec::new()).now_or_never().is_none());
+}
+
+#[tokio::test]
+async fn a_withdrawal_that_waits_is_in_the_catalog() {
+    let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
+    cluster.upload(2, "second", &[2]).await.unwrap();
+    cluster.kill_node(0, "worker");
+    answer_to(&cluster, upload::Request::Withdraw(batch.name.name.clone())).await.unwrap_err();
+    let key = format!("passed/{}", PendingChange::Withdraw(batch.name).digest());
+    assert!(cluster.ledger(1).parts.term.catalog().get(&key).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn one_party_cannot_cancel_another_s_request_for_an_empty_entry() {
+    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    // A follower, so that no entry is made.
+    let ledger = cluster.ledger(1);
+    [2, 9].into_iter().for_each(|number| ledger.note_empty_entry_wanted(number));
+    assert!(ledger.empty_entries.is_wanted(2));
+}
+
+#[tokio::test]
+async fn the_shares_of_dropped_snapshots_stay_while_nothing_is_withdrawn() {
+    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    let (term, store) = (cluster.ledger(1).parts.term.clone(), cluster.path(1, "store"));
+    cluster.kill_node(1, "coordinator");
+    Cut { head: 1, highest: 7 }.record(term, store.to_str().unwrap()).await.unwrap();
+    let dropped = Folder::Timelines { snapshot: 7, nonce: 0 };
+    fs::create_dir(store.join(dropped.to_string())).unwrap();
+    cluster.start_node(1, "coordinator");
+    eventually(async || cluster.upload(2, "second", &[2]).await.is_ok()).await;
+    let ledger = cluster.ledger(1);
+    drop(ledger.claim(dropped).await.unwrap());
+    ledger.release_what_was_cut(2).await;
+    assert!(!ledger.custodian.lock().await.is_released(dropped, 6));
+}
+
+#[tokio::test]
+async fn each_scrub_mends_the_log_and_the_record_of_signatures() {
+    let (cluster, _) = start_with_a_batch(Timers { first_scrub_s: 1, scrub_s: 1, ..Timers::DEFAULT }).await;
+    let [entry, record] = ["store/log", "store/records/signed-folders"].map(|inside| cluster.path(1, inside));
+    let entry = files_under(&entry).into_iter().find(|file| !file.to_str().unwrap().contains('#')).unwrap();
+    let sound = fs::read(&entry).unwrap();
+    // The first time, it may be the scrub at the start that does.
+    for _ in 0..2 {
+        fs::write(&entry, "damage").unwrap();
+        eventually(async || fs::read(&entry).unwrap() == sound).await;
+    }
+    eventually(async || fs::remove_dir_all(&record).is_ok()).await;
+    eventually(async || record.exists()).await;
+}

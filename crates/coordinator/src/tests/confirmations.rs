@@ -1,0 +1,188 @@
+//! Between an offer and the shares: a researcher who confirms something else, and permission that is taken back.
+
+use std::time::Duration;
+
+use trefoil_client::query::{for_release, run};
+use trefoil_client::retention::RetentionClient;
+use trefoil_protocol::approval::Basis;
+use trefoil_protocol::audit::{Output, Proof, Question};
+use trefoil_protocol::query::{Ask, Confirmation, Offer, Reading, Refusal, Reply, Request};
+use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
+use trefoil_store::Digest;
+use trefoil_wire::{
+    Channel, Endpoint, PARTIES, Party, Policy, Profile, Revocation, Service, Withdrawal, rpc,
+};
+
+use crate::ledger::tests::cluster::{Cluster, SCHEMA};
+use crate::testing::eventually;
+
+const COUNT: &str = "SELECT COUNT(*) FROM visits";
+
+async fn start() -> (Cluster, Profile) {
+    let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2));
+    (0..PARTIES).for_each(|party| cluster.start_party(party));
+    cluster.await_first_coordinators();
+    cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
+    let ada = cluster.keys.approved("ada").unwrap();
+    (cluster, ada)
+}
+
+/// A request that one party has made an offer for.
+struct Offered {
+    channel: Channel,
+    request: Request,
+    offer: Offer,
+}
+
+impl Offered {
+    async fn at(party: Party, profile: &Profile, nonce: u8) -> Result<Self, Refusal> {
+        let reading = Reading::Newest { at_least: 0 };
+        let request = Request { nonce: Digest([nonce; 32]), sql: COUNT.into(), reading };
+        let endpoint = Endpoint::client(profile).unwrap();
+        let mut channel = endpoint.connect_coordinator(party, Service::Query).await.unwrap();
+        channel.sender.post(&Ask::Submit(
+            request.clone(),
+            request.sign(&profile.key),
+            Basis::of(profile, COUNT),
+        ));
+        loop {
+            match channel.receiver.recv().await.unwrap() {
+                Reply::Offered(offer) => return Ok(Self { channel, request, offer }),
+                Reply::Refused(refusal) => return Err(refusal),
+                _ => {}
+            }
+        }
+    }
+
+    /// Confirms the offer as it now stands here.
+    fn confirm(&self, profile: &Profile) {
+        let (Offer { admission, output, .. }, signature) = (&self.offer, self.request.sign(&profile.key));
+        let (key, snapshot) = (profile.key.public(), admission.snapshot);
+        let question =
+            Question { researcher: "ada".into(), key, request: self.request.clone(), signature, snapshot };
+        let proof = Proof::new(profile, &question, output);
+        self.channel.sender.post(&Ask::Confirm(Confirmation { snapshot, job: admission.job, proof }.into()));
+    }
+
+    /// Confirms it, and returns why no shares come.
+    async fn refusal(mut self, profile: &Profile) -> Refusal {
+        self.confirm(profile);
+        loop {
+            match self.channel.receiver.recv().await.unwrap() {
+                Reply::Shares(_) => panic!("shares have left"),
+                Reply::Refused(refusal) => return refusal,
+                _ => {}
+            }
+        }
+    }
+}
+
+async fn offers(profile: &Profile, nonce: u8) -> Vec<Offered> {
+    futures::future::try_join_all((0..PARTIES).map(|party| Offered::at(party, profile, nonce))).await.unwrap()
+}
+
+/// The party that refuses first may end the job for the others.
+async fn assert_refused(offers: Vec<Offered>, profile: &Profile, words: &str) {
+    let refusals = futures::future::join_all(offers.into_iter().map(|it| it.refusal(profile))).await;
+    assert!(refusals.iter().any(|refusal| refusal.to_string().contains(words)), "{refusals:?}");
+}
+
+fn revoke_steward(cluster: &Cluster) {
+    let key = cluster.keys.steward().unwrap().key.public();
+    for party in 0..PARTIES {
+        let revocation = Revocation::new(cluster.keys.authority(party), key);
+        cluster.ledger(party).endpoint().revocations().learn(vec![revocation]);
+    }
+}
+
+#[tokio::test]
+async fn a_query_runs_only_if_its_researcher_has_signed_what_it_gives_out() {
+    let (_cluster, ada) = start().await;
+    let mut understated = offers(&ada, 0).await;
+    understated.iter_mut().for_each(|it| it.offer.output = Output { study: None, bits: 1 });
+    assert_refused(understated, &ada, "lacks the signature").await;
+
+    let (mut other_job, job) =
+        (offers(&ada, 1).await, Offered::at(0, &ada, 2).await.unwrap().offer.admission.job);
+    other_job.iter_mut().for_each(|it| it.offer.admission.job = job);
+    assert_refused(other_job, &ada, "has changed").await;
+}
+
+#[tokio::test]
+async fn a_confirmation_does_not_reach_a_snapshot_with_a_withdrawn_batch() {
+    let (cluster, ada) = start().await;
+    cluster.upload(2, "taken", &[4, 5]).await.unwrap();
+    // A query that began in time keeps it on the disk.
+    let query = cluster.ledger(1).newest_known();
+    trefoil_client::upload::withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    let mut offered = Offered::at(1, &ada, 0).await.unwrap();
+    offered.offer.admission.snapshot = query.position;
+    let refusal = offered.refusal(&ada).await;
+    assert!(matches!(refusal, Refusal::SnapshotGone(gone) if gone == query.position.number), "{refusal}");
+}
+
+#[tokio::test]
+async fn no_offer_is_made_beyond_the_budget() {
+    let (cluster, mut ada) = start().await;
+    let mut terms = ada.approvals[0].terms.clone();
+    terms.budget.day_bits = 1;
+    ada.approvals = vec![terms.sign(&cluster.keys.steward().unwrap().key)];
+    let refusal = Offered::at(1, &ada, 0).await.err().expect("it is offered, and would be charged elsewhere");
+    assert!(refusal.to_string().contains("left of the budget"), "{refusal}");
+}
+
+#[tokio::test]
+async fn no_shares_leave_once_the_study_is_withdrawn() {
+    let (cluster, ada) = start().await;
+    let (offers, steward) = (offers(&ada, 0).await, cluster.keys.steward().unwrap());
+    let withdrawal = Withdrawal::new(ada.approvals[0].terms.study.clone(), &steward.key);
+    RetentionClient::new(&steward).unwrap().withdraw_study(withdrawal).await.unwrap();
+    assert_refused(offers, &ada, "has withdrawn the study").await;
+    assert!(Offered::at(1, &ada, 1).await.is_err());
+}
+
+#[tokio::test]
+async fn nor_once_the_key_of_the_steward_who_approved_or_released_is_revoked() {
+    let (cluster, ada) = start().await;
+    let ticket = for_release(&ada, COUNT, None).await.unwrap();
+    let steward = RetentionClient::new(&cluster.keys.steward().unwrap()).unwrap();
+    eventually(async || !steward.waiting().await.unwrap().is_empty()).await;
+    steward.release_result(steward.waiting().await.unwrap()[0].question.release_name()).await.unwrap();
+    let researcher = RetentionClient::new(&ada).unwrap();
+    researcher.fetch(ticket, drop).await.unwrap();
+
+    let offers = offers(&ada, 0).await;
+    revoke_steward(&cluster);
+    assert_refused(offers, &ada, "no longer one of this network's").await;
+    let error = researcher.fetch(ticket, drop).await.err().expect("shares have left");
+    assert!(error.to_string().contains("no longer one of this network's"), "{error}");
+}
+
+#[tokio::test]
+async fn no_ticket_is_given_while_the_charge_is_not_in_the_store() {
+    let (cluster, ada) = start().await;
+    std::fs::write(cluster.path(1, "store/audit"), "no folder").unwrap();
+    let mut offered = Offered::at(1, &ada, 0).await.unwrap();
+    offered.confirm(&ada);
+    while !matches!(offered.channel.receiver.recv().await.unwrap(), Reply::Admitted(_)) {}
+    let keep =
+        rpc::Client::<_, RetentionReply>::coordinator(&Endpoint::client(&ada).unwrap(), 1, Service::Keep);
+    let detach = RetentionRequest::Detach(offered.request.ticket());
+    assert!(keep.call(&detach, Duration::from_secs(60)).await.unwrap().is_err());
+}
+
+#[tokio::test]
+async fn another_first_schema_at_one_party_is_no_tampering() {
+    let mut cluster = Cluster::stopped(SCHEMA, Policy::Open);
+    [0, 1].into_iter().for_each(|party| cluster.start_party(party));
+    cluster.network.schema = SCHEMA.replace("1000", "100000");
+    cluster.start_party(2);
+    cluster.await_first_coordinators();
+    let ada = cluster.keys.approved("ada").unwrap();
+    eventually(async || {
+        let error = run(&ada, "SELECT MAX(person) FROM visits", None, drop).await.err().unwrap().to_string();
+        assert!(!error.contains("tampering"), "{error}");
+        error.contains("network file differs")
+    })
+    .await;
+}
