@@ -149,7 +149,7 @@ async fn a_coordinator_that_has_been_replaced_deletes_nothing() {
     let (ledger, path) = (halted(&cluster), put_folder(&cluster, RIVAL));
     let catalog = catalog::open(cluster.path(1, "catalog").to_str().unwrap()).await.unwrap();
     let _successor = Term::seize(catalog, crate::ELECTION_TIMEOUT).await;
-    assert!(matches!(ledger.sweep(evidence(1, 1, 1), false).await, Err(StoreError::Fenced)));
+    assert!(matches!(ledger.sweep_folder(RIVAL, evidence(1, 1, 1)).await, Err(StoreError::Fenced)));
     assert!(path.exists());
 }
 
@@ -158,15 +158,7 @@ async fn a_merge_that_is_asked_about_does_not_grow_old() {
     let cluster = Cluster::start_with_timers(Timers { grace_s: 0, ..Timers::DEFAULT });
     cluster.upload(1, "first", &[1]).await.unwrap();
     let (parent, schema) = (cluster.newest(1).await.position(), cluster.first_schema);
-    let order = MergeCommand {
-        parent,
-        pending_changes: vec![],
-        schema,
-        anew: true,
-        time_s: 0,
-        nonce: 0,
-        after: None,
-    };
+    let order = MergeCommand { parent, pending_changes: vec![], schema, anew: true, nonce: 0, after: None };
     let ledger = cluster.ledger(1);
     ledger.poll_merge(order.clone(), 0).await.unwrap();
     assert!((0..2).all(|_| !ledger.has_long_been_unclaimed(order.folder())));

@@ -2,6 +2,7 @@
 //! has checked it too.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
 use trefoil_node::{Duty, Retention, Timers};
@@ -31,7 +32,7 @@ fn shared_afresh(batch: &Batch) -> Batch {
 
 async fn order_for(cluster: &Cluster, pending_changes: Vec<Digest>) -> MergeCommand {
     let (parent, schema) = (cluster.newest(0).await.position(), cluster.first_schema);
-    MergeCommand { parent, pending_changes, schema, anew: true, time_s: 0, nonce: 0, after: None }
+    MergeCommand { parent, pending_changes, schema, anew: true, nonce: 0, after: None }
 }
 
 async fn merge(cluster: &Cluster, order: &MergeCommand) -> AllCommitments {
@@ -111,9 +112,9 @@ async fn a_merge_is_not_signed_once_its_shares_are_lost_or_its_hospital_has_gone
     let commitments = merge(&cluster, &order).await;
 
     cluster.ledger(1).intake.fail(&pending.digest(), Failure::Unavailable("given up".into()));
-    assert_fails(cluster.ledger(1).sign(&order, commitments.clone()).await, "abandoned");
+    assert_fails(cluster.ledger(1).sign(&order, commitments.clone(), now_s()).await, "abandoned");
     fs::remove_dir_all(cluster.path(2, &format!("store/{}", order.folder()))).unwrap();
-    assert!(cluster.ledger(2).sign(&order, commitments).await.is_err());
+    assert!(cluster.ledger(2).sign(&order, commitments, now_s()).await.is_err());
 }
 
 #[tokio::test]
@@ -157,33 +158,29 @@ async fn a_party_signs_no_third_merge_for_one_number() {
 #[tokio::test]
 async fn a_client_cannot_name_a_snapshot_that_is_foreign_stale_withdrawn_or_gone() {
     let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
-    let (proposer, ledger) = (cluster.ledger(0), cluster.ledger(1));
+    let ledger = cluster.ledger(1);
     let is_readable = async |position, was_admitted| match ledger.pin_offered(position, was_admitted).await {
         Err(Refusal::Failed(failure)) => panic!("{failure}"),
         pinned => pinned.is_ok(),
     };
-    // Queries keep both on the disk. By the proposer's clock, the first was replaced in 1970.
+    // Queries keep both on the disk. By the log, the first was replaced an hour ago.
     let stale = ledger.newest_known();
-    let order = order_for(&cluster, Vec::new()).await;
-    let commitments = merge(&cluster, &order).await;
-    let signed = async {
-        let sign = async |party| cluster.ledger(party).sign(&order, commitments.clone()).await;
-        Ok::<_, Failure>((
-            proposer.vouch_for(&order, commitments.clone()).await?,
-            [sign(1).await?, sign(2).await?],
-        ))
+    let set_clocks = |error_s| {
+        (0..PARTIES).for_each(|party| cluster.ledger(party).clock_error_s.store(error_s, Ordering::Relaxed))
     };
-    proposer.log.propose(signed).await.unwrap();
-    eventually(async || cluster.log(2).await.len() == 2).await;
+    set_clocks(-3600);
+    cluster.upload(2, "second", &[2]).await.unwrap();
+    set_clocks(0);
     assert!(is_readable(stale.position, true).await && !is_readable(stale.position, false).await);
     assert!(!is_readable(Position { number: 2, digest: Digest::default() }, true).await);
 
     let withdrawn = ledger.newest_known();
-    eventually(async || withdraw(&cluster.hospitals[&1], "first").await.is_ok()).await;
+    withdraw(&cluster.hospitals[&1], "first").await.unwrap();
     let position = withdrawn.position;
     assert!(is_readable(position, true).await && !is_readable(position, false).await);
+    let folder = cluster.path(1, &format!("store/{}", withdrawn.manifest.datasets[0].folder));
     drop((stale, withdrawn));
-    cluster.await_folders(Vec::new()).await;
+    eventually(async || !folder.exists()).await;
     assert!(!is_readable(position, true).await);
 }
 
@@ -224,7 +221,7 @@ async fn nothing_is_signed_for_a_batch_of_which_both_holders_lack_a_share() {
     let _hold = super::log::hold_the_proposer(&cluster).await;
     (0..PARTIES).for_each(|party| _ = cluster.ledger(party).intake.enter(pending.clone(), Stage::Passed));
     let commitments = merge(&cluster, &order).await;
-    assert_fails(cluster.ledger(1).sign(&order, commitments).await, "are lost");
+    assert_fails(cluster.ledger(1).sign(&order, commitments, now_s()).await, "are lost");
 }
 
 #[tokio::test]
