@@ -13,7 +13,7 @@ use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Merge, Mirrored, StoreError, decode, encode};
-use trefoil_wire::{Endpoint, PARTIES, Party, Policy, PublicKey, Service, Withdrawal, rpc};
+use trefoil_wire::{Endpoint, PARTIES, Party, Policy, PublicKey, Service, Steward, Withdrawal, rpc};
 
 use super::Queries;
 
@@ -69,6 +69,11 @@ impl WithdrawnStudies {
     }
 }
 
+/// Who has released a result. A name alone would make a thief's releases good again once the steward has a new key.
+pub(super) fn with_key(steward: &str, key: PublicKey) -> String {
+    format!("{steward} {}", String::from(key))
+}
+
 impl Queries {
     /// The network file's policy, less the stewards whose keys this party has revoked. Their approvals count no longer.
     pub(super) fn policy_in_force(&self) -> Policy {
@@ -95,7 +100,9 @@ impl Queries {
                 self.withdrawn.check(Some(&approval.terms.study))?;
                 rules.has_signer_of(approval)
             }
-            Basis::Release => rules.stewards.iter().any(|steward| Some(&*steward.name) == released_by),
+            Basis::Release => rules.stewards.iter().any(|Steward { name, key }| {
+                released_by.is_some_and(|by| by == with_key(name, *key) || by == name)
+            }),
         };
         if has_steward {
             Ok(())
@@ -116,7 +123,7 @@ impl Queries {
         }
         let encoded = match request {
             RetentionRequest::Waiting => encode(&self.detached.waiting()),
-            RetentionRequest::ReleaseResult(name) => encode(&self.release(&name, steward).await?),
+            RetentionRequest::ReleaseResult(name) => encode(&self.release(&name, steward, key).await?),
             RetentionRequest::WithdrawStudy(withdrawal) if self.is_signed(&withdrawal) => {
                 encode(&self.withdrawn.add(withdrawal).await?)
             }

@@ -186,3 +186,30 @@ async fn another_first_schema_at_one_party_is_no_tampering() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_thief_s_release_does_not_hold_again_once_the_steward_has_a_new_key() {
+    let (mut cluster, ada) = start().await;
+    let ticket = for_release(&ada, COUNT, None).await.unwrap();
+    let thief = cluster.keys.steward().unwrap();
+    let release = async |steward: &Profile, name| RetentionClient::new(steward)?.release_result(name).await;
+    let waiting = async || RetentionClient::new(&thief).unwrap().waiting().await.unwrap();
+    eventually(async || !waiting().await.is_empty()).await;
+    let name = waiting().await[0].question.release_name();
+    release(&thief, name.clone()).await.unwrap();
+    let fetch = async || RetentionClient::new(&ada).unwrap().fetch(ticket, drop).await;
+    fetch().await.unwrap();
+
+    let steward = cluster.keys.profile(thief.role.clone()).unwrap();
+    let Policy::Guarded(rules) = &mut cluster.network.policy else { unreachable!() };
+    rules.stewards[0].key = steward.key.public();
+    for party in 0..PARTIES {
+        cluster.kill_node(party, "coordinator");
+        cluster.start_node(party, "coordinator");
+    }
+    cluster.await_first_coordinators();
+    let error = fetch().await.err().expect("shares have left");
+    assert!(error.to_string().contains("no longer one of this network's"), "{error}");
+    release(&steward, name).await.unwrap();
+    fetch().await.unwrap();
+}

@@ -21,9 +21,11 @@ use trefoil_protocol::retention::{Stage, Standing, StoredResult, Ticket, Waiting
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Files, Merge, Mirrored, StoreError, decode};
+use trefoil_wire::PublicKey;
 
 use self::run::{Peers, Running};
 use super::Queries;
+use super::stewards::with_key;
 use crate::audit::{DAY_S, now_s};
 
 const PREFIX: &str = "ticket/";
@@ -40,7 +42,7 @@ struct Record {
     question: Question,
     basis: Basis,
     output_bits: u64,
-    /// The steward who has released it, if it needed one.
+    /// The steward who has released it, if it needed one, as by [`with_key`]. Earlier releases noted only the name.
     released_by: Option<String>,
     since_s: u64,
     until_s: u64,
@@ -356,15 +358,16 @@ impl Queries {
     }
 
     /// Lets a result be fetched.
-    pub async fn release(&self, release_name: &str, steward: &str) -> Result<(), Failure> {
+    pub async fn release(&self, release_name: &str, steward: &str, key: PublicKey) -> Result<(), Failure> {
         let found =
             self.detached.records().find(|(_, record)| record.question.release_name() == release_name);
         let (name, record) =
             found.ok_or_else(|| Failure::Refused(format!("no result has the name {release_name}")))?;
-        if record.released_by.as_deref() != Some(steward) {
+        let released_by = Some(with_key(steward, key));
+        if record.released_by != released_by {
             let identity = record.question.identity();
             self.audit.record(Event::Released { identity, steward: steward.to_owned() }).await?;
-            let release = |slot: &mut Slot| slot.edit(|record| record.released_by = Some(steward.to_owned()));
+            let release = |slot: &mut Slot| slot.edit(|record| record.released_by = released_by);
             self.detached.update(&name, record.label, release).await?;
             tracing::info!(
                 steward,
