@@ -193,7 +193,6 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
     use crate::ledger::tests::cluster::Cluster;
 
     #[tokio::test]
