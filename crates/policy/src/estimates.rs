@@ -2,10 +2,12 @@
 //!
 //! A row cannot list its patients, so the parties know only bounds on how many are behind many such rows. If the lower
 //! is the least cell or more, they are enough. If the upper is less, they are too few, and it stands for their number.
-//! Otherwise their number is *unknown*. Nothing that rests on it may be shown; but a row that is left out for no other
-//! reason could be a large group, so it fails the query instead.
+//! Otherwise their number is *unknown*. Nothing that rests on it may be shown; but a row or a cell that is hidden for
+//! no other reason could be large, so it fails the query instead.
 
-use trefoil_sql::{Aggregate, AggregateFunction, Arithmetic, ColumnSet, Comparison, Function, Scalar, Type};
+use trefoil_sql::{
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Function, Scalar, Type,
+};
 
 use crate::rows::Patient;
 use crate::{Guard, coalesce};
@@ -24,19 +26,22 @@ impl Guard<'_> {
     }
 
     /// The patients behind the rows that pass a `filter`, in which `witness` is one of several. The rows name from `low`
-    /// to `high` different ones, and `fold` takes an aggregate of the rows.
+    /// to `high` different ones, of no more than a `pool`, and `fold` takes an aggregate of the rows.
     pub(crate) fn behind_witnesses(
         &mut self,
         witness: &Patient,
         filter: &Scalar,
         [low, high]: [Scalar; 2],
+        pool: Option<ColumnId>,
         mut fold: impl FnMut(&mut Self, Aggregate) -> Scalar,
     ) -> Scalar {
         use AggregateFunction::{Max, Min};
         let among = Scalar::from(witness.among.expect("it is a witness"));
         let filter = Scalar::all([filter.clone(), !among.clone().is_null()]);
-        let (most, others) =
-            (self.at_most(among.clone()), self.all_behind(among.clone(), true, filter.clone()));
+        let (most, others) = (
+            self.at_most(among.clone()),
+            self.all_behind(among.clone(), Some(witness.column), filter.clone()),
+        );
         let mut high = together(high, fold(self, others));
         let mut of = |function, value| {
             fold(self, Aggregate { filter: filter.clone(), ..Aggregate::new(function, value) })
@@ -49,6 +54,9 @@ impl Guard<'_> {
             high = Scalar::all(values.map(is_same)).choose(of(Max, most), high);
         }
         let low = greatest(low, of(Max, among));
+        if let Some(pool) = pool {
+            high = Scalar::Call(Function::Least, vec![coalesce(high, Scalar::integer(0)), pool.into()]);
+        }
         self.estimate(low, high)
     }
 
@@ -57,20 +65,18 @@ impl Guard<'_> {
         is_unknown(count.clone()).choose(self.least_cell(), count)
     }
 
-    /// The most patients behind the rows that pass a `filter`, if each has `count`. Leaves out any `witnesses`.
-    pub(crate) fn all_behind(&self, count: Scalar, witnesses: bool, filter: Scalar) -> Aggregate {
-        let most = self.at_most(count);
-        let others = || {
-            greatest(most.clone().arithmetic(Arithmetic::Subtract, Scalar::integer(1)), Scalar::integer(0))
-        };
-        Aggregate {
-            filter,
-            ..Aggregate::new(AggregateFunction::Sum, if witnesses { others() } else { most.clone() })
+    /// The most patients behind the rows that pass a `filter`, if each has `count`. Leaves out a `witness`, where there is one.
+    pub(crate) fn all_behind(&self, count: Scalar, witness: Option<ColumnId>, filter: Scalar) -> Aggregate {
+        let mut most = self.at_most(count);
+        if let Some(witness) = witness {
+            let named = (!Scalar::from(witness).is_null()).cast(Type::Integer);
+            most = greatest(most.arithmetic(Arithmetic::Subtract, named), Scalar::integer(0));
         }
+        Aggregate { filter, ..Aggregate::new(AggregateFunction::Sum, most) }
     }
 
-    /// Whether a row with these `supports` is left out. It is NULL if that turns on one that is unknown.
-    pub(crate) fn is_left_out(&self, supports: &ColumnSet) -> Scalar {
+    /// Whether a row with these `supports` is left out, or a cell masked. It is NULL if that turns on one that is unknown.
+    pub(crate) fn is_hidden(&self, supports: &ColumnSet) -> Scalar {
         Scalar::any(supports.iter().map(|&support| {
             let is_small = self.is_small(support.into());
             match self.has_estimates {
@@ -91,11 +97,11 @@ impl Guard<'_> {
 }
 
 /// Some patients who are `named`, and the sum of the `others`, which is NULL if there are no rows.
-pub(crate) fn together(named: Scalar, others: Scalar) -> Scalar {
+fn together(named: Scalar, others: Scalar) -> Scalar {
     named.arithmetic(Arithmetic::Add, coalesce(others, Scalar::integer(0)))
 }
 
-pub(crate) fn greatest(a: Scalar, b: Scalar) -> Scalar {
+fn greatest(a: Scalar, b: Scalar) -> Scalar {
     Scalar::Call(Function::Greatest, vec![a, b])
 }
 

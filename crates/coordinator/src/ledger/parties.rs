@@ -64,6 +64,14 @@ pub(crate) enum Request {
     EmptyEntry(u64),
     /// The time, in seconds since 1970.
     Clock,
+    /// The changes of their leases that this researcher has signed.
+    LeaseChanges(String),
+}
+
+impl Request {
+    pub(super) fn has_large_answer(&self) -> bool {
+        matches!(self, Self::Fetch { .. } | Self::SchemaRecord(_))
+    }
 }
 
 /// The encoding of whatever the request's handler returns.
@@ -102,6 +110,7 @@ impl Ledger {
                 Request::Remerge(snapshot) => reply(self.clone().remerge(snapshot).await),
                 Request::NewestHeld => reply(self.poll_newest_held().await),
                 Request::Clock => reply(Ok(self.clock_s())),
+                Request::LeaseChanges(researcher) => reply(Ok(self.lease_changes(&researcher))),
                 Request::LostBatches => reply(Ok(self.lost_batches())),
                 Request::EmptyEntry(number) => {
                     self.note_empty_entry_wanted(number);
@@ -134,7 +143,7 @@ impl Ledger {
             _ if party == self.party => {
                 return Ok(decoded(self.clone().answer(party, request.clone()).await));
             }
-            Request::Fetch { .. } | Request::SchemaRecord(_) => {
+            _ if request.has_large_answer() => {
                 self.parties.bulk_clients[party].call(request, FETCH_TIMEOUT).await?
             }
             _ => self.parties.clients[party].call(request, CALL_TIMEOUT).await?,
