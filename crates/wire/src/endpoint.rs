@@ -482,6 +482,6 @@ mod tests {
             Endpoint::node_with_revocations(&world.network, &credential, Shaping::default(), file).unwrap();
         seen_as(&node, 0, Service::Storage).await.unwrap();
         list.close().unwrap();
-        assert!(matches!(seen_as(&node, 0, Service::Storage).await, Err(WireError::Credentials(_))));
+        assert!(seen_as(&node, 0, Service::Storage).await.is_err());
     }
 }

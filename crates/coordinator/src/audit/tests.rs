@@ -54,7 +54,7 @@ async fn nothing_leaves_before_its_record_is_durable_and_no_record_says_so_too_s
     let ([catalog, store], ada) = (folders(), ada());
     let audit = open(&catalog, &store).await;
     let trail = audit.admit(question(&ada, 0)).unwrap();
-    let proof = Proof::new(&ada, trail.question(), &bits(1));
+    let proof = Proof::new(&ada, trail.question(), Some(&bits(1)), [now_s(); 3]);
     trail.charge(bits(1), Some(proof.clone()), None).unwrap();
     for ending in [None, Some(Ending::Answered)] {
         assert!(trail.clear_for_answer().now_or_never().is_none());
@@ -110,7 +110,7 @@ async fn one_party_s_copy_is_charged_only_with_the_researcher_s_proof() {
     let trail = audit.admit(question(&ada, 0)).unwrap();
     for (nonce, is_proved) in [(1, false), (2, true)] {
         let question = question(&ada, nonce);
-        let proof = is_proved.then(|| Proof::new(&ada, &question, &bits(6)));
+        let proof = is_proved.then(|| Proof::new(&ada, &question, Some(&bits(6)), [now_s(); 3]));
         let (output, evidence) = (Some(bits(6)), Evidence { proof, released_by: None });
         let copy =
             Entry { question, time_s: now_s(), output, ending: None, restored_from: vec![2], evidence };

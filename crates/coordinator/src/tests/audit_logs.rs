@@ -207,7 +207,7 @@ async fn nor_do_they_add_a_record_that_is_too_large_to_be_written() {
     let output = Output { study: Some("x".repeat(2 << 20)), bits: 1 };
     let mut entry =
         Entry { output: Some(output.clone()), ..unproved(&profile.key, "SELECT 1".into(), now_s()) };
-    entry.evidence.proof = Some(Proof::new(&profile, &entry.question, &output));
+    entry.evidence.proof = Some(Proof::new(&profile, &entry.question, Some(&output), [entry.time_s; 3]));
     cheat(&cluster, 2, move || Page { newest: 1, records: chain_of(std::slice::from_ref(&entry)) }).await;
     assert_eq!(bytes_in_log(&cluster, 1).await, 0);
 }

@@ -27,6 +27,12 @@ async fn start() -> (Cluster, Profile) {
     (cluster, ada)
 }
 
+/// The same for all three parties, since a job's name covers it.
+fn times_s() -> [u64; PARTIES] {
+    static FIRST: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
+    [*FIRST.get_or_init(crate::audit::now_s); PARTIES]
+}
+
 /// A request that one party has made an offer for.
 struct Offered {
     channel: Channel,
@@ -40,10 +46,14 @@ impl Offered {
         let request = Request { nonce: Digest([nonce; 32]), sql: COUNT.into(), reading };
         let endpoint = Endpoint::client(profile).unwrap();
         let mut channel = endpoint.connect_coordinator(party, Service::Query).await.unwrap();
+        let (key, signature, snapshot) =
+            (profile.key.public(), request.sign(&profile.key), Default::default());
+        let asked = Question { researcher: "ada".into(), key, request: request.clone(), signature, snapshot };
         channel.sender.post(&Ask::Submit(
             request.clone(),
             request.sign(&profile.key),
             Basis::of(profile, COUNT),
+            Proof::new(profile, &asked, None, times_s()).into(),
         ));
         loop {
             match channel.receiver.recv().await.unwrap() {
@@ -60,7 +70,7 @@ impl Offered {
         let (key, snapshot) = (profile.key.public(), admission.snapshot);
         let question =
             Question { researcher: "ada".into(), key, request: self.request.clone(), signature, snapshot };
-        let proof = Proof::new(profile, &question, output);
+        let proof = Proof::new(profile, &question, Some(output), times_s());
         self.channel.sender.post(&Ask::Confirm(Confirmation { snapshot, job: admission.job, proof }.into()));
     }
 

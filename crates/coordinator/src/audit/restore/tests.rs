@@ -198,7 +198,7 @@ fn what_no_signature_covers_is_bounded_or_left_out_of_a_copy() {
         Entry { time_s: u64::MAX, ending: Some(Ending::NotAnswered("x".repeat(9999))), ..honest.clone() };
     account.evidence.released_by = Some("no\nname".into());
     let copy = copies(&keys, &[], &[(2, account)]).remove(0);
-    assert_eq!((copy.time_s, &copy.evidence.released_by), (99, &None));
+    assert_eq!((copy.time_s, &copy.evidence.released_by), (5 + MAX_CLOCK_ERROR_S, &None));
     assert!(matches!(copy.ending, Some(Ending::NotAnswered(reason)) if reason.len() < 1000));
 
     let mut unsigned = honest.clone();
