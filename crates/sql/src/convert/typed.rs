@@ -194,17 +194,16 @@ impl Typed {
         })
     }
 
-<<<<<<< HEAD
     pub(super) fn is_timestamp(&self) -> bool {
         matches!(self.kind, Kind::Timestamp | Kind::Instant)
-=======
+    }
+
     /// A quoted time without its zone, as a cast to `timestamp` reads it.
     pub(super) fn without_zone(self) -> Typed {
         match self.as_text().and_then(before_zone) {
             Some(time) => Typed { scalar: Scalar::Literal(Constant::Text(time.into()), Type::Text), ..self },
             None => self,
         }
->>>>>>> ready/clients
     }
 
     /// Whether this is a date or a timestamp.
