@@ -88,7 +88,7 @@ async fn a_list_that_cannot_be_read_is_an_outage_and_revokes_nobody() {
     let Theft { cluster, .. } = Theft::begin().await;
     let endpoint = Endpoint::client(&cluster.hospitals[&1]).unwrap();
     std::fs::remove_file(cluster.path(1, "revoked")).unwrap();
-    let error = Status::ask(&endpoint, 1, LONG).await.err().expect("nobody is let in");
+    let error = Status::ask(&endpoint, 1, LONG).await.expect_err("nobody is let in");
     assert!(error.is_transient(), "{error}");
     std::fs::write(cluster.path(1, "revoked"), "").unwrap();
     cluster.await_ready();
