@@ -353,5 +353,6 @@ fn a_full_join_of_cells_keeps_a_row_that_is_large_on_either_side() {
         (&joined("SUM(a.n), SUM(b.n), COUNT(a.n)", "TRUE", "VICTIM").replace("ORDER BY 1", ""), "40 ? 2"),
         (&joined("COUNT(*)", "VICTIM", "birth_year = 1950 AND zip3 = 231").replace("ORDER BY 1", ""), "?"),
     ]);
-    Network::new(Disclosure::self_service(11)).shows(&[(&joined("sex, a.n, b.n", "TRUE", "birth_year = 1951"), "F 29 ?; M 11 ?")]);
+    Network::new(Disclosure::self_service(11))
+        .shows(&[(&joined("sex, a.n, b.n", "TRUE", "birth_year = 1951"), "F 29 ?; M 11 ?")]);
 }

@@ -21,9 +21,11 @@ use trefoil_protocol::retention::{Stage, Standing, StoredResult, Ticket, Waiting
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Files, Merge, Mirrored, StoreError, decode};
+use trefoil_wire::PublicKey;
 
 use self::run::{Peers, Running};
 use super::Queries;
+use super::stewards::with_key;
 use crate::audit::{DAY_S, now_s};
 
 const PREFIX: &str = "ticket/";
@@ -40,7 +42,7 @@ struct Record {
     question: Question,
     basis: Basis,
     output_bits: u64,
-    /// The steward who has released it, if it needed one.
+    /// The steward who has released it, if it needed one, as by [`with_key`]. Earlier releases noted only the name.
     released_by: Option<String>,
     since_s: u64,
     until_s: u64,
@@ -356,15 +358,16 @@ impl Queries {
     }
 
     /// Lets a result be fetched.
-    pub async fn release(&self, release_name: &str, steward: &str) -> Result<(), Failure> {
+    pub async fn release(&self, release_name: &str, steward: &str, key: PublicKey) -> Result<(), Failure> {
         let found =
             self.detached.records().find(|(_, record)| record.question.release_name() == release_name);
         let (name, record) =
             found.ok_or_else(|| Failure::Refused(format!("no result has the name {release_name}")))?;
-        if record.released_by.as_deref() != Some(steward) {
+        let released_by = Some(with_key(steward, key));
+        if record.released_by != released_by {
             let identity = record.question.identity();
             self.audit.record(Event::Released { identity, steward: steward.to_owned() }).await?;
-            let release = |slot: &mut Slot| slot.edit(|record| record.released_by = Some(steward.to_owned()));
+            let release = |slot: &mut Slot| slot.edit(|record| record.released_by = released_by);
             self.detached.update(&name, record.label, release).await?;
             tracing::info!(
                 steward,
@@ -442,5 +445,36 @@ mod tests {
         let auditor = cluster.keys.profile(Role::Auditor("eve".into())).unwrap();
         let report = audit(&auditor, &Seen::default()).await.unwrap();
         assert!(report.findings.is_empty() && report.queries[0].output_bits > Some(1));
+    }
+
+    #[tokio::test]
+    async fn what_becomes_of_a_discarded_query_does_not_touch_the_next_with_its_ticket() {
+        let [catalog, store, new_catalog, new_store] = [(); 4].map(|()| tempfile::tempdir().unwrap());
+        let open = async |catalog: &tempfile::TempDir, store: &tempfile::TempDir| {
+            let catalog = catalog::open(catalog.path().to_str().unwrap()).await.unwrap();
+            let term = Term::win(catalog, "a", Duration::from_secs(1)).await;
+            Detached::open(term.into(), store.path().to_str().unwrap(), Retention::default()).await.unwrap()
+        };
+        let key = trefoil_wire::PrivateKey::generate();
+        let request = Request { nonce: Digest::default(), sql: String::new(), reading: Reading::Retained(0) };
+        let (key, signature, snapshot) = (key.public(), request.sign(&key), Default::default());
+        let record = Record {
+            label: Digest([1; 32]),
+            question: Question { researcher: "ada".into(), key, request, signature, snapshot },
+            basis: Basis::Release,
+            output_bits: 1,
+            released_by: None,
+            since_s: 0,
+            until_s: 0,
+            ending: None,
+        };
+        let detached = open(&catalog, &store).await;
+        detached.write("ticket", Slot::of(record)).await.unwrap();
+        detached.update("ticket", Digest([2; 32]), |_| panic!("it is another query's")).await.unwrap();
+        detached.update("ticket", Digest([1; 32]), |slot| slot.is_fetched = true).await.unwrap();
+
+        // Nor does a backup bring it back, once a party that had lost all of it has written something else.
+        open(&new_catalog, &new_store).await.write("ticket", Slot::default()).await.unwrap();
+        assert_eq!(open(&new_catalog, &store).await.records().count(), 0);
     }
 }
