@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use trefoil_node::{Config, CoordinatorConfig};
-use trefoil_store::catalog::{self, Term};
+use trefoil_store::catalog::{self, Catalog, Term};
 use trefoil_store::commit::Question;
 use trefoil_store::upload::Failure;
-use trefoil_store::{LogCopy, Owner, Position, StoredLog};
+use trefoil_store::{LogCopy, LogError, Owner, Position, StoredLog};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, rpc};
 
 use super::custody::Cut;
@@ -47,10 +47,22 @@ pub struct OwnLog {
 
 /// Reads this party's catalog and store.
 pub async fn read_own(config: &Config, own: &CoordinatorConfig) -> Result<OwnLog, Failure> {
-    let (catalog, copy) = (catalog::open(&own.catalog).await?, LogCopy::open(&config.store)?);
+    let (catalog, copy) = open(config, own).await?;
     let stored = StoredLog { catalog: &*catalog, copy: &copy };
-    let [log, strays] = stored.positions(&config.network.signing_keys()).await?;
+    let [log, strays] = stored.positions(&config.network.signing_keys()).await.map_err(in_full)?;
     Ok(OwnLog { log, strays })
+}
+
+async fn open(config: &Config, own: &CoordinatorConfig) -> Result<(Arc<dyn Catalog>, LogCopy), Failure> {
+    Ok((catalog::open(&own.catalog).await.map_err(in_full)?, LogCopy::open(&config.store).map_err(in_full)?))
+}
+
+/// The party's own operator is told the paths and hosts that are kept from others.
+fn in_full(error: impl Into<LogError>) -> Failure {
+    match error.into() {
+        LogError::Store(error) => Failure::Unavailable(error.to_string()),
+        error => error.into(),
+    }
 }
 
 async fn fetch(endpoint: &Endpoint, party: Party) -> Result<Vec<Position>, Failure> {
@@ -90,10 +102,11 @@ async fn drop_entries(
     own: &CoordinatorConfig,
     choose: impl FnOnce(&OwnLog) -> BTreeSet<Position>,
 ) -> Result<(), Failure> {
-    let (catalog, copy) = (catalog::open(&own.catalog).await?, LogCopy::open(&config.store)?);
-    let owner = Owner::new(config.endpoint()?.party(), config.network.signing_keys(), &config.store)?;
-    owner.claim_store().await?;
-    owner.claim_catalog(&*catalog).await?;
+    let (catalog, copy) = open(config, own).await?;
+    let owner = Owner::new(config.endpoint()?.party(), config.network.signing_keys(), &config.store)
+        .map_err(in_full)?;
+    owner.claim_store().await.map_err(in_full)?;
+    owner.claim_catalog(&*catalog).await.map_err(in_full)?;
     let term = timeout(SEIZE_TIMEOUT, Term::seize(catalog, crate::ELECTION_TIMEOUT)).await;
     let term =
         term.map_err(|_| Failure::Unavailable("the catalog takes no writes; nothing was dropped".into()))?;
@@ -103,14 +116,15 @@ async fn drop_entries(
         let dropped = choose(&found);
         let Some(highest) = dropped.last().map(|position| position.number) else { return Ok(()) };
         let head = found.log.iter().filter(|position| !dropped.contains(position)).count() as u64;
-        Cut { head, highest }.record(term.clone(), &config.store).await?;
-        Ok::<_, Failure>(
-            StoredLog { catalog: term.catalog(), copy: &copy }.drop_entries(&term, &dropped).await?,
-        )
+        Cut { head, highest }.record(term.clone(), &config.store).await.map_err(in_full)?;
+        StoredLog { catalog: term.catalog(), copy: &copy }
+            .drop_entries(&term, &dropped)
+            .await
+            .map_err(in_full)
     };
     tokio::select! {
         dropped = dropping => dropped?,
         lost = term.hold() => return Err(lost.into()),
     }
-    Ok(term.resign().await?)
+    term.resign().await.map_err(in_full)
 }

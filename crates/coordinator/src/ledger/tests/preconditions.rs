@@ -209,7 +209,7 @@ async fn no_entry_is_dropped_from_another_party_s_store_or_catalog() {
     let [own, other] = [1, 2].map(|party| cluster.keys.coordinator(1, 0, &cluster.path(party, "")).unwrap());
     for (with_store, with_catalog) in [(&own, &other), (&other, &own)] {
         let Duty::Coordinator(settings) = &with_catalog.duty else { unreachable!() };
-        resolve::give_way(with_store, settings, 1).await.unwrap_err();
+        assert_fails(resolve::give_way(with_store, settings, 1).await, "belongs to party 2");
     }
 }
 
