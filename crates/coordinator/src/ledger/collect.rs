@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_store::custody::Custody;
 use trefoil_store::upload::Failure;
@@ -17,7 +17,7 @@ use trefoil_store::{Commitment, Dataset, Folder, History, StoreError};
 use trefoil_wire::PARTIES;
 
 use super::intake::PendingChange;
-use super::parties::Request;
+use super::parties::{CALL_TIMEOUT, Request};
 use super::{Ledger, seconds};
 
 /// A query needs all three parties. So another's claim to read a snapshot counts only for as long as a query can come
@@ -125,7 +125,7 @@ impl Collector {
             let is_entry_needed = ledger.sweep(evidence, lacks_room).await?;
             self.last_sweep = Some((grounds, Instant::now()));
             if is_entry_needed && agreed.is_some() {
-                ledger.ask_for_empty_entry(head + 1).await;
+                _ = timeout(CALL_TIMEOUT, ledger.ask_for_empty_entry(head + 1)).await;
             }
         }
         Ok(())
@@ -159,7 +159,9 @@ impl Ledger {
             return true;
         }
         let asking = (0..PARTIES).map(|party| self.ask::<Option<u64>>(party, &Request::NewestHeld));
-        join_all(asking).await.into_iter().all(|held| held.is_ok_and(|held| held >= Some(new)))
+        // No bytes in transit draw this out, since the next erasure waits for it.
+        let Ok(answers) = timeout(CALL_TIMEOUT, join_all(asking)).await else { return false };
+        answers.into_iter().all(|held| held.is_ok_and(|held| held >= Some(new)))
     }
 
     /// Returns whether an entry should be made only to free what waits for one.

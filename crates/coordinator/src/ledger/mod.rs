@@ -134,7 +134,7 @@ impl Ledger {
         let (term, key, keys) =
             (parts.term.clone(), parts.signing_key.clone(), parts.endpoint.network().signing_keys());
         let log = Log::open(LogParts { term, copy: LogCopy::open(store)?, party, key, keys }).await?;
-        Ok(Arc::new(Self {
+        let ledger = Arc::new(Self {
             party,
             parties: Parties::new(&parts.endpoint),
             log: log.with_page_entries(parts.timers.log_page_entries),
@@ -164,13 +164,15 @@ impl Ledger {
             #[cfg(test)]
             clock_error_s: 0.into(),
             parts,
-        }))
+        });
+        // Before its coordinator listens, which is what tests wait for.
+        #[cfg(test)]
+        tests::cluster::LEDGERS.lock().push(Arc::downgrade(&ledger));
+        Ok(ledger)
     }
 
     /// Does the work that nobody asks for, until it is dropped.
     pub async fn run(self: &Arc<Self>) -> Infallible {
-        #[cfg(test)]
-        tests::cluster::LEDGERS.lock().push(Arc::downgrade(self));
         self.catch_up().await;
         tokio::select! {
             never = self.keep_level_and_collect() => never,

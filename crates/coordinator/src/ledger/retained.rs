@@ -92,6 +92,16 @@ impl Holdings {
         self.stamps.insert(researcher.to_owned(), stamp.max(self.stamp(researcher).saturating_add(1)));
     }
 
+    /// Drops each lease whose last change, of one researcher's `changes` in order, is a release that this party has missed.
+    fn drop_released(&mut self, changes: &[SignedLeaseChange]) {
+        let last: BTreeMap<_, _> = changes.iter().map(|it| (it.change.snapshot, &it.change)).collect();
+        for LeaseChange { researcher, snapshot, days, stamp } in last.into_values() {
+            if days.is_none() && *stamp > self.stamp(researcher) {
+                self.leases.retain(|lease| (&lease.snapshot, &lease.researcher) != (snapshot, researcher));
+            }
+        }
+    }
+
     /// Where both others have a later change of some researcher's, takes what the two agree on. So neither can add
     /// or end a hold alone, and a change that has come here first is not taken back.
     fn follow(&mut self, [one, other]: [&Holdings; 2]) {
@@ -192,11 +202,6 @@ impl Ledger {
     pub(super) async fn repair_leases(self: &Arc<Self>) -> Result<(), Failure> {
         let (before, theirs) =
             (self.holdings(), self.peers().map(|peer| self.retained.elsewhere.lock()[peer].clone()));
-        self.change_leases(|own| {
-            own.follow(theirs.each_ref());
-            Ok(())
-        })
-        .await?;
         let stamps_of = |researcher: &str| theirs.each_ref().map(|holdings| holdings.stamp(researcher));
         let is_news = |researcher: &&String| {
             Role::Researcher(researcher.to_string()).check_name().is_ok()
@@ -207,12 +212,25 @@ impl Ledger {
             .iter()
             .flat_map(|holdings| holdings.stamps.keys().filter(is_news).take(MAX_FETCHED))
             .collect();
+        let (mut witnesses, mut fetched) = (self.peers().to_vec(), Vec::new());
         for researcher in researchers {
-            for signed in self.fetch_lease_changes(researcher).await? {
+            fetched.push((researcher, self.fetch_lease_changes(researcher, &mut witnesses).await));
+        }
+        self.change_leases(|own| {
+            // Once the others' stamps are taken, these releases would pass for old ones.
+            fetched.iter().for_each(|(_, changes)| own.drop_released(changes));
+            own.follow(theirs.each_ref());
+            Ok(())
+        })
+        .await?;
+        for (researcher, changes) in fetched {
+            for signed in changes {
                 self.replay(&signed.change, &theirs).await?;
                 self.remember(signed).await?;
             }
-            self.retained.fetched.lock().insert(researcher.clone(), stamps_of(researcher));
+            if witnesses == self.peers() {
+                self.retained.fetched.lock().insert(researcher.clone(), stamps_of(researcher));
+            }
         }
         Ok(())
     }
@@ -221,15 +239,20 @@ impl Ledger {
         self.retained.signed.get(researcher).map(|signed| signed.value).unwrap_or_default()
     }
 
-    /// What the other parties can prove of a researcher's changes, oldest first.
+    /// What the other parties can prove of a researcher's changes, oldest first. One that fails is taken off the
+    /// `witnesses`, so that it cannot keep the other from being heard.
     async fn fetch_lease_changes(
         self: &Arc<Self>,
         researcher: &str,
-    ) -> Result<Vec<SignedLeaseChange>, Failure> {
+        witnesses: &mut Vec<Party>,
+    ) -> Vec<SignedLeaseChange> {
         let (mut changes, endpoint) = (Vec::new(), self.endpoint());
-        for peer in self.peers() {
-            let theirs: Vec<SignedLeaseChange> =
-                self.ask(peer, &Request::LeaseChanges(researcher.into())).await?;
+        for peer in witnesses.clone() {
+            let request = Request::LeaseChanges(researcher.into());
+            let Ok(theirs) = self.ask::<Vec<SignedLeaseChange>>(peer, &request).await else {
+                witnesses.retain(|&witness| witness != peer);
+                continue;
+            };
             changes.extend(theirs.into_iter().take(MAX_SIGNED).filter(|signed| {
                 signed.change.researcher == researcher
                     && !endpoint.revocations().is_revoked(self.party, &signed.key)
@@ -237,7 +260,7 @@ impl Ledger {
             }));
         }
         changes.sort_by_key(|signed| signed.change.stamp);
-        Ok(changes)
+        changes
     }
 
     /// Makes a signed change that is later than any which this party has. A lease is granted within the usual limits, and
@@ -554,6 +577,24 @@ mod tests {
             let [lease] = &ledger.leases()[..] else { panic!("{:?}", ledger.leases()) };
             assert!(lease.researcher == "valid" && lease.until_s <= now_s() + DAY_S);
         }
+    }
+
+    #[tokio::test]
+    async fn one_party_cannot_hide_a_release_from_another_that_has_missed_it() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+        RetentionClient::new(&ada).unwrap().keep(1, 30, "ada").await.unwrap();
+        cluster.ledger(2).keep("ada", 1, 30, u64::MAX, &Retention::default()).await.unwrap();
+        cluster.kill_node(0, "coordinator");
+        let stamp = cluster.ledger(1).holdings().stamp("ada") + 1_000_000;
+        let release = LeaseChange { researcher: "ada".into(), snapshot: 1, days: None, stamp };
+        cluster.ledger(1).change_lease("ada", release.sign(&ada)).await.unwrap();
+
+        cluster.start_node(0, "coordinator");
+        cluster.await_first_coordinators();
+        eventually(async || cluster.ledger(0).holdings().stamp("ada") >= stamp).await;
+        assert_eq!(cluster.ledger(0).leases(), []);
     }
 
     fn holdings(stamp: u64, snapshots: &[u64]) -> Holdings {

@@ -4,16 +4,17 @@ use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::try_join;
+use futures::future::{join, try_join};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use trefoil_store::Excerpt;
 use trefoil_store::commit::Question;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{Party, random_bytes};
+use trefoil_wire::{Party, WireError, random_bytes};
 
 use super::collect::{Agreement, Collector};
-use super::parties::Request;
+use super::parties::{CALL_TIMEOUT, Request};
 use super::retained::Holdings;
 use super::{Ledger, POLL, RETRY_PAUSE};
 
@@ -109,13 +110,6 @@ impl Ledger {
         Ok(Agreement { stored, oldest_in_use: oldest_in_use.min(self.oldest_in_use()) })
     }
 
-    /// The same, with a fresh look at the store, into which a backup may have been copied.
-    async fn level_with_peers_and_store(self: &Arc<Self>) -> Result<Agreement, Failure> {
-        let agreed = self.level_with_peers().await;
-        self.log.check_vouched().await?;
-        agreed
-    }
-
     /// Fails unless this party may give receipts for the snapshots up to `number`.
     pub(super) async fn prepare_receipts(self: &Arc<Self>, number: u64) -> Result<(), Failure> {
         if !self.log.may_acknowledge(number).await? {
@@ -146,16 +140,34 @@ impl Ledger {
             self.verdicts.stop_neglected();
             self.merges.stop_neglected();
             self.inspections.stop_neglected();
-            let agreed = self.level_with_peers_and_store().await.inspect_err(
-                |failure| tracing::debug!(%failure, "cannot compare logs with the other parties"),
-            );
-            if let Err(failure) = collector.collect(self, agreed.ok()).await {
-                tracing::warn!(%failure, "cannot delete the shares that are no longer needed");
-            }
+            let has_ended = CancellationToken::new();
+            let level = async {
+                let _ending = has_ended.drop_guard_ref();
+                self.level_with_peers().await
+            };
+            // A party that draws its answers out puts an erasure off no longer than a silent one.
+            let meanwhile = async {
+                while timeout(CALL_TIMEOUT, has_ended.cancelled()).await.is_err() {
+                    self.collect(&mut collector, Err(WireError::Timeout.into())).await;
+                }
+            };
+            let (agreed, ()) = join(level, meanwhile).await;
+            self.collect(&mut collector, agreed).await;
             if timeout(POLL, grown.changed()).await.is_ok() {
                 // Lets the others store the new entry too, which frees the old timelines.
                 sleep(RETRY_PAUSE).await;
             }
+        }
+    }
+
+    /// Begins with a fresh look at the store, into which a backup may have been copied.
+    async fn collect(self: &Arc<Self>, collector: &mut Collector, agreed: Result<Agreement, Failure>) {
+        let agreed =
+            self.log.check_vouched().await.map_err(Failure::from).and(agreed).inspect_err(
+                |failure| tracing::debug!(%failure, "cannot compare logs with the other parties"),
+            );
+        if let Err(failure) = collector.collect(self, agreed.ok()).await {
+            tracing::warn!(%failure, "cannot delete the shares that are no longer needed");
         }
     }
 

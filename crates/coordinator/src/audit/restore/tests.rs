@@ -105,7 +105,9 @@ fn one_witness_cannot_date_an_old_query_today() {
     let stripped = Entry { evidence: Evidence::default(), ..redated.clone() };
     for lie in [redated, forged, stripped] {
         for accounts in [&[(1, old.clone()), (2, lie.clone())][..], &[(2, lie)]] {
-            assert!(copies(&keys, &[], accounts).iter().all(|copy| copy.time_s <= 5 + MAX_CLOCK_ERROR_S));
+            let copies = copies(&keys, &[], accounts);
+            assert!(copies.len() == 1 || accounts.len() == 1, "the honest party's account is lost");
+            assert!(copies.iter().all(|copy| copy.time_s <= 5 + MAX_CLOCK_ERROR_S));
         }
     }
 }

@@ -7,6 +7,7 @@ use trefoil_wire::Role;
 
 use super::cluster::SLOW_TO_DELETE;
 use super::*;
+use crate::ledger::parties::CALL_TIMEOUT;
 use crate::ledger::test_query::TestCommand;
 
 fn in_store(cluster: &Cluster, party: usize, folder: Folder) -> std::path::PathBuf {
@@ -84,6 +85,50 @@ async fn nor_can_it_by_falling_silent() {
     eventually(async || !has_any_of(&cluster, 0, &with_it)).await;
     cluster.start_party(2);
     cluster.assert_holds(&[1]).await;
+}
+
+#[tokio::test]
+async fn nor_by_answering_slowly_about_researchers_that_it_has_made_up() {
+    let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 2, ..Timers::DEFAULT }).await;
+    let query = cluster.ledger(0).newest_known();
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    // Party 2 moves, and is reached through a front at its old address.
+    cluster.kill_party(2);
+    let mut config = cluster.keys.coordinator(2, 0, &cluster.path(2, "")).unwrap();
+    let front = config.endpoint().unwrap();
+    let trefoil_node::Duty::Coordinator(own) = &mut config.duty else { unreachable!() };
+    let address = own.listen;
+    own.listen.set_port(trefoil_node::dev::free_port().unwrap());
+    cluster.start_with(2, "coordinator", config);
+    eventually(async || cluster.running_ledger(2).is_some_and(|ledger| ledger.is_caught_up())).await;
+    let (cheat, newest) = (cluster.ledger(2), cluster.newest(0).await.position().number);
+    for name in 0..40 {
+        cheat.keep(&format!("nobody-{name}"), newest, 1, 1, &Default::default()).await.unwrap();
+    }
+    let (has_asked, mut asked) = tokio::sync::watch::channel(false);
+    let serve = move |service, channel: trefoil_wire::Channel| {
+        let (cheat, has_asked, asker) = (cheat.clone(), has_asked.clone(), channel.peer.party);
+        let answer = move |request| {
+            let is_slow = matches!(request, Request::LeaseChanges(_));
+            has_asked.send_modify(|has_asked| *has_asked |= is_slow && asker == 0);
+            let answer = cheat.clone().answer(asker, request);
+            async move {
+                tokio::time::sleep(CALL_TIMEOUT / 2 * is_slow.into()).await;
+                answer.await
+            }
+        };
+        async move {
+            if service == Service::Storage {
+                rpc::serve(channel, answer).await
+            }
+        }
+    };
+    let listener = trefoil_node::asynchronous(crate::listen_when_free(address).await.unwrap()).unwrap();
+    tokio::spawn(async move { front.listen(listener, serve).await });
+
+    asked.wait_for(|&has_asked| has_asked).await.unwrap();
+    drop(query);
+    eventually(async || !has_any_of(&cluster, 0, &with_it)).await;
 }
 
 #[tokio::test]

@@ -9,13 +9,19 @@ use crate::ledger::proposer::assemble;
 /// Enough for two parts, also after a withdrawal.
 const BATCHES: u64 = (BATCHES_PER_JOB + BATCHES_IN_LAST_JOB) as u64 + 8;
 
+/// Whether a party has hung up on the hospital itself. What it reports of another party has both their names.
+fn is_hang_up(why: &str) -> bool {
+    (0..PARTIES).any(|party| why.starts_with(&format!("party {party}: {}", trefoil_wire::WireError::Closed)))
+}
+
 /// Batch `k` has person `k`, as far as the schema has people. The hospitals take turns.
 async fn loaded(batches: u64) -> Cluster {
     let cluster = Cluster::start();
     let send = async |k: u64| cluster.upload(1 + k as u32 % HOSPITALS, &format!("b{k}"), &[k % 1000]).await;
-    // On a busy machine, so many handshakes at once can take longer than a coordinator allows.
+    // On a busy machine, so many handshakes at once can take longer than a coordinator allows. No failure of a check
+    // or of a merge is let pass.
     let upload = async |k: u64| match send(k).await {
-        Err(Failure::Unavailable(_)) => send(k).await,
+        Err(Failure::Unavailable(why)) if is_hang_up(&why) => send(k).await,
         outcome => outcome,
     };
     let uploads = futures::stream::iter(0..batches).map(upload).buffer_unordered(32);
