@@ -8,6 +8,7 @@ mod log;
 mod losses;
 mod many_batches;
 mod one_partys_word;
+mod preconditions;
 mod results;
 mod schemas;
 
