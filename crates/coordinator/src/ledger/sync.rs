@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use trefoil_store::Excerpt;
 use trefoil_store::commit::Question;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{Party, WireError, random_bytes};
+use trefoil_wire::{Party, random_bytes};
 
 use super::collect::{Agreement, Collector};
 use super::parties::{CALL_TIMEOUT, Request};
@@ -110,6 +110,13 @@ impl Ledger {
         Ok(Agreement { stored, oldest_in_use: oldest_in_use.min(self.oldest_in_use()) })
     }
 
+    /// The same, with a fresh look at the store, into which a backup may have been copied.
+    async fn level_with_peers_and_store(self: &Arc<Self>) -> Result<Agreement, Failure> {
+        let agreed = self.level_with_peers().await;
+        self.log.check_vouched().await?;
+        agreed
+    }
+
     /// Fails unless this party may give receipts for the snapshots up to `number`.
     pub(super) async fn prepare_receipts(self: &Arc<Self>, number: u64) -> Result<(), Failure> {
         if !self.log.may_acknowledge(number).await? {
@@ -143,16 +150,20 @@ impl Ledger {
             let has_ended = CancellationToken::new();
             let level = async {
                 let _ending = has_ended.drop_guard_ref();
-                self.level_with_peers().await
+                self.level_with_peers_and_store().await.inspect_err(
+                    |failure| tracing::debug!(%failure, "cannot compare logs with the other parties"),
+                )
             };
             // A party that draws its answers out puts an erasure off no longer than a silent one.
             let meanwhile = async {
                 while timeout(CALL_TIMEOUT, has_ended.cancelled()).await.is_err() {
-                    self.collect(&mut collector, Err(WireError::Timeout.into())).await;
+                    // What this finds keeps the collector from deleting anything.
+                    _ = self.log.check_vouched().await;
+                    self.collect(&mut collector, None).await;
                 }
             };
             let (agreed, ()) = join(level, meanwhile).await;
-            self.collect(&mut collector, agreed).await;
+            self.collect(&mut collector, agreed.ok()).await;
             if timeout(POLL, grown.changed()).await.is_ok() {
                 // Lets the others store the new entry too, which frees the old timelines.
                 sleep(RETRY_PAUSE).await;
@@ -160,13 +171,8 @@ impl Ledger {
         }
     }
 
-    /// Begins with a fresh look at the store, into which a backup may have been copied.
-    async fn collect(self: &Arc<Self>, collector: &mut Collector, agreed: Result<Agreement, Failure>) {
-        let agreed =
-            self.log.check_vouched().await.map_err(Failure::from).and(agreed).inspect_err(
-                |failure| tracing::debug!(%failure, "cannot compare logs with the other parties"),
-            );
-        if let Err(failure) = collector.collect(self, agreed.ok()).await {
+    async fn collect(self: &Arc<Self>, collector: &mut Collector, agreed: Option<Agreement>) {
+        if let Err(failure) = collector.collect(self, agreed).await {
             tracing::warn!(%failure, "cannot delete the shares that are no longer needed");
         }
     }
