@@ -168,31 +168,99 @@ impl<'a> Text<'a> {
         places.iter().all(|&at| self.token(at + 1) == Some(&Token::DoubleColon) && is_alike(at))
     }
 
-    /// Whether token number `at`, with any cast after it, is one whole side of a comparison or a test, or a count of rows.
+    /// Whether `::date` or `::timestamp` follows token number `at`.
+    pub(crate) fn is_cast_to_time(&self, at: usize) -> bool {
+        self.token(at + 1) == Some(&Token::DoubleColon)
+            && self.is_any_of(at + 2, &[Keyword::DATE, Keyword::TIMESTAMP])
+    }
+
+    /// Whether token number `at` is tested for NULL, is a count of rows, or is one whole side of a comparison with
+    /// something that has a type. Two constants with none are compared as texts.
     pub(crate) fn is_only_compared(&self, at: usize) -> bool {
         use Keyword::*;
         let compares = |at: usize| {
             use Token::{Eq, Gt, GtEq, Lt, LtEq, Neq};
             matches!(self.token(at), Some(Eq | Neq | Lt | LtEq | Gt | GtEq))
-                || self.is_any_of(at, &[BETWEEN, IS])
         };
-        let is_cast = self.token(at + 1) == Some(&Token::DoubleColon);
-        let (before, after) = (at.saturating_sub(1), if is_cast { at + 3 } else { at + 1 });
-        let opens = self.is_any_of(before, &[AND, OR, NOT, WHERE, ON, WHEN, HAVING, LIMIT, OFFSET]);
+        let (before, after) = (at.saturating_sub(1), at + 1);
+        let opens = self.is_any_of(before, &[AND, OR, NOT, WHERE, ON, WHEN, HAVING])
+            || self.token(before) == Some(&Token::LParen);
         let closes = matches!(self.token(after), None | Some(Token::RParen | Token::Comma | Token::Word(_)));
-        // A cast to a text or an integer may spell or round a number otherwise than its type would have.
-        let is_tested = !is_cast || self.is_any_of(after, &[IS]);
-        // Two constants with no type are compared as texts.
-        let meets_untyped = |operator: usize, other: usize| {
-            compares(operator)
-                && matches!(self.token(other), Some(Token::Placeholder(_) | Token::SingleQuotedString(_)))
-                && !self.is_any_of(other.saturating_sub(1), &[DATE, TIMESTAMP, INTERVAL])
+        let test = if self.token(after) == Some(&Token::DoubleColon) { after + 2 } else { after };
+        let is_tested = self.is_any_of(test, &[IS]) && (1..=2).any(|it| self.is_any_of(test + it, &[NULL]));
+        let as_bound = |(subject, bounds): (usize, [usize; 2])| {
+            closes && bounds.contains(&at) && !self.ends_in_untyped(subject)
+                || opens && subject == at && !bounds.iter().any(|&it| self.begins_untyped(it))
         };
-        is_tested
-            && !meets_untyped(before, at.saturating_sub(2))
-            && !meets_untyped(after, after + 1)
-            && ((compares(before) || opens) && (closes || compares(after))
-                || self.token(before) == Some(&Token::LParen) && compares(after))
+        opens && is_tested
+            || closes && self.is_any_of(before, &[LIMIT, OFFSET])
+            || closes && compares(before) && !self.ends_in_untyped(at.saturating_sub(2))
+            || opens && compares(after) && !self.begins_untyped(after + 1)
+            || self.betweens().any(as_bound)
+    }
+
+    /// Whether token number `at` is the subject of a `BETWEEN` with a typed lower bound and an untyped upper one. That is
+    /// two places, and a literal would be a text in the second.
+    pub(crate) fn is_between_two_types(&self, at: usize) -> bool {
+        self.betweens().any(|(subject, [low, high])| {
+            self.before_parentheses(subject) == at && !self.begins_untyped(low) && self.begins_untyped(high)
+        })
+    }
+
+    /// Whether token number `at` is all that the function `DATE` is given.
+    pub(crate) fn is_argument_of_date(&self, at: usize) -> bool {
+        let name = (0..at).rfind(|&it| self.token(it) != Some(&Token::LParen)).unwrap_or(0);
+        name + 1 < at && self.word(name) == "date" && self.token(at + 1) == Some(&Token::RParen)
+    }
+
+    /// For each `BETWEEN`, the last token of its subject, and the first of each bound.
+    fn betweens(&self) -> impl Iterator<Item = (usize, [usize; 2])> {
+        use Keyword::{AND, BETWEEN, CASE, END, NOT};
+        (1..self.tokens.len()).filter(|&at| self.is_any_of(at, &[BETWEEN])).filter_map(|at| {
+            let mut depth = 0;
+            let and = (at..self.tokens.len()).find(|&it| {
+                depth += i32::from(self.tokens[it].0 == Token::LParen || self.is_any_of(it, &[CASE]));
+                depth -= i32::from(self.tokens[it].0 == Token::RParen || self.is_any_of(it, &[END]));
+                depth == 0 && self.is_any_of(it, &[AND])
+            })?;
+            Some(((at - 1).checked_sub(self.is_any_of(at - 1, &[NOT]).into())?, [at + 1, and + 1]))
+        })
+    }
+
+    /// Whether the operand that begins at token number `at` may be a constant with no type.
+    fn begins_untyped(&self, at: usize) -> bool {
+        let is_wrapper = |it: usize| {
+            self.token(it) == Some(&Token::LParen)
+                || self.is_any_of(it, &[Keyword::ANY, Keyword::SOME, Keyword::ALL])
+        };
+        let first = (at..self.tokens.len()).find(|&it| !is_wrapper(it)).unwrap_or(at);
+        let goes_on = matches!(self.token(first + 1), Some(Token::Plus | Token::Minus));
+        self.is_untyped(first) && !goes_on && !self.is_cast_to_time(first)
+    }
+
+    /// Whether the operand that ends at token number `at` may be a constant with no type.
+    fn ends_in_untyped(&self, at: usize) -> bool {
+        use Keyword::{DATE, INTERVAL, TIMESTAMP};
+        let last = self.before_parentheses(at);
+        self.is_untyped(last) && !self.is_any_of(last.saturating_sub(1), &[DATE, TIMESTAMP, INTERVAL])
+    }
+
+    fn before_parentheses(&self, at: usize) -> usize {
+        (0..=at).rfind(|&it| self.token(it) != Some(&Token::RParen)).unwrap_or(0)
+    }
+
+    fn is_untyped(&self, at: usize) -> bool {
+        use Token::*;
+        matches!(
+            self.token(at),
+            Some(
+                Placeholder(_)
+                    | SingleQuotedString(_)
+                    | EscapedStringLiteral(_)
+                    | DollarQuotedString(_)
+                    | UnicodeStringLiteral(_)
+            )
+        )
     }
 
     /// The text with each `$n` replaced by `literals[n - 1]`. The `exception` is a token's number, and other SQL for it.

@@ -222,6 +222,26 @@ fn a_query_of_the_catalog_gives_postgresqls_values_or_an_error() {
 }
 
 #[test]
+fn a_parameter_with_no_type_is_not_compared_as_a_text_with_another() {
+    as_in_postgresql("untyped_operands", false);
+}
+
+#[test]
+fn the_date_of_a_parameter_does_not_ignore_its_zone() {
+    as_in_postgresql("zoned_date", false);
+}
+
+#[test]
+fn a_parameter_with_no_type_may_be_repeated_in_everyday_ways() {
+    as_in_postgresql("repeated", false);
+}
+
+#[test]
+fn a_value_keeps_its_type_throughout_a_query_of_the_catalog() {
+    as_in_postgresql("catalog_types", false);
+}
+
+#[test]
 fn a_view_does_not_change_with_the_columns_of_another() {
     as_in_postgresql("views", false);
 }

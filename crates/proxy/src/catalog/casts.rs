@@ -1,7 +1,7 @@
 //! PostgreSQL's casts, as functions of SQLite. Each gives PostgreSQL's value, or fails.
 
 use rusqlite::Connection;
-use rusqlite::functions::FunctionFlags;
+use rusqlite::functions::{Aggregate, Context, FunctionFlags};
 use rusqlite::types::Value;
 use trefoil_schema::{Datum, Type};
 
@@ -9,6 +9,20 @@ use crate::text::Text;
 
 /// Clients look for comments on tables by this number.
 const PG_CLASS_OID: i64 = 1259;
+/// PostgreSQL quotes a table that has one of these names.
+const KEYWORDS: &str = "\
+    all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both \
+    case cast char character check coalesce collate collation column concurrently constraint create cross \
+    current_catalog current_date current_role current_schema current_time current_timestamp current_user dec \
+    decimal default deferrable desc distinct do else end except exists extract false fetch float for foreign \
+    freeze from full grant greatest group grouping having ilike in initially inner inout int integer \
+    intersect interval into is isnull join lateral leading least left like limit localtime localtimestamp \
+    national natural nchar none normalize not notnull null nullif numeric offset on only or order out outer \
+    overlaps overlay placing position precision primary real references returning right row select \
+    session_user setof similar smallint some substring symmetric table tablesample then time timestamp to \
+    trailing treat trim true union unique user using values varchar variadic verbose when where window with \
+    xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize \
+    xmltable";
 
 pub fn failure(why: String) -> rusqlite::Error {
     rusqlite::Error::UserFunctionError(why.into())
@@ -28,7 +42,46 @@ pub fn add_functions(database: &Connection) -> rusqlite::Result<()> {
     relations.push((PG_CLASS_OID, "pg_class".to_owned()));
     add_names(database, "regclass", relations, relation_name)?;
     let types = "SELECT oid, sql_name FROM pg_type UNION ALL SELECT oid, typname FROM pg_type";
-    add_names(database, "regtype", names(database, types)?, |text| Some(text.trim().to_lowercase()))
+    let mut types = names(database, types)?;
+    types.extend([(23, "int"), (1700, "decimal")].map(|(oid, name)| (oid, name.to_owned())));
+    let (known, read) = (types.clone(), |text: &str| Some(text.trim().to_lowercase()));
+    add(database, "to_regtype", move |value| {
+        let Value::Text(text) = value else { return None };
+        let name = read(text)?;
+        Some(known.iter().find(|(_, known)| *known == name).map(|(oid, _)| *oid).into())
+    })?;
+    add_names(database, "regtype", types, read)?;
+
+    // SQLAlchemy calls these on tables that have no rows here.
+    database.create_scalar_function("json_build_object", -1, FunctionFlags::empty(), |_| {
+        Err::<Value, _>(failure("json_build_object".to_owned()))
+    })?;
+    database.create_aggregate_function(
+        "array_agg",
+        1,
+        FunctionFlags::empty(),
+        AtMost(0, "array_agg; use string_agg"),
+    )?;
+    let only_row = AtMost(1, "more than one row returned by a subquery used as an expression");
+    database.create_aggregate_function("only_row", 1, FunctionFlags::empty(), only_row)
+}
+
+/// An aggregate that gives its one value or NULL, and fails with these words if it has more rows than this.
+struct AtMost(usize, &'static str);
+
+impl Aggregate<Vec<Value>, Value> for AtMost {
+    fn init(&self, _: &mut Context<'_>) -> rusqlite::Result<Vec<Value>> {
+        Ok(Vec::new())
+    }
+
+    fn step(&self, call: &mut Context<'_>, values: &mut Vec<Value>) -> rusqlite::Result<()> {
+        values.push(call.get(0)?);
+        if values.len() > self.0 { Err(failure(self.1.to_owned())) } else { Ok(()) }
+    }
+
+    fn finalize(&self, _: &mut Context<'_>, values: Option<Vec<Value>>) -> rusqlite::Result<Value> {
+        Ok(values.unwrap_or_default().pop().unwrap_or(Value::Null))
+    }
 }
 
 /// NULL gives NULL, and `None` an error.
@@ -57,13 +110,14 @@ fn add_names(
     names: Vec<(i64, String)>,
     read: fn(&str) -> Option<String>,
 ) -> rusqlite::Result<()> {
-    let shown = names.clone();
+    let (shown, is_table) = (names.clone(), ty == "regclass");
     add(database, &format!("{ty}_text"), move |value| {
         let oid = integer(value)?;
         // A name that needs quotes would not read back.
         let name = shown.iter().find(|(known, _)| *known == oid).map(|(_, name)| name.clone());
-        let quoted =
-            |name: String| if read(&name).as_ref() == Some(&name) { name } else { format!("\"{name}\"") };
+        let is_keyword = |name: &str| is_table && KEYWORDS.split(' ').any(|word| word == name);
+        let is_plain = |name: &String| read(name).as_ref() == Some(name) && !is_keyword(name);
+        let quoted = |name: String| if is_plain(&name) { name } else { format!("\"{name}\"") };
         Some(name.map_or_else(|| if oid == 0 { "-".to_owned() } else { oid.to_string() }, quoted).into())
     })?;
     add(database, &format!("as_{ty}"), move |value| match value {

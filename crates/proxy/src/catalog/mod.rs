@@ -4,6 +4,7 @@
 
 mod casts;
 mod translate;
+mod types;
 
 use std::collections::HashMap;
 
@@ -23,6 +24,7 @@ use crate::text::Text;
 use crate::values;
 use crate::views::View;
 use translate::{Translation, translate};
+use types::{Type as ValueType, Types};
 
 /// The PostgreSQL whose catalog this is a part of.
 pub const SERVER_VERSION: &str = "15.0";
@@ -101,8 +103,8 @@ fn answer_here(
     let is_own =
         |name: &str| schema.all_tables().any(|it| it.name == name) || views.iter().any(|it| it.name == name);
     Some(match translate(sql, is_own)? {
-        Translation::Sqlite(sql, booleans) => build(schema, views, settings)
-            .and_then(|mut it| select(&mut it, &sql, &booleans))
+        Translation::Sqlite(sql, first, types) => build(schema, views, settings)
+            .and_then(|mut it| select(&mut it, &sql, &first, &types))
             .map_err(|error| unsupported(error.to_string())),
         Translation::Unsupported(what) => Err(unsupported(what)),
         Translation::NoRows(names) => Ok(Rows {
@@ -166,24 +168,27 @@ fn type_and_modifier(column: &Column) -> (PgType, i64) {
 fn add_functions(database: &Connection, settings: Settings) -> rusqlite::Result<()> {
     let flags = FunctionFlags::SQLITE_DETERMINISTIC;
     for (name, value) in CONSTANT_FUNCTIONS {
-        database.create_scalar_function(name, -1, flags, move |_| Ok(value))?;
+        let value =
+            if name.ends_with("_is_visible") { true.into() } else { Value::from(value.map(str::to_owned)) };
+        database.create_scalar_function(name, -1, flags, move |_| Ok(value.clone()))?;
     }
     database.create_scalar_function("current_setting", 1, flags, move |call| {
         settings.show(&call.get::<String>(0)?.to_lowercase()).map_err(|error| casts::failure(error.message))
     })?;
     database.create_scalar_function("regexp", 2, flags, |call| {
-        let pattern = Regex::new(&call.get::<String>(0)?)
-            .map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?;
+        let pattern = call.get::<String>(0)?;
+        // To PostgreSQL, these are a backspace and a backslash.
+        if pattern.contains("\\b") || pattern.contains("\\B") {
+            return Err(casts::failure(format!("the pattern {pattern}")));
+        }
+        let pattern =
+            Regex::new(&pattern).map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?;
         Ok(call.get::<Option<String>>(1)?.map(|text| pattern.is_match(&text)))
     })?;
     let mut types = database.prepare("SELECT oid, sql_name FROM pg_type")?;
     let names = types
         .query_map([], |row| Ok((row.get(0)?, row.get(1)?)))?
         .collect::<Result<HashMap<u32, String>, _>>()?;
-    let oids: HashMap<String, u32> = names.iter().map(|(&oid, name)| (name.clone(), oid)).collect();
-    database.create_scalar_function("to_regtype", 1, flags, move |call| {
-        Ok(oids.get(&call.get::<String>(0)?).copied())
-    })?;
     database.create_scalar_function("format_type", 2, flags, move |call| {
         let oid = call.get::<Option<u32>>(0)?.unwrap_or(0);
         Ok(names.get(&oid).map(|name| {
@@ -192,42 +197,48 @@ fn add_functions(database: &Connection, settings: Settings) -> rusqlite::Result<
                     format!("{name}({},{})", packed >> 16, packed & 0xFFFF)
                 }
                 Some(length) => format!("{name}({length})"),
+                None if oid == PgType::BPCHAR.oid() && call.get::<i64>(1).is_ok() => "bpchar".to_owned(),
                 None => name.clone(),
             }
         }))
     })
 }
 
-fn select(database: &mut Connection, sql: &str, booleans: &[usize]) -> rusqlite::Result<Rows> {
+/// The `first` columns have these types, and the others those of their names.
+fn select(
+    database: &mut Connection,
+    sql: &str,
+    first: &[ValueType],
+    types: &Types,
+) -> rusqlite::Result<Rows> {
     database.progress_handler(MAX_STEPS, Some(|| true))?;
     database.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
     let mut statement = database.prepare(sql)?;
-    let heading = |(number, column): (usize, rusqlite::Column<'_>)| {
-        let kind = match column.decl_type() {
-            _ if booleans.contains(&number) => Kind::Boolean,
-            Some("BOOLEAN") => Kind::Boolean,
-            Some("INTEGER") => Kind::Integer,
+    let typed = |(number, name): (usize, &str)| {
+        (name.to_owned(), first.get(number).copied().unwrap_or_else(|| types.of_column(name)))
+    };
+    let columns: Vec<(String, ValueType)> =
+        statement.column_names().into_iter().enumerate().map(typed).collect();
+    let name = |sql: &str, oid: i64| database.query_row(sql, [oid], |row| row.get(0)).map(Datum::Text);
+    let datum = |value: Value, (column, ty): &(String, ValueType)| match (value, ty) {
+        (Value::Null, _) => Ok(Datum::Null),
+        (Value::Integer(value), ValueType::Boolean) => Ok(Datum::Boolean(value != 0)),
+        (Value::Integer(value), ValueType::Integer) => Ok(Datum::Integer(value)),
+        (Value::Integer(oid), ValueType::Class) => name("SELECT regclass_text(?)", oid),
+        (Value::Integer(oid), ValueType::TypeName) => name("SELECT regtype_text(?)", oid),
+        (Value::Text(text), ValueType::Text) => Ok(Datum::Text(text)),
+        _ => Err(casts::failure(format!("the type of the column {column} is unknown"))),
+    };
+    let rows =
+        statement.query_map([], |row| (0..).zip(&columns).map(|(at, it)| datum(row.get(at)?, it)).collect());
+    let rows = rows?.collect::<Result<_, _>>()?;
+    let heading = |(name, ty)| {
+        let kind = match ty {
+            ValueType::Boolean => Kind::Boolean,
+            ValueType::Integer => Kind::Integer,
             _ => Kind::Text,
         };
-        Heading { name: column.name().to_owned(), kind }
+        Heading { name, kind }
     };
-    let mut columns: Vec<Heading> = statement.columns().enumerate().map(heading).collect();
-    let values = statement.query_map([], |row| (0..columns.len()).map(|index| row.get(index)).collect());
-    let values: Vec<Vec<Value>> = values?.collect::<Result<_, _>>()?;
-    // An expression has no declared type, so its values tell.
-    for (index, column) in columns.iter_mut().enumerate().filter(|(_, column)| column.kind == Kind::Text) {
-        if !values.is_empty() && values.iter().all(|row| matches!(row[index], Value::Integer(_))) {
-            column.kind = Kind::Integer;
-        }
-    }
-    let datum = |(value, column): (Value, &Heading)| match (value, column.kind) {
-        (Value::Integer(value), Kind::Boolean) => Datum::Boolean(value != 0),
-        (Value::Integer(value), Kind::Integer) => Datum::Integer(value),
-        (Value::Integer(value), _) => Datum::Text(value.to_string()),
-        (Value::Real(value), _) => Datum::Text(value.to_string()),
-        (Value::Text(text), _) => Datum::Text(text),
-        (Value::Null | Value::Blob(_), _) => Datum::Null,
-    };
-    let rows = values.into_iter().map(|row| row.into_iter().zip(&columns).map(datum).collect()).collect();
-    Ok(Rows { columns, rows, suppression: None })
+    Ok(Rows { columns: columns.into_iter().map(heading).collect(), rows, suppression: None })
 }

@@ -3,15 +3,16 @@
 use std::ops::ControlFlow;
 
 use sqlparser::ast::{
-    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgumentList, FunctionArguments,
-    GroupByExpr, Ident, Join, JoinOperator, ObjectName, OrderByExpr, OrderBySort, Query, Select, SelectItem,
-    SetExpr, Statement, TableFactor, TableWithJoins, UnaryOperator, Value, ValueWithSpan, Visit, VisitMut,
-    Visitor, VisitorMut, visit_expressions, visit_relations,
+    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
+    FunctionArguments, GroupByExpr, Ident, Join, JoinOperator, ObjectName, OrderByExpr, OrderBySort, Query,
+    Select, SelectItem, SetExpr, SetOperator, Statement, TableFactor, TableWithJoins, Value, ValueWithSpan,
+    Visit, VisitMut, Visitor, VisitorMut, visit_expressions, visit_relations,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
-use super::{TABLES, is_catalog_function};
+use super::is_catalog_function;
+use super::types::{Type, Types};
 
 /// Catalogs of things that Trefoil does not have. Queries that start from one are often the most exotic.
 const ALWAYS_EMPTY: [&str; 11] = [
@@ -32,8 +33,8 @@ const TOTALS: [&str; 9] =
     ["count", "sum", "min", "max", "avg", "bool_and", "bool_or", "array_agg", "string_agg"];
 
 pub enum Translation {
-    /// With the numbers of the columns that are Boolean. SQLite has integers for those.
-    Sqlite(String, Vec<usize>),
+    /// With the types of its columns up to the first `*`, and those that tell the others by their names.
+    Sqlite(String, Vec<Type>, Types),
     /// With what SQLite would not compute as PostgreSQL does.
     Unsupported(String),
     /// With the names of the columns.
@@ -62,25 +63,38 @@ pub fn translate(sql: &str, is_own: impl Fn(&str) -> bool) -> Option<Translation
         return None;
     }
     let Statement::Query(query) = statement else { return None };
-    if let Some(names) = columns_if_empty(&query.body) {
+    let hides_catalog = ALWAYS_EMPTY.iter().any(|name| is_own(name));
+    if let Some(names) = columns_if_empty(&query.body).filter(|_| !hides_catalog) {
         return Some(Translation::NoRows(names));
     }
-    if let ControlFlow::Break(what) = VisitMut::visit(query, &mut ToSqlite) {
+    if let SetExpr::Select(select) = &mut *query.body {
+        select.projection.iter_mut().for_each(name_column);
+    }
+    let types = Types::of(query);
+    let columns = types.of_columns(&query.body);
+    if let ControlFlow::Break(what) = VisitMut::visit(query, &mut ToSqlite(&types)) {
         return Some(Translation::Unsupported(what));
     }
-    let mut booleans = Vec::new();
-    if let SetExpr::Select(select) = &mut *query.body {
-        for (number, item) in select.projection.iter_mut().enumerate() {
-            let (SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }) = item
-            else {
-                break;
-            };
-            booleans.extend(is_boolean(value).then_some(number));
-            *value = shown(value).unwrap_or_else(|| value.clone());
+    _ = VisitMut::visit(query, &mut Spelling);
+    Some(Translation::Sqlite(query.to_string(), columns, types))
+}
+
+/// A call has the name of its function, and a cast that of its operand. `ORDER BY` prefers those to a table's columns.
+fn name_column(item: &mut SelectItem) {
+    fn name(value: &Expr) -> Option<Ident> {
+        match value {
+            Expr::Cast { expr, .. } | Expr::Nested(expr) => name(expr),
+            Expr::Identifier(name) => Some(name.clone()),
+            Expr::CompoundIdentifier(parts) => parts.last().cloned(),
+            Expr::Function(call) => Some(Ident::with_quote('"', last_part(&call.name))),
+            _ => None,
         }
     }
-    _ = VisitMut::visit(query, &mut Quotes);
-    Some(Translation::Sqlite(query.to_string(), booleans))
+    if let SelectItem::UnnamedExpr(expr @ (Expr::Cast { .. } | Expr::Nested(_) | Expr::Function(_))) = item
+        && let Some(alias) = name(expr)
+    {
+        *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+    }
 }
 
 #[derive(Default)]
@@ -96,25 +110,150 @@ impl Visitor for CteNames {
     }
 }
 
-struct ToSqlite;
+struct ToSqlite<'a>(&'a Types);
 
-impl VisitorMut for ToSqlite {
+impl ToSqlite<'_> {
+    /// Gives quoted constants the type of the values that they stand with. `None` if those have no one type.
+    fn unify<'a>(&self, values: impl IntoIterator<Item = &'a mut Expr>) -> Option<()> {
+        let values: Vec<&mut Expr> = values.into_iter().collect();
+        // Such a name is compared by its number.
+        let compared = |value: &&mut Expr| match self.0.of_value(value) {
+            Type::Class | Type::TypeName => Type::Integer,
+            other => other,
+        };
+        match Type::common(values.iter().map(compared)) {
+            Type::Unknown => None,
+            ty => self.require(ty, values),
+        }
+    }
+
+    /// Makes quoted constants values of this type. `None` if a value has another.
+    fn require<'a>(&self, ty: Type, values: impl IntoIterator<Item = &'a mut Expr>) -> Option<()> {
+        for value in values {
+            match (self.0.of_value(value), ty) {
+                (Type::Literal, Type::Boolean | Type::Integer) => *value = self.cast(value, ty)?,
+                (Type::Literal | Type::Null, _) | (Type::Class | Type::TypeName, Type::Integer) => {}
+                (own, _) if own == ty => {}
+                _ => return None,
+            }
+        }
+        Some(())
+    }
+
+    /// SQLite compares values by themselves, whatever their type is said to be, so a cast has to convert its value.
+    fn cast(&self, value: &Expr, ty: Type) -> Option<Expr> {
+        let function = match (self.0.of_value(value), ty) {
+            (Type::Unknown, _) => return None,
+            (Type::Boolean, Type::Text) => "boolean_text",
+            (Type::Class, Type::Text) => "regclass_text",
+            (Type::TypeName, Type::Text) => "regtype_text",
+            (_, Type::Class) => "as_regclass",
+            (_, Type::TypeName) => "as_regtype",
+            (_, Type::Boolean) => "as_boolean",
+            (_, Type::Integer) => "as_integer",
+            _ => "as_text",
+        };
+        Some(call(function, value))
+    }
+
+    /// Makes SQLite read the operands of `expression` as PostgreSQL does. `None` if that cannot be done.
+    fn coerce(&self, expression: &mut Expr) -> Option<()> {
+        use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or, StringConcat};
+        let ty = self.0.of_value(expression);
+        match expression {
+            // A column of an unknown type may still be counted, or tested for NULL.
+            Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Nested(_) | Expr::Array(_) => Some(()),
+            _ if ty == Type::Unknown => None,
+            Expr::Cast { expr, data_type, .. } => {
+                let is_letter = matches!(&**expr, Expr::Value(it) if it.to_string().len() == "'r'".len());
+                let ty = Type::of_cast(data_type).or((is_letter && is_character(data_type)).then_some(ty))?;
+                *expression = self.cast(expr, ty)?;
+                Some(())
+            }
+            Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
+            | Expr::IsDistinctFrom(left, right)
+            | Expr::IsNotDistinctFrom(left, right) => self.unify([&mut **left, right]),
+            Expr::BinaryOp { left, op: StringConcat, right } => {
+                (**left, **right) = (self.cast(left, ty)?, self.cast(right, ty)?);
+                Some(())
+            }
+            Expr::BinaryOp { left, op: And | Or, right } => self.require(ty, [&mut **left, right]),
+            Expr::BinaryOp { left, right, .. } => self.require(Type::Integer, [&mut **left, right]),
+            Expr::UnaryOp { expr, .. }
+            | Expr::IsTrue(expr)
+            | Expr::IsNotTrue(expr)
+            | Expr::IsFalse(expr)
+            | Expr::IsNotFalse(expr) => self.require(ty, [&mut **expr]),
+            Expr::InList { expr, list, .. } => self.unify(list.iter_mut().chain([&mut **expr])),
+            Expr::InSubquery { expr, subquery, .. } => {
+                self.unify([&mut **expr, &mut Expr::Subquery(subquery.clone())])
+            }
+            Expr::Between { expr, low, high, .. } => self.unify([&mut **expr, low, high]),
+            Expr::Like { expr, pattern, escape_char, .. } => {
+                escape_char.get_or_insert_with(|| text("\\").into());
+                self.require(Type::Text, [&mut **expr, pattern])
+            }
+            Expr::RLike { expr, pattern, .. } => self.require(Type::Text, [&mut **expr, pattern]),
+            Expr::Case { operand, conditions, else_result, .. } => {
+                let tests = conditions.iter_mut().map(|it| &mut it.condition);
+                match operand {
+                    Some(operand) => self.unify(tests.chain([&mut **operand]))?,
+                    None => self.require(Type::Boolean, tests)?,
+                }
+                self.unify(conditions.iter_mut().map(|it| &mut it.result).chain(else_result.as_deref_mut()))
+            }
+            Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => {
+                let mut values = list.args.iter_mut().filter_map(|argument| match argument {
+                    FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+                    _ => None,
+                });
+                match last_part(name).as_str() {
+                    "coalesce" | "nullif" => self.unify(values),
+                    "sum" | "abs" => self.require(Type::Integer, values),
+                    "concat" => values.try_for_each(|value| {
+                        // It writes a Boolean otherwise than a cast does.
+                        *value = self.cast(value, ty).filter(|_| self.0.of_value(value) != Type::Boolean)?;
+                        Some(())
+                    }),
+                    "length" | "lower" | "upper" | "replace" | "string_agg" => {
+                        self.require(Type::Text, values)
+                    }
+                    _ => Some(()),
+                }
+            }
+            _ => Some(()),
+        }
+    }
+}
+
+impl VisitorMut for ToSqlite<'_> {
     type Break = String;
 
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<String> {
-        match expression {
-            Expr::Cast { expr, data_type, .. } => match cast(expr, data_type) {
-                Some(value) => *expression = value,
-                None => return ControlFlow::Break(format!("a cast to {data_type}")),
-            },
-            Expr::BinaryOp { op: BinaryOperator::Divide | BinaryOperator::Modulo, .. } => {
-                return ControlFlow::Break("a division".to_owned());
-            }
-            Expr::Function(call) if last_part(&call.name) == "avg" => {
-                return ControlFlow::Break("AVG".to_owned());
-            }
-            Expr::Like { escape_char, .. } => _ = escape_char.get_or_insert_with(|| text("\\").into()),
-            _ => in_sqlite(expression).into_iter().for_each(|simpler| *expression = simpler),
+        in_sqlite(expression).into_iter().for_each(|simpler| *expression = simpler);
+        if self.coerce(expression).is_none() {
+            return ControlFlow::Break(expression.to_string());
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<String> {
+        match self.require(Type::Boolean, select.selection.iter_mut().chain(&mut select.having)) {
+            Some(()) => ControlFlow::Continue(()),
+            None => ControlFlow::Break("a condition of an unknown type".to_owned()),
+        }
+    }
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<String> {
+        if query.with.iter().flat_map(|with| &with.cte_tables).any(|cte| !cte.alias.columns.is_empty()) {
+            return ControlFlow::Break("a list of columns after a CTE's name".to_owned());
+        }
+        let is_set_operation = matches!(*query.body, SetExpr::SetOperation { .. });
+        if is_set_operation && self.0.of_columns(&query.body).contains(&Type::Unknown) {
+            return ControlFlow::Break("a set operation on different types".to_owned());
+        }
+        if intersects_first(&query.body) {
+            return ControlFlow::Break("INTERSECT after UNION or EXCEPT".to_owned());
         }
         ControlFlow::Continue(())
     }
@@ -125,12 +264,22 @@ impl VisitorMut for ToSqlite {
     }
 }
 
-/// The library would not double a quote that follows another, or a backslash.
-struct Quotes;
+/// The last step, after which types can no longer be told.
+struct Spelling;
 
-impl VisitorMut for Quotes {
+impl VisitorMut for Spelling {
     type Break = ();
 
+    /// SQLite would take the first of several rows.
+    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<()> {
+        if let Expr::Subquery(query) = expression {
+            let sql = format!("(WITH \"?\" (value) AS ({query}) SELECT only_row(value) FROM \"?\")");
+            *expression = Expr::value(Value::Placeholder(sql));
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// The library would not double a quote that follows another, or a backslash.
     fn post_visit_value(&mut self, ValueWithSpan { value, .. }: &mut ValueWithSpan) -> ControlFlow<()> {
         if let Value::SingleQuotedString(text) | Value::EscapedStringLiteral(text) = value {
             *value = Value::Placeholder(format!("'{}'", text.replace('\'', "''")));
@@ -139,7 +288,7 @@ impl VisitorMut for Quotes {
     }
 }
 
-fn last_part(name: &ObjectName) -> String {
+pub fn last_part(name: &ObjectName) -> String {
     name.0.last().and_then(|part| part.as_ident()).map(|part| part.value.to_lowercase()).unwrap_or_default()
 }
 
@@ -216,60 +365,15 @@ fn call(name: &str, argument: &Expr) -> Expr {
     })
 }
 
-/// SQLite compares values by themselves, whatever their type is said to be, so a cast has to convert its value.
-fn cast(value: &Expr, ty: &DataType) -> Option<Expr> {
-    let function = match ty.to_string().to_lowercase().trim_start_matches("pg_catalog.") {
-        "regclass" => "as_regclass",
-        "regtype" => "as_regtype",
-        "bool" | "boolean" => "as_boolean",
-        "oid" | "int2" | "int4" | "int8" | "smallint" | "int" | "integer" | "bigint" | "numeric"
-        | "float8" => "as_integer",
-        "text" | "varchar" | "name" if is_boolean(value) => "boolean_text",
-        "text" | "varchar" | "name" | "\"char\"" => {
-            return Some(shown(value).unwrap_or_else(|| call("as_text", value)));
-        }
-        _ => return None,
-    };
-    Some(call(function, value))
+/// These types cut a text to one character.
+fn is_character(ty: &DataType) -> bool {
+    ["char", "\"char\""].contains(&ty.to_string().to_lowercase().trim_start_matches("pg_catalog."))
 }
 
-/// A `regclass` or a `regtype` is compared as a number, and shown as a name.
-fn shown(value: &Expr) -> Option<Expr> {
-    match value {
-        Expr::Nested(inner) => shown(inner),
-        Expr::Function(cast) if last_part(&cast.name) == "as_regclass" => Some(call("regclass_text", value)),
-        Expr::Function(cast) if last_part(&cast.name) == "as_regtype" => Some(call("regtype_text", value)),
-        _ => None,
-    }
-}
-
-fn is_boolean(expression: &Expr) -> bool {
-    use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
-    match expression {
-        Expr::Nested(inner) => is_boolean(inner),
-        Expr::Value(constant) => matches!(constant.value, Value::Boolean(_)),
-        Expr::Function(call) => last_part(&call.name) == "as_boolean",
-        Expr::BinaryOp { op: And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq, .. }
-        | Expr::UnaryOp { op: UnaryOperator::Not, .. }
-        | Expr::Exists { .. }
-        | Expr::IsNull(_)
-        | Expr::IsNotNull(_)
-        | Expr::InList { .. }
-        | Expr::InSubquery { .. }
-        | Expr::Between { .. }
-        | Expr::Like { .. }
-        | Expr::RLike { .. } => true,
-        other => is_boolean_column(other),
-    }
-}
-
-fn is_boolean_column(expression: &Expr) -> bool {
-    let name = match expression {
-        Expr::Identifier(name) => Some(name),
-        Expr::CompoundIdentifier(parts) => parts.last(),
-        _ => None,
-    };
-    name.is_some_and(|name| TABLES.contains(&format!(" {} BOOLEAN", name.value.to_lowercase())))
+/// SQLite takes all set operations from left to right.
+fn intersects_first(body: &SetExpr) -> bool {
+    let SetExpr::SetOperation { left, right, .. } = body else { return false };
+    matches!(**right, SetExpr::SetOperation { op: SetOperator::Intersect, .. }) || intersects_first(left)
 }
 
 /// What stands for `expression` in SQLite, if it has to change. Its operands have changed already.
@@ -283,10 +387,6 @@ fn in_sqlite(expression: &Expr) -> Option<Expr> {
         })
     };
     match expression {
-        Expr::BinaryOp { left, op, right } if is_boolean(left) != is_boolean(right) => {
-            let [left, right] = [left, right].map(|side| call("as_boolean", side).into());
-            Some(Expr::BinaryOp { left, op: op.clone(), right })
-        }
         Expr::Collate { expr, .. } => Some(Expr::Nested(expr.clone())),
         Expr::BinaryOp { left, op: BinaryOperator::PGRegexMatch, right } => matches(left, right, false),
         Expr::BinaryOp { left, op: BinaryOperator::PGRegexNotMatch, right } => matches(left, right, true),
@@ -304,12 +404,7 @@ fn in_sqlite(expression: &Expr) -> Option<Expr> {
         },
         Expr::Function(call) => {
             let mut call = call.clone();
-            let name = match last_part(&call.name).as_str() {
-                "array_agg" => "json_group_array".to_owned(),
-                "json_build_object" => "json_object".to_owned(),
-                other => other.to_owned(),
-            };
-            call.name = vec![Ident::new(name)].into();
+            call.name = vec![Ident::new(last_part(&call.name))].into();
             Some(Expr::Function(call))
         }
         _ => None,

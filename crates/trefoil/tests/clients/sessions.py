@@ -143,6 +143,30 @@ def untyped():
         assert_same(sql, value)
 
 
+def untyped_operands():
+    rows = "SELECT id FROM t WHERE {} ORDER BY 1".format
+    for condition in ["$1 < ('10')", "('10') > $1", "$1 < E'10'", "$1 < $$10$$", "$1 IN ('02')", "$1 IS DISTINCT FROM '02'", "'10' BETWEEN '1' AND $1"]:
+        assert_same(rows(f"id <= $1 AND {condition}"), "2", may_refuse=True)
+    for condition in ["id <= $2 AND $1 BETWEEN 0 AND $2", "$1 BETWEEN id AND $2", "$1 NOT BETWEEN id AND ($2)"]:
+        assert_same(rows(condition), "2", "10", may_refuse=True)
+
+
+def zoned_date():
+    assert_same("SELECT id FROM t WHERE date = DATE($1)", "2020-02-02 23:00:00-08", may_refuse=True)
+    assert_same("SELECT id FROM t WHERE date = DATE($1)", "2020-02-03 23:00:00")
+
+
+def repeated():
+    for sql, *values in [
+        ("SELECT id / $1, COUNT(*) FROM t GROUP BY id / $1 ORDER BY id / $1", "2"),
+        ("SELECT id FROM t WHERE id IN ($1, $2) OR id::int + 1 IN ($1, $2) ORDER BY 1", "3", "7"),
+        ("SELECT id FROM t WHERE date + interval '1 hour' >= $1 AND date < $1::date + 1", "2020-02-03"),
+        ("SELECT id FROM t WHERE $1 BETWEEN date AND COALESCE(date + 30, '9999-12-31') OR date > $1 ORDER BY 1", "2020-12-04"),
+    ]:
+        assert answer(judge, sql, values) is not None, sql
+        assert_same(sql, *values)
+
+
 def binary():
     # To PostgreSQL, these are the bytes of 825373492.
     result = proxy.pgconn.exec_params(b"SELECT $1 + 0", [b"1234"], [0], [1])
@@ -182,6 +206,28 @@ def catalog_values():
         assert_same(sql)
     for sql in [f"SELECT attnum::numeric / 3 {column}", f"SELECT '2020-01-01'::date + attnum {column}", f'SELECT "numeric_scale" {columns}']:
         assert_same(sql, may_refuse=True)
+
+
+def catalog_types():
+    columns = "FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 0"
+    assert_same('CREATE VIEW "order" AS SELECT 1')
+    for sql in [
+        f"SELECT attrelid::regclass || '.' || attname || attnum + 1, attlen, attnotnull IS TRUE, COALESCE(attnotnull, false) {columns}",
+        f"SELECT * FROM (SELECT atttypid::regtype AS type, attnum > 1 AS is_late {columns}) x WHERE is_late = 't'",
+        f"SELECT atttypid::regtype {columns} UNION ALL SELECT 'bool'::regtype ORDER BY 1",
+        f"SELECT attname::character varying {columns} AND attnotnull IN ('t') AND length(attname) = '2'",
+        f"SELECT COUNT(*) {columns} HAVING COUNT(*) > '1'",
+        f"SELECT NULLIF(attnum, '1'), CASE WHEN attnum = 1 THEN 't' ELSE false END, pg_table_is_visible(attrelid) {columns}",
+        f"SELECT attname, (SELECT typname FROM pg_type WHERE oid = atttypid) {columns}",
+        f"SELECT (SELECT attnum {columns})",
+        "SELECT oid::regclass, to_regtype('int') FROM pg_class WHERE relname = 'order' AND relkind = 'v'::char",
+        "WITH pg_enum AS (SELECT relname FROM pg_class WHERE relname = 't') SELECT relname FROM pg_enum",
+    ]:
+        assert_same(sql)
+    for value in ["array_agg(attname)", "substr(attname, -1)", "0.1 + 0.2", "current_date - 1", "format('%I', attname)", 'attname::"char"', "attname ~ '\\bid'"]:
+        assert_same(f"SELECT {value} {columns}", may_refuse=True)
+    assert_same(f"SELECT 1 UNION SELECT 2 INTERSECT SELECT attnum {columns} AND attnum = 2 ORDER BY 1", may_refuse=True)
+    compare(f"SELECT attname::text, length(attname) {columns}")
 
 
 def views():

@@ -1,0 +1,207 @@
+//! The types of expressions in a query of the catalog. SQLite has none: to it, a Boolean and a `regclass` are numbers,
+//! and `'1'` is a text wherever it stands.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+
+use sqlparser::ast::{
+    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Select,
+    SelectItem, SetExpr, UnaryOperator, Value, Visit, Visitor,
+};
+
+use super::translate::last_part;
+use super::{CONSTANT_FUNCTIONS, TABLES};
+
+/// How many subqueries a type is followed through. Beyond that it is unknown.
+const MAX_DEPTH: usize = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Type {
+    Boolean,
+    Integer,
+    Text,
+    /// A number that is shown as a table's name.
+    Class,
+    /// A number that is shown as a type's name.
+    TypeName,
+    /// A quoted constant, which takes the type of its place.
+    Literal,
+    Null,
+    Unknown,
+}
+
+impl Type {
+    /// `None` if the cast is not supported.
+    pub fn of_cast(ty: &DataType) -> Option<Type> {
+        Some(match ty.to_string().to_lowercase().trim_start_matches("pg_catalog.") {
+            "regclass" => Type::Class,
+            "regtype" => Type::TypeName,
+            "bool" | "boolean" => Type::Boolean,
+            "oid" | "int2" | "int4" | "int8" | "smallint" | "int" | "integer" | "bigint" | "numeric"
+            | "float8" => Type::Integer,
+            "text" | "varchar" | "character varying" | "name" | "information_schema.sql_identifier" => {
+                Type::Text
+            }
+            _ => return None,
+        })
+    }
+
+    /// The one type in which all these can stand together.
+    pub fn common(types: impl IntoIterator<Item = Type>) -> Type {
+        types.into_iter().fold(Type::Null, |common, ty| match (common, ty) {
+            (Type::Null, other) | (other, Type::Null) => other,
+            (Type::Literal, other) | (other, Type::Literal) => other,
+            _ if common == ty => ty,
+            _ => Type::Unknown,
+        })
+    }
+
+    /// As a result, a quoted constant is a text.
+    fn resolved(self) -> Type {
+        if self == Type::Literal { Type::Text } else { self }
+    }
+}
+
+/// The types of columns, by their names alone. A name that has two has an unknown one.
+#[derive(Clone)]
+pub struct Types(HashMap<String, Type>);
+
+impl Types {
+    /// For the catalog's columns, and those of the subqueries of `query`.
+    pub fn of(query: &Query) -> Types {
+        let words: Vec<&str> = TABLES.split([' ', '\n', ',', '(', ')']).collect();
+        let column = |pair: &[&str]| match pair[1] {
+            "BOOLEAN" => Some((pair[0].to_owned(), Type::Boolean)),
+            "INTEGER" => Some((pair[0].to_owned(), Type::Integer)),
+            "TEXT" => Some((pair[0].to_owned(), Type::Text)),
+            _ => None,
+        };
+        let catalog = Types(words.windows(2).filter_map(column).collect());
+        (0..MAX_DEPTH).fold(catalog.clone(), |known, _| {
+            let mut aliases = Aliases { outermost: query.body.as_select(), known, found: catalog.clone() };
+            _ = query.visit(&mut aliases);
+            aliases.found
+        })
+    }
+
+    pub fn of_column(&self, name: &str) -> Type {
+        self.0.get(&name.to_lowercase()).copied().unwrap_or(Type::Unknown)
+    }
+
+    /// Those of the columns of `body`, up to its first `*`.
+    pub fn of_columns(&self, body: &SetExpr) -> Vec<Type> {
+        let of_item = |item: &SelectItem| match item {
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+                Some(self.of_value(expr).resolved())
+            }
+            _ => None,
+        };
+        match body {
+            SetExpr::Select(select) => select.projection.iter().map_while(of_item).collect(),
+            SetExpr::Query(query) => self.of_columns(&query.body),
+            SetExpr::SetOperation { left, right, .. } => {
+                let pairs = self.of_columns(left).into_iter().zip(self.of_columns(right));
+                pairs.map(|(left, right)| Type::common([left, right])).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// It is the same before and after the translation. It is unknown for whatever SQLite may compute otherwise.
+    pub fn of_value(&self, value: &Expr) -> Type {
+        use BinaryOperator::*;
+        match value {
+            Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => self.of_value(inner),
+            Expr::Identifier(name) => self.of_column(&name.value),
+            Expr::CompoundIdentifier(parts) => {
+                parts.last().map_or(Type::Unknown, |it| self.of_column(&it.value))
+            }
+            Expr::Value(constant) => match &constant.value {
+                Value::Null => Type::Null,
+                Value::Boolean(_) => Type::Boolean,
+                Value::Number(digits, _) if digits.parse::<i64>().is_ok() => Type::Integer,
+                Value::SingleQuotedString(_) | Value::EscapedStringLiteral(_) => Type::Literal,
+                _ => Type::Unknown,
+            },
+            Expr::Cast { data_type, .. } => Type::of_cast(data_type).unwrap_or(Type::Text),
+            Expr::Function(call) => self.of_call(call),
+            Expr::Case { conditions, else_result, .. } => {
+                let results = conditions.iter().map(|it| &it.result).chain(else_result.as_deref());
+                Type::common(results.map(|it| self.of_value(it))).resolved()
+            }
+            Expr::Subquery(query) => self.of_columns(&query.body).first().copied().unwrap_or(Type::Unknown),
+            Expr::BinaryOp { op: Plus | Minus | Multiply | BitwiseAnd | BitwiseOr, .. }
+            | Expr::UnaryOp { op: UnaryOperator::Minus, .. } => Type::Integer,
+            Expr::BinaryOp { op: StringConcat, .. } | Expr::Trim { .. } => Type::Text,
+            Expr::BinaryOp { op: And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq, .. }
+            | Expr::BinaryOp { op: PGRegexMatch | PGRegexNotMatch | PGCustomBinaryOperator(_), .. }
+            | Expr::UnaryOp { op: UnaryOperator::Not, .. }
+            | Expr::AnyOp { .. }
+            | Expr::Exists { .. }
+            | Expr::IsNull(_)
+            | Expr::IsNotNull(_)
+            | Expr::IsTrue(_)
+            | Expr::IsNotTrue(_)
+            | Expr::IsFalse(_)
+            | Expr::IsNotFalse(_)
+            | Expr::IsDistinctFrom(..)
+            | Expr::IsNotDistinctFrom(..)
+            | Expr::InList { .. }
+            | Expr::InSubquery { .. }
+            | Expr::Between { .. }
+            | Expr::Like { .. }
+            | Expr::RLike { .. } => Type::Boolean,
+            _ => Type::Unknown,
+        }
+    }
+
+    fn of_call(&self, call: &Function) -> Type {
+        let arguments = || {
+            let FunctionArguments::List(list) = &call.args else { return Type::Unknown };
+            let ty = |argument: &FunctionArg| match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => self.of_value(value),
+                _ => Type::Unknown,
+            };
+            Type::common(list.args.iter().map(ty)).resolved()
+        };
+        match last_part(&call.name).as_str() {
+            "coalesce" | "nullif" | "min" | "max" => arguments(),
+            "as_boolean" => Type::Boolean,
+            "as_regclass" => Type::Class,
+            "as_regtype" | "to_regtype" => Type::TypeName,
+            "as_integer" | "count" | "sum" | "abs" | "length" | "row_number" | "rank" | "dense_rank" => {
+                Type::Integer
+            }
+            "as_text" | "boolean_text" | "regclass_text" | "regtype_text" | "current_setting"
+            | "format_type" | "lower" | "upper" | "replace" | "concat" | "string_agg" => Type::Text,
+            name if name.ends_with("_is_visible") => Type::Boolean,
+            name if CONSTANT_FUNCTIONS.iter().any(|known| known.0 == name) => Type::Text,
+            // These fail unless they are NULL.
+            "array_agg" | "json_build_object" => Type::Null,
+            _ => Type::Unknown,
+        }
+    }
+}
+
+struct Aliases<'a> {
+    /// No expression sees its aliases.
+    outermost: Option<&'a Select>,
+    known: Types,
+    found: Types,
+}
+
+impl Visitor for Aliases<'_> {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        let is_inner = self.outermost.is_none_or(|outermost| !std::ptr::eq(outermost, select));
+        for item in select.projection.iter().filter(|_| is_inner) {
+            if let SelectItem::ExprWithAlias { expr, alias } = item {
+                let ty = self.known.of_value(expr).resolved();
+                let found = self.found.0.entry(alias.value.to_lowercase()).or_insert(ty);
+                *found = Type::common([*found, ty]);
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
