@@ -351,6 +351,9 @@ fn timelines_needed<'a>(
 }
 
 #[cfg(test)]
+mod grounds;
+
+#[cfg(test)]
 mod tests {
     use super::*;
 
