@@ -10,5 +10,5 @@ everywhere, or if the planner gives it one type in all places (`proxy/src/untype
 
 **Test.** `a_parameter_with_no_type_has_one_type_in_all_its_places` in `trefoil/tests/postgres.rs`, against PostgreSQL.
 
-**Cost.** Some statements that happened to be right are refused too, such as `SUM(n * $1) ... WHERE id = $1` with an `integer` and a `bigint`. The
+**Cost.** Some statements that happened to be right are refused too, such as `FLOOR(n / $1) * $1`. The
 last test plans the statement once for each place.

@@ -132,6 +132,12 @@ impl Types {
             Expr::Subquery(query) => self.of_columns(&query.body).first().copied().unwrap_or(Type::Unknown),
             Expr::BinaryOp { op: Plus | Minus | Multiply | BitwiseAnd | BitwiseOr, .. }
             | Expr::UnaryOp { op: UnaryOperator::Minus, .. } => Type::Integer,
+            // SQLite counts a negative place from the end.
+            Expr::Substring { substring_from, substring_for, .. }
+                if substring_from.iter().chain(substring_for).all(|it| is_count(it)) =>
+            {
+                Type::Text
+            }
             Expr::BinaryOp { op: StringConcat, .. } | Expr::Trim { .. } => Type::Text,
             Expr::BinaryOp { op: And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq, .. }
             | Expr::BinaryOp { op: PGRegexMatch | PGRegexNotMatch | PGCustomBinaryOperator(_), .. }
@@ -181,6 +187,10 @@ impl Types {
             _ => Type::Unknown,
         }
     }
+}
+
+fn is_count(value: &Expr) -> bool {
+    matches!(value, Expr::Value(constant) if constant.to_string().parse::<u16>().is_ok())
 }
 
 struct Aliases<'a> {

@@ -218,7 +218,7 @@ def catalog_types():
         f"SELECT attname::character varying {columns} AND attnotnull IN ('t') AND length(attname) = '2'",
         f"SELECT COUNT(*) {columns} HAVING COUNT(*) > '1'",
         f"SELECT NULLIF(attnum, '1'), CASE WHEN attnum = 1 THEN 't' ELSE false END, pg_table_is_visible(attrelid) {columns}",
-        f"SELECT attname, (SELECT typname FROM pg_type WHERE oid = atttypid) {columns}",
+        f"SELECT substr(attname, 0, 2), substring(attname, 2), (SELECT typname FROM pg_type WHERE oid = atttypid) {columns}",
         f"SELECT (SELECT attnum {columns})",
         "SELECT oid::regclass, to_regtype('int') FROM pg_class WHERE relname = 'order' AND relkind = 'v'::char",
         "WITH pg_enum AS (SELECT relname FROM pg_class WHERE relname = 't') SELECT relname FROM pg_enum",
