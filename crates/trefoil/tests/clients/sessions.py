@@ -210,24 +210,25 @@ def catalog_values():
 
 def catalog_types():
     columns = "FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 0"
+    in_order = f"{columns} ORDER BY attnum"
     assert_same('CREATE VIEW "order" AS SELECT 1')
     for sql in [
-        f"SELECT attrelid::regclass || '.' || attname || attnum + 1, attlen, attnotnull IS TRUE, COALESCE(attnotnull, false) {columns}",
+        f"SELECT attrelid::regclass || '.' || attname || attnum + 1, attlen, attnotnull IS TRUE, COALESCE(attnotnull, false) {in_order}",
         f"SELECT * FROM (SELECT atttypid::regtype AS type, attnum > 1 AS is_late {columns}) x WHERE is_late = 't'",
         f"SELECT atttypid::regtype {columns} UNION ALL SELECT 'bool'::regtype ORDER BY 1",
         f"SELECT attname::character varying {columns} AND attnotnull IN ('t') AND length(attname) = '2'",
         f"SELECT COUNT(*) {columns} HAVING COUNT(*) > '1'",
-        f"SELECT NULLIF(attnum, '1'), CASE WHEN attnum = 1 THEN 't' ELSE false END, pg_table_is_visible(attrelid) {columns}",
-        f"SELECT substr(attname, 0, 2), substring(attname, 2), (SELECT typname FROM pg_type WHERE oid = atttypid) {columns}",
+        f"SELECT NULLIF(attnum, '1'), CASE WHEN attnum = 1 THEN 't' ELSE false END, pg_table_is_visible(attrelid) {in_order}",
+        f"SELECT substr(attname, 0, 2), substring(attname, 2), (SELECT typname FROM pg_type WHERE oid = atttypid) {in_order}",
         f"SELECT (SELECT attnum {columns})",
         "SELECT oid::regclass, to_regtype('int') FROM pg_class WHERE relname = 'order' AND relkind = 'v'::char",
         "WITH pg_enum AS (SELECT relname FROM pg_class WHERE relname = 't') SELECT relname FROM pg_enum",
     ]:
         assert_same(sql)
     for value in ["array_agg(attname)", "substr(attname, -1)", "0.1 + 0.2", "current_date - 1", "format('%I', attname)", 'attname::"char"', "attname ~ '\\bid'"]:
-        assert_same(f"SELECT {value} {columns}", may_refuse=True)
+        assert_same(f"SELECT {value} {columns} AND attnum = 1", may_refuse=True)
     assert_same(f"SELECT 1 UNION SELECT 2 INTERSECT SELECT attnum {columns} AND attnum = 2 ORDER BY 1", may_refuse=True)
-    compare(f"SELECT attname::text, length(attname) {columns}")
+    compare(f"SELECT attname::text, length(attname) {in_order}")
 
 
 def views():
