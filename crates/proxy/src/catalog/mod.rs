@@ -217,15 +217,14 @@ fn select(
     let typed = |(number, name): (usize, &str)| {
         (name.to_owned(), first.get(number).copied().unwrap_or_else(|| types.of_column(name)))
     };
-    let columns: Vec<(String, ValueType)> =
-        statement.column_names().into_iter().enumerate().map(typed).collect();
+    let columns: Vec<(String, ValueType)> = statement.column_names().enumerate().map(typed).collect();
     let name = |sql: &str, oid: i64| database.query_row(sql, [oid], |row| row.get(0)).map(Datum::Text);
     let datum = |value: Value, (column, ty): &(String, ValueType)| match (value, ty) {
         (Value::Null, _) => Ok(Datum::Null),
         (Value::Integer(value), ValueType::Boolean) => Ok(Datum::Boolean(value != 0)),
         (Value::Integer(value), ValueType::Integer) => Ok(Datum::Integer(value)),
-        (Value::Integer(oid), ValueType::Class) => name("SELECT regclass_text(?)", oid),
-        (Value::Integer(oid), ValueType::TypeName) => name("SELECT regtype_text(?)", oid),
+        (Value::Integer(oid), ValueType::Regclass) => name("SELECT regclass_text(?)", oid),
+        (Value::Integer(oid), ValueType::Regtype) => name("SELECT regtype_text(?)", oid),
         (Value::Text(text), ValueType::Text) => Ok(Datum::Text(text)),
         _ => Err(casts::failure(format!("the type of the column {column} is unknown"))),
     };

@@ -116,12 +116,7 @@ impl ToSqlite<'_> {
     /// Gives quoted constants the type of the values that they stand with. `None` if those have no one type.
     fn unify<'a>(&self, values: impl IntoIterator<Item = &'a mut Expr>) -> Option<()> {
         let values: Vec<&mut Expr> = values.into_iter().collect();
-        // Such a name is compared by its number.
-        let compared = |value: &&mut Expr| match self.0.of_value(value) {
-            Type::Class | Type::TypeName => Type::Integer,
-            other => other,
-        };
-        match Type::common(values.iter().map(compared)) {
+        match Type::common(values.iter().map(|value| self.0.of_value(value).compared())) {
             Type::Unknown => None,
             ty => self.require(ty, values),
         }
@@ -132,7 +127,7 @@ impl ToSqlite<'_> {
         for value in values {
             match (self.0.of_value(value), ty) {
                 (Type::Literal, Type::Boolean | Type::Integer) => *value = self.cast(value, ty)?,
-                (Type::Literal | Type::Null, _) | (Type::Class | Type::TypeName, Type::Integer) => {}
+                (Type::Literal | Type::Null, _) | (Type::Regclass | Type::Regtype, Type::Integer) => {}
                 (own, _) if own == ty => {}
                 _ => return None,
             }
@@ -145,10 +140,10 @@ impl ToSqlite<'_> {
         let function = match (self.0.of_value(value), ty) {
             (Type::Unknown, _) => return None,
             (Type::Boolean, Type::Text) => "boolean_text",
-            (Type::Class, Type::Text) => "regclass_text",
-            (Type::TypeName, Type::Text) => "regtype_text",
-            (_, Type::Class) => "as_regclass",
-            (_, Type::TypeName) => "as_regtype",
+            (Type::Regclass, Type::Text) => "regclass_text",
+            (Type::Regtype, Type::Text) => "regtype_text",
+            (_, Type::Regclass) => "as_regclass",
+            (_, Type::Regtype) => "as_regtype",
             (_, Type::Boolean) => "as_boolean",
             (_, Type::Integer) => "as_integer",
             _ => "as_text",

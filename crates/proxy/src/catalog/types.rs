@@ -21,9 +21,9 @@ pub enum Type {
     Integer,
     Text,
     /// A number that is shown as a table's name.
-    Class,
+    Regclass,
     /// A number that is shown as a type's name.
-    TypeName,
+    Regtype,
     /// A quoted constant, which takes the type of its place.
     Literal,
     Null,
@@ -34,8 +34,8 @@ impl Type {
     /// `None` if the cast is not supported.
     pub fn of_cast(ty: &DataType) -> Option<Type> {
         Some(match ty.to_string().to_lowercase().trim_start_matches("pg_catalog.") {
-            "regclass" => Type::Class,
-            "regtype" => Type::TypeName,
+            "regclass" => Type::Regclass,
+            "regtype" => Type::Regtype,
             "bool" | "boolean" => Type::Boolean,
             "oid" | "int2" | "int4" | "int8" | "smallint" | "int" | "integer" | "bigint" | "numeric"
             | "float8" => Type::Integer,
@@ -54,6 +54,11 @@ impl Type {
             _ if common == ty => ty,
             _ => Type::Unknown,
         })
+    }
+
+    /// A name is compared by its number.
+    pub fn compared(self) -> Type {
+        if matches!(self, Type::Regclass | Type::Regtype) { Type::Integer } else { self }
     }
 
     /// As a result, a quoted constant is a text.
@@ -171,10 +176,11 @@ impl Types {
             Type::common(list.args.iter().map(ty)).resolved()
         };
         match last_part(&call.name).as_str() {
-            "coalesce" | "nullif" | "min" | "max" => arguments(),
+            "coalesce" => arguments(),
+            "nullif" | "min" | "max" => arguments().compared(),
             "as_boolean" => Type::Boolean,
-            "as_regclass" => Type::Class,
-            "as_regtype" | "to_regtype" => Type::TypeName,
+            "as_regclass" => Type::Regclass,
+            "as_regtype" | "to_regtype" => Type::Regtype,
             "as_integer" | "count" | "sum" | "abs" | "length" | "row_number" | "rank" | "dense_rank" => {
                 Type::Integer
             }

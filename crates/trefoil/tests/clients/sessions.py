@@ -217,7 +217,7 @@ def catalog_types():
         f"SELECT * FROM (SELECT atttypid::regtype AS type, attnum > 1 AS is_late {columns}) x WHERE is_late = 't'",
         f"SELECT atttypid::regtype {columns} UNION ALL SELECT 'bool'::regtype ORDER BY 1",
         f"SELECT attname::character varying {columns} AND attnotnull IN ('t') AND length(attname) = '2'",
-        f"SELECT COUNT(*) {columns} HAVING COUNT(*) > '1'",
+        f"SELECT COUNT(*), MAX(atttypid::regtype) {columns} HAVING COUNT(*) > '1'",
         f"SELECT NULLIF(attnum, '1'), CASE WHEN attnum = 1 THEN 't' ELSE false END, pg_table_is_visible(attrelid) {in_order}",
         f"SELECT substr(attname, 0, 2), substring(attname, 2), (SELECT typname FROM pg_type WHERE oid = atttypid) {in_order}",
         f"SELECT (SELECT attnum {columns})",
