@@ -645,6 +645,18 @@ mod tests {
         assert_eq!(followed(holdings(3, &[2]), holdings(5, &[2]), lie), holdings(5, &[2]));
     }
 
+    /// See journal/bugs/L142.
+    #[test]
+    #[should_panic(expected = "it passes for an old release")]
+    fn known_issue_a_missed_release_whose_signature_comes_late_leaves_the_hold() {
+        let network = Cluster::stopped(crate::ledger::tests::cluster::SCHEMA, trefoil_wire::Policy::Open);
+        let ada = network.keys.profile(Role::Researcher("ada".into())).unwrap();
+        let release = LeaseChange { researcher: "ada".into(), snapshot: 2, days: None, stamp: 5 }.sign(&ada);
+        let mut own = followed(holdings(3, &[2]), holdings(5, &[]), holdings(u64::MAX, &[2]));
+        own.drop_released(&[release]);
+        assert!(own.leases.is_empty(), "it passes for an old release");
+    }
+
     #[test]
     #[should_panic(expected = "it waits for its researcher")]
     fn known_issue_an_earlier_release_s_hold_that_two_parties_have_lost_does_not_come_back_by_itself() {
