@@ -178,7 +178,8 @@ impl Audit {
             for entry in some {
                 let mut state = self.state.lock();
                 let usage = state.usage.entry(entry.question.researcher.clone()).or_default();
-                if entry.restored_from.len() > 1 || usage.has_room_for_lone_copy(now_s()) {
+                let is_charged = entry.output.is_some() && entry.time_s.saturating_add(DAY_S) > now_s();
+                if entry.restored_from.len() > 1 || usage.has_room_for_lone_copy(is_charged, now_s()) {
                     self.add_copy(&mut state, entry.clone());
                 } else {
                     has_room = false;

@@ -66,6 +66,32 @@ async fn nothing_leaves_before_its_record_is_durable_and_no_record_says_so_too_s
     assert!(audit.end_detached(Digest::default(), Ending::Answered).now_or_never().is_none());
 }
 
+/// The researcher signs them, and a corrupt party serves them to one that has lost its log.
+#[tokio::test]
+async fn made_up_queries_that_take_all_the_room_give_no_budget_back() {
+    let ada = ada();
+    let copy = |nonce, time_s, output: Output, witness| {
+        let question = question(&ada, nonce);
+        let proof = Some(Proof::new(&ada, &question, Some(&output), [time_s; 3]));
+        let evidence = Evidence { proof, released_by: None };
+        Entry { question, time_s, output: Some(output), ending: None, restored_from: vec![witness], evidence }
+    };
+    for time_s in [now_s(), now_s() - 9 * DAY_S] {
+        let [catalog, store] = folders();
+        let audit = open(&catalog, &store).await;
+        // Long names stand for the ten thousand short queries that it would take.
+        let made_up =
+            (0..70).map(|nonce| copy(nonce, time_s, Output { study: Some("x".repeat(1 << 19)), bits: 1 }, 0));
+        let entries = made_up.chain([copy(70, now_s(), bits(10), 2)]).collect();
+        tokio::select! {
+            has_room = audit.add_restored(entries) => assert!(!has_room),
+            never = audit.keep_writing() => match never {},
+        }
+        let charged = audit.admit(question(&ada, 71)).and_then(|trail| trail.charge(bits(10), None, BUDGET));
+        assert!(matches!(charged, Err(Failure::Refused(_))), "{charged:?}");
+    }
+}
+
 #[tokio::test]
 async fn two_offers_cannot_both_be_charged_to_the_rest_of_a_budget() {
     let ([catalog, store], ada) = (folders(), ada());

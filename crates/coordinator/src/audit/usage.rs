@@ -10,6 +10,8 @@ use super::DAY_S;
 
 /// Texts are logged before they are compiled, so without a bound one researcher could fill the log.
 const MAX_TEXT_BYTES_PER_DAY: usize = 32 << 20;
+/// So much of that is kept for the day's charges, among the copies from one party alone.
+const BYTES_FOR_CHARGES: usize = 8 << 20;
 /// How often one submission is compiled for one count: on each snapshot that it meets, and after each takeover.
 const MAX_STARTS: usize = 64;
 
@@ -53,9 +55,11 @@ impl Usage {
     }
 
     /// A researcher who signs whatever a corrupt party likes can put no more into the log than by asking.
-    pub fn has_room_for_lone_copy(&mut self, now_s: u64) -> bool {
+    /// Older queries and refused ones cannot take the room of one that `is_charged` to the day's budget.
+    pub fn has_room_for_lone_copy(&mut self, is_charged: bool, now_s: u64) -> bool {
         self.lone_copies.retain(|(time_s, _)| time_s.saturating_add(DAY_S) > now_s);
-        self.lone_copies.iter().map(|(_, bytes)| bytes).sum::<usize>() < MAX_TEXT_BYTES_PER_DAY
+        let room = MAX_TEXT_BYTES_PER_DAY - if is_charged { 0 } else { BYTES_FOR_CHARGES };
+        self.lone_copies.iter().map(|(_, bytes)| bytes).sum::<usize>() < room
     }
 
     /// Checks that one more question is within the quota. One that has been counted is not counted again.
@@ -70,6 +74,13 @@ impl Usage {
             asking.time_s = asking.time_s.min(now_s);
             asking.time_s + DAY_S > now_s
         });
+        // A true charge may be among those that found no room.
+        if !self.has_room_for_lone_copy(true, now_s) {
+            return Err(Failure::Refused(format!(
+                "{} has more of a day's queries in another party's audit log than this one can copy; wait a day",
+                question.researcher
+            )));
+        }
         let (submission, askings) = (question.submission(), || self.askings.values());
         match askings().filter(|asking| asking.submission == submission).count() {
             0 => {}

@@ -11,7 +11,9 @@ use trefoil_protocol::audit::{Ending, Entry, Evidence, Output, Page, Proof, Ques
 use trefoil_protocol::query::{Reading, Request};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Files, Position, encode};
-use trefoil_wire::{Channel, Endpoint, Party, Policy, PrivateKey, Profile, Role, Service, random_bytes, rpc};
+use trefoil_wire::{
+    Budget, Channel, Endpoint, Party, Policy, PrivateKey, Profile, Role, Service, random_bytes, rpc,
+};
 
 use crate::audit::{DAY_S, now_s};
 use crate::ledger::tests::cluster::{Cluster, SCHEMA};
@@ -119,6 +121,37 @@ async fn a_party_and_a_researcher_together_add_no_more_than_the_researcher_s_quo
     cheat(&cluster, 3, signed).await;
     let bytes = bytes_in_log(&cluster, 1).await;
     assert!((1..34 << 20).contains(&bytes), "{bytes}");
+}
+
+#[tokio::test]
+async fn a_party_that_names_another_study_for_a_query_gives_no_budget_back() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::guarded(11));
+    let (profile, output) = (ada(&cluster), Output { study: None, bits: Budget::default().day_bits });
+    let mut spent = Entry { output: Some(output.clone()), ..unproved(&profile.key, COUNT.into(), now_s()) };
+    spent.evidence.proof = Some(Proof::new(&profile, &spent.question, Some(&output), [spent.time_s; 3]));
+    let renamed = Output { study: Some("other".into()), bits: output.bits + 1 };
+    let renamed = Entry { output: Some(renamed), ..spent.clone() };
+
+    // Both honest parties get the true account, and then lose their logs in turn.
+    for (entry, losers) in [(spent, &[][..]), (renamed.clone(), &[1]), (renamed, &[2])] {
+        for &party in losers {
+            std::fs::remove_dir_all(cluster.path(party, "catalog")).unwrap();
+            _ = std::fs::remove_dir_all(cluster.path(party, "store/audit"));
+        }
+        cheat(&cluster, 3, move || Page { newest: 1, records: chain_of(std::slice::from_ref(&entry)) }).await;
+        for party in [1, 2] {
+            eventually(async || bytes_in_log(&cluster, party).await > 0).await;
+            let log = RemoteLog::new(&Endpoint::client(&auditor(&cluster)).unwrap(), party);
+            let records = log.page(0).await.unwrap().records.concat();
+            assert!(!records.windows(5).any(|bytes| bytes == b"other"), "party {party} has copied it");
+        }
+        [1, 2].into_iter().for_each(|party| cluster.kill_party(party));
+    }
+    (0..3).for_each(|party| cluster.start_party(party));
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let refusal =
+        trefoil_client::query::run(&profile, COUNT, None, drop).await.err().expect("it is answered");
+    assert!(refusal.to_string().contains("left of the budget"), "{refusal}");
 }
 
 #[tokio::test]

@@ -83,6 +83,25 @@ async fn an_attempt_that_could_show_no_challenge_or_has_passed_its_proofs_is_no_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_fault_of_an_attempt_does_not_tell_where_a_party_s_store_is() {
+    Puppeteer::undisturbed(ROWS, async |scheduler| {
+        let (rig, job) = (&scheduler.rig, product(&scheduler.rig, 0));
+        let mut views = open_everywhere(rig, &job).await;
+        block_checkpoints(rig, 1);
+        (1..=3).for_each(|serial| place(scheduler, &[0, 1, 2], job.id, serial, true));
+        eventually(async || rig.jobs[&1].status().workers.iter().any(|worker| worker.failing)).await;
+        for serial in 4..44 {
+            place(scheduler, &[1], job.id, serial, false);
+            scheduler.order(1, SchedulerCommand::Drop(job.id, name(0, serial)));
+        }
+        let view = views[1].wait_for(|view| view.ended.is_some()).await.unwrap();
+        let Some(Err(JobError::Unavailable(why))) = &view.ended else { panic!("it ends otherwise") };
+        assert_eq!(why, "task 0 was tried too often: its store fails, and may be full");
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_job_waits_at_all_three_parties_for_a_store_that_is_down() {
     let (graph, rig) = (stirring(2), Rig::new(SHAPE).await.start([1; PARTIES], SCANT_MIB));
     let blocked = block_checkpoints(&rig, 1);
