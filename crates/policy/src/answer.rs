@@ -20,12 +20,20 @@ pub struct Guarded {
     pub small_cells: BTreeMap<ColumnId, ColumnId>,
     /// Whether an answer with no rows is withheld too, so that none looks like a few.
     pub withholds_nothing_found: bool,
+    /// Relations of one row, each with a column that is true if a table's filter withholds the answer, whatever its rows.
+    pub small_filters: Vec<(Rel, ColumnId)>,
 }
 
 impl Guarded {
     /// A query on a network that has no policy.
     pub fn open(rel: Rel) -> Guarded {
-        Guarded { rel, small_row: None, small_cells: BTreeMap::new(), withholds_nothing_found: false }
+        Guarded {
+            rel,
+            small_row: None,
+            small_cells: BTreeMap::new(),
+            withholds_nothing_found: false,
+            small_filters: Vec::new(),
+        }
     }
 
     /// The columns that the policy has added to the answer.
@@ -41,7 +49,7 @@ impl Guard<'_> {
         fields: &[Field],
         implied_order: &ColumnSet,
     ) -> Result<Guarded> {
-        self.scales = Scales::new(&rel, fields);
+        (self.scales, self.query) = (Scales::new(&rel, fields), rel.clone());
         let (body, keys, end, is_paged) = match &mut rel {
             Rel::Sort { input, keys, offset, limit } => {
                 let end = limit.map(|limit| limit.saturating_add(*offset));
@@ -74,7 +82,8 @@ impl Guard<'_> {
                 Place::Shown,
             );
         }
-        rows = self.with_overall_supports(rows, &mut cells, &sorted_by, 0);
+        let overall = std::mem::take(&mut self.overall);
+        rows = self.with_overall_supports(rows, &mut cells, &sorted_by, overall);
 
         let (mut flags, mut guarded) = (Vec::new(), Guarded::open(Rel::one_row()));
         let mut small_row = match self.disclosure.suppresses {
@@ -129,8 +138,15 @@ impl Guard<'_> {
         }
         *body = rows.extend(flags);
         let wanted = fields.iter().map(|field| field.column).chain(guarded.flags()).collect();
+        for (count, is_small) in std::mem::take(&mut self.small_filters) {
+            guarded.small_filters.push((self.finished(count, &ColumnSet::from([is_small])), is_small));
+        }
+        Ok(Guarded { rel: self.finished(rel, &wanted), ..guarded })
+    }
+
+    fn finished(&mut self, rel: Rel, wanted: &ColumnSet) -> Rel {
         let rel = rel.with_trimming(self.schema, self.ids);
-        Ok(Guarded { rel: normalize(rel, &wanted, self.schema, self.ids), ..guarded })
+        normalize(rel, wanted, self.schema, self.ids)
     }
 
     fn any_is_small(&self, supports: &ColumnSet) -> Scalar {

@@ -60,7 +60,7 @@ impl Guard<'_> {
         let mut found = Witnesses::new();
         for mut patient in std::mem::take(&mut rows.patients) {
             if let Some(key) = patient.told_by(&keys, &not_null) {
-                (patient.column, patient.bears_on) = (key, None);
+                (patient.column, patient.or_else, patient.bears_on) = (key, Vec::new(), None);
                 patient.copies.retain(|copy| keys.contains(copy));
                 rows.patients.push(patient);
                 continue;
@@ -159,6 +159,7 @@ impl Guard<'_> {
                         |id: ColumnId| self.find_or_add(&mut found.folds, copying(function, id), id.ty());
                     let behind = Patient {
                         among: patient.among.map(&mut moved),
+                        or_else: patient.or_else.iter().copied().map(&mut moved).collect(),
                         pool: patient.pool.clone(),
                         ..Patient::new(moved(patient.column))
                     };
@@ -208,7 +209,7 @@ impl Guard<'_> {
 
     /// See [`Patient::pool`], for a witness of the `rows` that meet a `condition`.
     fn pool(&mut self, rows: &Rel, patient: &Patient, condition: &Scalar) -> Option<Rc<Rel>> {
-        if patient.among.is_some() {
+        if patient.among.is_some() || !patient.or_else.is_empty() {
             return patient.pool.clone();
         }
         let filter = if condition.reads_only(&rows.columns()) && !condition.can_fail() {
@@ -251,6 +252,8 @@ impl Guard<'_> {
             let ty = it.ty();
             Scalar::from(guard.find_or_add(&mut found.folds, as_fold(it), ty))
         };
+        // The rows name only one of a full join's sides, and another may have more.
+        let are_all = are_all && patient.or_else.is_empty();
         let low = fold(self, count);
         let high = if are_all { low.clone() } else { fold(self, rows) };
         let among = match patient.among {
@@ -278,9 +281,7 @@ impl Guard<'_> {
         let alike = alike.into_iter().filter(|value| !value.columns().is_empty());
         let keys: ColumnSet =
             alike.map(|value| rows.materialize(value, self.ids)).chain([patient.column]).collect();
-        let number = self.ids.fresh(Type::Integer);
-        let (input, functions) = (Box::new(rows.take()), vec![(number, WindowFunction::RowNumber)]);
-        *rows = Rel::Window { input, partition: keys.into_iter().collect(), order, functions };
+        let number = self.numbered(rows, keys.into_iter().collect(), order);
         Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1))
     }
 }

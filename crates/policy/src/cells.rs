@@ -23,6 +23,8 @@ use crate::{Guard, Place, coalesce, pass_through};
 pub(crate) struct Cells {
     /// What the presence of a row rests on, and so its keys.
     pub row: ColumnSet,
+    /// Those of them that decide only how often a row is there, as the matches of an outer join do.
+    pub repeating: ColumnSet,
     /// What each other column rests on besides.
     pub columns: BTreeMap<ColumnId, ColumnSet>,
     /// The supports that count no patient in two rows.
@@ -34,6 +36,12 @@ pub(crate) struct Cells {
 impl Cells {
     pub fn supports_of(&self, columns: &ColumnSet) -> ColumnSet {
         columns.iter().filter_map(|id| self.columns.get(id)).flatten().copied().collect()
+    }
+
+    /// Notes that some `supports` decide which rows there are.
+    fn choose_by(&mut self, supports: ColumnSet) {
+        self.repeating = &self.repeating - &supports;
+        self.row.extend(supports);
     }
 
     /// Whether it rests on nobody, as constants do.
@@ -106,16 +114,16 @@ impl Guard<'_> {
                 let needed = cells.all().into_iter().chain(cells.members.values().flat_map(Members::keys));
                 needed.for_each(|column| pass_through(&mut node, column));
             }
-            Rel::Filter { .. } => cells.row.extend(cells.supports_of(&node.columns_read())),
+            Rel::Filter { .. } => cells.choose_by(cells.supports_of(&node.columns_read())),
             Rel::Sort { limit: Some(_), .. } | Rel::Sort { offset: 1.., .. } => {
-                cells.row.extend(cells.supports_of(&node.columns_read()));
+                cells.choose_by(&cells.row | &cells.supports_of(&node.columns_read()));
                 let supports = cells.row.clone();
                 node = self.rest_on_page(node, &mut cells, &supports, place);
             }
             Rel::Window { .. } => return self.window_of_cells(node, cells, place),
             Rel::Aggregate { .. } => return self.aggregate_of_cells(node, Cells::default(), &cells),
             Rel::Join { kind, .. } if kind.keeps_right_columns() => {
-                return self.join_of_cells(node, inputs.remove(0), cells);
+                return self.join_of_cells(node, inputs.remove(0), cells, place);
             }
             Rel::Join { .. } => return self.aggregate_of_cells(node, inputs.remove(0), &cells),
             _ => {}
@@ -155,7 +163,7 @@ impl Guard<'_> {
         self.repeated.extend(&supports);
         match test.kind {
             JoinKind::Mark(mark) => _ = cells.columns.insert(mark, supports),
-            _ => cells.row.extend(supports),
+            _ => cells.choose_by(supports),
         }
         (test.applied(node), cells)
     }
@@ -187,60 +195,12 @@ impl Guard<'_> {
         cells
     }
 
-    fn supports_of_value(&self, cells: &Cells, value: &Scalar) -> ColumnSet {
-        let supports = cells.supports_of(&value.columns());
-        let is_merged = matches!(value, Scalar::Call(Function::Coalesce, keys) if keys.iter().all(|key| key.as_column().is_some()));
-        match self.merged_keys.get(&value.columns()) {
-            Some(apart) if is_merged => &supports - apart,
-            _ => supports,
-        }
-    }
-
-    fn join_of_cells(&mut self, node: Rel, left: Cells, right: Cells) -> (Rel, Cells) {
-        let Rel::Join { kind, left: ours, right: theirs, on } = &node else { unreachable!("it is a join") };
-        let mut row = &left.supports_of(&on.columns()) | &right.supports_of(&on.columns());
-        // A row that may have one match or none is there either way.
-        let is_lookup = *kind == JoinKind::Single || *kind == JoinKind::Left && theirs.matches_once(on);
-        let (mut columns, mut supports) = (BTreeMap::new(), Vec::new());
-        // In a full join that holds of both sides, so the larger will do.
-        let is_either = *kind == JoinKind::Full
-            && theirs.matches_once(on)
-            && ours.matches_once(on)
-            && [&left.row, &right.row].iter().all(|it| !it.is_empty());
-        if is_either {
-            let larger = Scalar::Call(Function::Greatest, vec![weakest(&left.row), weakest(&right.row)]);
-            let larger = self.find_or_add(&mut supports, larger, Type::Integer);
-            self.repeated.extend((!(&left.row | &right.row).is_disjoint(&self.repeated)).then_some(larger));
-            row.insert(larger);
-        } else {
-            row.extend(left.row.iter().chain(right.row.iter().filter(|_| !is_lookup)));
-        }
-        let members = left.members.clone().into_iter().chain(right.members.clone()).collect();
-        let sides =
-            [(ours, theirs, left, *kind == JoinKind::Full), (theirs, ours, right, *kind != JoinKind::Inner)];
-        for (side, other, cells, may_be_absent) in sides {
-            let is_repeated = !other.matches_once(on);
-            self.repeated.extend(cells.all().into_iter().filter(|_| is_repeated));
-            for id in side.columns() {
-                let mut own = cells.columns.get(&id).cloned().unwrap_or_default();
-                if may_be_absent {
-                    own =
-                        (&own | &cells.row).into_iter().map(|it| self.or_nobody(&mut supports, it)).collect();
-                }
-                columns.insert(id, own);
-            }
-        }
-        let cells = Cells { row, columns, additive: ColumnSet::new(), members };
-        for term in on.conjuncts().iter().filter(|_| is_either) {
-            if let Some((Scalar::Column(_), Scalar::Column(_))) = term.as_equality_with(&theirs.columns()) {
-                self.merged_keys.insert(term.columns(), cells.supports_of(&term.columns()));
-            }
-        }
-        (node.extend(supports), cells)
-    }
-
     /// A support that is NULL where there is no row, as one that is 0 there if none must look like a few.
-    fn or_nobody(&mut self, supports: &mut Vec<(ColumnId, Scalar)>, support: ColumnId) -> ColumnId {
+    pub(crate) fn or_nobody(
+        &mut self,
+        supports: &mut Vec<(ColumnId, Scalar)>,
+        support: ColumnId,
+    ) -> ColumnId {
         if self.disclosure.shows_zeros {
             return support;
         }
@@ -300,7 +260,7 @@ impl Guard<'_> {
             cells.columns.insert(id, own);
         }
         if !is_join && !grouped_by.is_empty() {
-            for support in &rows.row | &rows.supports_of(&grouped_by) {
+            for support in &(&rows.row - &rows.repeating) | &rows.supports_of(&grouped_by) {
                 for combined in self.combined(rows, support, &Aggregate::count_rows()) {
                     cells.row.insert(self.add_combined(
                         &mut node,
@@ -328,7 +288,13 @@ impl Guard<'_> {
     ) -> ColumnId {
         let members =
             if let Rel::Aggregate { input, .. } = node { rows.members_of(&combined, input) } else { None };
+        let partition = combined.argument.as_column().and_then(|support| self.nested_within.get(&support));
+        let is_nested = matches!((&*node, partition), (Rel::Aggregate { keys, .. }, Some(partition))
+            if partition.iter().all(|key| keys.contains(key)));
         let aggregates = aggregates_of(node);
+        if is_nested {
+            return self.find_or_add(aggregates, combined, Type::Integer);
+        }
         let Some(members) = members else {
             return self.add_estimated((aggregates, |it| it), columns, combined);
         };
@@ -420,7 +386,8 @@ impl Guard<'_> {
             && rows.row.contains(&support)
             && of.filter == Scalar::TRUE;
         let is_running = frame.start == Bound::Unbounded || frame.end == Bound::Unbounded;
-        let is_nested = is_running && matches!(window, Rel::Window { partition, .. } if partition.is_empty());
+        let Rel::Window { partition, .. } = window else { unreachable!("it is a window") };
+        let partition = ColumnSet::from_iter(partition.iter().copied());
         let each = self.combined(rows, support, of);
         let add = |combined: Aggregate| {
             let members = rows.members_of(&combined, input).filter(|_| !is_enough);
@@ -434,7 +401,11 @@ impl Guard<'_> {
             } else {
                 self.add_estimated((functions_of(window), over), counted, combined)
             };
-            self.nested.extend((is_nested && is_exact).then_some(id));
+            if is_running && is_exact && partition.is_empty() {
+                self.nested.insert(id);
+            } else if is_running && is_exact {
+                self.nested_within.insert(id, partition.clone());
+            }
             id
         };
         each.into_iter().map(add).collect()

@@ -4,11 +4,13 @@
 use std::collections::BTreeSet;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, Frame, JoinKind, Rel, Scalar, Type, WindowFunction,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Frame, JoinKind, Rel, Scalar,
+    Type, WindowFunction,
 };
 
-use crate::cells::Cells;
+use crate::cells::{Cells, weakest};
 use crate::counting::{Counted, Counts};
+use crate::subqueries::fed_by;
 use crate::{Guard, coalesce, unless_zero};
 
 impl Guard<'_> {
@@ -61,68 +63,102 @@ impl Guard<'_> {
             .extend(others)
     }
 
-    /// Makes the answer depend on the patients whom the filter of each table leaves out. If the table `selects` the
-    /// rows that are aggregated, also on those whom it keeps: `NOT IN` a few leaves out a few.
-    pub(crate) fn check_filters(&mut self, rel: &Rel, selects: bool) {
-        let mut checked = BTreeSet::new();
-        for_each_filter(rel, selects, &mut |table, columns, filter, selects| {
-            // Each step of an attrition table has copies of all the filters before it.
-            let mut ids = trefoil_sql::ColumnIds::default();
-            let names = columns.iter().map(|&(id, _)| (id, ids.fresh(id.ty()))).collect();
-            let places: Vec<usize> = columns.iter().map(|&(_, place)| place).collect();
-            if checked.insert((table, places, filter.clone().rename(&names), selects)) {
-                self.check_filter(table, columns.to_vec(), filter, selects);
+    /// Makes the aggregates of `groups` depend on the patients whom the filter of each table below them leaves out. If
+    /// those whom it keeps can exclude rows, also on them: `NOT IN` a few leaves out a few.
+    ///
+    /// That says nothing of the groups themselves. So where an aggregate decides which rows there are, or their order,
+    /// the answer is withheld: large rows would otherwise vanish, all at once.
+    pub(crate) fn check_filters(&mut self, rows: &Rel, mut groups: Rel, cells: &mut Cells) -> Rel {
+        let (mut checked, mut counts) = (BTreeSet::new(), Vec::new());
+        for_each_filter(rows, Role::Kept, &mut |table, columns, filter, role| {
+            for (condition, hides_zero) in [(is_not_true(filter.clone()), false), (filter.clone(), true)] {
+                let mut ids = ColumnIds::default();
+                let names = columns.iter().map(|&(id, _)| (id, ids.fresh(id.ty()))).collect();
+                let places: Vec<usize> = columns.iter().map(|&(_, place)| place).collect();
+                if (!hides_zero || role == Role::Excluding)
+                    && checked.insert((table, places, condition.clone().rename(&names)))
+                {
+                    counts.push(self.patients_with(table, columns.to_vec(), condition, hides_zero));
+                }
             }
         });
+        let decides_rows = fed_by(&self.query, cells.columns.keys().copied().collect()).is_none();
+        if decides_rows || !self.disclosure.suppresses {
+            for (mut count, support) in counts {
+                let is_small = count.materialize(self.is_small(support.into()), self.ids);
+                self.small_filters.push((count, is_small));
+            }
+        } else if !counts.is_empty() {
+            let (counts, supports): (Vec<Rel>, ColumnSet) = counts.into_iter().unzip();
+            let beside = |left: Rel, right| left.join(JoinKind::Inner, right, Scalar::TRUE);
+            let mut counts = counts.into_iter().reduce(beside).expect("there is one");
+            let least = counts.materialize(self.capped(weakest(&supports)), self.ids);
+            cells.columns.values_mut().for_each(|own| _ = own.insert(least));
+            groups = beside(groups, counts);
+        }
+        groups
     }
 
-    fn check_filter(
+    /// One row, and its support: the patients who meet a `condition` in a table.
+    fn patients_with(
         &mut self,
         table: usize,
         mut columns: Vec<(ColumnId, usize)>,
-        filter: &Scalar,
-        selects: bool,
-    ) {
+        condition: Scalar,
+        hides_zero: bool,
+    ) -> (Rel, ColumnId) {
         let place = self.schema.tables[table].patient_column().expect("self-service reads no other table");
         let ty = Type::of(self.schema.tables[table].columns[place].ty);
         let patient = self.find_or_add(&mut columns, place, ty);
-        for (condition, hides_zero) in [(is_not_true(filter.clone()), false), (filter.clone(), true)] {
-            if hides_zero && !selects {
-                continue;
-            }
-            let (id, count) =
-                (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Count, patient.into()));
-            let rows = Rel::Scan { table, columns: columns.clone() }.filter(condition);
-            let mut counted = rows.aggregate(Vec::new(), vec![(id, Aggregate { distinct: true, ..count })]);
-            let support =
-                if hides_zero && !self.disclosure.shows_zeros { id.into() } else { unless_zero(id.into()) };
-            let support = counted.materialize(support, self.ids);
-            self.rest_answer_on(&counted, support);
-        }
+        let (id, count) =
+            (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Count, patient.into()));
+        let rows = Rel::Scan { table, columns }.filter(condition);
+        let mut counted = rows.aggregate(Vec::new(), vec![(id, Aggregate { distinct: true, ..count })]);
+        let support =
+            if hides_zero && !self.disclosure.shows_zeros { id.into() } else { unless_zero(id.into()) };
+        let support = counted.materialize(support, self.ids);
+        let (counted, names) = counted.duplicate(self.ids);
+        (counted, names[&support])
     }
 }
 
-/// Takes a table, the columns that are read of it, its filter, and whether it selects the rows that are aggregated.
-type Check<'c> = &'c mut dyn FnMut(usize, &[(ColumnId, usize)], &Scalar, bool);
+/// What the rows of a relation do to those that are aggregated.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    /// They are among them.
+    Kept,
+    /// They are among them, if they pass a later filter.
+    Filtered,
+    /// They can be the reason why others are left out.
+    Excluding,
+    /// They only add columns.
+    Optional,
+}
 
-fn for_each_filter(rel: &Rel, selects: bool, check: Check<'_>) {
-    match rel {
-        Rel::Filter { input, predicate } if let Rel::Scan { table, columns } = &**input => {
-            check(*table, columns, predicate, selects);
-        }
-        Rel::Join { kind: JoinKind::Left | JoinKind::Mark(_) | JoinKind::Group(_), left, right, .. } => {
-            for_each_filter(left, selects, check);
-            for_each_filter(right, false, check);
-        }
-        // Cells have supports of their own.
-        Rel::Aggregate { input, keys, .. }
-            if keys.is_empty()
-                && matches!(**input, Rel::Filter { .. })
-                && input.inputs().iter().all(|it| matches!(it, Rel::Scan { .. })) =>
-        {
-            for_each_filter(input, false, check);
-        }
-        _ => rel.inputs().into_iter().for_each(|input| for_each_filter(input, selects, check)),
+/// Takes a table, the columns that are read of it, its filter, and its role.
+type Check<'c> = &'c mut dyn FnMut(usize, &[(ColumnId, usize)], &Scalar, Role);
+
+fn for_each_filter(rel: &Rel, role: Role, check: Check<'_>) {
+    if let Rel::Filter { input, predicate } = rel
+        && let Rel::Scan { table, columns } = &**input
+    {
+        return check(*table, columns, predicate, role);
+    }
+    for (side, input) in rel.inputs().into_iter().enumerate() {
+        let role = match (rel, side, role) {
+            (.., Role::Optional) => Role::Optional,
+            (Rel::Join { kind: JoinKind::Left | JoinKind::Mark(_) | JoinKind::Group(_), .. }, 1, _) => {
+                Role::Optional
+            }
+            (Rel::Join { kind: JoinKind::Anti, .. }, 1, _) => Role::Excluding,
+            // The filter can keep just the patients who are on one side alone.
+            (Rel::Join { kind: JoinKind::Full, .. } | Rel::UnionAll { .. }, _, Role::Filtered) => {
+                Role::Excluding
+            }
+            (Rel::Filter { .. }, _, Role::Kept) => Role::Filtered,
+            _ => role,
+        };
+        for_each_filter(input, role, check);
     }
 }
 

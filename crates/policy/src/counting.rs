@@ -8,7 +8,8 @@ use std::mem::take;
 use std::rc::Rc;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar, Type, simplify,
+    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type,
+    simplify,
 };
 
 use crate::cells::{Cells, as_group_join};
@@ -59,7 +60,8 @@ impl Guard<'_> {
         if everyone.is_empty() {
             everyone.push(Counted { patient: None, is_unique: true });
         }
-        let not_null = source.not_null(self.schema);
+        let (filtered, not_null) =
+            (self.is_self_service.then(|| source.clone()), source.not_null(self.schema));
         let keys = if let Rel::Aggregate { keys, .. } = &node { keys.clone() } else { Vec::new() };
         let is_shown = place == Place::Shown;
         let source = (!is_shown && !keys.is_empty() && !self.is_self_service).then(|| {
@@ -104,6 +106,9 @@ impl Guard<'_> {
         let mut node = counts.put_in(node);
         if self.is_self_service && !keys.is_empty() {
             node = self.check_other_groups(node, &mut cells);
+        }
+        if let Some(rows) = filtered {
+            node = self.check_filters(&rows, node, &mut cells);
         }
         self.tested(node, cells, test)
     }
@@ -169,7 +174,12 @@ impl Guard<'_> {
 
     /// The number of patients who have a row with this condition.
     pub(crate) fn count(&mut self, counts: &mut Counts, who: Counted<'_>, condition: Scalar) -> Scalar {
-        let named = Scalar::from(self.count_named(counts, who, condition.clone()));
+        let mut named = Scalar::from(self.count_named(counts, who, condition.clone()));
+        for other in who.patient.iter().flat_map(|patient| &patient.or_else).copied().map(Patient::new) {
+            let others =
+                self.count_named(counts, Counted { patient: Some(&other), ..who }, condition.clone());
+            named = Scalar::Call(Function::Greatest, vec![named, others.into()]);
+        }
         let Some(patient) = who.patient.filter(|patient| patient.among.is_some()) else { return named };
         let pool = patient.pool.as_ref().map(|pool| self.size_of(counts, pool));
         self.behind_witnesses(patient, &condition, [named.clone(), named], pool, |guard, it| {

@@ -60,6 +60,16 @@ impl Guard<'_> {
         self.estimate(low, high)
     }
 
+    /// The greatest of some `supports`. If that is small, one that is unknown may be greater.
+    pub(crate) fn largest(&self, supports: Vec<Scalar>) -> Scalar {
+        let [least, most] =
+            [Function::Least, Function::Greatest].map(|of| Scalar::Call(of, supports.clone()));
+        if !self.has_estimates {
+            return most;
+        }
+        Scalar::all([is_unknown(least), self.is_small(most.clone())]).choose(Scalar::integer(UNKNOWN), most)
+    }
+
     /// The most that a `count` can stand for, as far as it matters.
     pub(crate) fn at_most(&self, count: Scalar) -> Scalar {
         is_unknown(count.clone()).choose(self.least_cell(), count)

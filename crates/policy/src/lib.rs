@@ -20,6 +20,7 @@ mod counting;
 mod distinct_rows;
 mod empty;
 mod estimates;
+mod joins;
 mod lineage;
 mod members;
 mod rows;
@@ -97,9 +98,6 @@ impl Disclosure {
         }
         let with_ties = (!is_self_service && rel.has_open_ties()).then(|| rel.clone());
         let mut guard = Guard::new(self, schema, ids);
-        if is_self_service {
-            guard.check_filters(&rel, true);
-        }
         let guarded = guard.answer(rel, fields, implied_order)?;
         // A copy that counts patients must choose among peers as its original does. Self-service has no open ties.
         let Some(rel) = with_ties.filter(|_| guard.copies_ties) else { return Ok(guarded) };
@@ -128,6 +126,19 @@ impl Disclosure {
             Clearance::SelfService => self_service::check_faults(messages),
             Clearance::Approved => Ok(()),
         }
+    }
+
+    /// What the researcher is told when one of [`Guarded::small_filters`] withholds the answer.
+    pub fn small_filter_message(self) -> String {
+        if !self.suppresses {
+            return self.withheld_message();
+        }
+        format!(
+            "withheld by the disclosure policy: a table's filter leaves out fewer than {} patients, or picks so few \
+             to be left out. That masks the cells, and they decide which rows there are, or their order. Change the \
+             filter; or leave out HAVING, and order by the keys",
+            self.min_cell
+        )
     }
 
     /// What the researcher is told when the answer is withheld.
@@ -181,7 +192,9 @@ enum Known {
 enum Place {
     /// Each of its rows becomes a row of the answer, or is left out.
     Shown,
-    /// A join, a window or a limit reads it, but no aggregate.
+    /// It is joined to others, and nothing else reads it.
+    Joined,
+    /// A window, a limit or a test for matches reads it, but no aggregate.
     Inside,
     Aggregated,
     /// It is joined to rows, so its groups stay rows too.
@@ -196,9 +209,13 @@ struct Guard<'a> {
     ids: &'a mut ColumnIds,
     lineage: Lineage<'a>,
     scales: Scales,
+    /// The whole query, without its checks.
+    query: Rel,
     overall: Vec<Overall>,
+    /// See [`Guarded::small_filters`].
+    small_filters: Vec<(Rel, ColumnId)>,
     distinct_rows: Vec<DistinctRows>,
-    /// The two columns of each key of a full join of cells, and the supports that they need only when read apart.
+    /// The columns of each key of a full join, and the supports or the patients that they need only when read apart.
     merged_keys: BTreeMap<ColumnSet, ColumnSet>,
     /// What can stand in for the data in each column, and the columns that have been added to say where.
     stand_ins: BTreeMap<ColumnId, StandIn>,
@@ -207,6 +224,8 @@ struct Guard<'a> {
     repeated: ColumnSet,
     /// The supports of which, in any two rows, one counts all the patients of the other. The greatest is then exact.
     nested: ColumnSet,
+    /// Those of which that holds within each partition of a window, with its keys.
+    nested_within: BTreeMap<ColumnId, ColumnSet>,
     /// No column, but how often each row is there, which a patient can bear on as on a column.
     multiplicity: ColumnId,
     /// The row numbers that stand for patients, each with its table.
@@ -227,13 +246,16 @@ impl<'a> Guard<'a> {
             ids,
             lineage: Lineage::default(),
             scales: Scales::default(),
+            query: Rel::one_row(),
             overall: Vec::new(),
+            small_filters: Vec::new(),
             distinct_rows: Vec::new(),
             merged_keys: BTreeMap::new(),
             stand_ins: BTreeMap::new(),
             flags: ColumnSet::new(),
             repeated: ColumnSet::new(),
             nested: ColumnSet::new(),
+            nested_within: BTreeMap::new(),
             numbered: BTreeMap::new(),
             has_estimates: false,
             copies_ties: false,
@@ -279,36 +301,57 @@ impl<'a> Guard<'a> {
             Rel::Filter { .. } | Rel::Project { .. } | Rel::UnionAll { .. } => place,
             Rel::Aggregate { keys, .. } if keys.is_empty() => Place::Aggregated,
             Rel::Aggregate { .. } => place.max(Place::Aggregated),
+            Rel::Join { kind, .. } if kind.keeps_right_columns() => place.max(Place::Joined),
             _ => place.max(Place::Inside),
         };
         let is_join = matches!(rel, Rel::Join { .. }) && below != Place::AmongRows;
         let is_shown_union = matches!(rel, Rel::UnionAll { .. }) && place == Place::Shown;
         let mut unguarded: Vec<Rel> = rel.inputs().into_iter().filter(|_| is_join).cloned().collect();
-        let (mut known, mut overall) = (Vec::new(), vec![self.overall.len()]);
+        // What each input has read into its rows.
+        let (mut known, mut overall) = (Vec::new(), Vec::new());
         let mut node = rel.map_inputs(&mut |input| {
-            let (mut input, mut of_input) = self.relation(input, below);
-            // What one input of a union has read bears on no other.
-            if is_shown_union && let Known::Cells(cells) = &mut of_input {
-                input = self.with_overall_supports(input, cells, &ColumnSet::new(), overall[0]);
-            }
+            let first = self.overall.len();
+            let (input, of_input) = self.relation(input, below);
             known.push(of_input);
-            overall.push(self.overall.len());
+            overall.push(self.overall.split_off(first));
             input
         });
+        let (makes_cells, stays_cells) =
+            (self.makes_cells(&node, &known, place), self.stays_cells(&node, &known));
         // Only now is it known that groups are joined to rows. As rows themselves, they say who is behind each.
         let is_groups = |side: &usize| {
             matches!(&known[*side], Known::Cells(cells) if !cells.is_public())
                 && !node.inputs()[*side].is_unique_on(&ColumnSet::new())
         };
         if let Some(side) = (0..unguarded.len()).find(is_groups)
-            && !self.makes_cells(&node, &known, place)
-            && !self.stays_cells(&node, &known)
+            && !makes_cells
+            && !stays_cells
             && let Rel::Join { left, right, .. } = &mut node
         {
-            self.overall.drain(overall[side]..overall[side + 1]);
+            overall[side].clear();
             let input = if side == 0 { left } else { right };
             (**input, known[side]) = self.relation(unguarded.swap_remove(side), Place::AmongRows);
         }
+        let (last, mut each) = (known.len().saturating_sub(1), known.iter_mut().zip(overall).enumerate());
+        let node = node.map_inputs(&mut |input| {
+            let (side, (known, overall)) = each.next().expect("it has the same inputs");
+            // The rows of a public table become cells, and rest on the subqueries that they have read.
+            let is_cells = stays_cells || makes_cells && side < last;
+            let was_rows = is_cells && matches!(known, Known::Rows(_)) && !overall.is_empty();
+            if was_rows {
+                *known = Known::Cells(Cells::default());
+            }
+            match known {
+                // What one input of a union has read bears on no other.
+                Known::Cells(cells) if was_rows || is_shown_union => {
+                    self.with_overall_supports(input, cells, &ColumnSet::new(), overall)
+                }
+                _ => {
+                    self.overall.extend(overall);
+                    input
+                }
+            }
+        });
         (node, known)
     }
 

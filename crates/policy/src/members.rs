@@ -114,7 +114,11 @@ impl Guard<'_> {
         let has_an_end = frame.start == Bound::Unbounded || frame.end == Bound::Unbounded;
         // Of peers, a count of rows may take another than the one that has the patient first.
         let keeps_peers = is_whole || frame.unit == FrameUnit::Range || cells.is_unique_on(&placed_by);
-        if !has_an_end || !keeps_peers || members.patient.among.is_some() {
+        if !has_an_end
+            || !keeps_peers
+            || members.patient.among.is_some()
+            || !members.patient.or_else.is_empty()
+        {
             return None;
         }
         let (rows, names, taken) = self.joined_back(&members.source, cells, [filter].into_iter());

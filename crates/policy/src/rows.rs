@@ -11,6 +11,7 @@ use trefoil_sql::{Arithmetic, ColumnId, ColumnSet, Function, JoinKind, Rel, Scal
 
 use crate::cells::{Cells, weakest};
 use crate::counting::columns_read_by;
+use crate::joins::equal_keys;
 use crate::lineage::is_declared;
 use crate::{Guard, Known, Place, coalesce, pass_through};
 
@@ -27,8 +28,10 @@ pub(crate) struct Rows {
 pub(crate) struct Patient {
     /// Who it is. A NULL counts as nobody.
     pub column: ColumnId,
-    /// The columns that hold the same, or else NULL; `column` is one.
+    /// The columns that hold the same, or else NULL; `column` is one. The query itself reads none of a witness's.
     pub copies: ColumnSet,
+    /// Where a row is there for any of several patients, as in a full join: `column`, with each of the others first.
+    pub or_else: Vec<ColumnId>,
     /// If this is the witness of several (see `borrowed`), the column that says how many.
     pub among: Option<ColumnId>,
     /// For such a witness, if they are known: columns whose values decide who those several are.
@@ -44,6 +47,7 @@ impl Patient {
         Patient {
             column,
             copies: ColumnSet::from([column]),
+            or_else: Vec::new(),
             among: None,
             chosen_by: None,
             pool: None,
@@ -60,6 +64,17 @@ impl Patient {
         }
     }
 
+    /// `column`, and those of `or_else`.
+    fn names(&self) -> impl Iterator<Item = ColumnId> {
+        [self.column].into_iter().chain(self.or_else.iter().copied())
+    }
+
+    /// How many patients this is in a row.
+    fn number(&self) -> Scalar {
+        let is_named = (!Scalar::from(self.column).is_null()).cast(Type::Integer);
+        self.among.map_or(is_named, Scalar::from)
+    }
+
     pub fn bears_on_any(&self, columns: &ColumnSet) -> bool {
         self.bears_on.as_ref().is_none_or(|own| !own.is_disjoint(columns))
     }
@@ -73,7 +88,7 @@ impl Patient {
     /// Whether `rel` has at most one row for each patient.
     pub fn is_unique_in(&self, rel: &Rel, schema: &Schema) -> bool {
         let unique = self.copies.iter().copied().filter(|&copy| rel.is_unique_on(&ColumnSet::from([copy])));
-        self.among.is_none() && self.told_by(&unique.collect(), &rel.not_null(schema)).is_some()
+        self.told_by(&unique.collect(), &rel.not_null(schema)).is_some()
     }
 }
 
@@ -135,7 +150,7 @@ impl Guard<'_> {
             Rel::Window { .. } => return self.windowed(node, next()),
             Rel::Join { .. } => return self.joined(node, next(), next()),
             Rel::UnionAll { .. } => self.united(&mut node, inputs, &behind),
-            Rel::Project { columns, .. } => projected(next(), columns),
+            Rel::Project { columns, .. } => self.projected(next(), columns),
             _ => {
                 let mut rows = next();
                 self.filter_by(node.inputs()[0], &mut rows, &node.columns_read());
@@ -144,7 +159,7 @@ impl Guard<'_> {
         };
         for patient in &rows.patients {
             let needed = patient.among.into_iter().chain(patient.chosen_by.iter().flatten().copied());
-            needed.chain([patient.column]).for_each(|column| pass_through(&mut node, column));
+            needed.chain(patient.names()).for_each(|column| pass_through(&mut node, column));
         }
         (node, rows)
     }
@@ -170,8 +185,7 @@ impl Guard<'_> {
         for (id, own) in cells.columns.iter().filter(|(_, own)| of_row != BTreeSet::from([*own])) {
             behind.insert(*id, input.materialize(weakest(&(own | &cells.row)), self.ids));
         }
-        let largest =
-            of_row.into_iter().map(weakest).reduce(|a, b| Scalar::Call(Function::Greatest, vec![a, b]))?;
+        let largest = self.largest(of_row.into_iter().map(weakest).collect());
         Some(Rows { patients: vec![self.unnamed(input, largest, Type::Boolean)], is_public: false })
     }
 
@@ -211,15 +225,40 @@ impl Guard<'_> {
         if *kind == JoinKind::Inner {
             self.filter_by(theirs, &mut right, &on.columns());
         }
-        let may_repeat = *kind == JoinKind::Left && !theirs.matches_once(on);
-        let (kind, columns, on) = (kind.clone(), theirs.columns(), on.clone());
-        [&mut left, &mut right].into_iter().for_each(|side| side.choose_by(&on.columns()));
+        let may_repeat = *kind == JoinKind::Full || *kind == JoinKind::Left && !theirs.matches_once(on);
+        let (kind, ours, columns, on) = (kind.clone(), ours.columns(), theirs.columns(), on.clone());
+        let repeats = ColumnSet::from_iter(may_repeat.then_some(self.multiplicity));
+        // A row that a join keeps in any case is there whoever matches it. Its condition decides only what is added.
+        for id in &(&node.columns() - &ours) | &repeats {
+            left.derive(id, &on.columns());
+        }
+        if kind == JoinKind::Full {
+            (&ours | &repeats).into_iter().for_each(|id| right.derive(id, &on.columns()));
+        } else {
+            right.choose_by(&on.columns());
+            self.merged_keys.retain(|keys, _| keys.is_disjoint(&columns));
+        }
         if let JoinKind::Group(aggregates) = &kind {
             aggregates.iter().for_each(|(id, aggregate)| left.derive(*id, &columns_read_by(aggregate)));
         }
         left.is_public &= right.is_public;
         let links: Vec<_> =
             on.conjuncts().iter().filter_map(|term| term.as_equality_with(&columns)).collect();
+        if kind == JoinKind::Full
+            && let Some(ours_there) = left.patients.iter_mut().find(|it| it.bears_on.is_none())
+            && let Some(theirs_there) = right.patients.iter_mut().find(|it| it.bears_on.is_none())
+            && !links.iter().any(|(a, b)| ours_there.is(a) && theirs_there.is(b))
+        {
+            let either = self.either_patient(&mut node, [ours_there, theirs_there]);
+            (ours_there.bears_on, theirs_there.bears_on) =
+                (Some(&ours | &repeats), Some(&columns | &repeats));
+            for [a, b] in equal_keys(&on, &columns) {
+                let earlier = [&a, &b].into_iter().filter_map(|key| self.merged_keys.get(key)).flatten();
+                let apart = earlier.copied().chain([ours_there.column, theirs_there.column]).collect();
+                self.merged_keys.insert(&a | &b, apart);
+            }
+            left.patients.insert(0, either);
+        }
         let mut others = Vec::new();
         for other in right.patients {
             let is_same = |ours: &&mut Patient| links.iter().any(|(a, b)| ours.is(a) && other.is(b));
@@ -231,6 +270,7 @@ impl Guard<'_> {
                 ours.copies.extend(&other.copies);
             }
             if kind == JoinKind::Full {
+                ours.bears_on = ours.bears_on.take().zip(other.bears_on).map(|(a, b)| &a | &b);
                 ours.column = node.materialize(coalesce(ours.column.into(), other.column.into()), self.ids);
                 ours.copies.insert(ours.column);
             }
@@ -242,12 +282,31 @@ impl Guard<'_> {
         if matches!(kind, JoinKind::Left | JoinKind::Single)
             && left.patients.iter().any(|it| it.bears_on.is_none())
         {
-            let told =
-                ColumnSet::from_iter(columns.into_iter().chain(may_repeat.then_some(self.multiplicity)));
+            let told = &columns | &repeats;
             others.iter_mut().for_each(|other| _ = other.bears_on.get_or_insert_with(|| told.clone()));
         }
         left.patients.extend(others);
         (node, left)
+    }
+
+    /// Adds to a full join those for whom its rows are there: the patients of either of its `sides`.
+    fn either_patient(&mut self, join: &mut Rel, sides: [&Patient; 2]) -> Patient {
+        let [a, b] = sides.map(|side| Scalar::from(side.column));
+        if a.ty() == b.ty() && sides.iter().all(|side| side.among.is_none()) {
+            let of_left = sides[0].names().map(|name| coalesce(name.into(), b.clone()));
+            let all = of_left.chain(sides[1].names().map(|name| coalesce(name.into(), a.clone())));
+            let mut or_else = Vec::from_iter(all.map(|name| join.materialize(name, self.ids)));
+            let column = or_else.remove(0);
+            return Patient { or_else, ..Patient::new(column) };
+        }
+        let among = self.largest(sides.map(Patient::number).into());
+        match a.ty() == b.ty() {
+            true => {
+                let among = Some(join.materialize(among, self.ids));
+                Patient { among, ..Patient::new(join.materialize(coalesce(a, b), self.ids)) }
+            }
+            false => self.unnamed(join, among, a.ty()),
+        }
     }
 
     /// The first patients of all inputs are counted together. An input is `None` if it is constants.
@@ -269,8 +328,7 @@ impl Guard<'_> {
                 None => self.disclosure.shows_zeros = false,
                 // Those who are named in another way can only be counted by their rows.
                 Some(first) if first.column.ty() != ty => {
-                    let is_named = (!Scalar::from(first.column).is_null()).cast(Type::Integer);
-                    *first = self.unnamed(rel, first.among.map_or(is_named, Scalar::from), ty);
+                    *first = self.unnamed(rel, first.number(), ty);
                 }
                 // Row numbers must not pass for those of another table, or for keys.
                 Some(first) if let Some(&table) = self.numbered.get(&first.column) => {
@@ -282,12 +340,17 @@ impl Guard<'_> {
                 Some(_) => {}
             }
         }
+        let Rel::UnionAll { columns, .. } = &*union else { unreachable!("it is a union") };
+        let columns = columns.clone();
+        for (place, rows) in inputs.iter_mut().enumerate() {
+            for own in rows.iter_mut().flat_map(|it| &mut it.patients).filter_map(|it| it.bears_on.as_mut()) {
+                let united = columns.iter().filter(|(_, sources)| own.contains(&sources[place]));
+                *own = united.map(|(id, _)| *id).chain(own.get(&self.multiplicity).copied()).collect();
+            }
+        }
         let each: Vec<&[Patient]> =
             inputs.iter().map(|rows| rows.as_ref().map_or(&[][..], |it| &it.patients)).collect();
         let firsts: Vec<_> = each.iter().map(|of| of.first()).collect();
-
-        let Rel::UnionAll { columns, .. } = &*union else { unreachable!("it is a union") };
-        let columns = columns.clone();
         let mut patients = vec![self.united_patient(union, &firsts, ty)];
         for (id, sources) in
             columns.iter().filter(|(_, sources)| sources.iter().any(|id| behind.contains_key(id)))
@@ -302,26 +365,20 @@ impl Guard<'_> {
             let united = self.united_patient(union, &Vec::from_iter(each.iter().map(Option::as_ref)), ty);
             patients.push(Patient { bears_on: Some(ColumnSet::from([*id])), ..united });
         }
-        // Any further one is counted by itself, beside those of the inputs that have just one.
+        // Any further one is counted by itself, beside each choice of one from every other input.
+        let mut counted = BTreeSet::new();
         for (place, other) in
             each.iter().enumerate().flat_map(|(place, of)| of.iter().skip(1).map(move |it| (place, it)))
         {
-            let only = each
-                .iter()
-                .map(|of| of.first().filter(|only| of.len() == 1 && only.column.ty() == other.column.ty()));
-            let mut sources: Vec<_> = only.collect();
-            sources[place] = Some(other);
-            let columns_among = |own: &ColumnSet| {
-                columns
-                    .iter()
-                    .filter(|(_, sources)| own.contains(&sources[place]))
-                    .map(|(id, _)| *id)
-                    .chain(own.get(&self.multiplicity).copied())
-                    .collect()
-            };
-            let bears_on = other.bears_on.as_ref().map(columns_among);
-            let united = self.united_patient(union, &sources, other.column.ty());
-            patients.push(Patient { bears_on, copies: ColumnSet::from([united.column]), ..united });
+            let bears_on = other.bears_on.clone();
+            for sources in beside(&each, place, other) {
+                let columns = Vec::from_iter(sources.iter().map(|it| it.map(|it| it.column)));
+                if counted.insert((columns, bears_on.clone())) {
+                    let united = self.united_patient(union, &sources, other.column.ty());
+                    let (bears_on, copies) = (bears_on.clone(), ColumnSet::from([united.column]));
+                    patients.push(Patient { bears_on, copies, ..united });
+                }
+            }
         }
         Rows { patients, is_public: false }
     }
@@ -331,35 +388,61 @@ impl Guard<'_> {
         let Rel::UnionAll { inputs, columns } = &*union else { unreachable!("it is a union") };
         let not_null: ColumnSet = inputs.iter().flat_map(|input| input.not_null(self.schema)).collect();
         let in_all = |ids: &[ColumnId], test: &dyn Fn(&Patient, ColumnId) -> bool| {
-            sources
-                .iter()
-                .zip(ids)
-                .all(|(source, &id)| source.is_some_and(|it| it.among.is_none() && test(it, id)))
+            sources.iter().zip(ids).all(|(source, &id)| source.is_some_and(|it| test(it, id)))
         };
         let copies = columns.iter().filter(|(_, ids)| in_all(ids, &|it, id| it.copies.contains(&id)));
         let tells = |it: &Patient, id| it.told_by(&ColumnSet::from([id]), &not_null).is_some();
         let selected = copies.clone().find(|(_, ids)| in_all(ids, &tells)).map(|(id, _)| *id);
         let mut copies: ColumnSet = copies.map(|(id, _)| *id).collect();
-        let mut add = |ty, of: fn(&Patient) -> Option<ColumnId>| {
+        let mut add = |ty, of: &dyn Fn(&Patient) -> Option<ColumnId>| {
             self.add_to_union(
                 union,
                 sources.iter().map(|it| it.and_then(of).map_or(Scalar::null(ty), Scalar::from)).collect(),
             )
         };
-        let column = selected.unwrap_or_else(|| add(ty, |it| Some(it.column)));
+        let column = selected.unwrap_or_else(|| add(ty, &|it| Some(it.column)));
         let among =
-            sources.iter().flatten().any(|it| it.among.is_some()).then(|| add(Type::Integer, |it| it.among));
+            sources.iter().flatten().any(|it| it.among.is_some()).then(|| add(Type::Integer, &|it| it.among));
+        let most = sources.iter().flatten().map(|it| it.or_else.len()).max().unwrap_or(0);
+        let or_else =
+            (0..most).map(|at| add(ty, &|it| it.or_else.get(at).copied().or(Some(it.column)))).collect();
         copies.insert(column);
-        Patient { copies, among, ..Patient::new(column) }
+        Patient { copies, or_else, among, ..Patient::new(column) }
+    }
+
+    fn projected(&self, mut rows: Rows, columns: &[(ColumnId, Scalar)]) -> Rows {
+        for patient in &mut rows.patients {
+            let copies: Vec<_> =
+                columns.iter().filter(|(_, value)| patient.is(value)).map(|(id, _)| *id).collect();
+            patient.copies.extend(copies);
+            let Some(own) = &mut patient.bears_on else { continue };
+            for (id, value) in columns {
+                let is_merged = self.apart_from(value).is_some_and(|apart| apart.contains(&patient.column));
+                own.extend((!is_merged && !own.is_disjoint(&value.columns())).then_some(*id));
+            }
+        }
+        rows
     }
 }
 
-fn projected(mut rows: Rows, columns: &[(ColumnId, Scalar)]) -> Rows {
-    for patient in &mut rows.patients {
-        let copies: Vec<_> =
-            columns.iter().filter(|(_, value)| patient.is(value)).map(|(id, _)| *id).collect();
-        patient.copies.extend(copies);
+/// The most ways in which a patient of one input of a union is counted. Further inputs then add nobody to the count.
+const MAX_CHOICES: usize = 8;
+
+/// The ways to choose one patient from `each` input of a union, with `own` for that at some `place`.
+fn beside<'p>(each: &[&'p [Patient]], place: usize, own: &'p Patient) -> Vec<Vec<Option<&'p Patient>>> {
+    let mut ways = vec![Vec::new()];
+    for (at, of) in each.iter().enumerate() {
+        let bears_alike = |it: &&Patient| {
+            it.bears_on.is_none() || own.bears_on.as_ref().is_some_and(|columns| it.bears_on_any(columns))
+        };
+        let alike = of.iter().filter(bears_alike);
+        let mut choices = Vec::from_iter(alike.map(|it| (it.column.ty() == own.column.ty()).then_some(it)));
+        if at == place {
+            choices = vec![Some(own)];
+        } else if choices.is_empty() || ways.len() * choices.len() > MAX_CHOICES {
+            choices = vec![None];
+        }
+        ways = ways.iter().flat_map(|way| choices.iter().map(|&it| [&way[..], &[it]].concat())).collect();
     }
-    columns.iter().for_each(|(id, value)| rows.derive(*id, &value.columns()));
-    rows
+    ways
 }

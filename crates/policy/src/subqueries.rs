@@ -46,16 +46,17 @@ impl Guard<'_> {
         }
     }
 
-    /// Adds the overall supports, from the `first` on, to some `rows` of the answer, which is `sorted_by` some columns.
+    /// Adds some `overall` supports to some `rows` of the answer, which is `sorted_by` some columns.
     pub(crate) fn with_overall_supports(
         &mut self,
         rows: Rel,
         cells: &mut Cells,
         sorted_by: &ColumnSet,
-        first: usize,
+        overall: Vec<Overall>,
     ) -> Rel {
-        let mut rels = Vec::new();
-        for Overall { rel, supports } in self.overall.split_off(first) {
+        // The one row of an aggregate is there whatever it has read. A row of a public table need not be.
+        let (mut rels, was_public) = (Vec::new(), cells.is_public());
+        for Overall { rel, supports } in overall {
             rels.push(rel);
             for (support, columns) in supports {
                 let fed = columns
@@ -68,6 +69,7 @@ impl Guard<'_> {
                 } else {
                     let all = cells.columns.values_mut().chain([&mut cells.row]);
                     all.filter(|own| !own.is_empty()).for_each(|own| _ = own.insert(support));
+                    cells.row.extend(was_public.then_some(support));
                 }
             }
         }
@@ -77,7 +79,7 @@ impl Guard<'_> {
 }
 
 /// Some `columns` of a tree, and all that are computed from them. `None` if one of those decides which rows there are.
-fn fed_by(node: &Rel, columns: ColumnSet) -> Option<ColumnSet> {
+pub(crate) fn fed_by(node: &Rel, columns: ColumnSet) -> Option<ColumnSet> {
     let mut fed = node.inputs().into_iter().try_fold(columns, |fed, input| fed_by(input, fed))?;
     let reads = |scalars: Vec<&Scalar>| scalars.into_iter().any(|it| !it.columns().is_disjoint(&fed));
     let of_aggregates = |all: &[(ColumnId, Aggregate)]| {

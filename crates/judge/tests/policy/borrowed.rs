@@ -83,6 +83,7 @@ fn a_short_page_does_not_tell_a_small_cell_that_a_subquery_or_a_window_has_sprea
     let series = "generate_series(1, 299) AS s (g)";
     for rows in [
         format!("{series} WHERE g IN (SELECT n FROM c)"),
+        format!("{series} LEFT JOIN c ON g > 1 WHERE g <= COALESCE(n, 0)"),
         format!(
             "(SELECT g, MAX(n) OVER () AS m FROM (SELECT g, 0 AS n FROM {series} UNION ALL SELECT 999, n FROM c) AS a) AS b
              WHERE g <= m"
@@ -101,6 +102,15 @@ fn a_constant_pads_no_cell_through_a_product_or_a_sum_of_sums() {
     Network::new(Disclosure::approved(11)).hides(&[
         "SELECT SUM(COALESCE(CASE WHEN VICTIM THEN zip3 END, 1) * (sex <> 'U')::integer) FROM patients",
         "SELECT MAX(x) FROM (SELECT SUM(CASE WHEN dx_group = 98 THEN charge ELSE 1 END) AS x FROM encounters GROUP BY patient_id) AS t",
+    ]);
+}
+
+#[test]
+fn a_count_of_patients_computes_nothing_in_a_row_that_its_aggregate_skips() {
+    Network::new(Disclosure::approved(11)).answers(&[
+        // Where the filter is NULL, an AND goes on to its next term.
+        "SELECT COUNT(*), SUM(dx_group % length_of_stay + 1) FILTER (WHERE NULLIF(length_of_stay, 0) > 0) FROM encounters",
+        "SELECT COUNT(*), BOOL_OR(1000 / (zip3 - 231) < 0) FILTER (WHERE zip3 = 230 OR death_date > '2020-01-01') FROM patients",
     ]);
 }
 

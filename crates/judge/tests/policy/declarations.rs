@@ -62,6 +62,30 @@ fn a_join_on_an_identifier_counts_both_sides() {
 }
 
 #[test]
+fn the_rows_of_a_public_table_rest_on_the_subqueries_that_they_read() {
+    let network = network(Disclosure::approved(11), "COMMENT ON TABLE clinics IS 'trefoil: public';");
+    let own = "(SELECT MAX(zip3) FROM visits WHERE patient_id = 0)";
+    let (all, chosen) =
+        ("SELECT 'all', COUNT(*) FROM visits", format!("FROM clinics WHERE clinic = {own} - 231"));
+    network.shows(&[
+        (&format!("SELECT name, {own} FROM clinics UNION ALL {all} ORDER BY 1"), "all 30; north ?; south ?"),
+        (&format!("{all} UNION ALL SELECT name, {own} FROM clinics ORDER BY 1"), "all 30; north ?; south ?"),
+        (&format!("SELECT name, 1 {chosen} UNION ALL {all}"), "all 30"),
+        (&format!("SELECT name {chosen} UNION ALL SELECT 'none'"), "none"),
+        (
+            &format!(
+                "SELECT name, MAX(n) FROM (SELECT name, 1 AS n {chosen} UNION ALL {all}) AS t GROUP BY 1"
+            ),
+            "all 30",
+        ),
+        (
+            &format!("SELECT name, (SELECT MAX(zip3) FROM visits) FROM clinics UNION ALL {all} ORDER BY 1"),
+            "all 30; north 500; south 500",
+        ),
+    ]);
+}
+
+#[test]
 fn a_sensitive_table_needs_a_steward() {
     let (comment, count) =
         ("COMMENT ON TABLE visits IS 'trefoil: sensitive';", "SELECT COUNT(*) FROM visits");

@@ -36,8 +36,61 @@ fn query_with_ties(choices: &mut Choices) -> String {
         .replace(" V", &format!(" {value}"))
 }
 
+/// The same, where the rows that tie have been joined, united or numbered before, or are equal but for their digits.
+fn query_with_later_ties(choices: &mut Choices) -> String {
+    let visits = "SELECT patient_id, admit_date AS day, dx_group AS v FROM encounters";
+    let fills = "SELECT patient_id, start_date AS day, drug_id AS v FROM medications";
+    let rows = one_of(
+        choices,
+        &[
+            "VISITS",
+            "VISITS UNION ALL FILLS",
+            "SELECT patient_id, a.day, b.v FROM (VISITS) AS a LEFT JOIN (SELECT DISTINCT ON (patient_id) * FROM (FILLS) AS f) AS b USING (patient_id)",
+            "SELECT patient_id, day, v FROM (VISITS) AS a FULL JOIN (SELECT DISTINCT patient_id FROM patients WHERE sex = 'U') AS b USING (patient_id)
+             WHERE v > 0",
+            "SELECT patient_id, day, LAG(v) OVER (PARTITION BY patient_id) AS v FROM (FILLS) AS f",
+            "SELECT patient_id, day, CASE WHEN v % 2 = 0 THEN 1.0 ELSE 1.000000000000000000000 END AS v FROM (VISITS) AS a",
+        ],
+    );
+    let picked = one_of(
+        choices,
+        &[
+            "SELECT DISTINCT patient_id, v FROM t",
+            "SELECT DISTINCT ON (patient_id, day) patient_id, v FROM t",
+            "SELECT patient_id, MAX(v) AS v FROM t GROUP BY 1",
+            "SELECT patient_id, MIN(v) OVER (PARTITION BY patient_id ORDER BY day ROWS 1 PRECEDING) AS v FROM t",
+            "SELECT patient_id, v FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY day DESC) AS n FROM t) AS r WHERE n <= 2",
+            "SELECT patient_id, (SELECT v FROM t WHERE t.patient_id = p.patient_id LIMIT 1) AS v FROM patients p",
+            "SELECT patient_id, v FROM patients p, LATERAL (SELECT v FROM t WHERE t.patient_id = p.patient_id ORDER BY day LIMIT 2) AS l",
+            "SELECT patient_id, v FROM t WHERE (patient_id, v) IN (SELECT DISTINCT ON (patient_id) patient_id, v FROM t)",
+        ],
+    );
+    let cells = one_of(
+        choices,
+        &[
+            "SELECT SUM(v) / 7 FROM u",
+            "SELECT COUNT(*) FILTER (WHERE v < 8), COUNT(DISTINCT (patient_id, v)) FROM u",
+            "SELECT v < 8, COUNT(*), RANK() OVER (ORDER BY COUNT(*)) FROM u GROUP BY 1",
+            "SELECT COUNT(*) FROM u GROUP BY v < 8 LIMIT 1",
+            "SELECT * FROM generate_series(0, 2) AS s (g) FULL JOIN (SELECT v < 8, v < 3, COUNT(*) FROM u GROUP BY 1, 2) AS c (a, b, n) ON g = a::integer",
+        ],
+    );
+    format!("WITH t AS ({rows}), u AS ({picked}) {cells}").replace("VISITS", visits).replace("FILLS", fills)
+}
+
 #[test]
 fn changing_only_a_sensitive_column_changes_no_bit_of_a_result_in_self_service() {
+    changes_no_bit(
+        |seed, choices| if seed % 2 == 0 { query_with_ties(choices) } else { query(choices, Class::Cohort) },
+    );
+}
+
+#[test]
+fn nor_does_it_where_rows_tie_after_a_join_or_a_union() {
+    changes_no_bit(|_, choices| query_with_later_ties(choices));
+}
+
+fn changes_no_bit(query: fn(u64, &mut Choices) -> String) {
     // Each table gets the column twice, since either end of a row may be the first to break a tie.
     let declared = "COMMENT ON COLUMN patients.head IS 'trefoil: sensitive'; COMMENT ON COLUMN patients.tail IS 'trefoil: sensitive';";
     let ddl = SCHEMA
@@ -50,7 +103,7 @@ fn changing_only_a_sensitive_column_changes_no_bit_of_a_result_in_self_service()
     let mut compared = 0;
     for seed in seeds(120) {
         let choices = &mut Choices::random(seed);
-        let sql = if seed % 2 == 0 { query_with_ties(choices) } else { query(choices, Class::Cohort) };
+        let sql = query(seed, choices);
         let sql = format!("{} {sql}", one_of(choices, &[SUPPRESS, SUPPRESS, ""]));
         let [first, second] = [(); 2].map(|()| {
             let mut data = Data::hostile(&usual, seed / 10, 2);
@@ -110,6 +163,39 @@ const MIXING_STEPS: [&str; 6] = [
      WINDOW w AS (PARTITION BY k ORDER BY patient_id % 5)",
     "SELECT patient_id, k, x {, who} FROM T, (SELECT MIN(zip3) FILTER (WHERE birth_year < 1952) AS few, MIN(zip3) AS many FROM patients) AS s WHERE many > 0",
 ];
+/// Steps in which a table's filter picks a few patients, or leaves out a few.
+const JOINING_STEPS: [&str; 10] = [
+    "SELECT patient_id, k, x {, who} FROM T FULL JOIN (SELECT patient_id AS other FROM FEW) AS f ON other = patient_id",
+    "SELECT patient_id, k, x {, who} FROM (SELECT patient_id FROM FEW) AS f FULL JOIN T USING (patient_id)",
+    "SELECT patient_id, k, x {, who} FROM T UNION ALL SELECT patient_id, hospital_id, zip3 {, ARRAY[patient_id]} FROM FEW",
+    "SELECT patient_id, k, x {, who} FROM T JOIN (SELECT patient_id FROM patients WHERE zip3 > 201) AS excluding USING (patient_id)",
+    "SELECT patient_id, k, x {, who} FROM T WHERE NOT EXISTS (SELECT 1 FROM (SELECT patient_id AS other FROM FEW) AS excluding WHERE other = patient_id)",
+    "SELECT patient_id, k, x {, who} FROM T FULL JOIN (SELECT hospital_id FROM FEW) AS repeating ON k = hospital_id",
+    "SELECT patient_id, k, x {, who} FROM (SELECT hospital_id FROM FEW) AS repeating FULL JOIN T ON k = hospital_id",
+    "SELECT a.patient_id, k, x {, who} FROM T AS a LEFT JOIN (SELECT * FROM FEW) AS repeating ON k = hospital_id
+     LEFT JOIN medications m ON m.patient_id = repeating.patient_id",
+    "SELECT patient_id, k, x {, who} FROM (SELECT a.*, MAX(zip3) FILTER (WHERE zip3 < 202) OVER () AS z FROM T AS a LEFT JOIN patients USING (patient_id)) AS b
+     LEFT JOIN (SELECT drug_id FROM medications) AS repeating ON drug_id = z - 190",
+    "SELECT patient_id, k, x {, who} FROM T, (SELECT MAX(zip3) AS z FROM FEW) AS s",
+];
+/// Ways to show the cells `c (k, v)` of the rows in `T`: beside small ones, or in the rows of a public table.
+const ENDINGS: [&str; 12] = [
+    "SELECT k, v {, who} FROM c",
+    "SELECT k, v {, who}, RANK() OVER (ORDER BY v) FROM c",
+    "SELECT k, v {, who} FROM c UNION ALL SELECT k + 8, n {, ARRAY[0::bigint]} FROM few",
+    "SELECT k, v {, who}, n FROM c FULL JOIN few USING (k)",
+    "SELECT k, v {, who}, a.n, b.n FROM few a FULL JOIN few b USING (k) FULL JOIN c USING (k)",
+    "SELECT k, v {, who}, a.n, b.n FROM c FULL JOIN few a USING (k) FULL JOIN few b USING (k)",
+    "SELECT k, v {, who}, n FROM c LEFT JOIN (SELECT hospital_id AS k, sex, COUNT(*) AS n FROM FEW GROUP BY 1, 2) AS f USING (k)",
+    "SELECT k, v {, who}, n FROM (SELECT * FROM few UNION ALL SELECT * FROM few) AS f FULL JOIN c USING (k)",
+    "SELECT k, v {, who} FROM (VALUES (1), (4)) AS s (k) FULL JOIN c USING (k)",
+    "SELECT k, v {, who} FROM clinics LEFT JOIN c USING (k)",
+    "SELECT k, v {, who} FROM clinics, (SELECT CELL AS v {, UNITE(who) AS who} FROM T) AS s UNION ALL SELECT 9, COUNT(*) {, ARRAY_AGG(patient_id)} FROM patients",
+    "SELECT 9, COUNT(*) {, ARRAY_AGG(patient_id)} FROM patients UNION ALL SELECT k, v {, who} FROM clinics, (SELECT CELL AS v {, UNITE(who) AS who} FROM T) AS s",
+];
+const FEW: &str = "patients WHERE zip3 < 202";
+const CLINICS: &str =
+    "CREATE TABLE clinics (k SMALLINT NOT NULL); COMMENT ON TABLE clinics IS 'trefoil: public';";
 const PADDED: [&str; 9] = [
     "x",
     "x + 1",
@@ -142,8 +228,21 @@ fn query_of_cells(choices: &mut Choices, ways: &[&str], cells: &[&str]) -> [Stri
         sql += &format!(", t{} AS ({without_zeros}{}{{) AS s}})", step + 1, fill(choices, &text, step));
     }
     let cell = one_of(choices, cells);
-    sql +=
-        &fill(choices, &format!(" SELECT k, {cell} {{, CARDINALITY(UNITE(who))}} FROM T GROUP BY 1"), steps);
+    if ways == JOINING_STEPS {
+        let few = "few AS (SELECT hospital_id AS k, COUNT(*) AS n FROM FEW GROUP BY 1)";
+        let ending = one_of(choices, &ENDINGS).replace("T)", "T )");
+        let last = format!(
+            ", {few}, c AS (SELECT k, CELL AS v {{, UNITE(who) AS who}} FROM T GROUP BY 1)
+             {{SELECT k, v, COALESCE(CARDINALITY(who), 0) FROM (}} {ending} {{) AS e (k, v, who)}}"
+        );
+        sql = (sql + &fill(choices, &last.replace("CELL", cell), steps)).replace("FEW", FEW);
+    } else {
+        sql += &fill(
+            choices,
+            &format!(" SELECT k, {cell} {{, CARDINALITY(UNITE(who))}} FROM T GROUP BY 1"),
+            steps,
+        );
+    }
     [sql.split(['{', '}']).step_by(2).collect(), sql.replace(['{', '}'], "")]
 }
 
@@ -153,14 +252,17 @@ fn sixty_patients(schema: &Schema) -> Data {
         format!("{at},{},{},{},white,{},", 1 + at % 2, 1950 + at, ["F", "M"][at / 7 % 2], 200 + at)
     };
     let fill = |at: usize| format!("{},1,,2020-01-05,{},30", at / 2, 2 + at);
-    data_of(schema, &[(0..60).map(patient).collect(), Vec::new(), (0..120).map(fill).collect()])
+    let clinics = vec!["1".to_owned(), "2".to_owned()];
+    data_of(schema, &[(0..60).map(patient).collect(), Vec::new(), (0..120).map(fill).collect(), clinics])
 }
 
 fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], cells: &[&str]) {
-    let mut network = Network::of(disclosure, SCHEMA, sixty_patients);
+    let ddl = format!("{SCHEMA}{}", if ways == JOINING_STEPS { CLINICS } else { "" });
+    let mut network = Network::of(disclosure, &ddl, sixty_patients);
     network.postgres.execute(UNITE).unwrap();
     let (mut shown, mut hidden, mut untold) = (0, 0, 0);
-    for seed in seeds(100) {
+    let seeds = seeds(if ways == JOINING_STEPS { 60 } else { 100 });
+    for seed in seeds.clone() {
         let [sql, counting] = query_of_cells(&mut Choices::random(seed), ways, cells);
         let rows = match network.ask(&format!("{SUPPRESS} {sql}")) {
             Err(error) if error.contains("self-service does not allow") => continue,
@@ -168,10 +270,19 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
                 untold += 1;
                 continue;
             }
+            // A window's order must not leave large rows out.
+            Err(error)
+                if error.contains("a table's filter leaves out fewer") && sql.contains("excluding") =>
+            {
+                continue;
+            }
             outcome => outcome.unwrap_or_else(|error| panic!("seed {seed}: {sql}: {error}")),
         };
-        for wanted in network.postgres.run(&counting).unwrap().unwrap().rows {
-            let patients: u32 = wanted[2].as_ref().unwrap().parse().unwrap();
+        let whole = network.postgres.run(&counting).unwrap().unwrap().rows;
+        let patients_in = |row: &Vec<Option<String>>| row[2].as_ref().unwrap().parse::<u32>().unwrap();
+        let has_small_group = whole.iter().any(|row| (1..11).contains(&patients_in(row)));
+        for wanted in &whole {
+            let patients = patients_in(wanted);
             let row = rows.iter().find(|row| row[0] == wanted[0]);
             let Some(cell) = row.and_then(|row| row[1].as_ref()) else {
                 // A row needs patients of its own, and `STEPS` can bring it others. A few who repeat rows bear on its cell.
@@ -180,9 +291,13 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
                 } else {
                     ways == STEPS
                 };
-                // Self-service hides for complements too.
+                // Self-service masks for complements too, but leaves no row out for them.
+                let may_be_masked =
+                    ways != JOINING_STEPS || patients > 19 || has_small_group || sql.contains("excluding");
                 assert!(
-                    patients < 11 || may_be_hidden || !disclosure.shows_zeros,
+                    patients < 11
+                        || may_be_hidden
+                        || !disclosure.shows_zeros && row.is_some() && may_be_masked,
                     "seed {seed}: {patients} patients are hidden: {sql}"
                 );
                 hidden += 1;
@@ -199,9 +314,7 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
         }
     }
     assert!(4 * shown > hidden && 4 * hidden > shown, "{shown} cells were shown, and {hidden} were not");
-    // A cell in a union names no patient, so more of those cannot be told.
-    let one_in = if ways == MIXING_STEPS { 5 } else { 10 };
-    assert!(one_in * untold < seeds(100).end, "{untold} answers were withheld");
+    assert!(10 * untold < seeds.end, "{untold} answers were withheld");
 }
 
 #[test]
@@ -219,6 +332,18 @@ fn a_study_shows_just_the_large_cells_where_few_patients_stand_beside_many() {
     every_shown_cell_has_eleven_patients(Disclosure::approved(11), &MIXING_STEPS, &CELLS);
 }
 
+const PAIRS_TOO: [&str; 4] = [CELLS[0], CELLS[1], CELLS[2], "COUNT(DISTINCT (PADDED, 1))"];
+
+#[test]
+fn a_study_shows_just_the_large_cells_where_a_filter_picks_few() {
+    every_shown_cell_has_eleven_patients(Disclosure::approved(11), &JOINING_STEPS, &PAIRS_TOO);
+}
+
+#[test]
+fn self_service_shows_just_the_large_cells_where_a_filter_picks_few() {
+    every_shown_cell_has_eleven_patients(Disclosure::self_service(11), &JOINING_STEPS, &CELLS);
+}
+
 /// Everybody is behind these cells, but some of their digits are those of `x` alone.
 #[test]
 fn all_digits_that_self_service_shows_have_eleven_patients() {
@@ -226,6 +351,17 @@ fn all_digits_that_self_service_shows_have_eleven_patients() {
         "SUM(COALESCE(NULLIF(x, 0) / 997.0, ROUND((k + 997) / 997.0, 1)))",
         "AVG(COALESCE(NULLIF(x, 0) / 997.0, ROUND((k + 997) / 997.0, 1)))",
         "SUM(COALESCE(NULLIF(x, 0), k / 1000000.0))",
+    ];
+    every_shown_cell_has_eleven_patients(Disclosure::self_service(11), &[STEPS[5]], &cells);
+}
+
+/// The same, where the other rows have a large constant.
+#[test]
+fn nor_do_they_have_fewer_below_a_constant() {
+    let cells = [
+        "SUM(COALESCE(NULLIF(x, 0), CASE WHEN k < 9 THEN 10000 END))",
+        "SUM(COALESCE(NULLIF(x, 0), 10000 * (k < 9)::integer))",
+        "SUM(COALESCE(NULLIF(x, 0), 10000))",
     ];
     every_shown_cell_has_eleven_patients(Disclosure::self_service(11), &[STEPS[5]], &cells);
 }

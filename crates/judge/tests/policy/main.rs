@@ -5,6 +5,7 @@ mod borrowed;
 mod declarations;
 mod estimates;
 mod generated;
+mod outer_joins;
 mod padded;
 mod scales;
 mod self_service;

@@ -82,6 +82,32 @@ fn only_counts_and_plain_measures_by_coarse_keys_are_allowed() {
 }
 
 #[test]
+fn a_constant_that_every_row_is_given_is_no_weight_beside_one_patients_value() {
+    let own = "CASE WHEN VICTIM THEN zip3 END";
+    let of_patients = |fold| {
+        format!(
+            "SELECT SUM(COALESCE(own, other)) FROM (SELECT MAX({own}) AS own, {fold}(10000) AS other FROM patients GROUP BY patient_id) AS t"
+        )
+    };
+    network().declines(
+        "not plainly bounded",
+        &[
+            &format!("SELECT SUM(COALESCE({own}, CASE WHEN sex <> 'U' THEN 10000 END)) FROM patients"),
+            &format!("SELECT SUM(COALESCE({own}, 10000 * (sex <> 'U')::integer)) FROM patients"),
+            &format!(
+                "SELECT SUM(COALESCE({own}, other)) FROM patients
+                  LEFT JOIN (SELECT patient_id, 10000 AS other FROM medications) AS m USING (patient_id)"
+            ),
+            &of_patients("MAX"),
+            &of_patients("SUM"),
+        ],
+    );
+    network().answers(&[
+        "SELECT AVG(CASE WHEN sex = 'M' THEN 100 ELSE 0 END), AVG(100 * (sex = 'M')::integer), SUM(COALESCE(zip3, 100)) FROM patients",
+    ]);
+}
+
+#[test]
 fn an_error_does_not_tell_about_a_row() {
     network().declines("could fail", &[
         "SELECT COUNT(*) FROM patients WHERE 1 / (birth_year - 1900) > 0",

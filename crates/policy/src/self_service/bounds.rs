@@ -76,9 +76,15 @@ impl Bound {
             low,
             high,
             values: self.values.min(high - low + 1.0).max(0.0),
-            divisor: self.divisor.and(Some(1.0)),
+            divisor: self.divisor.map(|divisor| divisor.min(1.0)),
             ..self
         }
+    }
+
+    /// Of a value that is not the same in all rows. If it is made of a constant, it is a count times that constant.
+    fn weighed(self) -> Bound {
+        let size = self.high.abs().max(self.low.abs());
+        Bound { divisor: self.divisor.or((self.values > 0.0 && size > 1.0).then(|| 1.0 / size)), ..self }
     }
 
     fn is_indicator(self) -> bool {
@@ -166,6 +172,7 @@ impl Bounds {
             Scalar::Call(function, arguments) => self.call(*function, arguments),
             _ => Bound::UNKNOWN,
         };
+        let bound = if is_constant(value) { bound } else { bound.weighed() };
         if matches!(value.ty(), Type::Integer | Type::Date) { bound.as_whole() } else { bound }
     }
 
@@ -212,6 +219,9 @@ impl Bounds {
         };
         let divisor = match operator {
             Arithmetic::Divide => Some(a.divisor.unwrap_or(1.0) * b.high),
+            Arithmetic::Multiply => {
+                Some(a.weighed().divisor.unwrap_or(1.0) * b.weighed().divisor.unwrap_or(1.0))
+            }
             _ => a.divisor.into_iter().chain(b.divisor).reduce(|a, b| a * b),
         };
         Bound {
@@ -282,10 +292,10 @@ impl Bounds {
             Sum if argument.low >= 0.0 => Bound {
                 terms: argument.terms,
                 is_weighed: argument.is_weighed && argument.high > 1.0,
-                divisor: argument.divisor.or(Some(1.0)),
+                divisor: argument.weighed().divisor.or(Some(1.0)),
                 ..Bound::COUNT
             },
-            Sum => Bound { low: f64::MIN, high: f64::MAX, values: f64::MAX, ..argument },
+            Sum => Bound { low: f64::MIN, high: f64::MAX, values: f64::MAX, ..argument.weighed() },
             _ => Bound::UNKNOWN,
         }
     }

@@ -1,0 +1,136 @@
+//! A few patients on one side of a join or a union hide nothing that is large on the other.
+
+use super::*;
+
+const BY_SEX: &str = "(SELECT sex, COUNT(*) AS n FROM patients GROUP BY 1)";
+const OWN_BY_SEX: &str = "(SELECT sex, COUNT(*) AS n FROM patients WHERE VICTIM GROUP BY 1)";
+const OWN: &str = "(SELECT * FROM patients WHERE VICTIM)";
+
+#[test]
+fn a_filter_that_picks_few_hides_no_large_cell_in_self_service() {
+    let rare = "(SELECT * FROM encounters WHERE dx_group = 99)";
+    Network::new(Disclosure::self_service(11)).shows(&[
+        (
+            &format!("SELECT sex, COUNT(*), SUM(charge) FROM patients FULL JOIN {rare} AS e USING (patient_id) GROUP BY 1 ORDER BY 1"),
+            "F 29 ?; M 40 ?",
+        ),
+        (&format!("SELECT sex, a.n, b.n FROM {BY_SEX} AS a FULL JOIN {OWN_BY_SEX} AS b USING (sex) ORDER BY 1"), "F 29 ?; M 11 ?"),
+        (&format!("SELECT sex, a.n, b.n FROM {BY_SEX} AS a LEFT JOIN {OWN_BY_SEX} AS b USING (sex) ORDER BY 1"), "F 29 ?; M 11 ?"),
+        (&format!("{BY_SEX} UNION ALL {OWN_BY_SEX} ORDER BY 1"), "F 29; M 11"),
+        (&format!("SELECT sex, COUNT(*) FROM (SELECT * FROM patients UNION ALL {OWN}) AS t GROUP BY 1 ORDER BY 1"), "F 29; M 12"),
+        // These leave those few out.
+        (&format!("SELECT COUNT(*) FROM patients FULL JOIN {OWN} AS v USING (patient_id) WHERE v.sex IS NULL"), "?"),
+        (&format!("SELECT COUNT(*) FROM (SELECT patient_id FROM patients EXCEPT SELECT patient_id FROM {OWN} AS v) AS t"), "?"),
+    ]);
+}
+
+#[test]
+fn a_filter_that_leaves_out_few_masks_its_own_cells_or_says_so() {
+    let network = Network::new(Disclosure::self_service(11));
+    let by_year = "SELECT birth_year, COUNT(*) FROM patients WHERE NOT VICTIM GROUP BY 1";
+    network.shows(&[
+        (&format!("{by_year} ORDER BY 1"), "1950 ?; 1951 ?"),
+        (&format!("{by_year} UNION ALL SELECT 0, COUNT(*) FROM patients ORDER BY 1"), "0 40; 1950 ?; 1951 ?"),
+    ]);
+    // Whether a row passes must not show.
+    for end in ["ORDER BY 2", "ORDER BY 2 LIMIT 1", "HAVING COUNT(*) = 19", "HAVING COUNT(*) = 18"] {
+        network
+            .declines("a table's filter leaves out fewer than 11", &[&format!("{SUPPRESS} {by_year} {end}")]);
+        network.declines("SET small_cells = 'suppress'", &[&format!("{by_year} {end}")]);
+    }
+}
+
+#[test]
+fn an_outer_join_of_cells_keeps_a_large_row_once_however_many_small_ones_match_it() {
+    let by_year = "(SELECT sex, birth_year, COUNT(*) AS n FROM patients GROUP BY 1, 2)";
+    let by_zip = "(SELECT zip3, admit_date, COUNT(*) AS n FROM patients JOIN encounters USING (patient_id) WHERE VICTIM
+                   AND admit_date IN ('2020-01-01', '2020-01-02') GROUP BY 1, 2)";
+    for network in both_researchers() {
+        network.shows(&[
+            (
+                &format!("SELECT sex, a.n, birth_year, b.n FROM {BY_SEX} AS a LEFT JOIN {by_year} AS b USING (sex) ORDER BY 1"),
+                "F 29 1950 14; F 29 1951 15; M 11 ? ?",
+            ),
+            (
+                &format!("SELECT sex, a.n, c.n FROM {OWN_BY_SEX} AS a FULL JOIN {OWN_BY_SEX} AS b USING (sex)
+                          FULL JOIN {BY_SEX} AS c USING (sex) ORDER BY 1"),
+                "F ? 29; M ? 11",
+            ),
+            // A row that was missing would be the victim's.
+            (
+                &format!("SELECT g, n FROM generate_series(230, 232) AS s (g) LEFT JOIN {by_zip} AS b ON zip3 = g ORDER BY 1"),
+                "230 ?; 231 ?; 232 ?",
+            ),
+            (
+                &format!("SELECT sex, n FROM (VALUES ('F'), ('M')) AS v (sex) FULL JOIN {OWN_BY_SEX} AS b USING (sex) ORDER BY 1"),
+                "F ?; M ?",
+            ),
+        ]);
+    }
+    let own_years = |join| {
+        format!("SELECT sex, MAX(b.n) FROM {BY_SEX} AS a {join} JOIN (SELECT sex, race, COUNT(*) AS n FROM {OWN} AS v GROUP BY 1, 2) AS b
+                 USING (sex) GROUP BY 1 ORDER BY 1")
+    };
+    Network::new(Disclosure::approved(11)).shows(&[
+        (&own_years("LEFT"), "F ?; M ?"),
+        (&own_years("FULL"), "F ?; M ?"),
+        (
+            &format!(
+                "SELECT COUNT(*) FROM (VALUES ('F')) AS v (sex) FULL JOIN {OWN_BY_SEX} AS b USING (sex)"
+            ),
+            "?",
+        ),
+    ]);
+}
+
+#[test]
+fn a_full_join_of_rows_keeps_a_group_that_is_large_on_either_side() {
+    let by_sex =
+        |from: String| format!("SELECT p.sex, MAX(p.zip3), MAX(v.zip3) FROM {from} GROUP BY 1 ORDER BY 1");
+    let network = Network::new(Disclosure::approved(11));
+    network.shows(&[
+        (&by_sex(format!("patients p FULL JOIN {OWN} AS v ON v.sex = p.sex")), "F 230 ?; M 231 ?"),
+        (&by_sex(format!("{OWN} AS v FULL JOIN patients p ON v.sex = p.sex")), "F 230 ?; M 231 ?"),
+        (
+            &by_sex(format!("{OWN} AS w FULL JOIN ({OWN} AS v FULL JOIN patients p ON v.sex = p.sex) ON w.sex = p.sex")),
+            "F 230 ?; M 231 ?",
+        ),
+        (&format!("SELECT sex, MAX(zip3), MAX(n) FROM patients FULL JOIN {OWN_BY_SEX} AS b USING (sex) GROUP BY 1 ORDER BY 1"), "F 230 ?; M 231 ?"),
+        // The victim's own row, which nobody matches, and the victim's own key.
+        (&by_sex(format!("patients p FULL JOIN {OWN} AS v ON v.zip3 = p.zip3 + 5")), "F 230 ?; M 231 ?"),
+        (&format!("SELECT v.zip3, COUNT(DISTINCT p.patient_id) FROM patients p FULL JOIN {OWN} AS v ON v.sex = p.sex GROUP BY 1"), "? 29"),
+    ]);
+}
+
+#[test]
+fn a_later_outer_join_on_a_few_patients_values_leaves_no_large_row_out() {
+    let matched = format!("patients p LEFT JOIN {OWN} AS v ON v.zip3 = p.zip3");
+    let fills = "LEFT JOIN medications m ON m.patient_id = v.patient_id";
+    let most = "(SELECT MAX(drug_id) FROM medications m WHERE m.hospital_id = v.hospital_id)";
+    Network::new(Disclosure::approved(11)).shows(&[
+        (
+            &format!("SELECT p.sex, MAX(p.zip3), MAX(drug_id) FROM {matched} {fills} GROUP BY 1 ORDER BY 1"),
+            "F 230 ?; M 231 ?",
+        ),
+        (
+            &format!("SELECT p.sex, MAX(p.zip3), MAX({most}) FROM {matched} GROUP BY 1 ORDER BY 1"),
+            "F 230 ?; M 231 ?",
+        ),
+        (&format!("SELECT days_supply, COUNT(*) FROM {matched} {fills} GROUP BY 1"), "? 30"),
+    ]);
+}
+
+#[test]
+fn a_join_with_few_patients_hides_no_other_input_of_a_union() {
+    let pairs = |with| {
+        format!("SELECT p.sex, v.zip3 FROM patients p JOIN {with} AS v ON v.hospital_id = p.hospital_id")
+    };
+    let united = |a, b| {
+        format!("SELECT sex, MIN(zip3) FROM ({} UNION ALL {}) AS t GROUP BY 1 ORDER BY 1", pairs(a), pairs(b))
+    };
+    Network::new(Disclosure::approved(11)).shows(&[
+        (&united("patients", OWN), "F 230; M 230"),
+        (&united(OWN, "patients"), "F 230; M 230"),
+        (&united(OWN, OWN), ""),
+    ]);
+}

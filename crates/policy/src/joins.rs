@@ -1,0 +1,139 @@
+//! Joins of cells. A row of an outer join is there whoever matches it, so a few on one side leave no large row out.
+
+use std::collections::BTreeMap;
+
+use trefoil_sql::{
+    ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, SortKey, Type, WindowFunction,
+};
+
+use crate::cells::{Cells, weakest};
+use crate::{Guard, Place};
+
+impl Guard<'_> {
+    pub(crate) fn join_of_cells(
+        &mut self,
+        mut node: Rel,
+        left: Cells,
+        right: Cells,
+        place: Place,
+    ) -> (Rel, Cells) {
+        let Rel::Join { kind, left: ours, right: theirs, on } = node.clone() else {
+            unreachable!("it is a join")
+        };
+        let mut row = &self.supports_of_value(&left, &on) | &self.supports_of_value(&right, &on);
+        // Whether a row of each side is in one row of the join at most.
+        let is_once = [theirs.matches_once(&on), ours.matches_once(&on)];
+        // A row that may have one match or none is there either way.
+        let is_lookup = kind == JoinKind::Single || kind == JoinKind::Left && is_once[0];
+        let can_hide_other = !right.row.is_empty() || kind == JoinKind::Full && !left.row.is_empty();
+        // Under a study, whatever counts the rows would rest on the largest alone.
+        let keeps_first = self.disclosure.suppresses && (place <= Place::Joined || self.is_self_service);
+        let mut repeating = ColumnSet::new();
+        if kind == JoinKind::Inner || is_lookup || !can_hide_other {
+            row.extend(left.row.iter().chain(right.row.iter().filter(|_| !is_lookup)));
+        } else if keeps_first || is_once == [true; 2] {
+            row.insert(self.either_side(&mut node, [&left.row, &right.row], is_once));
+        } else {
+            let both = &left.row | &right.row;
+            row.extend(match kind {
+                JoinKind::Full => [self.either_side(&mut node, [&left.row, &right.row], [true; 2])].into(),
+                _ => left.row.clone(),
+            });
+            repeating = &both - &row;
+            row.extend(both);
+        }
+        let (mut columns, mut supports) = (BTreeMap::new(), Vec::new());
+        let members = left.members.clone().into_iter().chain(right.members.clone()).collect();
+        let sides = [(&ours, left, kind == JoinKind::Full), (&theirs, right, kind != JoinKind::Inner)];
+        for ((side, cells, may_be_absent), is_once) in sides.into_iter().zip(is_once) {
+            self.repeated.extend(cells.all().into_iter().filter(|_| !is_once));
+            for id in side.columns() {
+                let mut own = cells.columns.get(&id).cloned().unwrap_or_default();
+                if may_be_absent {
+                    own =
+                        (&own | &cells.row).into_iter().map(|it| self.or_nobody(&mut supports, it)).collect();
+                    // A key now tells that its side is there.
+                    self.merged_keys.retain(|keys, _| !keys.contains(&id));
+                }
+                columns.insert(id, own);
+            }
+        }
+        let cells = Cells { row, repeating, columns, additive: ColumnSet::new(), members };
+        for [a, b] in equal_keys(&on, &theirs.columns()).into_iter().filter(|_| kind == JoinKind::Full) {
+            self.merged_keys.insert(&a | &b, cells.supports_of(&(&a | &b)));
+        }
+        (node.extend(supports), cells)
+    }
+
+    /// Adds to an outer `join` the support of its rows, from the `supports` of each side's. A row that a side keeps
+    /// whatever matches it needs only that side's patients: once, with its largest match. Its other rows need both sides'.
+    fn either_side(&mut self, join: &mut Rel, supports: [&ColumnSet; 2], is_once: [bool; 2]) -> ColumnId {
+        let Rel::Join { kind, left, right, .. } = join else { unreachable!("it is a join") };
+        let kept_sides = if *kind == JoinKind::Full { 2 } else { 1 };
+        let sides = [(left, 0), (right, 1)].map(|(input, side)| {
+            let support = input.materialize(weakest(supports[side]), self.ids);
+            // After the join, that cannot be told from a side that is absent.
+            let is_public = input.materialize(Scalar::from(support).is_null(), self.ids);
+            let is_numbered = side < kept_sides && !is_once[side];
+            (support, is_public, is_numbered.then(|| self.numbered(input, Vec::new(), Vec::new())))
+        });
+        let (mut choices, mut are_public) = (vec![weakest(&sides.map(|side| side.0).into())], Vec::new());
+        for (side, &(support, is_public, number)) in sides.iter().enumerate().take(kept_sides) {
+            let is_first = number.map_or(Scalar::TRUE, |number| {
+                let largest = SortKey { column: sides[1 - side].0, descending: true, nulls_first: true };
+                let place = self.numbered(join, vec![number], vec![largest]);
+                Scalar::from(place).compare(Comparison::Eq, Scalar::integer(1))
+            });
+            choices.push(is_first.clone().choose(support.into(), Scalar::null(Type::Integer)));
+            are_public.push(Scalar::all([is_first, is_public.into()]));
+        }
+        let largest = Scalar::from(join.materialize(self.largest(choices), self.ids));
+        let has_nothing_to_hide = Scalar::all([Scalar::any(are_public), self.is_small(largest.clone())]);
+        let either =
+            join.materialize(has_nothing_to_hide.choose(Scalar::null(Type::Integer), largest), self.ids);
+        let is_repeated = is_once != [true; 2] || supports.iter().any(|it| !it.is_disjoint(&self.repeated));
+        self.repeated.extend(is_repeated.then_some(either));
+        either
+    }
+
+    /// Adds to some `rows` their numbers.
+    pub(crate) fn numbered(
+        &mut self,
+        rows: &mut Rel,
+        partition: Vec<ColumnId>,
+        order: Vec<SortKey>,
+    ) -> ColumnId {
+        let number = self.ids.fresh(Type::Integer);
+        let (input, functions) = (Box::new(rows.take()), vec![(number, WindowFunction::RowNumber)]);
+        *rows = Rel::Window { input, partition, order, functions };
+        number
+    }
+
+    /// What a `value` rests on. The keys of a full join rest on their own sides, unless they are merged into one.
+    pub(crate) fn supports_of_value(&self, cells: &Cells, value: &Scalar) -> ColumnSet {
+        match self.apart_from(value) {
+            Some(apart) => &cells.supports_of(&value.columns()) - apart,
+            None if value.as_column().is_some() => cells.supports_of(&value.columns()),
+            None => {
+                value.children().into_iter().flat_map(|child| self.supports_of_value(cells, child)).collect()
+            }
+        }
+    }
+
+    /// If `value` merges the keys of a full join, what only the keys themselves need.
+    pub(crate) fn apart_from(&self, value: &Scalar) -> Option<&ColumnSet> {
+        is_key(value).then(|| self.merged_keys.get(&value.columns())).flatten()
+    }
+}
+
+/// The columns of the keys that a join equates, on its left and on its `right`.
+pub(crate) fn equal_keys(on: &Scalar, right: &ColumnSet) -> Vec<[ColumnSet; 2]> {
+    let equalities = on.conjuncts().iter().filter_map(|term| term.as_equality_with(right));
+    equalities.filter(|(a, b)| is_key(a) && is_key(b)).map(|(a, b)| [a.columns(), b.columns()]).collect()
+}
+
+/// Whether it is a column, or the first of several that is not NULL.
+fn is_key(value: &Scalar) -> bool {
+    value.as_column().is_some()
+        || matches!(value, Scalar::Call(Function::Coalesce, keys) if keys.iter().all(is_key))
+}
