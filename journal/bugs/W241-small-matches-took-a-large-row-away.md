@@ -8,6 +8,6 @@ In self-service, the row that was missing from a list of areas was one patient's
 **Fix.** A row that the join keeps in any case needs only its own side's patients, once: with its largest match. Its other rows need both sides'. Where a study counts such rows, the matches
 bear on the aggregates, and not on whether a group is there (`policy/src/joins.rs`).
 
-**Test.** `an_outer_join_of_cells_keeps_a_large_row_once_however_many_small_ones_match_it` in `judge/tests/policy/outer_joins.rs`, and the `ENDINGS` of `generated.rs`.
+**Test.** `an_outer_join_of_cells_keeps_a_large_row_once_however_many_small_ones_match_it` in `judge/tests/policy/outer_joins.rs`, `a_row_that_stays_tells_nothing_of_its_small_matches` beside it, and the `ENDINGS` of `generated.rs`.
 
 **Cost.** With suppression, one more sort of the joined cells for each side that can match several.

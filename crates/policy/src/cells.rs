@@ -329,6 +329,8 @@ impl Guard<'_> {
         };
         let placed_by = partition.iter().copied().chain(order.iter().map(|key| key.column)).collect();
         let (mut strictest, mut supports) = (Vec::new(), Vec::new());
+        // A row's number tells how often the row is there.
+        cells.repeating.clear();
         let (rows, mut counted) = (cells.clone(), Vec::new());
         for (id, function) in functions {
             let read = function.scalars().into_iter().flat_map(Scalar::columns).collect();

@@ -70,7 +70,7 @@ impl Guard<'_> {
     /// the answer is withheld: large rows would otherwise vanish, all at once.
     pub(crate) fn check_filters(&mut self, rows: &Rel, mut groups: Rel, cells: &mut Cells) -> Rel {
         let (mut checked, mut counts) = (BTreeSet::new(), Vec::new());
-        for_each_filter(rows, Role::Kept, &mut |table, columns, filter, role| {
+        for_each_filter(rows, Role::Kept, &ColumnSet::new(), &mut |table, columns, filter, role| {
             for (condition, hides_zero) in [(is_not_true(filter.clone()), false), (filter.clone(), true)] {
                 let mut ids = ColumnIds::default();
                 let names = columns.iter().map(|&(id, _)| (id, ids.fresh(id.ty()))).collect();
@@ -138,15 +138,21 @@ enum Role {
 /// Takes a table, the columns that are read of it, its filter, and its role.
 type Check<'c> = &'c mut dyn FnMut(usize, &[(ColumnId, usize)], &Scalar, Role);
 
-fn for_each_filter(rel: &Rel, role: Role, check: Check<'_>) {
+/// Later filters may keep a row because one of the `negated` columns is false.
+fn for_each_filter(rel: &Rel, role: Role, negated: &ColumnSet, check: Check<'_>) {
     if let Rel::Filter { input, predicate } = rel
         && let Rel::Scan { table, columns } = &**input
     {
         return check(*table, columns, predicate, role);
     }
+    let negated = match rel {
+        Rel::Filter { predicate, .. } => negated | &negated_in(predicate),
+        _ => negated.clone(),
+    };
     for (side, input) in rel.inputs().into_iter().enumerate() {
         let role = match (rel, side, role) {
             (.., Role::Optional) => Role::Optional,
+            (Rel::Join { kind: JoinKind::Mark(mark), .. }, 1, _) if negated.contains(mark) => Role::Excluding,
             (Rel::Join { kind: JoinKind::Left | JoinKind::Mark(_) | JoinKind::Group(_), .. }, 1, _) => {
                 Role::Optional
             }
@@ -158,7 +164,16 @@ fn for_each_filter(rel: &Rel, role: Role, check: Check<'_>) {
             (Rel::Filter { .. }, _, Role::Kept) => Role::Filtered,
             _ => role,
         };
-        for_each_filter(input, role, check);
+        for_each_filter(input, role, &negated, check);
+    }
+}
+
+/// The columns that a `condition` reads other than as its own terms.
+fn negated_in(condition: &Scalar) -> ColumnSet {
+    match condition {
+        Scalar::Column(_) => ColumnSet::new(),
+        Scalar::And(terms) | Scalar::Or(terms) => terms.iter().flat_map(negated_in).collect(),
+        _ => condition.columns(),
     }
 }
 

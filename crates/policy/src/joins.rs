@@ -32,7 +32,20 @@ impl Guard<'_> {
         if kind == JoinKind::Inner || is_lookup || !can_hide_other {
             row.extend(left.row.iter().chain(right.row.iter().filter(|_| !is_lookup)));
         } else if keeps_first || is_once == [true; 2] {
-            row.insert(self.either_side(&mut node, [&left.row, &right.row], is_once));
+            let either = self.either_side(&mut node, [&left.row, &right.row], is_once);
+            row.insert(either);
+            // Only a side that is repeated can leave out many rows for one small cell.
+            let sides = [&left.row, &right.row].into_iter().zip(is_once);
+            let repeated: ColumnSet = sides
+                .flat_map(|(own, is_once)| if is_once { own & &self.repeated } else { own.clone() })
+                .collect();
+            if self.is_self_service && !repeated.is_empty() {
+                let least =
+                    self.is_small(either.into()).choose(weakest(&repeated), Scalar::null(Type::Integer));
+                let least = node.materialize(least, self.ids);
+                self.repeated.insert(least);
+                row.insert(least);
+            }
         } else {
             let both = &left.row | &right.row;
             row.extend(match kind {
@@ -60,7 +73,7 @@ impl Guard<'_> {
         }
         let cells = Cells { row, repeating, columns, additive: ColumnSet::new(), members };
         for [a, b] in equal_keys(&on, &theirs.columns()).into_iter().filter(|_| kind == JoinKind::Full) {
-            self.merged_keys.insert(&a | &b, cells.supports_of(&(&a | &b)));
+            self.merge_keys([&a, &b], cells.supports_of(&a.iter().chain(&b).copied().collect()));
         }
         (node.extend(supports), cells)
     }
@@ -89,11 +102,7 @@ impl Guard<'_> {
         }
         let largest = Scalar::from(join.materialize(self.largest(choices), self.ids));
         let has_nothing_to_hide = Scalar::all([Scalar::any(are_public), self.is_small(largest.clone())]);
-        let either =
-            join.materialize(has_nothing_to_hide.choose(Scalar::null(Type::Integer), largest), self.ids);
-        let is_repeated = is_once != [true; 2] || supports.iter().any(|it| !it.is_disjoint(&self.repeated));
-        self.repeated.extend(is_repeated.then_some(either));
-        either
+        join.materialize(has_nothing_to_hide.choose(Scalar::null(Type::Integer), largest), self.ids)
     }
 
     /// Adds to some `rows` their numbers.
@@ -122,18 +131,28 @@ impl Guard<'_> {
 
     /// If `value` merges the keys of a full join, what only the keys themselves need.
     pub(crate) fn apart_from(&self, value: &Scalar) -> Option<&ColumnSet> {
-        is_key(value).then(|| self.merged_keys.get(&value.columns())).flatten()
+        self.merged_keys.get(&as_key(value)?)
+    }
+
+    /// Notes that the first of two equal keys that is not NULL does not need what they do `apart`.
+    pub(crate) fn merge_keys(&mut self, [a, b]: [&[ColumnId]; 2], apart: ColumnSet) {
+        self.merged_keys.extend([[a, b], [b, a]].map(|keys| (keys.concat(), apart.clone())));
     }
 }
 
-/// The columns of the keys that a join equates, on its left and on its `right`.
-pub(crate) fn equal_keys(on: &Scalar, right: &ColumnSet) -> Vec<[ColumnSet; 2]> {
+/// The keys that a join equates, on its left and on its `right`.
+pub(crate) fn equal_keys(on: &Scalar, right: &ColumnSet) -> Vec<[Vec<ColumnId>; 2]> {
     let equalities = on.conjuncts().iter().filter_map(|term| term.as_equality_with(right));
-    equalities.filter(|(a, b)| is_key(a) && is_key(b)).map(|(a, b)| [a.columns(), b.columns()]).collect()
+    equalities.filter_map(|(a, b)| Some([as_key(a)?, as_key(b)?])).collect()
 }
 
-/// Whether it is a column, or the first of several that is not NULL.
-fn is_key(value: &Scalar) -> bool {
-    value.as_column().is_some()
-        || matches!(value, Scalar::Call(Function::Coalesce, keys) if keys.iter().all(is_key))
+/// The columns of which `value` is the first that is not NULL.
+fn as_key(value: &Scalar) -> Option<Vec<ColumnId>> {
+    match value {
+        Scalar::Column(id) => Some(vec![*id]),
+        Scalar::Call(Function::Coalesce, keys) => {
+            Some(keys.iter().map(as_key).collect::<Option<Vec<_>>>()?.concat())
+        }
+        _ => None,
+    }
 }

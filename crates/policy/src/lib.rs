@@ -216,7 +216,7 @@ struct Guard<'a> {
     small_filters: Vec<(Rel, ColumnId)>,
     distinct_rows: Vec<DistinctRows>,
     /// The columns of each key of a full join, and the supports or the patients that they need only when read apart.
-    merged_keys: BTreeMap<ColumnSet, ColumnSet>,
+    merged_keys: BTreeMap<Vec<ColumnId>, ColumnSet>,
     /// What can stand in for the data in each column, and the columns that have been added to say where.
     stand_ins: BTreeMap<ColumnId, StandIn>,
     flags: ColumnSet,

@@ -236,7 +236,7 @@ impl Guard<'_> {
             (&ours | &repeats).into_iter().for_each(|id| right.derive(id, &on.columns()));
         } else {
             right.choose_by(&on.columns());
-            self.merged_keys.retain(|keys, _| keys.is_disjoint(&columns));
+            self.merged_keys.retain(|keys, _| keys.iter().all(|key| !columns.contains(key)));
         }
         if let JoinKind::Group(aggregates) = &kind {
             aggregates.iter().for_each(|(id, aggregate)| left.derive(*id, &columns_read_by(aggregate)));
@@ -255,7 +255,7 @@ impl Guard<'_> {
             for [a, b] in equal_keys(&on, &columns) {
                 let earlier = [&a, &b].into_iter().filter_map(|key| self.merged_keys.get(key)).flatten();
                 let apart = earlier.copied().chain([ours_there.column, theirs_there.column]).collect();
-                self.merged_keys.insert(&a | &b, apart);
+                self.merge_keys([&a, &b], apart);
             }
             left.patients.insert(0, either);
         }

@@ -134,3 +134,36 @@ fn a_join_with_few_patients_hides_no_other_input_of_a_union() {
         (&united(OWN, OWN), ""),
     ]);
 }
+
+#[test]
+fn a_row_that_stays_tells_nothing_of_its_small_matches() {
+    let own = "(SELECT NULLIF(hospital_id, 0) AS k, zip3 FROM patients WHERE VICTIM";
+    let (key, on) = ("COALESCE(a.zip3, a.k, b.k)", "ON COALESCE(a.k, a.zip3) = b.k");
+    let by_kind =
+        "(SELECT sex, dx_group FROM patients JOIN encounters USING (patient_id) WHERE VICTIM GROUP BY 1, 2)";
+    let repeated = format!("FROM {BY_SEX} AS a LEFT JOIN {by_kind} AS b USING (sex)");
+    for network in both_researchers() {
+        network.shows(&[
+            (
+                &format!("SELECT {key} FROM {own} GROUP BY 1, 2) AS a FULL JOIN (VALUES (1)) AS b (k) {on}"),
+                "?",
+            ),
+            (&format!("SELECT sex, n {repeated} ORDER BY 1 LIMIT 9"), "F 29; M 11"),
+        ]);
+    }
+    Network::new(Disclosure::approved(11)).shows(&[
+        (&format!("SELECT {key} FROM {own}) AS a FULL JOIN (SELECT hospital_id AS k FROM patients) AS b {on} GROUP BY 1"), ""),
+        (&format!("SELECT sex, COUNT(*) {repeated} GROUP BY 1 ORDER BY 1"), "F 1; M ?"),
+        (&format!("SELECT r FROM (SELECT ROW_NUMBER() OVER (PARTITION BY sex) AS r {repeated}) AS t WHERE r > 1 GROUP BY 1"), ""),
+    ]);
+}
+
+#[test]
+fn a_short_page_does_not_tell_a_small_cell_that_an_outer_join_has_spread() {
+    let series = "generate_series(1, 299) AS s (g)";
+    Network::new(Disclosure::self_service(11)).hides(&[&format!(
+        "SELECT g FROM (SELECT 0 AS g FROM (SELECT zip3 FROM patients WHERE VICTIM GROUP BY 1) AS c
+         LEFT JOIN (SELECT g FROM {series}, {BY_SEX} AS a WHERE sex = 'F') AS r ON g <= zip3
+         UNION ALL SELECT g FROM generate_series(1, 300) AS s (g)) AS u ORDER BY g LIMIT 300"
+    )]);
+}

@@ -172,6 +172,28 @@ fn all_but_a_few_is_as_small_as_a_few() {
 }
 
 #[test]
+fn not_exists_leaves_out_a_few_wherever_it_stands_in_a_filter() {
+    let rare = "SELECT patient_id FROM encounters WHERE dx_group = 99";
+    let count = |test: &str, rows: &str, more: &str| {
+        format!(
+            "SELECT COUNT(*) FROM patients p WHERE {test} (SELECT 1 FROM ({rows}) AS e WHERE e.patient_id = p.patient_id) {more}"
+        )
+    };
+    network().shows(&[
+        (&count("NOT EXISTS", rare, "OR race IS NULL"), "?"),
+        (
+            &count(
+                "NOT EXISTS",
+                &format!("{rare} UNION ALL SELECT patient_id FROM medications WHERE drug_id = 7"),
+                "",
+            ),
+            "?",
+        ),
+        (&count("EXISTS", rare, "OR birth_year = 1951"), "21"),
+    ]);
+}
+
+#[test]
 fn the_schema_says_which_columns_are_for_self_service() {
     let comments = "COMMENT ON COLUMN encounters.provider_id IS 'trefoil: ordinary';
                     COMMENT ON COLUMN encounters.dx_code IS 'trefoil: identifier';
