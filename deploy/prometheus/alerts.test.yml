@@ -25,6 +25,17 @@ tests:
               summary: Both holders lack a sound copy of an object. The log names it; restore it from a backup.
   - interval: 1m
     input_series:
+      - {series: 'trefoil_lent_objects_total{job="trefoil", instance="a", to="1"}', values: 0 0 1}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TrefoilSharesLent}
+      - eval_time: 2m
+        alertname: TrefoilSharesLent
+        exp_alerts:
+          - exp_labels: {job: trefoil, severity: warning, instance: a, to: "1"}
+            exp_annotations:
+              summary: Shares were lent to party 1. Ask its operator whether it was repairing its store, and with which key.
+  - interval: 1m
+    input_series:
       - {series: 'trefoil_in_charge{job="trefoil", instance="a"}', values: 1 0x9}
       - {series: 'trefoil_in_charge{job="trefoil", instance="b"}', values: 0x10}
     alert_rule_test:

@@ -44,7 +44,7 @@ pub enum Command {
     Coordinator(Coordinator),
     /// Make a worker's settings, with a fresh key and certificate
     Worker(Worker),
-    /// Certify a hospital, a researcher or an auditor, or renew their certificate
+    /// Certify a hospital, a researcher, a steward or an auditor, or renew their certificate
     Certify(Certify),
     /// Revoke a key that this party has certified, for all nodes and clients
     Revoke(Revoke),
