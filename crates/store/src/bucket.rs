@@ -16,6 +16,7 @@ use object_store::{
 use reqwest::Url;
 
 use crate::StoreError;
+use crate::hedging::HedgingConnector;
 
 /// After this long without an answer from S3 the caller is told, and decides whether to go on.
 const S3_TIMEOUT: Duration = Duration::from_secs(20);
@@ -155,6 +156,7 @@ fn s3(url: &Url) -> AmazonS3Builder {
         .with_endpoint(url.origin().ascii_serialization())
         .with_bucket_name(url.path().trim_matches('/'))
         .with_allow_http(url.scheme() == "http")
+        .with_http_connector(HedgingConnector)
         // Objects carry their own hashes, and hashing each twice is slow.
         .with_unsigned_payload(true)
         .with_retry(RetryConfig { backoff, max_retries: 30, retry_timeout: S3_TIMEOUT });

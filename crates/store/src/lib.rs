@@ -9,6 +9,7 @@ mod dataset;
 mod error;
 mod files;
 pub mod fork;
+mod hedging;
 mod history;
 mod inspection;
 mod location;

@@ -3,13 +3,24 @@
 
 mod support;
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::process::Signal;
 use support::aged::*;
 use support::eventually;
+use support::relays::{Relays, endpoint_of, work_message};
 use support::site::{COUNT, Site, stop};
-use trefoil_store::{catalog, encode};
+use trefoil_client::upload::Acknowledgment;
+use trefoil_protocol::work::{Command, Source, WorkerEvent};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Entry, ObjectId, catalog, decode, encode, shares_of};
+use trefoil_wire::tap::Path;
+use trefoil_wire::{Role, Service, rpc};
 
 fn resolve(site: &mut Site, coordinators: &[&str], arguments: &str) {
     for name in coordinators {
@@ -314,19 +325,319 @@ fn a_job_makes_no_progress() {
     assert_recovered(&site, NIGHTS + 1);
 }
 
-/// The shipped program cannot cheat, so the record of a failed proof is planted.
-#[tokio::test]
-async fn an_alarm_stands_until_it_is_acknowledged() {
+fn has_logged(site: &Site, node: &str, words: &str) -> bool {
+    site.read(&format!("{node}.log")).contains(words)
+}
+
+fn is_running(site: &mut Site, node: &str) -> bool {
+    site.nodes.get_mut(node).unwrap().try_wait().unwrap().is_none()
+}
+
+/// A party's nodes trust each other, so one that talks nonsense makes another panic.
+#[test]
+fn a_node_panics_in_an_attempt_or_a_request() {
     let (mut site, _) = aged();
-    let (key, alarm) =
-        (format!("alarms/{}", "07".repeat(32)), encode(&(false, 1_u64, [7_u8; 32], "a false proof")));
-    let catalog = catalog::open(site.folder.path().join("catalog-1").to_str().unwrap()).await.unwrap();
-    assert!(catalog.swap(&[], &[(&key, Some(&alarm))]).await.unwrap());
-    drop(catalog);
-    for _restart in 0..2 {
-        site.spawn("coordinator-1");
-        await_status(&site, Some(4), "a false proof");
+    let relays = Relays::around_worker(&mut site, 1);
+    relays.alter_once(Role::Coordinator, |command| {
+        let Command::Start(_, assignment) = command else { return false };
+        assignment.placement.inputs.push(assignment.placement.name);
+        assignment.sources.push(Source::Checkpoint(None));
+        true
+    });
+    assert_batches(&site, NIGHTS);
+    assert!(has_logged(&site, "worker-1", "panicked at"));
+
+    let newest = shell(&site, &format!("echo store-1/log/*0{NIGHTS}-*"));
+    let newest: Entry = decode(&std::fs::read(site.folder.path().join(newest.trim())).unwrap()).unwrap();
+    let sound = newest.snapshot.manifest.datasets[0].object(0, shares_of(1)[0]);
+    let mut absurd = sound;
+    absurd.size.planes = usize::MAX;
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = rpc::Client::<ObjectId, Result<(), Failure>>::coordinator(
+            &endpoint_of(&site, "worker-1"),
+            1,
+            Service::Repair,
+        );
+        assert!(!matches!(client.call(&absurd, Duration::from_secs(60)).await, Ok(Ok(()))));
+        client.call(&sound, Duration::from_secs(60)).await.unwrap().unwrap();
+    });
+    assert!(has_logged(&site, "coordinator-1", "panicked at"));
+    assert_recovered(&site, NIGHTS + 1);
+    assert!(NODES.iter().all(|node| is_running(&mut site, node)));
+}
+
+#[test]
+fn a_node_panics_in_its_own_long_running_work() {
+    let (mut site, _) = aged();
+    let relays = Relays::around_worker(&mut site, 1);
+    let await_panic_and_restart = |site: &mut Site, node: &str| {
+        let shared = RefCell::new(&mut *site);
+        eventually(|| {
+            once(&shared.borrow(), "status --profile eve");
+            !is_running(&mut shared.borrow_mut(), node)
+        });
+        assert_eq!(site.nodes.get_mut(node).unwrap().wait().unwrap().code(), Some(101));
+        assert!(has_logged(site, node, "panicked at"));
+        relays.watch(Path::send);
+        site.spawn(node);
+    };
+
+    // The count of a job's bytes overflows.
+    relays.watch(|path, mut frame| {
+        if let Some(WorkerEvent::Attempt { job, name, state, .. }) = work_message(path, &frame, &Role::Worker) {
+            frame.body = encode(&WorkerEvent::Attempt { job, name, state, sent_bytes: u64::MAX });
+        }
+        path.send(frame);
+    });
+    await_panic_and_restart(&mut site, "coordinator-1");
+    assert_recovered(&site, NIGHTS + 1);
+
+    // The worker is told of a fourth party.
+    relays.alter_once(Role::Coordinator, |command| {
+        let Command::Neighbours(neighbours) = command else { return false };
+        neighbours.first_mut().map(|neighbour| neighbour.party = 3).is_some()
+    });
+    site.spawn("worker-2");
+    await_panic_and_restart(&mut site, "worker-1");
+    assert_recovered(&site, NIGHTS + 2);
+}
+
+/// Ends the alarms of each party that has one. Returns what they said.
+fn acknowledge(site: &Site) -> String {
+    let said = RefCell::new(String::new());
+    eventually(|| {
+        for coordinator in &NODES[..3] {
+            *said.borrow_mut() += &site.ok(&format!("acknowledge --config {coordinator}"));
+        }
+        once(site, "status --profile eve").code != Some(4)
+    });
+    said.into_inner()
+}
+
+#[test]
+fn a_proof_fails_and_its_alarm_stands_until_it_is_acknowledged() {
+    let (mut site, _) = aged();
+    let relays = Relays::around_worker(&mut site, 1);
+    assert_batches(&site, NIGHTS);
+    // Gates are on the first lane, after the handshake.
+    relays.watch(|path, mut frame| {
+        if frame.place().is_some_and(|(_, lane, number)| lane == 0 && number >= 2) {
+            frame.body.iter_mut().take(1).for_each(|byte| *byte ^= 1);
+        }
+        path.send(frame);
+    });
+    site.write("sum.sql", "SELECT SUM(person) FROM visits WHERE person > 1");
+    let (code, printed) = site.run("query --profile ada --file sum.sql");
+    assert!(code == 4 && printed.contains("proof"), "exit {code}: {printed}");
+    relays.watch(Path::send);
+
+    // Only the stores are left to tell of it.
+    eventually(|| !shell(&site, "find store-? -path '*/records/alarms/*' ! -name '*#*'").is_empty());
+    for script in ["true", "rm -r catalog-?"] {
+        offline(&mut site, script);
+        assert_batches(&site, NIGHTS);
+        await_status(&site, Some(4), "proof");
     }
-    site.expect("acknowledge --config coordinator-1", 0, "a false proof");
+    assert!(acknowledge(&site).contains("proof"));
+    offline(&mut site, "true");
+    assert_recovered(&site, NIGHTS + 1);
+}
+
+/// Writes into party 1's catalog how many attempts in an account were broken off, and when the last was.
+fn set_tries(site: &mut Site, account: Digest, tries: u64, hours_ago: u64) {
+    site.nodes.get_mut("coordinator-1").map(stop);
+    let time_s = UNIX_EPOCH.elapsed().unwrap().as_secs() - 3600 * hours_ago;
+    let [tries, times] = [tries, time_s].map(|value| encode(&BTreeMap::from([(account, value)])));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let catalog = catalog::open(site.folder.path().join("catalog-1").to_str().unwrap()).await.unwrap();
+        assert!(catalog.swap(&[], &[("tries", Some(&tries)), ("times-of-tries", Some(&times))]).await.unwrap());
+    });
+    site.spawn("coordinator-1");
+}
+
+/// So many would take hours, so all but the last few are written into the catalog, as an earlier coordinator would.
+#[test]
+fn too_many_attempts_at_a_merge_are_broken_off_in_their_proofs() {
+    let (mut site, _) = aged();
+    let relays = Relays::around_worker(&mut site, 1);
+    let newest: Acknowledgment = serde_json::from_str(&site.read(&format!("night-{NIGHTS}.receipt"))).unwrap();
+    let account = newest.receipt.fate.added.digest;
+    set_tries(&mut site, account, trefoil_mpc::MAX_ATTEMPTS - 8, 0);
+
+    let (mut merging, broken) = (HashSet::new(), Arc::new(AtomicUsize::new(0)));
+    let count = broken.clone();
+    relays.watch(move |path, frame| {
+        if let Some(Command::Start(job, assignment)) = work_message(path, &frame, &Role::Coordinator) {
+            merging.extend((assignment.account == account).then(|| assignment.placement.name.tag(job)));
+        }
+        // By a proof's second message it has had a challenge. A line breaks when a message comes twice.
+        if frame.place().is_some_and(|(tag, lane, number)| lane > 0 && number > 0 && merging.remove(&tag)) {
+            count.fetch_add(1, Ordering::SeqCst);
+            path.send(frame.clone());
+        }
+        path.send(frame);
+    });
+    let is_refused = |site: &Site| {
+        let upload = once(site, &upload_line("late"));
+        assert_eq!(upload.code, Some(3), "{upload:?}");
+        upload.stderr.contains("too many of its attempts have failed")
+    };
+    eventually(|| is_refused(&site));
+    assert!(broken.load(Ordering::SeqCst) > 0);
+    await_status(&site, Some(4), "guessing at proofs");
+    relays.watch(Path::send);
+    assert_batches(&site, NIGHTS);
+
+    // Neither the end of the cheating, nor the operator's word, nor a restart allows another try.
+    assert!(acknowledge(&site).contains("guessing at proofs"));
+    site.spawn("coordinator-1");
+    eventually(|| is_refused(&site));
+    set_tries(&mut site, account, trefoil_mpc::MAX_ATTEMPTS, 25);
+    upload(&site, "late");
+    acknowledge(&site);
+    assert_recovered(&site, NIGHTS + 2);
+}
+
+/// The first remedy of `docs/stolen-keys.md`: all three revoke a client's key, and it makes a new one.
+fn revoke_and_apply_again(site: &Site, role: &str, name: &str) {
+    site.copy(name, &format!("stolen-{name}"));
+    let key = trefoil_wire::Profile::load(&site.folder.path().join(name)).unwrap().key.public();
+    for p in 0..3 {
+        site.ok(&format!("party revoke --keys keys-{p} --revoked revoked-{p} {}", String::from(key)));
+    }
+    shell(site, &format!("rm -r {name}.key {name}"));
+    site.ok(&format!("enrol apply --{role} {name} --key {name}.key --out {name}.application"));
+}
+
+#[test]
+fn the_keys_of_clients_are_stolen() {
+    let (site, _) = aged();
+    // What the thief does before anybody knows.
+    upload(&site, "false");
+    site.ok("withdraw --profile 1 --batch night-70");
+    site.write("theft.sql", "SELECT MAX(person) AS theft FROM visits");
+    let ticket = once(&site, "query --profile ada --detach --file theft.sql").succeeds();
+
+    for (role, name) in CLIENTS {
+        revoke_and_apply_again(&site, role, name);
+        site.certify(name, [9; 3]);
+    }
+    for line in [
+        "upload --profile stolen-1 --work-dir work --batch later visits=visits.csv",
+        "withdraw --profile stolen-1 --batch night-1",
+        "batches --profile stolen-1",
+        "query --profile stolen-ada --file count.sql",
+        &format!("fetch --profile stolen-ada {ticket}"),
+        "audit --profile stolen-eve",
+        "remerge --profile stolen-eve",
+    ] {
+        site.expect(line, 2, "revoked");
+    }
+
+    site.expect("audit --profile eve --researcher ada", 0, "AS theft");
+    site.expect("batches --profile 1", 0, "false");
+    site.ok("withdraw --profile 1 --batch false");
+    upload(&site, "night-70-again");
+    assert_batches(&site, NIGHTS);
+    // A hospital that has kept its notes can still repeat an old batch. One that has not is refused.
+    site.expect(&upload_line("night-3"), 0, "since snapshot 3");
+    shell(&site, "rm -r 1.notes");
+    site.expect(&upload_line("night-3"), 2, "other rows");
+    assert_recovered(&site, NIGHTS + 1);
+}
+
+#[test]
+fn a_stewards_key_is_stolen() {
+    let (mut site, _) = aged();
+    let put_steward_in_force = |site: &mut Site| {
+        site.agree("--min-cell 2 --steward sam.application");
+        start_all(site);
+        ["sam", "1", "ada", "eve"].iter().for_each(|name| site.certify(name, [9; 3]));
+    };
+    let approve = |site: &Site, study: &str| {
+        site.ok(&format!("steward approve --profile sam --study {study} --researcher ada --out {study}"));
+        site.ok(&format!("approvals add --profile ada {study}"));
+    };
+    site.ok("enrol apply --steward sam --key sam.key --out sam.application");
+    site.write("sam.role", "--steward sam");
+    put_steward_in_force(&mut site);
+    site.write("most.sql", "SELECT MAX(person) AS most FROM visits");
+    let most = "query --profile ada --format csv --file most.sql";
+    site.expect(most, 2, "");
+
+    let ticket = site.ok("query --profile ada --for-release --file most.sql");
+    let fetch = format!("fetch --profile ada --format csv {}", ticket.lines().next().unwrap());
+    eventually(|| site.ok("steward waiting --profile sam").contains("AS most"));
+    let waiting = site.ok("steward waiting --profile sam");
+    let release = format!("steward release --profile sam {}", waiting.split(' ').next().unwrap());
+    site.ok(&release);
+    approve(&site, "theft");
+    [most, &fetch].iter().for_each(|line| _ = site.expect(line, 0, "most\n3\n"));
+
+    revoke_and_apply_again(&site, "steward", "sam");
+    for line in ["steward waiting --profile stolen-sam", "steward withdraw --profile stolen-sam theft"] {
+        site.expect(line, 2, "revoked");
+    }
+    [most, &fetch].iter().for_each(|line| _ = site.expect(line, 2, "steward"));
+
+    put_steward_in_force(&mut site);
+    [most, &fetch].iter().for_each(|line| _ = site.expect(line, 2, "steward"));
+    site.expect("audit --profile eve --study theft", 0, "AS most");
+    approve(&site, "honest");
+    site.ok(&release);
+    [most, &fetch].iter().for_each(|line| _ = site.expect(line, 0, "most\n3\n"));
+    assert_recovered(&site, NIGHTS + 1);
+}
+
+/// The second remedy of `docs/stolen-keys.md`.
+#[test]
+fn the_keys_of_a_worker_and_a_coordinator_are_stolen() {
+    let (mut site, _) = aged();
+    for (done, role) in ["worker", "coordinator"].into_iter().enumerate() {
+        let key = site.start(1, role);
+        assert_batches(&site, NIGHTS + done);
+        site.ok(&format!("party revoke --keys keys-1 --revoked revoked-1 {key}"));
+        eventually(|| once(&site, "status --profile eve").code != Some(0));
+        assert_ne!(once(&site, &format!("{COUNT} ada")).code, Some(0));
+        site.start(1, role);
+        assert_recovered(&site, NIGHTS + done + 1);
+        eventually(|| {
+            let statuses: serde_json::Value =
+                serde_json::from_str(&once(&site, "status --json --profile eve").stdout).unwrap();
+            (0..3).all(|p| statuses[p]["revoked_keys"][1] == done + 1)
+        });
+    }
+    assert!(!has_logged(&site, "coordinator-0", "lent a share") && !has_logged(&site, "coordinator-2", "lent a share"));
+}
+
+#[test]
+fn a_coordinator_fails_at_each_start() {
+    let (mut site, standbys) = aged();
+    site.nodes.get_mut("coordinator-1").map(stop);
+    // No machine has this address.
+    let listen = |host| format!("listen = \"{host}:{}\"", site.ports[1]);
+    site.write("coordinator-1", &site.read("coordinator-1").replace(&listen("127.0.0.1"), &listen("192.0.2.1")));
+    assert_ne!(once(&site, "node --config coordinator-1").code, Some(0));
+    site.spawn(&make_standby(&site, 1, standbys[1]));
+    let shared = RefCell::new(&mut site);
+    eventually(|| {
+        let site = &mut *shared.borrow_mut();
+        if !is_running(site, "coordinator-1") {
+            site.spawn("coordinator-1");
+        }
+        has_logged(site, "standby-1", "in charge")
+    });
+    assert_recovered(&site, NIGHTS + 1);
+}
+
+#[test]
+fn a_start_waits_for_one_read_and_status_says_so() {
+    let (mut site, _) = aged();
+    site.nodes.get_mut("coordinator-1").map(stop);
+    // A read of a pipe waits for a writer, while all else in the store is answered.
+    shell(&site, "mv store-1/log-pages/0/content page; mkfifo store-1/log-pages/0/content");
+    site.spawn("coordinator-1");
+    await_status(&site, Some(3), "is starting, and still waits for its store");
+    offline(&mut site, "mv page store-1/log-pages/0/content");
     assert_recovered(&site, NIGHTS + 1);
 }

@@ -5,6 +5,8 @@ mod support;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use support::aged::{CLIENTS, OPEN, assert_recovered, offline, shell, start_all, upload};
+use support::site::{COUNT, Site, stop};
 use support::{Ended, Network, eventually, trefoil};
 use trefoil_node::{Config, Duty};
 use trefoil_store::{Entry, Snapshot, catalog, decode, encode};
@@ -158,4 +160,41 @@ async fn a_fork_raises_an_alarm_and_is_resolved_by_a_receipt() {
     assert_rows(&network, 4);
     log("compare", 2).succeeds();
     eventually(|| Ended::of(&mut network.client("status", "researcher")).code == Some(0));
+}
+
+/// An earlier release signed any time that the proposer chose, and the log keeps it.
+#[test]
+fn no_time_in_an_old_snapshot_breaks_a_command() {
+    for time_s in [1 << 50, 1 << 62, u64::MAX] {
+        let mut site = Site::new();
+        site.agree(OPEN);
+        start_all(&mut site);
+        CLIENTS.iter().for_each(|(role, name)| _ = site.enrol(role, name, [9; 3]));
+        upload(&site, "night");
+        site.nodes.values_mut().for_each(stop);
+
+        let file = site.folder.path().join(shell(&site, "echo store-0/log/*").trim());
+        let entry: Entry = decode(&std::fs::read(file).unwrap()).unwrap();
+        let snapshot = Snapshot { time_s, ..Snapshot::clone(&entry.snapshot) };
+        let position = snapshot.position();
+        let signatures = [0, 1, 2].map(|p| {
+            let config: Config = toml::from_str(&site.read(&format!("coordinator-{p}"))).unwrap();
+            let Duty::Coordinator(own) = config.duty else { unreachable!() };
+            position.sign(&own.signing_key)
+        });
+        std::fs::write(site.folder.path().join("entry"), encode(&Entry { snapshot: snapshot.into(), signatures }))
+            .unwrap();
+        let name = format!("{:020}-{}", position.number, position.digest);
+        let forget = "rm -r catalog-? store-?/log/* store-?/log-vouched 1.notes";
+        offline(&mut site, &format!("{forget}; for log in store-?/log; do cp entry $log/{name}; done"));
+
+        site.expect("batches --profile 1", 0, "1970-01-01");
+        site.ok("status --profile eve");
+        site.ok("snapshots keep --profile ada");
+        assert_recovered(&site, 2);
+        site.ok("snapshots list --profile ada");
+        site.expect(&format!("{COUNT} ada --snapshot 1"), 0, "n\n3\n");
+        site.ok("withdraw --profile 1 --batch night");
+        site.ok("audit --profile eve");
+    }
 }

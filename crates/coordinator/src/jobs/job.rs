@@ -146,7 +146,7 @@ impl Job {
             && self.attempts.values().any(is_stored)
     }
 
-    fn has_running_attempts(&self) -> bool {
+    pub fn has_running_attempts(&self) -> bool {
         self.attempts.values().any(|entry| matches!(entry.state, AttemptState::Going(_)))
     }
 
@@ -160,17 +160,21 @@ impl Job {
     }
 
     /// Lets `time` pass, and returns whether the job has now got nowhere for too long.
-    pub fn stagnates(&mut self, time: Duration) -> bool {
-        if self.stalled_since.is_some() || !self.is_running() {
+    pub fn stagnates(&mut self, time: Duration, is_party_idle: bool) -> bool {
+        let could_run = self.stalled_since.is_none() && self.is_running();
+        self.stagnation.note_idleness(time, could_run && is_party_idle);
+        if !could_run {
             return false;
         }
         let has_attempts = self.has_running_attempts();
         self.stagnation.pass(time, has_attempts);
-        self.stagnation.is_too_long(match (self.view.borrow().has_checkpoints, self.is_detached) {
+        let has_checkpoints = self.view.borrow().has_checkpoints;
+        let stake = match (has_checkpoints, self.is_detached) {
             (false, _) => Stake::Seconds,
             (true, false) => Stake::Checkpoints,
             (true, true) => Stake::DetachedCheckpoints,
-        })
+        };
+        self.stagnation.is_too_long(stake) || self.stagnation.is_forgotten(has_checkpoints || self.is_detached)
     }
 
     /// What is in its way, for `status` and for hospitals.

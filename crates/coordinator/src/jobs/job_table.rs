@@ -295,17 +295,18 @@ impl JobTable {
     }
 
     /// Tells the scheduler which jobs wait for the store, and gives up those that get nowhere.
-    fn review_jobs(&mut self, now: Instant) {
+    pub(super) fn review_jobs(&mut self, now: Instant) {
         // After a pause of this process, only a little of it counts.
         let time = (now - std::mem::replace(&mut self.last_review, now)).min(4 * REVIEW_PERIOD);
         let (mut reports, mut stagnant) = (Vec::new(), Vec::new());
+        let is_idle = !self.jobs.values().any(|job| job.plan.spec.class != Class::SELF_TEST && job.has_running_attempts());
         for (&id, job) in &mut self.jobs {
             job.has_missed_store &= self.lacks_store;
             let is_starving = self.lacks_store && job.needs_store(now);
             if std::mem::replace(&mut job.is_starving, is_starving) != is_starving {
                 reports.push(Report::Starving(id, is_starving));
             }
-            if job.stagnates(time) {
+            if job.stagnates(time, is_idle) {
                 let detail =
                     job.last_fault.as_ref().map_or(String::new(), |fault| format!(" (last: {fault})"));
                 stagnant.push((id, JobError::Unavailable(job.obstacle() + &detail)));

@@ -2,7 +2,8 @@
 //!
 //! Whatever the cause, it shows in one way: the job has attempts, and none of them settles or gets on with a long task.
 //! The time in which it waits for room, or for a party that is away, does not count. A long task that keeps failing at its
-//! end does get on, so what its tries have wasted is counted apart.
+//! end does get on, so what its tries have wasted is counted apart. So is a wait for room while nothing runs, which no
+//! sound scheduler asks for.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -40,6 +41,8 @@ pub struct Stagnation {
     own_cause: Option<&'static str>,
     /// The most that one task has wasted in many tries, as of its last fault.
     wasted: Duration,
+    /// For how long no job has had an attempt at this party, while this one could have run.
+    idle: Duration,
     /// All the time that has counted.
     clock: Duration,
     /// For the tasks that have been tried, and have not settled since.
@@ -95,8 +98,18 @@ impl Stagnation {
         }
     }
 
+    /// Time has passed in which the job could have run, and none did, if `is_idle`. Otherwise that count begins again.
+    pub fn note_idleness(&mut self, time: Duration, is_idle: bool) {
+        self.idle = if is_idle { self.idle + time } else { Duration::ZERO };
+    }
+
+    /// A job that `may_wait` may be behind one that keeps its room while it waits for a party.
+    pub fn is_forgotten(&self, may_wait: bool) -> bool {
+        self.idle > LIMIT + if may_wait { MAX_OUTAGE } else { Duration::ZERO }
+    }
+
     pub fn is_notable(&self) -> bool {
-        self.length >= NOTICE
+        self.length.max(self.idle) >= NOTICE
     }
 
     pub fn is_too_long(&self, stake: Stake) -> bool {
@@ -110,7 +123,10 @@ impl Stagnation {
     }
 
     pub fn cause(&self) -> &'static str {
-        self.own_cause.unwrap_or("its tasks hang or break off, on a store or on a link between workers")
+        self.own_cause.unwrap_or(match self.idle >= NOTICE && self.failing.is_empty() {
+            true => "the scheduler of party 0 gives it no turn, though no other job runs",
+            false => "its tasks hang or break off, on a store or on a link between workers",
+        })
     }
 }
 

@@ -47,6 +47,8 @@ struct Ping {
     name: String,
     /// `None` for a standby.
     in_charge_for: Option<Duration>,
+    /// Whether it has been elected, and does not listen yet.
+    is_starting: bool,
     /// What it cannot reach.
     missing: BTreeSet<Dependency>,
 }
@@ -107,7 +109,11 @@ impl Contact {
             let storage = ping.missing.iter().find(|missing| !matches!(missing, Dependency::Party(_)))?;
             Some(format!("its {} cannot reach {storage}", ping.name))
         };
-        match (self.gauge.probe(now), self.recent_pings(now).find_map(lacks)) {
+        let starts = || {
+            let name = &self.recent_pings(now).find(|ping| ping.is_starting)?.name;
+            Some(format!("its {name} is starting, and still waits for its store, its catalog or its port"))
+        };
+        match (self.gauge.probe(now), self.recent_pings(now).find_map(lacks).or_else(starts)) {
             (Some(Err(_)), Some(why)) => Some(Err(why)),
             (Some(Ok(_)), _) if self.is_one_way(now) => Some(Err("it can be called, but cannot call".into())),
             (probe, _) => probe,
@@ -209,7 +215,9 @@ impl Prober {
         let probes = self.probes();
         let missing =
             probes.all().filter(|(_, probe)| matches!(probe, Some(Err(_)))).map(|(target, _)| target);
-        Ping { name: self.name.clone(), in_charge_for: self.in_charge_for(), missing: missing.collect() }
+        let in_charge_for = self.in_charge_for();
+        let is_starting = in_charge_for.is_some() && !self.state.lock().is_listening;
+        Ping { name: self.name.clone(), in_charge_for, is_starting, missing: missing.collect() }
     }
 
     /// From now on, the other parties' pings should arrive.

@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use self::inbox::{Inbox, Inboxes};
 use self::pool::Pools;
+use crate::limits::Guests;
 use crate::{Endpoint, PARTIES, Party, WireError, random_bytes};
 
 /// Messages are in order within a lane, and lanes are independent.
@@ -79,7 +80,7 @@ impl Mesh {
     ) -> Result<Self, WireError> {
         let address = Address { socket: advertised, run: u64::from_le_bytes(random_bytes()) };
         let inboxes = Arc::new(Inboxes::default());
-        reader::accept(endpoint.clone(), listener, Arc::downgrade(&inboxes))?;
+        reader::accept(endpoint.clone(), listener, Guests::default(), Arc::downgrade(&inboxes))?;
         Ok(Self {
             endpoint: endpoint.clone(),
             address,
@@ -217,7 +218,7 @@ mod tests {
 
     use super::*;
     use crate::testing::World;
-    use crate::{PublicKey, Role, Shaping};
+    use crate::{Peer, PublicKey, Role, Shaping};
 
     const LONG: Duration = Duration::from_secs(60);
 
@@ -338,6 +339,52 @@ mod tests {
         assert!(honest.open([1; 16], addresses, 0).send(1, 0, b"gate").is_err());
         inner_service.set_nonblocking(true).unwrap();
         assert!(inner_service.accept().is_err());
+    }
+
+    /// The inbox of an attempt at party 1, behind a listener that counts in `guests`; and party 0's line to it.
+    fn counted(guests: &Guests) -> (Arc<Inboxes>, Arc<Inbox>, Line) {
+        let (world, inboxes) = (World::new(vec![]), Arc::new(Inboxes::default()));
+        let [near, far] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [from, to] = [&near, &far].map(|listener| listener.local_addr().unwrap());
+        let sender = Mesh::start(&world.node(0, Role::Worker), near, from, 2).unwrap();
+        reader::accept(world.node(1, Role::Worker), far, guests.clone(), Arc::downgrade(&inboxes)).unwrap();
+        let nobody = Address { run: 0, socket: ([127, 0, 0, 1], 1).into() };
+        let addresses = [sender.address(), Address { run: 0, socket: to }, nobody];
+        let inbox = inboxes.open([1; 16], addresses, 1 << 30);
+        (inboxes, inbox, sender.open([1; 16], addresses, 0))
+    }
+
+    const SENDER: Peer = Peer { party: 0, role: Role::Worker };
+
+    #[test]
+    fn a_gate_listener_turns_away_a_party_that_has_too_many_connections() {
+        let guests = Guests::default();
+        let _all: Vec<_> = (0..100_000).filter_map(|_| guests.admit(&SENDER, 1)).collect();
+        let (_inboxes, inbox, line) = counted(&guests);
+        // A writer learns only from a later write that it has been hung up on.
+        while line.send(1, 0, b"gate").is_ok() {
+            assert!(inbox.take(0, 0, Duration::from_millis(10)).is_err());
+        }
+        assert!(inbox.take(0, 0, Duration::ZERO).is_err());
+    }
+
+    #[test]
+    fn long_gate_messages_on_their_way_in_share_their_party_s_room() {
+        let guests = Guests::default();
+        let room = guests.admit(&SENDER, 1).unwrap().incoming.clone();
+        let (_inboxes, inbox, line) = counted(&guests);
+        let (all, long) = (room.available_permits(), [7; 32 << 10]);
+        let others = room.try_acquire_many(all as u32 - 1).unwrap();
+        line.send(1, 0, &long).unwrap();
+        // One that waits for room takes what there is.
+        while room.available_permits() > 0 {
+            assert!(inbox.take(0, 0, Duration::from_millis(10)).is_err());
+        }
+        line.send(1, 1, b"short").unwrap();
+        assert!(inbox.take(0, 1, LONG).is_ok() && inbox.take(0, 0, Duration::ZERO).is_err());
+        drop(others);
+        assert_eq!(inbox.take(0, 0, LONG).unwrap(), &long[..]);
+        assert_eq!(room.available_permits(), all);
     }
 
     #[test]

@@ -15,16 +15,24 @@ use super::{BACKGROUND_NICENESS, Greeting, Header, lower_priority};
 use crate::endpoint::{self, HANDSHAKE_TIMEOUT, VERSION};
 use crate::limits::{ConnectionLimits, Guests};
 use crate::revocation::RECHECK_PERIOD;
+use crate::room::Allowance;
 use crate::{Endpoint, Peer, PublicKey, Role, WireError, tls};
 
 /// rustls reads 4 KiB at a time, which would be a system call each.
 const READ_BYTES: usize = 128 << 10;
 /// A message of this length goes straight to memory, where its planes can stay.
 const LONG_BYTES: usize = 4 << 10;
+/// A message that has stood still for so many times [`RECHECK_PERIOD`] gives its room up, and its connection.
+const MAX_SILENT_PERIODS: u32 = 120;
 
 /// Starts a thread that accepts connections for as long as `inboxes` lives.
-pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<Inboxes>) -> io::Result<()> {
-    let (connection_limits, guests) = (ConnectionLimits::default(), Guests::default());
+pub(super) fn accept(
+    endpoint: Endpoint,
+    listener: TcpListener,
+    guests: Guests,
+    inboxes: Weak<Inboxes>,
+) -> io::Result<()> {
+    let connection_limits = ConnectionLimits::default();
     let accept = move || {
         for socket in listener.incoming().take_while(|_| inboxes.strong_count() > 0) {
             let Ok((handle, socket)) = socket.and_then(|socket| Ok((socket.try_clone()?, socket))) else {
@@ -41,7 +49,7 @@ pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<In
                 drop(seat);
                 match greeted {
                     Ok((reader, greeting)) => match guests.admit(&reader.peer, endpoint.party()) {
-                        Some(_counted) => reader.run(&greeting, &inboxes),
+                        Some(allowance) => reader.run(&greeting, &allowance, &inboxes),
                         None => tracing::debug!(peer = %reader.peer, "too many gate connections"),
                     },
                     Err(error) if error.is_transient() => tracing::debug!(%error, "a gate connection failed"),
@@ -85,12 +93,12 @@ impl Reader {
         }
     }
 
-    fn run(mut self, greeting: &Greeting, inboxes: &Weak<Inboxes>) {
+    fn run(mut self, greeting: &Greeting, allowance: &Allowance, inboxes: &Weak<Inboxes>) {
         if greeting.background {
             lower_priority(BACKGROUND_NICENESS);
         }
         loop {
-            let message = self.message();
+            let message = self.message(allowance);
             let message = self.check_key().and(message);
             let Some(inboxes) = inboxes.upgrade() else { return };
             let Ok((header, bytes)) = message else { return inboxes.lost(self.peer.party, greeting.from) };
@@ -103,24 +111,27 @@ impl Reader {
         self.endpoint.revocations().check(&self.peer, &self.peer_key)
     }
 
-    fn message(&mut self) -> Result<(Header, Bytes), WireError> {
+    fn message(&mut self, allowance: &Allowance) -> Result<(Header, Bytes), WireError> {
         let header = Header::parse(self.read(Header::BYTES)?.try_into().expect("that many bytes were read"))?;
         let len = header.len as usize;
         if len < LONG_BYTES {
             return Ok((header, self.read(len)?.into()));
         }
+        // Once it is whole it is dropped, or counts against its line.
+        let _room = futures::executor::block_on(allowance.incoming.acquire_many(header.len));
         let mut assembly = Assembly::new(len);
-        self.read_pieces(len, |piece| assembly.push(piece))?;
+        self.read_pieces(len, MAX_SILENT_PERIODS, |piece| assembly.push(piece))?;
         Ok((header, assembly.finish()))
     }
 
     fn read(&mut self, len: usize) -> Result<Vec<u8>, WireError> {
         let mut bytes = Vec::with_capacity(len);
-        self.read_pieces(len, |piece| bytes.extend_from_slice(piece))?;
+        self.read_pieces(len, u32::MAX, |piece| bytes.extend_from_slice(piece))?;
         Ok(bytes)
     }
 
-    fn read_pieces(&mut self, mut len: usize, mut take: impl FnMut(&[u8])) -> Result<(), WireError> {
+    fn read_pieces(&mut self, mut len: usize, max_silent_periods: u32, mut take: impl FnMut(&[u8])) -> Result<(), WireError> {
+        let mut silent_periods = 0;
         while len > 0 {
             let mut plaintext = self.tls.reader();
             match plaintext.fill_buf() {
@@ -131,23 +142,27 @@ impl Reader {
                     plaintext.consume(taken);
                     len -= taken;
                 }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.decrypt_more()?,
+                Err(_) if silent_periods == max_silent_periods => return Err(WireError::Timeout),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    silent_periods = if self.decrypt_more()? { 0 } else { silent_periods + 1 };
+                }
                 Err(error) => return Err(error.into()),
             }
         }
         Ok(())
     }
 
-    fn decrypt_more(&mut self) -> Result<(), WireError> {
+    /// Returns whether anything came within [`RECHECK_PERIOD`].
+    fn decrypt_more(&mut self) -> Result<bool, WireError> {
         match self.tls.read_tls(&mut self.socket as &mut dyn Read) {
             Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut) => {
-                self.check_key()
+                self.check_key().map(|()| false)
             }
             Err(error) if error.kind() != io::ErrorKind::Interrupted => Err(error.into()),
             _ => self
                 .tls
                 .process_new_packets()
-                .map(drop)
+                .map(|_| true)
                 .map_err(|error| WireError::Malformed(error.to_string())),
         }
     }

@@ -1,6 +1,7 @@
 //! A corrupt party's workers, and its scheduler.
 
 use trefoil_protocol::schedule::Placement;
+use trefoil_store::Digest;
 
 use super::puppeteer::{Puppeteer, assert_safe, name};
 use super::*;
@@ -129,6 +130,34 @@ async fn tries_count_on_when_a_job_is_opened_again_under_another_name() {
         assert!(matches!(&view.ended, Some(Err(JobError::TooLarge(why))) if why.contains("too many")));
         drop(view);
         assert!(jobs.status().alarms.iter().any(|alarm| alarm.contains("guessing at proofs")));
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scheduler_can_keep_a_job_queued_only_while_another_runs() {
+    Puppeteer::undisturbed(TWO_CHUNKS, async |cheat| {
+        let ((running, _views), jobs) = (open(cheat).await, &cheat.rig.jobs[&1]);
+        let queued = jobs.open(&prepare(&cheat.rig, false, 1)).await.unwrap();
+        let pass = |seconds: u64| {
+            let (mut job_table, now) = (jobs.job_table.lock(), std::time::Instant::now());
+            let active = job_table.job_names().iter().map(|name| Digest::parse(name)).collect();
+            job_table.apply(vec![SchedulerCommand::Heartbeat { active, sent_at: Duration::ZERO }]);
+            (1..=seconds).for_each(|second| job_table.review_jobs(now + Duration::from_secs(second)));
+        };
+        for serial in 0..5 {
+            pass(60);
+            let (name, workers) = (name(0, serial), cheat.workers);
+            let placement = Placement { name, workers, inputs: vec![], checkpoint: false, cached: false };
+            jobs.job_table.lock().apply(vec![SchedulerCommand::Place(running, placement)]);
+            pass(1);
+            jobs.job_table.lock().apply(vec![SchedulerCommand::Drop(running, name)]);
+            assert!(queued.borrow().ended.is_none());
+        }
+        pass(40);
+        assert!(jobs.status().obstacles.iter().any(|why| why.contains("no turn")));
+        pass(50);
+        assert!(matches!(&queued.borrow().ended, Some(Err(JobError::Unavailable(why))) if why.contains("no turn")));
     })
     .await;
 }

@@ -1,0 +1,125 @@
+//! Hedged requests to S3: one that gets no answer is sent a second time, and the earlier answer counts.
+//!
+//! A server may lose one request while it answers all others, so no probe shows it. The first copy is not broken off,
+//! since it may only be slow. It may thus take effect late, like a write of a coordinator that has been replaced.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+};
+use reqwest::Method;
+
+/// For the head of an answer. Its body may take longer.
+const SILENCE: Duration = Duration::from_secs(2);
+/// A request's own body has its time at this rate besides, so that no large one is doubled on a slow link.
+const MIN_BYTES_PER_S: f64 = 65536.0;
+
+#[derive(Debug)]
+pub(crate) struct HedgingConnector;
+
+impl HttpConnector for HedgingConnector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(Hedging(ReqwestConnector::default().connect(options)?)))
+    }
+}
+
+#[derive(Debug)]
+struct Hedging(HttpClient);
+
+#[async_trait]
+impl HttpService for Hedging {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let copy = request.clone();
+        let hedge = async {
+            let sending = Duration::from_secs_f64(copy.body().content_length() as f64 / MIN_BYTES_PER_S);
+            tokio::time::sleep(SILENCE + sending).await;
+            let (method, path) = (copy.method(), copy.uri().path());
+            // Probes have a line of their own, and come four times a second.
+            if method != Method::HEAD {
+                tracing::warn!(%method, path, "the store has not answered a request yet");
+            }
+            // A deletion that took effect late could take away what has been written since.
+            if ![Method::GET, Method::HEAD, Method::PUT].contains(method) {
+                return None;
+            }
+            self.0.execute(copy).await.ok().filter(|answer| !answer.status().is_server_error())
+        };
+        tokio::select! {
+            biased;
+            answer = self.0.execute(request) => answer,
+            Some(answer) = hedge => Ok(answer),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+    use crate::Scratch;
+
+    /// Short of the time after which the library gives a request up.
+    const SOON: Duration = Duration::from_secs(20);
+    const NEVER: Duration = Duration::from_secs(3600);
+    const FILE: &str = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: 4\r\n\r\nfile";
+    const BUSY: &str = "HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+
+    async fn answer(stream: TcpStream, delay: Duration, answer: &str) -> std::io::Result<()> {
+        let (mut stream, mut line, mut body_bytes) = (BufReader::new(stream), String::new(), 0);
+        while stream.read_line(&mut line).await? > "\r\n".len() {
+            if let Some(length) = std::mem::take(&mut line).strip_prefix("content-length:") {
+                body_bytes = length.trim().parse().unwrap();
+            }
+        }
+        stream.read_exact(&mut vec![0; body_bytes]).await?;
+        sleep(delay).await;
+        stream.write_all(answer.as_bytes()).await
+    }
+
+    /// A store that answers its first request after `delay`, and all `later` ones at once; and how many it has had.
+    async fn store(delay: Duration, later: &'static str) -> (Scratch, Arc<AtomicUsize>) {
+        let (listener, requests) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::default());
+        let location = format!("http://key:secret@{}/shares", listener.local_addr().unwrap());
+        let count: Arc<AtomicUsize> = Arc::clone(&requests);
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                match count.fetch_add(1, Ordering::SeqCst) {
+                    0 => tokio::spawn(answer(stream, delay, FILE)),
+                    _ => tokio::spawn(answer(stream, Duration::ZERO, later)),
+                };
+            }
+        });
+        (Scratch::open(&location).unwrap(), requests)
+    }
+
+    #[tokio::test]
+    async fn a_read_or_a_write_that_the_store_has_lost_is_sent_again() {
+        let ((reader, _), (writer, _)) = (store(NEVER, FILE).await, store(NEVER, FILE).await);
+        let both = async { tokio::try_join!(reader.get("job", "file"), writer.renew_token()) };
+        assert_eq!(timeout(SOON, both).await.unwrap().unwrap().0, "file");
+    }
+
+    #[tokio::test]
+    async fn a_slow_answer_is_waited_for_though_the_second_request_fails() {
+        let (store, _) = store(2 * SILENCE, BUSY).await;
+        assert_eq!(store.get("job", "file").await.unwrap(), "file");
+    }
+
+    #[tokio::test]
+    async fn a_slow_large_write_and_a_deletion_are_sent_once() {
+        let ((writer, writes), (deleter, deletions)) =
+            (store(2 * SILENCE, FILE).await, store(2 * SILENCE, FILE).await);
+        let large = vec![vec![0; 4 << 20].into()];
+        tokio::join!(writer.put("job", "file", large), deleter.delete("job", "file")).0.unwrap();
+        assert_eq!([writes, deletions].map(|requests| requests.load(Ordering::SeqCst)), [1, 1]);
+    }
+}
