@@ -18,7 +18,7 @@ use support::site::{COUNT, Site, stop};
 use trefoil_client::upload::Acknowledgment;
 use trefoil_protocol::work::{Command, Source, WorkerEvent};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, Entry, ObjectId, catalog, decode, encode, shares_of};
+use trefoil_store::{ChunkSize, Digest, Entry, ObjectId, catalog, decode, encode, shares_of};
 use trefoil_wire::tap::Path;
 use trefoil_wire::{Role, Service, rpc};
 
@@ -347,21 +347,21 @@ fn a_node_panics_in_an_attempt_or_a_request() {
     assert_batches(&site, NIGHTS);
     assert!(has_logged(&site, "worker-1", "panicked at"));
 
-    let newest = shell(&site, &format!("echo store-1/log/*0{NIGHTS}-*"));
+    let newest = shell(&site, &format!("echo store-0/log/*0{NIGHTS}-*"));
     let newest: Entry = decode(&std::fs::read(site.folder.path().join(newest.trim())).unwrap()).unwrap();
-    let sound = newest.snapshot.manifest.datasets[0].object(0, shares_of(1)[0]);
-    let mut absurd = sound;
-    absurd.size.planes = usize::MAX;
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = rpc::Client::<ObjectId, Result<(), Failure>>::coordinator(
-            &endpoint_of(&site, "worker-1"),
-            1,
+            &endpoint_of(&site, "worker-0"),
+            0,
             Service::Repair,
         );
-        assert!(!matches!(client.call(&absurd, Duration::from_secs(60)).await, Ok(Ok(()))));
-        client.call(&sound, Duration::from_secs(60)).await.unwrap().unwrap();
+        for sound in shares_of(0).map(|share| newest.snapshot.manifest.datasets[0].object(0, share)) {
+            let absurd = ObjectId { size: ChunkSize { planes: usize::MAX, ..sound.size }, ..sound };
+            client.call(&absurd, Duration::from_secs(60)).await.unwrap().unwrap_err();
+            client.call(&sound, Duration::from_secs(60)).await.unwrap().unwrap();
+        }
     });
-    assert!(has_logged(&site, "coordinator-1", "panicked at"));
+    assert!(has_logged(&site, "coordinator-0", "panicked at"));
     assert_recovered(&site, NIGHTS + 1);
     assert!(NODES.iter().all(|node| is_running(&mut site, node)));
 }
@@ -384,7 +384,8 @@ fn a_node_panics_in_its_own_long_running_work() {
 
     // The count of a job's bytes overflows.
     relays.watch(|path, mut frame| {
-        if let Some(WorkerEvent::Attempt { job, name, state, .. }) = work_message(path, &frame, &Role::Worker) {
+        if let Some(WorkerEvent::Attempt { job, name, state, .. }) = work_message(path, &frame, &Role::Worker)
+        {
             frame.body = encode(&WorkerEvent::Attempt { job, name, state, sent_bytes: u64::MAX });
         }
         path.send(frame);
@@ -450,7 +451,9 @@ fn set_tries(site: &mut Site, account: Digest, tries: u64, hours_ago: u64) {
     let [tries, times] = [tries, time_s].map(|value| encode(&BTreeMap::from([(account, value)])));
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let catalog = catalog::open(site.folder.path().join("catalog-1").to_str().unwrap()).await.unwrap();
-        assert!(catalog.swap(&[], &[("tries", Some(&tries)), ("times-of-tries", Some(&times))]).await.unwrap());
+        assert!(
+            catalog.swap(&[], &[("tries", Some(&tries)), ("times-of-tries", Some(&times))]).await.unwrap()
+        );
     });
     site.spawn("coordinator-1");
 }
@@ -460,7 +463,8 @@ fn set_tries(site: &mut Site, account: Digest, tries: u64, hours_ago: u64) {
 fn too_many_attempts_at_a_merge_are_broken_off_in_their_proofs() {
     let (mut site, _) = aged();
     let relays = Relays::around_worker(&mut site, 1);
-    let newest: Acknowledgment = serde_json::from_str(&site.read(&format!("night-{NIGHTS}.receipt"))).unwrap();
+    let newest: Acknowledgment =
+        serde_json::from_str(&site.read(&format!("night-{NIGHTS}.receipt"))).unwrap();
     let account = newest.receipt.fate.added.digest;
     set_tries(&mut site, account, trefoil_mpc::MAX_ATTEMPTS - 8, 0);
 
@@ -505,7 +509,7 @@ fn revoke_and_apply_again(site: &Site, role: &str, name: &str) {
     for p in 0..3 {
         site.ok(&format!("party revoke --keys keys-{p} --revoked revoked-{p} {}", String::from(key)));
     }
-    shell(site, &format!("rm -r {name}.key {name}"));
+    shell(site, &format!("rm {name}.key"));
     site.ok(&format!("enrol apply --{role} {name} --key {name}.key --out {name}.application"));
 }
 
@@ -539,9 +543,10 @@ fn the_keys_of_clients_are_stolen() {
     site.ok("withdraw --profile 1 --batch false");
     upload(&site, "night-70-again");
     assert_batches(&site, NIGHTS);
-    // A hospital that has kept its notes can still repeat an old batch. One that has not is refused.
+    // A hospital that has finished its enrolment over its old profile can still repeat a batch. No other can.
     site.expect(&upload_line("night-3"), 0, "since snapshot 3");
-    shell(&site, "rm -r 1.notes");
+    shell(&site, "rm 1");
+    site.certify("1", [9; 3]);
     site.expect(&upload_line("night-3"), 2, "other rows");
     assert_recovered(&site, NIGHTS + 1);
 }
@@ -561,9 +566,8 @@ fn a_stewards_key_is_stolen() {
     site.ok("enrol apply --steward sam --key sam.key --out sam.application");
     site.write("sam.role", "--steward sam");
     put_steward_in_force(&mut site);
-    site.write("most.sql", "SELECT MAX(person) AS most FROM visits");
+    site.write("most.sql", "SELECT MAX(n) AS most FROM (SELECT COUNT(*) AS n FROM visits GROUP BY person) t");
     let most = "query --profile ada --format csv --file most.sql";
-    site.expect(most, 2, "");
 
     let ticket = site.ok("query --profile ada --for-release --file most.sql");
     let fetch = format!("fetch --profile ada --format csv {}", ticket.lines().next().unwrap());
@@ -572,7 +576,7 @@ fn a_stewards_key_is_stolen() {
     let release = format!("steward release --profile sam {}", waiting.split(' ').next().unwrap());
     site.ok(&release);
     approve(&site, "theft");
-    [most, &fetch].iter().for_each(|line| _ = site.expect(line, 0, "most\n3\n"));
+    [most, &fetch].iter().for_each(|line| _ = site.expect(line, 0, &format!("most\n{NIGHTS}\n")));
 
     revoke_and_apply_again(&site, "steward", "sam");
     for line in ["steward waiting --profile stolen-sam", "steward withdraw --profile stolen-sam theft"] {
@@ -585,7 +589,7 @@ fn a_stewards_key_is_stolen() {
     site.expect("audit --profile eve --study theft", 0, "AS most");
     approve(&site, "honest");
     site.ok(&release);
-    [most, &fetch].iter().for_each(|line| _ = site.expect(line, 0, "most\n3\n"));
+    [most, &fetch].iter().for_each(|line| _ = site.expect(line, 0, &format!("most\n{NIGHTS}\n")));
     assert_recovered(&site, NIGHTS + 1);
 }
 
@@ -607,7 +611,10 @@ fn the_keys_of_a_worker_and_a_coordinator_are_stolen() {
             (0..3).all(|p| statuses[p]["revoked_keys"][1] == done + 1)
         });
     }
-    assert!(!has_logged(&site, "coordinator-0", "lent a share") && !has_logged(&site, "coordinator-2", "lent a share"));
+    assert!(
+        !has_logged(&site, "coordinator-0", "lent a share")
+            && !has_logged(&site, "coordinator-2", "lent a share")
+    );
 }
 
 #[test]
@@ -616,7 +623,10 @@ fn a_coordinator_fails_at_each_start() {
     site.nodes.get_mut("coordinator-1").map(stop);
     // No machine has this address.
     let listen = |host| format!("listen = \"{host}:{}\"", site.ports[1]);
-    site.write("coordinator-1", &site.read("coordinator-1").replace(&listen("127.0.0.1"), &listen("192.0.2.1")));
+    site.write(
+        "coordinator-1",
+        &site.read("coordinator-1").replace(&listen("127.0.0.1"), &listen("192.0.2.1")),
+    );
     assert_ne!(once(&site, "node --config coordinator-1").code, Some(0));
     site.spawn(&make_standby(&site, 1, standbys[1]));
     let shared = RefCell::new(&mut site);

@@ -182,8 +182,11 @@ fn no_time_in_an_old_snapshot_breaks_a_command() {
             let Duty::Coordinator(own) = config.duty else { unreachable!() };
             position.sign(&own.signing_key)
         });
-        std::fs::write(site.folder.path().join("entry"), encode(&Entry { snapshot: snapshot.into(), signatures }))
-            .unwrap();
+        std::fs::write(
+            site.folder.path().join("entry"),
+            encode(&Entry { snapshot: snapshot.into(), signatures }),
+        )
+        .unwrap();
         let name = format!("{:020}-{}", position.number, position.digest);
         let forget = "rm -r catalog-? store-?/log/* store-?/log-vouched 1.notes";
         offline(&mut site, &format!("{forget}; for log in store-?/log; do cp entry $log/{name}; done"));

@@ -179,7 +179,8 @@ fn open_queries_with_large_plans_take_little_memory() {
 fn a_new_coordinator_plans_its_detached_queries_in_turn() {
     let network = with_large_plans_open();
     network.kill(|node| node["party"] == 1 && node["role"] == "coordinator");
-    let (settings, log) = (network.path().join("party-1/config/coordinator-0.toml"), network.write("log", ""));
+    let (settings, log) =
+        (network.path().join("party-1/config/coordinator-0.toml"), network.write("log", ""));
     let mut start = support::trefoil();
     start.args(["node", "--config"]).arg(settings).stderr(std::fs::File::create(&log).unwrap());
     let coordinator = Client(start.spawn().unwrap());

@@ -174,7 +174,8 @@ impl Job {
             (true, false) => Stake::Checkpoints,
             (true, true) => Stake::DetachedCheckpoints,
         };
-        self.stagnation.is_too_long(stake) || self.stagnation.is_forgotten(has_checkpoints || self.is_detached)
+        self.stagnation.is_too_long(stake)
+            || self.stagnation.is_forgotten(has_checkpoints || self.is_detached)
     }
 
     /// What is in its way, for `status` and for hospitals.

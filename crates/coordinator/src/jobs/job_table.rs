@@ -299,7 +299,10 @@ impl JobTable {
         // After a pause of this process, only a little of it counts.
         let time = (now - std::mem::replace(&mut self.last_review, now)).min(4 * REVIEW_PERIOD);
         let (mut reports, mut stagnant) = (Vec::new(), Vec::new());
-        let is_idle = !self.jobs.values().any(|job| job.plan.spec.class != Class::SELF_TEST && job.has_running_attempts());
+        let is_idle = !self
+            .jobs
+            .values()
+            .any(|job| job.plan.spec.class != Class::SELF_TEST && job.has_running_attempts());
         for (&id, job) in &mut self.jobs {
             job.has_missed_store &= self.lacks_store;
             let is_starving = self.lacks_store && job.needs_store(now);

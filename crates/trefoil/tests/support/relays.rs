@@ -40,7 +40,8 @@ impl Relays {
             let name = if role == Role::Worker { "worker" } else { "coordinator" };
             (Peer { party, role }, endpoint_of(site, &format!("{name}-{party}")))
         };
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let wiring = Arc::new(Wiring {
             runtime: runtime.handle().clone(),
             endpoints: nodes.map(endpoint).collect(),

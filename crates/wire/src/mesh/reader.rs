@@ -130,7 +130,12 @@ impl Reader {
         Ok(bytes)
     }
 
-    fn read_pieces(&mut self, mut len: usize, max_silent_periods: u32, mut take: impl FnMut(&[u8])) -> Result<(), WireError> {
+    fn read_pieces(
+        &mut self,
+        mut len: usize,
+        max_silent_periods: u32,
+        mut take: impl FnMut(&[u8]),
+    ) -> Result<(), WireError> {
         let mut silent_periods = 0;
         while len > 0 {
             let mut plaintext = self.tls.reader();

@@ -1,7 +1,6 @@
 //! A corrupt party's workers, and its scheduler.
 
 use trefoil_protocol::schedule::Placement;
-use trefoil_store::Digest;
 
 use super::puppeteer::{Puppeteer, assert_safe, name};
 use super::*;
@@ -138,10 +137,11 @@ async fn tries_count_on_when_a_job_is_opened_again_under_another_name() {
 async fn a_scheduler_can_keep_a_job_queued_only_while_another_runs() {
     Puppeteer::undisturbed(TWO_CHUNKS, async |cheat| {
         let ((running, _views), jobs) = (open(cheat).await, &cheat.rig.jobs[&1]);
-        let queued = jobs.open(&prepare(&cheat.rig, false, 1)).await.unwrap();
+        let second = prepare(&cheat.rig, false, 1);
+        let queued = jobs.open(&second).await.unwrap();
         let pass = |seconds: u64| {
             let (mut job_table, now) = (jobs.job_table.lock(), std::time::Instant::now());
-            let active = job_table.job_names().iter().map(|name| Digest::parse(name)).collect();
+            let active = Some(vec![running, second.id]);
             job_table.apply(vec![SchedulerCommand::Heartbeat { active, sent_at: Duration::ZERO }]);
             (1..=seconds).for_each(|second| job_table.review_jobs(now + Duration::from_secs(second)));
         };
@@ -157,7 +157,9 @@ async fn a_scheduler_can_keep_a_job_queued_only_while_another_runs() {
         pass(40);
         assert!(jobs.status().obstacles.iter().any(|why| why.contains("no turn")));
         pass(50);
-        assert!(matches!(&queued.borrow().ended, Some(Err(JobError::Unavailable(why))) if why.contains("no turn")));
+        assert!(
+            matches!(&queued.borrow().ended, Some(Err(JobError::Unavailable(why))) if why.contains("no turn"))
+        );
     })
     .await;
 }
