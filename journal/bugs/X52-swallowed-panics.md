@@ -7,6 +7,7 @@ pages, and for a coordinator's session with a worker.
 
 **Fix.** Those run under `wire/src/vital.rs`, which ends the process. Every panic goes into the node's log.
 
-**Test.** `a_panic_in_vital_work_ends_the_process` shows the mechanism. No test makes each of those tasks panic.
+**Test.** `a_panic_in_vital_work_ends_the_process` shows the mechanism. In `trefoil/tests/breakages.rs`, `a_node_panics_in_its_own_long_running_work` and
+`a_node_panics_in_an_attempt_or_a_request` make real nodes panic, though not in each of those tasks.
 
 **Cost.** None.

@@ -6,4 +6,4 @@
   query with checkpoints its 15 minutes.
 - **Test.** `one_party_that_only_gives_signs_of_life_holds_no_query_for_two_minutes`.
 - **Cost.** A query exits 3 if one party is that far behind the others, as in a long queue for planning that has another order there. A corrupt scheduler can still keep a
-  job queued, which looks like a busy network.
+  job queued while it runs others ([X211](X211-queued-while-nothing-runs.md)), which looks like a busy network.

@@ -12,7 +12,7 @@ queries take turns like any other.
 
 **Test.** `queries_together_take_no_more_than_the_room` in the coordinator,
 `large_plans_wait_for_room_at_the_workers_and_keep_no_small_one_waiting` in the scheduler, and
-`open_queries_with_large_plans_take_little_memory` in `trefoil/tests/planning.rs`.
+`open_queries_with_large_plans_take_little_memory` and `a_new_coordinator_plans_its_detached_queries_in_turn` in `trefoil/tests/planning.rs`.
 
 **Cost.** A plan of over 1 MiB is unpacked after its job has been placed, and not meanwhile. Large plans wait for each other. When a
 coordinator's room is full, the parties may let in different queries, which then end in exit 3. `GraphSummary` has a new field.

@@ -65,16 +65,24 @@ mod tests {
     use tokio::time::{sleep, timeout};
 
     use super::*;
-    use crate::Scratch;
+    use crate::catalog::Term;
+    use crate::{Mirrored, Scratch, Versioned};
 
     /// Short of the time after which the library gives a request up.
     const SOON: Duration = Duration::from_secs(20);
     const NEVER: Duration = Duration::from_secs(3600);
     const FILE: &str = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: 4\r\n\r\nfile";
+    const NO_FILES: &str =
+        "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n<ListBucketResult></ListBucketResult>";
     const BUSY: &str = "HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
 
-    async fn answer(stream: TcpStream, delay: Duration, answer: &str) -> std::io::Result<()> {
+    /// How late the server answers a request, and with what, by the number of earlier ones and by its method.
+    type Rule = dyn Fn(usize, &str) -> (Duration, &'static str) + Send + Sync;
+
+    async fn answer(stream: TcpStream, number: usize, rule: Arc<Rule>) -> std::io::Result<()> {
         let (mut stream, mut line, mut body_bytes) = (BufReader::new(stream), String::new(), 0);
+        stream.read_line(&mut line).await?;
+        let (delay, answer) = rule(number, std::mem::take(&mut line).split(' ').next().unwrap());
         while stream.read_line(&mut line).await? > "\r\n".len() {
             if let Some(length) = std::mem::take(&mut line).strip_prefix("content-length:") {
                 body_bytes = length.trim().parse().unwrap();
@@ -85,20 +93,41 @@ mod tests {
         stream.write_all(answer.as_bytes()).await
     }
 
-    /// A store that answers its first request after `delay`, and all `later` ones at once; and how many it has had.
-    async fn store(delay: Duration, later: &'static str) -> (Scratch, Arc<AtomicUsize>) {
+    /// Its location, and how many requests it has had.
+    async fn server(rule: Arc<Rule>) -> (String, Arc<AtomicUsize>) {
         let (listener, requests) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::default());
         let location = format!("http://key:secret@{}/shares", listener.local_addr().unwrap());
         let count: Arc<AtomicUsize> = Arc::clone(&requests);
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
-                match count.fetch_add(1, Ordering::SeqCst) {
-                    0 => tokio::spawn(answer(stream, delay, FILE)),
-                    _ => tokio::spawn(answer(stream, Duration::ZERO, later)),
-                };
+                tokio::spawn(answer(stream, count.fetch_add(1, Ordering::SeqCst), rule.clone()));
             }
         });
+        (location, requests)
+    }
+
+    /// A store that answers its first request after `delay`, and all `later` ones at once.
+    async fn store(delay: Duration, later: &'static str) -> (Scratch, Arc<AtomicUsize>) {
+        let rule = move |number, _: &str| if number == 0 { (delay, FILE) } else { (Duration::ZERO, later) };
+        let (location, requests) = server(Arc::new(rule)).await;
         (Scratch::open(&location).unwrap(), requests)
+    }
+
+    #[tokio::test]
+    async fn a_record_is_written_though_the_store_loses_the_deletion_of_its_old_file() {
+        let rule = |_, method: &str| match method {
+            "GET" => (Duration::ZERO, NO_FILES),
+            "PUT" => (Duration::ZERO, FILE),
+            _ => (NEVER, FILE),
+        };
+        let ((location, _), folder) = (server(Arc::new(rule)).await, tempfile::tempdir().unwrap());
+        let catalog = crate::catalog::open(folder.path().to_str().unwrap()).await.unwrap();
+        let term = Arc::new(Term::win(catalog, "a", Duration::from_secs(1)).await);
+        let records = Mirrored::open(term, &location, "numbers/").await.unwrap();
+        for number in 0..2_u8 {
+            let put = records.put("a", Versioned::after(records.get("a").as_ref(), number));
+            timeout(SOON, put).await.unwrap().unwrap();
+        }
     }
 
     #[tokio::test]

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -20,6 +20,8 @@ use crate::reserve::Reserve;
 use crate::{StoreError, decode, encode};
 
 const ROOT: &str = "records";
+/// A client waits meanwhile, and a deletion that the store has lost is not sent again.
+const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A value of which two copies make one, that says all that either does.
 pub trait Merge: Clone + PartialEq + Serialize + DeserializeOwned {
@@ -199,7 +201,8 @@ impl<T: Merge> Mirrored<T> {
         self.reserve.put_checked(&file, encode(&(name, value))).await?;
         places.is_in_both = true;
         // Files that cannot be deleted now say nothing new, and go with a later write.
-        if self.bucket.delete(places.files[..places.files.len() - 1].to_vec()).await.is_ok() {
+        let deletion = self.bucket.delete(places.files[..places.files.len() - 1].to_vec());
+        if let Ok(Ok(())) = tokio::time::timeout(DELETION_TIMEOUT, deletion).await {
             places.files = vec![file];
         }
         Ok(())
@@ -223,7 +226,6 @@ fn merged<T: Merge>(known: Option<T>, value: T) -> T {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
-    use std::time::Duration;
 
     use tempfile::TempDir;
 

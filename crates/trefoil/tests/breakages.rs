@@ -86,12 +86,14 @@ fn a_party_or_its_store_is_down() {
     let (mut site, _) = aged();
     _ = ["coordinator-1", "worker-1"].map(|name| site.nodes.get_mut(name).map(stop));
     once(&site, &format!("{COUNT} ada")).fails(3, &["party 1"]);
+    once(&site, &upload_line("away")).fails(3, &["party 1"]);
     await_status(&site, Some(3), "");
     _ = ["coordinator-1", "worker-1"].map(|name| site.spawn(name));
     assert_recovered(&site, NIGHTS + 1);
 
     shell(&site, "mv store-2 away; until ln -s nowhere -T store-2; do rm -rf store-2; done");
     await_status(&site, Some(3), "its store");
+    once(&site, &format!("{COUNT} ada")).fails(3, &["party 2"]);
     shell(&site, "rm store-2; mv -T away store-2");
     assert_recovered(&site, NIGHTS + 2);
 }
@@ -321,6 +323,7 @@ fn a_job_makes_no_progress() {
     start_another_worker(&mut site, "broken", "half");
     await_status(&site, None, "keeps failing its tasks");
     once(&site, &format!("{COUNT} ada")).fails(3, &["no progress"]);
+    await_status(&site, None, "a query has made no progress");
     start_another_worker(&mut site, "broken", "store-1");
     assert_recovered(&site, NIGHTS + 1);
 }
