@@ -1,11 +1,15 @@
-# L142 (open). A release that a party has missed is lost if its signature comes late
+# L142. A release that a party had missed was lost if its signature came late
 
-**How it shows.** As [L141](L141-one-party-hides-a-release.md) did, but only if the honest witness fails to hand over the signed release in the round in which its stamp is taken, or has changes of over 64
-researchers to pass on. The snapshot then stays kept until the hold ends, or is released again. No data is lost, and a withdrawal still erases it.
+**How it showed.** As [L141](L141-one-party-hides-a-release.md) did, if the honest witness failed to hand over the signed release in the round in which its stamp was taken. The snapshot then stayed kept.
 
-**Cause.** A party has one stamp for all of a researcher's holds. Once it has taken the others', an earlier release passes for one that it has seen.
+**Cause.** A party had one stamp for all of a researcher's holds. Once that had grown, an earlier release passed for one that it had seen. To wait for both witnesses would not have been
+enough: any later change by the researcher raises the stamp too.
 
-**Considered, and not built.** To judge a release by the stamp of the hold itself would let an old release, from a machine whose clock is ahead, end a newer hold. That is worse.
-To take a stamp only after both witnesses have been heard would close most of the gap, and is the next thing to try.
+**Fix.** Each hold has the stamp at which it was last known to stand, and a release is judged by that. It is the party's stamp and not the researcher's clock, so an old release from a
+clock that was ahead ends no newer hold. A party asks for the signatures whenever another's stamp changes, and every five minutes; the researchers of a round are drawn at random.
 
-**Test.** `known_issue_a_missed_release_whose_signature_comes_late_leaves_the_hold` in `coordinator/src/ledger/retained.rs`.
+**Test.** `a_missed_release_ends_the_hold_however_late_its_signature_comes`, `nor_if_the_signature_comes_only_after_later_changes_and_a_restart` and
+`an_old_release_from_a_clock_that_was_ahead_ends_no_newer_hold` in `coordinator/src/ledger/retained.rs`.
+
+**Cost.** Holds have one more field, and are still read without it. Two more small calls for each researcher every five minutes. As before, a party keeps a researcher's signatures for 64 snapshots;
+an older release takes the word of both other parties.

@@ -8,4 +8,4 @@
 - **Test.** `a_refused_query_comes_back_from_the_one_party_that_has_it`, `a_refused_query_is_copied_from_one_party_only_as_the_researcher_signed_it`,
   `one_party_passes_on_only_holds_that_are_signed_current_and_within_the_limits`, and `a_hold_and_its_release_come_back_from_the_one_party_that_has_them` in `trefoil/tests/records.rs`.
 - **Cost.** Three messages change. A refused query takes 2 kB more in the log, and a hold or release one more durable write. If both honest parties go back to before a hold,
-  a corrupt one can hide its release, and so have it stand until its signed end. What `8b0ad91` recorded has no signature: [L120](L120-what-an-earlier-release-left-unsigned.md).
+  a corrupt one can hide its release, and so have it stand until its signed end. What `8b0ad91` recorded has no such signature: [L120](L120-what-an-earlier-release-left-unsigned.md).

@@ -217,7 +217,7 @@ impl Coordinator {
             self.ledger.run(),
             self.audit.keep_writing(),
             self.audit.keep_archiving(),
-            audit::keep_restoring(&self.audit, endpoint),
+            audit::keep_restoring(&self.audit, endpoint, self.ledger.signing_key()),
             self.queries.sweep_detached(),
             self.queries.keep_mending(),
             self.queries.keep_learning_withdrawals(endpoint),

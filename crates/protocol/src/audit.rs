@@ -6,7 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, encode};
-use trefoil_wire::{Endpoint, Network, PARTIES, Party, Profile, PublicKey, Role, Service, Signature, rpc};
+use trefoil_wire::{
+    Endpoint, Network, PARTIES, Party, PrivateKey, Profile, PublicKey, Role, Service, Signature, rpc,
+};
 
 use crate::query::Request;
 
@@ -15,6 +17,7 @@ pub const PAGE_RECORDS: u64 = 64;
 /// A party runs a query only if the time that was signed for it is this near to its own.
 pub const MAX_CLOCK_ERROR_S: u64 = 3600;
 const PROOF_CONTEXT: &str = "trefoil query's snapshot and output";
+const COUNTERSIGNING_CONTEXT: &str = "trefoil countersigned queries";
 
 /// One link of the chain.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +84,46 @@ pub enum Event {
         /// The steward's name.
         steward: String,
     },
+    /// Some party's word on queries that have no [`Proof`].
+    Countersigned(Box<Countersigned>),
+}
+
+/// A party's signature on what its log says of some queries. The other two keep it, so if that party loses its log, it
+/// can tell a true copy from a false one with no second witness.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Countersigned {
+    /// Who has signed.
+    pub party: Party,
+    /// One for each query.
+    pub summaries: Vec<Summary>,
+    signature: Signature,
+}
+
+/// What a party needs, besides another's entry of a query, to have its own again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    /// A digest of who asked what, and of what it gave out.
+    pub subject: Digest,
+    /// As in the [`Question`].
+    pub snapshot: Position,
+    /// As in the [`Entry`].
+    pub time_s: u64,
+    /// Likewise.
+    pub ending: Option<Ending>,
+}
+
+impl Countersigned {
+    /// Signs as `party`.
+    pub fn new(party: Party, key: &PrivateKey, summaries: Vec<Summary>) -> Self {
+        Self { party, signature: key.sign(COUNTERSIGNING_CONTEXT, &encode(&summaries)), summaries }
+    }
+
+    /// Whether it is signed with the party's present key. Earlier ones may have been stolen.
+    pub fn holds(&self, network: &Network) -> bool {
+        network.parties.get(self.party).is_some_and(|party| {
+            party.signing_key.verifies(COUNTERSIGNING_CONTEXT, &encode(&self.summaries), &self.signature)
+        })
+    }
 }
 
 /// A researcher's signature on their name, the request and its time; and if the query is to run, on the snapshot, the
@@ -225,6 +268,7 @@ impl Entries {
             Event::Released { identity, steward } => {
                 by_identity.entry(identity).or_default().evidence.released_by = Some(steward)
             }
+            Event::Countersigned(_) => {}
             Event::Restored(entry) => return Some(self.complete(*entry)),
             Event::Copied(entry, evidence) => {
                 return Some(self.complete(Entry { evidence: *evidence, ..*entry }));

@@ -4,11 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_wire::{PrivateKey, Signature, SigningKeys};
+use trefoil_wire::{PrivateKey, PublicKey, Signature, SigningKey, SigningKeys};
 
 use crate::{Batch, BatchName, Dataset, Folder, Position, Snapshot, encode};
 
 const SIGNING_CONTEXT: &str = "trefoil snapshot signature";
+const CO_SIGNERS_CONTEXT: &str = "trefoil snapshot signature, with these keys only";
+
+/// The only keys beside which a signature counts, if it names any.
+type CoSigners = Option<[PublicKey; 3]>;
 
 impl Position {
     /// A party's signature on the snapshot at this place.
@@ -16,19 +20,38 @@ impl Position {
         key.sign(SIGNING_CONTEXT, &encode(self))
     }
 
-    /// Checks that such a signature is by a key that `party` had at this place.
-    pub fn check_signature(
+    /// The same, by a party that knows `keys`. A key is retired at a number, which a log that has gone back uses again.
+    /// There the signature names all three present keys, so that no retired one can complete the entry.
+    pub(crate) fn sign_among(&self, key: &PrivateKey, keys: &[SigningKeys; 3]) -> Signature {
+        if !self.is_before_a_retirement(keys) {
+            return self.sign(key);
+        }
+        key.sign(CO_SIGNERS_CONTEXT, &encode(&(self, keys.each_ref().map(|keys| keys.0[0].key))))
+    }
+
+    fn is_before_a_retirement(&self, keys: &[SigningKeys; 3]) -> bool {
+        keys.iter().flat_map(|keys| &keys.0).any(|key| key.last_snapshot >= Some(self.number))
+    }
+
+    /// The key of `party` that has made a signature, which may have been retired.
+    fn signer_of(
         &self,
         party: usize,
-        keys: &SigningKeys,
+        keys: &[SigningKeys; 3],
         signature: &Signature,
-    ) -> Result<(), BadSignature> {
-        let number = self.number;
-        match keys.signer_of(SIGNING_CONTEXT, &encode(self), signature) {
-            Some(signer) if signer.may_sign(number) => Ok(()),
-            Some(_) => Err(BadSignature::RetiredKey { number, party }),
-            None => Err(BadSignature::Unknown { number, party }),
+    ) -> Option<(SigningKey, CoSigners)> {
+        if let Some(signer) = keys[party].signer_of(SIGNING_CONTEXT, &encode(self), signature) {
+            return Some((signer, None));
         }
+        let listed = |party: usize| keys[party].0.iter().map(|it| it.key);
+        let mut triples =
+            listed(0).flat_map(|a| listed(1).flat_map(move |b| listed(2).map(move |c| [a, b, c])));
+        triples.find_map(|triple| {
+            Some((
+                keys[party].signer_of(CO_SIGNERS_CONTEXT, &encode(&(self, triple)), signature)?,
+                Some(triple),
+            ))
+        })
     }
 }
 
@@ -65,15 +88,48 @@ pub enum BadSignature {
 impl Entry {
     /// Checks that each signature is by a key that its party had at this place in the log.
     pub fn check_signatures(&self, keys: &[SigningKeys; 3]) -> Result<(), BadSignature> {
-        let position = self.snapshot.position();
-        (0..3).try_for_each(|party| position.check_signature(party, &keys[party], &self.signatures[party]))
+        self.co_signers(keys).map(drop)
+    }
+
+    /// The same, and gives the keys that its signatures name.
+    fn co_signers(&self, keys: &[SigningKeys; 3]) -> Result<CoSigners, BadSignature> {
+        let (position, mut signers) = (self.snapshot.position(), Vec::new());
+        let number = position.number;
+        for (party, signature) in self.signatures.iter().enumerate() {
+            signers.push(
+                position.signer_of(party, keys, signature).ok_or(BadSignature::Unknown { number, party })?,
+            );
+        }
+        let named = || signers.iter().filter_map(|(_, named)| *named);
+        for (party, (signer, _)) in signers.iter().enumerate() {
+            if !signer.may_sign(number) || named().any(|named| named[party] != signer.key) {
+                return Err(BadSignature::RetiredKey { number, party });
+            }
+        }
+        Ok(named().next())
+    }
+
+    /// Checks that it goes back to no key that is older than those which the signatures on its `parent` name.
+    pub(crate) fn check_keys_after(
+        &self,
+        parent: &Self,
+        keys: &[SigningKeys; 3],
+    ) -> Result<(), BadSignature> {
+        if !self.snapshot.position().is_before_a_retirement(keys) {
+            return Ok(());
+        }
+        let (Some(named), mut keys) = (parent.co_signers(keys)?, keys.clone()) else { return Ok(()) };
+        for (keys, named) in keys.iter_mut().zip(named) {
+            let older = keys.0.iter_mut().skip_while(|it| it.key != named).skip(1);
+            older.for_each(|it| it.last_snapshot = Some(0));
+        }
+        self.check_signatures(&keys)
     }
 
     /// Whether some party has signed it, with any key that it ever had.
     pub(crate) fn has_any_signature(&self, keys: &[SigningKeys; 3]) -> bool {
-        let message = encode(&self.snapshot.position());
-        let mut signatures = keys.iter().zip(&self.signatures);
-        signatures.any(|(keys, signature)| keys.signer_of(SIGNING_CONTEXT, &message, signature).is_some())
+        let position = self.snapshot.position();
+        (0..3).any(|party| position.signer_of(party, keys, &self.signatures[party]).is_some())
     }
 }
 

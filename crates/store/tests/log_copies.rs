@@ -152,6 +152,39 @@ async fn a_key_that_is_retired_too_early_is_refused_in_a_page_that_ends_with_the
 }
 
 #[tokio::test]
+async fn retired_keys_sign_nothing_after_an_entry_that_was_made_since_their_retirement() {
+    let mut parties = Parties::with_entries(1).await;
+    let old = parties.keys.clone();
+    for party in [1, 2] {
+        parties.keys[party] = PrivateKey::generate();
+        parties.listed[party].0[0].last_snapshot = Some(5);
+        parties.listed[party].0.insert(0, present(&parties.keys[party]));
+    }
+    assert!(parties.restart().await);
+    parties.commit(Change::default()).await.unwrap();
+    let snapshot = Snapshot { parent: parties.logs[0].history().head(), ..Snapshot::default() };
+    let signatures = old.each_ref().map(|key| snapshot.position().sign(key));
+    let (base, entries) =
+        (Some(snapshot.parent), vec![trefoil_store::Entry { snapshot: snapshot.into(), signatures }]);
+    let forged = trefoil_store::Excerpt { is_recovering: false, length: 3, base, entries };
+    let ask =
+        async |question| Ok::<_, LogError>([(0, forged), (2, parties.logs[2].excerpt(question).await?)]);
+    assert!(matches!(parties.logs[1].run_round(ask).await, Err(LogError::Forged(_))));
+
+    // The entries that name their keys are still read after the retirement's number, another change of keys, and a loss.
+    for _ in 2..7 {
+        parties.commit(Change::default()).await.unwrap();
+    }
+    parties.keys[1] = PrivateKey::generate();
+    parties.listed[1].0[0].last_snapshot = Some(7);
+    parties.listed[1].0.insert(0, present(&parties.keys[1]));
+    parties.logs.clear();
+    parties.lose(2, "");
+    assert!(parties.restart().await);
+    assert_eq!(parties.lengths(), [7; 3]);
+}
+
+#[tokio::test]
 async fn entries_under_an_unknown_key_stop_the_log_until_the_key_is_listed() {
     let mut parties = Parties::with_entries(1).await;
     let earlier = parties.listed.clone();

@@ -1,9 +1,12 @@
 //! Copies into this party's audit log the queries that it has lost, and that the other parties' logs still have.
 //!
 //! One party may make things up. So a query is copied if both others give the same account of what it gave out, or if
-//! one has the researcher's [`Proof`] of that. Each copy names its witnesses.
+//! one has the researcher's [`Proof`] of that, or this party's own [countersignature](countersigning). Each copy names
+//! its witnesses.
 //!
 //! An old disk looks like any other, so the whole logs are compared whenever a coordinator takes charge, and daily.
+
+mod countersigning;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,11 +15,12 @@ use std::time::{Duration, Instant};
 
 use futures::future::join;
 use parking_lot::Mutex;
-use trefoil_protocol::audit::{Entry, Event, Page, Proof, Record, RemoteLog};
+use trefoil_protocol::audit::{Countersigned, Ending, Entry, Event, Page, Proof, Record, RemoteLog, Summary};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, decode};
-use trefoil_wire::{Endpoint, PARTIES, Party, Role};
+use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey, Role};
 
+use self::countersigning::{Countersigning, Found};
 use super::{Audit, Begun, DAY_S, MAX_SQL_BYTES, now_s, read_since, shortened, size_of};
 
 const PERIOD: Duration = Duration::from_secs(300);
@@ -42,28 +46,37 @@ struct Comparison {
     /// Up to this time, the log has all that the others' have.
     compared_s: u64,
     timeout: Duration,
+    countersigning: Countersigning,
 }
 
 impl Comparison {
     fn new() -> Self {
-        Self { began: Instant::now(), compared_s: 0, timeout: FIRST_TIMEOUT }
+        Self {
+            began: Instant::now(),
+            compared_s: 0,
+            timeout: FIRST_TIMEOUT,
+            countersigning: Countersigning::default(),
+        }
     }
 }
 
 /// Keeps the log whole, for ever.
-pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint) -> Infallible {
-    let (mut pause, mut comparison) = (RETRY_PAUSE, Comparison::new());
+pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint, key: &PrivateKey) -> Infallible {
+    let (mut pause, mut period, mut comparison) = (RETRY_PAUSE, RETRY_PAUSE, Comparison::new());
     loop {
         let pass = async {
             if audit.pages.scrub(audit.newest_page()).await? || comparison.began.elapsed().as_secs() > DAY_S {
                 comparison = Comparison::new();
             }
-            restore(audit, endpoint, &mut comparison).await
+            restore(audit, endpoint, key, &mut comparison).await
         };
         match pass.await {
             Ok(()) => {
-                pause = RETRY_PAUSE;
-                tokio::time::sleep(PERIOD).await;
+                // The others may be countersigning just now.
+                let is_complete = comparison.countersigning.is_complete();
+                tokio::time::sleep(if is_complete { PERIOD } else { period }).await;
+                (pause, period) =
+                    (RETRY_PAUSE, if is_complete { RETRY_PAUSE } else { PERIOD.min(2 * period) });
             }
             Err(failure) => {
                 tracing::debug!(%failure, "cannot compare the audit log with the other parties'");
@@ -74,14 +87,28 @@ pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint) -> Infall
     }
 }
 
-async fn restore(audit: &Audit, endpoint: &Endpoint, comparison: &mut Comparison) -> Result<(), Failure> {
+async fn restore(
+    audit: &Audit,
+    endpoint: &Endpoint,
+    key: &PrivateKey,
+    comparison: &mut Comparison,
+) -> Result<(), Failure> {
     let (began_s, since_s) = (now_s(), comparison.compared_s.saturating_sub(SLACK_S));
     let (mut missing, own_since_s) = (Missing::default(), since_s.saturating_sub(SLACK_S));
     audit.flush().await;
-    let note_own = |begun: Begun, entry| missing.note_own(&entry, begun.number <= audit.inherited);
-    read_since(own_since_s, usize::MAX, |page| audit.page(page), note_own).await?;
+    let (countersigning, found) = (&mut comparison.countersigning, Found::default());
+    let note_own = |begun: Begun, entry| {
+        missing.note_own(&entry, begun.number <= audit.inherited);
+        countersigning.note_entry(&entry, begun.number <= audit.inherited);
+    };
+    let page = async |page| audit.page(page).await.inspect(|page| found.note(page, |_| true));
+    read_since(own_since_s, usize::MAX, page, note_own).await?;
+    for own in found.verified(endpoint).await? {
+        missing.note_countersigned(endpoint.party(), &own);
+        countersigning.note_signed(&own);
+    }
 
-    let (missing, timeout) = (Mutex::new(missing), comparison.timeout);
+    let (missing, timeout, found) = (Mutex::new(missing), comparison.timeout, <[Found; PARTIES]>::default());
     let read = async |step: usize| {
         let peer = (endpoint.party() + step) % PARTIES;
         let (log, mut bytes) = (RemoteLog::new(endpoint, peer), 0);
@@ -92,12 +119,10 @@ async fn restore(audit: &Audit, endpoint: &Endpoint, comparison: &mut Comparison
                 bytes += missing.lock().note(peer, entry);
             }
         };
-        let read = tokio::time::timeout(
-            timeout,
-            read_since(since_s, MAX_INCOMPLETE, |page| bounded_page(&log, page), note),
-        )
-        .await;
-        read.ok().filter(|_| bytes < MAX_PASS_BYTES)
+        let note_new = |page: &Page| found[peer].note(page, |it| countersigning.is_new(it));
+        let page = async |page| bounded_page(&log, page).await.inspect(note_new);
+        let read = tokio::time::timeout(timeout, read_since(since_s, MAX_INCOMPLETE, page, note)).await;
+        read.ok().filter(|_| bytes < MAX_PASS_BYTES && !found[peer].is_full())
     };
     let (one, other) = join(read(1), read(2)).await;
     if one.is_none() || other.is_none() {
@@ -109,12 +134,19 @@ async fn restore(audit: &Audit, endpoint: &Endpoint, comparison: &mut Comparison
     audit.flush().await;
     let note_own = |begun: Begun, entry| missing.note_own(&entry, begun.number <= audit.inherited);
     read_since(began_s.saturating_sub(ARRIVAL_S), usize::MAX, |page| audit.page(page), note_own).await?;
-    let endpoint = endpoint.clone();
-    let entries = missing.choose(move |entry| is_proved(entry, &endpoint), began_s).await?;
+    let mut countersigned = Vec::new();
+    for found in found {
+        countersigned.extend(found.verified(endpoint).await?);
+    }
+    countersigned.iter().for_each(|it| missing.note_countersigned(endpoint.party(), it));
+    let judge = endpoint.clone();
+    let entries = missing.choose(move |entry| is_proved(entry, &judge), began_s).await?;
     if !entries.is_empty() {
         tracing::warn!(queries = entries.len(), "restoring the audit log from the other parties");
     }
+    entries.iter().for_each(|entry| countersigning.note_entry(entry, true));
     let has_room = audit.add_restored(entries).await;
+    countersigning.complete(audit, endpoint.party(), key, countersigned).await?;
     let too_much = || Failure::Unavailable("a party has more than one pass can take".into());
     one.ok_or_else(too_much)??;
     other.ok_or_else(too_much)??;
@@ -159,6 +191,8 @@ fn subject_of(entry: &Entry) -> Digest {
 struct Missing {
     own: BTreeMap<Digest, Own>,
     accounts: BTreeMap<Digest, BTreeMap<Party, Entry>>,
+    /// What this party has once signed, and its number.
+    countersigned: BTreeMap<Digest, (Party, Summary)>,
 }
 
 /// How much of an entry this party has.
@@ -181,6 +215,14 @@ impl Missing {
         self.own.entry(subject_of(entry)).and_modify(|known| *known = own.max(*known)).or_insert(own);
         if entry.output.is_some() {
             self.own.insert(entry.question.submission(), Own::Whole);
+        }
+    }
+
+    /// Takes a signature that has been checked, if it is by this party, which is `own`.
+    fn note_countersigned(&mut self, own: Party, Countersigned { party, summaries, .. }: &Countersigned) {
+        let is_wanted = |it: &&Summary| *party == own && self.own.get(&it.subject) != Some(&Own::Whole);
+        for summary in summaries.iter().filter(is_wanted) {
+            self.countersigned.entry(summary.subject).or_insert((own, summary.clone()));
         }
     }
 
@@ -217,16 +259,20 @@ impl Missing {
     fn into_copies(self, is_proved: impl Fn(&Entry) -> bool, now_s: u64) -> Vec<Entry> {
         let mut copies = Vec::new();
         for (subject, accounts) in self.accounts {
-            let restored_from: Vec<Party> = accounts.keys().copied().collect();
+            let mut restored_from: Vec<Party> = accounts.keys().copied().collect();
             let (has_two, have_ended) = (accounts.len() > 1, accounts.values().all(|it| it.ending.is_some()));
             let mut accounts: Vec<Entry> = accounts.into_values().collect();
             for account in accounts.iter_mut().filter(|account| !is_proved(account)) {
                 account.evidence.proof = None;
             }
             let proved = accounts.iter().position(|account| account.evidence.proof.is_some());
+            let countersigned = self
+                .countersigned
+                .get(&subject)
+                .filter(|_| proved.is_none() && self.own.get(&subject) != Some(&Own::Unended));
             let is_wanted = match self.own.get(&subject) {
-                None => has_two || proved.is_some(),
-                Some(Own::LoneCopy) => has_two,
+                None => has_two || proved.is_some() || countersigned.is_some(),
+                Some(Own::LoneCopy) => has_two || countersigned.is_some(),
                 Some(Own::Unended) => has_two && have_ended,
                 Some(Own::Whole) => false,
             };
@@ -234,6 +280,10 @@ impl Missing {
                 let earlier_s = accounts.iter().map(|it| it.time_s).min().filter(|_| has_two).unwrap_or(0);
                 let mut copy = accounts.swap_remove(proved.unwrap_or(0));
                 accounts.into_iter().for_each(|other| combine(&mut copy, other));
+                if let Some((party, summary)) = countersigned {
+                    restore_own(&mut copy, summary);
+                    restored_from.extend((!has_two).then_some(party));
+                }
                 // A later time than was signed needs both witnesses.
                 let latest_s = copy.evidence.proof.as_ref().map_or(u64::MAX, Proof::latest_s).max(earlier_s);
                 copies.push(Entry { time_s: copy.time_s.min(latest_s).min(now_s), restored_from, ..copy });
@@ -244,6 +294,14 @@ impl Missing {
         copies.retain(|copy| copy.output.is_some() || !ran.contains(&copy.question.submission()));
         copies.sort_by_key(|copy| Reverse((copy.output.is_some(), copy.time_s)));
         copies
+    }
+}
+
+/// Puts this party's own word in the place of its witness's. Only a result that was stored can have got further since.
+fn restore_own(copy: &mut Entry, Summary { snapshot, time_s, ending, .. }: &Summary) {
+    (copy.question.snapshot, copy.time_s) = (*snapshot, *time_s);
+    if (ending, &copy.ending) != (&Some(Ending::Stored), &Some(Ending::Answered)) {
+        copy.ending = ending.clone();
     }
 }
 

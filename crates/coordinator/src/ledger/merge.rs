@@ -185,7 +185,6 @@ impl Ledger {
         while self.await_restored().await.is_err() {}
         let parent = self.pin(order.parent.number).await?;
         let (change, changes_no_row) = self.change_for(&order, &parent)?;
-        self.lower_retirements(order.parent.number).await?;
         if changes_no_row {
             let (schema, manifest) = (self.schema_of(&parent.manifest).await?, parent.manifest.clone());
             let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };

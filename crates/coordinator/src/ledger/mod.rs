@@ -28,7 +28,6 @@ mod remerge;
 mod repair;
 pub mod resolve;
 mod retained;
-mod retirements;
 mod room;
 mod running;
 mod schemas;
@@ -94,7 +93,6 @@ pub struct Ledger {
     log: Log,
     pins: Pins,
     retained: Retained,
-    retirements: retirements::Retirements,
     intake: Intake,
     checks: Running<check::BitShares>,
     verdicts: Running<()>,
@@ -140,7 +138,6 @@ impl Ledger {
             log: log.with_page_entries(parts.timers.log_page_entries),
             pins: Pins::default(),
             retained: Retained::open(parts.term.clone(), store).await?,
-            retirements: retirements::Retirements::open(parts.term.clone(), store).await?,
             intake: Intake::open(parts.term.clone(), seconds(parts.timers.abandon_s)).await?,
             checks: Running::default(),
             verdicts: Running::default(),
@@ -173,7 +170,10 @@ impl Ledger {
 
     /// Does the work that nobody asks for, until it is dropped.
     pub async fn run(self: &Arc<Self>) -> Infallible {
-        self.catch_up().await;
+        tokio::select! {
+            () = self.catch_up() => {}
+            never = self.keep_erasing() => match never {},
+        }
         tokio::select! {
             never = self.keep_level_and_collect() => never,
             never = self.keep_log_copied() => never,
@@ -222,6 +222,10 @@ impl Ledger {
 
     pub(crate) fn endpoint(&self) -> &Endpoint {
         &self.parts.endpoint
+    }
+
+    pub(crate) fn signing_key(&self) -> &PrivateKey {
+        &self.parts.signing_key
     }
 
     pub(crate) fn lent_objects(&self) -> [u64; PARTIES] {

@@ -64,7 +64,7 @@ pub(crate) enum Request {
     EmptyEntry(u64),
     /// The time, in seconds since 1970.
     Clock,
-    /// The changes of their leases that this researcher has signed.
+    /// The changes of their leases that this researcher has signed, and those leases that parties have countersigned.
     LeaseChanges(String),
 }
 
@@ -110,7 +110,7 @@ impl Ledger {
                 Request::Remerge(snapshot) => reply(self.clone().remerge(snapshot).await),
                 Request::NewestHeld => reply(self.poll_newest_held().await),
                 Request::Clock => reply(Ok(self.clock_s())),
-                Request::LeaseChanges(researcher) => reply(Ok(self.lease_changes(&researcher))),
+                Request::LeaseChanges(researcher) => reply(Ok(self.proofs(&researcher))),
                 Request::LostBatches => reply(Ok(self.lost_batches())),
                 Request::EmptyEntry(number) => {
                     self.note_empty_entry_wanted(number);

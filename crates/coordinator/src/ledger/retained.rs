@@ -4,19 +4,22 @@
 //! store. Both may be old or empty, so the parties also tell each other what they hold: nothing is deleted that any
 //! of them holds, up to this party's own limit, and a party answers for a snapshot that both others hold. One of those
 //! two is honest. A party that has missed or forgotten a change takes it from the other two, before it answers anybody.
-//! From one alone it takes only what the researcher has signed.
+//! From one alone it takes only what the researcher has signed, or what it has itself [`countersigned`].
 //!
 //! A withdrawal outranks a hold. A snapshot that has a withdrawn batch is no longer read, and is erased.
 //!
 //! A hold is on one snapshot, and not on its number. If operators drop that snapshot, the hold saves nothing, and keeps
 //! any other from being read or kept by that number.
 
+mod countersigned;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Deserializer, Serialize};
 use trefoil_node::Retention;
 use trefoil_protocol::retention::{Lease, LeaseChange, SignedLeaseChange};
 use trefoil_store::catalog::Term;
@@ -24,6 +27,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Dataset, History, Merge, Mirrored, StoreError, Versioned, decode};
 use trefoil_wire::{PARTIES, Party, Role};
 
+use self::countersigned::CountersignedLease;
 use super::parties::Request;
 use super::{Ledger, Pinned};
 use crate::audit::{DAY_S, now_s};
@@ -32,6 +36,7 @@ const KEY: &str = "kept/leases";
 /// Where earlier releases kept [`OldHoldings`], in the catalog alone.
 const OLD_KEY: &str = "kept/holds";
 const SIGNED_PREFIX: &str = "kept/signed/";
+const COUNTERSIGNED_PREFIX: &str = "kept/countersigned/";
 /// How many of a researcher's signed changes are kept: those of their leases, and then their latest releases.
 const MAX_SIGNED: usize = 64;
 /// For how many researchers the other parties' signed changes are fetched in one round.
@@ -48,6 +53,26 @@ pub(super) struct Holdings {
     /// For each researcher, a number that grows with each of their changes. It outlasts their holds, since only it
     /// tells a hold that was released from one that was forgotten.
     stamps: BTreeMap<String, u64>,
+    /// The stamp at which a lease was last known to stand, unless that is its researcher's. A release is judged by
+    /// this, so it counts however late it comes.
+    #[serde(deserialize_with = "empty_if_absent")]
+    granted: BTreeMap<(u64, String), u64>,
+}
+
+/// Earlier records end before that field.
+fn empty_if_absent<'a, D: Deserializer<'a>>(bytes: D) -> Result<BTreeMap<(u64, String), u64>, D::Error> {
+    Ok(BTreeMap::deserialize(bytes).unwrap_or_default())
+}
+
+fn name_of(lease: &Lease) -> (u64, String) {
+    (lease.snapshot, lease.researcher.clone())
+}
+
+/// What one party can prove to another of a researcher's leases.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Proofs {
+    changes: Vec<SignedLeaseChange>,
+    countersigned: Vec<CountersignedLease>,
 }
 
 /// Leases with no digest, and stamps.
@@ -62,7 +87,7 @@ impl From<OldHoldings> for Holdings {
             researcher,
             until_s,
         };
-        Self { leases: leases.into_iter().map(lease).collect(), stamps }
+        Self { leases: leases.into_iter().map(lease).collect(), stamps, granted: BTreeMap::new() }
     }
 }
 
@@ -86,18 +111,51 @@ impl Holdings {
             .find(|lease| (lease.snapshot, &lease.researcher) == (like.snapshot, &like.researcher))
     }
 
-    /// Drops a researcher's lease on a snapshot. Their `stamp` is the same at all three parties.
-    fn clear(&mut self, researcher: &str, number: u64, stamp: u64) {
-        self.leases.retain(|lease| (lease.snapshot, &*lease.researcher) != (number, researcher));
-        self.stamps.insert(researcher.to_owned(), stamp.max(self.stamp(researcher).saturating_add(1)));
+    fn granted(&self, lease: &Lease) -> u64 {
+        self.granted.get(&name_of(lease)).copied().unwrap_or(self.stamp(&lease.researcher))
     }
 
-    /// Drops each lease whose last change, of one researcher's `changes` in order, is a release that this party has missed.
+    /// Adds a lease that stood at the stamp `granted`, in place of any of its name.
+    fn grant(&mut self, lease: Lease, granted: u64) {
+        self.leases.retain(|other| name_of(other) != name_of(&lease));
+        self.granted.remove(&name_of(&lease));
+        if granted != self.stamp(&lease.researcher) {
+            self.granted.insert(name_of(&lease), granted);
+        }
+        self.leases.push(lease);
+    }
+
+    /// Raises a researcher's stamp, by one at least. That says nothing new of their leases.
+    fn advance(&mut self, researcher: &str, stamp: u64) {
+        let before = self.stamp(researcher);
+        for lease in self.leases.iter().filter(|lease| lease.researcher == researcher) {
+            self.granted.entry(name_of(lease)).or_insert(before);
+        }
+        self.stamps.insert(researcher.to_owned(), stamp.max(before.saturating_add(1)));
+    }
+
+    /// Drops a researcher's lease on a snapshot. Their `stamp` is the same at all three parties.
+    fn clear(&mut self, researcher: &str, number: u64, stamp: u64) {
+        let name = (number, researcher.to_owned());
+        self.leases.retain(|lease| name_of(lease) != name);
+        let granted = self.granted.remove(&name).unwrap_or(0);
+        self.advance(researcher, stamp.max(granted));
+    }
+
+    /// Judges each lease by its last change, of one researcher's `changes` in order, if this party has missed that.
     fn drop_released(&mut self, changes: &[SignedLeaseChange]) {
-        let last: BTreeMap<_, _> = changes.iter().map(|it| (it.change.snapshot, &it.change)).collect();
-        for LeaseChange { researcher, snapshot, days, stamp } in last.into_values() {
-            if days.is_none() && *stamp > self.stamp(researcher) {
-                self.leases.retain(|lease| (&lease.snapshot, &lease.researcher) != (snapshot, researcher));
+        let last: BTreeMap<_, _> = changes
+            .iter()
+            .map(|it| ((it.change.snapshot, it.change.researcher.clone()), &it.change))
+            .collect();
+        for lease in self.leases.clone() {
+            match last.get(&name_of(&lease)).filter(|change| change.stamp > self.granted(&lease)) {
+                // The changes before it may be still to make, so its stamp is not taken.
+                Some(LeaseChange { days: None, .. }) => self.clear(&lease.researcher, lease.snapshot, 0),
+                Some(renewal) if renewal.stamp <= self.stamp(&lease.researcher) => {
+                    self.grant(lease, renewal.stamp)
+                }
+                _ => {}
             }
         }
     }
@@ -110,20 +168,31 @@ impl Holdings {
             if stamp <= self.stamp(researcher) {
                 continue;
             }
-            self.stamps.insert(researcher.clone(), stamp);
+            self.advance(researcher, stamp);
             self.leases.retain(|lease| {
                 lease.researcher != *researcher || one.find(lease).or(other.find(lease)).is_some()
             });
             for theirs in other.leases.iter().filter(|lease| lease.researcher == *researcher) {
                 let is_on_the_same = |it: &&Lease| (it.digest, it.made_s) == (theirs.digest, theirs.made_s);
                 let Some(twin) = one.find(theirs).filter(is_on_the_same) else { continue };
-                let until_s =
-                    theirs.until_s.min(twin.until_s).max(self.find(theirs).map_or(0, |own| own.until_s));
-                self.leases
-                    .retain(|lease| (lease.snapshot, &lease.researcher) != (theirs.snapshot, researcher));
-                self.leases.push(Lease { until_s, ..theirs.clone() });
+                let (mut until_s, mut granted) = (
+                    theirs.until_s.min(twin.until_s),
+                    other.granted(theirs).min(one.granted(twin)).min(stamp),
+                );
+                if let Some(own) = self.find(theirs) {
+                    (until_s, granted) = (until_s.max(own.until_s), granted.max(self.granted(own)));
+                }
+                self.grant(Lease { until_s, ..theirs.clone() }, granted);
             }
         }
+    }
+
+    /// Whether one of the `others` has a lease, and neither has seen it end since `stamp`.
+    fn stands_at(others: &[Holdings; 2], lease: &Lease, stamp: u64) -> bool {
+        others.iter().any(|other| other.find(lease).is_some_and(|it| it.digest == lease.digest))
+            && others
+                .iter()
+                .all(|other| other.find(lease).is_some() || stamp > other.stamp(&lease.researcher))
     }
 }
 
@@ -135,13 +204,16 @@ impl Merge for Holdings {
         };
         let own = self.leases.iter().filter(|lease| !is_later(&other, self, lease));
         let theirs = other.leases.iter().filter(|lease| !is_later(self, &other, lease));
-        let mut leases: Vec<Lease> = own.chain(theirs).cloned().collect();
-        leases.sort_by_key(|lease| (lease.snapshot, lease.researcher.clone(), Reverse(lease.until_s)));
-        leases.dedup_by_key(|lease| (lease.snapshot, lease.researcher.clone()));
-        self.leases = leases;
+        let own = own.map(|lease| (lease.clone(), self.granted(lease)));
+        let mut leases = Vec::from_iter(own.chain(theirs.map(|lease| (lease.clone(), other.granted(lease)))));
+        leases.sort_by_key(|(lease, _)| (name_of(lease), Reverse(lease.until_s)));
         for (researcher, stamp) in other.stamps {
             let stamp = stamp.max(self.stamp(&researcher));
             self.stamps.insert(researcher, stamp);
+        }
+        (self.leases, self.granted) = Default::default();
+        for copies in leases.chunk_by(|one, other| name_of(&one.0) == name_of(&other.0)) {
+            self.grant(copies[0].0.clone(), copies.iter().map(|(_, granted)| *granted).fold(0, u64::max));
         }
     }
 }
@@ -150,6 +222,8 @@ pub(super) struct Retained {
     own: Mirrored<Holdings>,
     /// By researcher: their last change of each lease.
     signed: Mirrored<Versioned<Vec<SignedLeaseChange>>>,
+    /// By researcher: the other parties' signatures on their leases from an earlier release.
+    countersigned: Mirrored<Versioned<Vec<CountersignedLease>>>,
     /// For each researcher whose signed changes have lately been fetched, the other parties' stamps then.
     fetched: Mutex<BTreeMap<String, [u64; 2]>>,
     /// Held from the reading of `own` to the end of its writing.
@@ -165,9 +239,10 @@ impl Retained {
             own.put("", old.into()).await?;
             term.write(&[(OLD_KEY, None)]).await?;
         }
-        let signed = Mirrored::open(term, store, SIGNED_PREFIX).await?;
+        let signed = Mirrored::open(term.clone(), store, SIGNED_PREFIX).await?;
+        let countersigned = Mirrored::open(term, store, COUNTERSIGNED_PREFIX).await?;
         let (fetched, changing, elsewhere) = Default::default();
-        Ok(Self { own, signed, fetched, changing, elsewhere })
+        Ok(Self { own, signed, countersigned, fetched, changing, elsewhere })
     }
 
     pub(super) fn on_event(&self, peer: Party, holdings: Holdings) {
@@ -195,39 +270,45 @@ impl Ledger {
     pub(crate) async fn mend_leases(&self) -> Result<(), StoreError> {
         self.retained.fetched.lock().clear();
         self.retained.own.mend().await?;
-        self.retained.signed.mend().await
+        self.retained.signed.mend().await?;
+        self.retained.countersigned.mend().await
     }
 
     /// Makes good what this party's catalog has missed or lost, by what the others last said.
     pub(super) async fn repair_leases(self: &Arc<Self>) -> Result<(), Failure> {
-        let (before, theirs) =
-            (self.holdings(), self.peers().map(|peer| self.retained.elsewhere.lock()[peer].clone()));
+        let theirs = self.peers().map(|peer| self.retained.elsewhere.lock()[peer].clone());
         let stamps_of = |researcher: &str| theirs.each_ref().map(|holdings| holdings.stamp(researcher));
         let is_news = |researcher: &&String| {
             Role::Researcher(researcher.to_string()).check_name().is_ok()
-                && stamps_of(researcher).iter().any(|&stamp| stamp > before.stamp(researcher))
                 && self.retained.fetched.lock().get(*researcher) != Some(&stamps_of(researcher))
         };
+        // At random, so that a party which keeps some from being settled keeps none from their turn.
         let researchers: BTreeSet<_> = theirs
             .iter()
-            .flat_map(|holdings| holdings.stamps.keys().filter(is_news).take(MAX_FETCHED))
+            .flat_map(|holdings| holdings.stamps.keys().filter(is_news).sample(&mut rand::rng(), MAX_FETCHED))
             .collect();
         let (mut witnesses, mut fetched) = (self.peers().to_vec(), Vec::new());
         for researcher in researchers {
-            fetched.push((researcher, self.fetch_lease_changes(researcher, &mut witnesses).await));
+            fetched.push((researcher, self.fetch_proofs(researcher, &mut witnesses).await));
         }
         self.change_leases(|own| {
-            // Once the others' stamps are taken, these releases would pass for old ones.
-            fetched.iter().for_each(|(_, changes)| own.drop_released(changes));
             own.follow(theirs.each_ref());
+            for (_, Proofs { changes, countersigned }) in &fetched {
+                countersigned
+                    .iter()
+                    .filter(|it| it.party == self.party)
+                    .for_each(|it| it.restore(own, &theirs));
+                own.drop_released(changes);
+            }
             Ok(())
         })
         .await?;
-        for (researcher, changes) in fetched {
+        for (researcher, Proofs { changes, countersigned }) in fetched {
             for signed in changes {
                 self.replay(&signed.change, &theirs).await?;
                 self.remember(signed).await?;
             }
+            self.remember_countersigned(researcher, countersigned).await?;
             if witnesses == self.peers() {
                 self.retained.fetched.lock().insert(researcher.clone(), stamps_of(researcher));
             }
@@ -235,32 +316,39 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn lease_changes(&self, researcher: &str) -> Vec<SignedLeaseChange> {
+    fn lease_changes(&self, researcher: &str) -> Vec<SignedLeaseChange> {
         self.retained.signed.get(researcher).map(|signed| signed.value).unwrap_or_default()
     }
 
-    /// What the other parties can prove of a researcher's changes, oldest first. One that fails is taken off the
+    pub(super) fn proofs(&self, researcher: &str) -> Proofs {
+        Proofs { changes: self.lease_changes(researcher), countersigned: self.countersigned(researcher) }
+    }
+
+    /// What any party can prove of a researcher's leases, the oldest change first. One that fails is taken off the
     /// `witnesses`, so that it cannot keep the other from being heard.
-    async fn fetch_lease_changes(
-        self: &Arc<Self>,
-        researcher: &str,
-        witnesses: &mut Vec<Party>,
-    ) -> Vec<SignedLeaseChange> {
-        let (mut changes, endpoint) = (Vec::new(), self.endpoint());
+    async fn fetch_proofs(self: &Arc<Self>, researcher: &str, witnesses: &mut Vec<Party>) -> Proofs {
+        let (mut proofs, endpoint) = (Proofs::default(), self.endpoint());
+        proofs.changes = self.lease_changes(researcher);
         for peer in witnesses.clone() {
             let request = Request::LeaseChanges(researcher.into());
-            let Ok(theirs) = self.ask::<Vec<SignedLeaseChange>>(peer, &request).await else {
+            let Ok(Proofs { changes, countersigned }) = self.ask(peer, &request).await else {
                 witnesses.retain(|&witness| witness != peer);
                 continue;
             };
-            changes.extend(theirs.into_iter().take(MAX_SIGNED).filter(|signed| {
-                signed.change.researcher == researcher
-                    && !endpoint.revocations().is_revoked(self.party, &signed.key)
+            for signed in changes.into_iter().take(MAX_SIGNED) {
+                if signed.change.researcher == researcher
+                    && !proofs.changes.contains(&signed)
                     && signed.holds(endpoint.network())
-            }));
+                {
+                    proofs.changes.push(signed);
+                }
+            }
+            let countersigned = countersigned.into_iter().take(PARTIES * MAX_SIGNED);
+            proofs.countersigned.extend(countersigned.filter(|it| it.holds(researcher, endpoint.network())));
         }
-        changes.sort_by_key(|signed| signed.change.stamp);
-        changes
+        proofs.changes.retain(|signed| !endpoint.revocations().is_revoked(self.party, &signed.key));
+        proofs.changes.sort_by_key(|signed| signed.change.stamp);
+        proofs
     }
 
     /// Makes a signed change that is later than any which this party has. A lease is granted within the usual limits, and
@@ -280,10 +368,7 @@ impl Ledger {
             let is_due = days <= limits.snapshot_days
                 && asked.made_s <= stamp / 1_000_000 + CLOCK_SLACK_S
                 && self.why_dropped(snapshot).is_none()
-                && theirs
-                    .iter()
-                    .any(|holdings| holdings.find(&asked).is_some_and(|it| it.digest == asked.digest))
-                && theirs.iter().all(|holdings| holdings.find(&asked).is_some() || is_later(holdings));
+                && Holdings::stands_at(theirs, &asked, stamp);
             if !is_due || timelines.is_empty() || !self.missing(&timelines).await?.is_empty() {
                 return Ok(());
             }
@@ -513,6 +598,8 @@ impl Ledger {
         let before = self.holdings_at(now_s().saturating_sub(REMEMBERED_S));
         let mut own = before.clone();
         change(&mut own)?;
+        let names = BTreeSet::from_iter(own.leases.iter().map(name_of));
+        own.granted.retain(|name, _| names.contains(name));
         if own != before {
             self.retained.own.put("", own).await?;
         }
@@ -597,15 +684,69 @@ mod tests {
         assert_eq!(cluster.ledger(0).leases(), []);
     }
 
+    /// Party 0 has missed ada's release of snapshot 1, and party 2 still claims the hold. Party 1 has made it, but does not
+    /// show the signature yet.
+    async fn miss_a_release() -> (Cluster, SignedLeaseChange) {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+        RetentionClient::new(&ada).unwrap().keep(1, 30, "ada").await.unwrap();
+        cluster.ledger(2).keep("ada", 1, 30, u64::MAX, &Retention::default()).await.unwrap();
+        let stamp = cluster.ledger(1).holdings().stamp("ada") + 1_000_000;
+        cluster.ledger(1).release("ada", 1, stamp).await.unwrap();
+        eventually(async || cluster.ledger(0).holdings().stamp("ada") >= stamp).await;
+        (cluster, LeaseChange { researcher: "ada".into(), snapshot: 1, days: None, stamp }.sign(&ada))
+    }
+
+    /// As it does every few minutes.
+    async fn ask_again(ledger: &Arc<Ledger>) {
+        ledger.mend_leases().await.unwrap();
+        eventually(async || ledger.level_with_peers().await.is_ok()).await;
+        eventually(async || ledger.retained.fetched.lock().contains_key("ada")).await;
+    }
+
+    #[tokio::test]
+    async fn nor_if_the_signature_comes_only_after_later_changes_and_a_restart() {
+        let (cluster, release) = miss_a_release().await;
+        cluster.ledger(0).release("ada", 9, release.change.stamp + 9).await.unwrap();
+        cluster.kill_node(0, "coordinator");
+        cluster.ledger(1).remember(release).await.unwrap();
+        cluster.start_node(0, "coordinator");
+        cluster.await_ready();
+        eventually(async || cluster.ledger(0).leases().is_empty()).await;
+    }
+
+    #[tokio::test]
+    async fn an_old_release_from_a_clock_that_was_ahead_ends_no_newer_hold() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+        let stamp = (now_s() + DAY_S) * 1_000_000;
+        let release = LeaseChange { researcher: "ada".into(), snapshot: 1, days: None, stamp }.sign(&ada);
+        for party in 0..PARTIES {
+            cluster.ledger(party).change_lease("ada", release.clone()).await.unwrap();
+        }
+        let client = RetentionClient::new(&ada).unwrap();
+        client.keep(1, 30, "ada").await.unwrap();
+        client.release(9).await.unwrap();
+        cluster.ledger(2).release("ada", 1, u64::MAX).await.unwrap();
+        cluster.ledger(2).remember(release).await.unwrap();
+        for ledger in [cluster.ledger(0), cluster.ledger(1)] {
+            ask_again(&ledger).await;
+            assert_eq!(ledger.leases().len(), 1);
+        }
+    }
+
     fn holdings(stamp: u64, snapshots: &[u64]) -> Holdings {
         let lease =
             |&snapshot| Lease { snapshot, digest: None, made_s: 0, researcher: "ada".into(), until_s: 9 };
-        Holdings { leases: snapshots.iter().map(lease).collect(), stamps: [("ada".into(), stamp)].into() }
+        let (leases, stamps) = (snapshots.iter().map(lease).collect(), [("ada".into(), stamp)].into());
+        Holdings { leases, stamps, granted: BTreeMap::new() }
     }
 
     fn followed(mut own: Holdings, one: Holdings, other: Holdings) -> Holdings {
         own.follow([&one, &other]);
-        own
+        Holdings { granted: BTreeMap::new(), ..own }
     }
 
     #[test]
@@ -645,22 +786,27 @@ mod tests {
         assert_eq!(followed(holdings(3, &[2]), holdings(5, &[2]), lie), holdings(5, &[2]));
     }
 
-    /// See journal/bugs/L142.
     #[test]
-    #[should_panic(expected = "it passes for an old release")]
-    fn known_issue_a_missed_release_whose_signature_comes_late_leaves_the_hold() {
+    fn a_missed_release_ends_the_hold_however_late_its_signature_comes() {
         let network = Cluster::stopped(crate::ledger::tests::cluster::SCHEMA, trefoil_wire::Policy::Open);
         let ada = network.keys.profile(Role::Researcher("ada".into())).unwrap();
         let release = LeaseChange { researcher: "ada".into(), snapshot: 2, days: None, stamp: 5 }.sign(&ada);
-        let mut own = followed(holdings(3, &[2]), holdings(5, &[]), holdings(u64::MAX, &[2]));
-        own.drop_released(&[release]);
-        assert!(own.leases.is_empty(), "it passes for an old release");
+        let mut own = holdings(3, &[2]);
+        own.follow([&holdings(5, &[]), &holdings(u64::MAX, &[2])]);
+        // Nor does the hold become a newer one by passing to a party that has lost everything.
+        let mut third = Holdings::default();
+        third.follow([&own, &holdings(u64::MAX, &[2])]);
+        for mut holdings in [own, third] {
+            let mut stored = holdings.clone();
+            holdings.drop_released(std::slice::from_ref(&release));
+            stored.merge(holdings);
+            assert!(stored.leases.is_empty(), "it passes for an old release");
+        }
     }
 
     #[test]
-    #[should_panic(expected = "it waits for its researcher")]
-    fn known_issue_an_earlier_release_s_hold_that_two_parties_have_lost_does_not_come_back_by_itself() {
-        let own = followed(Holdings::default(), holdings(5, &[2]), Holdings::default());
-        assert!(own == holdings(5, &[2]), "it waits for its researcher");
+    fn holdings_that_were_stored_without_the_stamps_of_their_leases_are_read() {
+        let own = holdings(5, &[2]);
+        assert_eq!(decode(&trefoil_store::encode(&(&own.leases, &own.stamps))), Some(own));
     }
 }

@@ -7,10 +7,12 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use trefoil_client::audit::{Account, Report, Seen, audit};
-use trefoil_protocol::audit::{Ending, Entry, Evidence, Output, Page, Proof, Question, Record, RemoteLog};
+use trefoil_protocol::audit::{
+    Countersigned, Ending, Entry, Event, Evidence, Output, Page, Proof, Question, Record, RemoteLog,
+};
 use trefoil_protocol::query::{Reading, Request};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, Files, Position, encode};
+use trefoil_store::{Digest, Files, Position, decode, encode};
 use trefoil_wire::{Channel, Endpoint, Party, Policy, PrivateKey, Profile, Role, Service, random_bytes, rpc};
 
 use crate::audit::{DAY_S, now_s};
@@ -198,6 +200,62 @@ async fn old_stores_at_all_three_parties_hide_no_query_however_old() {
     }
     (0..3).for_each(|party| cluster.start_node(party, "coordinator"));
     await_queries(&cluster, 64).await;
+}
+
+async fn countersigned_in(cluster: &Cluster, party: Party) -> Vec<Countersigned> {
+    let (log, mut all) = (RemoteLog::new(&Endpoint::client(&auditor(cluster)).unwrap(), party), Vec::new());
+    for page in 0..=log.page(0).await.unwrap().newest {
+        for bytes in log.page(page).await.unwrap().records {
+            if let Event::Countersigned(it) = decode::<Record>(&bytes).unwrap().event {
+                all.push(*it);
+            }
+        }
+    }
+    all
+}
+
+#[tokio::test]
+async fn an_earlier_release_s_queries_come_back_from_the_one_party_that_has_them() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::Open);
+    let old =
+        Vec::from_iter((0..63).map(|_| unproved(&ada(&cluster).key, COUNT.into(), now_s() - 9 * DAY_S)));
+    for party in 0..3 {
+        let archive = Files::audit_archive(cluster.path(party, "store").to_str().unwrap()).unwrap();
+        archive.put(&format!("{:020}", 0), encode(&chain_of(&old))).await.unwrap();
+        cluster.start_party(party);
+    }
+    // The second time, the witness is a party that had them from another.
+    for (parties, witness) in [([0, 1], 2), ([1, 2], 0)] {
+        cluster.await_first_coordinators();
+        eventually(async || countersigned_in(&cluster, witness).await.len() == 3).await;
+        parties.into_iter().for_each(|party| cluster.kill_party(party));
+        for party in parties {
+            std::fs::remove_dir_all(cluster.path(party, "")).unwrap();
+            cluster.start_party(party);
+        }
+        await_queries(&cluster, old.len()).await;
+    }
+    assert_eq!(audit(&auditor(&cluster), &Seen::default()).await.unwrap().findings, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_party_cannot_countersign_for_another_nor_fill_the_honest_logs_with_signatures() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::Open);
+    let trefoil_node::Duty::Coordinator(own) = cluster.keys.coordinator(0, 0, Path::new("")).unwrap().duty
+    else {
+        unreachable!()
+    };
+    let entry = Entry { output: None, ..unproved(&ada(&cluster).key, COUNT.into(), now_s()) };
+    let (subject, snapshot) = (entry.question.submission(), Position::default());
+    let summary = trefoil_protocol::audit::Summary { subject, snapshot, time_s: now_s(), ending: None };
+    let mut records = chain_of(&[entry]);
+    for party in 0..4 {
+        let event =
+            Event::Countersigned(Countersigned::new(party, &own.signing_key, vec![summary.clone()]).into());
+        records.push(encode(&Record { previous: snapshot, time_s: now_s(), event }));
+    }
+    cheat(&cluster, 2, move || Page { newest: 1, records: records.clone() }).await;
+    assert_eq!([bytes_in_log(&cluster, 1).await, bytes_in_log(&cluster, 2).await], [0, 0]);
 }
 
 #[tokio::test]

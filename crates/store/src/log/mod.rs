@@ -212,6 +212,9 @@ impl Log {
             if entry.snapshot.parent != self.history().head() {
                 return Err(LogError::Unchained(party));
             }
+            if let Some(parent) = self.history().after(position.number.saturating_sub(2)).next() {
+                entry.check_keys_after(parent, &self.parts.keys)?;
+            }
             self.append(&mut state, entry.clone()).await?;
         }
         Ok(state.replica.end_round(&answers))
@@ -234,7 +237,7 @@ impl Log {
         self.parts.term.confirm().await?;
         state.replica.may_sign(parent_of(snapshot))?;
         check_size(snapshot)?;
-        Ok(snapshot.position().sign(&self.parts.key))
+        Ok(snapshot.position().sign_among(&self.parts.key, &self.parts.keys))
     }
 
     /// The proposer's part: `collect` gets the followers' signatures on a snapshot, and then this party adds its own
@@ -253,7 +256,7 @@ impl Log {
         state.replica.may_complete(parent_of(&snapshot))?;
         check_size(&snapshot)?;
         let mut signatures = followers.to_vec();
-        signatures.insert(PROPOSER, snapshot.position().sign(&self.parts.key));
+        signatures.insert(PROPOSER, snapshot.position().sign_among(&self.parts.key, &self.parts.keys));
         let signatures = signatures.try_into().expect("two and one are three");
         let entry = Entry { snapshot: snapshot.into(), signatures };
         entry.check_signatures(&self.parts.keys)?;

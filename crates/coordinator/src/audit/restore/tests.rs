@@ -159,11 +159,37 @@ async fn a_coordinator_works_on_while_it_checks_proofs() {
 }
 
 #[test]
-#[should_panic(expected = "it stays in one log alone")]
-fn known_issue_an_earlier_release_s_query_that_two_parties_have_lost_is_not_copied_back() {
+fn an_earlier_release_s_query_is_copied_from_one_party_only_as_this_one_has_countersigned_it() {
     let keys = network();
-    let old = Entry { evidence: Evidence::default(), ..confirmed(&ada(&keys), "ada") };
-    assert!(copies(&keys, &[], &[(1, old)]).len() == 1, "it stays in one log alone");
+    let ending = Some(Ending::NotAnswered("refused".into()));
+    let ran = Entry { evidence: Evidence::default(), ending, ..confirmed(&ada(&keys), "ada") };
+    for old in [Entry { output: None, ..ran.clone() }, ran] {
+        let Entry { time_s, ending, question: Question { snapshot, .. }, .. } = old.clone();
+        let summary = Summary { subject: subject_of(&old), snapshot, time_s, ending };
+        let copies = |signer, account: &Entry| {
+            let mut missing = Missing::default();
+            missing
+                .note_countersigned(0, &Countersigned::new(signer, &ada(&keys).key, vec![summary.clone()]));
+            missing.note(2, account.clone());
+            missing.into_copies(|_| false, NOW_S)
+        };
+        let own = trefoil_store::encode(&Entry { restored_from: vec![2, 0], ..old.clone() });
+        assert_eq!(copies(0, &old).len(), 1, "it stays in one log alone");
+        assert!(copies(2, &old).is_empty());
+        let forgeries: [&dyn Fn(&mut Entry); _] = [
+            &|_| (),
+            &|entry| entry.question.researcher = "innocent".into(),
+            &|entry| entry.question.snapshot.number = 7,
+            &|entry| entry.output = Some(Output { study: Some("other".into()), bits: 9 }),
+            &|entry| entry.time_s = NOW_S,
+            &|entry| entry.ending = Some(Ending::Answered),
+        ];
+        for forge in forgeries {
+            let mut forged = old.clone();
+            forge(&mut forged);
+            assert!(copies(0, &forged).iter().all(|copy| trefoil_store::encode(copy) == own));
+        }
+    }
 }
 
 #[test]

@@ -88,6 +88,37 @@ async fn nor_can_it_by_falling_silent() {
 }
 
 #[tokio::test]
+async fn nor_by_showing_a_forged_log() {
+    let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 2, ..Timers::DEFAULT }).await;
+    let query = cluster.ledger(1).newest_known();
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    let first = cluster.ledger(0).log.history().after(0).next().unwrap().clone();
+    let rival = Snapshot { parent: cluster.newest(0).await.position(), ..Snapshot::default() };
+    super::log::show_from_party_0(&cluster, trefoil_store::Entry { snapshot: rival.into(), ..first }).await;
+    eventually(async || cluster.ledger(1).conflict().is_some()).await;
+    drop(query);
+    eventually(async || !has_any_of(&cluster, 1, &with_it)).await;
+    assert!(cluster.first_column(0, &cluster.newest(1).await.manifest.datasets[0]).await == [1]);
+}
+
+#[tokio::test]
+async fn nor_by_staying_away_after_an_honest_party_s_restart() {
+    let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 2, ..Timers::DEFAULT }).await;
+    let _query = cluster.ledger(0).newest_known();
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    cluster.kill_party(2);
+    cluster.kill_node(0, "coordinator");
+    // The log may be old, so what it lacks must stay, even if it looks like a rival.
+    let unlisted = [Folder::Timelines { snapshot: 3, nonce: 1 }, Folder::Upload(Digest::default())];
+    unlisted.into_iter().for_each(|folder| fs::create_dir(in_store(&cluster, 0, folder)).unwrap());
+    cluster.start_node(0, "coordinator");
+    eventually(async || !has_any_of(&cluster, 0, &with_it)).await;
+    assert!(unlisted.into_iter().all(|folder| in_store(&cluster, 0, folder).exists()));
+    cluster.start_party(2);
+    cluster.assert_holds(&[1]).await;
+}
+
+#[tokio::test]
 async fn nor_by_answering_slowly_about_researchers_that_it_has_made_up() {
     let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 2, ..Timers::DEFAULT }).await;
     let query = cluster.ledger(0).newest_known();

@@ -1,0 +1,144 @@
+//! Queries for which no researcher has signed what they gave out, as under an earlier release. Each party signs what its
+//! own log says of them, and copies the other two's signatures into its log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use trefoil_protocol::audit::{Countersigned, Entry, Event, Page, Record, Summary};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, decode, encode};
+use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey};
+
+use super::{MAX_OTHER_BYTES, MAX_PASS_BYTES, subject_of};
+use crate::audit::{Audit, shortened};
+
+/// No more summaries are added to a record of this size. The rest is room for the longest.
+const SUMMARIES_BYTES: usize = MAX_OTHER_BYTES - (4 << 10);
+
+/// Which queries of this party's log need whose signature.
+#[derive(Default)]
+pub(super) struct Countersigning {
+    /// By subject.
+    unproved: BTreeMap<Digest, Summary>,
+    /// The signatures that the log has.
+    signed: BTreeSet<(Party, Digest)>,
+}
+
+impl Countersigning {
+    /// Takes an entry of this party's log. A proof may yet come for one that is not `settled`, and one other party's
+    /// word is never vouched for.
+    pub fn note_entry(&mut self, entry: &Entry, is_settled: bool) {
+        if is_settled && entry.evidence.proof.is_none() && entry.restored_from.len() != 1 {
+            let (subject, snapshot, time_s) = (subject_of(entry), entry.question.snapshot, entry.time_s);
+            let summary =
+                self.unproved.entry(subject).or_insert(Summary { subject, snapshot, time_s, ending: None });
+            entry.ending.clone().into_iter().for_each(|ending| shortened(ending).add_to(&mut summary.ending));
+        }
+    }
+
+    /// Takes a signature that is in this party's log.
+    pub fn note_signed(&mut self, Countersigned { party, summaries, .. }: &Countersigned) {
+        self.signed.extend(summaries.iter().map(|summary| (*party, summary.subject)));
+    }
+
+    pub fn is_new(&self, Countersigned { party, summaries, .. }: &Countersigned) -> bool {
+        summaries.iter().any(|summary| self.lacks(*party, summary.subject))
+    }
+
+    fn lacks(&self, party: Party, subject: Digest) -> bool {
+        !self.signed.contains(&(party, subject))
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.unproved.keys().all(|&subject| (0..PARTIES).all(|party| !self.lacks(party, subject)))
+    }
+
+    /// Signs as party `own` what it has not yet, and copies those of the `others`' signatures that fill a gap. So no party
+    /// can add more than one record for each such query.
+    pub async fn complete(
+        &mut self,
+        audit: &Audit,
+        own: Party,
+        key: &PrivateKey,
+        others: Vec<Countersigned>,
+    ) -> Result<(), Failure> {
+        let unsigned = self.unproved.values().filter(|summary| self.lacks(own, summary.subject));
+        let own = in_records(unsigned).into_iter().map(|summaries| Countersigned::new(own, key, summaries));
+        for it in own.chain(others) {
+            let fills_gap = |Summary { subject, .. }: &Summary| {
+                self.unproved.contains_key(subject) && self.lacks(it.party, *subject)
+            };
+            if it.summaries.iter().any(fills_gap) {
+                audit.record(Event::Countersigned(it.clone().into())).await?;
+                self.note_signed(&it);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn in_records<'a>(summaries: impl Iterator<Item = &'a Summary>) -> Vec<Vec<Summary>> {
+    let (mut records, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+    for summary in summaries {
+        match records.last_mut().filter(|_| bytes < SUMMARIES_BYTES) {
+            Some(record) => record.push(summary.clone()),
+            None => (_, bytes) = (records.push(vec![summary.clone()]), 0),
+        }
+        bytes += encode(summary).len();
+    }
+    records
+}
+
+/// The signatures that one pass has found in one log, and their size.
+#[derive(Default)]
+pub(super) struct Found(Mutex<(Vec<Countersigned>, usize)>);
+
+impl Found {
+    pub fn note(&self, page: &Page, is_wanted: impl Fn(&Countersigned) -> bool) {
+        for bytes in &page.records {
+            if let Some(Record { event: Event::Countersigned(it), .. }) = decode(bytes)
+                && is_wanted(&it)
+                && !self.is_full()
+            {
+                let (all, size) = &mut *self.0.lock();
+                all.push(*it);
+                *size += bytes.len();
+            }
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.lock().1 >= MAX_PASS_BYTES
+    }
+
+    /// There may be many, and the coordinator must not fall silent meanwhile.
+    pub async fn verified(self, endpoint: &Endpoint) -> Result<Vec<Countersigned>, Failure> {
+        let ((all, _), endpoint) = (self.0.into_inner(), endpoint.clone());
+        let verify = move || all.into_iter().filter(|it| it.holds(endpoint.network())).collect();
+        tokio::task::spawn_blocking(verify).await.map_err(|error| Failure::Unavailable(error.to_string()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_protocol::audit::Ending;
+    use trefoil_store::Position;
+
+    use super::*;
+
+    #[test]
+    fn no_record_of_summaries_is_larger_than_another_party_reads() {
+        let (previous, key) = (Position { number: u64::MAX, ..Position::default() }, PrivateKey::generate());
+        for reason_chars in [0, 37, 499, 9999] {
+            let ending = Some(shortened(Ending::NotAnswered("\u{10000}".repeat(reason_chars))));
+            let all =
+                vec![Summary { subject: previous.digest, snapshot: previous, time_s: u64::MAX, ending }; 300];
+            let records = in_records(all.iter());
+            assert_eq!(records.iter().map(Vec::len).sum::<usize>(), all.len());
+            for summaries in records {
+                let event = Event::Countersigned(Countersigned::new(0, &key, summaries).into());
+                assert!(encode(&Record { previous, time_s: u64::MAX, event }).len() <= MAX_OTHER_BYTES);
+            }
+        }
+    }
+}

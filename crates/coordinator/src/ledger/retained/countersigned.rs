@@ -1,0 +1,183 @@
+//! Holds from a release whose researchers signed none. Each party signs its own, and the other two keep that signature.
+//! So a party that has lost both catalog and store gets its own word back from either, who can neither add to it nor
+//! alter it.
+
+use serde::{Deserialize, Serialize};
+use trefoil_protocol::retention::Lease;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Versioned, encode};
+use trefoil_wire::{Network, Party, Signature};
+
+use super::{Holdings, Ledger, name_of};
+
+const CONTEXT: &str = "trefoil countersigned lease";
+
+/// A party's word that it has granted a lease.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct CountersignedLease {
+    pub(super) party: Party,
+    lease: Lease,
+    /// The stamp at which it stood.
+    granted: u64,
+    signature: Signature,
+}
+
+impl CountersignedLease {
+    /// Whether it is this researcher's, and signed with the party's present key. Earlier ones may have been stolen.
+    pub(super) fn holds(&self, researcher: &str, network: &Network) -> bool {
+        let (signer, statement) = (network.parties.get(self.party), encode(&(&self.lease, self.granted)));
+        self.lease.researcher == researcher
+            && signer.is_some_and(|signer| signer.signing_key.verifies(CONTEXT, &statement, &self.signature))
+    }
+
+    /// Gives its signer the lease back, unless some party has seen it end.
+    pub(super) fn restore(&self, own: &mut Holdings, others: &[Holdings; 2]) {
+        let Self { lease, granted, .. } = self;
+        let is_lost = own.find(lease).is_none() && *granted > own.stamp(&lease.researcher);
+        if is_lost && Holdings::stands_at(others, lease, *granted) {
+            // Not as far as `granted`, since other leases of that stamp may be still to come.
+            own.advance(&lease.researcher, 0);
+            own.grant(lease.clone(), *granted);
+        }
+    }
+}
+
+impl Ledger {
+    /// This party's signatures on a researcher's old leases, and those that it keeps for the others.
+    pub(super) fn countersigned(&self, researcher: &str) -> Vec<CountersignedLease> {
+        let own = self.holdings();
+        let sign = |lease: &Lease| {
+            let granted = own.granted(lease);
+            let signature = self.parts.signing_key.sign(CONTEXT, &encode(&(lease, granted)));
+            CountersignedLease { party: self.party, lease: lease.clone(), granted, signature }
+        };
+        let kept = self.retained.countersigned.get(researcher).into_iter().flat_map(|kept| kept.value);
+        old_leases(&own, researcher).map(sign).chain(kept).collect()
+    }
+
+    /// Keeps one signature of each other party on each old lease that this one has too.
+    pub(super) async fn remember_countersigned(
+        &self,
+        researcher: &str,
+        offered: Vec<CountersignedLease>,
+    ) -> Result<(), Failure> {
+        let _turn = self.retained.changing.lock().await;
+        let (own, earlier) = (self.holdings(), self.retained.countersigned.get(researcher));
+        let kept = earlier.as_ref().map_or(&[][..], |earlier| &earlier.value);
+        let sound = kept.iter().filter(|it| it.holds(researcher, self.endpoint().network())).cloned();
+        let mut all = Vec::from_iter(sound.chain(offered));
+        all.retain(|it| {
+            let is_it = |own: &Lease| (own.snapshot, own.made_s) == (it.lease.snapshot, it.lease.made_s);
+            it.party != self.party && old_leases(&own, researcher).any(is_it)
+        });
+        all.sort_by_key(|it| (it.party, name_of(&it.lease)));
+        all.dedup_by_key(|it| (it.party, name_of(&it.lease)));
+        if all != kept {
+            self.retained.countersigned.put(researcher, Versioned::after(earlier.as_ref(), all)).await?;
+        }
+        Ok(())
+    }
+}
+
+/// A lease that its researcher has signed has a digest.
+fn old_leases<'a>(holdings: &'a Holdings, researcher: &'a str) -> impl Iterator<Item = &'a Lease> {
+    holdings.leases.iter().filter(move |lease| lease.researcher == researcher && lease.digest.is_none())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use trefoil_client::retention::RetentionClient;
+    use trefoil_store::catalog;
+    use trefoil_wire::{PARTIES, Role};
+
+    use super::super::{OLD_KEY, OldHoldings};
+    use super::*;
+    use crate::audit::{DAY_S, now_s};
+    use crate::ledger::tests::cluster::Cluster;
+    use crate::testing::eventually;
+
+    /// Ada has kept snapshots 1 and 2 under an earlier release.
+    async fn upgraded() -> Cluster {
+        let (cluster, mut leases) = (Cluster::start(), Vec::new());
+        let bob = cluster.keys.profile(Role::Researcher("bob".into())).unwrap();
+        for number in [1, 2] {
+            cluster.upload(1, &number.to_string(), &[1]).await.unwrap();
+            RetentionClient::new(&bob).unwrap().keep(number, 1, "bob").await.unwrap();
+            leases.push((number, cluster.newest(0).await.time_s, "ada".into(), now_s() + DAY_S));
+        }
+        let old: OldHoldings = (leases, [("ada".into(), now_s() * 1_000_000)].into());
+        (0..PARTIES).for_each(|party| cluster.kill_party(party));
+        for party in 0..PARTIES {
+            let catalog = catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap();
+            assert!(catalog.swap(&[], &[(OLD_KEY, Some(&encode(&old)))]).await.unwrap());
+            cluster.start_party(party);
+        }
+        cluster.await_ready();
+        cluster
+    }
+
+    fn adas(cluster: &Cluster, party: Party) -> Vec<Lease> {
+        cluster.ledger(party).leases().into_iter().filter(|lease| lease.researcher == "ada").collect()
+    }
+
+    async fn await_signatures(cluster: &Cluster, witness: Party, leases: usize) {
+        eventually(async || cluster.ledger(witness).countersigned("ada").len() == PARTIES * leases).await;
+    }
+
+    /// Returns once they have heard both others about ada.
+    async fn lose_all_records(cluster: &Cluster, parties: [Party; 2]) {
+        parties.into_iter().for_each(|party| cluster.kill_party(party));
+        for party in parties {
+            for lost in ["catalog", "store/records"] {
+                fs::remove_dir_all(cluster.path(party, lost)).unwrap();
+            }
+            cluster.start_party(party);
+        }
+        cluster.await_ready();
+        for party in parties {
+            eventually(async || cluster.ledger(party).retained.fetched.lock().contains_key("ada")).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn an_earlier_release_s_holds_come_back_from_one_party_until_they_are_released() {
+        let cluster = upgraded().await;
+        let leases = adas(&cluster, 0);
+        // The second time, the witness is a party that had them from another.
+        for (parties, witness) in [([0, 1], 2), ([1, 2], 0)] {
+            await_signatures(&cluster, witness, 2).await;
+            lose_all_records(&cluster, parties).await;
+            assert_eq!(parties.map(|party| adas(&cluster, party)), [&leases[..]; 2]);
+        }
+        await_signatures(&cluster, 2, 2).await;
+        let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+        RetentionClient::new(&ada).unwrap().release(1).await.unwrap();
+        lose_all_records(&cluster, [0, 1]).await;
+        assert_eq!([0, 1, 2].map(|party| adas(&cluster, party)), [&leases[1..]; 3]);
+    }
+
+    #[tokio::test]
+    async fn that_party_can_neither_add_nor_alter_one() {
+        let cluster = upgraded().await;
+        await_signatures(&cluster, 2, 2).await;
+        let cheat = cluster.ledger(2);
+        // It must not come to its senses.
+        let _turn = cheat.retained.changing.lock().await;
+        let (mut holdings, earlier) = (cheat.holdings(), cheat.retained.countersigned.get("ada"));
+        holdings.advance("ada", 0);
+        holdings.leases.iter_mut().for_each(|lease| lease.until_s += DAY_S);
+        cheat.retained.own.put("", holdings).await.unwrap();
+        let mut forged = cheat.countersigned("ada");
+        for it in &mut forged {
+            match it.party {
+                2 => it.party = 0,
+                _ => it.lease.until_s += DAY_S,
+            }
+        }
+        cheat.retained.countersigned.put("ada", Versioned::after(earlier.as_ref(), forged)).await.unwrap();
+        lose_all_records(&cluster, [0, 1]).await;
+        assert_eq!([adas(&cluster, 0), adas(&cluster, 1)], [[], []]);
+    }
+}
