@@ -3,10 +3,13 @@
 //! A query runs only if all three parties admit it, so one party that remembers a withdrawal is enough. The parties
 //! also learn withdrawals from each other, so that none is lost with their catalogs, one after another.
 
+use std::cmp::min_by_key;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
@@ -138,21 +141,39 @@ impl Queries {
         if self.policy.rules().is_none() {
             return std::future::pending().await;
         }
+        let unproved = Mutex::default();
         let from = async |step: usize| loop {
-            let has_answered =
-                self.learn_withdrawals(endpoint, (endpoint.party() + step) % PARTIES).await.is_some();
+            let has_answered = self
+                .learn_withdrawals(endpoint, (endpoint.party() + step) % PARTIES, &unproved)
+                .await
+                .is_some();
             tokio::time::sleep(if has_answered { ASK_PERIOD } else { RETRY_PAUSE }).await;
         };
         tokio::select! { never = from(1) => never, never = from(2) => never }
     }
 
-    async fn learn_withdrawals(&self, endpoint: &Endpoint, party: Party) -> Option<()> {
+    /// One whose steward has left proves nothing, so it waits among the `unproved` for the other party to show it too.
+    async fn learn_withdrawals(
+        &self,
+        endpoint: &Endpoint,
+        party: Party,
+        unproved: &Mutex<[BTreeMap<String, Withdrawal>; PARTIES]>,
+    ) -> Option<()> {
         let client = rpc::Client::<_, RetentionReply>::coordinator(endpoint, party, Service::Keep);
         let reply = client.call(&RetentionRequest::Withdrawals, ASK_TIMEOUT).await.ok()?.ok()?;
         let news = decode::<Vec<Withdrawal>>(&reply)?
             .into_iter()
             .filter(|it| self.withdrawn.check(Some(&it.study)).is_ok());
-        for withdrawal in news.take(MAX_LEARNED).filter(|it| self.is_signed(it)) {
+        let (mut learned, rest): (Vec<_>, Vec<_>) = news.take(MAX_LEARNED).partition(|it| self.is_signed(it));
+        {
+            let mut unproved = unproved.lock();
+            unproved[party] = rest.into_iter().map(|it| (it.study.clone(), it)).collect();
+            let [one, other] = [1, 2].map(|step| &unproved[(endpoint.party() + step) % PARTIES]);
+            let twins = one.iter().filter_map(|(study, it)| Some((it, other.get(study)?)));
+            // The shorter is no longer than an honest party's.
+            learned.extend(twins.map(|(one, other)| min_by_key(one, other, |it| encode(it).len()).clone()));
+        }
+        for withdrawal in learned {
             self.withdrawn.add(withdrawal).await.ok()?;
         }
         Some(())

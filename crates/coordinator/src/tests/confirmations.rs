@@ -223,3 +223,44 @@ async fn a_thief_s_release_does_not_hold_again_once_the_steward_has_a_new_key() 
     release(&steward, name).await.unwrap();
     fetch().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_study_stays_withdrawn_through_losses_in_turn_after_its_steward_has_left() {
+    let (mut cluster, ada) = start().await;
+    let (steward, study) = (cluster.keys.steward().unwrap(), &ada.approvals[0].terms.study);
+    let leaver = cluster.keys.profile(trefoil_wire::Role::Steward("leaver".into())).unwrap();
+    let mut set_stewards = |others: Option<trefoil_wire::Steward>| {
+        let Policy::Guarded(rules) = &mut cluster.network.policy else { unreachable!() };
+        rules.stewards.truncate(1);
+        rules.stewards.extend(others);
+        for party in 0..PARTIES {
+            cluster.kill_node(party, "coordinator");
+            cluster.start_node(party, "coordinator");
+        }
+        cluster.await_first_coordinators();
+    };
+    set_stewards(Some(trefoil_wire::Steward { name: "leaver".into(), key: leaver.key.public() }));
+    let withdrawal = Withdrawal::new(study.clone(), &leaver.key);
+    RetentionClient::new(&leaver).unwrap().withdraw_study(withdrawal).await.unwrap();
+    set_stewards(None);
+
+    for party in 0..PARTIES {
+        cluster.kill_party(party);
+        std::fs::remove_dir_all(cluster.path(party, "")).unwrap();
+        cluster.start_party(party);
+        cluster.await_first_coordinators();
+        eventually(async || !withdrawals_at(&steward, party).await.is_empty()).await;
+    }
+    let refusal = Offered::at(0, &ada, 0).await.err().expect("the study is allowed again");
+    assert!(refusal.to_string().contains("has withdrawn the study"), "{refusal}");
+}
+
+async fn withdrawals_at(steward: &Profile, party: Party) -> Vec<Withdrawal> {
+    let client = rpc::Client::<_, RetentionReply>::coordinator(
+        &Endpoint::client(steward).unwrap(),
+        party,
+        Service::Keep,
+    );
+    let reply = client.call(&RetentionRequest::Withdrawals, Duration::from_secs(60)).await;
+    trefoil_store::decode(&reply.unwrap().unwrap()).unwrap()
+}
