@@ -31,12 +31,35 @@ impl Owner {
         Ok(Self { party, keys, bucket: Bucket::open(location, true)?, copy: LogCopy::open(location)? })
     }
 
+    /// Refuses a store or a catalog that is another's, and writes nothing.
+    pub async fn check(&self, catalog: &dyn Catalog) -> Result<(), StoreError> {
+        self.check_store().await?;
+        self.check_catalog(catalog).await.map(drop)
+    }
+
+    /// Returns whether it is marked.
+    async fn check_store(&self) -> Result<bool, StoreError> {
+        let is_marked = self.is_marked("store", self.marks_in_store().await?)?;
+        if !is_marked {
+            self.check_unmarked_store().await?;
+        }
+        Ok(is_marked)
+    }
+
+    /// Likewise.
+    async fn check_catalog(&self, catalog: &dyn Catalog) -> Result<bool, StoreError> {
+        let is_marked = self.is_marked("catalog", marks_in(catalog).await?)?;
+        if !is_marked {
+            self.check_signers("catalog", &StoredLog { catalog, copy: &self.copy }.catalog_entries().await?)?;
+        }
+        Ok(is_marked)
+    }
+
     /// Refuses a store that is another's, and marks one that is nobody's. One that is full is marked later.
     pub async fn claim_store(&self) -> Result<(), StoreError> {
-        if self.is_marked("store", self.marks_in_store().await?)? {
+        if self.check_store().await? {
             return Ok(());
         }
-        self.check_unmarked_store().await?;
         self.bucket.make_private();
         let path = Path::from_iter([FOLDER, &self.mark()]);
         if let Err(error) = self.bucket.objects.put(&path, "1".into()).await {
@@ -51,10 +74,9 @@ impl Owner {
 
     /// The same for a catalog. It comes before the election, which would depose the true owner's coordinator.
     pub async fn claim_catalog(&self, catalog: &dyn Catalog) -> Result<(), StoreError> {
-        if self.is_marked("catalog", marks_in(catalog).await?)? {
+        if self.check_catalog(catalog).await? {
             return Ok(());
         }
-        self.check_signers("catalog", &StoredLog { catalog, copy: &self.copy }.catalog_entries().await?)?;
         let key = format!("{FOLDER}/{}", self.mark());
         if let Err(error) = catalog.swap(&[], &[(&key, Some(b"1"))]).await {
             tracing::warn!(%error, "cannot mark the catalog as this party's");

@@ -54,7 +54,13 @@ pub async fn read_own(config: &Config, own: &CoordinatorConfig) -> Result<OwnLog
 }
 
 async fn open(config: &Config, own: &CoordinatorConfig) -> Result<(Arc<dyn Catalog>, LogCopy), Failure> {
-    Ok((catalog::open(&own.catalog).await.map_err(in_full)?, LogCopy::open(&config.store).map_err(in_full)?))
+    let catalog = catalog::open(&own.catalog).await.map_err(in_full)?;
+    owner(config)?.check(&*catalog).await.map_err(in_full)?;
+    Ok((catalog, LogCopy::open(&config.store).map_err(in_full)?))
+}
+
+fn owner(config: &Config) -> Result<Owner, Failure> {
+    Owner::new(config.endpoint()?.party(), config.network.signing_keys(), &config.store).map_err(in_full)
 }
 
 /// The party's own operator is told the paths and hosts that are kept from others.
@@ -103,8 +109,7 @@ async fn drop_entries(
     choose: impl FnOnce(&OwnLog) -> BTreeSet<Position>,
 ) -> Result<(), Failure> {
     let (catalog, copy) = open(config, own).await?;
-    let owner = Owner::new(config.endpoint()?.party(), config.network.signing_keys(), &config.store)
-        .map_err(in_full)?;
+    let owner = owner(config)?;
     owner.claim_store().await.map_err(in_full)?;
     owner.claim_catalog(&*catalog).await.map_err(in_full)?;
     let term = timeout(SEIZE_TIMEOUT, Term::seize(catalog, crate::ELECTION_TIMEOUT)).await;

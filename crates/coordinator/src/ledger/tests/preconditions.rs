@@ -210,6 +210,7 @@ async fn no_entry_is_dropped_from_another_party_s_store_or_catalog() {
     for (with_store, with_catalog) in [(&own, &other), (&other, &own)] {
         let Duty::Coordinator(settings) = &with_catalog.duty else { unreachable!() };
         assert_fails(resolve::give_way(with_store, settings, 1).await, "belongs to party 2");
+        assert_fails(resolve::read_own(with_store, settings).await.map(drop), "belongs to party 2");
     }
 }
 
