@@ -157,8 +157,15 @@ impl History {
 
     /// A batch that is in the snapshot with this number, and has been withdrawn since.
     pub fn withdrawn_from(&self, number: u64) -> Option<&BatchName> {
-        let mut withdrawn = self.after(number).flat_map(|entry| &entry.snapshot.change.withdrawn);
-        withdrawn.find(|name| self.batches.get(name).is_some_and(|(fate, _)| fate.added.number <= number))
+        self.first_withdrawal_from(number).map(|(name, _)| name)
+    }
+
+    /// The first such batch, and the entry that withdrew it.
+    pub fn first_withdrawal_from(&self, number: u64) -> Option<(&BatchName, &Snapshot)> {
+        let was_in =
+            |name: &&BatchName| self.batches.get(name).is_some_and(|(fate, _)| fate.added.number <= number);
+        self.after(number)
+            .find_map(|entry| Some((entry.snapshot.change.withdrawn.iter().find(was_in)?, &*entry.snapshot)))
     }
 
     /// The number of the last entry that added a batch, replaced its shares or withdrew it, or 0.

@@ -125,7 +125,7 @@ async fn try_upload(
 ) -> Result<Acknowledgment, Failure> {
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(name)?;
-    let schema = hospital.schemas.newest().await?.1;
+    let schema = hospital.schemas.newest().await.map_err(verdict::turned_away)?.1;
     if hospital.number > schema.version.definition.hospitals {
         let why = format!("the change that admits hospital {} has not taken effect yet", hospital.number);
         return Err(Failure::Unavailable(why));

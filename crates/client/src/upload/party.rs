@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use trefoil_store::upload::{
     Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Reply, Request, SignedReceipt, Statement,
 };
-use trefoil_store::{Folder, ObjectId};
+use trefoil_store::{Folder, ObjectId, encode};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
 
 use super::sharing::SharedBatch;
@@ -20,6 +20,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Enough for one part at 1 Mbit/s.
 const PART_TIMEOUT: Duration = Duration::from_secs(90);
 const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
+/// Of one party's list. Either is enough for a quarter of a million batches.
+const MAX_LIST_PAGES: usize = 256;
+const MAX_LIST_BYTES: usize = 256 << 20;
 
 /// What a party says in the end of a batch that was offered to it.
 #[derive(Clone)]
@@ -101,8 +104,8 @@ impl Conversation {
     pub(super) async fn list(&self) -> Result<Vec<Statement>, Failure> {
         let is_forged =
             |it: &Statement| matches!(it, Statement::Signed(signed) if !signed.is_signed_by(&self.keys));
-        let mut all: Vec<Statement> = Vec::new();
-        loop {
+        let (mut all, mut bytes) = (Vec::<Statement>::new(), 0);
+        for _ in 0..MAX_LIST_PAGES {
             let request = Request::List(all.last().map(|last| last.receipt().name.name.clone()));
             let page = persist(|| async {
                 match self.call(&request, CALL_TIMEOUT).await? {
@@ -111,11 +114,17 @@ impl Conversation {
                     _ => Err(self.cheated("sent a list that it had not signed")),
                 }
             });
-            match page.await? {
-                page if page.is_empty() => return Ok(all),
-                page => all.extend(page),
+            let page = page.await?;
+            if page.is_empty() {
+                return Ok(all);
             }
+            bytes += encode(&page).len();
+            if bytes > MAX_LIST_BYTES {
+                break;
+            }
+            all.extend(page);
         }
+        Err(self.cheated("sent a list without end"))
     }
 
     async fn send_all(
@@ -157,8 +166,12 @@ impl Conversation {
     }
 
     async fn call(&self, request: &Request, timeout: Duration) -> Result<Reply, Failure> {
-        let reply = self.client.call(request, timeout).await.map_err(Failure::from).flatten();
-        reply.map_err(|failure| failure.at(self.party))
+        let reply = self.client.call(request, timeout).await.map_err(|error| match request {
+            Request::Announce | Request::List(_) => Failure::from(error),
+            // Anybody on the link can refuse a connection, and an earlier one may have carried the change.
+            _ => Failure::Unavailable(error.to_string()),
+        });
+        reply.flatten().map_err(|failure| failure.at(self.party))
     }
 
     fn cheated(&self, how: &str) -> Failure {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use trefoil_protocol::query::{MAX_OUTAGE, Refusal};
@@ -103,13 +104,15 @@ impl Ledger {
     }
 
     /// Returns once a query on this snapshot has put off the erasure of a withdrawn batch for long enough. A corrupt
-    /// scheduler can keep it from ever ending.
+    /// scheduler can keep it from ever ending. The time runs from the withdrawal, so a takeover does not begin it again.
     pub(crate) fn await_erasure_due(&self, number: u64) -> impl Future<Output = ()> + use<> {
         let (mut history, grace) =
             (self.log.subscribe(), seconds(self.parts.timers.erasure_s) * OWN_QUERIES_FACTOR);
         async move {
             _ = history.wait_for(|history| history.withdrawn_from(number).is_some()).await;
-            tokio::time::sleep(grace).await;
+            let withdrawn_s = history.borrow().first_withdrawal_from(number).map(|(_, entry)| entry.time_s);
+            let passed_s = withdrawn_s.map_or(0, |withdrawn_s| now_s().saturating_sub(withdrawn_s));
+            tokio::time::sleep(grace.saturating_sub(Duration::from_secs(passed_s))).await;
         }
     }
 

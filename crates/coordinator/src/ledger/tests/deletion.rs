@@ -76,6 +76,19 @@ async fn one_party_cannot_keep_a_withdrawn_batch_on_the_honest_disks() {
 }
 
 #[tokio::test]
+async fn a_query_that_is_taken_over_gets_no_new_day_on_a_withdrawn_batch() {
+    let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 1, ..Timers::DEFAULT }).await;
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    let (withdrawn_s, grace) = (cluster.newest(0).await.time_s, Duration::from_secs(24 * 60));
+    eventually(async || crate::audit::now_s() >= withdrawn_s + 2).await;
+    tokio::time::pause();
+    let (began, due) =
+        (tokio::time::Instant::now(), cluster.ledger(0).await_erasure_due(with_it.parent.number + 1));
+    due.await;
+    assert!((grace / 2..grace - Duration::from_secs(1)).contains(&began.elapsed()), "{:?}", began.elapsed());
+}
+
+#[tokio::test]
 async fn nor_can_it_by_falling_silent() {
     let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 2, ..Timers::DEFAULT }).await;
     let query = cluster.ledger(0).newest_known();
