@@ -167,3 +167,16 @@ fn a_short_page_does_not_tell_a_small_cell_that_an_outer_join_has_spread() {
          UNION ALL SELECT g FROM generate_series(1, 300) AS s (g)) AS u ORDER BY g LIMIT 300"
     )]);
 }
+
+#[test]
+#[should_panic(expected = "a large row is left out")]
+fn known_issue_a_small_join_hides_a_large_row_in_a_union_of_five() {
+    let pairs = |(key, with)| {
+        format!(
+            "SELECT '{key}' AS k, v.zip3 FROM medications m JOIN {with} AS v ON v.patient_id = m.encounter_id / 100"
+        )
+    };
+    let inputs = [("a", OWN), ("b", "patients"), ("b", "patients"), ("b", "patients"), ("a", "patients")];
+    let sql = format!("{SUPPRESS} SELECT k FROM ({}) AS t GROUP BY 1", inputs.map(pairs).join(" UNION ALL "));
+    assert_eq!(Network::new(Disclosure::approved(11)).ask(&sql).unwrap().len(), 2, "a large row is left out");
+}
