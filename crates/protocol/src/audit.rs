@@ -84,7 +84,7 @@ pub enum Event {
         /// The steward's name.
         steward: String,
     },
-    /// Some party's word on queries that have no [`Proof`].
+    /// Some party's word on queries that have no [`Proof`], or one that no longer holds.
     Countersigned(Box<Countersigned>),
 }
 
@@ -157,12 +157,17 @@ impl Proof {
 
     /// Whether, besides, an honest party has certified that key for the researcher who is named.
     pub fn holds(&self, question: &Question, output: Option<&Output>, network: &Network) -> bool {
-        self.is_signed(question, output)
-            && network.certifies(
-                &self.certificates,
-                &Role::Researcher(question.researcher.clone()),
-                question.key,
-            )
+        self.is_signed(question, output) && self.is_certified(question, network)
+    }
+
+    /// That alone. It ceases to be so when the parties retire their roots.
+    pub fn is_certified(&self, question: &Question, network: &Network) -> bool {
+        network.certifies(&self.certificates, &Role::Researcher(question.researcher.clone()), question.key)
+    }
+
+    /// The same for all proofs with the same certificates.
+    pub fn certificates_digest(&self) -> Digest {
+        Digest::of("trefoil certificates", &self.certificates)
     }
 
     /// The latest time at which the query can have begun to run.

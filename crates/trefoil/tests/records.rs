@@ -120,8 +120,13 @@ fn a_hold_that_two_parties_have_lost_twice_over_is_shown_and_can_be_renewed() {
     run(&network, "researcher", "snapshots keep", &["2"]).succeeds();
     network.upload(1, "second", "4,1,2022-01-01,a,1\n").succeeds();
     // As with a hold that an earlier release has granted, no party has a signature for it.
+    // The loss comes before they can countersign it.
+    network.kill(|_| true);
+    for party in [0, 1] {
+        fs::remove_dir_all(network.path().join(format!("party-{party}/store/records/kept-leases"))).unwrap();
+    }
+    _ = fs::remove_dir_all(network.path().join("party-2/store/records/kept-countersigned"));
     restart_without(&network, &[0, 1, 2], &["catalog", "store/records/kept-signed"]);
-    restart_without(&network, &[0, 1], &["catalog", "store/records/kept-leases"]);
     assert!(run(&network, "researcher", "snapshots list", &[]).stderr.contains("snapshots keep 2"));
     run(&network, "researcher", "snapshots keep", &["2"]).succeeds();
     assert_eq!(ask(&network, "query", &["--snapshot", "2", COUNT]).succeeds(), "n\n4\n");

@@ -65,7 +65,10 @@ pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint, key: &Pri
     let (mut pause, mut period, mut comparison) = (RETRY_PAUSE, RETRY_PAUSE, Comparison::new());
     loop {
         let pass = async {
-            if audit.pages.scrub(audit.newest_page()).await? || comparison.began.elapsed().as_secs() > DAY_S {
+            if audit.pages.scrub(audit.newest_page()).await?
+                || comparison.began.elapsed().as_secs() > DAY_S
+                || comparison.countersigning.is_outdated(endpoint)
+            {
                 comparison = Comparison::new();
             }
             restore(audit, endpoint, key, &mut comparison).await
@@ -99,7 +102,7 @@ async fn restore(
     let (countersigning, found) = (&mut comparison.countersigning, Found::default());
     let note_own = |begun: Begun, entry| {
         missing.note_own(&entry, begun.number <= audit.inherited);
-        countersigning.note_entry(&entry, begun.number <= audit.inherited);
+        countersigning.note_entry(&entry, begun.number <= audit.inherited, endpoint);
     };
     let page = async |page| audit.page(page).await.inspect(|page| found.note(page, |_| true));
     read_since(own_since_s, usize::MAX, page, note_own).await?;
@@ -144,7 +147,7 @@ async fn restore(
     if !entries.is_empty() {
         tracing::warn!(queries = entries.len(), "restoring the audit log from the other parties");
     }
-    entries.iter().for_each(|entry| countersigning.note_entry(entry, true));
+    entries.iter().for_each(|entry| countersigning.note_entry(entry, true, endpoint));
     let has_room = audit.add_restored(entries).await;
     countersigning.complete(audit, endpoint.party(), key, countersigned).await?;
     let too_much = || Failure::Unavailable("a party has more than one pass can take".into());

@@ -222,7 +222,7 @@ pub(super) struct Retained {
     own: Mirrored<Holdings>,
     /// By researcher: their last change of each lease.
     signed: Mirrored<Versioned<Vec<SignedLeaseChange>>>,
-    /// By researcher: the other parties' signatures on their leases from an earlier release.
+    /// By researcher: the other parties' signatures on those of their leases that no signed change proves.
     countersigned: Mirrored<Versioned<Vec<CountersignedLease>>>,
     /// For each researcher whose signed changes have lately been fetched, the other parties' stamps then.
     fetched: Mutex<BTreeMap<String, [u64; 2]>>,

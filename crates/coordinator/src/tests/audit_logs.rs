@@ -239,6 +239,33 @@ async fn an_earlier_release_s_queries_come_back_from_the_one_party_that_has_them
 }
 
 #[tokio::test]
+async fn so_do_those_of_a_researcher_whose_key_is_revoked() {
+    let cluster = Cluster::start();
+    let thief = ada(&cluster);
+    trefoil_client::query::run(&thief, COUNT, None, drop).await.unwrap();
+    await_queries(&cluster, 1).await;
+    let list = cluster.work_folder().with_file_name("revoked");
+    std::fs::write(&list, String::from(thief.key.public())).unwrap();
+    let restart = |parties: &[Party], is_lost: bool| {
+        parties.iter().for_each(|&party| cluster.kill_party(party));
+        for &party in parties {
+            if is_lost {
+                std::fs::remove_dir_all(cluster.path(party, "")).unwrap();
+            }
+            let mut config = cluster.keys.coordinator(party, 0, &cluster.path(party, "")).unwrap();
+            config.revoked = Some(list.clone());
+            cluster.start_with(party, "coordinator", config);
+        }
+        cluster.await_first_coordinators();
+    };
+    restart(&[0, 1, 2], false);
+    eventually(async || countersigned_in(&cluster, 2).await.len() == 3).await;
+    restart(&[0, 1], true);
+    await_queries(&cluster, 1).await;
+    assert_eq!(audit(&auditor(&cluster), &Seen::default()).await.unwrap().findings, [""; 0]);
+}
+
+#[tokio::test]
 async fn a_party_cannot_countersign_for_another_nor_fill_the_honest_logs_with_signatures() {
     let cluster = Cluster::stopped(SCHEMA, Policy::Open);
     let trefoil_node::Duty::Coordinator(own) = cluster.keys.coordinator(0, 0, Path::new("")).unwrap().duty

@@ -1,5 +1,5 @@
-//! Queries for which no researcher has signed what they gave out, as under an earlier release. Each party signs what its
-//! own log says of them, and copies the other two's signatures into its log.
+//! Queries for which no researcher has signed what they gave out, as under an earlier release, or whose
+//! researcher's key or certificates no longer count. Each party signs what its own log says of them, and copies the other two's signatures into its log.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use trefoil_protocol::audit::{Countersigned, Entry, Event, Page, Record, Summary};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, decode, encode};
-use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey};
+use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey, PublicKey};
 
 use super::{MAX_OTHER_BYTES, MAX_PASS_BYTES, subject_of};
 use crate::audit::{Audit, shortened};
@@ -22,18 +22,37 @@ pub(super) struct Countersigning {
     unproved: BTreeMap<Digest, Summary>,
     /// The signatures that the log has.
     signed: BTreeSet<(Party, Digest)>,
+    /// Whether each key that has signed a proof, with these certificates, still counts.
+    keys: BTreeMap<(PublicKey, Digest), bool>,
 }
 
 impl Countersigning {
     /// Takes an entry of this party's log. A proof may yet come for one that is not `settled`, and one other party's
     /// word is never vouched for.
-    pub fn note_entry(&mut self, entry: &Entry, is_settled: bool) {
-        if is_settled && entry.evidence.proof.is_none() && entry.restored_from.len() != 1 {
+    pub fn note_entry(&mut self, entry: &Entry, is_settled: bool, endpoint: &Endpoint) {
+        let Entry { question, evidence, restored_from, .. } = entry;
+        let needs_signatures = match &evidence.proof {
+            None => is_settled && restored_from.len() != 1,
+            Some(proof) => {
+                let counts =
+                    self.keys.entry((question.key, proof.certificates_digest())).or_insert_with(|| {
+                        !is_revoked(endpoint, &question.key)
+                            && proof.is_certified(question, endpoint.network())
+                    });
+                !*counts && restored_from.len() != 1
+            }
+        };
+        if needs_signatures {
             let (subject, snapshot, time_s) = (subject_of(entry), entry.question.snapshot, entry.time_s);
             let summary =
                 self.unproved.entry(subject).or_insert(Summary { subject, snapshot, time_s, ending: None });
             entry.ending.clone().into_iter().for_each(|ending| shortened(ending).add_to(&mut summary.ending));
         }
+    }
+
+    /// Whether a key has been revoked since its proofs were taken, so that the whole log must be read again.
+    pub fn is_outdated(&self, endpoint: &Endpoint) -> bool {
+        self.keys.iter().any(|((key, _), &counts)| counts && is_revoked(endpoint, key))
     }
 
     /// Takes a signature that is in this party's log.
@@ -75,6 +94,10 @@ impl Countersigning {
         }
         Ok(())
     }
+}
+
+fn is_revoked(endpoint: &Endpoint, key: &PublicKey) -> bool {
+    endpoint.revocations().is_revoked(endpoint.party(), key)
 }
 
 fn in_records<'a>(summaries: impl Iterator<Item = &'a Summary>) -> Vec<Vec<Summary>> {

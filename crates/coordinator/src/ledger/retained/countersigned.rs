@@ -1,5 +1,5 @@
-//! Holds from a release whose researchers signed none. Each party signs its own, and the other two keep that signature.
-//! So a party that has lost both catalog and store gets its own word back from either, who can neither add to it nor
+//! Holds that no researcher's signature proves: an earlier release asked for none, and keys and roots cease to count.
+//! Each party signs its own, and the other two keep that signature. So a party that has lost both catalog and store gets its own word back from either, who can neither add to it nor
 //! alter it.
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +8,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Versioned, encode};
 use trefoil_wire::{Network, Party, Signature};
 
-use super::{Holdings, Ledger, name_of};
+use super::{Holdings, Ledger, is_in, name_of};
 
 const CONTEXT: &str = "trefoil countersigned lease";
 
@@ -43,7 +43,7 @@ impl CountersignedLease {
 }
 
 impl Ledger {
-    /// This party's signatures on a researcher's old leases, and those that it keeps for the others.
+    /// This party's signatures on a researcher's unproved leases, and those that it keeps for the others.
     pub(super) fn countersigned(&self, researcher: &str) -> Vec<CountersignedLease> {
         let own = self.holdings();
         let sign = |lease: &Lease| {
@@ -52,10 +52,10 @@ impl Ledger {
             CountersignedLease { party: self.party, lease: lease.clone(), granted, signature }
         };
         let kept = self.retained.countersigned.get(researcher).into_iter().flat_map(|kept| kept.value);
-        old_leases(&own, researcher).map(sign).chain(kept).collect()
+        self.unproved_leases(&own, researcher).iter().map(sign).chain(kept).collect()
     }
 
-    /// Keeps one signature of each other party on each old lease that this one has too.
+    /// Keeps one signature of each other party on each unproved lease that this one has too.
     pub(super) async fn remember_countersigned(
         &self,
         researcher: &str,
@@ -65,10 +65,11 @@ impl Ledger {
         let (own, earlier) = (self.holdings(), self.retained.countersigned.get(researcher));
         let kept = earlier.as_ref().map_or(&[][..], |earlier| &earlier.value);
         let sound = kept.iter().filter(|it| it.holds(researcher, self.endpoint().network())).cloned();
+        let unproved = self.unproved_leases(&own, researcher);
         let mut all = Vec::from_iter(sound.chain(offered));
         all.retain(|it| {
             let is_it = |own: &Lease| (own.snapshot, own.made_s) == (it.lease.snapshot, it.lease.made_s);
-            it.party != self.party && old_leases(&own, researcher).any(is_it)
+            it.party != self.party && unproved.iter().any(is_it)
         });
         all.sort_by_key(|it| (it.party, name_of(&it.lease)));
         all.dedup_by_key(|it| (it.party, name_of(&it.lease)));
@@ -77,11 +78,25 @@ impl Ledger {
         }
         Ok(())
     }
-}
 
-/// A lease that its researcher has signed has a digest.
-fn old_leases<'a>(holdings: &'a Holdings, researcher: &'a str) -> impl Iterator<Item = &'a Lease> {
-    holdings.leases.iter().filter(move |lease| lease.researcher == researcher && lease.digest.is_none())
+    fn unproved_leases(&self, own: &Holdings, researcher: &str) -> Vec<Lease> {
+        let (changes, endpoint) = (self.lease_changes(researcher), self.endpoint());
+        let is_proved = |lease: &Lease| {
+            // The signature has only the number, which says nothing of a snapshot that was dropped.
+            let is_in_log = is_in(&self.log.history(), lease);
+            is_in_log
+                && changes.iter().any(|signed| {
+                    (signed.change.snapshot, signed.change.days.is_some()) == (lease.snapshot, true)
+                        && !endpoint.revocations().is_revoked(self.party, &signed.key)
+                        && signed.holds(endpoint.network())
+                })
+        };
+        own.leases
+            .iter()
+            .filter(|lease| lease.researcher == researcher && !is_proved(lease))
+            .cloned()
+            .collect()
+    }
 }
 
 #[cfg(test)]
@@ -90,7 +105,7 @@ mod tests {
 
     use trefoil_client::retention::RetentionClient;
     use trefoil_store::catalog;
-    use trefoil_wire::{PARTIES, Role};
+    use trefoil_wire::{PARTIES, Revocation, Role};
 
     use super::super::{OLD_KEY, OldHoldings};
     use super::*;
@@ -156,6 +171,48 @@ mod tests {
         RetentionClient::new(&ada).unwrap().release(1).await.unwrap();
         lose_all_records(&cluster, [0, 1]).await;
         assert_eq!([0, 1, 2].map(|party| adas(&cluster, party)), [&leases[1..]; 3]);
+    }
+
+    #[tokio::test]
+    async fn so_does_a_hold_whose_researcher_s_key_is_revoked() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+        RetentionClient::new(&ada).unwrap().keep(1, 30, "ada").await.unwrap();
+        let revocations =
+            (0..PARTIES).map(|party| Revocation::new(cluster.keys.authority(party), ada.key.public()));
+        let revocations = Vec::from_iter(revocations);
+        (0..PARTIES)
+            .for_each(|party| _ = cluster.ledger(party).endpoint().revocations().learn(revocations.clone()));
+        // As it does every few minutes.
+        let (witness, has_all) =
+            (cluster.ledger(2), || cluster.ledger(2).countersigned("ada").len() == PARTIES);
+        eventually(async || {
+            witness.mend_leases().await.is_ok() && witness.level_with_peers().await.is_ok() && has_all()
+        })
+        .await;
+        let mut own = Holdings::default();
+        let its_own = witness.countersigned("ada").into_iter().filter(|it| it.party == 0);
+        its_own.for_each(|it| it.restore(&mut own, &[witness.holdings(), Holdings::default()]));
+        assert_eq!(own.leases, adas(&cluster, 0));
+    }
+
+    #[tokio::test]
+    async fn and_one_that_keeps_a_dropped_snapshot_s_number_from_being_read() {
+        let cluster = Cluster::start();
+        let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+        cluster.upload(1, "empty", &[]).await.unwrap();
+        cluster.upload(1, "paper", &[10]).await.unwrap();
+        RetentionClient::new(&ada).unwrap().keep(2, 30, "ada").await.unwrap();
+        cluster.upload(1, "last", &[]).await.unwrap();
+        cluster.lose_the_log_from(cluster.log(0).await[1].position()).await;
+        eventually(async || cluster.upload(2, "other", &[7]).await.is_ok()).await;
+        for (parties, witness) in [([0, 1], 2), ([1, 2], 0)] {
+            await_signatures(&cluster, witness, 1).await;
+            lose_all_records(&cluster, parties).await;
+        }
+        let answer = trefoil_client::query::run(&ada, "SELECT SUM(person) FROM visits", Some(2), drop).await;
+        assert!(answer.is_err_and(|error| error.to_string().contains("gone back")));
     }
 
     #[tokio::test]
