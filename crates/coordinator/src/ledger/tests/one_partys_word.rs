@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_client::upload::{list_batches, withdraw};
+use trefoil_protocol::schema;
 use trefoil_store::upload::{Failure, Reply, Request, Statement};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, rpc};
 
@@ -18,6 +19,7 @@ use super::LONG;
 use super::cluster::Cluster;
 
 type Answer = Result<Reply, Failure>;
+type SchemaRpc = rpc::Client<schema::Request, Result<schema::Reply, Failure>>;
 
 /// From now on, hospital 1 hears `party`'s answers as `lie` changes them.
 async fn liar(cluster: &mut Cluster, party: Party, lie: fn(Answer) -> Answer) -> AbortOnDropHandle<()> {
@@ -32,9 +34,16 @@ async fn liar(cluster: &mut Cluster, party: Party, lie: fn(Answer) -> Answer) ->
             let real = real.clone();
             async move { lie(real.call(&request, LONG).await.map_err(Failure::from).flatten()) }
         };
+        let schemas = Arc::new(SchemaRpc::coordinator(&client, party, Service::Schema));
+        let describe = move |request| {
+            let schemas = schemas.clone();
+            async move { schemas.call(&request, LONG).await.map_err(Failure::from).flatten() }
+        };
         async move {
-            if service == Service::Storage {
-                rpc::serve(channel, answer).await;
+            match service {
+                Service::Storage => rpc::serve(channel, answer).await,
+                Service::Schema => rpc::serve(channel, describe).await,
+                _ => {}
             }
         }
     };
@@ -70,8 +79,9 @@ async fn a_refused_connection_never_says_that_nothing_has_changed() {
         Ok(Reply::Done(_)) => Ok(Reply::Noted),
         other => other,
     };
-    let (cut, mut relays) = (CancellationToken::new(), vec![liar(&mut cluster, 2, hide_receipt).await]);
+    let (cut, mut relays) = (CancellationToken::new(), Vec::new());
     for party in 0..PARTIES {
+        relays.push(liar(&mut cluster, party, hide_receipt).await);
         relays.push(eavesdropper(&mut cluster, party, cut.clone()).await);
     }
     let cut_once_it_is_in = async {
