@@ -183,7 +183,7 @@ mod tests {
             (0..PARTIES).map(|party| Revocation::new(cluster.keys.authority(party), ada.key.public()));
         let revocations = Vec::from_iter(revocations);
         (0..PARTIES)
-            .for_each(|party| _ = cluster.ledger(party).endpoint().revocations().learn(revocations.clone()));
+            .for_each(|party| cluster.ledger(party).endpoint().revocations().learn(revocations.clone()));
         // As it does every few minutes.
         let (witness, has_all) =
             (cluster.ledger(2), || cluster.ledger(2).countersigned("ada").len() == PARTIES);
