@@ -134,7 +134,9 @@ async fn a_follower_signs_no_time_that_only_the_proposer_vouches_for() {
     cluster.upload(1, "base", &[1]).await.unwrap();
     let order = order_anew(&cluster, 0).await;
     let commitments = assemble(&merge(&cluster, &order).await.unwrap()).unwrap();
-    for (shift_s, follower) in [-3600, 3600, 0].into_iter().flat_map(|shift_s| [(shift_s, 1), (shift_s, 2)]) {
+    for (shift_s, follower) in
+        [-3600, 3600, 1 << 50, 1 << 62, 0].into_iter().flat_map(|shift_s| [(shift_s, 1), (shift_s, 2)])
+    {
         let time_s = now_s().saturating_add_signed(shift_s);
         let sign = Request::Sign { order: order.clone(), commitments: commitments.clone(), time_s };
         let signed = cluster.ledger(0).ask::<trefoil_wire::Signature>(follower, &sign).await;
