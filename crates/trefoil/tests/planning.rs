@@ -152,23 +152,22 @@ fn peak_mib(pids: &[u32], work: impl FnOnce() + Send) -> u64 {
 
 const LARGE_PLANS: usize = 8;
 
-/// Each of its detached queries takes 600 MB to plan.
-fn with_large_plans_open() -> Network {
-    // The links are narrow so that the queries stay open.
-    let network = Network::loaded(&["--memory-mib", "256"]);
-    Ended::of(&mut network.dev("down")).succeeds();
-    Ended::of(network.dev("up").args(["--delay-ms", "100", "--bandwidth-mbit", "1"])).succeeds();
+/// Each takes 600 MB to plan.
+fn detach_large_plans(network: &Network) {
     let sums: Vec<String> = (0..60).map(|more| format!("SUM(cost * person * (person + {more}))")).collect();
     let sql = format!("SELECT {} FROM visits", sums.join(", "));
     for _ in 0..LARGE_PLANS {
         Ended::of(network.client("query", "researcher").args(["--detach", &sql])).succeeds();
     }
-    network
 }
 
 #[test]
 fn open_queries_with_large_plans_take_little_memory() {
-    let network = with_large_plans_open();
+    // The links are narrow so that the queries stay open.
+    let network = Network::loaded(&["--memory-mib", "256"]);
+    Ended::of(&mut network.dev("down")).succeeds();
+    Ended::of(network.dev("up").args(["--delay-ms", "100", "--bandwidth-mbit", "1"])).succeeds();
+    detach_large_plans(&network);
     for role in ["coordinator", "worker"] {
         let mib = nodes(&network, role).into_iter().map(mib_with_children).max().unwrap();
         assert!(mib < 700, "a {role} holds {mib} MiB");
@@ -177,7 +176,10 @@ fn open_queries_with_large_plans_take_little_memory() {
 
 #[test]
 fn a_new_coordinator_plans_its_detached_queries_in_turn() {
-    let network = with_large_plans_open();
+    // The queries stay open while a party has no worker.
+    let network = Network::loaded(&[]);
+    network.kill(|node| node["party"] == 2 && node["role"] == "worker");
+    detach_large_plans(&network);
     network.kill(|node| node["party"] == 1 && node["role"] == "coordinator");
     let (settings, log) =
         (network.path().join("party-1/config/coordinator-0.toml"), network.write("log", ""));
@@ -185,10 +187,8 @@ fn a_new_coordinator_plans_its_detached_queries_in_turn() {
     start.args(["node", "--config"]).arg(settings).stderr(std::fs::File::create(&log).unwrap());
     let coordinator = Client(start.spawn().unwrap());
     let opened = || std::fs::read_to_string(&log).unwrap().matches("class=Query(\"researcher").count();
-    // The first may have been answered by now.
-    let most = LARGE_PLANS - 2;
     let peak = peak_mib(&[coordinator.0.id()], || {
-        (1..=most).for_each(|count| eventually(|| opened() >= count));
+        (1..=LARGE_PLANS).for_each(|count| eventually(|| opened() >= count));
     });
     assert!(peak < 2048, "{peak} MiB");
 }

@@ -18,6 +18,8 @@ const NOTICE: Duration = Duration::from_secs(30);
 const LIMIT: Duration = Duration::from_secs(80);
 /// A party that does not know the cause waits this much longer, so that the client hears from the one that does.
 const DEFERENCE: Duration = Duration::from_secs(3);
+/// Longer still, since another party may have attempts that hang, and can then say more.
+const IDLE_LIMIT: Duration = Duration::from_secs(100);
 /// More tries than chance and lateness explain.
 const FAILING_AFTER_TRIES: u8 = 12;
 /// More failures of one task by this party itself than a few bad workers explain.
@@ -105,7 +107,7 @@ impl Stagnation {
 
     /// A job that `may_wait` may be behind one that keeps its room while it waits for a party.
     pub fn is_forgotten(&self, may_wait: bool) -> bool {
-        self.idle > LIMIT + if may_wait { MAX_OUTAGE } else { Duration::ZERO }
+        self.idle > IDLE_LIMIT + if may_wait { MAX_OUTAGE } else { Duration::ZERO }
     }
 
     pub fn is_notable(&self) -> bool {

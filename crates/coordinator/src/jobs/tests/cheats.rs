@@ -156,7 +156,7 @@ async fn a_scheduler_can_keep_a_job_queued_only_while_another_runs() {
         }
         pass(40);
         assert!(jobs.status().obstacles.iter().any(|why| why.contains("no turn")));
-        pass(50);
+        pass(70);
         assert!(
             matches!(&queued.borrow().ended, Some(Err(JobError::Unavailable(why))) if why.contains("no turn"))
         );

@@ -53,9 +53,8 @@ async fn a_job_whose_attempts_hang_is_named_and_then_given_up() {
     };
     eventually(async || (keep_one_attempt().await, !jobs.status().obstacles.is_empty()).1).await;
     eventually(async || (keep_one_attempt().await, views[1].borrow().ended.is_some()).1).await;
-    assert!(
-        matches!(&views[1].borrow().ended, Some(Err(JobError::Unavailable(why))) if why.contains("no progress"))
-    );
+    let error = views[1].borrow().ended.clone().and_then(Result::err);
+    assert!(matches!(&error, Some(JobError::Unavailable(why)) if why.contains("no progress")), "{error:?}");
     assert!(!jobs.status().obstacles.is_empty());
 }
 
