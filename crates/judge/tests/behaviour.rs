@@ -107,5 +107,5 @@ macro_rules! files {
 
 files!(
     corners, front_end, functions, order, types, aggregates, dates, errors, joins, names, numbers, public,
-    rules, sets, subqueries, text, windows
+    rejected, rules, sets, subqueries, text, windows
 );

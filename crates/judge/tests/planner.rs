@@ -150,6 +150,13 @@ fn a_row_that_the_query_does_not_take_raises_no_error() {
 }
 
 #[test]
+fn a_subquery_that_no_row_reaches_raises_no_error() {
+    for_each_method(&mut with_one_zero(), |oracle| {
+        assert_all_right(oracle, include_str!("planner/subqueries_not_reached.sql"))
+    });
+}
+
+#[test]
 fn a_row_that_the_query_takes_raises_its_error() {
     for_each_method(&mut with_one_zero(), |oracle| {
         for sql in queries(include_str!("planner/rows_taken.sql")) {
@@ -188,9 +195,9 @@ fn postgresqls_plan_decides_whether_a_row_without_a_match_raises_its_error() {
 /// See journal/bugs/W74.
 #[test]
 #[should_panic(expected = "Refused(\"division by zero\")")]
-fn known_issue_a_subquery_that_no_row_reaches_raises_its_error() {
-    let sql =
-        "SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM patients WHERE birth_year = 2020";
+fn known_issue_a_subquery_whose_rows_are_dropped_later_raises_its_error() {
+    let sql = "SELECT n FROM (SELECT birth_year, (SELECT SUM(100 / length_of_stay) FROM encounters) AS n FROM patients) p
+               WHERE birth_year = 2020";
     assert_all_right(&mut with_one_zero(), sql);
 }
 

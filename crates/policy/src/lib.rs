@@ -88,7 +88,11 @@ impl Disclosure {
         schema: &Schema,
         ids: &mut ColumnIds,
     ) -> Result<Guarded> {
-        let rel = empty::without_rows(with_copies(rel, fields, schema, ids)?, fields, schema, ids);
+        let mut rel = with_copies(rel, fields, schema, ids)?;
+        if self.clearance == Clearance::SelfService {
+            rel = without_guards(rel, fields, schema, ids);
+        }
+        let rel = empty::without_rows(rel, fields, schema, ids);
         // A `CHAR(n)` key is the patient, however it is padded. The answer trims it again, for the counts too.
         let rel = rel.without_trimming(schema);
         let is_self_service = self.clearance == Clearance::SelfService;
@@ -160,6 +164,20 @@ fn with_copies(rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnIds)
     }
     let wanted = fields.iter().map(|field| field.column).collect();
     Ok(trefoil_sql::normalize(rel.with_copies(ids), &wanted, schema, ids))
+}
+
+/// A guard lets any row that reaches a subquery decide whether it fails. Without one, it fails or not by its own cells.
+fn without_guards(rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnIds) -> Rel {
+    let mut had_guard = false;
+    let rel = rel.rewrite(&mut |node| match (node.is_guard(), node) {
+        (true, Rel::Join { left, .. }) => {
+            had_guard = true;
+            *left
+        }
+        (_, node) => node,
+    });
+    let wanted = fields.iter().map(|field| field.column).collect();
+    if had_guard { trefoil_sql::normalize(rel, &wanted, schema, ids) } else { rel }
 }
 
 fn refusal(why: impl std::fmt::Display, help: impl Into<String>) -> SqlError {

@@ -38,7 +38,7 @@ const DAYS_PER_MONTH: i128 = 30;
 impl Interval {
     /// Reads such a text as `1 day -1.5 hours`.
     pub fn parse(text: &str) -> Result<Interval, SqlError> {
-        read(text).ok_or_else(|| {
+        text.is_ascii().then(|| read(text)).flatten().ok_or_else(|| {
             SqlError::unsupported(format!("the interval '{text}'"))
                 .help("give each number a unit of its own, and write a part of a year in months")
         })
@@ -46,7 +46,7 @@ impl Interval {
 
     /// The text of `INTERVAL 'count' unit`, from which PostgreSQL would drop a fraction.
     pub fn spelled(count: &str, unit: &str) -> Result<String, SqlError> {
-        match count.trim().parse::<i64>() {
+        match count.trim_ascii().parse::<i64>() {
             Ok(count) => Ok(format!("{count} {unit}")),
             Err(_) => Err(SqlError::unsupported(format!("INTERVAL '{count}' {unit}"))
                 .help("put the unit inside the quotes")),
@@ -55,7 +55,7 @@ impl Interval {
 
     /// Whether `text` is one unit and nothing else.
     pub fn is_unit(text: &str) -> bool {
-        unit(text.trim()).is_some()
+        unit(text.trim_ascii()).is_some()
     }
 }
 
@@ -74,6 +74,15 @@ fn read(text: &str) -> Option<Interval> {
             *sum = sum.checked_add(part)?;
         }
         seen.push(unit);
+        // A fraction of a second stands for the smaller units too.
+        if unit == Unit::Micros(1_000_000) && number.contains('.') {
+            for smaller in [Unit::Micros(1000), Unit::Micros(1)] {
+                if seen.contains(&smaller) {
+                    return None;
+                }
+                seen.push(smaller);
+            }
+        }
         rest = after.trim_start();
     }
     let [months, days, micros] = sum;
@@ -86,6 +95,10 @@ fn read(text: &str) -> Option<Interval> {
 
 /// The months, days and microseconds of so many of a unit. A part of a month or a day goes to the next smaller.
 fn parts(number: &str, unit: Unit) -> Option<[i128; 3]> {
+    // PostgreSQL takes neither `1.day` nor `-.5 days`.
+    if number.ends_with('.') || number.starts_with("+.") || number.starts_with("-.") {
+        return None;
+    }
     let (units, one) = match Type::BigInt.parse(number)? {
         Datum::Integer(whole) => (whole.into(), 1),
         Datum::Decimal { units, scale } => (units, 10_i128.checked_pow(scale.into())?),

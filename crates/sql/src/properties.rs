@@ -76,7 +76,7 @@ impl Scalar {
                 Function::Numeric(Numeric::Root | Numeric::Exp | Numeric::Power | Numeric::Log),
                 _,
             ) => true,
-            Scalar::Call(Function::MakeDate | Function::ReadInteger, _) => true,
+            Scalar::Call(Function::MakeDate | Function::ReadInteger | Function::HasMinus, _) => true,
             _ => false,
         }
     }

@@ -49,7 +49,14 @@ pub(crate) fn prepared(tokens: Vec<TokenWithSpan>, text: &str) -> Result<Vec<Tok
             {
                 return Err(SqlError::new("a number runs into a name here").at(token.span, text));
             }
+            Token::Word(word) if word.value.is_empty() => {
+                return Err(SqlError::new("a name cannot be empty").at(token.span, text));
+            }
             Token::Word(word) => keyword = word.keyword,
+            Token::Number(digits, _) if digits.contains('_') => {
+                return Err(SqlError::new("a number runs into a name here").at(token.span, text));
+            }
+            Token::DoubleEq => return Err(SqlError::unsupported("==").help("write =").at(token.span, text)),
             Token::LParen => open.push(match earlier {
                 [_, Keyword::POSITION] => {
                     positions += 1;

@@ -90,7 +90,7 @@ fn dates_are_folded() {
         "admit_date >= DATE '2020-02-29'",
         "NOT admit_date < '2020-02-29'",
         "DATE '2020-03-31' - INTERVAL '1 month' <= admit_date",
-        "admit_date + 7 - INTERVAL '1' WEEK >= MAKE_DATE(2020, 3, 1) - 1",
+        "admit_date + 7 - INTERVAL 1 WEEK >= MAKE_DATE(2020, 3, 1) - 1",
     ];
     assert_one_form(&conditions.map(|condition| format!("SELECT 1 FROM encounters WHERE {condition}")));
 }

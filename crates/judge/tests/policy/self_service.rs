@@ -5,6 +5,23 @@ use trefoil_schema::Sizes;
 
 use super::*;
 
+/// A subquery that can fail is otherwise computed only if a row reaches it, and one patient's row would do.
+#[test]
+fn no_row_decides_whether_a_subquery_fails() {
+    let mut network = Network::new(Disclosure::self_service(11));
+    let mean = "(SELECT SUM(charge) / COUNT(*) FROM encounters)";
+    network.answers(&[&format!("SELECT sex, COUNT(*), {mean} FROM patients GROUP BY 1")]);
+    let failing = "(SELECT COUNT(*) FROM patients HAVING 1 / (COUNT(*) - 40) > 0)";
+    let outcomes = ["VICTIM", "birth_year = 1901"].map(|who| {
+        let each = format!("CASE WHEN COUNT(*) FILTER (WHERE {who}) = 1 THEN {failing} END");
+        [
+            network.ask(&format!("{SUPPRESS} SELECT sex, {failing} FROM patients WHERE {who} GROUP BY 1")),
+            network.ask(&format!("{SUPPRESS} SELECT sex, {each} FROM patients GROUP BY 1")),
+        ]
+    });
+    assert_eq!(outcomes[0], outcomes[1]);
+}
+
 fn network() -> Network {
     Network::new(Disclosure::self_service(11))
 }

@@ -108,6 +108,17 @@ impl Evaluator<'_> {
         if is_inside == Wire::ONE { value.clone() } else { Value::exact(value.ty(), number) }
     }
 
+    /// See [`trefoil_sql::Function::HasMinus`].
+    pub(super) fn has_minus(&mut self, value: &Value) -> Value {
+        let number = value.ratio(self.c).numerator;
+        let is_zero = number.equals(self.c, &Number::constant(0));
+        self.raise(
+            "the text of a double precision that may be -0 is not supported here; cast it to BIGINT",
+            is_zero,
+        );
+        Value::boolean(number.is_below(self.c, &BigInt::zero()))
+    }
+
     fn limited(&mut self, number: Number) -> Number {
         let most = BigInt::one() << MAX_BITS;
         let (number, is_inside) = clamped(self.c, &number, -&most, most);

@@ -153,6 +153,7 @@ fn equal(a: ColumnId, b: ColumnId) -> Scalar {
 /// Filters below the joins that were attached to a leaf, where that means the same.
 fn filter_low(leaf: Rel, condition: Scalar) -> Rel {
     match leaf {
+        _ if leaf.is_guard() && condition.can_fail() => leaf.filter(condition),
         Rel::Join { kind, left, right, on }
             if kind != JoinKind::Full && condition.reads_only(&left.columns()) =>
         {

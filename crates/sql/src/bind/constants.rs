@@ -14,13 +14,16 @@ pub(super) fn whole_number(constant: &Expr) -> Option<(i64, bool)> {
             whole_number(expr).and_then(|(value, is_big)| Some((value.checked_neg()?, is_big)))
         }
         other => match as_cast(other) {
-            Some((value, SmallInt(None) | Int(None) | Integer(None) | Int2(None) | Int4(None))) => {
-                whole_number(value).map(|(value, _)| (value, false))
+            Some((value, SmallInt(None) | Int2(None))) => {
+                Some((i16::try_from(whole_number(value)?.0).ok()?.into(), false))
+            }
+            Some((value, Int(None) | Integer(None) | Int4(None))) => {
+                Some((i32::try_from(whole_number(value)?.0).ok()?.into(), false))
             }
             Some((value, BigInt(None) | Int8(None))) => whole_number(value).map(|(value, _)| (value, true)),
             Some(_) => None,
             None => {
-                let value: i64 = spelling(other)?.trim().parse().ok()?;
+                let value: i64 = spelling(other)?.trim_ascii().parse().ok()?;
                 Some((value, i32::try_from(value).is_err()))
             }
         },
@@ -31,6 +34,7 @@ pub(super) fn whole_number(constant: &Expr) -> Option<(i64, bool)> {
 pub(super) fn interval(constant: &Expr) -> Option<String> {
     const PLAIN: DataType = DataType::Interval { fields: None, precision: None };
     match bare(constant) {
+        Expr::Interval(interval) if has_foreign_unit(interval) => None,
         Expr::Interval(Interval {
             value,
             leading_field,
@@ -43,6 +47,13 @@ pub(super) fn interval(constant: &Expr) -> Option<String> {
         },
         other => typed_text(other, |ty| *ty == PLAIN),
     }
+}
+
+/// Whether it is like `INTERVAL '1' WEEK`. PostgreSQL knows no such field, and may take it for an alias.
+pub(super) fn has_foreign_unit(interval: &Interval) -> bool {
+    use DateTimeField::*;
+    matches!(&*interval.value, Expr::Value(count) if quoted_text(&count.value).is_some())
+        && !matches!(interval.leading_field, None | Some(Year | Month | Day | Hour | Minute | Second))
 }
 
 /// The text of a date, or of a timestamp.

@@ -119,6 +119,11 @@ impl Binder<'_> {
             Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: false }) => {
                 self.cast(Expr::Value(value), data_type)
             }
+            Expr::Interval(interval) if constants::has_foreign_unit(&interval) => {
+                Err(SqlError::unsupported("this unit after an interval's text")
+                    .help("put the unit inside the quotes")
+                    .at(interval.value.span(), self.text))
+            }
             Expr::Interval(Interval {
                 value,
                 leading_field,
@@ -136,6 +141,9 @@ impl Binder<'_> {
                 self.call("ceil", [*expr])
             }
             Expr::Substring { expr, substring_from, substring_for, special: _, shorthand } => {
+                if substring_from.is_none() && substring_for.is_none() {
+                    return self.reject("SUBSTRING needs a position or a length", expr.span());
+                }
                 let from = substring_from.map_or(number(1), |from| *from);
                 let arguments = [*expr, from].into_iter().chain(substring_for.map(|length| *length));
                 self.call(if shorthand { "substr" } else { "substring" }, arguments)
@@ -165,8 +173,10 @@ impl Binder<'_> {
     fn predicate(&mut self, expr: Expr) -> Result<Expr> {
         let truth = |value| Expr::value(Value::Boolean(value));
         let (negated, positive) = match expr {
-            Expr::IsNull(x) | Expr::IsUnknown(x) => (false, self.call("is null", [*x])),
-            Expr::IsNotNull(x) | Expr::IsNotUnknown(x) => (true, self.call("is null", [*x])),
+            Expr::IsNull(x) => (false, self.call("is null", [*x])),
+            Expr::IsNotNull(x) => (true, self.call("is null", [*x])),
+            Expr::IsUnknown(x) => (false, self.call("is unknown", [*x])),
+            Expr::IsNotUnknown(x) => (true, self.call("is unknown", [*x])),
             Expr::IsTrue(x) => (false, self.call("is", [*x, truth(true)])),
             Expr::IsNotTrue(x) => (true, self.call("is", [*x, truth(true)])),
             Expr::IsFalse(x) => (false, self.call("is", [*x, truth(false)])),
@@ -216,6 +226,14 @@ impl Binder<'_> {
                     if op == And { "and" } else { "or" },
                     [left].into_iter().chain(terms.into_iter().rev()),
                 )
+            }
+            Eq | NotEq | Lt | LtEq | Gt | GtEq
+                if matches!(
+                    left,
+                    Expr::BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq, left: _, right: _ }
+                ) =>
+            {
+                self.reject("one comparison follows another; write parentheses or AND", left.span())
             }
             Eq | NotEq if matches!(left, Expr::Tuple(_)) => {
                 Ok(not_if(op == NotEq, self.in_list(left, vec![right])?))
@@ -299,14 +317,15 @@ impl Binder<'_> {
             BigInt(None) | Int8(None) => ("as bigint", None),
             Numeric(digits) | Decimal(digits) | Dec(digits) => match digits {
                 ExactNumberInfo::None => ("as numeric", None),
-                ExactNumberInfo::Precision(_) => ("as numeric", Some(number(0))),
-                ExactNumberInfo::PrecisionAndScale(_, scale) => ("as numeric", Some(number(scale))),
+                ExactNumberInfo::Precision(1..=1000) => ("as numeric", Some(number(0))),
+                ExactNumberInfo::PrecisionAndScale(1..=1000, scale) => ("as numeric", Some(number(scale))),
+                _ => return self.reject("a numeric has from 1 to 1000 digits", value.span()),
             },
             // Not `real`, nor the `float(p)` that means it: each operation on those rounds at the seventh digit.
-            Double(_) | DoublePrecision | Float8 => ("as double", None),
+            Double(ExactNumberInfo::None) | DoublePrecision | Float8 => ("as double", None),
             Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => ("as double", None),
-            Varchar(Some(CharacterLength::IntegerLength { length, unit: None }))
-            | CharacterVarying(Some(CharacterLength::IntegerLength { length, unit: None })) => {
+            Varchar(Some(CharacterLength::IntegerLength { length: length @ 1.., unit: None }))
+            | CharacterVarying(Some(CharacterLength::IntegerLength { length: length @ 1.., unit: None })) => {
                 ("as text", Some(number(length)))
             }
             Text | Varchar(None) | CharacterVarying(None) => ("as text", None),
@@ -334,23 +353,6 @@ impl Binder<'_> {
         };
         let cast = self.call(name, [value].into_iter().chain(parameter))?;
         Ok(width.into_iter().fold(cast, |cast, width| call("of width", [cast, number(width)])))
-    }
-}
-
-/// Whether `expr` ends as `INTERVAL '1' WEEK` does. PostgreSQL knows no such field, and may take it for an alias.
-pub(super) fn ends_in_foreign_unit(expr: &Expr) -> bool {
-    use DateTimeField::*;
-    match expr {
-        Expr::BinaryOp { right: last, .. }
-        | Expr::UnaryOp { expr: last, .. }
-        | Expr::Between { high: last, .. }
-        | Expr::IsDistinctFrom(_, last)
-        | Expr::IsNotDistinctFrom(_, last) => ends_in_foreign_unit(last),
-        Expr::Interval(Interval { value, leading_field: Some(unit), .. }) => {
-            matches!(&**value, Expr::Value(count) if constants::quoted_text(&count.value).is_some())
-                && !matches!(unit, Year | Month | Day | Hour | Minute | Second)
-        }
-        _ => false,
     }
 }
 

@@ -79,12 +79,14 @@ impl Binder<'_> {
             }
             FunctionArguments::None | FunctionArguments::Subquery(_) => (false, false),
         };
-        let is_aggregate = AGGREGATES.contains(&name);
+        let is_aggregate = AGGREGATES.contains(&name) && name != "grouping";
+        let has_star = matches!(args, FunctionArguments::List(list) if list.args.iter().any(|it| plain_argument(it).is_none()));
         let clauses = [
             (*uses_odbc_syntax, "ODBC's spelling of a call"),
             (ordered || *parameters != FunctionArguments::None, "a clause among a function's arguments"),
             (*null_treatment == Some(NullTreatment::IgnoreNulls), "IGNORE NULLS"),
             (!is_aggregate && (distinct || filter.is_some()), "DISTINCT or FILTER on this function"),
+            (distinct && (has_star || !within_group.is_empty()), "DISTINCT here"),
             (SCALARS.contains(&name) && over.is_some(), "OVER on this function"),
             (WINDOWS.contains(&name) && over.is_none(), "a window function without OVER"),
             (within_group.len() != usize::from(name.starts_with("percentile_")), "this use of WITHIN GROUP"),

@@ -183,7 +183,13 @@ impl Binder<'_> {
         let outer_ctes = self.ctes.len();
         if let Some(With { with_token, recursive, cte_tables }) = with {
             self.refuse_any(&[(*recursive, "WITH RECURSIVE")], &with_token.0)?;
-            cte_tables.iter_mut().try_for_each(|cte| self.common_table(cte))?;
+            let mut names = HashSet::new();
+            for cte in cte_tables {
+                if !names.insert(fold(&cte.alias.name)) {
+                    return self.reject("this WITH has two queries of this name", cte.alias.name.span);
+                }
+                self.common_table(cte)?;
+            }
         }
         let order = match order_by {
             Some(OrderBy { kind: OrderByKind::Expressions(order), interpolate: None }) => {
@@ -384,11 +390,6 @@ impl Binder<'_> {
 
     fn item(&mut self, item: SelectItem) -> Result<Vec<Item>> {
         let (name, expr) = match item {
-            SelectItem::UnnamedExpr(expr) if expr::ends_in_foreign_unit(&expr) => {
-                return Err(SqlError::unsupported("this unit after an interval's text")
-                    .help("put the unit inside the quotes")
-                    .at(expr.span(), self.text));
-            }
             SelectItem::UnnamedExpr(expr) => (self.heading(&expr)?, expr),
             SelectItem::ExprWithAlias { expr, alias } => (self.alias(&alias)?, expr),
             SelectItem::Wildcard(options) => return self.star(None, &options),
@@ -535,6 +536,9 @@ impl Binder<'_> {
                     Ok(number) if (1..=outputs.len()).contains(&number) => Ok(Some(number - 1)),
                     _ => self.reject(format!("there is no column number {number} in the select list"), *span),
                 }
+            }
+            Expr::Value(ValueWithSpan { value, span }) if constants::quoted_text(value).is_some() => {
+                self.reject("a quoted text names no column; use double quotes", *span)
             }
             Expr::Identifier(ident) => {
                 let name = fold(ident);

@@ -12,11 +12,15 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
     };
     let scalar = match name {
         "same" => return exactly(arguments).map(|[value]| value),
-        "copy" | "of width" => return exactly(arguments).map(|[value, _place]| value),
+        "copy" => return exactly(arguments).map(|[value, _place]| value),
+        "of width" => {
+            return exactly(arguments).and_then(|[value, width]| of_width(value, width.constant()?));
+        }
         "and" => Scalar::all(conditions(arguments)?),
         "or" => Scalar::any(conditions(arguments)?),
         "not" => !Scalar::all(conditions(arguments)?),
         "is null" => exactly(arguments).map(|[value]| value.scalar.is_null())?,
+        "is unknown" => Scalar::all(conditions(arguments)?).is_null(),
         "between" => {
             let [value, low, high] = exactly(arguments)?;
             Scalar::all([compare(Comparison::Ge, value.clone(), low)?, compare(Comparison::Le, value, high)?])
@@ -32,9 +36,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         "in" => in_list(arguments)?,
         "in array" => in_array(arguments)?,
         "as boolean" => match exactly(arguments)? {
-            [value] if matches!(value.kind, Kind::Number(ty) if ty.is_integer()) => {
-                value.scalar.cast(Type::Boolean)
-            }
+            [value] if value.kind == Kind::Number(NumberType::Integer) => value.scalar.cast(Type::Boolean),
             [value] => value.expect(Type::Boolean)?,
         },
         "coalesce" => return choice(Function::Coalesce, arguments),
@@ -49,15 +51,31 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
     Ok(scalar.into())
 }
 
+/// The result of a cast to a `numeric` of so many digits, or with 0 to a `smallint` or a `varchar`. A constant must fit.
+fn of_width(value: Typed, digits: u32) -> Result<Typed> {
+    let limit = match value.kind {
+        Kind::Number(NumberType::Integer) => Some(-(1 << 15)..1 << 15),
+        Kind::Number(_) => 10_i128.checked_pow(digits).map(|limit| 1 - limit..limit),
+        _ => None,
+    };
+    limit.map_or(Ok(()), |limit| numbers::check_constant(&value.scalar, limit)).map(|()| value)
+}
+
 /// Of the functions that could take a quoted literal, PostgreSQL prefers the one for `double precision`.
 fn floats_if_untyped(name: &str, arguments: Vec<Typed>) -> Result<Vec<Typed>> {
+    // These exist for intervals or addresses too.
+    if matches!((name, arguments.len()), ("negate" | "trunc", 1)) {
+        arguments[0].check_typed()?;
+    }
     let is_exact = |value: &Typed| matches!(value.kind, Kind::Number(ty) if !ty.is_integer());
     let prefers_floats = match name {
         "pow" | "power" => !arguments.iter().any(is_exact),
         _ => arguments.len() == 1 && !name.starts_with("as "),
     };
     let typed = |value: Typed| match value.kind {
-        Kind::Literal if prefers_floats => numbers::call("as double", vec![value]).map(Typed::from),
+        Kind::Literal | Kind::Null if prefers_floats => {
+            numbers::call("as double", vec![value]).map(Typed::from)
+        }
         _ => Ok(value),
     };
     arguments.into_iter().map(typed).collect()
@@ -114,15 +132,15 @@ fn in_list(arguments: Vec<Typed>) -> Result<Scalar> {
 
 /// `x = ANY (ARRAY[...])`. The elements have their common type before they meet `x`.
 fn in_array(mut arguments: Vec<Typed>) -> Result<Scalar> {
-    let is_padded = matches!(arguments[0].kind, Kind::Padded(_));
-    if is_padded || !arguments[1..].iter().all(Typed::is_untyped) {
-        let (elements, kind) = unify(arguments.split_off(1))?;
-        let typed = |scalar: Scalar| {
-            let is_null = scalar == Scalar::null(Type::Text);
-            Typed { scalar: simplify(scalar), kind: if is_null { Kind::Null } else { kind } }
-        };
-        arguments.extend(elements.into_iter().map(typed));
+    if arguments.len() == 1 {
+        return Err(SqlError::new("an empty array has no type"));
     }
+    let (elements, kind) = unify(arguments.split_off(1))?;
+    let typed = |scalar: Scalar| {
+        let is_null = scalar == Scalar::null(Type::Text);
+        Typed { scalar: simplify(scalar), kind: if is_null { Kind::Null } else { kind } }
+    };
+    arguments.extend(elements.into_iter().map(typed));
     equals_any(arguments)
 }
 

@@ -27,6 +27,9 @@ const NAMES: &[&str] = &[
     "year",
 ];
 
+/// The units that may have an `s` at their end.
+const WITH_PLURALS: [&str; 8] = ["decade", "year", "month", "week", "day", "hour", "minute", "second"];
+
 /// Whether the call is one of this file's.
 pub(super) fn handles(name: &str, arguments: &[Typed]) -> bool {
     let of_time = |value: &Typed| value.is_time() || matches!(value.kind, Kind::Interval { .. });
@@ -59,16 +62,20 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
             let unit = arguments.first().and_then(Typed::as_text).map(str::to_lowercase);
             let unit =
                 unit.ok_or_else(|| SqlError::new(format!("{name} first takes a unit, such as 'year'")))?;
-            let (unit, rest) = (unit.strip_suffix('s').unwrap_or(&unit), arguments.split_off(1));
-            // A quoted literal keeps its time of day.
-            let rest = rest.into_iter().map(|value| match value.kind {
-                Kind::Literal if !name.ends_with("diff") => value.like(&timestamp(Scalar::null(Type::Date))),
-                _ => Ok(value),
-            });
-            let rest = rest.collect::<Result<_>>()?;
+            let unit = unit.strip_suffix('s').filter(|unit| WITH_PLURALS.contains(unit)).unwrap_or(&unit);
+            let rest = arguments.split_off(1);
+            if !name.ends_with("diff") {
+                rest.iter().try_for_each(Typed::check_typed)?;
+            }
             match name {
                 "date_part" | "extract" => {
                     let [value] = exactly(rest)?;
+                    if name == "extract"
+                        && value.kind == Kind::Plain
+                        && matches!(unit, "hour" | "minute" | "second")
+                    {
+                        return Err(SqlError::new(format!("a {} has no {unit}", value.type_name())));
+                    }
                     extracted(unit, value, name == "date_part")?.into()
                 }
                 "date_trunc" => exactly(rest).and_then(|[value]| truncated(unit, value))?,
@@ -182,6 +189,12 @@ fn operator(symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
     let mismatch = SqlError::new(format!("there is no {} {symbol} {}", left.type_name(), right.type_name()));
     let is_interval = |value: &Typed| matches!(value.kind, Kind::Interval { .. });
     Ok(match (symbol, left.kind, right.kind) {
+        ("+", Kind::Literal, _) => operator(symbol, right, left)?,
+        // After a date it could also be a number of days.
+        ("+", Kind::Plain, Kind::Literal) => return right.check_typed().and(Err(mismatch)),
+        ("+", _, Kind::Literal) => operator(symbol, left, interval(vec![right])?)?,
+        ("-", Kind::Literal, Kind::Interval { .. }) => operator(symbol, left.like(&right)?, right)?,
+        ("-", Kind::Interval { .. }, Kind::Literal) => operator(symbol, left, interval(vec![right])?)?,
         ("+", ..) if right.is_time() && !left.is_time() => operator(symbol, right, left)?,
         ("*", ..) if is_interval(&right) && !is_interval(&left) => operator(symbol, right, left)?,
         ("*", Kind::Interval { .. }, _) => scaled(left, Multiply, right.number()?)?,
@@ -271,6 +284,16 @@ fn extract(unit: &str, value: Typed) -> Result<Scalar> {
         (Kind::Age, "year") => Some(with(value.scalar, Divide, 12)),
         (Kind::Age, "month") => Some(with(value.scalar, Remainder, 12)),
         (Kind::Interval { months: 0, .. }, "epoch") => Some(with(value.scalar, Multiply, 86_400)),
+        (Kind::Interval { is_justified: false, .. }, "day" | "hour" | "minute" | "second") => {
+            let [days, micros] = intervals::parts(&value)?;
+            // A part that is always zero is still NULL where the interval is.
+            let zero = || with(in_micros(value.scalar.clone()), Multiply, 0);
+            if unit == "day" {
+                Some(days.unwrap_or_else(zero))
+            } else {
+                of_time(unit, micros.unwrap_or_else(zero))
+            }
+        }
         (Kind::Interval { is_justified: true, .. }, "day") => Some(numbers::truncate(value.scalar)?),
         (Kind::Interval { is_justified: true, .. }, _) => {
             of_time(unit, with(in_micros(value.scalar), Remainder, MICROS_PER_DAY))

@@ -33,6 +33,10 @@ impl Converter<'_> {
                 ("coalesce", arguments) if arguments.iter().any(has_subquery) => {
                     self.coalesce(arguments, input)
                 }
+                (name @ ("and" | "or"), terms) if terms.iter().any(has_subquery) => {
+                    self.connective(name, terms, input)
+                }
+                (name @ ("||" | "concat" | "as text"), arguments) => self.of_texts(name, arguments, input),
                 ("case", arguments) => self.case(None, arguments, input),
                 ("case of", [operand, arguments @ ..]) => {
                     self.expr(operand, input).and_then(|operand| self.case(Some(operand), arguments, input))
@@ -114,6 +118,23 @@ impl Converter<'_> {
         }
         self.guards.truncate(outer_guards);
         calls::call("coalesce", values)
+    }
+
+    /// A term of an AND or an OR is evaluated only if none before it has decided.
+    fn connective(&mut self, name: &str, terms: &[Expr], input: &mut Input) -> Result<Typed> {
+        let (outer_guards, mut values) = (self.guards.len(), Vec::new());
+        let columns = input.rel.columns();
+        for term in terms {
+            let value = self.expr(term, input)?.expect(Type::Boolean).map_err(|it| self.locate(it, term))?;
+            // A guard that reads another subquery or an enclosing query would multiply the cost.
+            if value.reads_only(&columns) && !value.can_fail() {
+                let decides = if name == "or" { value.clone() } else { !value.clone() };
+                self.guards.push(decides.choose(Scalar::FALSE, Scalar::TRUE));
+            }
+            values.push(value.into());
+        }
+        self.guards.truncate(outer_guards);
+        calls::call(name, values)
     }
 
     /// The condition on a pair of columns that USING merges. Notes whether the one that is kept lacks their common type.

@@ -192,7 +192,10 @@ impl Converter<'_> {
         input: &mut Input,
     ) -> Result<Formula> {
         let filter = filter.map_or(Ok(Scalar::TRUE), |filter| self.condition(filter, input))?;
-        let arguments = self.exprs(arguments, input)?;
+        self.guards.push(filter.clone());
+        let arguments = self.exprs(arguments, input);
+        self.guards.pop();
+        let arguments = arguments?;
         if distinct {
             arguments.iter().try_for_each(Typed::check_comparable)?;
         }
@@ -202,10 +205,11 @@ impl Converter<'_> {
             }
             return statistics::call(name, exactly(arguments)?, filter, &mut self.ids);
         }
-        if let ("avg", [interval @ Typed { kind: Kind::Interval { months: 0, .. }, .. }]) =
+        if let ("sum" | "avg", [interval @ Typed { kind: Kind::Interval { months: 0, .. }, .. }]) =
             (name, &arguments[..])
         {
-            return intervals::mean(interval, distinct, filter, &mut self.ids);
+            let aggregate = if name == "sum" { intervals::total } else { intervals::mean };
+            return aggregate(interval, distinct, filter, &mut self.ids);
         }
         let is_descending =
             name == "percentile_cont" && arguments.last().is_some_and(|it| it.scalar == Scalar::TRUE);
@@ -256,6 +260,7 @@ fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typ
         let (fraction, descending) = (self::fraction(fraction)?, descending.scalar == Scalar::TRUE);
         if name == "percentile_disc" {
             refuse_if_rounded_up(fraction)?;
+            value.check_typed()?;
             return Ok((PercentileDisc { fraction, descending }, value));
         }
         return Ok((PercentileCont { fraction }, ordered_as_float(value.number()?)));
@@ -277,10 +282,10 @@ fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typ
         "stddev_pop" | "stddev_samp" | "stddev" => Variance { sample: name != "stddev_pop" },
         _ => return Err(SqlError::unsupported(format!("{name} here"))),
     };
-    if let (Sum, Kind::Interval { months: 0, has_days, .. }) = (function, value.kind) {
-        let kind = Kind::Interval { months: 0, is_justified: intervals::is_whole_days(&value), has_days };
-        return Ok((function, Typed { kind, ..value }));
+    if value.kind == Kind::Null && !matches!(function, Sum | Avg) {
+        return Ok((function, value.number()?.float().into()));
     }
+    value.check_typed()?;
     let Number { scalar, ty } = value.number()?;
     let ty = match function {
         Sum if ty == NumberType::Integer => NumberType::BigInt,

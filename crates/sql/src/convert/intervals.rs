@@ -1,7 +1,8 @@
 //! Arithmetic on intervals.
 //!
 //! The tree holds the length of an interval, in days. PostgreSQL keeps its days and its microseconds apart, and scales
-//! each of them in floats. So an interval can be scaled only if its kind tells how it is divided.
+//! each of them in floats. So an interval can be scaled only if its kind tells how it is divided, or its days go with it
+//! (see [`Function::WithDays`]).
 
 use trefoil_schema::calendar::MICROS_PER_DAY;
 
@@ -24,10 +25,65 @@ pub(super) fn parse(text: &str) -> Result<Typed> {
     let micros = i128::from(days) * day + i128::from(micros);
     let scalar =
         if micros % day == 0 { Scalar::integer(micros / day) } else { in_days(Scalar::integer(micros)) };
-    Ok(Typed {
-        scalar,
-        kind: Kind::Interval { months, is_justified: micros / day == days.into(), has_days: days != 0 },
+    let is_justified = micros / day == days.into();
+    let kind = Kind::Interval { months, is_justified, has_days: days != 0 };
+    Ok(with_days(scalar, Some(Scalar::integer(days.into())), kind))
+}
+
+/// Whether this is the kind of an interval whose length does not tell its days.
+pub(super) fn needs_days(kind: Kind) -> bool {
+    matches!(kind, Kind::Interval { is_justified: false, has_days: true, .. })
+}
+
+/// An interval of this length, with its `days` if they are known and its kind does not tell them.
+pub(super) fn with_days(length: Scalar, days: Option<Scalar>, kind: Kind) -> Typed {
+    let days = days.filter(|_| needs_days(kind));
+    let noted = |length, days| Scalar::Call(Function::WithDays, vec![length, days]);
+    Typed { scalar: days.into_iter().fold(length, noted), kind }
+}
+
+/// The length of an interval, without its days.
+pub(super) fn bare(length: Scalar) -> Scalar {
+    match length {
+        Scalar::Call(Function::WithDays, mut both) => both.swap_remove(0),
+        other => other,
+    }
+}
+
+/// The days that go with an interval's length. They are NULL where it is.
+pub(super) fn noted_days(length: &Scalar) -> Option<Scalar> {
+    Some(match length {
+        Scalar::Call(Function::WithDays, both) => both[1].clone(),
+        Scalar::Literal(Constant::Null, _) => Scalar::null(Type::Integer),
+        Scalar::Call(Function::Coalesce, choices) => {
+            Scalar::Call(Function::Coalesce, choices.iter().map(noted_days).collect::<Option<_>>()?)
+        }
+        Scalar::Case { branches, otherwise } => {
+            let branches = branches.iter().map(|(when, then)| Some((when.clone(), noted_days(then)?)));
+            Scalar::Case {
+                branches: branches.collect::<Option<_>>()?,
+                otherwise: Box::new(noted_days(otherwise)?),
+            }
+        }
+        _ => return None,
     })
+}
+
+/// The days that PostgreSQL keeps, if they are known.
+pub(super) fn days_of(interval: &Typed) -> Option<Scalar> {
+    let micros = || in_micros(interval.scalar.clone());
+    match interval.kind {
+        _ if is_whole_days(interval) => Some(interval.scalar.clone()),
+        Kind::Interval { has_days: false, .. } => Some(micros().arithmetic(Multiply, Scalar::integer(0))),
+        Kind::Interval { is_justified: true, .. } => Some(micros().arithmetic(Divide, DAY)),
+        _ => noted_days(&interval.scalar),
+    }
+}
+
+/// An interval as one of the type and kind that it has in common with others.
+pub(super) fn converted(interval: Typed, ty: Type, kind: Kind) -> Scalar {
+    let days = days_of(&interval);
+    with_days(bare(interval.scalar).cast(ty), days, kind).scalar
 }
 
 /// Whether an interval has no hours, minutes or seconds.
@@ -53,7 +109,8 @@ pub(super) fn negated(interval: Typed) -> Result<Typed> {
         return Err(SqlError::new(format!("there is no - {}", interval.type_name())));
     };
     let kind = Kind::Interval { months: months.checked_neg().ok_or_else(too_long)?, is_justified, has_days };
-    Ok(Typed { scalar: negate(interval.scalar), kind })
+    let days = days_of(&interval).map(negate);
+    Ok(with_days(negate(bare(interval.scalar)), days, kind))
 }
 
 pub(super) fn sum(a: Typed, b: Typed) -> Result<Typed> {
@@ -62,17 +119,21 @@ pub(super) fn sum(a: Typed, b: Typed) -> Result<Typed> {
         is_justified: is_whole_days(&a) && is_whole_days(&b),
         has_days: has_days(&a) || has_days(&b),
     };
-    Ok(Typed { scalar: arithmetic(Add, a.scalar, b.scalar)?, kind })
+    let days = days_of(&a).zip(days_of(&b)).map(|(a, b)| a.arithmetic(Add, b));
+    Ok(with_days(arithmetic(Add, bare(a.scalar), bare(b.scalar))?, days, kind))
 }
 
 /// The days and the microseconds that PostgreSQL keeps, but for a part that is always zero.
 pub(super) fn parts(interval: &Typed) -> Result<[Option<Scalar>; 2]> {
-    let micros = in_micros(interval.scalar.clone());
+    let micros = in_micros(bare(interval.scalar.clone()));
     match interval.kind {
         _ if is_whole_days(interval) => Ok([Some(interval.scalar.clone()), None]),
         _ if !has_days(interval) => Ok([None, Some(micros)]),
         Kind::Interval { is_justified: true, .. } => {
             Ok([micros.clone().arithmetic(Divide, DAY), micros.arithmetic(Remainder, DAY)].map(Some))
+        }
+        _ if let Some(days) = noted_days(&interval.scalar) => {
+            Ok([days.clone(), micros.arithmetic(Subtract, days.arithmetic(Multiply, DAY))].map(Some))
         }
         _ => Err(SqlError::unsupported(
             "this arithmetic on an interval of days and perhaps more than 24 hours",
@@ -95,14 +156,36 @@ pub(super) fn scaled(interval: Typed, operator: Arithmetic, factor: Number) -> R
     };
     let is_justified = is_whole_days(&interval);
     let kind = Kind::Interval { months, is_justified, has_days: has_days(&interval) };
-    let scalar = if is_justified && is_whole_multiple {
-        interval.scalar.arithmetic(Multiply, factor.scalar)
-    } else {
-        let scale = |part| float(part).arithmetic(operator, factor.clone());
-        let [days, micros] = parts(&interval)?.map(|part| part.map(scale).transpose());
-        length(days?, micros?)?
+    if is_justified && is_whole_multiple {
+        return Ok(Typed { scalar: interval.scalar.arithmetic(Multiply, factor.scalar), kind });
+    }
+    let scale = |part| float(part).arithmetic(operator, factor.clone());
+    let [days, micros] = parts(&interval)?.map(|part| part.map(scale).transpose());
+    of_scaled_parts(days?, micros?, kind)
+}
+
+/// `SUM`. That of the days costs nothing unless it is read.
+pub(super) fn total(
+    interval: &Typed,
+    distinct: bool,
+    filter: Scalar,
+    ids: &mut ColumnIds,
+) -> Result<Formula> {
+    let (is_justified, has_days) = (is_whole_days(interval), has_days(interval));
+    let mut aggregates = Vec::new();
+    let mut sum = |argument| {
+        let aggregate =
+            Aggregate { function: AggregateFunction::Sum, argument, distinct, filter: filter.clone() };
+        let id = ids.fresh(aggregate.ty());
+        aggregates.push((id, aggregate));
+        Scalar::from(id)
     };
-    Ok(Typed { scalar, kind })
+    let length = sum(bare(interval.scalar.clone()));
+    let days = days_of(interval).filter(|_| has_days && !is_justified && !distinct).map(sum);
+    Ok(Formula {
+        aggregates,
+        value: with_days(length, days, Kind::Interval { months: 0, is_justified, has_days }),
+    })
 }
 
 /// `AVG`, which divides the sum of the days and that of the microseconds.
@@ -126,7 +209,7 @@ pub(super) fn mean(interval: &Typed, distinct: bool, filter: Scalar, ids: &mut C
     });
     let kind =
         Kind::Interval { months: 0, is_justified: is_whole_days(interval), has_days: has_days(interval) };
-    Ok(Formula { aggregates, value: Typed { scalar: length(days, micros.transpose()?)?, kind } })
+    Ok(Formula { aggregates, value: of_scaled_parts(days, micros.transpose()?, kind)? })
 }
 
 fn float(integer: Scalar) -> Number {
@@ -134,9 +217,12 @@ fn float(integer: Scalar) -> Number {
 }
 
 /// What `interval_mul` and `interval_div` of PostgreSQL 15 make of the scaled [`parts`], step by step.
-fn length(days: Option<Number>, micros: Option<Number>) -> Result<Scalar> {
+fn of_scaled_parts(days: Option<Number>, micros: Option<Number>, kind: Kind) -> Result<Typed> {
     let Some(days) = days else {
-        return Ok(in_days(micros.expect("an interval has a part").nearest_integer()));
+        return Ok(Typed {
+            scalar: in_days(micros.expect("an interval has a part").nearest_integer()),
+            kind,
+        });
     };
     let million = float(Scalar::integer(1_000_000));
     let whole = truncate(days.scalar.clone())?;
@@ -145,10 +231,13 @@ fn length(days: Option<Number>, micros: Option<Number>) -> Result<Scalar> {
     let seconds = rest.arithmetic(Multiply, float(Scalar::integer(86_400)))?;
     let rest = seconds.arithmetic(Multiply, million.clone())?.nearest_integer();
     let whole = whole.arithmetic(Multiply, DAY);
-    let Some(micros) = micros else { return Ok(in_days(whole.arithmetic(Add, rest))) };
+    let Some(micros) = micros else {
+        return Ok(Typed { scalar: in_days(whole.arithmetic(Add, rest)), kind });
+    };
     // What has been rounded to a whole day counts as one. The remainder goes to seconds and back.
     let within_day = rest.clone().arithmetic(Remainder, DAY);
     let whole = whole.arithmetic(Add, rest.arithmetic(Subtract, within_day.clone()));
     let rest = float(within_day).arithmetic(Divide, million.clone())?.arithmetic(Multiply, million)?;
-    Ok(in_days(whole.arithmetic(Add, micros.arithmetic(Add, rest)?.nearest_integer())))
+    let length = in_days(whole.clone().arithmetic(Add, micros.arithmetic(Add, rest)?.nearest_integer()));
+    Ok(with_days(length, Some(whole.arithmetic(Divide, DAY)), kind))
 }

@@ -11,6 +11,7 @@ mod padded;
 mod scales;
 mod sets;
 mod shared;
+mod signed_zero;
 mod statistics;
 mod subquery;
 mod text;
@@ -85,7 +86,7 @@ struct Converter<'a> {
     ids: ColumnIds,
     /// The rows of the enclosing queries, the innermost last.
     outer: Vec<Row>,
-    /// What holds whenever the expression in hand is evaluated, since it is in a branch of a CASE.
+    /// What holds whenever the expression in hand is evaluated, since it is in a branch of a CASE or the like.
     guards: Vec<Scalar>,
     /// The values of each public column of text.
     texts: BTreeMap<ColumnId, BTreeSet<Constant>>,
@@ -119,7 +120,7 @@ struct Output {
 #[derive(Clone)]
 struct Row {
     names: DFSchemaRef,
-    /// One for each name: a column of the relation, or an untyped NULL.
+    /// One for each name: a column of the relation, a formula of its columns, or an untyped NULL.
     values: Vec<Typed>,
 }
 
@@ -225,8 +226,19 @@ impl Converter<'_> {
     fn project(&mut self, mut input: Input, exprs: &[Expr]) -> Result<Output> {
         let mut values = self.exprs(exprs, &mut input)?;
         // Columns that are not selected stay, unnamed. Pruning removes them.
-        self.materialize(&mut input.rel, &mut values);
+        self.materialize_with_days(&mut input.rel, &mut values);
         Ok(Output { rel: input.rel, values, order: input.order })
+    }
+
+    /// [`Converter::materialize`], but the days of an interval get a column too, and stay with it.
+    fn materialize_with_days(&mut self, rel: &mut Rel, values: &mut [Typed]) {
+        let days_of = |value: &Typed| intervals::needs_days(value.kind).then(|| intervals::days_of(value))?;
+        let days: Vec<_> = values.iter().map(days_of).collect();
+        self.materialize(rel, values);
+        for (value, days) in values.iter_mut().zip(days) {
+            let days = days.map(|days| self.output(rel, days).into());
+            *value = intervals::with_days(value.scalar.clone(), days, value.kind);
+        }
     }
 
     /// Makes each value a column of `rel`, unless it is one already or is an untyped NULL.
@@ -236,6 +248,7 @@ impl Converter<'_> {
             if value.kind == Kind::Literal {
                 value.kind = Kind::Plain;
             }
+            value.scalar = intervals::bare(std::mem::replace(&mut value.scalar, Scalar::TRUE));
             if !value.scalar.as_column().is_some_and(|id| present.contains(&id)) {
                 let known = more.iter().find(|(_, scalar)| *scalar == value.scalar).map(|(id, _)| *id);
                 let id = known.unwrap_or_else(|| self.ids.fresh(value.scalar.ty()));

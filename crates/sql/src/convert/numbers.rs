@@ -77,12 +77,25 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Number> {
     if matches!(name, "round" | "trunc" | "as numeric") && arguments.len() == 2 {
         let digits = arguments.remove(1).constant()?;
         let [value] = exactly(arguments)?;
+        // DuckDB has `ROUND` of a float.
+        if name == "trunc" {
+            check_exact("TRUNC with digits", &value)?;
+        }
         return with_digits(value.number()?.numeric().scalar, digits, name == "trunc");
     }
     if arguments.len() == 2 {
         let [left, right] = exactly(arguments)?;
-        let (left, right) = (left.like(&right)?, right);
+        if matches!(name, "%" | "mod" | "log") {
+            [&left, &right].into_iter().try_for_each(|it| check_exact(&name.to_uppercase(), it))?;
+        }
+        if name == "log" {
+            return binary(name, left.number()?, right.number()?);
+        }
+        let left = left.like(&right)?;
         let right = right.like(&left)?;
+        if left.kind == Kind::Literal && right.kind == Kind::Literal {
+            left.check_typed()?;
+        }
         return binary(name, left.number()?, right.number()?);
     }
     let [mut value] = exactly(arguments)?;
@@ -91,14 +104,40 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Number> {
     }
     let integer = if name == "as bigint" { NumberType::BigInt } else { NumberType::Integer };
     let scalar = match (name, value.kind, value.scalar.ty()) {
-        ("as integer" | "as bigint", _, Type::Boolean) => value.scalar.cast(Type::Integer),
+        ("as integer", _, Type::Boolean) => value.scalar.cast(Type::Integer),
+        ("as integer" | "as bigint", Kind::Literal, _) => {
+            value.like(&Number { scalar: Scalar::integer(0), ty: integer }.into())?.scalar
+        }
         ("as integer" | "as bigint", Kind::Plain, Type::Text) => {
             Scalar::Call(Function::ReadInteger, vec![value.scalar])
         }
         ("as integer" | "as bigint", ..) => whole(value.number()?.nearest_integer()),
         _ => return unary(name, value.number()?),
     };
+    let limit = if integer == NumberType::BigInt { 1 << 63 } else { 1 << 31 };
+    check_constant(&scalar, -limit..limit)?;
     Ok(Number { scalar, ty: integer })
+}
+
+/// Refuses the result of a cast, if it is a constant whose units are not in the `range` of its type.
+pub(super) fn check_constant(value: &Scalar, range: std::ops::Range<i128>) -> Result<()> {
+    let units = value.columns().is_empty().then(|| simplify(value.clone()).as_number()).flatten();
+    match units {
+        Some(units) if !range.contains(&units) => {
+            Err(SqlError::new("this constant is out of range for its type"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Refuses a float as an operand of what PostgreSQL has only for exact numbers.
+fn check_exact(operation: &str, operand: &Typed) -> Result<()> {
+    if operand.kind.is_float() {
+        return Err(
+            SqlError::new(format!("{operation} takes no double precision")).help("cast it to NUMERIC")
+        );
+    }
+    Ok(())
 }
 
 fn binary(name: &str, left: Number, right: Number) -> Result<Number> {

@@ -64,13 +64,30 @@ impl Converter<'_> {
         self.union_of(inputs)
     }
 
-    pub(super) fn union_of(&mut self, inputs: Vec<(Rel, Vec<Typed>)>) -> Result<(Rel, Vec<Typed>)> {
+    pub(super) fn union_of(&mut self, mut inputs: Vec<(Rel, Vec<Typed>)>) -> Result<(Rel, Vec<Typed>)> {
+        // The days of an interval get a column too, after the others.
+        let (width, mut with_days) = (inputs[0].1.len(), Vec::new());
+        for place in 0..width {
+            if inputs
+                .iter()
+                .any(|(_, row)| matches!(row[place].kind, Kind::Interval { is_justified: false, .. }))
+                && let Some(days) =
+                    inputs.iter().map(|(_, row)| intervals::days_of(&row[place])).collect::<Option<Vec<_>>>()
+            {
+                inputs.iter_mut().zip(days).for_each(|((_, row), days)| row.push(days.into()));
+                with_days.push(place);
+            }
+        }
         let (inputs, sources) = self.align(inputs)?;
         let (mut columns, mut values) = (Vec::new(), Vec::new());
         for (sources, kind) in sources {
             let column = self.ids.fresh(sources[0].ty());
             columns.push((column, sources));
             values.push(column_of(column, kind));
+        }
+        for (place, days) in with_days.into_iter().zip(values.split_off(width)) {
+            let Typed { scalar, kind } = values[place].clone();
+            values[place] = intervals::with_days(scalar, Some(days.scalar), kind);
         }
         Ok((Rel::UnionAll { inputs, columns }, values))
     }

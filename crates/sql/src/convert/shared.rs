@@ -49,7 +49,7 @@ impl Converter<'_> {
             values: values.iter().map(renamed).collect(),
             order: order.iter().map(|key| SortKey { column: names[&key.column], ..*key }).collect(),
         };
-        self.materialize(&mut output.rel, &mut output.values);
+        self.materialize_with_days(&mut output.rel, &mut output.values);
         Ok(output)
     }
 }

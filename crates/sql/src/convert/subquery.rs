@@ -16,7 +16,13 @@ impl Converter<'_> {
         let operands = self.exprs(operands, input)?;
         let (rel, mut values) = self.within(&input.row, |this| this.plan(plan))?.into_parts();
         let guard = Scalar::all(self.guards.clone());
-        let rel = crate::decorrelate::only_where(rel, &guard, &input.rel, &mut self.ids);
+        let rel = crate::decorrelate::only_where(
+            rel,
+            &guard,
+            &input.rel,
+            only_truth && name != "scalar",
+            &mut self.ids,
+        );
         match name {
             "exists" => Ok(self.mark(input, rel, Scalar::TRUE)?.into()),
             "scalar" => {

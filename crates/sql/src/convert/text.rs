@@ -37,6 +37,9 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
         if arguments.len() > MAX_DEPTH {
             return Err(SqlError::too_complex());
         }
+        if arguments.is_empty() {
+            return Err(SqlError::new("expected at least one argument"));
+        }
         // CONCAT skips a NULL, where || gives one.
         let or_empty = |text| {
             if name == "concat" { Scalar::Call(Function::Coalesce, vec![text, empty()]) } else { text }
@@ -56,6 +59,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
     }
     if name == "to_char" {
         let [value, format] = exactly(arguments)?;
+        value.check_typed()?;
         return match value.kind {
             Kind::Number(_) => zero_padded(value.number()?, &constant(&format)?),
             _ => to_char(dates::date(value)?, &constant(&format)?),
@@ -144,7 +148,7 @@ fn stretch(text: Scalar, skip: u32, take: Option<u32>) -> Scalar {
     Scalar::Call(Function::Substring { skip, take }, vec![text])
 }
 
-fn text_literal(text: impl Into<String>) -> Scalar {
+pub(super) fn text_literal(text: impl Into<String>) -> Scalar {
     Scalar::Literal(Constant::Text(text.into()), Type::Text)
 }
 
@@ -218,7 +222,7 @@ fn to_date(text: Scalar, format: &str) -> Result<Scalar> {
 }
 
 /// A number is made a text only if it is known which digits PostgreSQL would write.
-fn to_text(value: Typed) -> Result<Scalar> {
+pub(super) fn to_text(value: Typed) -> Result<Scalar> {
     let name = value.type_name();
     match (value.kind, value.scalar) {
         (Kind::Plain | Kind::Padded(_) | Kind::Null | Kind::Literal, scalar) => Ok(scalar.cast(Type::Text)),
@@ -228,10 +232,6 @@ fn to_text(value: Typed) -> Result<Scalar> {
         ) => Ok(Scalar::Call(Function::QuotientText, operands)),
         (Kind::Number(NumberType::Float), scalar) if scalar.ty().scale() == Some(0) => {
             Ok(Scalar::Call(Function::Short, vec![scalar]).cast(Type::Text))
-        }
-        (Kind::Number(NumberType::FloatWithSignedZero), scalar) if scalar.ty().scale() == Some(0) => {
-            Err(SqlError::unsupported("making text of a double precision that may be -0")
-                .help("cast it to BIGINT first"))
         }
         (Kind::Number(ty), scalar) if ty <= NumberType::Numeric && scalar.ty() != Type::Double => {
             Ok(scalar.cast(Type::Text))

@@ -71,6 +71,16 @@ impl Typed {
         matches!(self.kind, Kind::Null | Kind::Literal)
     }
 
+    /// Refuses a quoted literal where PostgreSQL cannot choose among the types that it could have.
+    pub(super) fn check_typed(&self) -> Result<()> {
+        match self.as_text().filter(|_| self.kind == Kind::Literal) {
+            Some(text) => {
+                Err(SqlError::new(format!("'{text}' could have more than one type here")).help("cast it"))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// The text, if this is a constant one.
     pub(super) fn as_text(&self) -> Option<&str> {
         if let Scalar::Literal(Constant::Text(text), _) = &self.scalar { Some(text) } else { None }
@@ -104,7 +114,9 @@ impl Typed {
     /// The value, where only a `ty` will do.
     pub(super) fn expect(self, ty: Type) -> Result<Scalar> {
         let value = self.like(&Scalar::null(ty).into())?;
-        if !matches!(value.kind, Kind::Plain | Kind::Number(_) | Kind::Padded(_)) || value.scalar.ty() != ty {
+        let is_plain =
+            matches!(value.kind, Kind::Plain | Kind::Number(NumberType::Integer) | Kind::Padded(_));
+        if !is_plain || value.scalar.ty() != ty {
             return Err(SqlError::new(format!("expected {ty}, but found {}", value.type_name())));
         }
         Ok(value.scalar)
@@ -112,7 +124,8 @@ impl Typed {
 
     /// The value, where any number will do.
     pub(super) fn number(self) -> Result<Number> {
-        let value = self.like(&Scalar::integer(0).into())?;
+        let ty = if self.kind == Kind::Literal { NumberType::Numeric } else { NumberType::Integer };
+        let value = self.like(&Number { scalar: Scalar::integer(0), ty }.into())?;
         match value.kind {
             Kind::Number(ty) => Ok(Number { scalar: value.scalar, ty }),
             _ => Err(SqlError::new(format!("expected a number, but found {}", value.type_name()))),
@@ -144,6 +157,16 @@ impl Typed {
             (_, Type::Boolean) => schema::Type::Boolean,
             _ => schema::Type::BigInt,
         };
+        let invalid = || SqlError::new(format!("'{text}' is not a valid {}", model.type_name()));
+        // The readers take more than PostgreSQL does: any kind of space, and a fraction for any number.
+        let fits = match model.kind {
+            Kind::Number(NumberType::Integer) => text.trim().parse::<i32>().is_ok(),
+            Kind::Number(NumberType::BigInt) => text.trim().parse::<i64>().is_ok(),
+            _ => !model.is_time() || is_plain_time(text),
+        };
+        if !fits || !text.is_ascii() {
+            return Err(invalid());
+        }
         let literal = |value: i128, ty| Scalar::Literal(Constant::Number(value), ty);
         let number = |scalar, own: NumberType| match model.kind {
             kind if kind.is_float() => {
@@ -190,7 +213,7 @@ impl Typed {
             _ if reader == schema::Type::BigInt && text.trim().parse::<f64>().is_ok() => {
                 return Err(SqlError::unsupported(format!("the number '{text:.60}'")));
             }
-            _ => return Err(SqlError::new(format!("'{text}' is not a valid {}", model.type_name()))),
+            _ => return Err(invalid()),
         })
     }
 
@@ -212,10 +235,19 @@ impl Typed {
     }
 }
 
+/// Whether a time has neither the year 0, nor a space after a colon, nor a moment after the day's end.
+fn is_plain_time(text: &str) -> bool {
+    let has_gap = text.split(':').skip(1).any(|part| part.starts_with(char::is_whitespace));
+    !text.trim().starts_with("0000") && !has_gap && !text.contains("23:59:60.")
+}
+
 /// The date or the timestamp before an offset such as `+02` or `-03:30`.
 fn before_zone(text: &str) -> Option<&str> {
     let (time, offset) = text.trim().rsplit_once(['+', '-']).filter(|(time, _)| time.contains([' ', 'T']))?;
-    let is_offset = offset.split(':').all(|part| part.len() == 2 && part.parse::<u8>().is_ok());
+    let mut limits = [16, 60, 60].into_iter();
+    let is_offset = offset.split(':').all(|part| {
+        part.len() == 2 && part.parse::<u8>().ok().zip(limits.next()).is_some_and(|(it, limit)| it < limit)
+    });
     (is_offset && schema::Type::Timestamp.parse(time).is_some()).then_some(time)
 }
 
@@ -235,11 +267,13 @@ fn scientific(text: &str) -> Option<Datum> {
 /// The values, all as the one type that can hold them, and that type's kind.
 pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
     let text = Typed::from(Scalar::null(Type::Text));
-    // A literal is read as the common type, so it keeps its time of day beside a timestamp.
-    let model = values
-        .iter()
-        .find(|value| value.is_timestamp())
-        .or_else(|| values.iter().find(|value| !value.is_untyped()));
+    // A literal is read as the common type, so it keeps its time of day beside a timestamp, and its fraction beside a `numeric`.
+    let is_wider = |a: &Typed, b: &Typed| match (a.kind, b.kind) {
+        (Kind::Number(a), Kind::Number(b)) => a > b,
+        _ => a.is_timestamp() && !b.is_timestamp(),
+    };
+    let typed = values.iter().filter(|value| !value.is_untyped());
+    let model = typed.reduce(|model, value| if is_wider(value, model) { value } else { model });
     if model.is_none() && values.iter().all(|value| value.kind == Kind::Null) {
         return Ok((values.into_iter().map(|value| value.scalar).collect(), Kind::Null));
     }
@@ -286,8 +320,11 @@ pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
     if kind == Kind::Number(NumberType::Numeric) && values.iter().any(has_other_digits) {
         kind = Kind::Number(NumberType::VaryingNumeric);
     }
-    let convert =
-        |value: Typed| if kind == Kind::Instant { dates::micros(value) } else { value.scalar.cast(ty) };
+    let convert = |value: Typed| match kind {
+        Kind::Instant => dates::micros(value),
+        Kind::Interval { .. } => intervals::converted(value, ty, kind),
+        _ => value.scalar.cast(ty),
+    };
     Ok((values.into_iter().map(convert).collect(), kind))
 }
 

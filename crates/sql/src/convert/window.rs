@@ -47,7 +47,7 @@ impl Converter<'_> {
             }
             rel = over.apply(rel, &input.order, &mut self.ids);
         }
-        self.materialize(&mut rel, &mut values);
+        self.materialize_with_days(&mut rel, &mut values);
         Ok(Output { rel, values, order })
     }
 
@@ -244,7 +244,9 @@ fn offset(distance: &ScalarValue, key: Option<&Typed>) -> Result<i64> {
             );
             (months == 0 && micros % unit == 0).then_some(micros / unit)
         }
-        (ScalarValue::Utf8(Some(text)), Some(Typed { scalar, kind: Kind::Number(_) })) => {
+        (ScalarValue::Utf8(Some(text)), Some(Typed { scalar, kind: Kind::Number(ty) }))
+            if text.is_ascii() && (!ty.is_integer() || text.trim().parse::<i64>().is_ok()) =>
+        {
             scalar.ty().scale().and_then(|scale| {
                 let ty = schema::Type::Decimal { precision: 38, scale };
                 ty.ordinal(&ty.parse(text)?)

@@ -83,8 +83,27 @@ fn can_fail_for(rel: &Rel, outer: &ColumnSet) -> bool {
 }
 
 /// A subquery that raises no error for the `enclosing` rows of which `guard` is not true. Its rows are then of no use.
-pub(crate) fn only_where(subquery: Rel, guard: &Scalar, enclosing: &Rel, ids: &mut ColumnIds) -> Rel {
-    let has_own_guard = *guard != Scalar::TRUE && guard.reads_only(&enclosing.columns());
+///
+/// Nor does one that reads no outer column raise any if there are no such rows, unless PostgreSQL makes it a join.
+pub(crate) fn only_where(
+    subquery: Rel,
+    guard: &Scalar,
+    enclosing: &Rel,
+    is_join: bool,
+    ids: &mut ColumnIds,
+) -> Rel {
+    if !can_fail(&subquery) {
+        return subquery;
+    }
+    let asking = if *guard != Scalar::TRUE && guard.reads_only(&enclosing.columns()) {
+        Some((source_of(enclosing, &guard.columns()), guard))
+    } else {
+        let rows = source_of(enclosing, &ColumnSet::new());
+        let has_a_row =
+            matches!(rows, Rel::Aggregate { keys, .. } if keys.is_empty()) || *rows == Rel::one_row();
+        let is_wanted = !is_join && !has_a_row && subquery.free_columns().is_empty() && is_harmless(rows);
+        is_wanted.then_some((rows, &Scalar::TRUE))
+    };
     subquery.rewrite(&mut |node| {
         if !node.can_fail_itself() {
             return node;
@@ -93,13 +112,46 @@ pub(crate) fn only_where(subquery: Rel, guard: &Scalar, enclosing: &Rel, ids: &m
         node.map_inputs(&mut |input| match std::mem::take(&mut is_first) {
             true if is_correlated => input.filter(guard.clone()),
             // It is the same for all rows, and is computed if any of them asks for it.
-            true if has_own_guard && ids.check_budget().is_ok() => {
-                let (copy, names) = enclosing.duplicate_as(true, ids);
-                input.join(JoinKind::Semi, copy.filter(guard.clone().rename(&names)), Scalar::TRUE)
+            true if let Some((rows, guard)) = asking
+                && ids.check_budget().is_ok() =>
+            {
+                // The count keeps the mark of a guard, though no column of the rows be read.
+                let count = ids.fresh(Type::Integer);
+                let counted = rows
+                    .clone()
+                    .filter(guard.clone())
+                    .aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]);
+                let any = counted.filter(Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0)));
+                input.join(JoinKind::Semi, any.duplicate_as(true, ids).0, Scalar::TRUE)
             }
             _ => input,
         })
     })
+}
+
+fn can_fail(rel: &Rel) -> bool {
+    rel.can_fail_itself() || rel.inputs().into_iter().any(can_fail)
+}
+
+/// Whether a copy of `rel` raises no error, and makes no subquery depend on an enclosing query.
+fn is_harmless(rel: &Rel) -> bool {
+    !can_fail(rel) && rel.free_columns().is_empty()
+}
+
+/// A part of `rel` that has, for each of its rows, a row with the same values in `columns`.
+fn source_of<'r>(rel: &'r Rel, columns: &ColumnSet) -> &'r Rel {
+    let input = match rel {
+        Rel::Project { input, .. } | Rel::Window { input, .. } => input,
+        Rel::Aggregate { input, keys, .. } if !keys.is_empty() => input,
+        Rel::Join {
+            kind: JoinKind::Left | JoinKind::Single | JoinKind::Mark(_) | JoinKind::Group(_),
+            left,
+            ..
+        } => left,
+        Rel::Filter { input, .. } if columns.is_empty() && !is_harmless(rel) => input,
+        _ => return rel,
+    };
+    if columns.is_subset(&input.columns()) { source_of(input, columns) } else { rel }
 }
 
 /// A subquery, less the filters and projections on top of it, which the join can do instead.

@@ -36,7 +36,7 @@ fn step(node: Scalar) -> Scalar {
     if matches!(node, Scalar::Column(_) | Scalar::Literal(..)) {
         return node;
     }
-    if let Scalar::Call(Function::WithScale, mut operands) = node {
+    if let Scalar::Call(Function::WithScale | Function::WithDays, mut operands) = node {
         return operands.swap_remove(0);
     }
     if node.is_strict() && node.children().into_iter().any(is_null_literal) {

@@ -142,6 +142,9 @@ pub enum Function {
     QuotientText,
     /// The first argument, whose scale is the second. Simplifying takes it away.
     WithScale,
+    /// The first argument, which is the length of an interval. The second is how many days PostgreSQL keeps apart from its
+    /// microseconds. Simplifying takes it away.
+    WithDays,
     /// The scale of a column. No finished tree has it.
     ScaleOf,
     /// The second argument, which is the scale of the first. See [`Aggregate::greatest_scale`](super::Aggregate).
@@ -200,6 +203,8 @@ pub enum Function {
     ReadInteger,
     /// An integer as it is. One of more than 15 digits is an error, since as a float it has no plain text or exact sums.
     Short,
+    /// Whether a float is negative. Zero is an error, since its sign is not kept.
+    HasMinus,
 }
 
 /// An operation of which PostgreSQL rounds the result to a scale that it chooses row by row.
@@ -363,6 +368,7 @@ impl Scalar {
             Scalar::Call(Function::Ln | Function::Exp | Function::Power, _) => Type::Double,
             Scalar::Call(Function::QuotientText | Function::DateText { .. }, _) => Type::Text,
             Scalar::Call(Function::MakeDate, _) => Type::Date,
+            Scalar::Call(Function::HasMinus, _) => Type::Boolean,
             Scalar::Call(_, arguments) => arguments[0].ty(),
             _ => Type::Boolean,
         }
