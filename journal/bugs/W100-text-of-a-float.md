@@ -10,3 +10,5 @@
 
 **Cost.** A float that is rounded, negated or multiplied by a column must be cast to `BIGINT` before it is made a text. `FLOOR(age / 10) * 10 || 's'` and the text of a `DATE_PART` stay.
 The check costs nothing where the public range is short.
+
+W202 has lifted most of this refusal.

@@ -11,3 +11,5 @@
 **Cost.** A count with `admit_date + length_of_stay * 1.5 * INTERVAL '1 day'` in its condition now costs 2,919 gates a row; whole days times an integer cost what they did. Refused: scaling, averaging or taking `DATE_PART('epoch', ...)` of an
 interval that has days and perhaps more than 24 hours besides, such as a `SUM` of differences of timestamps (`EXTRACT(EPOCH FROM ...)` of it is exact); `AVG(DISTINCT ...)` of such differences;
 and `(x || ' days')::interval` where `x` has more than six decimals.
+
+W201 has lifted most of the first refusal.

@@ -9,3 +9,5 @@
 **Test.** `judge/tests/behaviour/corners.slt`, against PostgreSQL.
 
 **Cost.** Such a `CASE` or `NULLIF` is refused like any other `CHAR(n)` beside a text.
+
+Since W200 the quoted moment is an error, as in PostgreSQL.

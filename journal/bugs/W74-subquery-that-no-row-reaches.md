@@ -1,14 +1,26 @@
-# W74 (open): a subquery that no row reaches raises its error
+# W74 (open in part): a subquery that no row reaches raises its error
 
-**How it shows.** `SELECT (SELECT SUM(100 / x) FROM a) FROM b WHERE ...` fails with "division by zero" though no row of `b` is left. PostgreSQL runs such a subquery when a row first needs it.
+**How it showed.** `SELECT (SELECT SUM(100 / x) FROM a) FROM b WHERE ...` failed with "division by zero" though no row of `b` was left. PostgreSQL runs such a subquery when a row first needs it.
 The result is an error, never another answer.
 
 **Cause.** A subquery that reads no outer column is computed once, beside the query.
 
-**Tried.** W73 mends this under a `CASE` or a `COALESCE`, by a semi-join with the enclosing rows. It was not extended to all subqueries: every share of a total would read its query twice,
-and in a `WHERE` the rows that reach a subquery depend on the order in which PostgreSQL's plan tests the terms.
+**Fix.** As W73 did under a `CASE`, an operator that can fail gets its rows only if some row of the enclosing `SELECT` reaches it: one that passes its joins and its `WHERE`, the terms before it in
+an `AND` or an `OR`, and an aggregate's `FILTER`. The planner also moved a condition that can fail below that guard, and no longer does.
 
-The other errors that `judge random --class failing` shows, as far as they were read, come from a condition on one table or from a grouped subquery. There PostgreSQL itself fails or not by its plan:
+**Test.** `a_subquery_that_no_row_reaches_raises_no_error`, in `judge/tests/planner.rs`; `no_row_decides_whether_a_subquery_fails`, in `judge/tests/policy/self_service.rs`.
+
+**Cost.** The enclosing rows are counted once more for each operator of such a subquery that can fail. No plan of `workload/` changes.
+
+**Still open.** The error is still raised, though PostgreSQL answers,
+
+- if the rows that reach the subquery are dropped later, by a `LIMIT` or by a query around its `SELECT`. Those conditions move inward only in the normal form, after the copies of a relation have been made
+  to break ties alike; a guard that was copied then could choose other rows than the query does, and change an answer;
+- if it is inside a correlated subquery, or the rows are dropped only by a condition that can fail or has a subquery. A guard would then make a scan into a join of pairs, raise errors of its own, or double
+  the query with each subquery;
+- in self-service, which takes all guards out. One patient's row would otherwise decide between an error and an answer.
+
+For `IN` and `EXISTS` as terms of a `WHERE`, and for the order of its terms, PostgreSQL itself fails or not by its plan. So it does for a condition on one table or a grouped subquery:
 see `postgresqls_plan_decides_whether_a_row_without_a_match_raises_its_error`.
 
-**Test.** `known_issue_a_subquery_that_no_row_reaches_raises_its_error`, in `judge/tests/planner.rs`.
+**Test of the rest.** `known_issue_a_subquery_whose_rows_are_dropped_later_raises_its_error`, in `judge/tests/planner.rs`.

@@ -202,6 +202,15 @@ fn known_issue_a_subquery_whose_rows_are_dropped_later_raises_its_error() {
 }
 
 #[test]
+fn a_subquery_may_compare_two_values_that_can_fail() {
+    let file = "
+        SELECT COUNT(*) FROM encounters e WHERE 100 / e.dx_group > ANY (SELECT drug_id * 30 / days_supply FROM medications);
+        SELECT encounter_id FROM encounters e
+        WHERE NOT EXISTS (SELECT 1 FROM medications m WHERE 900 / m.days_supply > e.charge / e.dx_group);\n";
+    for_each_method(&mut with_one_zero(), |oracle| assert_all_right(oracle, file));
+}
+
+#[test]
 fn sums_over_a_join_list_no_pairs() {
     let mut oracle = with_one_zero();
     (oracle.plain.options.sort.few_pairs, oracle.plain.options.sort.few_rows) = (0, 0);

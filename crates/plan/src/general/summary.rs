@@ -82,6 +82,11 @@ impl General<'_> {
         }
         // An argument that can fail must not meet the rows that match nothing.
         let can_fail = aggregates.iter().flat_map(|(_, it)| it.scalars()).any(Scalar::can_fail_unguarded);
+        // The bound that an extreme stands for would ask the same of the other side, and so on without end.
+        let is_group = matches!(kind, JoinKind::Group(_));
+        let terms = Scalar::all(
+            terms.into_conjuncts().into_iter().filter(|term| is_group || !term.can_fail_unguarded()),
+        );
         let right = &if can_fail { self.matched(right, left, &terms) } else { right.clone() };
         let counted =
             if band.is_none() { self.look_up_counted(left, right, &on.keys, &aggregates) } else { None };

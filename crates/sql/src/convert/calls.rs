@@ -118,7 +118,9 @@ fn choice(function: Function, arguments: Vec<Typed>) -> Result<Typed> {
 fn in_list(arguments: Vec<Typed>) -> Result<Scalar> {
     let (tested, list) = arguments.split_first().expect("something is tested");
     let any = |test: fn(&Typed) -> bool| list.iter().any(test);
+    let is_not_rounded = |it: &Typed| it.kind.is_float() || it.kind == Kind::Number(NumberType::Integer);
     let rounds_some = !tested.kind.is_float()
+        && !arguments.iter().all(is_not_rounded)
         && any(|it| it.kind.is_float())
         && any(|it| !it.kind.is_float() && it.kind != Kind::Null);
     let cuts_some =

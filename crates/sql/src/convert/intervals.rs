@@ -58,6 +58,13 @@ pub(super) fn noted_days(length: &Scalar) -> Option<Scalar> {
         Scalar::Call(Function::Coalesce, choices) => {
             Scalar::Call(Function::Coalesce, choices.iter().map(noted_days).collect::<Option<_>>()?)
         }
+        // Of equal ones, PostgreSQL keeps the first.
+        Scalar::Call(Function::Least | Function::Greatest, choices) => {
+            let branch =
+                |it: &Scalar| Some((it.clone().compare(Comparison::Eq, length.clone()), noted_days(it)?));
+            let branches = choices.iter().map(branch).collect::<Option<_>>()?;
+            Scalar::Case { branches, otherwise: Box::new(Scalar::null(Type::Integer)) }
+        }
         Scalar::Case { branches, otherwise } => {
             let branches = branches.iter().map(|(when, then)| Some((when.clone(), noted_days(then)?)));
             Scalar::Case {

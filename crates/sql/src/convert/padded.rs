@@ -13,6 +13,8 @@ pub(super) enum Padding {
     None,
     /// They fill it up to so many characters.
     To(u32),
+    /// The same, but some values are longer.
+    AtLeast(u32),
     /// They differ from row to row, and are not kept.
     Unknown,
 }
@@ -87,6 +89,21 @@ pub(super) fn cast(value: Typed) -> Result<Typed> {
     }
 }
 
+/// The padding that some `CHAR`s have in common, if not all have the same. A constant that fills the others' width has none.
+pub(super) fn common(values: &[Typed]) -> Padding {
+    let width_of = |value: &Typed| match value.kind {
+        Kind::Padded(Padding::To(width) | Padding::AtLeast(width)) => Some(width),
+        _ => None,
+    };
+    let fits = |value: &Typed, width: u32| match (value.kind, value.as_text()) {
+        (Kind::Padded(Padding::None), Some(text)) => text.chars().count() >= width as usize,
+        _ => width_of(value) == Some(width),
+    };
+    let width =
+        values.iter().find_map(width_of).filter(|&width| values.iter().all(|value| fits(value, width)));
+    width.map_or(Padding::Unknown, Padding::AtLeast)
+}
+
 fn trimmed(text: Scalar) -> Scalar {
     Scalar::Call(Function::Trim { leading: false, trailing: true }, vec![text])
 }
@@ -115,6 +132,12 @@ impl Typed {
                 let spaces = Scalar::Literal(Constant::Text(" ".repeat(width as usize)), Type::Text);
                 let long = Scalar::Call(Function::Concat, vec![self.scalar, spaces]);
                 Ok(Scalar::Call(Function::Substring { skip: 0, take: Some(width) }, vec![long]).into())
+            }
+            Kind::Padded(Padding::AtLeast(width)) => {
+                let length = Scalar::Call(Function::Length, vec![self.scalar.clone()]);
+                let is_long = length.compare(Comparison::Gt, Scalar::integer(width.into()));
+                let short = Typed { scalar: self.scalar.clone(), kind: Kind::Padded(Padding::To(width)) };
+                Ok(is_long.choose(self.scalar, short.with_padding()?.scalar).into())
             }
             Kind::Padded(Padding::Unknown) => {
                 Err(SqlError::unsupported("a CHAR(n) whose width varies from row to row")

@@ -313,6 +313,9 @@ pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
             }
         };
     }
+    if kind == Kind::Padded(Padding::Unknown) {
+        kind = Kind::Padded(padded::common(&values));
+    }
     // PostgreSQL leaves each value the digits that it came with.
     let has_other_digits = |value: &Typed| {
         value.scalar.ty().scale() != ty.scale() && !matches!(value.scalar, Scalar::Literal(Constant::Null, _))
