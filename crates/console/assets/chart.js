@@ -54,12 +54,15 @@ function bars(points, names, slot, xOf, yOf) {
   });
 }
 
-function lines(points, names, xOf, yOf) {
+/** A line breaks at each of the `gaps`, where it would otherwise show a number for a masked cell. */
+function lines(points, gaps, names, xOf, yOf) {
   return names.map((name, index) => {
     const own = points.filter((point) => point.series === name).sort((a, b) => xOf(a.x) - xOf(b.x));
-    const path = own.map((point) => `${xOf(point.x)},${yOf(point.y)}`).join(" ");
+    const breaks = gaps.filter((gap) => gap.series === name).map((gap) => xOf(gap.x));
+    const goesOn = (at) => at > 0 && !breaks.some((x) => xOf(own[at - 1].x) < x && x < xOf(own[at].x));
+    const path = own.map((point, at) => `${goesOn(at) ? "L" : "M"}${xOf(point.x)},${yOf(point.y)}`).join(" ");
     const dot = (point) => svg("circle", { cx: xOf(point.x), cy: yOf(point.y), r: 2.5, fill: COLOURS[index] }, hint(point));
-    return [svg("polyline", { points: path, fill: "none", stroke: COLOURS[index], "stroke-width": 2 }), own.map(dot)];
+    return [svg("path", { d: path, fill: "none", stroke: COLOURS[index], "stroke-width": 2 }), own.map(dot)];
   });
 }
 
@@ -102,8 +105,8 @@ export function drawChart(columns, rows, axes) {
     return svg("text", { x: xOf(place), y: HEIGHT - 8, "text-anchor": "middle" }, words);
   };
   const title = `${columns[axes.y].name} by ${columns[axes.x].name}`;
-  const undrawn = rows.length - points.length;
-  const note = undrawn > 0 && svg("text", { x: PLOT.right, y: 26, "text-anchor": "end", opacity: 0.6 }, `${undrawn} masked or NULL, and not drawn`);
-  const marks = isLine ? lines(points, names, xOf, yOf) : bars(points, names, slot, xOf, yOf);
+  const gaps = rows.filter((row) => row[axes.y] === null).map(point);
+  const note = gaps.length > 0 && svg("text", { x: PLOT.right, y: 26, "text-anchor": "end", opacity: 0.6 }, `${gaps.length} masked or NULL, and not drawn`);
+  const marks = isLine ? lines(points, gaps, names, xOf, yOf) : bars(points, names, slot, xOf, yOf);
   return canvas(title, HEIGHT, levels.map(level), places.map(label), legend(names, title), marks, note);
 }

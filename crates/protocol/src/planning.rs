@@ -65,6 +65,8 @@ pub fn check_newest(schema: &Schema, newest: &Schema, sql: &str, permit: &Permit
 pub struct Describe {
     pub schema: Arc<Schema>,
     pub sql: String,
+    /// Whether the session's time zone is another than UTC.
+    pub has_zone: bool,
 }
 
 impl Work for Describe {
@@ -72,7 +74,7 @@ impl Work for Describe {
     type Output = Vec<Heading>;
 
     fn run(self) -> Result<Vec<Heading>, Refusal> {
-        let fields = trefoil_plan::fields(&self.schema, &self.sql)
+        let fields = trefoil_plan::fields(&self.schema, &self.sql, self.has_zone)
             .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
         Ok(fields.iter().map(Heading::of).collect())
     }

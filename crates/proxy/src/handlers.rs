@@ -253,20 +253,18 @@ impl Prepared {
         Ok(values::as_described(Rows { columns, rows: Vec::new(), suppression: None }, described)?.columns)
     }
 
-    /// Its columns, before any parameter is known. Some, such as a percentile, cannot be NULL, and a 1 stands in.
+    /// Its columns, before any parameter is known. Some, such as a percentile or a text beside a
+    /// `CHAR(n)`, cannot be NULL, and a 1 stands in.
     async fn describe_unbound(&self, session: &Session) -> Result<Vec<Heading>, Error> {
-        let with_nulls = self.describe(session, &self.bound(|_| (FieldFormat::Text, None))?).await;
+        let describe = async |literals| self.describe(session, &untyped::bind(session, &self.sql, literals).await?).await;
+        let with_nulls = describe(self.literals(|_| (FieldFormat::Text, None))?).await;
         if self.types.is_empty() || !with_nulls.as_ref().is_err_and(|error| error.code == BAD_QUERY) {
             return with_nulls;
         }
-        let numbers = [Type::INT2, Type::INT4, Type::INT8, Type::NUMERIC, Type::FLOAT8];
-        let is_number = |index: usize| self.types[index].as_ref().is_none_or(|ty| numbers.contains(ty));
-        let with_ones = self.bound(|index| (FieldFormat::Text, is_number(index).then_some(b"1")))?;
-        self.describe(session, &with_ones).await.or(with_nulls)
-    }
-
-    fn bound<'a>(&self, value: impl Fn(usize) -> (FieldFormat, Option<&'a [u8]>)) -> Result<String, Error> {
-        Text::new(&self.sql)?.bound(&self.literals(value)?, None)
+        let others = [Type::BOOL, Type::DATE, Type::TIMESTAMP, Type::INTERVAL];
+        let takes_one = |index: usize| self.types[index].as_ref().is_none_or(|ty| !others.contains(ty));
+        let with_ones = self.literals(|index| (FieldFormat::Text, takes_one(index).then_some(b"1")))?;
+        describe(with_ones).await.or(with_nulls)
     }
 
     fn literals<'a>(
@@ -380,7 +378,7 @@ impl ExtendedQueryHandler for Extended {
         C: Send,
     {
         let prepared = &portal.statement.statement;
-        let sql = Text::new(&prepared.sql)?.bound(&literals(portal)?, None)?;
+        let sql = untyped::bind(&self.0, &prepared.sql, literals(portal)?).await?;
         let columns = prepared.describe(&self.0, &sql).await?;
         Ok(DescribePortalResponse::new(values::fields(&columns, &portal.result_column_format)))
     }
@@ -390,9 +388,7 @@ impl ExtendedQueryHandler for Extended {
         C: Sink<Message> + Unpin + Send,
     {
         let prepared = &portal.statement.statement;
-        let (text, literals) = (Text::new(&prepared.sql)?, literals(portal)?);
-        untyped::check(&self.0, &text, &literals).await?;
-        let sql = text.bound(&literals, None)?;
+        let sql = untyped::bind(&self.0, &prepared.sql, literals(portal)?).await?;
         respond(&self.0, client, &sql, &portal.result_column_format, prepared.described.get())
             .await
             .map_err(PgWireError::from)

@@ -88,7 +88,8 @@ impl Session {
                     None => {
                         let (schema, views) = (self.schema().await?, self.views()?);
                         views::check(&views, &text, &schema)?;
-                        views::describe(&views, &text, schema).await
+                        let has_zone = self.settings.lock().has_zone();
+                        views::describe(&views, &text, schema, has_zone).await
                     }
                 }
             }
@@ -241,6 +242,11 @@ impl Session {
             return Ok(rows);
         }
         let (sql, prefix_len) = self.spelled_out(text).await?;
+        // The parties know no zone, so a query that may depend on it is refused here, when it is described.
+        let lower = sql.to_lowercase();
+        if self.settings.lock().has_zone() && (lower.contains("trunc") || lower.contains("series")) {
+            self.describe(text.text).await?;
+        }
         let pinned = self.settings.lock().snapshot();
         let answer = query::run(&self.network.profile, &sql, pinned, progress).await;
         Ok(answer.map_err(|error| Error::of_query(error, prefix_len, text.text))?.rows)

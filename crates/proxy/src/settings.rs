@@ -10,17 +10,21 @@ use crate::text::Text;
 const QUERY_SETTINGS: [&str; 4] = ["join_rows", "small_cells", "patient_counts", "sort_method"];
 /// The number of the retained snapshot that queries read. It is no part of their text, but is signed with it.
 const SNAPSHOT: &str = "snapshot";
+/// JDBC sends its machine's, so any is taken. It is not sent on: a query whose answer may depend on it is refused.
+const TIME_ZONE: &str = "timezone";
 /// Each query reads its own snapshot, which is what PostgreSQL does at both of these levels.
 const ISOLATION: &[&str] = &["read committed", "read uncommitted"];
 
 /// Settings with one value: the first is shown, and the others mean the same.
-const FIXED: [(&str, &[&str]); 11] = [
+const FIXED: [(&str, &[&str]); 12] = [
     ("array_nulls", &["on", "true"]),
     // With SQL_ASCII a client asks for the bytes as they are.
     ("client_encoding", &["UTF8", "utf-8", "unicode", "sql_ascii"]),
     // The order matters only to dates that do not begin with their year, and those are refused.
     ("datestyle", &["ISO, YMD", "iso", "iso, mdy", "iso, dmy"]),
     ("default_transaction_isolation", ISOLATION),
+    // With fewer, PostgreSQL rounds a float to 15 digits or less.
+    ("extra_float_digits", &["1", "2", "3"]),
     ("max_identifier_length", &["63"]),
     ("search_path", &["public", "$user, public", "public, pg_catalog", "pg_catalog, public"]),
     ("server_version", &[SERVER_VERSION]),
@@ -31,8 +35,8 @@ const FIXED: [(&str, &[&str]); 11] = [
 ];
 
 /// Drivers and scripts set these, by these names or with these beginnings. No answer depends on them: there are no
-/// time zones, intervals or bytes in an answer, and nothing to write.
-const HARMLESS: [&str; 26] = [
+/// intervals or bytes in an answer, and nothing to write.
+const HARMLESS: [&str; 24] = [
     "application_name",
     "bytea_output",
     "client_connection_check_interval",
@@ -41,7 +45,6 @@ const HARMLESS: [&str; 26] = [
     "default_transaction_read_only",
     "enable_",
     "escape_string_warning",
-    "extra_float_digits",
     "geqo",
     "idle_",
     "intervalstyle",
@@ -55,7 +58,6 @@ const HARMLESS: [&str; 26] = [
     "statement_timeout",
     "synchronous_commit",
     "tcp_",
-    "timezone",
     "transaction_deferrable",
     "transaction_read_only",
     "work_mem",
@@ -90,9 +92,15 @@ impl Settings {
         self.values.get(SNAPSHOT).map(|number| number.parse().expect("it was checked"))
     }
 
+    /// Whether the time zone may be another than UTC.
+    pub fn has_zone(&self) -> bool {
+        let is_utc = |zone: &str| ["utc", "gmt", "0"].contains(&zone.to_lowercase().trim_start_matches("etc/"));
+        self.values.get(TIME_ZONE).is_some_and(|zone| !is_utc(zone))
+    }
+
     /// What goes before each query.
     pub fn as_sql(&self) -> String {
-        let sent = self.values.iter().filter(|(name, _)| *name != SNAPSHOT);
+        let sent = self.values.iter().filter(|(name, _)| QUERY_SETTINGS.contains(&name.as_str()));
         let literal = |value: &str| match value.parse::<u64>() {
             Ok(number) => number.to_string(),
             Err(_) => format!("'{}'", value.replace('\'', "''")),
@@ -105,16 +113,16 @@ impl Settings {
         let at = if matches!(text.word(1).as_str(), "session" | "local") { 2 } else { 1 };
         let (name, value_at) = match (text.word(at).as_str(), text.word(at + 1).as_str()) {
             ("transaction" | "characteristics", _) => return check_transaction(text),
-            ("time", "zone") => return Ok(()),
+            ("time", "zone") => (TIME_ZONE.to_owned(), at + 2),
             ("names", _) => ("client_encoding".to_owned(), at + 1),
             ("schema", _) => ("search_path".to_owned(), at + 1),
             (name, _) => (name.to_lowercase(), at + 2),
         };
-        let is_honoured = name == SNAPSHOT || QUERY_SETTINGS.contains(&name.as_str());
-        if is_honoured && text.word(1) == "local" {
+        if is_honoured(&name) && text.word(1) == "local" {
             return Err(Error::new(NOT_SUPPORTED, format!("SET LOCAL is not supported; write SET {name}")));
         }
-        if text.word(0) == "reset" || text.word(value_at) == "default" {
+        let value = text.word(value_at);
+        if text.word(0) == "reset" || value == "default" || name == TIME_ZONE && value == "local" {
             return self.reset(&name);
         }
         let value = text.list_from(value_at);
@@ -124,7 +132,7 @@ impl Settings {
     pub fn show(&self, name: &str) -> Result<String, Error> {
         let fixed = FIXED.iter().find(|setting| setting.0 == name).map(|setting| setting.1[0]);
         let value =
-            fixed.or((name == "timezone").then_some("UTC")).or(self.values.get(name).map(String::as_str));
+            fixed.or(self.values.get(name).map(String::as_str)).or((name == TIME_ZONE).then_some("UTC"));
         let unset = || Error::new(UNDEFINED_OBJECT, format!("the setting \"{name}\" is not set"));
         value.map(str::to_owned).ok_or_else(unset)
     }
@@ -132,7 +140,7 @@ impl Settings {
     fn reset(&mut self, name: &str) -> Result<(), Error> {
         if name == "all" {
             self.values = self.initial.clone();
-        } else if name == SNAPSHOT || QUERY_SETTINGS.contains(&name) {
+        } else if is_honoured(name) {
             self.values.remove(name);
             self.values.extend(self.initial.get(name).map(|value| (name.to_owned(), value.clone())));
         } else if !is_harmless(name) && FIXED.iter().all(|setting| setting.0 != name) {
@@ -145,7 +153,7 @@ impl Settings {
         if name == SNAPSHOT && value.parse::<u64>().is_err() {
             return Err(Error::new(BAD_QUERY, "write SET snapshot = N, or RESET snapshot"));
         }
-        if name == SNAPSHOT || QUERY_SETTINGS.contains(&name) {
+        if is_honoured(name) {
             self.values.insert(name.to_owned(), value.to_owned());
             return Ok(());
         }
@@ -167,6 +175,10 @@ pub fn check_transaction(text: &Text<'_>) -> Result<(), Error> {
         return Err(Error::new(NOT_SUPPORTED, why));
     }
     Ok(())
+}
+
+fn is_honoured(name: &str) -> bool {
+    [SNAPSHOT, TIME_ZONE].contains(&name) || QUERY_SETTINGS.contains(&name)
 }
 
 fn is_harmless(name: &str) -> bool {

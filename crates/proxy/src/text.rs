@@ -38,6 +38,15 @@ impl fmt::Display for Literal {
     }
 }
 
+/// Where a token stands within one pair of parentheses, in the order in which PostgreSQL analyses a statement.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Level {
+    /// Counts the parts of a set operation. It is 0 in a `WITH`, and where the parentheses hold no query.
+    query: usize,
+    clause: usize,
+    token: usize,
+}
+
 /// SQL text, and the place of each token that is not space or a comment.
 pub struct Text<'a> {
     pub(crate) text: &'a str,
@@ -168,43 +177,106 @@ impl<'a> Text<'a> {
         places.iter().all(|&at| self.token(at + 1) == Some(&Token::DoubleColon) && is_alike(at))
     }
 
-    /// Whether `::date` or `::timestamp` follows token number `at`.
-    pub(crate) fn is_cast_to_time(&self, at: usize) -> bool {
-        self.token(at + 1) == Some(&Token::DoubleColon)
-            && self.is_any_of(at + 2, &[Keyword::DATE, Keyword::TIMESTAMP])
+    /// The name of the type that token number `at` is cast to, without its length or precision.
+    pub(crate) fn cast_of(&self, at: usize) -> Option<String> {
+        let (before, after) = self.around(at);
+        let is_cast = self.token(after) == Some(&Token::DoubleColon) && !self.is_call(before + 1)
+            || self.is_any_of(after, &[Keyword::AS]) && self.is_any_of(before.saturating_sub(1), &[Keyword::CAST]);
+        let goes_on = self.is_any_of(after + 2, &[Keyword::PRECISION, Keyword::VARYING]);
+        let words = after + 1..after + 2 + usize::from(goes_on);
+        is_cast.then(|| words.map(|it| self.word(it)).collect::<Vec<_>>().join(" "))
     }
 
-    /// Whether token number `at` is tested for NULL, is a count of rows, or is one whole side of a comparison with
-    /// something that has a type. Two constants with none are compared as texts.
-    pub(crate) fn is_only_compared(&self, at: usize) -> bool {
+    /// The numbers of the tokens before and after token number `at`, beyond any parentheses that hold it alone.
+    fn around(&self, at: usize) -> (usize, usize) {
+        let (mut before, mut after) = (at.saturating_sub(1), at + 1);
+        while (self.token(before), self.token(after)) == (Some(&Token::LParen), Some(&Token::RParen)) {
+            (before, after) = (before.saturating_sub(1), after + 1);
+        }
+        (before, after)
+    }
+
+    /// Whether token number `at` opens the arguments of a function.
+    fn is_call(&self, at: usize) -> bool {
+        use Keyword::{AND, BETWEEN, BY, ELSE, NOT, ON, OR, SELECT, THEN, WHEN, WHERE};
+        self.token(at) == Some(&Token::LParen)
+            && !self.word(at - 1).is_empty()
+            && !self.is_any_of(at - 1, &[AND, BETWEEN, BY, ELSE, NOT, ON, OR, SELECT, THEN, WHEN, WHERE])
+    }
+
+    /// Whether token number `at` is the whole count of a `LIMIT`, an `OFFSET` or a `FETCH`.
+    pub(crate) fn is_row_count(&self, at: usize) -> bool {
+        use Keyword::{FIRST, LIMIT, NEXT, OFFSET};
+        let (before, after) = self.around(at);
+        self.is_any_of(before, &[LIMIT, OFFSET, FIRST, NEXT])
+            && matches!(self.token(after), None | Some(Token::RParen | Token::Word(_)))
+    }
+
+    /// Whether `BETWEEN` or `NOT BETWEEN` follows token number `at`.
+    pub(crate) fn is_before_between(&self, at: usize) -> bool {
+        let after = self.around(at).1;
+        self.is_any_of(after + usize::from(self.is_any_of(after, &[Keyword::NOT])), &[Keyword::BETWEEN])
+    }
+
+    /// Whether these tokens have the same one before them or after them, as they do in twin expressions.
+    pub(crate) fn stand_alike(&self, one: usize, other: usize) -> bool {
+        let ((before, after), (also_before, also_after)) = (self.around(one), self.around(other));
+        let are_same = |a: usize, b: usize| match self.word(a) {
+            word if word.is_empty() => self.token(a) == self.token(b),
+            word => word == self.word(b),
+        };
+        are_same(before, also_before) || are_same(after, also_after)
+    }
+
+    /// Of these tokens, the one that PostgreSQL analyses first, after a key by which such tokens sort.
+    pub(crate) fn first_analysed(&self, places: &[usize]) -> (Vec<Level>, usize) {
         use Keyword::*;
-        let compares = |at: usize| {
-            use Token::{Eq, Gt, GtEq, Lt, LtEq, Neq};
-            matches!(self.token(at), Some(Eq | Neq | Lt | LtEq | Gt | GtEq))
-        };
-        let (before, after) = (at.saturating_sub(1), at + 1);
-        let opens = self.is_any_of(before, &[AND, OR, NOT, WHERE, ON, WHEN, HAVING])
-            || self.token(before) == Some(&Token::LParen);
-        let closes = matches!(self.token(after), None | Some(Token::RParen | Token::Comma | Token::Word(_)));
-        let test = if self.token(after) == Some(&Token::DoubleColon) { after + 2 } else { after };
-        let is_tested = self.is_any_of(test, &[IS]) && (1..=2).any(|it| self.is_any_of(test + it, &[NULL]));
-        let as_bound = |(subject, bounds): (usize, [usize; 2])| {
-            closes && bounds.contains(&at) && !self.ends_in_untyped(subject)
-                || opens && subject == at && !bounds.iter().any(|&it| self.begins_untyped(it))
-        };
-        opens && is_tested
-            || closes && self.is_any_of(before, &[LIMIT, OFFSET])
-            || closes && compares(before) && !self.ends_in_untyped(at.saturating_sub(2))
-            || opens && compares(after) && !self.begins_untyped(after + 1)
-            || self.betweens().any(as_bound)
-    }
-
-    /// Whether token number `at` is the subject of a `BETWEEN` with a typed lower bound and an untyped upper one. That is
-    /// two places, and a literal would be a text in the second.
-    pub(crate) fn is_between_two_types(&self, at: usize) -> bool {
-        self.betweens().any(|(subject, [low, high])| {
-            self.before_parentheses(subject) == at && !self.begins_untyped(low) && self.begins_untyped(high)
-        })
+        // The clauses of a query, in that order. The windows come last, with their ORDER BY first.
+        const CLAUSES: [Keyword; 14] =
+            [FROM, SELECT, WHERE, HAVING, ORDER, GROUP, PARTITION, DISTINCT, OFFSET, LIMIT, FETCH, ROWS, RANGE, WINDOW];
+        let rank = |keyword: Keyword| CLAUSES.iter().position(|it| *it == keyword).unwrap_or(0);
+        // For each open parenthesis or CASE, the levels that lead to it, its own, and where its term began.
+        let (mut outer, mut path, mut level, mut term) = (Vec::new(), Vec::new(), Level::default(), 0);
+        let mut keys = Vec::new();
+        for (at, (token, _)) in self.tokens.iter().enumerate() {
+            let before = at.saturating_sub(1);
+            let is_name = self.token(before) == Some(&Token::Period) || self.is_any_of(before, &[AS]);
+            let keyword = match token {
+                Token::Word(word) if !is_name => word.keyword,
+                _ => NoKeyword,
+            };
+            level.token = at;
+            match (token, keyword) {
+                (Token::LParen, _) | (_, CASE) => {
+                    outer.push((path.clone(), level, term));
+                    if self.is_any_of(before, &[IN, ANY, SOME, ALL]) && self.is_any_of(at + 1, &[SELECT, WITH]) {
+                        // A subquery comes before what is looked for in it.
+                        level.token = term;
+                    } else if self.is_any_of(before, &[ON]) && self.is_any_of(before.saturating_sub(1), &[DISTINCT]) {
+                        level.clause = rank(DISTINCT);
+                    }
+                    path.push(std::mem::take(&mut level));
+                    term = at;
+                    if let Some(query) = path.iter_mut().rfind(|it| it.query > 0 && self.is_any_of(before, &[OVER])) {
+                        query.clause = CLAUSES.len();
+                    }
+                }
+                (Token::RParen, _) | (_, END) => (path, level, term) = outer.pop().unwrap_or_default(),
+                (Token::Comma, _) | (_, AND | OR | ON | WHEN | THEN | ELSE) => term = at,
+                (_, SELECT | UNION | INTERSECT | EXCEPT) => {
+                    (level.query, level.clause, term) = (level.query + 1, rank(SELECT), at);
+                }
+                (_, FROM) if level.query == 0 || self.is_any_of(before, &[DISTINCT]) => {}
+                (_, ORDER | GROUP | PARTITION) if !self.is_any_of(at + 1, &[BY]) => {}
+                (_, ROWS | RANGE) if level.query > 0 || level.clause == 0 => {}
+                (_, keyword) if keyword != DISTINCT && CLAUSES.contains(&keyword) => {
+                    (level.clause, term) = (rank(keyword), at);
+                }
+                _ if places.contains(&at) => keys.push(([&path[..], &[level]].concat(), at)),
+                _ => {}
+            }
+        }
+        keys.into_iter().min().unwrap_or_default()
     }
 
     /// Whether token number `at` is all that the function `DATE` is given.
@@ -213,61 +285,11 @@ impl<'a> Text<'a> {
         name + 1 < at && self.word(name) == "date" && self.token(at + 1) == Some(&Token::RParen)
     }
 
-    /// For each `BETWEEN`, the last token of its subject, and the first of each bound.
-    fn betweens(&self) -> impl Iterator<Item = (usize, [usize; 2])> {
-        use Keyword::{AND, BETWEEN, CASE, END, NOT};
-        (1..self.tokens.len()).filter(|&at| self.is_any_of(at, &[BETWEEN])).filter_map(|at| {
-            let mut depth = 0;
-            let and = (at..self.tokens.len()).find(|&it| {
-                depth += i32::from(self.tokens[it].0 == Token::LParen || self.is_any_of(it, &[CASE]));
-                depth -= i32::from(self.tokens[it].0 == Token::RParen || self.is_any_of(it, &[END]));
-                depth == 0 && self.is_any_of(it, &[AND])
-            })?;
-            Some(((at - 1).checked_sub(self.is_any_of(at - 1, &[NOT]).into())?, [at + 1, and + 1]))
-        })
-    }
-
-    /// Whether the operand that begins at token number `at` may be a constant with no type.
-    fn begins_untyped(&self, at: usize) -> bool {
-        let is_wrapper = |it: usize| {
-            self.token(it) == Some(&Token::LParen)
-                || self.is_any_of(it, &[Keyword::ANY, Keyword::SOME, Keyword::ALL])
-        };
-        let first = (at..self.tokens.len()).find(|&it| !is_wrapper(it)).unwrap_or(at);
-        let goes_on = matches!(self.token(first + 1), Some(Token::Plus | Token::Minus));
-        self.is_untyped(first) && !goes_on && !self.is_cast_to_time(first)
-    }
-
-    /// Whether the operand that ends at token number `at` may be a constant with no type.
-    fn ends_in_untyped(&self, at: usize) -> bool {
-        use Keyword::{DATE, INTERVAL, TIMESTAMP};
-        let last = self.before_parentheses(at);
-        self.is_untyped(last) && !self.is_any_of(last.saturating_sub(1), &[DATE, TIMESTAMP, INTERVAL])
-    }
-
-    fn before_parentheses(&self, at: usize) -> usize {
-        (0..=at).rfind(|&it| self.token(it) != Some(&Token::RParen)).unwrap_or(0)
-    }
-
-    fn is_untyped(&self, at: usize) -> bool {
-        use Token::*;
-        matches!(
-            self.token(at),
-            Some(
-                Placeholder(_)
-                    | SingleQuotedString(_)
-                    | EscapedStringLiteral(_)
-                    | DollarQuotedString(_)
-                    | UnicodeStringLiteral(_)
-            )
-        )
-    }
-
-    /// The text with each `$n` replaced by `literals[n - 1]`. The `exception` is a token's number, and other SQL for it.
+    /// The text with each `$n` replaced by `literals[n - 1]`. An exception is a token's number, and other SQL for it.
     pub(crate) fn bound(
         &self,
         literals: &[Literal],
-        exception: Option<(usize, &str)>,
+        exceptions: &[(usize, &str)],
     ) -> Result<String, Error> {
         let (mut bound, mut done, is_in_list) = (String::new(), 0, self.select_lists());
         for (number, at) in self.placeholders() {
@@ -276,8 +298,8 @@ impl<'a> Text<'a> {
                 literal.ok_or_else(|| Error::new(BAD_QUERY, format!("there is no parameter ${number}")))?;
             // Only a plain constant may follow FETCH FIRST.
             let is_count = at >= 2 && self.is_any_of(at - 2, &[Keyword::FETCH]);
-            let sql = match exception {
-                Some((place, sql)) if place == at => sql.to_owned(),
+            let sql = match exceptions.iter().find(|(place, _)| *place == at) {
+                Some(&(_, sql)) => sql.to_owned(),
                 _ if is_count => literal.constant(),
                 _ => literal.to_string(),
             };
@@ -363,7 +385,7 @@ mod tests {
         assert_eq!(text.statements().collect::<Vec<_>>(), ["SELECT 'é;$1' -- ;$3\n, $2", "select $1-$1"]);
         assert_eq!(text.parameters(), 2);
         let bound =
-            text.bound(&["-1", "b"].map(|it| Literal { value: Some(it.into()), ty: None }), None).unwrap();
+            text.bound(&["-1", "b"].map(|it| Literal { value: Some(it.into()), ty: None }), &[]).unwrap();
         assert_eq!(bound, "SELECT 'é;$1' -- ;$3\n,  'b'  ; ;\nselect  '-1' - '-1' ;");
     }
 }

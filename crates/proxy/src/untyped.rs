@@ -1,5 +1,5 @@
-//! Parameters with no declared type. PostgreSQL gives each one type, from the first place that asks for one. The
-//! literals that stand in for it each take the type of their own place, and that must come to the same.
+//! Parameters with no declared type. PostgreSQL gives each one type, that of the first place which it analyses, whereas
+//! a literal takes the type of its own place. So one with several places is cast to that type in all of them.
 
 use trefoil_schema::Type;
 
@@ -9,14 +9,13 @@ use crate::text::{Literal, Text};
 
 /// Only a text can be spelled so. In a place of another type, the planner's error names that type.
 const PROBE: &str = "'?'";
-/// Each place costs a plan.
+/// The most ways that are tried to find the twins of a place. Each costs a plan.
 const MAX_PROBES: usize = 32;
-/// A float keeps so many digits, so it compares as the number that was written.
-const EXACT_DIGITS: usize = f64::DIGITS as usize;
 
-/// Refuses a statement in which such a parameter may have the wrong type somewhere.
-pub async fn check(session: &Session, text: &Text<'_>, literals: &[Literal]) -> Result<(), Error> {
-    for (number, literal) in (1..).zip(literals).filter(|(_, literal)| literal.ty.is_none()) {
+/// The statement with its parameters as literals. It is refused if the type of one cannot be told.
+pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> Result<String, Error> {
+    let (text, mut open) = (Text::new(sql)?, Vec::new());
+    for (number, literal) in (1..).zip(&literals).filter(|(_, literal)| literal.ty.is_none()) {
         let (places, value) = (text.places_of(number), literal.value.as_deref());
         // PostgreSQL takes it for a time with a zone there, where it would ignore the zone of a literal.
         if value.is_some_and(has_zone) && places.iter().any(|&at| text.is_argument_of_date(at)) {
@@ -25,29 +24,33 @@ pub async fn check(session: &Session, text: &Text<'_>, literals: &[Literal]) -> 
                 Error::new(NOT_SUPPORTED, why).with_hint("cast it to timestamp, which drops the zone")
             );
         }
-        let is_split = places.iter().any(|&at| text.is_between_two_types(at));
-        if places.len() < 2 && !is_split || value.is_some_and(is_only_text) || text.have_one_cast(&places) {
-            continue;
-        }
-        // A CHAR(n) would cut the spaces at its end, and the probe cannot tell that type from a text.
-        let is_padded = value.is_some_and(|value| value.ends_with(' '));
-        // A date would cut its time of day.
-        let is_exact = value.is_none_or(|value| value.len() <= EXACT_DIGITS && !value.contains(':'));
-        let is_only_compared =
-            is_exact && places.iter().all(|&at| text.is_only_compared(at) || text.is_cast_to_time(at));
-        if is_padded
-            || is_split && value.is_some()
-            || !is_only_compared && !have_one_type(session, text, literals, &places).await?
-        {
-            let why =
-                format!("${number} has no declared type, and may have different types where it is used");
-            let hint = format!(
-                "declare its type, write the same cast after each ${number}, or use separate parameters"
-            );
-            return Err(Error::new(NOT_SUPPORTED, why).with_hint(hint));
+        // The subject of a BETWEEN stands in two comparisons.
+        let has_several = places.len() > 1 || places.iter().any(|&at| text.is_before_between(at));
+        if has_several && !value.is_some_and(is_only_text) && !text.have_one_cast(&places) {
+            open.push((text.first_analysed(&places), number, places));
         }
     }
-    Ok(())
+    // The type of one may follow from that of an earlier one.
+    open.sort();
+    for (done, ((_, first), number, places)) in open.iter().enumerate() {
+        let untyped: Vec<usize> = open[done..].iter().flat_map(|(.., places)| places).copied().collect();
+        let statement = Statement { session, text: &text, literals: &literals, untyped: &untyped };
+        let value = literals[number - 1].value.as_deref().unwrap_or_default();
+        // Where we find a timestamp, PostgreSQL may find one with a zone, and a cast would drop that.
+        let loses_zone = has_zone(value) && text.cast_of(*first).is_none();
+        literals[number - 1].ty = match statement.type_at(*first, places).await? {
+            Found::Type(ty) if ty != "timestamp" || !loses_zone => Some(ty.to_owned()),
+            // A CHAR(n) would cut the spaces at its end, and the probe cannot tell that type from a text.
+            Found::Text if !value.ends_with(' ') && statement.is_text_in_all(places).await? => None,
+            _ => {
+                session.describe(&text.bound(&literals, &[])?).await?;
+                let why = format!("${number} has no declared type, and its uses do not tell one");
+                let hint = format!("declare its type, or write the same cast after each ${number}");
+                return Err(Error::new(NOT_SUPPORTED, why).with_hint(hint));
+            }
+        };
+    }
+    text.bound(&literals, &[])
 }
 
 fn is_only_text(value: &str) -> bool {
@@ -60,28 +63,98 @@ fn has_zone(value: &str) -> bool {
     value.trim().split_once([' ', 'T']).is_some_and(|(_, time)| time.contains(['+', '-']))
 }
 
-async fn have_one_type(
-    session: &Session,
-    text: &Text<'_>,
-    literals: &[Literal],
-    places: &[usize],
-) -> Result<bool, Error> {
-    if places.len() > MAX_PROBES {
-        return Ok(false);
-    }
-    let mut errors = Vec::new();
-    for &at in places {
-        errors.push(match session.describe(&text.bound(literals, Some((at, PROBE)))?).await {
-            Ok(_) => None,
-            Err(error) if error.code == BAD_QUERY => {
-                // Whichever width it has, a value that fits both is the same number, or there is an error.
-                Some(error.message.replace("valid bigint", "valid integer"))
+/// What a probe has told of its place.
+#[derive(Clone, Copy, PartialEq)]
+enum Found {
+    Type(&'static str),
+    Text,
+    /// Its expression no longer matches a twin, as a column must match its `GROUP BY`.
+    Twin,
+    Nothing,
+}
+
+struct Statement<'a> {
+    session: &'a Session,
+    text: &'a Text<'a>,
+    literals: &'a [Literal],
+    /// The places of the parameters that have no type yet. A value may not fit all of those.
+    untyped: &'a [usize],
+}
+
+impl Statement<'_> {
+    /// The type that the place `first` asks for. Its twins are among the parameter's other `places`.
+    async fn type_at(&self, first: usize, places: &[usize]) -> Result<Found, Error> {
+        if let Some(name) = self.text.cast_of(first) {
+            return Ok(type_named(&name));
+        }
+        if self.text.is_row_count(first) {
+            return Ok(Found::Type("int8"));
+        }
+        if self.text.is_argument_of_date(first) {
+            return Ok(Found::Type("timestamp"));
+        }
+        let alike = places.iter().copied().filter(|&at| at != first && self.text.stand_alike(at, first));
+        let alike: Vec<usize> = alike.collect();
+        let mut sets = vec![vec![first]];
+        for tried in 0..MAX_PROBES {
+            let Some(set) = sets.get(tried).cloned() else { break };
+            match self.probe(&set).await? {
+                Found::Twin => {
+                    let later = alike.iter().filter(|&at| set[1..].last() < Some(at));
+                    sets.extend(later.map(|&at| [&set[..], &[at]].concat()));
+                }
+                found => return Ok(found),
             }
-            Err(error) => return Err(error),
-        });
+        }
+        Ok(Found::Nothing)
     }
-    // An error that names no type is that of twins which no longer match, as in a column and its GROUP BY. It
-    // takes four places to make two sets of twins.
-    let tell_types = errors.iter().flatten().all(|message| message.contains(PROBE));
-    Ok(errors.iter().all(|error| *error == errors[0]) && (tell_types || places.len() <= 3))
+
+    /// Whether a text can stand in each of these places that has no cast.
+    async fn is_text_in_all(&self, places: &[usize]) -> Result<bool, Error> {
+        let bare: Vec<usize> = places.iter().copied().filter(|&at| self.text.cast_of(at).is_none()).collect();
+        Ok(self.probe(&bare).await? == Found::Text)
+    }
+
+    /// Plans it with the probe in these places. The other untyped ones are NULL, or else, since some cannot be, as given.
+    async fn probe(&self, places: &[usize]) -> Result<Found, Error> {
+        for nulls in [self.untyped, &[]] {
+            let probes = places.iter().map(|&at| (at, PROBE));
+            let stand_ins: Vec<_> = probes.chain(nulls.iter().map(|&at| (at, "NULL"))).collect();
+            let message = match self.session.describe(&self.text.bound(self.literals, &stand_ins)?).await {
+                Ok(_) => return Ok(Found::Text),
+                Err(error) if [BAD_QUERY, NOT_SUPPORTED].contains(&error.code) => error.message,
+                Err(error) => return Err(error),
+            };
+            if let Some((_, name)) = message.split_once(&format!("{PROBE} is not a valid ")) {
+                return Ok(type_named(name));
+            } else if message.contains(&format!("interval {PROBE}")) {
+                return Ok(Found::Type("interval"));
+            } else if ["GROUP", "DISTINCT", "grouped"].iter().any(|word| message.contains(word)) {
+                return Ok(Found::Twin);
+            }
+        }
+        Ok(Found::Nothing)
+    }
+}
+
+/// A parameter has no length or precision, whatever it is cast to.
+fn type_named(name: &str) -> Found {
+    Found::Type(match name {
+        "smallint" | "int2" => "int2",
+        "integer" | "int" | "int4" => "int4",
+        "bigint" | "int8" => "int8",
+        "numeric" | "decimal" => "numeric",
+        "double precision" | "float8" | "float" => "float8",
+        "boolean" | "bool" => "bool",
+        "date" => "date",
+        "timestamp" => "timestamp",
+        "interval" => "interval",
+        "text" => "text",
+        "varchar" | "character varying" => "varchar",
+        "char" | "character" | "bpchar" => "bpchar",
+        "oid" => "oid",
+        "regclass" => "regclass",
+        "regtype" => "regtype",
+        _ => return Found::Nothing,
+    })
 }

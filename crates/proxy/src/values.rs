@@ -69,6 +69,7 @@ pub fn response(Rows { columns, rows, .. }: Rows, format: &Format) -> QueryRespo
         let mut data = BytesMut::new();
         for ((datum, column), format) in row.iter().zip(&columns).zip(&formats) {
             let bytes = match format {
+                FieldFormat::Text if column.kind == Kind::Double => float_text(datum).into_bytes(),
                 FieldFormat::Text => datum.to_string().into_bytes(),
                 FieldFormat::Binary => binary(datum, column.kind)?,
             };
@@ -78,6 +79,16 @@ pub fn response(Rows { columns, rows, .. }: Rows, format: &Format) -> QueryRespo
         Ok(DataRow::new(data, row.len() as i16))
     };
     QueryResponse::new(fields, futures::stream::iter(rows.into_iter().map(encode)))
+}
+
+/// As PostgreSQL writes a float: with an exponent if it is below 0.0001, or has 16 digits before its point.
+fn float_text(datum: &Datum) -> String {
+    let full = datum.to_string();
+    let scientific = format!("{:e}", full.parse().unwrap_or(0.0));
+    match scientific.split_once('e').map(|(digits, power)| (digits, power.parse::<i32>())) {
+        Some((digits, Ok(power))) if !(-4..15).contains(&power) => format!("{digits}e{power:+03}"),
+        _ => full,
+    }
 }
 
 fn binary(datum: &Datum, kind: Kind) -> Result<Vec<u8>, Error> {

@@ -263,16 +263,16 @@ pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String,
 }
 
 /// The columns that a query would return.
-pub async fn describe(views: &[View], query: &Text<'_>, schema: Arc<Schema>) -> Result<Vec<Heading>, Error> {
+pub async fn describe(views: &[View], query: &Text<'_>, schema: Arc<Schema>, has_zone: bool) -> Result<Vec<Heading>, Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
-    let described = sandbox::run(&Describe { schema, sql }).await;
+    let described = sandbox::run(&Describe { schema, sql, has_zone }).await;
     described.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
 }
 
 /// As [`describe`], while the file of the views is locked.
 fn columns(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<Vec<Heading>, Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
-    sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql })
+    sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql, has_zone: false })
         .map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
 }
 

@@ -29,6 +29,8 @@ enum Condition {
     Compare {
         column: usize,
         ty: Type,
+        /// Whether either side is a `CHAR(n)`, so that spaces at the end do not count.
+        is_padded: bool,
         allowed: &'static [Ordering],
         other: Operand,
     },
@@ -106,12 +108,10 @@ impl Condition {
             let fits = |datum: &Datum| ty.ordinals().is_none() || ty.ordinal(datum).is_some();
             ty.parse(&spelling(right)?).filter(fits).map(Operand::Constant)
         };
-        Ok(Condition::Compare {
-            column: number,
-            ty,
-            allowed,
-            other: other.ok_or(format!("{right} is not of type {ty}"))?,
-        })
+        let other = other.ok_or(format!("{right} is not of type {ty}"))?;
+        let is_padded = table.columns[number].is_padded
+            || matches!(other, Operand::Column(other) if table.columns[other].is_padded);
+        Ok(Condition::Compare { column: number, ty, is_padded, allowed, other })
     }
 
     fn any(parts: Vec<Condition>) -> Condition {
@@ -145,12 +145,15 @@ impl Condition {
     /// `None` is NULL.
     fn truth(&self, row: &[Datum]) -> Option<bool> {
         match self {
-            Condition::Compare { column, ty, allowed, other } => {
+            Condition::Compare { column, ty, is_padded, allowed, other } => {
                 let other = match other {
                     Operand::Column(other) => &row[*other],
                     Operand::Constant(constant) => constant,
                 };
                 let order = match (&row[*column], other) {
+                    (Datum::Text(own), Datum::Text(other)) if *is_padded => {
+                        own.trim_end_matches(' ').cmp(other.trim_end_matches(' '))
+                    }
                     (Datum::Text(own), Datum::Text(other)) => own.cmp(other),
                     (own, other) => ty.ordinal(own)?.cmp(&ty.ordinal(other)?),
                 };

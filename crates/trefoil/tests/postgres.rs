@@ -242,6 +242,26 @@ fn a_value_keeps_its_type_throughout_a_query_of_the_catalog() {
 }
 
 #[test]
+fn a_parameter_with_no_type_takes_that_of_its_first_place() {
+    as_in_postgresql("first_place", false);
+}
+
+#[test]
+fn a_float_is_written_as_postgresql_writes_it() {
+    as_in_postgresql("floats", false);
+}
+
+#[test]
+fn an_answer_that_depends_on_the_time_zone_is_postgresqls_or_an_error() {
+    as_in_postgresql("zones", false);
+}
+
+#[test]
+fn a_query_of_the_catalog_overflows_and_fails_where_postgresql_does() {
+    as_in_postgresql("catalog_limits", false);
+}
+
+#[test]
 fn a_view_does_not_change_with_the_columns_of_another() {
     as_in_postgresql("views", false);
 }

@@ -1,62 +1,57 @@
-//! CSV with a header line, as PostgreSQL and DuckDB write it.
+//! CSV with a header line, as PostgreSQL and DuckDB write it. A file is read as `COPY` reads it, or is refused.
 //!
-//! An empty field is NULL, and `""` is the empty string. Readers of whole records cannot tell these
-//! apart, so this one goes field by field and looks at the raw bytes too.
+//! An empty field is NULL, and `""` is the empty string.
 
 use std::io::{self, BufRead};
 
-use csv_core::{ReadFieldResult, Reader};
 use trefoil_schema::Datum;
 
-use super::{Problem, Sink, whole_file};
+use super::{Problem, Sink, spelled, whole_file};
 
 /// A quote that is never closed must not pull a whole file into memory.
 const LONGEST_RECORD_BYTES: usize = 1 << 24;
 /// Nor must a file with no line breaks.
 const MAX_FIELDS: usize = 1 << 16;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-pub(super) fn read(input: impl BufRead, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
-    let (reader, record) = (Reader::new(), Record::default());
-    let mut records = Records { input, reader, line: 1, after_return: false, has_bare_returns: None, record };
-    let header = records.next().map_err(|error| sink.unreadable(error))?;
-    if header.ends.is_empty() {
-        return Err(whole_file(
-            sink.file,
-            "it is empty; even a file with no rows needs a header line".to_owned(),
-        ));
+pub(super) fn read(mut input: impl BufRead, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
+    if input.fill_buf().map_err(|error| sink.unreadable(error))?.starts_with(BYTE_ORDER_MARK) {
+        input.consume(BYTE_ORDER_MARK.len());
     }
+    let mut records = Records { input, line: 1, line_end: None, record: Record::default() };
+    let empty = || "it is empty; even a file with no rows needs a header line".to_owned();
+    let header = records.next().map_err(|error| sink.unreadable(error))?;
+    let header = header.ok_or_else(|| whole_file(sink.file, empty()))?;
     let names: Result<Vec<&str>, _> =
         header.fields().map(|field| str::from_utf8(field.unwrap_or_default())).collect();
-    let columns =
-        sink.match_header(&names.map_err(|_| sink.unreadable("it is neither Parquet nor UTF-8 text"))?)?;
+    let names = names.map_err(|_| sink.unreadable("it is neither Parquet nor UTF-8 text"))?;
+    if let Some(why) = header.bad_quotes.or(header.is_bare("").then_some("it is blank")) {
+        return Err(whole_file(sink.file, format!("line 1 must be the header, but {why}")));
+    }
+    let columns = sink.match_header(&names)?;
 
-    let nulls = vec![Datum::Null; sink.table.columns.len()];
-    let mut values = nulls.clone();
-    loop {
-        let record = records.next().map_err(|error| sink.unreadable(error))?;
-        // With one column, a blank line is how a NULL is written. Otherwise it means nothing.
-        if columns.len() == 1 {
-            let mut blank_lines = record.line - record.blank_lines..record.line;
-            blank_lines.try_for_each(|line| sink.row(Some(line), &nulls))?;
-        }
-        if record.ends.is_empty() {
-            return Ok(());
+    let mut values = vec![Datum::Null; sink.table.columns.len()];
+    while let Some(record) = records.next().map_err(|error| sink.unreadable(error))? {
+        // With one column, a blank line is how a NULL is written. Otherwise it is no row.
+        if record.is_bare("") && columns.len() > 1 {
+            continue;
         }
         match parse(record, &columns, sink, &mut values) {
             Ok(()) => sink.row(Some(record.line), &values)?,
             Err((column, message)) => sink.malformed_row(record.line, column, message)?,
         }
     }
+    Ok(())
 }
 
-/// Text that does not spell a value of its column's type is passed on as text, to be refused there.
 fn parse(
     record: &Record,
     columns: &[usize],
     sink: &Sink<'_, '_>,
     values: &mut [Datum],
 ) -> Result<(), (Option<usize>, String)> {
-    if let Some(why) = record.bad_quotes {
+    let marker = "a line of \\. ends the rows for PostgreSQL; remove it, or quote it if it is a value";
+    if let Some(why) = record.bad_quotes.or(record.is_bare("\\.").then_some(marker)) {
         return Err((None, why.to_owned()));
     }
     if record.ends.len() != columns.len() {
@@ -68,15 +63,11 @@ fn parse(
     for (field, &column) in record.fields().zip(columns) {
         let text =
             field.map(str::from_utf8).transpose().map_err(|_| (Some(column), "must be UTF-8".to_owned()))?;
-        let datum = |text: &str| {
-            sink.table.columns[column].ty.parse(text).unwrap_or_else(|| Datum::Text(text.into()))
-        };
-        values[column] = text.map_or(Datum::Null, datum);
+        values[column] = text.map_or(Datum::Null, |text| spelled(sink.table.columns[column].ty, text));
     }
     Ok(())
 }
 
-/// One record; at the end of the file, one with no fields.
 #[derive(Default)]
 struct Record {
     /// The fields end to end, with their quoting undone.
@@ -85,8 +76,6 @@ struct Record {
     ends: Vec<(usize, bool)>,
     bad_quotes: Option<&'static str>,
     line: u64,
-    /// How many blank lines came just before it.
-    blank_lines: u64,
 }
 
 impl Record {
@@ -97,88 +86,85 @@ impl Record {
             Some((is_quoted || !field.is_empty()).then_some(field))
         })
     }
+
+    /// Whether its whole line is this text, with no quotes.
+    fn is_bare(&self, text: &str) -> bool {
+        self.ends == [(text.len(), false)] && self.bytes == text.as_bytes()
+    }
+
+    fn end_field(&mut self, quoting: Quoting) {
+        self.bad_quotes = self.bad_quotes.or(quoting.fault());
+        self.ends.push((self.bytes.len(), quoting == Quoting::Closed));
+    }
 }
 
 struct Records<R> {
     input: R,
-    reader: Reader,
     line: u64,
-    /// Whether the last byte was a carriage return, so that a line feed now ends no further line.
-    after_return: bool,
-    /// Whether lines end in a carriage return with no line feed, once the first has ended.
-    has_bare_returns: Option<bool>,
+    /// How the header's line ends. So must all others, since a stray line break would cut a row in two.
+    line_end: Option<&'static str>,
     record: Record,
 }
 
 impl<R: BufRead> Records<R> {
-    fn next(&mut self) -> io::Result<&Record> {
+    fn next(&mut self) -> io::Result<Option<&Record>> {
+        if self.peek()?.is_none() {
+            return Ok(None);
+        }
         self.record.bytes.clear();
         self.record.ends.clear();
-        self.record.bad_quotes = None;
-        let line_before = self.line;
-        loop {
-            let next = self.input.fill_buf()?.first().copied();
-            self.check_line_end(next)?;
-            let Some(byte @ (b'\r' | b'\n')) = next else { break };
-            self.line += u64::from(byte == b'\r' || !self.after_return);
-            self.after_return = byte == b'\r';
+        (self.record.bad_quotes, self.record.line) = (None, self.line);
+        let mut quoting = Quoting::Unknown;
+        while let Some(byte) = self.peek()? {
             self.input.consume(1);
-        }
-        (self.record.line, self.record.blank_lines) = (self.line, self.line - line_before);
-        while !self.read_field()? {
+            match byte {
+                b',' if quoting != Quoting::Open => {
+                    self.record.end_field(std::mem::replace(&mut quoting, Quoting::Unknown));
+                }
+                b'\r' | b'\n' if quoting != Quoting::Open => {
+                    self.end_line(byte)?;
+                    break;
+                }
+                b'"' if matches!(quoting, Quoting::Unknown | Quoting::Open) => quoting = quoting.after(byte),
+                _ => {
+                    self.line += u64::from(byte == b'\n' || byte == b'\r' && self.peek()? != Some(b'\n'));
+                    self.record.bytes.push(byte);
+                    quoting = quoting.after(byte);
+                }
+            }
             if self.record.ends.len() > MAX_FIELDS || self.record.bytes.len() > LONGEST_RECORD_BYTES {
-                return Err(self.endless());
+                return Err(io::Error::other(format!("the row on line {} never ends", self.record.line)));
             }
         }
-        Ok(&self.record)
+        self.record.end_field(quoting);
+        Ok(Some(&self.record))
     }
 
-    /// A stray carriage return would cut a row in two. `next` follows the end of a line, or a part of that end.
-    fn check_line_end(&mut self, next: Option<u8>) -> io::Result<()> {
-        let is_bare = self.after_return && next != Some(b'\n');
-        if self.line > 1 && !*self.has_bare_returns.get_or_insert(is_bare) && is_bare {
-            return Err(io::Error::other(format!(
-                "line {} has a carriage return outside quotes",
-                self.line - 1
-            )));
+    fn peek(&mut self) -> io::Result<Option<u8>> {
+        Ok(self.input.fill_buf()?.first().copied())
+    }
+
+    /// Reads the rest of the line break that began with `first`.
+    fn end_line(&mut self, first: u8) -> io::Result<()> {
+        let end = match (first, self.peek()?) {
+            (b'\r', Some(b'\n')) => {
+                self.input.consume(1);
+                "a carriage return and a line feed"
+            }
+            (b'\r', _) => "a carriage return",
+            _ => "a line feed",
+        };
+        let (usual, line) = (*self.line_end.get_or_insert(end), self.line);
+        if end != usual {
+            let why = format!("line {line} has {end} outside quotes, but the header ends with {usual}");
+            return Err(io::Error::other(why));
         }
+        self.line += 1;
         Ok(())
-    }
-
-    fn endless(&self) -> io::Error {
-        io::Error::other(format!("the row on line {} never ends", self.record.line))
-    }
-
-    /// Returns whether the record has ended.
-    fn read_field(&mut self) -> io::Result<bool> {
-        let (mut output, mut quoting) = ([0; 128], Quoting::Unknown);
-        loop {
-            let input = self.input.fill_buf()?;
-            let (result, read, written) = self.reader.read_field(input, &mut output);
-            for &byte in &input[..read] {
-                quoting = quoting.after(byte);
-                self.line += u64::from(byte == b'\r' || byte == b'\n' && !self.after_return);
-                self.after_return = byte == b'\r';
-            }
-            self.input.consume(read);
-            self.record.bytes.extend_from_slice(&output[..written]);
-            match result {
-                ReadFieldResult::End => return Ok(true),
-                ReadFieldResult::Field { record_end } => {
-                    self.record.bad_quotes = self.record.bad_quotes.or(quoting.fault());
-                    self.record.ends.push((self.record.bytes.len(), quoting == Quoting::Closed));
-                    return Ok(record_end);
-                }
-                _ if self.record.bytes.len() > LONGEST_RECORD_BYTES => {
-                    return Err(self.endless());
-                }
-                ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => {}
-            }
-        }
     }
 }
 
-/// How the bytes of a field so far are quoted. The library reads on past a stray quote, and so changes the text.
+/// How the bytes of a field so far are quoted. `COPY` reads on past a stray quote, and so changes the text.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Quoting {
     Unknown,
@@ -196,7 +182,7 @@ impl Quoting {
             (Quoting::Unknown | Quoting::Closed, b'"') => Quoting::Open,
             (Quoting::Unknown, _) => Quoting::Unquoted,
             (Quoting::Unquoted, b'"') => Quoting::QuoteInUnquoted,
-            (Quoting::Open, b'"') | (Quoting::Closed, b',' | b'\r' | b'\n') => Quoting::Closed,
+            (Quoting::Open, b'"') => Quoting::Closed,
             (Quoting::Closed, _) => Quoting::TextAfterClosing,
             (same, _) => same,
         }

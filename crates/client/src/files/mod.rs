@@ -4,6 +4,8 @@
 //! has added, with no `DEFAULT`, may be left out, and are then NULL.
 //! Nothing is rounded, trimmed or skipped: one bad row refuses the whole batch.
 
+#[cfg(test)]
+mod against_copy;
 mod csv;
 mod parquet;
 #[cfg(test)]
@@ -15,7 +17,7 @@ use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use trefoil_ingest::{BatchBuilder, PackedRows, Violation};
-use trefoil_schema::{Column, Datum, Schema, Table};
+use trefoil_schema::{Column, Datum, Schema, Table, Type};
 
 /// Something wrong with a file. It may quote the file, so it must stay on the hospital's machine.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -192,6 +194,28 @@ impl Sink<'_, '_> {
     fn unreadable(&self, error: impl fmt::Display) -> Problem {
         whole_file(self.file, format!("cannot be read: {error}"))
     }
+}
+
+/// A text that does not plainly spell a value of its column's type is passed on as text, to be refused there.
+fn spelled(ty: Type, text: &str) -> Datum {
+    let bare = text.trim_ascii();
+    let is_plain = match ty {
+        Type::Text { .. } => true,
+        Type::Date | Type::Timestamp => is_plain_time(bare),
+        _ => bare.bytes().all(|byte| byte.is_ascii_graphic()),
+    };
+    is_plain.then(|| ty.parse(text)).flatten().unwrap_or_else(|| Datum::Text(text.to_owned()))
+}
+
+/// The calendar's library would read on past spaces, drop a tenth decimal, and take a 60th second into the next minute.
+fn is_plain_time(text: &str) -> bool {
+    let (day, time) = text.split_once([' ', 'T']).unwrap_or((text, "00:00"));
+    let (time, fraction) = time.split_once('.').unwrap_or((time, "0"));
+    let is_number =
+        |part: &str, most: usize| part.len() <= most && part.bytes().all(|byte| byte.is_ascii_digit());
+    day.split('-').all(|part| is_number(part, 4))
+        && time.split(':').all(|part| is_number(part, 2) && part != "60")
+        && is_number(fraction, 9)
 }
 
 fn whole_file(file: &Path, message: String) -> Problem {

@@ -1,6 +1,7 @@
 //! Parquet. A column may have any type whose values convert to the table's without loss.
 
 use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrowPrimitiveType, types};
@@ -10,11 +11,11 @@ use parquet::basic::Type as PhysicalType;
 use parquet::column::reader::get_typed_column_reader;
 use parquet::data_type::{Int96, Int96Type};
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use trefoil_schema::{Column, Datum, Type};
 
-use super::{Problem, Sink, whole_file};
+use super::{Problem, Sink, spelled, whole_file};
 
 /// The first bytes of every Parquet file.
 pub(super) const MAGIC: &[u8] = b"PAR1";
@@ -33,6 +34,7 @@ pub(super) fn read(file: File, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
 
     let stated_rows =
         stated_rows(builder.metadata()).ok_or_else(|| sink.unreadable("its totals of rows differ"))?;
+    check_one_file(&second_handle, builder.metadata()).map_err(|error| sink.unreadable(error))?;
     check_int96(second_handle).map_err(|error| sink.unreadable(error))?;
 
     let mut row = vec![Datum::Null; sink.table.columns.len()];
@@ -72,6 +74,24 @@ fn stated_rows(metadata: &ParquetMetaData) -> Option<u64> {
     (u64::try_from(metadata.file_metadata().num_rows()) == Ok(total)).then_some(total)
 }
 
+/// Of files that were put end to end, the last one's footer may fit the first one's pages, and only those would be read.
+fn check_one_file(mut file: &File, metadata: &ParquetMetaData) -> io::Result<()> {
+    let chunks = metadata.row_groups().iter().flat_map(RowGroupMetaData::columns);
+    let end_of = |chunk: &ColumnChunkMetaData| {
+        let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
+        u64::try_from(start.saturating_add(chunk.compressed_size())).unwrap_or(0)
+    };
+    file.seek(SeekFrom::Start(chunks.map(end_of).max().unwrap_or(0)))?;
+    let mut last_eight = 0_u64;
+    for byte in BufReader::new(file).bytes() {
+        last_eight = last_eight << 8 | u64::from(byte?);
+        if last_eight.to_be_bytes() == *b"PAR1PAR1" {
+            return Err(io::Error::other("it is several Parquet files end to end; give each by itself"));
+        }
+    }
+    Ok(())
+}
+
 /// The library turns these old timestamps into nanoseconds, which wrap round in silence beyond 292 years from 1970.
 fn check_int96(file: File) -> Result<(), ParquetError> {
     let reader = SerializedFileReader::new(file)?;
@@ -107,13 +127,12 @@ fn wrong_type(sink: &Sink<'_, '_>, column: &Column, found: &DataType) -> Problem
 
 /// A value with no exact [`Datum`] is passed on as text, to be refused with its row's number.
 fn values(array: &dyn Array, ty: Type) -> Option<Values<'_>> {
-    let spelled = move |text: &str| ty.parse(text).unwrap_or_else(|| Datum::Text(text.to_owned()));
     let is_text = matches!(ty, Type::Text { .. });
     Some(match *array.data_type() {
         DataType::Null => Box::new(|_| Datum::Null),
         DataType::Utf8 => {
             let strings = array.as_string::<i32>();
-            Box::new(move |row| spelled(strings.value(row)))
+            Box::new(move |row| spelled(ty, strings.value(row)))
         }
         DataType::Boolean => Box::new(|row| Datum::Boolean(array.as_boolean().value(row))),
         DataType::Int8 => each::<types::Int8Type>(array, integer),

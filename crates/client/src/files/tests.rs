@@ -57,7 +57,7 @@ impl Upload {
     }
 }
 
-fn read_batch(schema: &Schema, hospital: u32, files: &[(String, PathBuf)]) -> Result<Batch, Problem> {
+pub(super) fn read_batch(schema: &Schema, hospital: u32, files: &[(String, PathBuf)]) -> Result<Batch, Problem> {
     let mut builder = BatchBuilder::new(schema, hospital);
     read_files(schema, files, &mut builder, &mut |_| Ok(()))?;
     Ok(builder.finish().unwrap())
@@ -87,7 +87,7 @@ fn csv_tells_null_from_the_empty_string() {
 
 #[test]
 fn a_blank_line_is_a_null_if_there_is_one_column() {
-    Upload::new("one", b"n\r\n\r\n7\r\n\n")
+    Upload::new("one", b"n\r\n\r\n7\r\n\r\n")
         .assert_holds(1, &[&[Datum::Null], &[Datum::Integer(7)], &[Datum::Null]]);
     Upload::new("one", b"n\r\n").assert_holds(1, &[]);
     Upload::new("one", b"n").assert_holds(1, &[]);
@@ -182,6 +182,36 @@ fn a_stray_quote_or_return_refuses_the_file() {
         assert!(problems.first().is_some_and(|first| first.contains(reason)), "{problems:?}");
     }
     Upload::new("one", b"n\r1\r2\r").assert_holds(1, &[&[Datum::Integer(1)], &[Datum::Integer(2)]]);
+}
+
+#[test]
+fn what_copy_would_refuse_or_read_otherwise_is_refused_with_its_place() {
+    for (table, content, reason) in [
+        ("one", "n\r\n1\n2\r\n", "line 2 has a line feed outside quotes"),
+        ("one", "n\n1\n2\r\n", "line 3 has a carriage return and a line feed outside quotes"),
+        ("one", "n\r1\n2\r", "line 2 has a line feed outside quotes"),
+        ("one", "\nn\n1\n", "line 1 must be the header, but it is blank"),
+        ("wide", "\"i\"d,n\n", "line 1 must be the header"),
+        ("one", "n\n\\.\n1\n", "row 1 (line 2): a line of \\. ends the rows"),
+        ("one", "n\n\u{a0}1\n", "row 1 (line 2), column n: must be of type INTEGER"),
+        ("exact", "token,charge,at\n,,2020-01-01 23:\t9\n", "column at: must be of type TIMESTAMP"),
+        ("exact", "token,charge,at\n,,2020-01-01 23:59:60\n", "column at: must be of type TIMESTAMP"),
+        ("exact", "token,charge,at\n,,2020-01-01 23:00:00.0000000009\n", "column at: must be of type TIMESTAMP"),
+    ] {
+        let problems = Upload::new(table, content.as_bytes()).problems();
+        assert!(problems.first().is_some_and(|first| first.contains(reason)), "{content:?}: {problems:?}");
+    }
+}
+
+#[test]
+fn parquet_files_that_were_put_end_to_end_are_refused() {
+    let file = |token: f64| {
+        let floats = |value| -> ArrayRef { Arc::new(Float64Array::from(vec![value])) };
+        let columns = [("token", floats(Some(token))), ("charge", floats(None)), ("at", floats(None))];
+        std::fs::read(&Upload::parquet_for("exact", columns).files[0].1).unwrap()
+    };
+    let problems = Upload::new("exact", &[file(1.0), file(2.0)].concat()).problems();
+    assert!(problems.len() == 1 && problems[0].contains("end to end"), "{problems:?}");
 }
 
 /// The file has checksums of its pages, which the library that we use can read and not write.

@@ -1,5 +1,7 @@
 //! PostgreSQL's casts, as functions of SQLite. Each gives PostgreSQL's value, or fails.
 
+use std::ops::RangeInclusive;
+
 use rusqlite::Connection;
 use rusqlite::functions::{Aggregate, Context, FunctionFlags};
 use rusqlite::types::Value;
@@ -7,6 +9,13 @@ use trefoil_schema::{Datum, Type};
 
 use crate::text::Text;
 
+/// The casts to each type of integer, from the narrowest, and the values that it has.
+pub const INTEGERS: [(&str, RangeInclusive<i64>); 4] = [
+    ("as_smallint", i16::MIN as i64..=i16::MAX as i64),
+    ("as_integer", i32::MIN as i64..=i32::MAX as i64),
+    ("as_oid", 0..=u32::MAX as i64),
+    ("as_bigint", i64::MIN..=i64::MAX),
+];
 /// Clients look for comments on tables by this number.
 const PG_CLASS_OID: i64 = 1259;
 /// PostgreSQL quotes a table that has one of these names.
@@ -29,7 +38,9 @@ pub fn failure(why: String) -> rusqlite::Error {
 }
 
 pub fn add_functions(database: &Connection) -> rusqlite::Result<()> {
-    add(database, "as_integer", |value| integer(value).map(Value::Integer))?;
+    for (name, range) in INTEGERS {
+        add(database, name, move |value| integer(value).filter(|it| range.contains(it)).map(Value::Integer))?;
+    }
     add(database, "as_boolean", |value| boolean(value).map(Value::from))?;
     add(database, "boolean_text", |value| boolean(value).map(|it| it.to_string().into()))?;
     add(database, "as_text", |value| match value {
@@ -94,7 +105,10 @@ fn add(
     database.create_scalar_function(name, 1, FunctionFlags::SQLITE_DETERMINISTIC, move |call| {
         match call.get(0)? {
             Value::Null => Ok(Value::Null),
-            value => convert(&value).ok_or_else(|| failure(format!("there is no {ty} for {value:?}"))),
+            value => convert(&value).ok_or_else(|| match value {
+                Value::Text(text) => failure(format!("'{text}' is not a valid {ty}")),
+                _ => failure(format!("{ty} out of range")),
+            }),
         }
     })
 }
@@ -125,7 +139,7 @@ fn add_names(
             let name = read(text)?;
             names.iter().find(|(_, known)| *known == name).map(|(oid, _)| Value::Integer(*oid))
         }
-        number => integer(number).map(Value::Integer),
+        number => integer(number).filter(|&oid| u32::try_from(oid).is_ok()).map(Value::Integer),
     })
 }
 

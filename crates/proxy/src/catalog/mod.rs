@@ -38,7 +38,7 @@ const STACK_BYTES: usize = 256 << 20;
 const MAX_STEPS: i32 = 50_000_000;
 const MAX_VALUE_BYTES: i32 = 1 << 20;
 
-/// The functions whose value is the same for all arguments. `None` is NULL.
+/// The functions whose value is the same for all objects that there are here. `None` is NULL.
 const CONSTANT_FUNCTIONS: [(&str, Option<&str>); 13] = [
     ("version", Some(concat!("PostgreSQL 15.0 (Trefoil ", env!("CARGO_PKG_VERSION"), ")"))),
     ("current_schema", Some("public")),
@@ -170,7 +170,21 @@ fn add_functions(database: &Connection, settings: Settings) -> rusqlite::Result<
     for (name, value) in CONSTANT_FUNCTIONS {
         let value =
             if name.ends_with("_is_visible") { true.into() } else { Value::from(value.map(str::to_owned)) };
-        database.create_scalar_function(name, -1, flags, move |_| Ok(value.clone()))?;
+        let objects = match name {
+            "pg_get_userbyid" => "SELECT nspowner FROM pg_namespace",
+            "pg_table_is_visible" => "SELECT oid FROM pg_class",
+            "pg_type_is_visible" => "SELECT oid FROM pg_type",
+            _ => "SELECT oid FROM pg_collation",
+        };
+        let objects: Vec<Value> =
+            database.prepare(objects)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+        database.create_scalar_function(name, -1, flags, move |call| {
+            match (!call.is_empty() && value != Value::Null).then(|| call.get(0)).transpose()? {
+                Some(Value::Null) => Ok(Value::Null),
+                Some(oid) if !objects.contains(&oid) => Err(casts::failure(format!("{name} of an unknown object"))),
+                _ => Ok(value.clone()),
+            }
+        })?;
     }
     database.create_scalar_function("current_setting", 1, flags, move |call| {
         settings.show(&call.get::<String>(0)?.to_lowercase()).map_err(|error| casts::failure(error.message))
@@ -182,7 +196,7 @@ fn add_functions(database: &Connection, settings: Settings) -> rusqlite::Result<
             return Err(casts::failure(format!("the pattern {pattern}")));
         }
         let pattern =
-            Regex::new(&pattern).map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?;
+            Regex::new(&format!("(?s){pattern}")).map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?;
         Ok(call.get::<Option<String>>(1)?.map(|text| pattern.is_match(&text)))
     })?;
     let mut types = database.prepare("SELECT oid, sql_name FROM pg_type")?;
@@ -190,16 +204,19 @@ fn add_functions(database: &Connection, settings: Settings) -> rusqlite::Result<
         .query_map([], |row| Ok((row.get(0)?, row.get(1)?)))?
         .collect::<Result<HashMap<u32, String>, _>>()?;
     database.create_scalar_function("format_type", 2, flags, move |call| {
-        let oid = call.get::<Option<u32>>(0)?.unwrap_or(0);
-        Ok(names.get(&oid).map(|name| {
-            match call.get::<i64>(1).ok().filter(|modifier| *modifier >= 4).map(|modifier| modifier - 4) {
-                Some(packed) if oid == PgType::NUMERIC.oid() => {
-                    format!("{name}({},{})", packed >> 16, packed & 0xFFFF)
-                }
-                Some(length) => format!("{name}({length})"),
-                None if oid == PgType::BPCHAR.oid() && call.get::<i64>(1).is_ok() => "bpchar".to_owned(),
-                None => name.clone(),
+        let (Some(oid), modifier) = (call.get::<Option<u32>>(0)?, call.get::<Option<i32>>(1)?) else {
+            return Ok(None);
+        };
+        let unknown = || casts::failure("format_type of an unknown type or modifier".to_owned());
+        let name = if oid == 0 { "-" } else { names.get(&oid).ok_or_else(unknown)? };
+        Ok(Some(match (PgType::from_oid(oid), modifier) {
+            (Some(PgType::BPCHAR), Some(..0)) => "bpchar".to_owned(),
+            (_, None | Some(..0)) => name.to_owned(),
+            (Some(PgType::NUMERIC), Some(packed @ 4..)) if (packed - 4) & 0xFFFF <= 1000 => {
+                format!("{name}({},{})", (packed - 4) >> 16, (packed - 4) & 0xFFFF)
             }
+            (Some(PgType::BPCHAR | PgType::VARCHAR), Some(packed @ 5..)) => format!("{name}({})", packed - 4),
+            _ => return Err(unknown()),
         }))
     })
 }

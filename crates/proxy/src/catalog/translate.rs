@@ -48,11 +48,16 @@ pub fn translate(sql: &str, is_own: impl Fn(&str) -> bool) -> Option<Translation
     let [statement @ Statement::Query(_)] = &mut statements[..] else { return None };
     let (mut reads_tables, mut reads_catalog, mut ctes) = (false, false, CteNames::default());
     _ = Visit::visit(&*statement, &mut ctes);
-    let is_own = |name: &str| is_own(name) || ctes.0.iter().any(|cte| cte == name);
+    let is_cte = |name: &str| ctes.0.iter().any(|cte| cte == name);
+    let (is_own, mut stranger) = (|name: &str| is_own(name) || is_cte(name), None);
     _ = visit_relations(&*statement, |name| {
         let name = name.to_string().to_lowercase().replace('"', "");
-        reads_catalog |= name.starts_with("pg_") && !is_own(&name) || name.starts_with("information_schema.");
-        reads_tables = true;
+        let is_catalog = name.starts_with("pg_") && !is_own(&name) || name.starts_with("information_schema.");
+        (reads_tables, reads_catalog) = (true, reads_catalog || is_catalog);
+        // SQLite would take a table of the network that is called `columns` for the catalog's.
+        if !is_catalog && !is_cte(&name) && is_own(&name) {
+            stranger = Some(name);
+        }
         ControlFlow::<()>::Continue(())
     });
     let calls_catalog = visit_expressions(&*statement, |expression| match expression {
@@ -63,6 +68,9 @@ pub fn translate(sql: &str, is_own: impl Fn(&str) -> bool) -> Option<Translation
         return None;
     }
     let Statement::Query(query) = statement else { return None };
+    if let Some(name) = stranger {
+        return Some(Translation::Unsupported(format!("reading {name} beside it")));
+    }
     let hides_catalog = ALWAYS_EMPTY.iter().any(|name| is_own(name));
     if let Some(names) = columns_if_empty(&query.body).filter(|_| !hides_catalog) {
         return Some(Translation::NoRows(names));
@@ -87,10 +95,12 @@ fn name_column(item: &mut SelectItem) {
             Expr::Identifier(name) => Some(name.clone()),
             Expr::CompoundIdentifier(parts) => parts.last().cloned(),
             Expr::Function(call) => Some(Ident::with_quote('"', last_part(&call.name))),
+            Expr::BinaryOp { .. } | Expr::UnaryOp { .. } => Some(Ident::with_quote('"', "?column?")),
             _ => None,
         }
     }
-    if let SelectItem::UnnamedExpr(expr @ (Expr::Cast { .. } | Expr::Nested(_) | Expr::Function(_))) = item
+    if let SelectItem::UnnamedExpr(expr) = item
+        && !matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
         && let Some(alias) = name(expr)
     {
         *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
@@ -124,9 +134,12 @@ impl ToSqlite<'_> {
 
     /// Makes quoted constants values of this type. `None` if a value has another.
     fn require<'a>(&self, ty: Type, values: impl IntoIterator<Item = &'a mut Expr>) -> Option<()> {
+        let values: Vec<&mut Expr> = values.into_iter().collect();
+        let widest = self.0.widest(values.iter().map(|value| &**value));
         for value in values {
             match (self.0.of_value(value), ty) {
-                (Type::Literal, Type::Boolean | Type::Integer) => *value = self.cast(value, ty)?,
+                (Type::Literal, Type::Boolean) => *value = self.cast(value, ty)?,
+                (Type::Literal, Type::Integer) => *value = call(widest, value),
                 (Type::Literal | Type::Null, _) | (Type::Regclass | Type::Regtype, Type::Integer) => {}
                 (own, _) if own == ty => {}
                 _ => return None,
@@ -145,7 +158,7 @@ impl ToSqlite<'_> {
             (_, Type::Regclass) => "as_regclass",
             (_, Type::Regtype) => "as_regtype",
             (_, Type::Boolean) => "as_boolean",
-            (_, Type::Integer) => "as_integer",
+            (_, Type::Integer) => "as_bigint",
             _ => "as_text",
         };
         Some(call(function, value))
@@ -162,7 +175,10 @@ impl ToSqlite<'_> {
             Expr::Cast { expr, data_type, .. } => {
                 let is_letter = matches!(&**expr, Expr::Value(it) if it.to_string().len() == "'r'".len());
                 let ty = Type::of_cast(data_type).or((is_letter && is_character(data_type)).then_some(ty))?;
-                *expression = self.cast(expr, ty)?;
+                // As a `name`, a Boolean is `t`.
+                let is_name = ["name", "identifier"].iter().any(|it| data_type.to_string().to_lowercase().ends_with(it));
+                let cast = self.cast(expr, ty).filter(|_| !is_name || self.0.of_value(expr) != Type::Boolean)?;
+                *expression = if ty == Type::Integer { call(integer_cast(data_type), expr) } else { cast };
                 Some(())
             }
             Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
@@ -229,6 +245,15 @@ impl VisitorMut for ToSqlite<'_> {
         if self.coerce(expression).is_none() {
             return ControlFlow::Break(expression.to_string());
         }
+        // SQLite's integers have 64 bits, and beyond those become floats.
+        let widest = match &*expression {
+            _ if self.0.of_value(expression) != Type::Integer => return ControlFlow::Continue(()),
+            Expr::BinaryOp { left, right, .. } => self.0.widest([&**left, right]),
+            Expr::UnaryOp { expr, .. } => self.0.widest([&**expr]),
+            Expr::Function(call) if last_part(&call.name) == "abs" => self.0.widest([&*expression]),
+            _ => return ControlFlow::Continue(()),
+        };
+        *expression = call(widest, expression);
         ControlFlow::Continue(())
     }
 
@@ -358,6 +383,16 @@ fn call(name: &str, argument: &Expr) -> Expr {
         null_treatment: None,
         over: None,
     })
+}
+
+/// A float holds every `integer`, and is written as one.
+fn integer_cast(ty: &DataType) -> &'static str {
+    match ty.to_string().to_lowercase().trim_start_matches("pg_catalog.") {
+        "int2" | "smallint" => "as_smallint",
+        "oid" => "as_oid",
+        "int8" | "bigint" | "numeric" => "as_bigint",
+        _ => "as_integer",
+    }
 }
 
 /// These types cut a text to one character.

@@ -1,7 +1,7 @@
 //! The types of expressions in a query of the catalog. SQLite has none: to it, a Boolean and a `regclass` are numbers,
 //! and `'1'` is a text wherever it stands.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use sqlparser::ast::{
@@ -9,11 +9,14 @@ use sqlparser::ast::{
     SelectItem, SetExpr, UnaryOperator, Value, Visit, Visitor,
 };
 
+use super::casts::INTEGERS;
 use super::translate::last_part;
 use super::{CONSTANT_FUNCTIONS, TABLES};
 
 /// How many subqueries a type is followed through. Beyond that it is unknown.
 const MAX_DEPTH: usize = 4;
+/// The catalog's columns of 16 bits.
+const SMALLINTS: [&str; 4] = ["adnum", "attlen", "attnum", "relchecks"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Type {
@@ -67,9 +70,9 @@ impl Type {
     }
 }
 
-/// The types of columns, by their names alone. A name that has two has an unknown one.
+/// The types of columns, by their names alone. A name that has two has an unknown one. Then the names that are aliases.
 #[derive(Clone)]
-pub struct Types(HashMap<String, Type>);
+pub struct Types(HashMap<String, Type>, HashSet<String>);
 
 impl Types {
     /// For the catalog's columns, and those of the subqueries of `query`.
@@ -81,7 +84,7 @@ impl Types {
             "TEXT" => Some((pair[0].to_owned(), Type::Text)),
             _ => None,
         };
-        let catalog = Types(words.windows(2).filter_map(column).collect());
+        let catalog = Types(words.windows(2).filter_map(column).collect(), HashSet::new());
         (0..MAX_DEPTH).fold(catalog.clone(), |known, _| {
             let mut aliases = Aliases { outermost: query.body.as_select(), known, found: catalog.clone() };
             _ = query.visit(&mut aliases);
@@ -166,14 +169,35 @@ impl Types {
         }
     }
 
+    /// The cast to the widest type of these integers, whose translation is done. Where a type is not known it is taken to
+    /// be the narrowest, so a value that fits is no overflow to PostgreSQL either.
+    pub fn widest<'a>(&self, values: impl IntoIterator<Item = &'a Expr>) -> &'static str {
+        let of_name = |name: &str| match name.to_lowercase() {
+            name if SMALLINTS.contains(&name.as_str()) || self.1.contains(&name) => "as_smallint",
+            _ => "as_integer",
+        };
+        let cast = |value: &Expr| match value {
+            Expr::Nested(inner) => self.widest([&**inner]),
+            Expr::Identifier(name) => of_name(&name.value),
+            Expr::CompoundIdentifier(parts) => of_name(parts.last().map_or("", |it| &it.value)),
+            Expr::Value(constant) if matches!(constant.value, Value::Number(..)) => {
+                if constant.to_string().parse::<i32>().is_ok() { "as_integer" } else { "as_bigint" }
+            }
+            Expr::Function(call) => match last_part(&call.name).as_str() {
+                "count" | "sum" | "row_number" | "rank" | "dense_rank" => "as_bigint",
+                "length" | "as_regclass" | "as_regtype" => "as_integer",
+                "abs" | "min" | "max" | "coalesce" => self.widest(arguments_of(call).flatten()),
+                name => INTEGERS.iter().map(|it| it.0).find(|it| *it == name).unwrap_or("as_smallint"),
+            },
+            _ => "as_smallint",
+        };
+        let width = |cast: &&str| INTEGERS.iter().position(|it| it.0 == *cast);
+        values.into_iter().map(cast).max_by_key(width).unwrap_or("as_smallint")
+    }
+
     fn of_call(&self, call: &Function) -> Type {
         let arguments = || {
-            let FunctionArguments::List(list) = &call.args else { return Type::Unknown };
-            let ty = |argument: &FunctionArg| match argument {
-                FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => self.of_value(value),
-                _ => Type::Unknown,
-            };
-            Type::common(list.args.iter().map(ty)).resolved()
+            Type::common(arguments_of(call).map(|it| it.map_or(Type::Unknown, |it| self.of_value(it)))).resolved()
         };
         match last_part(&call.name).as_str() {
             "coalesce" => arguments(),
@@ -181,7 +205,8 @@ impl Types {
             "as_boolean" => Type::Boolean,
             "as_regclass" => Type::Regclass,
             "as_regtype" | "to_regtype" => Type::Regtype,
-            "as_integer" | "count" | "sum" | "abs" | "length" | "row_number" | "rank" | "dense_rank" => {
+            name if INTEGERS.iter().any(|known| known.0 == name) => Type::Integer,
+            "count" | "sum" | "abs" | "length" | "row_number" | "rank" | "dense_rank" => {
                 Type::Integer
             }
             "as_text" | "boolean_text" | "regclass_text" | "regtype_text" | "current_setting"
@@ -193,6 +218,15 @@ impl Types {
             _ => Type::Unknown,
         }
     }
+}
+
+/// `None` for one that is no plain value.
+fn arguments_of(call: &Function) -> impl Iterator<Item = Option<&Expr>> {
+    let list = if let FunctionArguments::List(list) = &call.args { &list.args[..] } else { &[] };
+    list.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+        _ => None,
+    })
 }
 
 fn is_count(value: &Expr) -> bool {
@@ -216,6 +250,7 @@ impl Visitor for Aliases<'_> {
                 let ty = self.known.of_value(expr).resolved();
                 let found = self.found.0.entry(alias.value.to_lowercase()).or_insert(ty);
                 *found = Type::common([*found, ty]);
+                self.found.1.insert(alias.value.to_lowercase());
             }
         }
         ControlFlow::Continue(())

@@ -37,9 +37,10 @@ impl Converter<'_> {
                 ("case of", [operand, arguments @ ..]) => {
                     self.expr(operand, input).and_then(|operand| self.case(Some(operand), arguments, input))
                 }
-                (name, arguments) => {
-                    self.exprs(arguments, input).and_then(|arguments| calls::call(name, arguments))
-                }
+                (name, arguments) => self.exprs(arguments, input).and_then(|arguments| {
+                    self.zone_use.note(name, &arguments, self.text);
+                    calls::call(name, arguments)
+                }),
             },
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) => {
                 Err(SqlError::new("an aggregate or a window function cannot stand here"))

@@ -16,6 +16,7 @@ mod subquery;
 mod text;
 mod typed;
 mod window;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -57,6 +58,7 @@ pub(crate) fn convert(
         asked_order: ColumnSet::new(),
         shared_plans: BTreeMap::new(),
         shared: BTreeMap::new(),
+        zone_use: zones::ZoneUse::default(),
     };
     let Input { mut rel, row, order } = converter.plan(plan)?;
     let mut fields = Vec::new();
@@ -75,7 +77,7 @@ pub(crate) fn convert(
     }
     let rel = scales::provide(rel, &ColumnSet::new(), &mut converter.ids).0;
     let implied_order = &converter.implied_order - &converter.asked_order;
-    Ok(Statement { rel, fields, implied_order, ids: converter.ids })
+    Ok(Statement { rel, fields, implied_order, ids: converter.ids, heeds_zone: converter.zone_use.may_matter() })
 }
 
 struct Converter<'a> {
@@ -98,6 +100,7 @@ struct Converter<'a> {
     /// The CTEs that are too large to copy, and those of them that have been converted.
     shared_plans: BTreeMap<u64, std::sync::Arc<LogicalPlan>>,
     shared: BTreeMap<u64, shared::Converted>,
+    zone_use: zones::ZoneUse,
 }
 
 /// A relation, and what DataFusion calls its columns.

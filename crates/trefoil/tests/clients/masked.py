@@ -56,6 +56,13 @@ with sync_playwright() as playwright:
         return [2000, 2001].map((count) => chartCard("Chart", { columns, rows, count }).querySelector("svg") !== null);
     }""")
     assert drawn == [True, False], drawn
+    strokes = page.evaluate("""async () => {
+        const columns = [{ name: "month", kind: "number" }, { name: "n", kind: "number" }];
+        const rows = Array.from({ length: 20 }, (_, month) => [`${month}`, month === 7 ? null : "500"]);
+        const chart = (await import("./chart.js")).drawChart(columns, rows, { x: 0, y: 1, series: -1 });
+        return chart.querySelector("path")?.getAttribute("d").replace(/[^ML]/g, "");
+    }""")
+    assert strokes == "M" + "L" * 6 + "M" + "L" * 11, strokes
     labels = page.evaluate("""async () => {
         const columns = ["step", "criterion", "stage", "patients"].map((name, at) => ({ name, kind: at % 3 ? "text" : "number" }));
         const answer = { columns, rows: [["0", "All", null, "40"], ["1", "Stratum", "4: 2 sites", "40"]], stats: { bytes_sent: [0] }, seconds: 1 };

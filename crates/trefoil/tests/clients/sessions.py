@@ -167,6 +167,75 @@ def repeated():
         assert_same(sql, *values)
 
 
+def first_place():
+    for sql, *values in [
+        ("SELECT id FROM t WHERE $1 BETWEEN date AND $2 ORDER BY 1", "2020-12-4", "2020-12-10"),
+        ("SELECT id FROM t WHERE $1 NOT BETWEEN id AND ($2) ORDER BY 1", "2", "10"),
+        ("SELECT FLOOR(id / $1) * $1, COUNT(*) FROM t GROUP BY FLOOR(id / $1) * $1 ORDER BY FLOOR(id / $1) * $1", "2"),
+        ("SELECT id / $1 > 0 FROM t WHERE 1.5 * $1 > id ORDER BY id", "2"),
+        ("SELECT id / $1 > 0 FROM (SELECT * FROM t WHERE 1.5 * $1 > id) x ORDER BY id", "2.5"),
+        ("SELECT SUM(id * 1.5 * $1) OVER (ORDER BY 1.5 * $1), id / $1 > 0 FROM t ORDER BY id", "2"),
+        ("SELECT RANK() OVER (ORDER BY id / $1), 1.5 * $1 FROM t ORDER BY id", "2"),
+        ("SELECT id FROM t WHERE id / $1 IN (SELECT 0.25 * $1) ORDER BY 1", "2"),
+        ("SELECT id / $1 > 0 FROM t WHERE id <= $2 AND $2 / $1 > 1 ORDER BY id", "2", "3"),
+        ("SELECT COALESCE(id, $1, 1.5) > 0, id / $1 > 0 FROM t ORDER BY id", "2"),
+        ("SELECT $1 * INTERVAL '1 day' > INTERVAL '1 day', id / $1 > 0 FROM t ORDER BY id", "2"),
+        ("SELECT $1::numeric(3, 1), CAST($1 AS int), id / $1 > 0 FROM t ORDER BY id", "2.25"),
+        ("SELECT date <= $1, date + INTERVAL '1 hour' <= $1 FROM t ORDER BY id", "2020-02-03 10:00"),
+        ("SELECT attname FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > $1 AND $1 < '02'", "1"),
+    ]:
+        assert answer(judge, sql, values) is not None, sql
+        assert_same(sql, *values)
+    for db in [proxy, judge]:
+        db.pgconn.prepare(b"", b"SELECT id FROM t WHERE id::text::bpchar = $1", [1043])
+        assert db.pgconn.describe_prepared(b"").nfields == 1, db.pgconn.error_message
+
+
+def floats():
+    for value in ["0.0001", "0.00001234", "-1e-20", "999999999999999", "1e15", "-1234567890123456789", "0", "NULL"]:
+        assert_same(f"SELECT id * {value}::float8 FROM t ORDER BY id")
+    assert answer(proxy, "SET extra_float_digits = 3") is not None
+    assert answer(proxy, "SET extra_float_digits = 0") is None
+
+
+def zones():
+    month = "DATE_TRUNC('month', date + 30)"
+    days = f"SELECT EXTRACT(DAY FROM DATE_TRUNC('month', date + 60) - {month}) FROM t ORDER BY id"
+    assert_same(f"CREATE VIEW days AS {days}")
+    for setting in ["TIME ZONE 'America/New_York'", "timezone = 'Europe/Berlin'", "TIME ZONE -5"]:
+        assert_same(f"SET {setting}")
+        for sql in [
+            days,
+            "SELECT * FROM days",
+            f"SELECT EXTRACT(EPOCH FROM {month}) FROM t ORDER BY id",
+            f"SELECT ({month} + INTERVAL '743 hours')::date FROM t ORDER BY id",
+            "SELECT DATE_PART('epoch', day) FROM generate_series(DATE '2020-01-01', DATE '2020-01-02', INTERVAL '1 day') day",
+        ]:
+            assert_same(sql, may_refuse=True)
+        assert_same(f"SELECT ({month} + INTERVAL '1 month' - INTERVAL '1 day')::date, date - DATE '2020-01-01' FROM t ORDER BY id")
+        assert_same(days.replace("0)", "0 + INTERVAL '0 days')"))
+    for setting in ["SET TIME ZONE 'UTC'", "RESET TIME ZONE"]:
+        assert_same(setting)
+        assert_same(days)
+
+
+def catalog_limits():
+    columns = "FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 0 ORDER BY attnum"
+    for value in [
+        "attnum * 100000 * 100000", "attnum * 100000::bigint * 100000", "200::int2 * 200::int2", "attnum + '70000'", "70000::int2",
+        "9223372036854775807 + attnum > 0", "abs(-2147483647 - 1)", "3000000000::int", "atttypmod - 40000", "E'a\\nb' ~ 'a.b'",
+        "pg_table_is_visible(NULL)", "pg_get_userbyid(NULL)", "format_type(0, NULL)", "format_type(1700, 393222)",
+    ]:
+        assert_same(f"SELECT {value} {columns}")
+    for value in [
+        "atttypmod::oid", "atttypmod::regclass", "9007199254740993::float8", "attnotnull::name", "pg_table_is_visible(1)",
+        "format_type(200, NULL)", "format_type(1114, 4)",
+    ]:
+        assert_same(f"SELECT {value} {columns}", may_refuse=True)
+    assert_same("CREATE VIEW columns AS SELECT 1 AS one")
+    assert_same("SELECT COUNT(*) FROM columns WHERE EXISTS (SELECT 1 FROM pg_class)", may_refuse=True)
+
+
 def binary():
     # To PostgreSQL, these are the bytes of 825373492.
     result = proxy.pgconn.exec_params(b"SELECT $1 + 0", [b"1234"], [0], [1])

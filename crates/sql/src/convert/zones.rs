@@ -1,0 +1,40 @@
+//! Whether PostgreSQL's answer may depend on the session's time zone. Ours is the one for UTC.
+
+use super::*;
+
+/// What the calls of a query have done so far. Which value reaches which call is not followed.
+#[derive(Default)]
+pub(super) struct ZoneUse {
+    /// PostgreSQL makes a time with a zone of a date in `DATE_TRUNC` and in a series.
+    has_zoned_time: bool,
+    /// The zone shows in the time that passes between two of those, since not every day has 24 hours.
+    counts_hours: bool,
+}
+
+impl ZoneUse {
+    /// Notes a call in the query with this `text`.
+    pub(super) fn note(&mut self, name: &str, arguments: &[Typed], text: &str) {
+        let may_be_hours = |value: &Typed| match value.kind {
+            Kind::Interval { .. } => !intervals::is_whole_days(value),
+            _ => !value.is_time(),
+        };
+        match (name, arguments) {
+            ("date_trunc", [_, value]) => self.has_zoned_time |= !value.is_timestamp(),
+            // Each value of a series has been written out as such a cast.
+            ("as timestamp", _) if !self.has_zoned_time => {
+                self.has_zoned_time = text.as_bytes().windows(6).any(|it| it.eq_ignore_ascii_case(b"series"));
+            }
+            ("date_part" | "extract", [unit, value]) if value.is_timestamp() => {
+                self.counts_hours |= unit.as_text().is_none_or(|it| it.to_lowercase().starts_with("epoch"));
+            }
+            ("+" | "-", [left, right]) if left.is_timestamp() || right.is_timestamp() => {
+                self.counts_hours |= left.is_time() && right.is_time() || may_be_hours(left) || may_be_hours(right);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn may_matter(&self) -> bool {
+        self.has_zoned_time && self.counts_hours
+    }
+}
