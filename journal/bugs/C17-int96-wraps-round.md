@@ -4,6 +4,6 @@
 
 **Cause.** The library turns INT96 into 64 bits of nanoseconds, with wrapping arithmetic.
 
-**Fix.** Such columns are read once more as they are stored, and a time that does not fit refuses the file.
+**Fix.** Such a column refuses the file (C203).
 
-**Test.** `an_int96_time_does_not_wrap_round` in `client/src/files/tests.rs`.
+**Test.** `an_int96_time_is_neither_wrapped_round_nor_shifted` in `client/src/files/tests.rs`.

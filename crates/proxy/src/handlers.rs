@@ -256,7 +256,9 @@ impl Prepared {
     /// Its columns, before any parameter is known. Some, such as a percentile or a text beside a
     /// `CHAR(n)`, cannot be NULL, and a 1 stands in.
     async fn describe_unbound(&self, session: &Session) -> Result<Vec<Heading>, Error> {
-        let describe = async |literals| self.describe(session, &untyped::bind(session, &self.sql, literals).await?).await;
+        let describe = async |literals| {
+            self.describe(session, &untyped::bind(session, &self.sql, literals).await?).await
+        };
         let with_nulls = describe(self.literals(|_| (FieldFormat::Text, None))?).await;
         if self.types.is_empty() || !with_nulls.as_ref().is_err_and(|error| error.code == BAD_QUERY) {
             return with_nulls;

@@ -94,7 +94,8 @@ impl Settings {
 
     /// Whether the time zone may be another than UTC.
     pub fn has_zone(&self) -> bool {
-        let is_utc = |zone: &str| ["utc", "gmt", "0"].contains(&zone.to_lowercase().trim_start_matches("etc/"));
+        let is_utc =
+            |zone: &str| ["utc", "gmt", "0"].contains(&zone.to_lowercase().trim_start_matches("etc/"));
         self.values.get(TIME_ZONE).is_some_and(|zone| !is_utc(zone))
     }
 

@@ -181,7 +181,8 @@ impl<'a> Text<'a> {
     pub(crate) fn cast_of(&self, at: usize) -> Option<String> {
         let (before, after) = self.around(at);
         let is_cast = self.token(after) == Some(&Token::DoubleColon) && !self.is_call(before + 1)
-            || self.is_any_of(after, &[Keyword::AS]) && self.is_any_of(before.saturating_sub(1), &[Keyword::CAST]);
+            || self.is_any_of(after, &[Keyword::AS])
+                && self.is_any_of(before.saturating_sub(1), &[Keyword::CAST]);
         let goes_on = self.is_any_of(after + 2, &[Keyword::PRECISION, Keyword::VARYING]);
         let words = after + 1..after + 2 + usize::from(goes_on);
         is_cast.then(|| words.map(|it| self.word(it)).collect::<Vec<_>>().join(" "))
@@ -232,8 +233,10 @@ impl<'a> Text<'a> {
     pub(crate) fn first_analysed(&self, places: &[usize]) -> (Vec<Level>, usize) {
         use Keyword::*;
         // The clauses of a query, in that order. The windows come last, with their ORDER BY first.
-        const CLAUSES: [Keyword; 14] =
-            [FROM, SELECT, WHERE, HAVING, ORDER, GROUP, PARTITION, DISTINCT, OFFSET, LIMIT, FETCH, ROWS, RANGE, WINDOW];
+        const CLAUSES: [Keyword; 14] = [
+            FROM, SELECT, WHERE, HAVING, ORDER, GROUP, PARTITION, DISTINCT, OFFSET, LIMIT, FETCH, ROWS,
+            RANGE, WINDOW,
+        ];
         let rank = |keyword: Keyword| CLAUSES.iter().position(|it| *it == keyword).unwrap_or(0);
         // For each open parenthesis or CASE, the levels that lead to it, its own, and where its term began.
         let (mut outer, mut path, mut level, mut term) = (Vec::new(), Vec::new(), Level::default(), 0);
@@ -249,15 +252,21 @@ impl<'a> Text<'a> {
             match (token, keyword) {
                 (Token::LParen, _) | (_, CASE) => {
                     outer.push((path.clone(), level, term));
-                    if self.is_any_of(before, &[IN, ANY, SOME, ALL]) && self.is_any_of(at + 1, &[SELECT, WITH]) {
+                    if self.is_any_of(before, &[IN, ANY, SOME, ALL])
+                        && self.is_any_of(at + 1, &[SELECT, WITH])
+                    {
                         // A subquery comes before what is looked for in it.
                         level.token = term;
-                    } else if self.is_any_of(before, &[ON]) && self.is_any_of(before.saturating_sub(1), &[DISTINCT]) {
+                    } else if self.is_any_of(before, &[ON])
+                        && self.is_any_of(before.saturating_sub(1), &[DISTINCT])
+                    {
                         level.clause = rank(DISTINCT);
                     }
                     path.push(std::mem::take(&mut level));
                     term = at;
-                    if let Some(query) = path.iter_mut().rfind(|it| it.query > 0 && self.is_any_of(before, &[OVER])) {
+                    if let Some(query) =
+                        path.iter_mut().rfind(|it| it.query > 0 && self.is_any_of(before, &[OVER]))
+                    {
                         query.clause = CLAUSES.len();
                     }
                 }
@@ -279,18 +288,14 @@ impl<'a> Text<'a> {
         keys.into_iter().min().unwrap_or_default()
     }
 
-    /// Whether token number `at` is all that the function `DATE` is given.
-    pub(crate) fn is_argument_of_date(&self, at: usize) -> bool {
-        let name = (0..at).rfind(|&it| self.token(it) != Some(&Token::LParen)).unwrap_or(0);
-        name + 1 < at && self.word(name) == "date" && self.token(at + 1) == Some(&Token::RParen)
+    /// The name of the function that is given token number `at` and nothing else. Empty if there is none.
+    pub(crate) fn function_of(&self, at: usize) -> String {
+        let before = self.around(at).0;
+        if self.is_call(before + 1) { self.word(before) } else { String::new() }
     }
 
     /// The text with each `$n` replaced by `literals[n - 1]`. An exception is a token's number, and other SQL for it.
-    pub(crate) fn bound(
-        &self,
-        literals: &[Literal],
-        exceptions: &[(usize, &str)],
-    ) -> Result<String, Error> {
+    pub(crate) fn bound(&self, literals: &[Literal], exceptions: &[(usize, &str)]) -> Result<String, Error> {
         let (mut bound, mut done, is_in_list) = (String::new(), 0, self.select_lists());
         for (number, at) in self.placeholders() {
             let literal = number.checked_sub(1).and_then(|index| literals.get(index));

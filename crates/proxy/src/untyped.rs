@@ -18,7 +18,7 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
     for (number, literal) in (1..).zip(&literals).filter(|(_, literal)| literal.ty.is_none()) {
         let (places, value) = (text.places_of(number), literal.value.as_deref());
         // PostgreSQL takes it for a time with a zone there, where it would ignore the zone of a literal.
-        if value.is_some_and(has_zone) && places.iter().any(|&at| text.is_argument_of_date(at)) {
+        if value.is_some_and(has_zone) && places.iter().any(|&at| text.function_of(at) == "date") {
             let why = format!("DATE(${number}) of a time with a zone is not supported");
             return Err(
                 Error::new(NOT_SUPPORTED, why).with_hint("cast it to timestamp, which drops the zone")
@@ -90,8 +90,10 @@ impl Statement<'_> {
         if self.text.is_row_count(first) {
             return Ok(Found::Type("int8"));
         }
-        if self.text.is_argument_of_date(first) {
-            return Ok(Found::Type("timestamp"));
+        match self.text.function_of(first).as_str() {
+            "date" => return Ok(Found::Type("timestamp")),
+            "percentile_cont" | "percentile_disc" => return Ok(Found::Type("float8")),
+            _ => {}
         }
         let alike = places.iter().copied().filter(|&at| at != first && self.text.stand_alike(at, first));
         let alike: Vec<usize> = alike.collect();

@@ -16,6 +16,7 @@ use crate::error::{BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUP
 use crate::text::Text;
 
 const FILE: &str = "views.json";
+const MAX_NAME_BYTES: usize = 63;
 
 /// A named query.
 #[derive(Clone, Serialize, Deserialize)]
@@ -107,6 +108,13 @@ impl Views {
         let (name, query) = (text.word(at), text.from(at + keyword + 2));
         let definition = format!("{}({query}\n)", text.from(at).strip_suffix(query).unwrap_or_default());
 
+        // Two names that begin alike would be one to the planner.
+        if name.len() > MAX_NAME_BYTES {
+            return Err(Error::new(
+                NOT_SUPPORTED,
+                format!("a view's name has at most {MAX_NAME_BYTES} bytes"),
+            ));
+        }
         let taken = || Error::new(DUPLICATE_TABLE, format!("relation \"{name}\" already exists"));
         let exists = self.all()?.iter().any(|view| view.name == name);
         if schema.all_tables().any(|table| table.name == name) {
@@ -263,7 +271,12 @@ pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String,
 }
 
 /// The columns that a query would return.
-pub async fn describe(views: &[View], query: &Text<'_>, schema: Arc<Schema>, has_zone: bool) -> Result<Vec<Heading>, Error> {
+pub async fn describe(
+    views: &[View],
+    query: &Text<'_>,
+    schema: Arc<Schema>,
+    has_zone: bool,
+) -> Result<Vec<Heading>, Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
     let described = sandbox::run(&Describe { schema, sql, has_zone }).await;
     described.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))

@@ -83,7 +83,11 @@ pub fn moment(time_s: u64) -> String {
 
 fn table(Rows { columns, rows, .. }: &Rows) -> String {
     // As `psql` does. A hospital's text could otherwise move the cursor, and write over other cells.
-    let shown = |c: char| if c.is_control() && c != '\n' { c.escape_default().to_string() } else { c.into() };
+    // A change of writing direction would turn the digits of the next cells round.
+    let turns = |c: char| matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    let shown = |c: char| {
+        if c.is_control() && c != '\n' || turns(c) { c.escape_default().to_string() } else { c.into() }
+    };
     let cell = |datum: &Datum| datum.to_string().chars().map(shown).collect();
     let cells = rows.iter().map(|row| row.iter().map(cell).collect());
     let mut table = grid(columns.iter().map(|column| &column.name), cells);
@@ -105,8 +109,8 @@ mod tests {
     fn no_text_writes_over_another_cell() {
         let columns = [("n", Kind::Integer), ("ward", Kind::Text)]
             .map(|(name, kind)| Heading { name: name.into(), kind });
-        let rows = vec![vec![Datum::Integer(1), Datum::Text("\r 9\x1b[1A".into())]];
+        let rows = vec![vec![Datum::Integer(1), Datum::Text("\r 9\x1b[1A\u{202e}".into())]];
         let shown = table(&Rows { columns: columns.into(), rows, suppression: None });
-        assert!(shown.contains(r" 1 | \r 9\u{1b}[1A"), "{shown:?}");
+        assert!(shown.contains(r" 1 | \r 9\u{1b}[1A\u{202e}"), "{shown:?}");
     }
 }

@@ -50,15 +50,30 @@ fn the_sample_loads_as_it_is_and_gives_postgresqls_answers() {
     }
 }
 
+/// The schema with this vocabulary, unless it is refused.
+fn made_from(vocabulary: &Path) -> Option<String> {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../presets/omop/schema");
+    let made = Command::new(script).arg(vocabulary).output().unwrap();
+    made.status.success().then(|| String::from_utf8(made.stdout).unwrap())
+}
+
+#[test]
+fn a_vocabulary_with_tabs_does_not_keep_its_quotes_nor_guess_a_date() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("CONCEPT.csv");
+    fs::write(&file, "\"concept_id\"\t\"concept_code\"\n1\t\"E11\"\n").unwrap();
+    assert!(made_from(&file).is_none());
+    fs::write(&file, "concept_id\tvalid_start_date\n1\t2020111\n").unwrap();
+    assert!(trefoil_schema::Schema::parse(&made_from(&file).unwrap(), 1).is_err());
+}
+
 #[test]
 fn a_vocabulary_is_taken_as_it_is_or_not_at_all() {
     let folder = tempfile::tempdir().unwrap();
     let schema = |rows: &str| {
         let file = folder.path().join("CONCEPT.csv");
         fs::write(&file, format!("concept_id,concept_name,concept_code\n{rows}\n")).unwrap();
-        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../presets/omop/schema");
-        let made = Command::new(script).arg(file).output().unwrap();
-        made.status.success().then(|| String::from_utf8(made.stdout).unwrap())
+        made_from(&file)
     };
     for rows in ["1,Diabetes, type 2,E11", "1,\"Type\" 2,E11", "1,a,\"E11\n2,b,E12", "1_0,a,E11"] {
         assert_eq!(schema(rows).map(|it| it.lines().last().map(str::to_owned)), None, "{rows}");

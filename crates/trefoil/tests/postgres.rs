@@ -267,6 +267,11 @@ fn a_view_does_not_change_with_the_columns_of_another() {
 }
 
 #[test]
+fn two_long_names_of_one_view_do_not_make_two_views() {
+    as_in_postgresql("long_names", false);
+}
+
+#[test]
 fn statements_that_are_sent_together_fail_together() {
     as_in_postgresql("failures", true);
 }

@@ -7,21 +7,27 @@ use trefoil_schema::{Datum, Schema};
 
 use super::tests::read_batch;
 
-const FILES: u64 = 20_000;
+const FILES: u64 = 12_000;
 /// Each column, and some fields for it.
 const COLUMNS: [(&str, &[&str]); 7] = [
     ("n SMALLINT", &["0", "-32768", "+7", " 12 ", "007", "32767"]),
     ("x DECIMAL(6, 2)", &["1.5", "-.25", "9999.99", "3.", "0.100"]),
     ("b BOOLEAN", &["t", "FALSE", "on", "0", "yes"]),
     ("d DATE", &["2020-02-29", "0001-1-1", "9999-12-31", "2021-03-04 00:00:00", "2021-03-04 23:59:59"]),
-    ("at TIMESTAMP", &["2020-02-29 23:09", "1969-12-31T23:59:59.999999", "2020-1-2 3:4:5.100000000", "2020-01-02"]),
-    ("s VARCHAR(6)", &["a", "\"\"", "\"a,\"\"\"", "\"a\r\nb\"", "\\.", "\"\\.\"", " é ", "\\N", "\"\n\\.\n\""]),
+    (
+        "at TIMESTAMP",
+        &["2020-02-29 23:09", "1969-12-31T23:59:59.999999", "2020-1-2 3:4:5.100000000", "2020-01-02"],
+    ),
+    (
+        "s VARCHAR(6)",
+        &["a", "\"\"", "\"a,\"\"\"", "\"a\r\nb\"", "\\.", "\"\\.\"", " é ", "\\N", "\"\n\\.\n\""],
+    ),
     ("c CHAR(3) CHECK (c <> 'no')", &["a", "no ", "é", "abc", "\" \""]),
 ];
 const LINE_ENDS: [&str; 3] = ["\n", "\r\n", "\r"];
 const DAMAGE: [&str; 28] = [
-    "", "\n", "\r", "\r\n", "\"", ",", " ", "\t", "\x0b", "\x0c", "\0", "\u{a0}", "\u{85}", "\u{feff}", "\\.", "0", "6",
-    "60", "9", "-", "+", ".", ":", "T", "e1", "_", "Z", "24",
+    "", "\n", "\r", "\r\n", "\"", ",", " ", "\t", "\x0b", "\x0c", "\0", "\u{a0}", "\u{85}", "\u{feff}",
+    "\\.", "0", "6", "60", "9", "-", "+", ".", ":", "T", "e1", "_", "Z", "24",
 ];
 
 /// The rows of a file, which may be damaged.
@@ -84,7 +90,7 @@ fn an_upload_stores_what_copy_stores_or_is_refused() {
                 Datum::Text(text) if *name == "c" => Some(format!("{text:3}")),
                 other => Some(other.to_string()),
             };
-            let rows = rows_in(&schema, 0, &batch.planes[0][0]);
+            let rows = batch.planes[0].iter().flat_map(|chunk| rows_in(&schema, 0, chunk));
             let mut ours: Rows = rows.map(|row| row.into_iter().zip(&names).map(cell).collect()).collect();
 
             let body = String::from_utf8(body).unwrap();

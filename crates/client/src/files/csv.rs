@@ -89,7 +89,7 @@ impl Record {
 
     /// Whether its whole line is this text, with no quotes.
     fn is_bare(&self, text: &str) -> bool {
-        self.ends == [(text.len(), false)] && self.bytes == text.as_bytes()
+        self.ends == [(text.len(), false)] && self.bytes == text.as_bytes() && self.bad_quotes.is_none()
     }
 
     fn end_field(&mut self, quoting: Quoting) {

@@ -5,14 +5,11 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrowPrimitiveType, types};
-use arrow_schema::{DataType, TimeUnit};
+use arrow_schema::{DataType, FieldRef, TimeUnit};
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::Type as PhysicalType;
-use parquet::column::reader::get_typed_column_reader;
-use parquet::data_type::{Int96, Int96Type};
-use parquet::errors::ParquetError;
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
-use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::metadata::{ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData};
 use trefoil_schema::{Column, Datum, Type};
 
 use super::{Problem, Sink, spelled, whole_file};
@@ -35,7 +32,7 @@ pub(super) fn read(file: File, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
     let stated_rows =
         stated_rows(builder.metadata()).ok_or_else(|| sink.unreadable("its totals of rows differ"))?;
     check_one_file(&second_handle, builder.metadata()).map_err(|error| sink.unreadable(error))?;
-    check_int96(second_handle).map_err(|error| sink.unreadable(error))?;
+    check_units(builder.metadata().file_metadata()).map_err(|error| sink.unreadable(error))?;
 
     let mut row = vec![Datum::Null; sink.table.columns.len()];
     for batch in builder.with_batch_size(8192).build().map_err(|error| sink.unreadable(error))? {
@@ -92,28 +89,26 @@ fn check_one_file(mut file: &File, metadata: &ParquetMetaData) -> io::Result<()>
     Ok(())
 }
 
-/// The library turns these old timestamps into nanoseconds, which wrap round in silence beyond 292 years from 1970.
-fn check_int96(file: File) -> Result<(), ParquetError> {
-    let reader = SerializedFileReader::new(file)?;
-    let has_wrapped = |time: &Int96| time.to_seconds().abs_diff(time.to_nanos() / 1_000_000_000) > 1;
-    for group in 0..reader.num_row_groups() {
-        let group = reader.get_row_group(group)?;
-        let columns = group.metadata().columns().iter().enumerate();
-        for (number, chunk) in columns.filter(|(_, chunk)| chunk.column_type() == PhysicalType::INT96) {
-            let mut column = get_typed_column_reader::<Int96Type>(group.get_column_reader(number)?);
-            let (mut times, mut levels, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
-            while column.read_records(8192, Some(&mut levels), Some(&mut repeats), &mut times)?.0 > 0 {
-                if times.iter().any(has_wrapped) {
-                    return Err(ParquetError::General(format!(
-                        "{} has an INT96 time outside the years 1678 to 2261; write it in microseconds",
-                        chunk.column_path()
-                    )));
-                }
-                (times, levels, repeats) = Default::default();
-            }
-        }
+/// Refuses a column whose values would be read without the zone or the unit that they have.
+fn check_units(metadata: &FileMetaData) -> Result<(), String> {
+    // Spark and others move these to UTC, and nothing in the column says so.
+    let columns = metadata.schema_descr().columns();
+    if let Some(old) = columns.iter().find(|column| column.physical_type() == PhysicalType::INT96) {
+        return Err(format!(
+            "{} has INT96 times, which may have a zone; write local times in microseconds",
+            old.path()
+        ));
     }
-    Ok(())
+    // Only the writer's Arrow hints tell a duration or a period of pandas from a number.
+    let hinted = parquet_to_arrow_schema(metadata.schema_descr(), metadata.key_value_metadata());
+    let has_unit = |field: &&FieldRef| {
+        matches!(field.data_type(), DataType::Duration(_))
+            || field.data_type().is_integer() && field.extension_type_name().is_some()
+    };
+    match hinted.iter().flat_map(|schema| schema.fields()).find(has_unit) {
+        Some(field) => Err(format!("{} has durations or periods; write plain numbers", field.name())),
+        None => Ok(()),
+    }
 }
 
 fn wrong_type(sink: &Sink<'_, '_>, column: &Column, found: &DataType) -> Problem {

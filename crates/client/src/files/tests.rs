@@ -57,7 +57,11 @@ impl Upload {
     }
 }
 
-pub(super) fn read_batch(schema: &Schema, hospital: u32, files: &[(String, PathBuf)]) -> Result<Batch, Problem> {
+pub(super) fn read_batch(
+    schema: &Schema,
+    hospital: u32,
+    files: &[(String, PathBuf)],
+) -> Result<Batch, Problem> {
     let mut builder = BatchBuilder::new(schema, hospital);
     read_files(schema, files, &mut builder, &mut |_| Ok(()))?;
     Ok(builder.finish().unwrap())
@@ -73,8 +77,10 @@ fn text(text: &str) -> Datum {
 
 #[test]
 fn csv_tells_null_from_the_empty_string() {
-    let upload =
-        Upload::new("T", "\u{feff}d,\"S\",n\r\n,\"\",1\r\n\r\n1970-01-02,,\n,\"a\"\"\n,\",\"-3\"".as_bytes());
+    let upload = Upload::new(
+        "T",
+        "\u{feff}d,\"S\",n\r\n,\"\",1\r\n\r\n1970-01-02,,\r\n,\"a\"\"\n,\",\"-3\"".as_bytes(),
+    );
     upload.assert_holds(
         0,
         &[
@@ -196,7 +202,11 @@ fn what_copy_would_refuse_or_read_otherwise_is_refused_with_its_place() {
         ("one", "n\n\u{a0}1\n", "row 1 (line 2), column n: must be of type INTEGER"),
         ("exact", "token,charge,at\n,,2020-01-01 23:\t9\n", "column at: must be of type TIMESTAMP"),
         ("exact", "token,charge,at\n,,2020-01-01 23:59:60\n", "column at: must be of type TIMESTAMP"),
-        ("exact", "token,charge,at\n,,2020-01-01 23:00:00.0000000009\n", "column at: must be of type TIMESTAMP"),
+        (
+            "exact",
+            "token,charge,at\n,,2020-01-01 23:00:00.0000000009\n",
+            "column at: must be of type TIMESTAMP",
+        ),
     ] {
         let problems = Upload::new(table, content.as_bytes()).problems();
         assert!(problems.first().is_some_and(|first| first.contains(reason)), "{content:?}: {problems:?}");
@@ -259,7 +269,16 @@ fn a_parquet_time_with_a_zone_is_refused() {
 }
 
 #[test]
-fn an_int96_time_does_not_wrap_round() {
+fn a_parquet_duration_is_not_taken_for_a_number() {
+    let none = || -> ArrayRef { Arc::new(Float64Array::from(vec![None])) };
+    let two_days = Arc::new(arrow_array::DurationSecondArray::from(vec![172_800]));
+    let problems =
+        Upload::parquet_for("exact", [("token", two_days), ("charge", none()), ("at", none())]).problems();
+    assert!(problems.len() == 1 && problems[0].contains("token has durations"), "{problems:?}");
+}
+
+#[test]
+fn an_int96_time_is_neither_wrapped_round_nor_shifted() {
     use ::parquet::data_type::{Int64Type, Int96, Int96Type};
     let upload = |julian_day: u32| {
         let schema = "message m { required int96 at; required int64 token; required int64 charge; }";
@@ -277,7 +296,7 @@ fn an_int96_time_does_not_wrap_round() {
         group.close().unwrap();
         Upload::new("exact", &file.into_inner().unwrap())
     };
-    upload(2_440_588).assert_holds(3, &[&[Datum::Integer(1), Datum::Integer(1), Datum::Timestamp(0)]]);
-    let end_of_9999 = upload(5_373_484).problems();
-    assert!(end_of_9999.len() == 1 && end_of_9999[0].contains("INT96"), "{end_of_9999:?}");
+    for problems in [2_440_588, 5_373_484].map(|day| upload(day).problems()) {
+        assert!(problems.len() == 1 && problems[0].contains("INT96"), "{problems:?}");
+    }
 }

@@ -181,7 +181,9 @@ fn add_functions(database: &Connection, settings: Settings) -> rusqlite::Result<
         database.create_scalar_function(name, -1, flags, move |call| {
             match (!call.is_empty() && value != Value::Null).then(|| call.get(0)).transpose()? {
                 Some(Value::Null) => Ok(Value::Null),
-                Some(oid) if !objects.contains(&oid) => Err(casts::failure(format!("{name} of an unknown object"))),
+                Some(oid) if !objects.contains(&oid) => {
+                    Err(casts::failure(format!("{name} of an unknown object")))
+                }
                 _ => Ok(value.clone()),
             }
         })?;
@@ -195,8 +197,8 @@ fn add_functions(database: &Connection, settings: Settings) -> rusqlite::Result<
         if pattern.contains("\\b") || pattern.contains("\\B") {
             return Err(casts::failure(format!("the pattern {pattern}")));
         }
-        let pattern =
-            Regex::new(&format!("(?s){pattern}")).map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?;
+        let pattern = Regex::new(&format!("(?s){pattern}"))
+            .map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?;
         Ok(call.get::<Option<String>>(1)?.map(|text| pattern.is_match(&text)))
     })?;
     let mut types = database.prepare("SELECT oid, sql_name FROM pg_type")?;

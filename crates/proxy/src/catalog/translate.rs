@@ -176,8 +176,11 @@ impl ToSqlite<'_> {
                 let is_letter = matches!(&**expr, Expr::Value(it) if it.to_string().len() == "'r'".len());
                 let ty = Type::of_cast(data_type).or((is_letter && is_character(data_type)).then_some(ty))?;
                 // As a `name`, a Boolean is `t`.
-                let is_name = ["name", "identifier"].iter().any(|it| data_type.to_string().to_lowercase().ends_with(it));
-                let cast = self.cast(expr, ty).filter(|_| !is_name || self.0.of_value(expr) != Type::Boolean)?;
+                let is_name = ["name", "identifier"]
+                    .iter()
+                    .any(|it| data_type.to_string().to_lowercase().ends_with(it));
+                let cast =
+                    self.cast(expr, ty).filter(|_| !is_name || self.0.of_value(expr) != Type::Boolean)?;
                 *expression = if ty == Type::Integer { call(integer_cast(data_type), expr) } else { cast };
                 Some(())
             }
@@ -242,7 +245,8 @@ impl VisitorMut for ToSqlite<'_> {
 
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<String> {
         in_sqlite(expression).into_iter().for_each(|simpler| *expression = simpler);
-        if self.coerce(expression).is_none() {
+        let is_chain = compared(expression).iter().any(|operand| !compared(operand).is_empty());
+        if is_chain || self.coerce(expression).is_none() {
             return ControlFlow::Break(expression.to_string());
         }
         // SQLite's integers have 64 bits, and beyond those become floats.
@@ -383,6 +387,28 @@ fn call(name: &str, argument: &Expr) -> Expr {
         null_treatment: None,
         over: None,
     })
+}
+
+/// If it is a comparison, its operands that may stand in no parentheses. SQLite would group a chain of them otherwise.
+fn compared(expression: &Expr) -> Vec<&Expr> {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    match expression {
+        Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
+        | Expr::IsDistinctFrom(left, right)
+        | Expr::IsNotDistinctFrom(left, right)
+        | Expr::Like { expr: left, pattern: right, .. }
+        | Expr::RLike { expr: left, pattern: right, .. } => vec![left, right],
+        Expr::Between { expr, low, high, .. } => vec![expr, low, high],
+        Expr::InList { expr, .. }
+        | Expr::InSubquery { expr, .. }
+        | Expr::IsNull(expr)
+        | Expr::IsNotNull(expr)
+        | Expr::IsTrue(expr)
+        | Expr::IsNotTrue(expr)
+        | Expr::IsFalse(expr)
+        | Expr::IsNotFalse(expr) => vec![expr],
+        _ => Vec::new(),
+    }
 }
 
 /// A float holds every `integer`, and is written as one.

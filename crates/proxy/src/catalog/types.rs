@@ -197,7 +197,8 @@ impl Types {
 
     fn of_call(&self, call: &Function) -> Type {
         let arguments = || {
-            Type::common(arguments_of(call).map(|it| it.map_or(Type::Unknown, |it| self.of_value(it)))).resolved()
+            Type::common(arguments_of(call).map(|it| it.map_or(Type::Unknown, |it| self.of_value(it))))
+                .resolved()
         };
         match last_part(&call.name).as_str() {
             "coalesce" => arguments(),
@@ -206,9 +207,7 @@ impl Types {
             "as_regclass" => Type::Regclass,
             "as_regtype" | "to_regtype" => Type::Regtype,
             name if INTEGERS.iter().any(|known| known.0 == name) => Type::Integer,
-            "count" | "sum" | "abs" | "length" | "row_number" | "rank" | "dense_rank" => {
-                Type::Integer
-            }
+            "count" | "sum" | "abs" | "length" | "row_number" | "rank" | "dense_rank" => Type::Integer,
             "as_text" | "boolean_text" | "regclass_text" | "regtype_text" | "current_setting"
             | "format_type" | "lower" | "upper" | "replace" | "concat" | "string_agg" => Type::Text,
             name if name.ends_with("_is_visible") => Type::Boolean,

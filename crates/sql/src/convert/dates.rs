@@ -184,8 +184,8 @@ fn operator(symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
     Ok(match (symbol, left.kind, right.kind) {
         ("+", ..) if right.is_time() && !left.is_time() => operator(symbol, right, left)?,
         ("*", ..) if is_interval(&right) && !is_interval(&left) => operator(symbol, right, left)?,
-        ("*", Kind::Interval { .. }, _) => scaled(left, Multiply, right.number()?)?,
-        ("/", Kind::Interval { .. }, _) => scaled(left, Divide, right.number()?)?,
+        ("*", Kind::Interval { .. }, _) => scaled(left, Multiply, numbers::float_if_quoted(right)?)?,
+        ("/", Kind::Interval { .. }, _) => scaled(left, Divide, numbers::float_if_quoted(right)?)?,
         ("-", _, Kind::Interval { .. }) => operator("+", left, negated(right)?)?,
         ("+", Kind::Interval { .. }, Kind::Interval { .. }) => intervals::sum(left, right)?,
         ("+", _, Kind::Interval { months, .. }) => later(left, months, right.scalar)?,

@@ -77,7 +77,13 @@ pub(crate) fn convert(
     }
     let rel = scales::provide(rel, &ColumnSet::new(), &mut converter.ids).0;
     let implied_order = &converter.implied_order - &converter.asked_order;
-    Ok(Statement { rel, fields, implied_order, ids: converter.ids, heeds_zone: converter.zone_use.may_matter() })
+    Ok(Statement {
+        rel,
+        fields,
+        implied_order,
+        ids: converter.ids,
+        heeds_zone: converter.zone_use.may_matter(),
+    })
 }
 
 struct Converter<'a> {

@@ -372,3 +372,8 @@ fn halves(constant: &Scalar) -> Option<i128> {
     let (twice, unit) = (constant.as_number()?.checked_mul(2)?, 10_i128.pow(constant.ty().scale()?.into()));
     (twice % unit == 0).then_some(twice / unit)
 }
+
+/// The value, where PostgreSQL takes a float and makes one of any other number.
+pub(super) fn float_if_quoted(value: Typed) -> Result<Number> {
+    if value.kind == Kind::Literal { call("as double", vec![value]) } else { value.number() }
+}

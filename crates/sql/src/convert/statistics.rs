@@ -25,7 +25,7 @@ pub(super) fn call(name: &str, [y, x]: [Typed; 2], filter: Scalar, ids: &mut Col
 /// PostgreSQL makes floats of the arguments, so two that differ only after their 15th digit may be equal.
 /// A decimal is spared that cost.
 fn argument(value: Typed) -> Result<Scalar> {
-    let number = value.number()?;
+    let number = numbers::float_if_quoted(value)?;
     Ok(if matches!(number.scalar.ty().scale(), Some(1..)) { number.scalar } else { number.float().scalar })
 }
 

@@ -28,7 +28,8 @@ impl ZoneUse {
                 self.counts_hours |= unit.as_text().is_none_or(|it| it.to_lowercase().starts_with("epoch"));
             }
             ("+" | "-", [left, right]) if left.is_timestamp() || right.is_timestamp() => {
-                self.counts_hours |= left.is_time() && right.is_time() || may_be_hours(left) || may_be_hours(right);
+                self.counts_hours |=
+                    left.is_time() && right.is_time() || may_be_hours(left) || may_be_hours(right);
             }
             _ => {}
         }

@@ -229,7 +229,7 @@ def catalog_limits():
         assert_same(f"SELECT {value} {columns}")
     for value in [
         "atttypmod::oid", "atttypmod::regclass", "9007199254740993::float8", "attnotnull::name", "pg_table_is_visible(1)",
-        "format_type(200, NULL)", "format_type(1114, 4)",
+        "format_type(200, NULL)", "format_type(1114, 4)", "false = attnum BETWEEN 2 AND 3",
     ]:
         assert_same(f"SELECT {value} {columns}", may_refuse=True)
     assert_same("CREATE VIEW columns AS SELECT 1 AS one")
@@ -320,6 +320,13 @@ def views():
         assert_same(f"SELECT COUNT(*) FROM {view}", may_refuse=True)
         run("ROLLBACK TO a")
     run("ROLLBACK", *(f"SELECT COUNT(*) FROM {view}" for view in "wxz"))
+
+
+def long_names():
+    name = "v" * 63
+    assert_same(f"CREATE VIEW {name}a AS SELECT 1", may_refuse=True)
+    assert_same(f"CREATE OR REPLACE VIEW {name}b AS SELECT 2", may_refuse=True)
+    assert_same(f"SELECT * FROM {name}a", may_refuse=True)
 
 
 def failures():
