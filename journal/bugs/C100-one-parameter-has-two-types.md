@@ -12,3 +12,5 @@ everywhere, or if the planner gives it one type in all places (`proxy/src/untype
 
 **Cost.** Some statements that happened to be right are refused too, such as `FLOOR(n / $1) * $1`. The
 last test plans the statement once for each place.
+
+C204 has since replaced this fix, and its refusals.

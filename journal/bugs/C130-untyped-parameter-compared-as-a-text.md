@@ -12,3 +12,5 @@ whose lower bound alone has a type is refused.
 **Test.** `a_parameter_with_no_type_is_not_compared_as_a_text_with_another` in `trefoil/tests/postgres.rs`, against PostgreSQL.
 
 **Cost.** `$1 BETWEEN day AND $2` needs a cast, even where the order of the texts happened to be right.
+
+C204 has since replaced this fix, and its refusals.

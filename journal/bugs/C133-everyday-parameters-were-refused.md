@@ -10,3 +10,5 @@
 **Test.** `a_parameter_with_no_type_may_be_repeated_in_everyday_ways` in `trefoil/tests/postgres.rs`, against PostgreSQL.
 
 **Cost.** None. `FLOOR(n / $1) * $1` is still refused, with the remedies, since its places do ask for different types.
+
+C204 has since replaced this fix, and its refusals.
