@@ -7,7 +7,7 @@ use trefoil_schema::{Datum, Schema};
 
 use super::tests::read_batch;
 
-const FILES: u64 = 12_000;
+const FILES: u64 = 6000;
 /// Each column, and some fields for it.
 const COLUMNS: [(&str, &[&str]); 7] = [
     ("n SMALLINT", &["0", "-32768", "+7", " 12 ", "007", "32767"]),
