@@ -11,8 +11,8 @@ use sqlparser::ast::{
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
-use super::is_catalog_function;
-use super::types::{Type, Types};
+use super::types::{Type, Types, arguments_of};
+use super::{casts, is_catalog_function};
 
 /// Catalogs of things that Trefoil does not have. Queries that start from one are often the most exotic.
 const ALWAYS_EMPTY: [&str; 11] = [
@@ -83,8 +83,28 @@ pub fn translate(sql: &str, is_own: impl Fn(&str) -> bool) -> Option<Translation
     if let ControlFlow::Break(what) = VisitMut::visit(query, &mut ToSqlite(&types)) {
         return Some(Translation::Unsupported(what));
     }
+    if let ControlFlow::Break(why) = visit_expressions(&*query, check_constant) {
+        return Some(Translation::Unsupported(why));
+    }
     _ = VisitMut::visit(query, &mut Spelling);
     Some(Translation::Sqlite(query.to_string(), columns, types))
+}
+
+/// PostgreSQL reads a quoted constant at once, and SQLite would only if a row reached its cast.
+fn check_constant(expression: &Expr) -> ControlFlow<String> {
+    let Expr::Function(call) = expression else { return ControlFlow::Continue(()) };
+    let (name, mut value) = (last_part(&call.name), arguments_of(call).next().flatten());
+    while let Some(Expr::Nested(inner)) = value {
+        value = Some(inner);
+    }
+    match value {
+        Some(Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }))
+            if casts::rejects(&name, text) =>
+        {
+            ControlFlow::Break(format!("'{text}' is not a valid {}", name.trim_start_matches("as_")))
+        }
+        _ => ControlFlow::Continue(()),
+    }
 }
 
 /// A call has the name of its function, and a cast that of its operand. `ORDER BY` prefers those to a table's columns.

@@ -220,7 +220,7 @@ impl Types {
 }
 
 /// `None` for one that is no plain value.
-fn arguments_of(call: &Function) -> impl Iterator<Item = Option<&Expr>> {
+pub fn arguments_of(call: &Function) -> impl Iterator<Item = Option<&Expr>> {
     let list = if let FunctionArguments::List(list) = &call.args { &list.args[..] } else { &[] };
     list.iter().map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
