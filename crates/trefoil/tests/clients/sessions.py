@@ -187,7 +187,7 @@ def first_place():
         assert answer(judge, sql, values) is not None, sql
         assert_same(sql, *values)
     for db in [proxy, judge]:
-        db.pgconn.prepare(b"", b"SELECT id FROM t WHERE id::text::bpchar = $1", [1043])
+        db.pgconn.prepare(b"", b"SELECT id FROM t WHERE 'a'::bpchar = $1", [1043])
         assert db.pgconn.describe_prepared(b"").nfields == 1, db.pgconn.error_message
 
 
