@@ -1,20 +1,18 @@
 //! Parquet. A column may have any type whose values convert to the table's without loss.
 
 use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrowPrimitiveType, types};
-use arrow_schema::{DataType, TimeUnit};
+use arrow_schema::{DataType, FieldRef, TimeUnit};
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::Type as PhysicalType;
-use parquet::column::reader::get_typed_column_reader;
-use parquet::data_type::{Int96, Int96Type};
-use parquet::errors::ParquetError;
-use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
-use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::metadata::{ColumnChunkMetaData, FileMetaData, ParquetMetaData, RowGroupMetaData};
 use trefoil_schema::{Column, Datum, Type};
 
-use super::{Problem, Sink, whole_file};
+use super::{Problem, Sink, spelled, whole_file};
 
 /// The first bytes of every Parquet file.
 pub(super) const MAGIC: &[u8] = b"PAR1";
@@ -33,7 +31,8 @@ pub(super) fn read(file: File, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
 
     let stated_rows =
         stated_rows(builder.metadata()).ok_or_else(|| sink.unreadable("its totals of rows differ"))?;
-    check_int96(second_handle).map_err(|error| sink.unreadable(error))?;
+    check_one_file(&second_handle, builder.metadata()).map_err(|error| sink.unreadable(error))?;
+    check_units(builder.metadata().file_metadata()).map_err(|error| sink.unreadable(error))?;
 
     let mut row = vec![Datum::Null; sink.table.columns.len()];
     for batch in builder.with_batch_size(8192).build().map_err(|error| sink.unreadable(error))? {
@@ -72,28 +71,44 @@ fn stated_rows(metadata: &ParquetMetaData) -> Option<u64> {
     (u64::try_from(metadata.file_metadata().num_rows()) == Ok(total)).then_some(total)
 }
 
-/// The library turns these old timestamps into nanoseconds, which wrap round in silence beyond 292 years from 1970.
-fn check_int96(file: File) -> Result<(), ParquetError> {
-    let reader = SerializedFileReader::new(file)?;
-    let has_wrapped = |time: &Int96| time.to_seconds().abs_diff(time.to_nanos() / 1_000_000_000) > 1;
-    for group in 0..reader.num_row_groups() {
-        let group = reader.get_row_group(group)?;
-        let columns = group.metadata().columns().iter().enumerate();
-        for (number, chunk) in columns.filter(|(_, chunk)| chunk.column_type() == PhysicalType::INT96) {
-            let mut column = get_typed_column_reader::<Int96Type>(group.get_column_reader(number)?);
-            let (mut times, mut levels, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
-            while column.read_records(8192, Some(&mut levels), Some(&mut repeats), &mut times)?.0 > 0 {
-                if times.iter().any(has_wrapped) {
-                    return Err(ParquetError::General(format!(
-                        "{} has an INT96 time outside the years 1678 to 2261; write it in microseconds",
-                        chunk.column_path()
-                    )));
-                }
-                (times, levels, repeats) = Default::default();
-            }
+/// Of files that were put end to end, the last one's footer may fit the first one's pages, and only those would be read.
+fn check_one_file(mut file: &File, metadata: &ParquetMetaData) -> io::Result<()> {
+    let chunks = metadata.row_groups().iter().flat_map(RowGroupMetaData::columns);
+    let end_of = |chunk: &ColumnChunkMetaData| {
+        let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
+        u64::try_from(start.saturating_add(chunk.compressed_size())).unwrap_or(0)
+    };
+    file.seek(SeekFrom::Start(chunks.map(end_of).max().unwrap_or(0)))?;
+    let mut last_eight = 0_u64;
+    for byte in BufReader::new(file).bytes() {
+        last_eight = last_eight << 8 | u64::from(byte?);
+        if last_eight.to_be_bytes() == *b"PAR1PAR1" {
+            return Err(io::Error::other("it is several Parquet files end to end; give each by itself"));
         }
     }
     Ok(())
+}
+
+/// Refuses a column whose values would be read without the zone or the unit that they have.
+fn check_units(metadata: &FileMetaData) -> Result<(), String> {
+    // Spark and others move these to UTC, and nothing in the column says so.
+    let columns = metadata.schema_descr().columns();
+    if let Some(old) = columns.iter().find(|column| column.physical_type() == PhysicalType::INT96) {
+        return Err(format!(
+            "{} has INT96 times, which may have a zone; write local times in microseconds",
+            old.path()
+        ));
+    }
+    // Only the writer's Arrow hints tell a duration or a period of pandas from a number.
+    let hinted = parquet_to_arrow_schema(metadata.schema_descr(), metadata.key_value_metadata());
+    let has_unit = |field: &&FieldRef| {
+        matches!(field.data_type(), DataType::Duration(_))
+            || field.data_type().is_integer() && field.extension_type_name().is_some()
+    };
+    match hinted.iter().flat_map(|schema| schema.fields()).find(has_unit) {
+        Some(field) => Err(format!("{} has durations or periods; write plain numbers", field.name())),
+        None => Ok(()),
+    }
 }
 
 fn wrong_type(sink: &Sink<'_, '_>, column: &Column, found: &DataType) -> Problem {
@@ -107,13 +122,12 @@ fn wrong_type(sink: &Sink<'_, '_>, column: &Column, found: &DataType) -> Problem
 
 /// A value with no exact [`Datum`] is passed on as text, to be refused with its row's number.
 fn values(array: &dyn Array, ty: Type) -> Option<Values<'_>> {
-    let spelled = move |text: &str| ty.parse(text).unwrap_or_else(|| Datum::Text(text.to_owned()));
     let is_text = matches!(ty, Type::Text { .. });
     Some(match *array.data_type() {
         DataType::Null => Box::new(|_| Datum::Null),
         DataType::Utf8 => {
             let strings = array.as_string::<i32>();
-            Box::new(move |row| spelled(strings.value(row)))
+            Box::new(move |row| spelled(ty, strings.value(row)))
         }
         DataType::Boolean => Box::new(|row| Datum::Boolean(array.as_boolean().value(row))),
         DataType::Int8 => each::<types::Int8Type>(array, integer),
