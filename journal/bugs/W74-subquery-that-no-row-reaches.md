@@ -11,6 +11,7 @@ an `AND` or an `OR`, and an aggregate's `FILTER`. The planner also moved a condi
 **Test.** `a_subquery_that_no_row_reaches_raises_no_error`, in `judge/tests/planner.rs`; `no_row_decides_whether_a_subquery_fails`, in `judge/tests/policy/self_service.rs`.
 
 **Cost.** The enclosing rows are counted once more for each operator of such a subquery that can fail. No plan of `workload/` changes.
+Under an `OR` or a `FILTER`, as under a `CASE`, a quotient of totals can make a scan into a join (see below).
 
 **Still open.** The error is still raised, though PostgreSQL answers,
 
@@ -18,6 +19,8 @@ an `AND` or an `OR`, and an aggregate's `FILTER`. The planner also moved a condi
   to break ties alike; a guard that was copied then could choose other rows than the query does, and change an answer;
 - if it is inside a correlated subquery, or the rows are dropped only by a condition that can fail or has a subquery. A guard would then make a scan into a join of pairs, raise errors of its own, or double
   the query with each subquery;
+- if what fails is a formula of its totals, as in `(SELECT 100 / MIN(x) ...)`, and no `CASE`, `COALESCE`, `AND`, `OR` or `FILTER` stands before it. With a guard, a count of
+  `charge > (SELECT SUM(charge) / COUNT(*) ...)` was no longer a scan, and cost 14,626 gates a row for 1,059;
 - in self-service, which takes all guards out. One patient's row would otherwise decide between an error and an answer.
 
 For `IN` and `EXISTS` as terms of a `WHERE`, and for the order of its terms, PostgreSQL itself fails or not by its plan. So it does for a condition on one table or a grouped subquery:

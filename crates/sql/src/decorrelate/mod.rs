@@ -111,6 +111,8 @@ pub(crate) fn only_where(
         let (is_correlated, mut is_first) = (!node.free_columns().is_empty(), true);
         node.map_inputs(&mut |input| match std::mem::take(&mut is_first) {
             true if is_correlated => input.filter(guard.clone()),
+            // A total that may have no row is no longer a constant to a scan.
+            true if *guard == Scalar::TRUE && input.is_unique_on(&ColumnSet::new()) => input,
             // It is the same for all rows, and is computed if any of them asks for it.
             true if let Some((rows, guard)) = asking
                 && ids.check_budget().is_ok() =>
