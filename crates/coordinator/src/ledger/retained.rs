@@ -716,6 +716,23 @@ mod tests {
         eventually(async || cluster.ledger(0).leases().is_empty()).await;
     }
 
+    /// See journal/bugs/L205.
+    #[tokio::test]
+    #[should_panic(expected = "no honest party can prove it")]
+    async fn known_issue_a_release_is_not_proved_after_many_later_ones() {
+        let (cluster, release) = miss_a_release().await;
+        cluster.kill_node(0, "coordinator");
+        let (witness, ada) =
+            (cluster.ledger(1), cluster.keys.profile(Role::Researcher("ada".into())).unwrap());
+        for later in 0..=MAX_SIGNED as u64 {
+            let (snapshot, stamp) = (1 + later, release.change.stamp + later);
+            let change = LeaseChange { snapshot, stamp, ..release.change.clone() };
+            witness.remember(change.sign(&ada)).await.unwrap();
+        }
+        let is_proved = witness.lease_changes("ada").iter().any(|signed| signed.change.snapshot == 1);
+        assert!(is_proved, "no honest party can prove it");
+    }
+
     #[tokio::test]
     async fn an_old_release_from_a_clock_that_was_ahead_ends_no_newer_hold() {
         let cluster = Cluster::start();
