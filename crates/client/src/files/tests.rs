@@ -57,7 +57,11 @@ impl Upload {
     }
 }
 
-fn read_batch(schema: &Schema, hospital: u32, files: &[(String, PathBuf)]) -> Result<Batch, Problem> {
+pub(super) fn read_batch(
+    schema: &Schema,
+    hospital: u32,
+    files: &[(String, PathBuf)],
+) -> Result<Batch, Problem> {
     let mut builder = BatchBuilder::new(schema, hospital);
     read_files(schema, files, &mut builder, &mut |_| Ok(()))?;
     Ok(builder.finish().unwrap())
@@ -73,8 +77,10 @@ fn text(text: &str) -> Datum {
 
 #[test]
 fn csv_tells_null_from_the_empty_string() {
-    let upload =
-        Upload::new("T", "\u{feff}d,\"S\",n\r\n,\"\",1\r\n\r\n1970-01-02,,\n,\"a\"\"\n,\",\"-3\"".as_bytes());
+    let upload = Upload::new(
+        "T",
+        "\u{feff}d,\"S\",n\r\n,\"\",1\r\n\r\n1970-01-02,,\r\n,\"a\"\"\n,\",\"-3\"".as_bytes(),
+    );
     upload.assert_holds(
         0,
         &[
@@ -87,7 +93,7 @@ fn csv_tells_null_from_the_empty_string() {
 
 #[test]
 fn a_blank_line_is_a_null_if_there_is_one_column() {
-    Upload::new("one", b"n\r\n\r\n7\r\n\n")
+    Upload::new("one", b"n\r\n\r\n7\r\n\r\n")
         .assert_holds(1, &[&[Datum::Null], &[Datum::Integer(7)], &[Datum::Null]]);
     Upload::new("one", b"n\r\n").assert_holds(1, &[]);
     Upload::new("one", b"n").assert_holds(1, &[]);
@@ -184,6 +190,40 @@ fn a_stray_quote_or_return_refuses_the_file() {
     Upload::new("one", b"n\r1\r2\r").assert_holds(1, &[&[Datum::Integer(1)], &[Datum::Integer(2)]]);
 }
 
+#[test]
+fn what_copy_would_refuse_or_read_otherwise_is_refused_with_its_place() {
+    for (table, content, reason) in [
+        ("one", "n\r\n1\n2\r\n", "line 2 has a line feed outside quotes"),
+        ("one", "n\n1\n2\r\n", "line 3 has a carriage return and a line feed outside quotes"),
+        ("one", "n\r1\n2\r", "line 2 has a line feed outside quotes"),
+        ("one", "\nn\n1\n", "line 1 must be the header, but it is blank"),
+        ("wide", "\"i\"d,n\n", "line 1 must be the header"),
+        ("one", "n\n\\.\n1\n", "row 1 (line 2): a line of \\. ends the rows"),
+        ("one", "n\n\u{a0}1\n", "row 1 (line 2), column n: must be of type INTEGER"),
+        ("exact", "token,charge,at\n,,2020-01-01 23:\t9\n", "column at: must be of type TIMESTAMP"),
+        ("exact", "token,charge,at\n,,2020-01-01 23:59:60\n", "column at: must be of type TIMESTAMP"),
+        (
+            "exact",
+            "token,charge,at\n,,2020-01-01 23:00:00.0000000009\n",
+            "column at: must be of type TIMESTAMP",
+        ),
+    ] {
+        let problems = Upload::new(table, content.as_bytes()).problems();
+        assert!(problems.first().is_some_and(|first| first.contains(reason)), "{content:?}: {problems:?}");
+    }
+}
+
+#[test]
+fn parquet_files_that_were_put_end_to_end_are_refused() {
+    let file = |token: f64| {
+        let floats = |value| -> ArrayRef { Arc::new(Float64Array::from(vec![value])) };
+        let columns = [("token", floats(Some(token))), ("charge", floats(None)), ("at", floats(None))];
+        std::fs::read(&Upload::parquet_for("exact", columns).files[0].1).unwrap()
+    };
+    let problems = Upload::new("exact", &[file(1.0), file(2.0)].concat()).problems();
+    assert!(problems.len() == 1 && problems[0].contains("end to end"), "{problems:?}");
+}
+
 /// The file has checksums of its pages, which the library that we use can read and not write.
 #[test]
 fn no_damage_to_one_byte_of_a_parquet_file_changes_its_rows() {
@@ -229,7 +269,16 @@ fn a_parquet_time_with_a_zone_is_refused() {
 }
 
 #[test]
-fn an_int96_time_does_not_wrap_round() {
+fn a_parquet_duration_is_not_taken_for_a_number() {
+    let none = || -> ArrayRef { Arc::new(Float64Array::from(vec![None])) };
+    let two_days = Arc::new(arrow_array::DurationSecondArray::from(vec![172_800]));
+    let problems =
+        Upload::parquet_for("exact", [("token", two_days), ("charge", none()), ("at", none())]).problems();
+    assert!(problems.len() == 1 && problems[0].contains("token has durations"), "{problems:?}");
+}
+
+#[test]
+fn an_int96_time_is_neither_wrapped_round_nor_shifted() {
     use ::parquet::data_type::{Int64Type, Int96, Int96Type};
     let upload = |julian_day: u32| {
         let schema = "message m { required int96 at; required int64 token; required int64 charge; }";
@@ -247,7 +296,7 @@ fn an_int96_time_does_not_wrap_round() {
         group.close().unwrap();
         Upload::new("exact", &file.into_inner().unwrap())
     };
-    upload(2_440_588).assert_holds(3, &[&[Datum::Integer(1), Datum::Integer(1), Datum::Timestamp(0)]]);
-    let end_of_9999 = upload(5_373_484).problems();
-    assert!(end_of_9999.len() == 1 && end_of_9999[0].contains("INT96"), "{end_of_9999:?}");
+    for problems in [2_440_588, 5_373_484].map(|day| upload(day).problems()) {
+        assert!(problems.len() == 1 && problems[0].contains("INT96"), "{problems:?}");
+    }
 }
