@@ -638,6 +638,35 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn the_last_party_gains_no_time_by_its_own_word_nor_by_talking_without_a_pause() {
+        let mut submission = submission(Duration::ZERO, Default::default());
+        submission.said[1].progress.has_checkpoints = true;
+        assert_eq!(submission.time_for_the_last(), LAST_PARTY_TIMEOUT);
+        submission.said[0].progress.has_checkpoints = true;
+        assert_eq!(submission.time_for_the_last(), LAST_PARTY_TIMEOUT + MAX_OUTAGE);
+
+        // A result of a million bits.
+        let admission = (trefoil_store::Position::default(), Digest::default(), 1_000_000_usize, [0_u8; 4]);
+        submission.confirmed = trefoil_store::decode(&trefoil_store::encode(&admission));
+        for (party, more_s) in [(1, 0), (0, 6)] {
+            submission.said[party].outcomes.push(outcome([&Plane::zeros(1); 2]));
+            assert_eq!(
+                submission.time_for_the_last(),
+                LAST_PARTY_TIMEOUT + MAX_OUTAGE + Duration::from_secs(more_s)
+            );
+        }
+
+        submission.confirmed = None;
+        for party in [0, 2] {
+            submission.said[party].offer = trefoil_store::decode(&[0; 256]);
+        }
+        submission.waited.for_the_last = submission.time_for_the_last();
+        submission.replies =
+            select_all([futures::stream::repeat((1, Ok(Reply::Progress(Progress::default())))).boxed()]);
+        assert!(submission.next_reply().await.is_err());
+    }
+
     #[test]
     fn no_party_can_alter_or_resize_a_share_of_the_result() {
         let secret = Plane::from_fn(70, |row| row % 3 == 0);

@@ -277,6 +277,31 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_client_has_few_calls_in_progress() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
+        let (server, open) = (world.node(0, Role::Coordinator), Arc::new(AtomicU64::new(0)));
+        let count_open = move |()| {
+            let (others, open) = (open.fetch_add(1, Ordering::Relaxed), open.clone());
+            async move {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                open.fetch_sub(1, Ordering::Relaxed);
+                others
+            }
+        };
+        tokio::spawn(async move {
+            server.listen(listener, move |_, channel| serve(channel, count_open.clone())).await
+        });
+
+        let client = Endpoint::client(&world.profile(Role::Hospital(1))).unwrap();
+        let mut channel = client.connect_coordinator(0, Service::Storage).await.unwrap();
+        (0..64_u64).for_each(|id| channel.sender.post(&(id, ())));
+        for _ in 0..64 {
+            assert!(channel.receiver.recv::<(u64, u64)>().await.unwrap().1 < 8);
+        }
+    }
+
+    #[tokio::test]
     async fn another_party_has_few_large_answers_made_at_once() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let world = World::new(vec![listener.local_addr().unwrap().to_string()]);

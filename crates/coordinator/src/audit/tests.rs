@@ -67,6 +67,20 @@ async fn nothing_leaves_before_its_record_is_durable_and_no_record_says_so_too_s
 }
 
 #[tokio::test]
+async fn the_proof_that_a_query_was_asked_does_not_replace_that_of_its_charge() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    let trail = audit.admit(question(&ada, 0)).unwrap();
+    let [asked, charged] =
+        [None, Some(&bits(1))].map(|output| Proof::new(&ada, trail.question(), output, [5; 3]));
+    trail.note_proof(Some(asked));
+    trail.charge(bits(1), Some(charged.clone()), None).unwrap();
+    drop(trail);
+    write(&audit).await;
+    assert_eq!(entries(&audit).await[0].evidence.proof, Some(charged));
+}
+
+#[tokio::test]
 async fn two_offers_cannot_both_be_charged_to_the_rest_of_a_budget() {
     let ([catalog, store], ada) = (folders(), ada());
     let audit = open(&catalog, &store).await;

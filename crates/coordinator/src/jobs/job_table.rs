@@ -235,6 +235,11 @@ impl JobTable {
         self.jobs.values().any(|job| job.is_starving)
     }
 
+    #[cfg(test)]
+    pub fn last_fault(&self, job: JobId) -> Option<String> {
+        self.jobs.get(&job)?.last_fault.clone()
+    }
+
     pub fn worker_ids(&self) -> BTreeSet<WorkerId> {
         self.workers.keys().copied().collect()
     }

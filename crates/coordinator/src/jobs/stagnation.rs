@@ -153,6 +153,10 @@ mod tests {
         let mut stagnation = Stagnation::default();
         assert_eq!((1..=32).find(|&tries| try_for(&mut stagnation, tries, 16)), Some(FAILING_AFTER_FAULTS));
 
+        // A task that has settled begins afresh, and a few faults end no job, however long their tries were.
+        stagnation.note_settled(0);
+        assert!((1..FAILING_AFTER_FAULTS).all(|tries| !try_for(&mut stagnation, tries, 1000)));
+
         // The short tries of an outage do not cut the long one short that follows.
         let mut stagnation = Stagnation::default();
         assert!((1..=20).all(|tries| !try_for(&mut stagnation, tries, 1)));

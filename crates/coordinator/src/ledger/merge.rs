@@ -456,4 +456,36 @@ mod tests {
             }
         }
     }
+
+    /// The part is put where it would be if the proposer had found two orders with one folder.
+    #[tokio::test]
+    async fn a_merge_does_not_go_on_from_a_part_of_another_with_the_same_folder() {
+        let cluster = crate::ledger::tests::cluster::Cluster::start();
+        let (ledger, parent, schema) = (cluster.ledger(1), Position::default(), cluster.first_schema);
+        let [own, other] = [0, 1].map(|nonce| MergeCommand {
+            parent,
+            pending_changes: vec![],
+            schema,
+            anew: true,
+            nonce,
+            after: None,
+        });
+        let schema = ledger.schema_of(&ledger.newest_known().manifest).await.unwrap();
+        let part = Arc::new(Draft {
+            snapshot: Snapshot::default(),
+            schema,
+            table_groups: vec![],
+            own: vec![],
+            changes_no_row: false,
+            remainder: Some(Remainder {
+                merge: own.label(),
+                sources: Sources { old: None, batches: vec![] },
+            }),
+        });
+        for (order, goes_on) in [(&own, true), (&other, false)] {
+            let made = || std::future::ready(Ok(part.clone()));
+            while ledger.merges.poll((order.folder(), own.label()), 0, made()).await.unwrap().is_none() {}
+            assert_eq!(ledger.sources_after(order, &own.label(), &vec![]).is_ok(), goes_on);
+        }
+    }
 }

@@ -540,6 +540,9 @@ fn check_room(leases: &[Lease], researcher: &str, number: u64, limits: &Retentio
 }
 
 #[cfg(test)]
+mod guards;
+
+#[cfg(test)]
 mod tests {
     use trefoil_client::retention::RetentionClient;
 

@@ -153,3 +153,44 @@ impl Query {
             .ok_or_else(|| Failure::Unavailable("the parties have not agreed on the query in time".into()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trefoil_protocol::query::Request;
+    use trefoil_store::catalog::{self, Term};
+
+    use super::*;
+    use crate::audit::Audit;
+    use crate::jobs::Jobs;
+    use crate::ledger::tests::cluster::Cluster;
+    use crate::query::{Detached, WithdrawnStudies};
+
+    /// Such a query may read a withdrawn batch, and needs no approval that is still in force.
+    #[tokio::test]
+    async fn what_the_last_coordinator_has_charged_is_taken_over_only_for_the_length_of_an_outage() {
+        let (cluster, folders) = (Cluster::start(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+        let [catalog, store] = folders.each_ref().map(|folder| folder.path().to_str().unwrap());
+        let term =
+            Arc::new(Term::win(catalog::open(catalog).await.unwrap(), "a", Duration::from_secs(1)).await);
+        let open_audit = async || Audit::open(term.clone(), store, Default::default()).await.unwrap();
+        let key = trefoil_wire::PrivateKey::generate();
+        let request = Request { nonce: Digest::default(), sql: String::new(), reading: Reading::Retained(0) };
+        let signed = (key.public(), request.sign(&key));
+        let query = Query::new(Digest::default(), "ada".into(), request, Basis::SelfService, signed);
+        let (earlier, question) = (open_audit().await, query.question(Position::default()));
+        earlier.admit(question.clone()).unwrap().charge(Output { study: None, bits: 1 }, None, None).unwrap();
+        tokio::select! {
+            () = earlier.flush() => {}
+            never = earlier.keep_writing() => match never {},
+        }
+
+        let (ledger, audit) = (cluster.ledger(1), open_audit().await);
+        let jobs = Jobs::new(ledger.endpoint(), store).unwrap();
+        let detached = Detached::open(term.clone(), store, Default::default()).await.unwrap();
+        let withdrawn = WithdrawnStudies::open(term.clone(), store).await.unwrap();
+        let mut queries = Queries::new(jobs, ledger, audit, detached, withdrawn, &cluster.network);
+        assert!(queries.is_taken_over(&query, &question));
+        Arc::get_mut(&mut queries).unwrap().in_charge_since -= MAX_OUTAGE;
+        assert!(!queries.is_taken_over(&query, &question));
+    }
+}

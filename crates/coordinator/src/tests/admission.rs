@@ -16,7 +16,7 @@ use trefoil_protocol::status::Status;
 use trefoil_schema::Datum;
 use trefoil_store::decode;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Policy, Profile, Role, Terms};
+use trefoil_wire::{Channel, Endpoint, Party, Policy, Profile, Role, Terms};
 
 use crate::audit::now_s;
 use crate::ledger::tests::cluster::{Cluster, SCHEMA};
@@ -145,9 +145,7 @@ async fn a_detached_query_outlasts_a_late_party_a_spent_quota_and_an_early_expir
 
 #[tokio::test]
 async fn a_detached_query_outlasts_its_approval_and_a_restart() {
-    let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2));
-    (0..PARTIES).for_each(|party| cluster.start_party(party));
-    cluster.await_first_coordinators();
+    let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2)).started();
     cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
     // So the query cannot end first.
     cluster.kill_node(0, "worker");
@@ -173,8 +171,7 @@ async fn a_detached_query_outlasts_its_approval_and_a_restart() {
 
 #[tokio::test]
 async fn a_new_network_file_at_one_party_is_no_tampering() {
-    let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2));
-    (0..PARTIES).for_each(|party| cluster.start_party(party));
+    let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2)).started();
     cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
     restart_with(&cluster, 2, |config| config.network.policy = Policy::guarded(3));
     let error = run(&ada(&cluster), COUNT, None, drop).await.err().unwrap();

@@ -19,9 +19,7 @@ use crate::testing::eventually;
 const COUNT: &str = "SELECT COUNT(*) FROM visits";
 
 async fn start() -> (Cluster, Profile) {
-    let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2));
-    (0..PARTIES).for_each(|party| cluster.start_party(party));
-    cluster.await_first_coordinators();
+    let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2)).started();
     cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
     let ada = cluster.keys.approved("ada").unwrap();
     (cluster, ada)

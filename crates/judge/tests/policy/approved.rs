@@ -100,7 +100,10 @@ fn ordinary_queries_are_neither_refused_nor_withheld() {
         // The life table takes the logarithm of 0 on so few patients, under any policy.
         let fails_anyway = sql.contains("LN(") && network.plain.run_with(&sql, &Options::default()).is_err();
         let outcome = network.ask(&format!("{SUPPRESS} {sql}"));
-        assert!(outcome.is_ok() || fails_anyway, "{sql}: {outcome:?}");
+        assert!(
+            outcome.as_ref().err().is_none_or(|why| fails_anyway && why.contains("logarithm")),
+            "{sql}: {outcome:?}"
+        );
     }
 }
 

@@ -35,8 +35,10 @@ fn a_scale_hides_no_large_cell() {
 #[test]
 fn the_digits_of_a_sum_or_a_mean_show_no_term_that_few_have() {
     let rare = |value: &str| format!("CASE WHEN dx_group = 99 THEN {value} END");
-    Network::new(Disclosure::self_service(11)).hides(&[
-        // Only the victim's charge is below 11.
+    let network = Network::new(Disclosure::self_service(11));
+    // Only the victim's charge is below 11.
+    network.shows(&[("SELECT COUNT(*), AVG(charge / 11) FROM encounters", "150 ?")]);
+    network.hides(&[
         "SELECT AVG(charge / 11) FROM encounters",
         "SELECT SUM(charge / 11) FROM encounters",
         "SELECT STDDEV(charge / 11) FROM encounters",

@@ -92,4 +92,44 @@ mod tests {
         end_holders_in(processes.path(), file.path());
         assert!(bystander.wait().unwrap().success());
     }
+
+    /// The lock is made up, and the processes are real.
+    #[test]
+    fn only_this_program_is_ended_and_only_if_it_is_stopped_and_has_the_file_open() {
+        use std::os::unix::process::ExitStatusExt;
+
+        let folder = tempfile::tempdir().unwrap();
+        let (file, other_file) = (folder.path().join("file"), folder.path().join("other"));
+        // A process has the name of the link that it was started by.
+        let namesake = folder.path().join(fs::read_to_string("/proc/self/comm").unwrap().trim_end());
+        std::os::unix::fs::symlink("/bin/bash", &namesake).unwrap();
+        let signal = |name: &str, pid| {
+            Command::new("bash").args(["-c", &format!("kill -{name} {pid}")]).status().unwrap()
+        };
+        for (program, open, stops, is_ended) in [
+            (&*namesake, &file, true, true),
+            (Path::new("/bin/bash"), &file, true, false),
+            (&namesake, &other_file, true, false),
+            (&namesake, &file, false, false),
+        ] {
+            let mut command = Command::new(program);
+            command.args(["-c", "read; true"]).stdin(Stdio::piped()).stdout(fs::File::create(open).unwrap());
+            let mut child = command.spawn().unwrap();
+            let (pid, inode) = (child.id(), file.metadata().unwrap().ino());
+            let process = Path::new("/proc").join(pid.to_string());
+            while is_this_program(&process) != (program == namesake) || stops && !is_stopped(&process) {
+                assert!(!stops || signal("STOP", pid).success());
+            }
+            std::os::unix::fs::symlink(&process, folder.path().join(pid.to_string())).unwrap();
+            fs::write(
+                folder.path().join("locks"),
+                format!("1: POSIX ADVISORY WRITE {pid} 8:1:{inode} 120 120"),
+            )
+            .unwrap();
+
+            end_holders_in(folder.path(), &file);
+            signal("CONT", pid);
+            assert_eq!(child.wait().unwrap().signal().is_some(), is_ended, "{program:?}, {open:?}, {stops}");
+        }
+    }
 }

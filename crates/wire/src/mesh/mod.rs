@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use self::inbox::{Inbox, Inboxes};
 use self::pool::Pools;
+use crate::limits::Guests;
 use crate::{Endpoint, PARTIES, Party, WireError, random_bytes};
 
 /// Messages are in order within a lane, and lanes are independent.
@@ -79,7 +80,7 @@ impl Mesh {
     ) -> Result<Self, WireError> {
         let address = Address { socket: advertised, run: u64::from_le_bytes(random_bytes()) };
         let inboxes = Arc::new(Inboxes::default());
-        reader::accept(endpoint.clone(), listener, Arc::downgrade(&inboxes))?;
+        reader::accept(endpoint.clone(), listener, Arc::downgrade(&inboxes), Guests::default())?;
         Ok(Self {
             endpoint: endpoint.clone(),
             address,
@@ -263,6 +264,20 @@ mod tests {
         }
         assert_eq!(listener.recv(0, 0, LONG).unwrap(), &b"fresh"[..]);
         assert!(matches!(listener.recv(0, 1, LONG), Err(WireError::Closed)));
+    }
+
+    #[test]
+    fn another_party_s_gate_connections_count_against_its_limit() {
+        let (([a, b, _c], mut addresses), guests) = (three(), Guests::default());
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        addresses[1].socket = listener.local_addr().unwrap();
+        reader::accept(b.endpoint.clone(), listener, Arc::downgrade(&b.inboxes), guests.clone()).unwrap();
+        let (from, to) = (a.open([1; 16], addresses, 0), b.open([1; 16], addresses, 1000));
+        from.send(1, 0, b"gate").unwrap();
+        to.recv(0, 0, LONG).unwrap();
+        let peer = crate::Peer { party: 0, role: Role::Worker };
+        let room = |guests: Guests| Vec::from_iter((0..100_000).map_while(|_| guests.admit(&peer, 1))).len();
+        assert!(room(guests) < room(Guests::default()));
     }
 
     /// Party 2's worker, which reads revocations from `list`, and a worker of party 1 with its key.

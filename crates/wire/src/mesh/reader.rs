@@ -23,8 +23,13 @@ const READ_BYTES: usize = 128 << 10;
 const LONG_BYTES: usize = 4 << 10;
 
 /// Starts a thread that accepts connections for as long as `inboxes` lives.
-pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<Inboxes>) -> io::Result<()> {
-    let (connection_limits, guests) = (ConnectionLimits::default(), Guests::default());
+pub(super) fn accept(
+    endpoint: Endpoint,
+    listener: TcpListener,
+    inboxes: Weak<Inboxes>,
+    guests: Guests,
+) -> io::Result<()> {
+    let connection_limits = ConnectionLimits::default();
     let accept = move || {
         for socket in listener.incoming().take_while(|_| inboxes.strong_count() > 0) {
             let Ok((handle, socket)) = socket.and_then(|socket| Ok((socket.try_clone()?, socket))) else {

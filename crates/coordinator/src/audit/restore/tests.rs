@@ -98,7 +98,7 @@ fn one_witness_cannot_date_an_old_query_today() {
     let keys = network();
     let profile = ada(&keys);
     // It has offered a false time too.
-    let old = signed_for(&profile, [5, 5, NOW_S], confirmed(&profile, "ada"));
+    let old = signed_for(&profile, [5, NOW_S, 5], confirmed(&profile, "ada"));
     let redated = Entry { time_s: NOW_S, ..old.clone() };
     let mut forged = redated.clone();
     forged.evidence.proof.as_mut().unwrap().times_s = [NOW_S; PARTIES];
@@ -164,6 +164,15 @@ fn known_issue_an_earlier_release_s_query_that_two_parties_have_lost_is_not_copi
     let keys = network();
     let old = Entry { evidence: Evidence::default(), ..confirmed(&ada(&keys), "ada") };
     assert!(copies(&keys, &[], &[(1, old)]).len() == 1, "it stays in one log alone");
+}
+
+#[test]
+fn the_latest_charges_are_copied_first() {
+    let keys = network();
+    let entry = |time_s| Entry { time_s, ..confirmed(&ada(&keys), "ada") };
+    let entries = [entry(2), Entry { output: None, ..entry(4) }, entry(1), entry(3)];
+    let accounts = Vec::from_iter(entries.into_iter().flat_map(|entry| [(1, entry.clone()), (2, entry)]));
+    assert_eq!(Vec::from_iter(copies(&keys, &[], &accounts).iter().map(|copy| copy.time_s)), [3, 2, 1, 4]);
 }
 
 #[test]

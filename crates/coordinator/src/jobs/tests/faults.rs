@@ -7,7 +7,7 @@ use trefoil_protocol::schedule::Placement;
 use trefoil_store::catalog::{self, Term};
 use trefoil_store::decode;
 
-use super::puppeteer::{Puppeteer, name};
+use super::puppeteer::{Puppeteer, assert_safe, name};
 use super::*;
 use crate::testing::Node;
 
@@ -78,6 +78,9 @@ async fn an_attempt_that_could_show_no_challenge_or_has_passed_its_proofs_is_no_
         (1..=3).for_each(|serial| place(scheduler, &[0, 1, 2], job.id, serial, true));
         eventually(async || rig.jobs[&1].status().workers.iter().any(|worker| worker.failing)).await;
         eventually(async || guesses(1) == 0).await;
+        // Clients are told this.
+        let last_fault = rig.jobs[&1].job_table.lock().last_fault(job.id).unwrap();
+        assert_safe(!last_fault.contains('/'), &last_fault);
     })
     .await;
 }
@@ -152,5 +155,16 @@ async fn a_new_query_is_not_refused_for_good_before_a_large_worker_is_back() {
     tokio::select! {
         () = jobs.keep_records(&term) => unreachable!(),
         () = eventually(lists_one) => assert!(!matches!(jobs.open(&job).await, Err(JobError::TooLarge(_)))),
+    }
+
+    // Two days later it is taken to be gone.
+    let long_ago = trefoil_store::encode(&(u64::MAX, crate::audit::now_s() - 2 * crate::audit::DAY_S));
+    term.write(&[("largest-worker", Some(&long_ago)), ("roster", None)]).await.unwrap();
+    rig.start_coordinator(0);
+    let jobs = &rig.jobs[&0];
+    let is_listed = async || catalog.get("roster").await.unwrap().is_some();
+    tokio::select! {
+        () = jobs.keep_records(&term) => unreachable!(),
+        () = eventually(is_listed) => assert!(matches!(jobs.open(&job).await, Err(JobError::TooLarge(_)))),
     }
 }

@@ -175,3 +175,70 @@ async fn a_folder_that_was_there_before_its_upload_is_not_taken_for_unsigned() {
     ledger.discard(folder).await.unwrap();
     assert!(object.exists());
 }
+
+#[tokio::test]
+async fn a_query_keeps_a_snapshot_whose_hold_ends_as_it_is_judged() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let ledger = cluster.ledger(1);
+    let query = ledger.newest_known();
+    ledger.keep("ada", 1, 1, 1, &Default::default()).await.unwrap();
+    cluster.upload(1, "second", &[2]).await.unwrap();
+    eventually(async || ledger.in_use().any == 2).await;
+    let (in_use, history) = (ledger.in_use(), ledger.log.history());
+    assert!(
+        timelines_needed(&history, 1, evidence(2, 2, 2), &in_use).any(|it| *it == query.manifest.datasets[0])
+    );
+}
+
+/// Takes the place of party 0. It answers nothing, and sends one long message after another through a narrow link.
+async fn keep_callers_waiting(cluster: &Cluster) {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
+    cluster.kill_party(0);
+    let cheat = cluster.keys.coordinator(0, 0, &cluster.path(0, "")).unwrap().endpoint().unwrap();
+    let near = crate::listen_when_free(cluster.network.parties[0].coordinators[0].parse().unwrap()).await;
+    let (near, far) =
+        (trefoil_node::asynchronous(near.unwrap()).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (address, filler) =
+        (far.local_addr().unwrap(), Ok::<_, Failure>(bytes::Bytes::from(vec![0; 1 << 20])));
+    let talk = move |_, channel: trefoil_wire::Channel| {
+        let filler = (u64::from(u32::MAX), filler.clone());
+        async move { while channel.sender.send(&filler).await.is_ok() {} }
+    };
+    tokio::spawn(async move { cheat.listen(far, talk).await });
+    tokio::spawn(async move {
+        while let Ok((caller, _)) = near.accept().await {
+            let (mut from_caller, mut to_caller) = caller.into_split();
+            let (mut from_cheat, mut to_cheat) = TcpStream::connect(address).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_caller, &mut to_cheat).await });
+            tokio::spawn(async move {
+                let mut piece = [0; 4096];
+                while let Ok(len @ 1..) = from_cheat.read(&mut piece).await
+                    && to_caller.write_all(&piece[..len]).await.is_ok()
+                {
+                    tokio::time::sleep(Duration::from_millis(20)).await;
+                }
+            });
+        }
+    });
+}
+
+#[tokio::test]
+async fn no_party_holds_the_collector_up_by_sending_without_end() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let ledger = halted(&cluster);
+    keep_callers_waiting(&cluster).await;
+    // It waits for an entry, which party 0 is asked for.
+    put_folder(&cluster, Folder::Timelines { snapshot: 2, nonce: 1 });
+    ledger.custodian.lacks_room.store(true, Ordering::Relaxed);
+    // So that no call fails at once, on a connection of the halted coordinator's.
+    while timeout(CALL_TIMEOUT / 5, ledger.ask::<u64>(0, &Request::Clock)).await.is_ok() {}
+
+    let mut collector = Collector { held_by_all: 1, ..Collector::default() };
+    let collecting = collector.collect(&ledger, Some(Agreement { stored: 1, oldest_in_use: 1 }));
+    let both = timeout(12 * CALL_TIMEOUT, futures::future::join(collecting, ledger.may_drop(1, 2)));
+    both.await.expect("it is held up").0.unwrap();
+}

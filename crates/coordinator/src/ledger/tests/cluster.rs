@@ -60,10 +60,14 @@ impl Cluster {
     }
 
     pub fn start_with_timers(timers: Timers) -> Self {
-        let cluster = Self { timers, ..Self::stopped(SCHEMA, Policy::Open) };
-        (0..PARTIES).for_each(|party| cluster.start_party(party));
-        cluster.await_ready();
-        cluster
+        Self { timers, ..Self::stopped(SCHEMA, Policy::Open) }.started()
+    }
+
+    /// Starts all three parties, and waits until they are ready.
+    pub fn started(self) -> Self {
+        (0..PARTIES).for_each(|party| self.start_party(party));
+        self.await_ready();
+        self
     }
 
     /// On a busy disk their start can take longer than a client waits.
@@ -123,9 +127,17 @@ impl Cluster {
         self.start_with(party, role, config);
     }
 
-    /// The ledger of a party's running coordinator.
+    /// The ledger of a party's coordinator, which may just have been started. That its port answers does not say that it
+    /// has one: a child that another test is starting may still have the last coordinator's socket.
     pub fn ledger(&self, party: Party) -> Arc<Ledger> {
-        self.running_ledger(party).expect("it is not running")
+        let deadline = Instant::now() + Duration::from_secs(120);
+        loop {
+            if let Some(ledger) = self.running_ledger(party) {
+                return ledger;
+            }
+            assert!(Instant::now() < deadline, "it is not running");
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 
     pub fn running_ledger(&self, party: Party) -> Option<Arc<Ledger>> {

@@ -1,5 +1,7 @@
 //! Merging anew from more batches than one job takes.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, TryStreamExt};
 use trefoil_ingest::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB};
 
@@ -9,20 +11,14 @@ use crate::ledger::proposer::assemble;
 /// Enough for two parts, also after a withdrawal.
 const BATCHES: u64 = (BATCHES_PER_JOB + BATCHES_IN_LAST_JOB) as u64 + 8;
 
-/// Whether a party has hung up on the hospital itself. What it reports of another party has both their names.
-fn is_hang_up(why: &str) -> bool {
-    (0..PARTIES).any(|party| why.starts_with(&format!("party {party}: {}", trefoil_wire::WireError::Closed)))
-}
-
 /// Batch `k` has person `k`, as far as the schema has people. The hospitals take turns.
-async fn loaded(batches: u64) -> Cluster {
-    let cluster = Cluster::start();
-    let send = async |k: u64| cluster.upload(1 + k as u32 % HOSPITALS, &format!("b{k}"), &[k % 1000]).await;
-    // On a busy machine, so many handshakes at once can take longer than a coordinator allows. No failure of a check
-    // or of a merge is let pass.
-    let upload = async |k: u64| match send(k).await {
-        Err(Failure::Unavailable(why)) if is_hang_up(&why) => send(k).await,
-        outcome => outcome,
+async fn loaded(batches: u64) -> Arc<Cluster> {
+    let cluster = Arc::new(Cluster::start());
+    // Each in a task of its own. In one, a handshake would wait for all the others' work, and on a busy machine for longer
+    // than a coordinator allows.
+    let upload = |k: u64| {
+        let (cluster, hospital) = (cluster.clone(), 1 + k as u32 % HOSPITALS);
+        tokio::spawn(async move { cluster.upload(hospital, &format!("b{k}"), &[k % 1000]).await.unwrap() })
     };
     let uploads = futures::stream::iter(0..batches).map(upload).buffer_unordered(32);
     uploads.try_collect::<Vec<_>>().await.unwrap();

@@ -174,12 +174,18 @@ async fn a_client_cannot_name_a_snapshot_that_is_foreign_stale_withdrawn_or_gone
     assert!(is_readable(stale.position, true).await && !is_readable(stale.position, false).await);
     assert!(!is_readable(Position { number: 2, digest: Digest::default() }, true).await);
 
+    let postdated = ledger.newest_known();
+    set_clocks(3600);
+    cluster.upload(2, "third", &[3]).await.unwrap();
+    set_clocks(0);
+    assert!(!is_readable(postdated.position, false).await);
+
     let withdrawn = ledger.newest_known();
     withdraw(&cluster.hospitals[&1], "first").await.unwrap();
     let position = withdrawn.position;
     assert!(is_readable(position, true).await && !is_readable(position, false).await);
     let folder = cluster.path(1, &format!("store/{}", withdrawn.manifest.datasets[0].folder));
-    drop((stale, withdrawn));
+    drop((stale, postdated, withdrawn));
     eventually(async || !folder.exists()).await;
     assert!(!is_readable(position, true).await);
 }
@@ -298,4 +304,34 @@ async fn each_scrub_mends_the_log_and_the_record_of_signatures() {
     }
     eventually(async || fs::remove_dir_all(&record).is_ok()).await;
     eventually(async || record.exists()).await;
+}
+
+#[tokio::test]
+async fn a_kept_snapshot_is_not_called_lost_without_another_look() {
+    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    let ledger = cluster.ledger(1);
+    let kept = ledger.newest_known();
+    cluster.upload(2, "second", &[2]).await.unwrap();
+    // As if its store had been mounted since.
+    ledger.lost.lock().insert(kept.manifest.datasets[0].object(0, 1));
+    assert_eq!(ledger.is_lost_for_good(1).await, Ok(false));
+}
+
+#[tokio::test]
+async fn another_party_s_large_answers_wait_for_a_turn_and_its_small_ones_do_not() {
+    let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
+    let (ledger, asker) = (cluster.ledger(1), cluster.ledger(0));
+    let lending = ledger.lending.acquire_many(crate::ledger::repair::OBJECTS_AT_ONCE as u32).await;
+    let mut channel = asker.endpoint().connect_coordinator(1, Service::Storage).await.unwrap();
+    let fetch = Request::Fetch { object: batch.manifest.datasets[0].object(0, 1), offset: 0 };
+    (0..100_u64).for_each(|id| channel.sender.post(&(id, &fetch)));
+    for id in 100..200_u64 {
+        if id == 110 {
+            channel.sender.post(&(0_u64, Request::SchemaRecord(cluster.first_schema)));
+        }
+        channel.sender.post(&(id, Request::Clock));
+        assert_eq!(channel.receiver.recv::<u64>().await.unwrap(), id);
+    }
+    drop(lending);
+    assert!(channel.receiver.recv::<u64>().await.unwrap() < 100);
 }

@@ -232,3 +232,36 @@ async fn a_network_that_has_only_empty_entries_can_take_any_schema() {
     restart_with(&mut cluster, &[0, 1, 2], &narrower.replace("500", "400"));
     eventually(async || matches!(status(&cluster, 0).await.schema_change, SchemaChange::Refused(_))).await;
 }
+
+/// A network with an empty entry under a schema that has another table before those of [`SCHEMA`].
+async fn start_with_another_table() -> Cluster {
+    let ddl = format!("CREATE TABLE other (a INT, b INT); {SCHEMA}");
+    let cluster = Cluster::stopped(&ddl, trefoil_wire::Policy::Open).started();
+    let ask = async || posing_as(&cluster, 1, 0).call(&Request::EmptyEntry(1), LONG).await;
+    eventually(async || ask().await.is_ok() && cluster.log(2).await.len() == 1).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_network_that_starts_over_reads_nothing_under_its_earlier_schema() {
+    let mut cluster = start_with_another_table().await;
+    restart_with(&mut cluster, &[0, 1, 2], SCHEMA);
+    eventually(async || cluster.newest(2).await.manifest.schema != cluster.first_schema).await;
+    cluster.await_ready();
+    cluster.upload(1, "first", &[10, 500]).await.unwrap();
+    assert_sum(&cluster, 510).await;
+}
+
+#[tokio::test]
+async fn no_party_starts_over_with_a_batch_or_after_one() {
+    let mut cluster = start_with_another_table().await;
+    restart_with(&mut cluster, &[1], SCHEMA);
+    cluster.await_ready();
+    let ledger = cluster.ledger(1);
+    let targets = async || ledger.targets_after(&ledger.newest_known().manifest).await.unwrap();
+    let before = targets().await;
+    let next = before.next_version().unwrap().id;
+    assert!(before.find(next, false).is_some() && before.find(next, true).is_none());
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    assert!(targets().await.next_version().is_none());
+}

@@ -448,6 +448,28 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn the_stored_shares_of_one_query_do_not_leave_as_another_s() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1, 2]).await.unwrap();
+        let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+        let (retention, mut stored) = (RetentionClient::new(&ada).unwrap(), Vec::new());
+        let files = Files::results(cluster.path(1, "store").to_str().unwrap()).unwrap();
+        for sql in ["SELECT SUM(person) FROM visits", "SELECT COUNT(*) FROM visits"] {
+            let ticket = trefoil_client::query::detach(&ada, sql, None).await.unwrap();
+            retention.fetch(ticket, drop).await.unwrap();
+            let mut names = files.list().await.unwrap();
+            names.retain(|file| file.starts_with(&name_of("ada", ticket)));
+            stored.push((ticket, names));
+        }
+        let other = files.get(&stored[0].1[0]).await.unwrap().unwrap();
+        for file in &stored[1].1 {
+            files.put(file, other.clone()).await.unwrap();
+        }
+        let error = retention.fetch(stored[1].0, drop).await.err().unwrap();
+        assert!(error.to_string().contains("shares of the result are lost"), "{error}");
+    }
+
+    #[tokio::test]
     async fn what_becomes_of_a_discarded_query_does_not_touch_the_next_with_its_ticket() {
         let [catalog, store, new_catalog, new_store] = [(); 4].map(|()| tempfile::tempdir().unwrap());
         let open = async |catalog: &tempfile::TempDir, store: &tempfile::TempDir| {

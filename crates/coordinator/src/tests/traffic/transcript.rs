@@ -7,6 +7,7 @@ use trefoil_protocol::job::JobId;
 use trefoil_protocol::schedule::AttemptName;
 use trefoil_wire::Party;
 
+use crate::audit::now_s;
 use crate::tests::message::Message;
 
 /// How many of these are sent, and when, depends on timing: heartbeats, polls, news of attempts, and passing errors.
@@ -29,9 +30,10 @@ const UNTIMED: [&str; 17] = [
     "to researcher: Progress",
     "to researcher: Refused",
 ];
-/// Fields that are drawn at random, or are read from a clock, or count what timing has caused.
-const UNTIMED_FIELDS: [&str; 9] =
-    ["serial", "nonce", "round", "run", "socket", "time_s", "times_s", "rounds", "bytes_wasted"];
+/// Fields that are drawn at random, or count what timing has caused.
+const UNTIMED_FIELDS: [&str; 7] = ["serial", "nonce", "round", "run", "socket", "rounds", "bytes_wasted"];
+/// No test takes longer.
+const MAX_AGE_S: u64 = 3600;
 
 /// Sender, receiver, lane, and how many came before it there.
 type Slot = (Party, Party, u8, u32);
@@ -97,8 +99,13 @@ impl Recorder {
 fn blanked(field: &str, value: Value) -> Value {
     let is_byte = |item: &Value| item.as_u64().is_some_and(|number| number < 256);
     let is_digest = |text: &str| text.len() == 64 && text.chars().all(|c| c.is_ascii_hexdigit());
+    let is_now = |time: &Value| time.as_u64().is_some_and(|time_s| time_s.abs_diff(now_s()) < MAX_AGE_S);
     match value {
         _ if UNTIMED_FIELDS.contains(&field) => Value::Null,
+        time if field == "time_s" && is_now(&time) => "now".into(),
+        Value::Array(times) if field == "times_s" => {
+            times.into_iter().map(|it| blanked("time_s", it)).collect()
+        }
         // The researcher's own, which each network issues anew.
         Value::String(text) if text.starts_with("-----BEGIN CERTIFICATE") => "a certificate".into(),
         Value::String(text) if is_digest(&text) => "a digest".into(),

@@ -1,0 +1,177 @@
+//! Each check on a hold by itself, put to the ledger of a real party.
+
+use trefoil_wire::{Policy, Profile, Revocation};
+
+use super::*;
+use crate::ledger::tests::cluster::{Cluster, SCHEMA};
+use crate::testing::eventually;
+
+async fn with_a_batch() -> Cluster {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    cluster
+}
+
+/// Party 1's ledger, which does nothing by itself any more.
+fn halted(cluster: &Cluster) -> Arc<Ledger> {
+    let ledger = cluster.ledger(1);
+    cluster.kill_node(1, "coordinator");
+    ledger
+}
+
+fn profile(cluster: &Cluster, name: &str) -> Profile {
+    cluster.keys.profile(Role::Researcher(name.into())).unwrap()
+}
+
+fn release(researcher: &str, snapshot: u64, stamp: u64) -> LeaseChange {
+    LeaseChange { researcher: researcher.into(), snapshot, days: None, stamp }
+}
+
+async fn edit(ledger: &Ledger, change: impl FnOnce(&mut Holdings)) {
+    ledger.change_leases(|own| (change(own), Ok(())).1).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_hold_that_a_jump_of_the_clock_has_ended_stays_on_record() {
+    let cluster = with_a_batch().await;
+    let ledger = halted(&cluster);
+    let (earlier_s, lease) =
+        (now_s() - 400 * DAY_S, ledger.lease_on(1, "ada", now_s() - 365 * DAY_S).unwrap());
+    edit(&ledger, |own| own.leases.push(lease.clone())).await;
+    edit(&ledger, |own| own.clear("bob", 1, 1)).await;
+    assert_eq!((ledger.leases(), ledger.holdings_at(earlier_s).leases), (vec![], vec![lease]));
+}
+
+#[tokio::test]
+async fn a_hold_is_on_another_snapshot_if_its_digest_or_its_time_is_another() {
+    let cluster = with_a_batch().await;
+    let ledger = halted(&cluster);
+    let lease = ledger.lease_on(1, "ada", u64::MAX).unwrap();
+    let is_on_it = |digest, made_s| is_in(&ledger.log.history(), &Lease { digest, made_s, ..lease.clone() });
+    assert!(is_on_it(lease.digest, lease.made_s) && is_on_it(None, lease.made_s));
+    assert!(!is_on_it(Some(Default::default()), lease.made_s) && !is_on_it(None, lease.made_s + 1));
+}
+
+#[tokio::test]
+async fn a_signed_hold_that_one_party_passes_on_is_granted_only_as_any_other_would_be() {
+    let cluster = with_a_batch().await;
+    let replaced = cluster.path(1, &format!("store/{}", cluster.newest(1).await.manifest.datasets[0].folder));
+    cluster.upload(1, "second", &[2]).await.unwrap();
+    eventually(async || !replaced.exists()).await;
+    let (ledger, stamp) = (halted(&cluster), now_s() * 1_000_000);
+    let lease = |name: &str, number| ledger.lease_on(number, name, u64::MAX).unwrap();
+    let with =
+        |lease: Lease| Holdings { stamps: [(lease.researcher.clone(), stamp)].into(), leases: vec![lease] };
+    let replay = async |change: LeaseChange, theirs| {
+        ledger.replay(&change, &theirs).await.unwrap();
+        ledger
+            .leases()
+            .into_iter()
+            .find(|it| (&it.researcher, it.snapshot) == (&change.researcher, change.snapshot))
+    };
+    let keep = |name: &str, number| LeaseChange { days: Some(1), ..release(name, number, stamp) };
+    let at_one = |name, number| [with(lease(name, number)), Holdings::default()];
+
+    assert!(replay(keep("ada", 2), at_one("ada", 2)).await.is_some());
+    assert!(
+        replay(release("ada", 2, stamp - 1), at_one("ada", 2)).await.is_some(),
+        "the release came before"
+    );
+    let postdated = replay(LeaseChange { stamp: 2 * stamp, ..keep("ada", 2) }, at_one("ada", 2)).await;
+    assert!(postdated.unwrap().until_s <= now_s() + DAY_S);
+
+    assert_eq!(replay(keep("bob", 1), at_one("bob", 1)).await, None, "its shares are gone");
+    let on_another = || Lease { digest: Some(Default::default()), ..lease("bob", 2) };
+    let has_ended = Holdings { leases: vec![], stamps: [("bob".into(), stamp + 1)].into() };
+    for theirs in
+        [Default::default(), [with(on_another()), Holdings::default()], [with(lease("bob", 2)), has_ended]]
+    {
+        assert_eq!(replay(keep("bob", 2), theirs).await, None);
+    }
+    let most = ledger.parts.retention.snapshots_each as u64;
+    edit(&ledger, |own| {
+        own.leases.extend((9..9 + most).map(|snapshot| Lease { snapshot, ..lease("bob", 2) }))
+    })
+    .await;
+    assert_eq!(replay(keep("bob", 2), at_one("bob", 2)).await, None, "he has no room");
+    edit(&ledger, |own| own.leases = vec![on_another()]).await;
+    assert_eq!(replay(keep("cy", 2), at_one("cy", 2)).await, None, "the number is a lost snapshot's");
+}
+
+#[test]
+fn an_old_release_ends_no_later_hold() {
+    let ada = profile(&Cluster::stopped(SCHEMA, Policy::Open), "ada");
+    let lease = Lease { snapshot: 1, digest: None, made_s: 0, researcher: "ada".into(), until_s: 9 };
+    let mut own = Holdings { leases: vec![lease], stamps: [("ada".into(), 5)].into() };
+    own.drop_released(&[release("ada", 1, 4).sign(&ada)]);
+    assert_eq!(own.leases.len(), 1);
+}
+
+/// Changes that ada has not signed with a key that counts.
+fn forgeries(cluster: &Cluster) -> Vec<SignedLeaseChange> {
+    let mut altered = release("ada", 1, 1).sign(&profile(cluster, "ada"));
+    altered.change.stamp = 2;
+    let stranger = profile(&Cluster::stopped(SCHEMA, Policy::Open), "ada");
+    vec![altered, release("ada", 1, 3).sign(&stranger), release("bob", 1, 4).sign(&profile(cluster, "bob"))]
+}
+
+#[tokio::test]
+async fn a_researcher_changes_a_hold_only_with_their_own_signature() {
+    let cluster = with_a_batch().await;
+    for forged in forgeries(&cluster) {
+        let refusal = cluster.ledger(1).change_lease("ada", forged).await.unwrap_err();
+        assert!(refusal.to_string().contains("lacks the signature"), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn of_another_party_s_changes_only_so_many_count_and_only_the_researcher_s() {
+    let cluster = with_a_batch().await;
+    let (ledger, ada, thief) = (halted(&cluster), profile(&cluster, "ada"), profile(&cluster, "ada"));
+    ledger
+        .endpoint()
+        .revocations()
+        .learn(vec![Revocation::new(cluster.keys.authority(1), thief.key.public())]);
+    let mut claims = forgeries(&cluster);
+    claims.push(release("ada", 1, 5).sign(&thief));
+    let (forged, real) =
+        (claims.len(), (0..MAX_SIGNED as u64).map(|it| release("ada", it, 9 + it).sign(&ada)));
+    claims.extend(real);
+    cluster.ledger(2).retained.signed.put("ada", Versioned::after(None, claims.clone())).await.unwrap();
+    eventually(async || {
+        let mut witnesses = vec![2];
+        let taken = ledger.fetch_lease_changes("ada", &mut witnesses).await;
+        assert!(witnesses.is_empty() || taken == claims[forged..MAX_SIGNED]);
+        !witnesses.is_empty()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn one_round_asks_about_only_so_many_researchers_and_again_if_a_party_was_not_heard() {
+    let cluster = with_a_batch().await;
+    let ledger = halted(&cluster);
+    let names = (0..2 * MAX_FETCHED).map(|number| format!("nobody-{number}")).chain(["a\nb".into()]);
+    ledger.retained.on_event(2, Holdings { leases: vec![], stamps: names.map(|name| (name, 1)).collect() });
+    let after_a_round = async || {
+        ledger.repair_leases().await.unwrap();
+        ledger.retained.fetched.lock().clone()
+    };
+    eventually(async || !after_a_round().await.is_empty()).await;
+    let fetched = ledger.retained.fetched.lock().clone();
+    assert!(fetched.len() == MAX_FETCHED && !fetched.contains_key("a\nb"));
+    cluster.kill_party(0);
+    assert_eq!(after_a_round().await, fetched);
+}
+
+#[tokio::test]
+async fn only_so_many_signatures_are_stored_and_only_for_what_is_in_force() {
+    let cluster = with_a_batch().await;
+    let (ledger, ada) = (halted(&cluster), profile(&cluster, "ada"));
+    ledger.remember(LeaseChange { days: Some(1), ..release("ada", 1, 1) }.sign(&ada)).await.unwrap();
+    assert_eq!(ledger.lease_changes("ada"), []);
+    let releases = (0..MAX_SIGNED as u64).map(|number| release("ada", number, number).sign(&ada));
+    ledger.retained.signed.put("ada", Versioned::after(None, releases.collect())).await.unwrap();
+    ledger.remember(release("ada", 99, 99).sign(&ada)).await.unwrap();
+    assert_eq!(ledger.lease_changes("ada").len(), MAX_SIGNED);
+}
