@@ -22,6 +22,15 @@ async fn open(folder: &Path) -> Arc<dyn Catalog> {
     catalog::open(folder.to_str().unwrap()).await.unwrap()
 }
 
+#[test]
+fn a_runtime_that_is_shut_down_does_not_pass_for_a_failing_catalog() {
+    let (folder, runtime) = (TempDir::new().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let (catalog, handle) = (runtime.block_on(open(folder.path())), runtime.handle().clone());
+    drop(runtime);
+    let _inside = handle.enter();
+    assert!(futures::FutureExt::now_or_never(catalog.get("key")).is_none());
+}
+
 #[tokio::test]
 async fn a_file_that_is_replaced_or_deleted_is_noticed() {
     let root = TempDir::new().unwrap();

@@ -294,7 +294,7 @@ mod tests {
         });
 
         let client = Endpoint::client(&world.profile(Role::Hospital(1))).unwrap();
-        let mut channel = client.connect_coordinator(0, Service::Storage).await.unwrap();
+        let mut channel = client.connect_coordinator(0, Service::Status).await.unwrap();
         (0..64_u64).for_each(|id| channel.sender.post(&(id, ())));
         for _ in 0..64 {
             assert!(channel.receiver.recv::<(u64, u64)>().await.unwrap().1 < 8);

@@ -67,7 +67,7 @@ async fn nothing_leaves_before_its_record_is_durable_and_no_record_says_so_too_s
 }
 
 #[tokio::test]
-async fn the_proof_that_a_query_was_asked_does_not_replace_that_of_its_charge() {
+async fn a_query_that_is_charged_has_one_proof_on_record() {
     let ([catalog, store], ada) = (folders(), ada());
     let audit = open(&catalog, &store).await;
     let trail = audit.admit(question(&ada, 0)).unwrap();
@@ -77,7 +77,12 @@ async fn the_proof_that_a_query_was_asked_does_not_replace_that_of_its_charge() 
     trail.charge(bits(1), Some(charged.clone()), None).unwrap();
     drop(trail);
     write(&audit).await;
-    assert_eq!(entries(&audit).await[0].evidence.proof, Some(charged));
+    let records = audit.page(0).await.unwrap().records;
+    let proofs = records.iter().filter_map(|bytes| match trefoil_store::decode::<Record>(bytes)?.event {
+        Event::Confirmed { proof, .. } => Some(*proof),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(proofs), [charged]);
 }
 
 #[tokio::test]

@@ -115,7 +115,8 @@ impl Ledger {
                     self.announce(&order, began);
                 }
                 Ok(Ending::Postponed) => self.call_off(order).await,
-                Ok(Ending::Spoiled(_)) if spoiled + 1 < TRIES => {
+                Ok(Ending::Spoiled(failure)) if spoiled + 1 < TRIES => {
+                    tracing::warn!(%failure, "a merge is called off, and another is begun");
                     spoiled += 1;
                     self.call_off(order).await;
                 }

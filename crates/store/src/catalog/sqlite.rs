@@ -72,7 +72,11 @@ impl Handle {
             }
             outcome.map_err(StoreError::catalog)
         };
-        tokio::task::spawn_blocking(work).await.map_err(StoreError::catalog)?
+        match tokio::task::spawn_blocking(work).await {
+            // The runtime is being shut down, which is no failure of the catalog.
+            Err(error) if error.is_cancelled() => std::future::pending().await,
+            ended => ended.map_err(StoreError::catalog)?,
+        }
     }
 }
 

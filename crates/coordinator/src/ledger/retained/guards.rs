@@ -38,7 +38,7 @@ async fn a_hold_that_a_jump_of_the_clock_has_ended_stays_on_record() {
     let (earlier_s, lease) =
         (now_s() - 400 * DAY_S, ledger.lease_on(1, "ada", now_s() - 365 * DAY_S).unwrap());
     edit(&ledger, |own| own.leases.push(lease.clone())).await;
-    edit(&ledger, |own| own.clear("bob", 1, 1)).await;
+    edit(&ledger, |own| own.clear("ada", 2, 1)).await;
     assert_eq!((ledger.leases(), ledger.holdings_at(earlier_s).leases), (vec![], vec![lease]));
 }
 

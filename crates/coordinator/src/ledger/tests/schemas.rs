@@ -233,9 +233,9 @@ async fn a_network_that_has_only_empty_entries_can_take_any_schema() {
     eventually(async || matches!(status(&cluster, 0).await.schema_change, SchemaChange::Refused(_))).await;
 }
 
-/// A network with an empty entry under a schema that has another table before those of [`SCHEMA`].
-async fn start_with_another_table() -> Cluster {
-    let ddl = format!("CREATE TABLE other (a INT, b INT); {SCHEMA}");
+/// A network with an empty entry under a schema that [`SCHEMA`] cannot follow.
+async fn start_with_another_schema() -> Cluster {
+    let ddl = SCHEMA.replace("note INT NOT NULL CHECK (note BETWEEN 0 AND 1000)", "note VARCHAR(5)");
     let cluster = Cluster::stopped(&ddl, trefoil_wire::Policy::Open).started();
     let ask = async || posing_as(&cluster, 1, 0).call(&Request::EmptyEntry(1), LONG).await;
     eventually(async || ask().await.is_ok() && cluster.log(2).await.len() == 1).await;
@@ -244,7 +244,7 @@ async fn start_with_another_table() -> Cluster {
 
 #[tokio::test]
 async fn a_network_that_starts_over_reads_nothing_under_its_earlier_schema() {
-    let mut cluster = start_with_another_table().await;
+    let mut cluster = start_with_another_schema().await;
     restart_with(&mut cluster, &[0, 1, 2], SCHEMA);
     eventually(async || cluster.newest(2).await.manifest.schema != cluster.first_schema).await;
     cluster.await_ready();
@@ -254,7 +254,7 @@ async fn a_network_that_starts_over_reads_nothing_under_its_earlier_schema() {
 
 #[tokio::test]
 async fn no_party_starts_over_with_a_batch_or_after_one() {
-    let mut cluster = start_with_another_table().await;
+    let mut cluster = start_with_another_schema().await;
     restart_with(&mut cluster, &[1], SCHEMA);
     cluster.await_ready();
     let ledger = cluster.ledger(1);
