@@ -11,3 +11,18 @@ expected failures.
 
 **Test.** `judge/tests/{analysts,spellings}.rs`, `judge/tests/policy/`, and `trefoil/tests/{faults,links}.rs`. Still open:
 `known_issue_spellings_without_a_rule_cost_more_than_others` and `known_issue_a_needless_test_of_a_count_costs_more_than_none`.
+
+**Compared with `8b0ad91`,** by somebody who wrote none of them, at `4a509527`: every removed or changed line of a test, of the judge and of the fault suite.
+
+| what differs | verdict |
+| --- | --- |
+| 17 of 478 tests are gone | 15 went with blocks (S12) and the count from below (W1). Two were renamed, and are stricter |
+| `many_batches` sent again after a hang-up | needless, and taken out (T120) |
+| `scales.rs` took a refusal for a masked mean | it now demands the masked answer too |
+| `ordinary_queries_are_neither_refused_nor_withheld` took any error from the life table | now only that of the logarithm |
+| the traffic test ignored `time_s` and `times_s` | now only if they show the present time. It also leaves out `NewestHeld`, a poll, and the bytes of a certificate |
+| a run with a corrupt scheduler begins again if a connection was lost (T4) | needed. What a cheat got out counts in every run |
+| a job with ample memory may checkpoint after 10 s (T11); a cheating hospital asks again while a party is out of reach; the checker knows of empty entries (T12); the canaries take no secrets from audit pages, records or the reserve | needed: each is what the product promises |
+| budgets of gates and rounds rose for quotients, means and deviations, in `costs.rs` and `scans.rs` | the price of PostgreSQL's digits ([benchmarks](../../docs/benchmarks.md#what-the-fixes-cost)) |
+| three long powers in `precision.rs` may be refused; the operators' random test has no `STDDEV`, which is no longer an operator | the product has changed. Shorter powers must still be right, to the last digit |
+| all else | as strict, or stricter |

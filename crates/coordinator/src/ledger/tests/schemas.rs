@@ -235,7 +235,10 @@ async fn a_network_that_has_only_empty_entries_can_take_any_schema() {
 
 /// A network with an empty entry under a schema that [`SCHEMA`] cannot follow.
 async fn start_with_another_schema() -> Cluster {
-    let ddl = SCHEMA.replace("note INT NOT NULL CHECK (note BETWEEN 0 AND 1000)", "note VARCHAR(5)");
+    let ddl = SCHEMA.replace(
+        "note INT NOT NULL CHECK (note BETWEEN 0 AND 1000)",
+        "note DECIMAL(4, 1) NOT NULL CHECK (note BETWEEN 0 AND 100)",
+    );
     let cluster = Cluster::stopped(&ddl, trefoil_wire::Policy::Open).started();
     let ask = async || posing_as(&cluster, 1, 0).call(&Request::EmptyEntry(1), LONG).await;
     eventually(async || ask().await.is_ok() && cluster.log(2).await.len() == 1).await;
