@@ -1,7 +1,7 @@
 # T203. Guards that could be taken out without failing a test
 
-**How it showed.** Four that were known, and 107 added between `71e2cbc0` and `4a509527` outside the policy, the front end and the proxy, were taken out in turn.
-53 failed none of the tests near them. Most were on signed holds: whose signature, which key, which snapshot, how many.
+**How it showed.** Four that were known, and 106 added between `71e2cbc0` and `4a509527` outside the policy, the front end and the proxy, were taken out in turn.
+55 failed none of the tests near them. Most were on signed holds: whose signature, which key, which snapshot, how many.
 
 **Fix.** None was dead. All but four now fail a test, most of them in `coordinator/src/ledger/retained/guards.rs`.
 

@@ -60,8 +60,11 @@ async fn a_signed_hold_that_one_party_passes_on_is_granted_only_as_any_other_wou
     eventually(async || !replaced.exists()).await;
     let (ledger, stamp) = (halted(&cluster), now_s() * 1_000_000);
     let lease = |name: &str, number| ledger.lease_on(number, name, u64::MAX).unwrap();
-    let with =
-        |lease: Lease| Holdings { stamps: [(lease.researcher.clone(), stamp)].into(), leases: vec![lease] };
+    let with = |lease: Lease| Holdings {
+        stamps: [(lease.researcher.clone(), stamp)].into(),
+        leases: vec![lease],
+        ..Holdings::default()
+    };
     let replay = async |change: LeaseChange, theirs| {
         ledger.replay(&change, &theirs).await.unwrap();
         ledger
@@ -82,7 +85,8 @@ async fn a_signed_hold_that_one_party_passes_on_is_granted_only_as_any_other_wou
 
     assert_eq!(replay(keep("bob", 1), at_one("bob", 1)).await, None, "its shares are gone");
     let on_another = || Lease { digest: Some(Default::default()), ..lease("bob", 2) };
-    let has_ended = Holdings { leases: vec![], stamps: [("bob".into(), stamp + 1)].into() };
+    let has_ended =
+        Holdings { leases: vec![], stamps: [("bob".into(), stamp + 1)].into(), ..Holdings::default() };
     for theirs in
         [Default::default(), [with(on_another()), Holdings::default()], [with(lease("bob", 2)), has_ended]]
     {
@@ -102,7 +106,7 @@ async fn a_signed_hold_that_one_party_passes_on_is_granted_only_as_any_other_wou
 fn an_old_release_ends_no_later_hold() {
     let ada = profile(&Cluster::stopped(SCHEMA, Policy::Open), "ada");
     let lease = Lease { snapshot: 1, digest: None, made_s: 0, researcher: "ada".into(), until_s: 9 };
-    let mut own = Holdings { leases: vec![lease], stamps: [("ada".into(), 5)].into() };
+    let mut own = Holdings { leases: vec![lease], stamps: [("ada".into(), 5)].into(), ..Holdings::default() };
     own.drop_released(&[release("ada", 1, 4).sign(&ada)]);
     assert_eq!(own.leases.len(), 1);
 }
@@ -140,7 +144,7 @@ async fn of_another_party_s_changes_only_so_many_count_and_only_the_researcher_s
     cluster.ledger(2).retained.signed.put("ada", Versioned::after(None, claims.clone())).await.unwrap();
     eventually(async || {
         let mut witnesses = vec![2];
-        let taken = ledger.fetch_lease_changes("ada", &mut witnesses).await;
+        let taken = ledger.fetch_proofs("ada", &mut witnesses).await.changes;
         assert!(witnesses.is_empty() || taken == claims[forged..MAX_SIGNED]);
         !witnesses.is_empty()
     })
@@ -152,7 +156,10 @@ async fn one_round_asks_about_only_so_many_researchers_and_again_if_a_party_was_
     let cluster = with_a_batch().await;
     let ledger = halted(&cluster);
     let names = (0..2 * MAX_FETCHED).map(|number| format!("nobody-{number}")).chain(["a\nb".into()]);
-    ledger.retained.on_event(2, Holdings { leases: vec![], stamps: names.map(|name| (name, 1)).collect() });
+    ledger.retained.on_event(
+        2,
+        Holdings { leases: vec![], stamps: names.map(|name| (name, 1)).collect(), ..Holdings::default() },
+    );
     let after_a_round = async || {
         ledger.repair_leases().await.unwrap();
         ledger.retained.fetched.lock().clone()
