@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -290,13 +291,14 @@ fn path_of(folder: &TempDir) -> &str {
     folder.path().to_str().unwrap()
 }
 
+/// Its ports are not from the range of outgoing connections, one of which could take a port before the server does; nor
+/// from that of local networks. No two tests get the same one.
 fn servers() -> Servers {
-    let mut taken = Vec::new();
-    let free_port = || {
-        taken.push(TcpListener::bind("127.0.0.1:0")?);
-        taken[taken.len() - 1].local_addr().map(|address| address.port())
-    };
-    Servers::new(free_port).unwrap()
+    static TRIED: AtomicU32 = AtomicU32::new(0);
+    let next =
+        || 6000 + ((std::process::id() % 61 * 64 + TRIED.fetch_add(1, Ordering::Relaxed)) % 4000) as u16;
+    let is_free = |&port: &u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    Servers::new(|| std::iter::repeat_with(next).take(4000).find(is_free).ok_or("no port is free")).unwrap()
 }
 
 async fn until_ok<T, F: Future<Output = Result<T, StoreError>>>(attempt: impl Fn() -> F) {

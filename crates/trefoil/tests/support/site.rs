@@ -23,6 +23,9 @@ pub struct Site {
 
 impl Drop for Site {
     fn drop(&mut self) {
+        for (name, node) in self.nodes.iter_mut().filter(|_| std::thread::panicking()) {
+            node.try_wait().ok().flatten().inspect(|status| eprintln!("{name} had ended with {status}."));
+        }
         self.nodes.values_mut().for_each(stop);
         for name in self.nodes.keys().filter(|_| std::thread::panicking()) {
             let log = fs::read_to_string(self.folder.path().join(format!("{name}.log"))).unwrap_or_default();
