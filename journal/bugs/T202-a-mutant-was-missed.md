@@ -3,11 +3,11 @@
 **How it showed.** In two of five runs at once, at a load of 200 to 300, uploads were ended after 60 s. A run ends its faults when that happens. `rename` is
 caught only if two contents of one name are both acknowledged, and in one earlier run they were not.
 
-**Cause.** The mutants allowed half of the 120 s that are promised. Nothing hung. A withdrawal's merge took 30 to 40 s for lack of cores, and ran twice: after
+**Cause.** The mutants allow half of the 120 s that are promised. Nothing hung. A withdrawal's merge took 30 to 40 s for lack of cores, and ran twice: after
 several restarts a party had two earlier merges that it might have signed, refused a third when asked to sign it, and asked for an empty entry
 ([ARCHITECTURE.md](../../ARCHITECTURE.md#deletion-needs-positive-evidence)). The log did not say so. The slowest upload that was followed was in after 92 s.
 
-**Fix.** The mutants allow 120 s, as the fault tests do. Every run sends other rows under a taken name before its first fault. The proposer logs why it calls a merge off.
+**Fix.** The limit stays. Every run sends other rows under a taken name before its first fault. The proposer logs why it calls a merge off.
 
 **Test.** `crates/chaos/mutants SCRATCH rename`.
 
