@@ -93,6 +93,25 @@ async fn made_up_queries_that_take_all_the_room_give_no_budget_back() {
 }
 
 #[tokio::test]
+async fn a_query_that_is_charged_has_one_proof_on_record() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    let trail = audit.admit(question(&ada, 0)).unwrap();
+    let [asked, charged] =
+        [None, Some(&bits(1))].map(|output| Proof::new(&ada, trail.question(), output, [5; 3]));
+    trail.note_proof(Some(asked));
+    trail.charge(bits(1), Some(charged.clone()), None).unwrap();
+    drop(trail);
+    write(&audit).await;
+    let records = audit.page(0).await.unwrap().records;
+    let proofs = records.iter().filter_map(|bytes| match trefoil_store::decode::<Record>(bytes)?.event {
+        Event::Confirmed { proof, .. } => Some(*proof),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(proofs), [charged]);
+}
+
+#[tokio::test]
 async fn two_offers_cannot_both_be_charged_to_the_rest_of_a_budget() {
     let ([catalog, store], ada) = (folders(), ada());
     let audit = open(&catalog, &store).await;
