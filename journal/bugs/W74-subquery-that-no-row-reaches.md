@@ -18,10 +18,11 @@ Under an `OR` or a `FILTER`, as under a `CASE`, a quotient of totals can make a 
 - if the rows that reach the subquery are dropped later, by a `LIMIT` or by a query around its `SELECT`. Those conditions move inward only in the normal form, after the copies of a relation have been made
   to break ties alike; a guard that was copied then could choose other rows than the query does, and change an answer;
 - if it is inside a correlated subquery, or the rows are dropped only by a condition that can fail or has a subquery. A guard would then make a scan into a join of pairs, raise errors of its own, or double
-  the query with each subquery;
+  the query with each subquery. For the same reasons an `AND`, an `OR` or a `FILTER` guards nothing if its own rows can fail ([W270](W270-guards-broke-queries.md));
 - if what fails is a formula of its totals, as in `(SELECT 100 / MIN(x) ...)`, and no `CASE`, `COALESCE`, `AND`, `OR` or `FILTER` stands before it. With a guard, a count of
   `charge > (SELECT SUM(charge) / COUNT(*) ...)` was no longer a scan, and cost 14,626 gates a row for 1,059;
-- in self-service, which takes all guards out. One patient's row would otherwise decide between an error and an answer.
+- in self-service, which takes the guards out of a subquery that reads no outer column. One patient's row would otherwise decide between an error and an answer.
+  In a correlated subquery of cells a small cell can still decide that, as it can in any computing with cells (docs/policy.md, "What it does not stop").
 
 For `IN` and `EXISTS` as terms of a `WHERE`, and for the order of its terms, PostgreSQL itself fails or not by its plan. So it does for a condition on one table or a grouped subquery:
 see `postgresqls_plan_decides_whether_a_row_without_a_match_raises_its_error`.

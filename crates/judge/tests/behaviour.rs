@@ -93,6 +93,30 @@ fn show(cell: Option<String>) -> String {
     }
 }
 
+/// See journal/bugs/W200. There is a query for each entry of "Fewer errors" in docs/sql.md.
+#[test]
+#[should_panic(expected = "6 of 6 are answered")]
+fn known_issue_some_queries_that_postgresql_rejects_are_answered() {
+    let mut database = Database::new().unwrap();
+    for sql in ["CREATE TABLE t (n INT, s SMALLINT, x DECIMAL(9, 2))", "INSERT INTO t VALUES (70000, 1, 0.5)"]
+    {
+        database.run(sql).unwrap();
+    }
+    let rejected = [
+        "SELECT n * n FROM t",
+        "SELECT s::boolean FROM t",
+        "SELECT SUM(NULL) FROM t",
+        "SELECT COUNT(*) FROM t a FULL JOIN t b ON a.n < b.n",
+        "WITH unused AS (SELECT x + true FROM t) SELECT n FROM t",
+        "SELECT 1 / 0 FROM t WHERE n < 0",
+    ];
+    for sql in rejected {
+        assert!(database.postgres.run(sql).unwrap().is_err(), "PostgreSQL answers {sql}");
+    }
+    let answered = Vec::from_iter(rejected.iter().filter(|sql| database.query(sql).is_ok()));
+    assert!(answered.is_empty(), "{} of {} are answered: {answered:#?}", answered.len(), rejected.len());
+}
+
 macro_rules! files {
     ($($name:ident),*) => {$(
         #[test]

@@ -157,6 +157,24 @@ fn a_subquery_that_no_row_reaches_raises_no_error() {
 }
 
 #[test]
+fn the_guard_of_a_subquery_raises_no_error_of_its_own() {
+    let sql = "WITH a AS (SELECT length_of_stay, 100 / length_of_stay AS r FROM encounters),
+                    b AS (SELECT length_of_stay, r > 1 AND r < (SELECT SUM(900 / dx_group) FROM encounters) AS v FROM a)
+               SELECT v FROM b WHERE length_of_stay > 0";
+    for_each_method(&mut with_one_zero(), |oracle| assert_all_right(oracle, sql));
+}
+
+#[test]
+fn the_guards_of_subqueries_do_not_copy_each_other() {
+    let term = |group| {
+        let mean = format!("SELECT SUM(charge) / COUNT(*) FROM encounters WHERE dx_group = {group}");
+        format!("(dx_group <> {group} OR charge >= ({mean}))")
+    };
+    let terms = Vec::from_iter((1..=12).map(term)).join(" AND ");
+    assert_all_right(&mut with_one_zero(), &format!("SELECT COUNT(*) FROM encounters WHERE {terms}"));
+}
+
+#[test]
 fn a_row_that_the_query_takes_raises_its_error() {
     for_each_method(&mut with_one_zero(), |oracle| {
         for sql in queries(include_str!("planner/rows_taken.sql")) {

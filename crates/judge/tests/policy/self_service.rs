@@ -22,6 +22,13 @@ fn no_row_decides_whether_a_subquery_fails() {
     assert_eq!(outcomes[0], outcomes[1]);
 }
 
+#[test]
+fn a_guard_ties_no_subquery_to_an_enclosing_query() {
+    network().answers(&["SELECT COUNT(*) FROM patients p WHERE EXISTS (
+        SELECT 1 FROM encounters e WHERE e.patient_id = p.patient_id
+        AND (dx_group = 3 OR e.patient_id IN (SELECT patient_id FROM medications WHERE 90 / days_supply > 1)))"]);
+}
+
 fn network() -> Network {
     Network::new(Disclosure::self_service(11))
 }

@@ -128,7 +128,7 @@ impl Converter<'_> {
         for term in terms {
             let value = self.expr(term, input)?.expect(Type::Boolean).map_err(|it| self.locate(it, term))?;
             // A guard that reads another subquery or an enclosing query would multiply the cost.
-            if value.reads_only(&columns) && !value.can_fail() {
+            if value.reads_only(&columns) && crate::decorrelate::is_harmless_guard(&value, &input.rel) {
                 let decides = if name == "or" { value.clone() } else { !value.clone() };
                 self.guards.push(decides.choose(Scalar::FALSE, Scalar::TRUE));
             }

@@ -192,10 +192,14 @@ impl Converter<'_> {
         input: &mut Input,
     ) -> Result<Formula> {
         let filter = filter.map_or(Ok(Scalar::TRUE), |filter| self.condition(filter, input))?;
-        self.guards.push(filter.clone());
-        let arguments = self.exprs(arguments, input);
-        self.guards.pop();
-        let arguments = arguments?;
+        let outer_guards = self.guards.len();
+        if arguments.iter().any(expr::has_subquery)
+            && crate::decorrelate::is_harmless_guard(&filter, &input.rel)
+        {
+            self.guards.push(filter.clone());
+        }
+        let arguments = self.exprs(arguments, input)?;
+        self.guards.truncate(outer_guards);
         if distinct {
             arguments.iter().try_for_each(Typed::check_comparable)?;
         }

@@ -131,6 +131,12 @@ pub(crate) fn only_where(
     })
 }
 
+/// Whether a subquery can test `guard` on a copy of the `enclosing` rows at no risk. Rows that can fail may do so in the copy
+/// alone, and may have guards of their own, so that each would double the query.
+pub(crate) fn is_harmless_guard(guard: &Scalar, enclosing: &Rel) -> bool {
+    !guard.can_fail() && is_harmless(source_of(enclosing, &guard.columns()))
+}
+
 fn can_fail(rel: &Rel) -> bool {
     rel.can_fail_itself() || rel.inputs().into_iter().any(can_fail)
 }
