@@ -13,3 +13,4 @@ the columns of an enclosing query.
 `a_guard_ties_no_subquery_to_an_enclosing_query`, in `judge/tests/policy/self_service.rs`.
 
 **Cost.** In those places a subquery that no row reaches raises its error, as before W74.
+A cost of W74 stays: after another term of an `OR`, a correlated subquery with a `LIMIT` and a condition that can fail lists its pairs, which self-service refuses. As the first term it does not.
