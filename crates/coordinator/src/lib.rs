@@ -251,7 +251,7 @@ impl Coordinator {
             (Service::Audit, _) => {
                 let read = |page: u64| {
                     let audit = self.audit.clone();
-                    async move { audit.page(page).await }
+                    async move { audit.complete_page(page).await }
                 };
                 rpc::serve_in_turns(channel, |_| true, read).await;
             }

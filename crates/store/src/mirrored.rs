@@ -9,13 +9,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use futures::future::join_all;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::Bucket;
-use crate::catalog::Term;
+use crate::catalog::{Term, fit_in_one_write};
 use crate::reserve::Reserve;
 use crate::{StoreError, decode, encode};
 
@@ -185,10 +186,23 @@ impl<T: Merge> Mirrored<T> {
     }
 
     async fn write_where_lacking(&self) -> Result<(), StoreError> {
-        for (name, places) in self.places.lock().await.iter_mut().filter(|(_, places)| !places.is_in_both) {
-            if let Some(value) = self.get(name) {
-                self.write(name, &value, places).await?;
+        let mut places = self.places.lock().await;
+        let lacking = places.iter_mut().filter(|(_, places)| !places.is_in_both);
+        let mut lacking: Vec<_> =
+            lacking.filter_map(|(name, places)| Some((name, self.get(name)?, places))).collect();
+        // A start waits for this, so it takes few durable writes in a row.
+        while !lacking.is_empty() {
+            let count = fit_in_one_write(lacking.iter().map(|(_, value, _)| encode(value).len()));
+            let some: Vec<_> = lacking.drain(..count).collect();
+            let encoded: Vec<_> =
+                some.iter().map(|(name, value, _)| (self.key(name), encode(value))).collect();
+            let cells: Vec<_> = encoded.iter().map(|(key, bytes)| (&key[..], Some(&bytes[..]))).collect();
+            self.term.write(&cells).await?;
+            let mut writes = Vec::new();
+            for (name, value, places) in some {
+                writes.push(async move { self.write_to_store(name, &value, places).await });
             }
+            join_all(writes).await.into_iter().collect::<Result<(), _>>()?;
         }
         Ok(())
     }
@@ -196,6 +210,11 @@ impl<T: Merge> Mirrored<T> {
     async fn write(&self, name: &str, value: &T, places: &mut Places) -> Result<(), StoreError> {
         places.is_in_both = false;
         self.term.write(&[(&self.key(name), Some(&encode(value)))]).await?;
+        self.write_to_store(name, value, places).await
+    }
+
+    /// The catalog must have the value.
+    async fn write_to_store(&self, name: &str, value: &T, places: &mut Places) -> Result<(), StoreError> {
         let file = Path::from(format!("{}/{:032x}", self.folder(), rand::random::<u128>()));
         places.files.push(file.clone());
         self.reserve.put_checked(&file, encode(&(name, value))).await?;

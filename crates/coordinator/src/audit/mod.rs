@@ -17,7 +17,7 @@ use trefoil_protocol::audit::{
     Ending, Entries, Entry, Event, Output, PAGE_RECORDS, Page, Proof, Question, Record,
 };
 use trefoil_protocol::query::MAX_OUTAGE;
-use trefoil_store::catalog::Term;
+use trefoil_store::catalog::{Term, fit_in_one_write};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, StoreError, decode, encode};
 
@@ -26,10 +26,9 @@ pub(crate) use self::restore::keep_restoring;
 use self::usage::Usage;
 
 pub(crate) const DAY_S: u64 = 24 * 3600;
-/// A record is one value in etcd, and a write one transaction. Both must stay under 1.5 MiB.
+/// A record is one value in etcd, and must stay under 1.5 MiB.
 const MAX_SQL_BYTES: usize = 1_000_000;
-const BYTES_PER_WRITE: usize = 1_100_000;
-const RECORDS_PER_WRITE: usize = 100;
+const RESTORED_AT_ONCE: usize = 100;
 const MAX_REASON_CHARS: usize = 500;
 /// With so many records waiting for the catalog, no more queries are taken.
 const MAX_UNWRITTEN: usize = 1024;
@@ -174,7 +173,7 @@ impl Audit {
     /// Appends the entries a few at a time, so that new queries find room between them. Returns whether all had room.
     async fn add_restored(&self, entries: Vec<Entry>) -> bool {
         let mut has_room = true;
-        for some in entries.chunks(RECORDS_PER_WRITE) {
+        for some in entries.chunks(RESTORED_AT_ONCE) {
             for entry in some {
                 let mut state = self.state.lock();
                 let usage = state.usage.entry(entry.question.researcher.clone()).or_default();
@@ -249,20 +248,22 @@ impl Audit {
     }
 
     fn next_group(&self) -> Vec<(Position, Vec<u8>)> {
-        let (state, mut bytes) = (self.state.lock(), 0);
-        // The first is taken whatever its size, or all later ones would wait behind it for ever.
-        let fits = |(place, (_, record)): &(usize, &(Position, Vec<u8>))| {
-            bytes += record.len();
-            bytes <= BYTES_PER_WRITE || *place == 0
-        };
-        state
-            .unwritten
-            .iter()
-            .take(RECORDS_PER_WRITE)
-            .enumerate()
-            .take_while(fits)
-            .map(|(_, it)| it.clone())
-            .collect()
+        let unwritten = &self.state.lock().unwritten;
+        let count = fit_in_one_write(unwritten.iter().map(|(_, record)| record.len()));
+        unwritten.iter().take(count).cloned().collect()
+    }
+
+    /// One page, for an auditor or another party. The last has every record so far, or is not given: the other parties
+    /// may have answered a query whose record is still on its way to the disk here.
+    pub async fn complete_page(&self, number: u64) -> Result<Page, Failure> {
+        let head = self.state.lock().head.number;
+        let page = self.page(number).await?;
+        let last = page.records.last().and_then(|bytes| decode::<Record>(bytes));
+        if number < page.newest || last.is_some_and(|last| last.previous.number + 1 >= head) {
+            return Ok(page);
+        }
+        self.await_written(head).await?;
+        self.page(number).await
     }
 
     /// One page of what is on the disk.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_protocol::audit::{PAGE_RECORDS, Record};
-use trefoil_store::catalog::Term;
+use trefoil_store::catalog::{Term, fit_in_one_write};
 use trefoil_store::{AuditTail, Digest, Files, Position, StoreError, decode, encode};
 
 const HEAD_KEY: &str = "audit/head";
@@ -36,7 +36,7 @@ impl Pages {
             head = *at;
             loose.remove(at);
         }
-        let (known, mut strays, mut rivals) = (head, Vec::new(), BTreeSet::new());
+        let (known, mut regained, mut strays, mut rivals) = (head, Vec::new(), Vec::new(), BTreeSet::new());
         for (at, bytes) in loose {
             let Some(record) = decode::<Record>(&bytes) else { continue };
             // After a gap there is nothing to link to.
@@ -44,12 +44,17 @@ impl Pages {
             let is_after_gap =
                 record.previous.number > head.number && !rivals.contains(&record.previous) || is_head_lost;
             if at.number > head.number && (record.previous == head || is_after_gap) {
-                self.write_to_catalog(&[(at, bytes)]).await?;
+                regained.push((at, bytes));
                 head = at;
             } else if !self.read(at.number / PAGE_RECORDS).await?.contains(&bytes) {
                 rivals.insert(at);
                 strays.push(record);
             }
+        }
+        while !regained.is_empty() {
+            let count = fit_in_one_write(regained.iter().map(|(_, bytes)| bytes.len()));
+            self.write_to_catalog(&regained[..count]).await?;
+            regained.drain(..count);
         }
         if head != known {
             tracing::warn!(

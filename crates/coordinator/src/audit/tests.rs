@@ -1,8 +1,12 @@
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use futures::FutureExt;
 use tempfile::TempDir;
 use trefoil_node::dev::DevNetwork;
 use trefoil_protocol::audit::Evidence;
 use trefoil_protocol::query::{Reading, Request};
+use trefoil_store::catalog::{BYTES_PER_WRITE, Catalog, Cell};
+use trefoil_store::{Mirrored, Versioned};
 use trefoil_wire::{Policy, Profile, Role};
 
 use super::*;
@@ -64,6 +68,64 @@ async fn nothing_leaves_before_its_record_is_durable_and_no_record_says_so_too_s
     }
     trail.clear_for_answer().await.unwrap();
     assert!(audit.end_detached(Digest::default(), Ending::Answered).now_or_never().is_none());
+}
+
+#[tokio::test]
+async fn an_auditor_is_shown_no_end_of_the_log_that_lacks_a_query_on_its_way_to_the_disk() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    let _trail = audit.admit(question(&ada, 0)).unwrap();
+    assert!(matches!(audit.complete_page(0).await, Err(Failure::Unavailable(_))));
+    let (page, ()) = tokio::join!(audit.complete_page(0), write(&audit));
+    assert_eq!(page.unwrap().records.len(), 1);
+
+    // While the store takes no writes, what the catalog has can still be read.
+    let _trail = audit.admit(question(&ada, 1)).unwrap();
+    audit.pages.append(&audit.next_group()).await.unwrap();
+    assert_eq!(audit.complete_page(0).await.unwrap().records.len(), 2);
+}
+
+/// Counts the writes of records.
+struct Counting(Arc<dyn Catalog>, AtomicUsize);
+
+#[async_trait::async_trait]
+impl Catalog for Counting {
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, StoreError> {
+        self.0.list(prefix).await
+    }
+
+    async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, StoreError> {
+        self.0.get(key).await
+    }
+
+    async fn swap(&self, expected: &[Cell<'_>], writes: &[Cell<'_>]) -> Result<bool, StoreError> {
+        let is_record = |(key, _): &Cell| key.starts_with("audit/") || key.starts_with("numbers/");
+        self.1.fetch_add(writes.iter().any(is_record).into(), Ordering::Relaxed);
+        self.0.swap(expected, writes).await
+    }
+}
+
+#[tokio::test]
+async fn a_start_on_an_empty_catalog_brings_the_records_back_in_few_writes() {
+    let ([first, second, store], ada) = (folders(), ada());
+    let start = async |folder: &TempDir| {
+        let catalog = trefoil_store::catalog::open(folder.path().to_str().unwrap()).await.unwrap();
+        let (catalog, store) = (Arc::new(Counting(catalog, 0.into())), store.path().to_str().unwrap());
+        let term = Arc::new(Term::win(catalog.clone(), "a", Duration::from_secs(1)).await);
+        let audit = Audit::open(term.clone(), store, Quota::default()).await.unwrap();
+        let numbers = Mirrored::<Versioned<u8>>::open(term, store, "numbers/").await.unwrap();
+        (audit, numbers, catalog)
+    };
+    let (audit, numbers, _) = start(&first).await;
+    for number in 0..55 {
+        drop(audit.admit(question(&ada, number)).unwrap());
+        numbers.put(&number.to_string(), Versioned::after(None, number)).await.unwrap();
+    }
+    write(&audit).await;
+    let (restarted, _, catalog) = start(&second).await;
+    assert_eq!(catalog.1.load(Ordering::Relaxed), 2 + 1);
+    assert_eq!(restarted.page(0).await.unwrap().records, audit.page(0).await.unwrap().records);
+    assert_eq!(catalog.list("numbers/").await.unwrap().len(), 55);
 }
 
 /// The researcher signs them, and a corrupt party serves them to one that has lost its log.

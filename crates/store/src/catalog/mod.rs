@@ -16,6 +16,10 @@ pub use election::Term;
 
 use crate::StoreError;
 
+/// A write is one transaction of etcd, which takes 1.5 MiB and 128 values.
+pub const BYTES_PER_WRITE: usize = 1_100_000;
+const VALUES_PER_WRITE: usize = 100;
+
 /// A key with its value (never empty), or with `None` for "absent".
 pub type Cell<'a> = (&'a str, Option<&'a [u8]>);
 
@@ -37,6 +41,17 @@ pub trait Catalog: Send + Sync {
     async fn compact(&self) -> Result<(), StoreError> {
         Ok(())
     }
+}
+
+/// How many values, of these sizes and from the first on, go into one write.
+pub fn fit_in_one_write(sizes: impl Iterator<Item = usize>) -> usize {
+    let mut bytes = 0;
+    // The first is taken whatever its size, or all later ones would wait behind it for ever.
+    let fits = |&(place, size): &(usize, usize)| {
+        bytes += size;
+        bytes <= BYTES_PER_WRITE || place == 0
+    };
+    sizes.take(VALUES_PER_WRITE).enumerate().take_while(fits).count()
 }
 
 /// Opens the catalog at `location`: a folder for the embedded one, or the URLs of etcd's members
