@@ -76,24 +76,25 @@ impl RetentionClient {
         let is_renewal = |lease: &Lease| lease.snapshot == snapshot && lease.researcher == researcher;
         let had_hold =
             self.all::<Vec<Lease>>(&RetentionRequest::Leases).await?.iter().flatten().any(is_renewal);
-        let kept = self.change_lease(snapshot, Some(days)).await;
+        let keep = stamp();
+        let kept = self.change_lease(snapshot, Some(days), keep).await;
         if kept.is_err() && !had_hold {
             // A party that agreed should not spend its room on it. Failing that, the hold expires.
-            _ = self.release(snapshot).await;
+            _ = self.all::<()>(&RetentionRequest::UndoKeep { snapshot, keep, stamp: stamp() }).await;
         }
         kept
     }
 
     /// Ends this researcher's lease on a snapshot.
     pub async fn release(&self, snapshot: u64) -> Result<(), Failure> {
-        self.change_lease(snapshot, None).await
+        self.change_lease(snapshot, None, stamp()).await
     }
 
-    async fn change_lease(&self, snapshot: u64, days: Option<u32>) -> Result<(), Failure> {
+    async fn change_lease(&self, snapshot: u64, days: Option<u32>, stamp: u64) -> Result<(), Failure> {
         let Role::Researcher(researcher) = self.profile.role.clone() else {
             return Err(Failure::Refused("only a researcher can keep or release a snapshot".into()));
         };
-        let signed = LeaseChange { researcher, snapshot, days, stamp: stamp() }.sign(&self.profile);
+        let signed = LeaseChange { researcher, snapshot, days, stamp }.sign(&self.profile);
         self.all::<()>(&RetentionRequest::ChangeLease(signed.into())).await.map(drop)
     }
 

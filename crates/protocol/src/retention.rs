@@ -71,6 +71,15 @@ pub enum RetentionRequest {
     Standing(Digest),
     /// Gives the number of each kept snapshot that cannot be read, and why.
     Unreadable,
+    /// My request to keep a snapshot has failed at some party. End the lease, unless it has another ground.
+    UndoKeep {
+        /// The snapshot's number.
+        snapshot: u64,
+        /// The stamp of that request.
+        keep: u64,
+        /// As in a [`LeaseChange`].
+        stamp: u64,
+    },
 }
 
 /// A researcher's request to keep a snapshot, or to release it.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
@@ -160,6 +160,11 @@ fn s3(url: &Url) -> AmazonS3Builder {
         // Objects carry their own hashes, and hashing each twice is slow.
         .with_unsigned_payload(true)
         .with_retry(RetryConfig { backoff, max_retries: 30, retry_timeout: S3_TIMEOUT });
+    // Without a checksum, a server may take a write that was broken off for an empty one, over what its second try stored.
+    let builder = match builder.get_config_value(&AmazonS3ConfigKey::Checksum) {
+        Some(_) => builder,
+        None => builder.with_checksum_algorithm(Checksum::CRC64NVME),
+    };
     let decoded = |text| percent_encoding::percent_decode_str(text).decode_utf8_lossy();
     match url.password() {
         Some(secret) => {

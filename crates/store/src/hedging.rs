@@ -1,7 +1,8 @@
 //! Hedged requests to S3: one that gets no answer is sent a second time, and the earlier answer counts.
 //!
-//! A server may lose one request while it answers all others, so no probe shows it. The first copy is not broken off,
-//! since it may only be slow. It may thus take effect late, like a write of a coordinator that has been replaced.
+//! A server may lose one request while it answers all others, so no probe shows it. The first copy is not broken off
+//! until the second is answered, since it may only be slow. Either may take effect late, like a write of a coordinator that
+//! has been replaced, but only whole: each write has a checksum.
 
 use std::time::Duration;
 

@@ -91,7 +91,7 @@ impl Entry {
         self.co_signers(keys).map(drop)
     }
 
-    /// The same, and gives the keys that its signatures name.
+    /// The same, and gives the keys that its signatures name, if an honest party has named them.
     fn co_signers(&self, keys: &[SigningKeys; 3]) -> Result<CoSigners, BadSignature> {
         let (position, mut signers) = (self.snapshot.position(), Vec::new());
         let number = position.number;
@@ -106,7 +106,9 @@ impl Entry {
                 return Err(BadSignature::RetiredKey { number, party });
             }
         }
-        Ok(named().next())
+        // A corrupt party can sign an old entry again, with its own present key and with any that is retired.
+        let present = signers.iter().filter(|(signer, _)| signer.last_snapshot.is_none());
+        Ok(present.filter_map(|(_, named)| *named).nth(1))
     }
 
     /// Checks that it goes back to no key that is older than those which the signatures on its `parent` name.

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use trefoil_bits::Plane;
 use trefoil_store::catalog::{self, Catalog, Term};
@@ -34,6 +36,45 @@ async fn s3_is_a_store() {
     until_ok(|| shares.folders()).await;
     is_a_store(&servers.store()).await;
     assert!(matches!(&shares.inspect().await[..], [warning] if warning.contains("SeaweedFS")));
+}
+
+/// Passes connections on to `server`, but of the first only the head of its request. Returns once the client has hung up
+/// on that one, and the server has dealt with it.
+async fn lose_the_first_body(listener: tokio::net::TcpListener, server: &str) -> std::io::Result<()> {
+    let (mut client, mut head) = (listener.accept().await?.0, Vec::new());
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(client.read_u8().await?);
+    }
+    let (mut first, server) = (TcpStream::connect(server).await?, server.to_owned());
+    first.write_all(&head).await?;
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut server = TcpStream::connect(&server).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut server).await });
+        }
+    });
+    _ = client.read_to_end(&mut Vec::new()).await;
+    first.shutdown().await?;
+    first.read_to_end(&mut Vec::new()).await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS"]
+async fn a_write_that_is_broken_off_does_not_empty_what_its_second_copy_has_stored() {
+    let (folder, servers) = (TempDir::new().unwrap(), servers());
+    let (_server, location) = (Server::start(servers.s3(folder.path())), servers.store());
+    let (shares, timelines) = (Shares::open(&location).unwrap(), Folder::Timelines { snapshot: 1, nonce: 0 });
+    let object = |share| Object::from_planes(share, &[1; 32], &[Plane::zeros(800)]);
+    until_ok(async || shares.put(timelines, &object(0)).await).await;
+
+    let server = location.split(['@', '/']).nth(3).unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let relayed =
+        Shares::open(&location.replace(server, &listener.local_addr().unwrap().to_string())).unwrap();
+    let object = object(1);
+    let (id, lost) = tokio::join!(relayed.put(timelines, &object), lose_the_first_body(listener, server));
+    lost.unwrap();
+    shares.get(&id.unwrap()).await.unwrap();
 }
 
 #[tokio::test]

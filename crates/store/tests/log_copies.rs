@@ -185,6 +185,35 @@ async fn retired_keys_sign_nothing_after_an_entry_that_was_made_since_their_reti
 }
 
 #[tokio::test]
+async fn a_party_that_signs_an_old_entry_again_with_its_new_key_keeps_nobody_from_taking_the_next() {
+    let mut parties = Parties::with_entries(2).await;
+    let old = parties.keys.clone();
+    for party in [0, 2] {
+        parties.keys[party] = PrivateKey::generate();
+        parties.listed[party].0[0].last_snapshot = Some(2);
+        parties.listed[party].0.insert(0, present(&parties.keys[party]));
+    }
+    let mut entry = parties.logs[0].history().after(0).next().unwrap().clone();
+    // Party 0 has also stolen party 2's old key.
+    let signers = [&parties.keys[0], &old[1], &old[2]];
+    let statement = encode(&(entry.snapshot.position(), signers.map(PrivateKey::public)));
+    for party in [0, 2] {
+        entry.signatures[party] =
+            signers[party].sign("trefoil snapshot signature, with these keys only", &statement);
+    }
+    parties.logs.clear();
+    parties.lose(1, "");
+    let rebuilt = parties.open(1).await.unwrap();
+    let shown = Excerpt { is_recovering: false, length: 1, base: None, entries: vec![entry] };
+    // Party 2 is being rebuilt too, and has yet to get its store back.
+    let nothing = Excerpt { is_recovering: true, length: 0, base: None, entries: Vec::new() };
+    rebuilt.run_round(async |_| Ok::<_, LogError>([(0, shown), (2, nothing)])).await.unwrap();
+    assert_eq!(rebuilt.history().head().number, 1);
+    drop(rebuilt);
+    assert!(parties.restart().await, "it stays at {:?}", parties.lengths());
+}
+
+#[tokio::test]
 async fn entries_under_an_unknown_key_stop_the_log_until_the_key_is_listed() {
     let mut parties = Parties::with_entries(1).await;
     let earlier = parties.listed.clone();

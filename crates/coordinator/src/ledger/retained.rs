@@ -41,6 +41,8 @@ const COUNTERSIGNED_PREFIX: &str = "kept/countersigned/";
 const MAX_SIGNED: usize = 64;
 /// For how many researchers the other parties' signed changes are fetched in one round.
 const MAX_FETCHED: usize = 64;
+/// A lease that has been asked for more often than this is not undone.
+const MAX_KEEPS: usize = 16;
 /// How far a researcher's clock may be behind, for one party's word on their hold to be taken.
 const CLOCK_SLACK_S: u64 = 60;
 /// A hold stays on record for so long after its end, in case it was only the clock that had jumped.
@@ -109,6 +111,10 @@ impl Holdings {
         self.leases
             .iter()
             .find(|lease| (lease.snapshot, &lease.researcher) == (like.snapshot, &like.researcher))
+    }
+
+    fn names_in_force(&self) -> BTreeSet<(u64, String)> {
+        self.leases.iter().filter(|lease| lease.until_s > now_s()).map(name_of).collect()
     }
 
     fn granted(&self, lease: &Lease) -> u64 {
@@ -226,6 +232,8 @@ pub(super) struct Retained {
     countersigned: Mirrored<Versioned<Vec<CountersignedLease>>>,
     /// For each researcher whose signed changes have lately been fetched, the other parties' stamps then.
     fetched: Mutex<BTreeMap<String, [u64; 2]>>,
+    /// For each lease that has begun in this run, the stamps of the requests that it was granted to, less those undone.
+    keeps: Mutex<BTreeMap<(u64, String), BTreeSet<u64>>>,
     /// Held from the reading of `own` to the end of its writing.
     changing: tokio::sync::Mutex<()>,
     /// What each of the other parties last said that it holds.
@@ -241,8 +249,17 @@ impl Retained {
         }
         let signed = Mirrored::open(term.clone(), store, SIGNED_PREFIX).await?;
         let countersigned = Mirrored::open(term, store, COUNTERSIGNED_PREFIX).await?;
-        let (fetched, changing, elsewhere) = Default::default();
-        Ok(Self { own, signed, countersigned, fetched, changing, elsewhere })
+        let (fetched, keeps, changing, elsewhere) = Default::default();
+        Ok(Self { own, signed, countersigned, fetched, keeps, changing, elsewhere })
+    }
+
+    /// Forgets the leases that have ended. One that has come from the other parties has no request here yet.
+    fn track_keeps(&self, before: &Holdings, after: &Holdings) {
+        let (mut keeps, names) = (self.keeps.lock(), after.names_in_force());
+        keeps.retain(|name, stamps| names.contains(name) && stamps.len() <= MAX_KEEPS);
+        for name in names.difference(&before.names_in_force()) {
+            keeps.entry(name.clone()).or_default();
+        }
     }
 
     pub(super) fn on_event(&self, peer: Party, holdings: Holdings) {
@@ -457,9 +474,37 @@ impl Ledger {
         let lease = self.lease_on(number, researcher, now_s() + u64::from(days) * DAY_S);
         let lease = lease.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
         self.change_leases(|own| {
+            let (name, mut keeps) = (name_of(&lease), self.retained.keeps.lock());
+            let is_new = !own.names_in_force().contains(&name);
             own.clear(researcher, number, stamp);
             check_room(&own.leases, researcher, number, limits)?;
             own.leases.push(lease);
+            if is_new {
+                keeps.insert(name, [stamp].into());
+            } else if let Some(stamps) = keeps.get_mut(&name) {
+                stamps.insert(stamp);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Takes back the request with the stamp `keep`. A lease that another request may have been told of stays.
+    pub async fn undo_keep(
+        &self,
+        researcher: &str,
+        number: u64,
+        keep: u64,
+        stamp: u64,
+    ) -> Result<(), Failure> {
+        self.await_caught_up().await?;
+        self.change_leases(|own| {
+            let (name, mut keeps) = ((number, researcher.to_owned()), self.retained.keeps.lock());
+            keeps.entry(name.clone()).and_modify(|stamps| _ = stamps.remove(&keep));
+            // Even with no lease the stamp grows, so that a party which misses this follows the other two.
+            if keeps.get(&name).is_some_and(BTreeSet::is_empty) || !own.names_in_force().contains(&name) {
+                own.clear(researcher, number, stamp);
+            }
             Ok(())
         })
         .await
@@ -600,6 +645,7 @@ impl Ledger {
         change(&mut own)?;
         let names = BTreeSet::from_iter(own.leases.iter().map(name_of));
         own.granted.retain(|name, _| names.contains(name));
+        self.retained.track_keeps(&before, &own);
         if own != before {
             self.retained.own.put("", own).await?;
         }
@@ -735,6 +781,33 @@ mod tests {
             ask_again(&ledger).await;
             assert_eq!(ledger.leases().len(), 1);
         }
+    }
+
+    #[tokio::test]
+    async fn a_keep_that_fails_does_not_end_the_hold_that_another_was_granted_meanwhile() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+        let (client, ledgers) =
+            (RetentionClient::new(&ada).unwrap(), [0, 1, 2].map(|party| cluster.ledger(party)));
+        let granted =
+            LeaseChange { researcher: "ada".into(), snapshot: 1, days: Some(30), stamp: now_s() * 1_000_000 };
+        let (granted, obstacle) = (granted.sign(&ada), cluster.path(2, "store/records/kept-leases"));
+        // Party 2 is slow, and then fails to write.
+        let turn = ledgers[2].retained.changing.lock().await;
+        std::fs::create_dir_all(cluster.path(2, "store/records")).unwrap();
+        std::fs::write(&obstacle, "no folder").unwrap();
+        let meanwhile = async {
+            for ledger in &ledgers[..2] {
+                eventually(async || !ledger.leases().is_empty()).await;
+                ledger.change_lease("ada", granted.clone()).await.unwrap();
+            }
+            drop(turn);
+        };
+        tokio::join!(client.keep(1, 30, "ada"), meanwhile).0.unwrap_err();
+        std::fs::remove_file(obstacle).unwrap();
+        ledgers[2].change_lease("ada", granted).await.unwrap();
+        assert_eq!(ledgers.map(|ledger| ledger.leases().len()), [1; 3]);
     }
 
     fn holdings(stamp: u64, snapshots: &[u64]) -> Holdings {

@@ -60,6 +60,9 @@ impl Queries {
         let (ledger, detached) = (&self.ledger, &self.detached);
         let encoded = match request {
             RetentionRequest::ChangeLease(signed) => encode(&ledger.change_lease(researcher, *signed).await?),
+            RetentionRequest::UndoKeep { snapshot, keep, stamp } => {
+                encode(&ledger.undo_keep(researcher, snapshot, keep, stamp).await?)
+            }
             RetentionRequest::Leases => encode(&ledger.leases()),
             RetentionRequest::Unreadable => encode(&ledger.unreadable_snapshots().await),
             RetentionRequest::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),

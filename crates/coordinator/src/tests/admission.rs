@@ -200,6 +200,17 @@ async fn a_client_is_not_told_where_a_party_s_store_is() {
 }
 
 #[tokio::test]
+async fn a_keep_that_one_party_refuses_takes_no_room_at_the_others() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    restart_with(&cluster, 2, |config| own(config).retention.snapshot_days = 1);
+    cluster.await_ready();
+    let retention = RetentionClient::new(&ada(&cluster)).unwrap();
+    assert!(matches!(retention.keep(1, 2, "ada").await, Err(Failure::Refused(_))));
+    eventually(async || [0, 1, 2].iter().all(|&party| cluster.ledger(party).leases().is_empty())).await;
+}
+
+#[tokio::test]
 async fn a_snapshot_that_is_replaced_as_it_is_kept_gives_way_to_the_next() {
     let cluster = Cluster::start();
     cluster.upload(1, "first", &[1]).await.unwrap();
