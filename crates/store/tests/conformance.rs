@@ -4,8 +4,7 @@
 use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicU16, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -332,13 +331,11 @@ fn path_of(folder: &TempDir) -> &str {
     folder.path().to_str().unwrap()
 }
 
-/// On ports that no outgoing connection, no local network and no other test here takes before the servers have started.
 fn servers() -> Servers {
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| AtomicU16::new(rand::random_range(2000..9000)));
+    let mut taken = Vec::new();
     let free_port = || {
-        let mut ports = std::iter::repeat_with(|| NEXT.fetch_add(1, Ordering::Relaxed));
-        let listener = ports.find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()).unwrap();
-        listener.local_addr().map(|address| address.port())
+        taken.push(TcpListener::bind("127.0.0.1:0")?);
+        taken[taken.len() - 1].local_addr().map(|address| address.port())
     };
     Servers::new(free_port).unwrap()
 }
