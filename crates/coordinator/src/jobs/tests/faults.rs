@@ -7,7 +7,7 @@ use trefoil_protocol::schedule::Placement;
 use trefoil_store::catalog::{self, Term};
 use trefoil_store::decode;
 
-use super::puppeteer::{Puppeteer, name};
+use super::puppeteer::{Puppeteer, assert_safe, name};
 use super::*;
 use crate::testing::Node;
 
@@ -77,6 +77,28 @@ async fn an_attempt_that_could_show_no_challenge_or_has_passed_its_proofs_is_no_
         (1..=3).for_each(|serial| place(scheduler, &[0, 1, 2], job.id, serial, true));
         eventually(async || rig.jobs[&1].status().workers.iter().any(|worker| worker.failing)).await;
         eventually(async || guesses(1) == 0).await;
+        // Clients are told this.
+        let last_fault = rig.jobs[&1].job_table.lock().last_fault(job.id).unwrap();
+        assert_safe(!last_fault.contains('/'), &last_fault);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_fault_of_an_attempt_does_not_tell_where_a_party_s_store_is() {
+    Puppeteer::undisturbed(ROWS, async |scheduler| {
+        let (rig, job) = (&scheduler.rig, product(&scheduler.rig, 0));
+        let mut views = open_everywhere(rig, &job).await;
+        block_checkpoints(rig, 1);
+        (1..=3).for_each(|serial| place(scheduler, &[0, 1, 2], job.id, serial, true));
+        eventually(async || rig.jobs[&1].status().workers.iter().any(|worker| worker.failing)).await;
+        for serial in 4..44 {
+            place(scheduler, &[1], job.id, serial, false);
+            scheduler.order(1, SchedulerCommand::Drop(job.id, name(0, serial)));
+        }
+        let view = views[1].wait_for(|view| view.ended.is_some()).await.unwrap();
+        let Some(Err(JobError::Unavailable(why))) = &view.ended else { panic!("it ends otherwise") };
+        assert_eq!(why, "task 0 was tried too often: its store fails, and may be full");
     })
     .await;
 }
@@ -151,5 +173,16 @@ async fn a_new_query_is_not_refused_for_good_before_a_large_worker_is_back() {
     tokio::select! {
         () = jobs.keep_records(&term) => unreachable!(),
         () = eventually(lists_one) => assert!(!matches!(jobs.open(&job).await, Err(JobError::TooLarge(_)))),
+    }
+
+    // Two days later it is taken to be gone.
+    let long_ago = trefoil_store::encode(&(u64::MAX, crate::audit::now_s() - 2 * crate::audit::DAY_S));
+    term.write(&[("largest-worker", Some(&long_ago)), ("roster", None)]).await.unwrap();
+    rig.start_coordinator(0);
+    let jobs = &rig.jobs[&0];
+    let is_listed = async || catalog.get("roster").await.unwrap().is_some();
+    tokio::select! {
+        () = jobs.keep_records(&term) => unreachable!(),
+        () = eventually(is_listed) => assert!(matches!(jobs.open(&job).await, Err(JobError::TooLarge(_)))),
     }
 }
