@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_operators::Heading;
+pub use trefoil_plan::Zone;
 use trefoil_plan::{CostModel, Options, PlanError, Query as Plan};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_wire::Links;
@@ -65,8 +66,8 @@ pub fn check_newest(schema: &Schema, newest: &Schema, sql: &str, permit: &Permit
 pub struct Describe {
     pub schema: Arc<Schema>,
     pub sql: String,
-    /// Whether the session's time zone is another than UTC.
-    pub has_zone: bool,
+    /// The session's time zone.
+    pub zone: Zone,
 }
 
 impl Work for Describe {
@@ -74,7 +75,7 @@ impl Work for Describe {
     type Output = Vec<Heading>;
 
     fn run(self) -> Result<Vec<Heading>, Refusal> {
-        let fields = trefoil_plan::fields(&self.schema, &self.sql, self.has_zone)
+        let fields = trefoil_plan::fields(&self.schema, &self.sql, self.zone)
             .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
         Ok(fields.iter().map(Heading::of).collect())
     }

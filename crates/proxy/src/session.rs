@@ -12,6 +12,7 @@ use trefoil_client::query::{self, Progress};
 use trefoil_client::schema::SchemaClient;
 use trefoil_client::upload::Failure;
 use trefoil_operators::{Heading, Kind, Rows};
+use trefoil_protocol::planning::Zone;
 use trefoil_schema::{Datum, Schema};
 use trefoil_wire::{Endpoint, Profile};
 
@@ -88,8 +89,8 @@ impl Session {
                     None => {
                         let (schema, views) = (self.schema().await?, self.views()?);
                         views::check(&views, &text, &schema)?;
-                        let has_zone = self.settings.lock().has_zone();
-                        views::describe(&views, &text, schema, has_zone).await
+                        let zone = self.settings.lock().zone();
+                        views::describe(&views, &text, schema, zone).await
                     }
                 }
             }
@@ -244,7 +245,8 @@ impl Session {
         let (sql, prefix_len) = self.spelled_out(text).await?;
         // The parties know no zone, so a query that may depend on it is refused here, when it is described.
         let lower = sql.to_lowercase();
-        if self.settings.lock().has_zone() && (lower.contains("trunc") || lower.contains("series")) {
+        let may_depend = ["trunc", "series", "age", "to_char"].iter().any(|name| lower.contains(name));
+        if may_depend && self.settings.lock().zone() != Zone::Utc {
             self.describe(text.text).await?;
         }
         let pinned = self.settings.lock().snapshot();

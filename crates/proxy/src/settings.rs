@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use trefoil_protocol::planning::Zone;
+
 use crate::catalog::SERVER_VERSION;
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
 use crate::text::Text;
@@ -12,6 +14,19 @@ const QUERY_SETTINGS: [&str; 4] = ["join_rows", "small_cells", "patient_counts",
 const SNAPSHOT: &str = "snapshot";
 /// JDBC sends its machine's, so any is taken. It is not sent on: a query whose answer may depend on it is refused.
 const TIME_ZONE: &str = "timezone";
+/// Zones whose clocks have never skipped a midnight, nor the time just before one. Those of most others have.
+const ZONES_THAT_KEEP_MIDNIGHTS: [&str; 10] = [
+    "america/anchorage",
+    "america/chicago",
+    "america/denver",
+    "america/detroit",
+    "america/indiana/indianapolis",
+    "america/los_angeles",
+    "america/new_york",
+    "america/phoenix",
+    "australia/sydney",
+    "pacific/honolulu",
+];
 /// Each query reads its own snapshot, which is what PostgreSQL does at both of these levels.
 const ISOLATION: &[&str] = &["read committed", "read uncommitted"];
 
@@ -92,11 +107,16 @@ impl Settings {
         self.values.get(SNAPSHOT).map(|number| number.parse().expect("it was checked"))
     }
 
-    /// Whether the time zone may be another than UTC.
-    pub fn has_zone(&self) -> bool {
-        let is_utc =
-            |zone: &str| ["utc", "gmt", "0"].contains(&zone.to_lowercase().trim_start_matches("etc/"));
-        self.values.get(TIME_ZONE).is_some_and(|zone| !is_utc(zone))
+    pub fn zone(&self) -> Zone {
+        let name = self.values.get(TIME_ZONE).map_or("utc", String::as_str).to_lowercase();
+        match name.trim_start_matches("etc/") {
+            "utc" | "gmt" | "0" => Zone::Utc,
+            // A number is a fixed offset.
+            name if ZONES_THAT_KEEP_MIDNIGHTS.contains(&name) || name.parse::<i8>().is_ok() => {
+                Zone::KeepsMidnights
+            }
+            _ => Zone::Other,
+        }
     }
 
     /// What goes before each query.

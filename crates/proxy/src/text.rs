@@ -229,8 +229,9 @@ impl<'a> Text<'a> {
         are_same(before, also_before) || are_same(after, also_after)
     }
 
-    /// Of these tokens, the one that PostgreSQL analyses first, after a key by which such tokens sort.
-    pub(crate) fn first_analysed(&self, places: &[usize]) -> (Vec<Level>, usize) {
+    /// Of these tokens, the one that PostgreSQL analyses first, after a key by which such tokens sort. `None` if that
+    /// cannot be told.
+    pub(crate) fn first_analysed(&self, places: &[usize]) -> Option<(Vec<Level>, usize)> {
         use Keyword::*;
         // The clauses of a query, in that order. The windows come last, with their ORDER BY first.
         const CLAUSES: [Keyword; 14] = [
@@ -252,11 +253,27 @@ impl<'a> Text<'a> {
             match (token, keyword) {
                 (Token::LParen, _) | (_, CASE) => {
                     outer.push((path.clone(), level, term));
-                    if self.is_any_of(before, &[IN, ANY, SOME, ALL])
-                        && self.is_any_of(at + 1, &[SELECT, WITH])
+                    let inside = self.inside(at);
+                    let count = |range: &Range<usize>| places.iter().filter(|at| range.contains(at)).count();
+                    let first =
+                        inside.clone().find(|&it| self.token(it) != Some(&Token::LParen)).unwrap_or(at);
+                    // POSITION begins with its second argument.
+                    if self.is_any_of(before, &[POSITION]) && count(&inside) > 1 {
+                        return None;
+                    } else if self.is_any_of(before, &[IN, ANY, SOME, ALL])
+                        && self.is_any_of(first, &[SELECT, WITH, VALUES])
                     {
-                        // A subquery comes before what is looked for in it.
-                        level.token = term;
+                        // A subquery comes before what is looked for in it. But a second parenthesis may begin a list,
+                        // and of a comparison only a part may be looked for.
+                        let sought = term..before.saturating_sub(usize::from(!self.is_any_of(before, &[IN])));
+                        let is_plain = first == at + 1 && !sought.clone().any(|it| self.is_comparison(it));
+                        if !is_plain && count(&sought) > 0 && count(&inside) > 0 {
+                            return None;
+                        } else if first == at + 1 {
+                            level.token = term;
+                        }
+                    } else if self.is_any_of(before, &[IN]) && self.is_beside_column(inside, places) {
+                        return None;
                     } else if self.is_any_of(before, &[ON])
                         && self.is_any_of(before.saturating_sub(1), &[DISTINCT])
                     {
@@ -285,7 +302,34 @@ impl<'a> Text<'a> {
                 _ => {}
             }
         }
-        keys.into_iter().min().unwrap_or_default()
+        keys.into_iter().min()
+    }
+
+    /// The numbers of the tokens in the parentheses that token number `at` opens, if it does.
+    fn inside(&self, at: usize) -> Range<usize> {
+        let mut depth = 0;
+        let closes = |it: &usize| {
+            depth += i32::from(self.tokens[*it].0 == Token::LParen)
+                - i32::from(self.tokens[*it].0 == Token::RParen);
+            depth == 0
+        };
+        at + 1..(at..self.tokens.len()).find(closes).unwrap_or(at)
+    }
+
+    fn is_comparison(&self, at: usize) -> bool {
+        use Token::{Eq, Gt, GtEq, Lt, LtEq, Neq};
+        matches!(self.tokens[at].0, Eq | Neq | Lt | LtEq | Gt | GtEq) || self.is_any_of(at, &[Keyword::IS])
+    }
+
+    /// Whether one of these places is a whole item of this `IN` list, and another item may be a column. PostgreSQL then
+    /// finds no type for the whole list, as the planner does.
+    fn is_beside_column(&self, mut list: Range<usize>, places: &[usize]) -> bool {
+        let is_item = |at: usize| {
+            let (before, after) = self.around(at);
+            let is_edge = |it: usize| !list.contains(&it) || self.token(it) == Some(&Token::Comma);
+            list.contains(&at) && is_edge(before) && is_edge(after)
+        };
+        places.iter().any(|&at| is_item(at)) && list.any(|at| !self.word(at).is_empty())
     }
 
     /// The name of the function that is given token number `at` and nothing else. Empty if there is none.

@@ -27,7 +27,7 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
         // The subject of a BETWEEN stands in two comparisons.
         let has_several = places.len() > 1 || places.iter().any(|&at| text.is_before_between(at));
         if has_several && !value.is_some_and(is_only_text) && !text.have_one_cast(&places) {
-            open.push((text.first_analysed(&places), number, places));
+            open.push((text.first_analysed(&places).ok_or_else(|| untold(number))?, number, places));
         }
     }
     // The type of one may follow from that of an earlier one.
@@ -44,13 +44,17 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
             Found::Text if !value.ends_with(' ') && statement.is_text_in_all(places).await? => None,
             _ => {
                 session.describe(&text.bound(&literals, &[])?).await?;
-                let why = format!("${number} has no declared type, and its uses do not tell one");
-                let hint = format!("declare its type, or write the same cast after each ${number}");
-                return Err(Error::new(NOT_SUPPORTED, why).with_hint(hint));
+                return Err(untold(*number));
             }
         };
     }
     text.bound(&literals, &[])
+}
+
+fn untold(number: usize) -> Error {
+    let why = format!("${number} has no declared type, and its uses do not tell one");
+    Error::new(NOT_SUPPORTED, why)
+        .with_hint(format!("declare its type, or write the same cast after each ${number}"))
 }
 
 fn is_only_text(value: &str) -> bool {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_client::notes::Notes;
 use trefoil_operators::Heading;
-use trefoil_protocol::planning::Describe;
+use trefoil_protocol::planning::{Describe, Zone};
 use trefoil_protocol::sandbox;
 use trefoil_schema::Schema;
 
@@ -275,17 +275,17 @@ pub async fn describe(
     views: &[View],
     query: &Text<'_>,
     schema: Arc<Schema>,
-    has_zone: bool,
+    zone: Zone,
 ) -> Result<Vec<Heading>, Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
-    let described = sandbox::run(&Describe { schema, sql, has_zone }).await;
+    let described = sandbox::run(&Describe { schema, sql, zone }).await;
     described.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
 }
 
 /// As [`describe`], while the file of the views is locked.
 fn columns(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<Vec<Heading>, Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
-    sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql, has_zone: false })
+    sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql, zone: Zone::Utc })
         .map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
 }
 

@@ -51,6 +51,8 @@ pub struct Statement {
     pub ids: ColumnIds,
     /// Whether PostgreSQL's answer may be another in a session whose time zone is not UTC.
     pub heeds_zone: bool,
+    /// Whether it may be another in a zone whose clocks have ever skipped a midnight.
+    pub needs_midnights: bool,
 }
 
 /// One column of a query's answer.
@@ -93,12 +95,13 @@ pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
 }
 
 fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
-    let Statement { rel, fields, implied_order, mut ids, heeds_zone } = typed_tree(schema, text)?;
+    let Statement { rel, fields, implied_order, mut ids, heeds_zone, needs_midnights } =
+        typed_tree(schema, text)?;
     let wanted = fields.iter().map(|field| field.column).collect();
     let rel = break_ties(rel, &wanted, Ties::OfCopies, &mut ids);
     let rel = rel.map_shared(&mut |shared, outputs| normalize(shared, outputs, schema, &mut ids));
     let rel = normalize(rel, &wanted, schema, &mut ids);
-    Ok(Statement { rel, fields, implied_order, ids, heeds_zone })
+    Ok(Statement { rel, fields, implied_order, ids, heeds_zone, needs_midnights })
 }
 
 /// The binder knows no types. So where USING turns out to merge a column with one of a wider type, the query is bound

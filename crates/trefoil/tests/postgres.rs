@@ -247,6 +247,21 @@ fn a_parameter_with_no_type_takes_that_of_its_first_place() {
 }
 
 #[test]
+fn a_parameter_whose_first_place_is_unclear_gets_no_other_type() {
+    as_in_postgresql("unclear_places", false);
+}
+
+#[test]
+fn a_quoted_time_in_a_list_of_columns_is_compared_with_each_or_refused() {
+    as_in_postgresql("time_in_columns", false);
+}
+
+#[test]
+fn an_hour_that_the_clocks_skip_changes_no_answer() {
+    as_in_postgresql("skipped_hours", false);
+}
+
+#[test]
 fn a_float_is_written_as_postgresql_writes_it() {
     as_in_postgresql("floats", false);
 }

@@ -102,8 +102,10 @@ fn check_units(metadata: &FileMetaData) -> Result<(), String> {
     // Only the writer's Arrow hints tell a duration or a period of pandas from a number.
     let hinted = parquet_to_arrow_schema(metadata.schema_descr(), metadata.key_value_metadata());
     let has_unit = |field: &&FieldRef| {
-        matches!(field.data_type(), DataType::Duration(_))
-            || field.data_type().is_integer() && field.extension_type_name().is_some()
+        // A category of pandas is a dictionary.
+        let ty =
+            if let DataType::Dictionary(_, values) = field.data_type() { values } else { field.data_type() };
+        matches!(ty, DataType::Duration(_)) || ty.is_integer() && field.extension_type_name().is_some()
     };
     match hinted.iter().flat_map(|schema| schema.fields()).find(has_unit) {
         Some(field) => Err(format!("{} has durations or periods; write plain numbers", field.name())),

@@ -278,6 +278,16 @@ fn a_parquet_duration_is_not_taken_for_a_number() {
 }
 
 #[test]
+fn a_category_of_durations_is_not_taken_for_numbers() {
+    let none = || -> ArrayRef { Arc::new(Float64Array::from(vec![None])) };
+    let two_days = Arc::new(arrow_array::DurationSecondArray::from(vec![172_800]));
+    let category = Arc::new(arrow_array::Int8DictionaryArray::new(vec![0].into(), two_days));
+    let problems =
+        Upload::parquet_for("exact", [("token", category), ("charge", none()), ("at", none())]).problems();
+    assert!(problems.len() == 1 && problems[0].contains("token has durations"), "{problems:?}");
+}
+
+#[test]
 fn an_int96_time_is_neither_wrapped_round_nor_shifted() {
     use ::parquet::data_type::{Int64Type, Int96, Int96Type};
     let upload = |julian_day: u32| {

@@ -123,8 +123,9 @@ fn in_list(arguments: Vec<Typed>) -> Result<Scalar> {
         && !arguments.iter().all(is_not_rounded)
         && any(|it| it.kind.is_float())
         && any(|it| !it.kind.is_float() && it.kind != Kind::Null);
+    let meets = |one, other| tested.kind == one && list.iter().any(|it| it.kind == other);
     let cuts_some =
-        tested.kind == Kind::Plain && any(Typed::is_timestamp) && any(|it| it.kind == Kind::Literal);
+        any(Typed::is_timestamp) && (meets(Kind::Plain, Kind::Literal) || meets(Kind::Literal, Kind::Plain));
     if (rounds_some || cuts_some) && any(|it| !it.scalar.columns().is_empty()) {
         return Err(SqlError::unsupported("a list of columns and other values of such different types")
             .help("cast them to one type, or join the comparisons with OR"));

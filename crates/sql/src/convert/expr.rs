@@ -51,6 +51,11 @@ impl Converter<'_> {
             }
             other => Err(SqlError::unsupported(other.variant_name())),
         };
+        if let (Expr::ScalarFunction(call), Ok(value)) = (expr, &value)
+            && ["case", "case of", "coalesce", "greatest", "least", "widened"].contains(&call.name())
+        {
+            self.zone_use.note_merge(value.kind);
+        }
         match value {
             Ok(value) if value.scalar.size() > MAX_SIZE => Err(SqlError::too_complex()),
             Ok(value) if self.respells_key(&value.scalar) => {
@@ -158,6 +163,7 @@ impl Converter<'_> {
             }
         }
         let (_, kind) = unify(vec![kept.clone(), other.clone()])?;
+        self.zone_use.note_merge(kind);
         if (Typed { kind, ..other.clone() }).type_name() != kept.type_name() && !kept.is_untyped() {
             self.widened.insert(number.constant()?);
         }

@@ -84,6 +84,7 @@ pub(crate) fn convert(
         implied_order,
         ids: converter.ids,
         heeds_zone: converter.zone_use.may_matter(),
+        needs_midnights: converter.zone_use.needs_midnights(),
     })
 }
 

@@ -13,6 +13,7 @@ impl Converter<'_> {
         for place in 0..rows.first().map_or(0, Vec::len) {
             let cells = rows.iter().map(|row| self.expr(&row[place], &mut nothing)).collect::<Result<_>>()?;
             let (cells, kind) = unify(cells)?;
+            self.zone_use.note_merge(kind);
             // A float that is not whole is no constant of the tree, so it is made from the number that is written.
             let are_floats = kind.is_float();
             let cells = if are_floats { written(cells)? } else { cells };
@@ -98,6 +99,7 @@ impl Converter<'_> {
         let mut columns = Vec::new();
         for place in 0..rows[0].len() {
             let (values, kind) = unify(rows.iter().map(|row: &Vec<Typed>| row[place].clone()).collect())?;
+            self.zone_use.note_merge(kind);
             columns.push((
                 rels.iter_mut().zip(values).map(|(rel, value)| self.output(rel, value)).collect(),
                 kind,

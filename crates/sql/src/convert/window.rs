@@ -103,6 +103,9 @@ impl Converter<'_> {
                 return Ok(Number { scalar, ty }.into());
             }
         };
+        if call.args.len() == 3 {
+            self.zone_use.note_merge(kind);
+        }
         let kind = if matches!(kind, Kind::Null | Kind::Literal) { Kind::Plain } else { kind };
         match function {
             WindowFunction::Shift { argument, offset: 0, .. } => Ok(Typed { scalar: argument, kind }),

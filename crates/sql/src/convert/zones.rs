@@ -9,6 +9,10 @@ pub(super) struct ZoneUse {
     has_zoned_time: bool,
     /// The zone shows in the time that passes between two of those, since not every day has 24 hours.
     counts_hours: bool,
+    /// A time of day that is merged with such a time gets the zone too, and moves if the clocks skip it.
+    merges_hours: bool,
+    /// `AGE` and `TO_CHAR` give a date the zone as well, but return no such time.
+    reads_midnight: bool,
 }
 
 impl ZoneUse {
@@ -20,6 +24,7 @@ impl ZoneUse {
         };
         match (name, arguments) {
             ("date_trunc", [_, value]) => self.has_zoned_time |= !value.is_timestamp(),
+            ("age" | "to_char", _) => self.reads_midnight |= !arguments.iter().any(Typed::is_timestamp),
             // Each value of a series has been written out as such a cast.
             ("as timestamp", _) if !self.has_zoned_time => {
                 self.has_zoned_time = text.as_bytes().windows(6).any(|it| it.eq_ignore_ascii_case(b"series"));
@@ -35,7 +40,17 @@ impl ZoneUse {
         }
     }
 
+    /// Notes that several values have been given this common type.
+    pub(super) fn note_merge(&mut self, kind: Kind) {
+        self.merges_hours |= kind == Kind::Instant;
+    }
+
     pub(super) fn may_matter(&self) -> bool {
-        self.has_zoned_time && self.counts_hours
+        self.has_zoned_time && (self.counts_hours || self.merges_hours)
+    }
+
+    /// Whether it matters where the clocks have skipped a midnight, so that a day began later.
+    pub(super) fn needs_midnights(&self) -> bool {
+        self.has_zoned_time || self.reads_midnight
     }
 }

@@ -191,6 +191,54 @@ def first_place():
         assert db.pgconn.describe_prepared(b"").nfields == 1, db.pgconn.error_message
 
 
+def unclear_places():
+    for value in [
+        "id IN ($1, id * 1.5)",
+        "id / $1 IN ((SELECT 0.25 * $1))",
+        "id / $1 IN (VALUES (0.25 * $1))",
+        "id / $1 IN ((SELECT 0.25 * $1) UNION (SELECT 9))",
+        "id / $1 = 3 IS DISTINCT FROM id IN (SELECT 1.5 * $1)",
+        "POSITION((id / $1)::text IN (1.5 * $1)::text) > 9",
+    ]:
+        sql = f"SELECT {value}, id / $1 > 0 FROM t ORDER BY id"
+        assert answer(judge, sql, ["2"]) is not None, sql
+        assert_same(sql, "2", may_refuse=True)
+    for value in ["id IN ($1, 2.5)", "id IN (id / $1, 2)", "id > $1 AND id = ANY (SELECT 1.5 * $1)"]:
+        assert_same(f"SELECT {value}, id / $1 > 0 FROM t ORDER BY id", "2")
+
+
+def time_in_columns():
+    days = "(VALUES (DATE '2020-02-03', TIMESTAMP '2020-01-01 10:00')) x (day, at)"
+    assert_same(f"SELECT '2020-02-03 11:00' IN (day, at) FROM {days}", may_refuse=True)
+
+
+def skipped_hours():
+    day = "DATE '2018-11-04'"
+    assert_same("SET TIME ZONE 'America/Sao_Paulo'")
+    for sql in [
+        f"SELECT EXTRACT(YEAR FROM AGE(DATE '2019-11-04', {day}))",
+        f"SELECT DATE_TRUNC('day', {day})::timestamp",
+        f"SELECT COUNT(*) FROM generate_series({day}, {day} + 2, INTERVAL '1 day')",
+    ]:
+        assert_same(sql, may_refuse=True)
+    assert_same(f"SELECT EXTRACT(YEAR FROM AGE(DATE '2019-11-04', DATE_TRUNC('day', {day}::timestamp)))")
+    assert_same("SET TIME ZONE 'Pacific/Apia'")
+    assert_same("SELECT TO_CHAR(DATE '2011-12-30', 'YYYY-MM-DD')", may_refuse=True)
+
+    skipped, zoned = "TIMESTAMP '2020-03-08 02:30'", f"DATE_TRUNC('day', {day})"
+    assert_same("SET TIME ZONE 'America/New_York'")
+    for rows in [
+        f"SELECT COALESCE({skipped}, {zoned})",
+        f"SELECT GREATEST({skipped}, {zoned})",
+        f"SELECT CASE WHEN id > 0 THEN {skipped} ELSE {zoned} END FROM t",
+        f"SELECT LAG({zoned}, 1, {skipped}) OVER (ORDER BY id) FROM t",
+        f"SELECT {skipped} UNION ALL SELECT {zoned}",
+        f"VALUES ({skipped}), ({zoned})",
+    ]:
+        assert_same(f"SELECT MAX(at)::timestamp FROM ({rows}) x (at)", may_refuse=True)
+    assert_same(f"SELECT COALESCE({zoned}, {day})::date, EXTRACT(YEAR FROM AGE(date, {day})) FROM t ORDER BY id")
+
+
 def floats():
     for value in ["0.0001", "0.00001234", "-1e-20", "999999999999999", "1e15", "-1234567890123456789", "0", "NULL"]:
         assert_same(f"SELECT id * {value}::float8 FROM t ORDER BY id")
@@ -212,7 +260,9 @@ def zones():
             "SELECT DATE_PART('epoch', day) FROM generate_series(DATE '2020-01-01', DATE '2020-01-02', INTERVAL '1 day') day",
         ]:
             assert_same(sql, may_refuse=True)
-        assert_same(f"SELECT ({month} + INTERVAL '1 month' - INTERVAL '1 day')::date, date - DATE '2020-01-01' FROM t ORDER BY id")
+        # Berlin has skipped a midnight, so there no DATE_TRUNC of a date need be answered.
+        ends = f"SELECT ({month} + INTERVAL '1 month' - INTERVAL '1 day')::date, date - DATE '2020-01-01' FROM t ORDER BY id"
+        assert_same(ends, may_refuse="Berlin" in setting)
         assert_same(days.replace("0)", "0 + INTERVAL '0 days')"))
     for setting in ["SET TIME ZONE 'UTC'", "RESET TIME ZONE"]:
         assert_same(setting)
