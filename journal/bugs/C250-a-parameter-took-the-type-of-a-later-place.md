@@ -6,7 +6,7 @@
 **Cause.** C204 knew a subquery only by `IN (SELECT`, and took `POSITION` from left to right. And it asked the planner for the type of a whole list, where
 PostgreSQL compares a column by itself.
 
-**Fix.** `VALUES` is a subquery. The other forms are refused, if the parameter has several places.
+**Fix.** `VALUES` is a subquery, and a column called `range` in a window no longer begins its frame. The other forms are refused, if the parameter has several places.
 
 **Test.** `a_parameter_whose_first_place_is_unclear_gets_no_other_type` in `trefoil/tests/postgres.rs`, against PostgreSQL.
 

@@ -294,7 +294,7 @@ impl<'a> Text<'a> {
                 }
                 (_, FROM) if level.query == 0 || self.is_any_of(before, &[DISTINCT]) => {}
                 (_, ORDER | GROUP | PARTITION) if !self.is_any_of(at + 1, &[BY]) => {}
-                (_, ROWS | RANGE) if level.query > 0 || level.clause == 0 => {}
+                (_, ROWS | RANGE) if level.query > 0 || level.clause == 0 || !self.may_end_value(before) => {}
                 (_, keyword) if keyword != DISTINCT && CLAUSES.contains(&keyword) => {
                     (level.clause, term) = (rank(keyword), at);
                 }
@@ -314,6 +314,16 @@ impl<'a> Text<'a> {
             depth == 0
         };
         at + 1..(at..self.tokens.len()).find(closes).unwrap_or(at)
+    }
+
+    /// If token number `at` cannot end a value, a `range` after it is a column, and begins no frame.
+    fn may_end_value(&self, at: usize) -> bool {
+        use Keyword::{AND, BETWEEN, BY, FROM, NOT, OR};
+        match self.tokens[at].0 {
+            Token::Word(_) => !self.is_any_of(at, &[AND, BETWEEN, BY, FROM, NOT, OR]),
+            Token::RParen | Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_) => true,
+            _ => false,
+        }
     }
 
     fn is_comparison(&self, at: usize) -> bool {

@@ -205,6 +205,8 @@ def unclear_places():
         assert_same(sql, "2", may_refuse=True)
     for value in ["id IN ($1, 2.5)", "id IN (id / $1, 2)", "id > $1 AND id = ANY (SELECT 1.5 * $1)"]:
         assert_same(f"SELECT {value}, id / $1 > 0 FROM t ORDER BY id", "2")
+    window = "PARTITION BY id / $1 ORDER BY range, 1.5 * $1, id"
+    assert_same(f"SELECT RANK() OVER ({window}) FROM (SELECT id, 1 AS range FROM t) x ORDER BY id", "8")
 
 
 def time_in_columns():
@@ -218,7 +220,7 @@ def skipped_hours():
     for sql in [
         f"SELECT EXTRACT(YEAR FROM AGE(DATE '2019-11-04', {day}))",
         f"SELECT DATE_TRUNC('day', {day})::timestamp",
-        f"SELECT COUNT(*) FROM generate_series({day}, {day} + 2, INTERVAL '1 day')",
+        "SELECT COUNT(*) FROM generate_series(DATE '2018-11-01', DATE '2018-11-10', INTERVAL '1 day')",
     ]:
         assert_same(sql, may_refuse=True)
     assert_same(f"SELECT EXTRACT(YEAR FROM AGE(DATE '2019-11-04', DATE_TRUNC('day', {day}::timestamp)))")
@@ -234,6 +236,8 @@ def skipped_hours():
         f"SELECT LAG({zoned}, 1, {skipped}) OVER (ORDER BY id) FROM t",
         f"SELECT {skipped} UNION ALL SELECT {zoned}",
         f"VALUES ({skipped}), ({zoned})",
+        f"SELECT UNNEST(ARRAY[{skipped}, {zoned}])",
+        f"SELECT date FROM t WHERE TIMESTAMP '2020-03-08 03:30' = ANY (ARRAY[{skipped}, {zoned}])",
     ]:
         assert_same(f"SELECT MAX(at)::timestamp FROM ({rows}) x (at)", may_refuse=True)
     assert_same(f"SELECT COALESCE({zoned}, {day})::date, EXTRACT(YEAR FROM AGE(date, {day})) FROM t ORDER BY id")
