@@ -4,7 +4,7 @@
 
 **Cause.** That side was counted beside the other inputs only if those had one patient in a row.
 
-**Fix.** It is counted beside each choice of one patient from every other input, up to eight choices. Inputs beyond those still add nobody to its count ([W246](W246-small-join-in-a-union-of-five.md)).
+**Fix.** It is counted beside each choice of one patient from every other input, up to eight choices. Beyond those, a small count fails the query ([W246](W246-small-join-in-a-union-of-five.md)).
 
 **Test.** `a_join_with_few_patients_hides_no_other_input_of_a_union` in `judge/tests/policy/outer_joins.rs`.
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_sql::{ColumnId, ColumnSet, Field, Rel, Scalar, Type, normalize};
+use trefoil_sql::{ColumnId, ColumnSet, Field, Rel, Scalar, SortKey, Type, normalize};
 
 use crate::cells::Cells;
 use crate::scales::Scales;
@@ -20,7 +20,7 @@ pub struct Guarded {
     pub small_cells: BTreeMap<ColumnId, ColumnId>,
     /// Whether an answer with no rows is withheld too, so that none looks like a few.
     pub withholds_nothing_found: bool,
-    /// Relations of one row, each with a column that is true if a table's filter withholds the answer, whatever its rows.
+    /// Relations of one row, each with a column that is true if a table's filter or a join's condition withholds the answer.
     pub small_filters: Vec<(Rel, ColumnId)>,
 }
 
@@ -75,6 +75,7 @@ impl Guard<'_> {
         // A short page tells how many rows were left out. That must not be the value of a small cell.
         let repeated = &cells.row & &self.repeated;
         if is_paged && self.disclosure.suppresses && self.is_self_service && !repeated.is_empty() {
+            let keys = [keys, self.tie_breakers(&mut rows, fields, &cells)?].concat();
             rows = self.rest_on_page(
                 Rel::Sort { input: Box::new(rows), keys, offset: 0, limit: end },
                 &mut cells,
@@ -142,6 +143,19 @@ impl Guard<'_> {
             guarded.small_filters.push((self.finished(count, &ColumnSet::from([is_small])), is_small));
         }
         Ok(Guarded { rel: self.finished(rel, &wanted), ..guarded })
+    }
+
+    /// Adds to some `rows` what is shown of them, to order by. The order that they come in could tell a small cell.
+    fn tie_breakers(&mut self, rows: &mut Rel, fields: &[Field], cells: &Cells) -> Result<Vec<SortKey>> {
+        let mut values = Vec::new();
+        for field in fields {
+            let is_masked = self.is_masked(field, cells)?;
+            let shown = is_masked.clone().choose(Scalar::null(field.column.ty()), field.column.into());
+            values.extend([shown, is_masked]);
+        }
+        values.push(self.any_is_small(&cells.row));
+        let columns = values.into_iter().map(|value| rows.materialize(value, self.ids));
+        Ok(columns.map(|column| SortKey { column, descending: false, nulls_first: false }).collect())
     }
 
     fn finished(&mut self, rel: Rel, wanted: &ColumnSet) -> Rel {

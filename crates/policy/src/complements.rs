@@ -146,7 +146,10 @@ fn for_each_filter(rel: &Rel, role: Role, negated: &ColumnSet, check: Check<'_>)
         return check(*table, columns, predicate, role);
     }
     let negated = match rel {
-        Rel::Filter { predicate, .. } => negated | &negated_in(predicate),
+        Rel::Filter { predicate, .. }
+        | Rel::Join { kind: JoinKind::Inner | JoinKind::Semi, on: predicate, .. } => {
+            negated | &negated_in(predicate)
+        }
         _ => negated.clone(),
     };
     for (side, input) in rel.inputs().into_iter().enumerate() {
@@ -162,6 +165,12 @@ fn for_each_filter(rel: &Rel, role: Role, negated: &ColumnSet, check: Check<'_>)
                 Role::Excluding
             }
             (Rel::Filter { .. }, _, Role::Kept) => Role::Filtered,
+            // Beside the patients' equality, a join's condition is a filter too.
+            (
+                Rel::Join { kind: JoinKind::Inner | JoinKind::Semi | JoinKind::Anti, on, .. },
+                _,
+                Role::Kept,
+            ) if on.conjuncts().len() > 1 => Role::Filtered,
             _ => role,
         };
         for_each_filter(input, role, &negated, check);

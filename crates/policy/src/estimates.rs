@@ -85,12 +85,20 @@ impl Guard<'_> {
         Aggregate { filter, ..Aggregate::new(AggregateFunction::Sum, most) }
     }
 
+    /// Notes that a small support may leave out a large row. None then hides anything: it fails the query, as an unknown one does.
+    pub(crate) fn doubt_small(&mut self) {
+        if self.disclosure.suppresses {
+            (self.doubts_small, self.has_estimates) = (true, true);
+        }
+    }
+
     /// Whether a row with these `supports` is left out, or a cell masked. It is NULL if that turns on one that is unknown.
     pub(crate) fn is_hidden(&self, supports: &ColumnSet) -> Scalar {
         Scalar::any(supports.iter().map(|&support| {
             let is_small = self.is_small(support.into());
+            let is_unknown = if self.doubts_small { is_small.clone() } else { is_unknown(support.into()) };
             match self.has_estimates {
-                true => is_unknown(support.into()).choose(Scalar::null(Type::Boolean), is_small),
+                true => is_unknown.choose(Scalar::null(Type::Boolean), is_small),
                 false => is_small,
             }
         }))

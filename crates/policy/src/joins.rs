@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use trefoil_sql::{
-    ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, SortKey, Type, WindowFunction,
+    Aggregate, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, SortKey, Type,
+    WindowFunction,
 };
 
 use crate::cells::{Cells, weakest};
@@ -13,22 +14,33 @@ impl Guard<'_> {
     pub(crate) fn join_of_cells(
         &mut self,
         mut node: Rel,
-        left: Cells,
-        right: Cells,
+        mut left: Cells,
+        mut right: Cells,
         place: Place,
     ) -> (Rel, Cells) {
         let Rel::Join { kind, left: ours, right: theirs, on } = node.clone() else {
             unreachable!("it is a join")
         };
-        let mut row = &self.supports_of_value(&left, &on) | &self.supports_of_value(&right, &on);
         // Whether a row of each side is in one row of the join at most.
         let is_once = [theirs.matches_once(&on), ours.matches_once(&on)];
         // A row that may have one match or none is there either way.
         let is_lookup = kind == JoinKind::Single || kind == JoinKind::Left && is_once[0];
-        let can_hide_other = !right.row.is_empty() || kind == JoinKind::Full && !left.row.is_empty();
         // Under a study, whatever counts the rows would rest on the largest alone.
         let keeps_first = self.disclosure.suppresses && (place <= Place::Joined || self.is_self_service);
-        let mut repeating = ColumnSet::new();
+        let (mut row, mut repeating) = (ColumnSet::new(), ColumnSet::new());
+        let read = [&left, &right].map(|side| self.supports_of_value(side, &on));
+        if self.disclosure.suppresses && kind != JoinKind::Inner && !is_lookup {
+            self.check_condition(&ours, &left.row, &read[0]);
+            if kind == JoinKind::Full {
+                self.check_condition(&theirs, &right.row, &read[1]);
+            }
+        }
+        // A cell that the condition reads counts as its row's keys do. If it left out just the rows that it matches, the
+        // gap would show its value. A lookup's condition decides only what is added.
+        let [read, theirs_read] = read;
+        right.row.extend(theirs_read);
+        left.row.extend(read.iter().filter(|_| !is_lookup));
+        let can_hide_other = !right.row.is_empty() || kind == JoinKind::Full && !left.row.is_empty();
         if kind == JoinKind::Inner || is_lookup || !can_hide_other {
             row.extend(left.row.iter().chain(right.row.iter().filter(|_| !is_lookup)));
         } else if keeps_first || is_once == [true; 2] {
@@ -71,11 +83,30 @@ impl Guard<'_> {
                 columns.insert(id, own);
             }
         }
+        for id in theirs.columns().into_iter().filter(|_| is_lookup) {
+            columns.entry(id).or_default().extend(&read);
+        }
         let cells = Cells { row, repeating, columns, additive: ColumnSet::new(), members };
         for [a, b] in equal_keys(&on, &theirs.columns()).into_iter().filter(|_| kind == JoinKind::Full) {
             self.merge_keys([&a, &b], cells.supports_of(&a.iter().chain(&b).copied().collect()));
         }
         (node.extend(supports), cells)
+    }
+
+    /// Withholds the answer if a condition has `read` a small cell in one of the `kept` rows of an outer join, whose `own`
+    /// supports are large. That row can neither be shown nor left out. Whether it has a match plays no part.
+    fn check_condition(&mut self, kept: &Rel, own: &ColumnSet, read: &ColumnSet) {
+        if read.is_subset(own) {
+            return;
+        }
+        let filter = Scalar::all([self.is_small(weakest(read)), !self.is_small(weakest(own))]);
+        let (count, found) = (self.ids.fresh(Type::Integer), Aggregate { filter, ..Aggregate::count_rows() });
+        let (mut counted, names) =
+            kept.clone().aggregate(Vec::new(), vec![(count, found)]).duplicate(self.ids);
+        let is_found = Scalar::from(names[&count]).compare(Comparison::Gt, Scalar::integer(0));
+        let is_found = counted.materialize(is_found, self.ids);
+        self.copies_ties |= kept.has_open_ties();
+        self.small_filters.push((counted, is_found));
     }
 
     /// Adds to an outer `join` the support of its rows, from the `supports` of each side's. A row that a side keeps

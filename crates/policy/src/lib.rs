@@ -140,7 +140,8 @@ impl Disclosure {
         format!(
             "withheld by the disclosure policy: a table's filter leaves out fewer than {} patients, or picks so few \
              to be left out. That masks the cells, and they decide which rows there are, or their order. Change the \
-             filter; or leave out HAVING, and order by the keys",
+             filter; or leave out HAVING, and order by the keys. Or else an outer join's condition reads a small cell of \
+             a row that it keeps: join on that row's keys",
             self.min_cell
         )
     }
@@ -250,6 +251,8 @@ struct Guard<'a> {
     numbered: BTreeMap<ColumnId, usize>,
     /// Whether any count so far can be unknown (see `estimates`).
     has_estimates: bool,
+    /// Whether a support can be small though the row or the cell that rests on it is large (see `estimates`).
+    doubts_small: bool,
     /// Whether any relation that has been copied to count patients has to choose among peers.
     copies_ties: bool,
 }
@@ -276,6 +279,7 @@ impl<'a> Guard<'a> {
             nested_within: BTreeMap::new(),
             numbered: BTreeMap::new(),
             has_estimates: false,
+            doubts_small: false,
             copies_ties: false,
         }
     }
@@ -290,6 +294,12 @@ impl<'a> Guard<'a> {
         }
         let rel = self.note_distinct_rows(rel);
         let (mut node, known) = self.inputs(rel, place);
+        // Any other operator takes the matches that repeat a row for a reason why it is there.
+        if !matches!(node, Rel::Filter { .. } | Rel::Project { .. } | Rel::Aggregate { .. })
+            && known.iter().any(|input| matches!(input, Known::Cells(cells) if !cells.repeating.is_empty()))
+        {
+            self.doubt_small();
+        }
         self.lineage.follow(&node, self.schema);
         self.scales.follow(&node);
         let stand_ins = self.follow_constants(&mut node);

@@ -137,11 +137,13 @@ impl Guard<'_> {
                 }
             });
         }
-        if matches!(node, Rel::Sort { .. }) {
-            inputs
-                .iter_mut()
-                .flatten()
-                .for_each(|rows| rows.choose_by(&ColumnSet::from([self.multiplicity])));
+        // Those who repeat rows decide which are on a page. But they may be few, and a group on it large.
+        if let (Rel::Sort { .. }, [Some(rows)]) = (&node, &mut inputs[..]) {
+            let repeats = ColumnSet::from([self.multiplicity]);
+            if rows.patients.iter().any(|it| it.bears_on.is_some() && it.bears_on_any(&repeats)) {
+                self.doubt_small();
+            }
+            rows.choose_by(&repeats);
         }
         let mut next = || inputs.remove(0).unwrap_or(Rows { patients: Vec::new(), is_public: true });
         let rows = match &node {
@@ -371,7 +373,11 @@ impl Guard<'_> {
             each.iter().enumerate().flat_map(|(place, of)| of.iter().skip(1).map(move |it| (place, it)))
         {
             let bears_on = other.bears_on.clone();
-            for sources in beside(&each, place, other) {
+            let (ways, are_all) = beside(&each, place, other);
+            if !are_all {
+                self.doubt_small();
+            }
+            for sources in ways {
                 let columns = Vec::from_iter(sources.iter().map(|it| it.map(|it| it.column)));
                 if counted.insert((columns, bears_on.clone())) {
                     let united = self.united_patient(union, &sources, other.column.ty());
@@ -428,9 +434,14 @@ impl Guard<'_> {
 /// The most ways in which a patient of one input of a union is counted. Further inputs then add nobody to the count.
 const MAX_CHOICES: usize = 8;
 
-/// The ways to choose one patient from `each` input of a union, with `own` for that at some `place`.
-fn beside<'p>(each: &[&'p [Patient]], place: usize, own: &'p Patient) -> Vec<Vec<Option<&'p Patient>>> {
-    let mut ways = vec![Vec::new()];
+/// The ways to choose one patient from `each` input of a union, with `own` for that at some `place`; and whether
+/// nobody is missing from them.
+fn beside<'p>(
+    each: &[&'p [Patient]],
+    place: usize,
+    own: &'p Patient,
+) -> (Vec<Vec<Option<&'p Patient>>>, bool) {
+    let (mut ways, mut are_all) = (vec![Vec::new()], true);
     for (at, of) in each.iter().enumerate() {
         let bears_alike = |it: &&Patient| {
             it.bears_on.is_none() || own.bears_on.as_ref().is_some_and(|columns| it.bears_on_any(columns))
@@ -439,10 +450,14 @@ fn beside<'p>(each: &[&'p [Patient]], place: usize, own: &'p Patient) -> Vec<Vec
         let mut choices = Vec::from_iter(alike.map(|it| (it.column.ty() == own.column.ty()).then_some(it)));
         if at == place {
             choices = vec![Some(own)];
-        } else if choices.is_empty() || ways.len() * choices.len() > MAX_CHOICES {
+        } else if choices.is_empty() {
             choices = vec![None];
+        } else if ways.len() * choices.len() > MAX_CHOICES {
+            (choices, are_all) = (vec![None], false);
+        } else {
+            are_all &= choices.iter().all(Option::is_some);
         }
         ways = ways.iter().flat_map(|way| choices.iter().map(|&it| [&way[..], &[it]].concat())).collect();
     }
-    ways
+    (ways, are_all)
 }

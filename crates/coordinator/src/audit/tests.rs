@@ -66,30 +66,46 @@ async fn nothing_leaves_before_its_record_is_durable_and_no_record_says_so_too_s
     assert!(audit.end_detached(Digest::default(), Ending::Answered).now_or_never().is_none());
 }
 
-/// The researcher signs them, and a corrupt party serves them to one that has lost its log.
-#[tokio::test]
-async fn made_up_queries_that_take_all_the_room_give_no_budget_back() {
-    let ada = ada();
+/// Restores made-up queries of some time, and then a true one. The researcher signs them, and a corrupt party serves
+/// them to one that has lost its log. Returns whether all had room.
+async fn restore_after_made_up_queries(audit: &Audit, ada: &Profile, time_s: u64) -> bool {
     let copy = |nonce, time_s, output: Output, witness| {
-        let question = question(&ada, nonce);
-        let proof = Some(Proof::new(&ada, &question, Some(&output), [time_s; 3]));
+        let question = question(ada, nonce);
+        let proof = Some(Proof::new(ada, &question, Some(&output), [time_s; 3]));
         let evidence = Evidence { proof, released_by: None };
         Entry { question, time_s, output: Some(output), ending: None, restored_from: vec![witness], evidence }
     };
+    // Long names stand for the ten thousand short queries that it would take.
+    let made_up =
+        (0..70).map(|nonce| copy(nonce, time_s, Output { study: Some("x".repeat(1 << 19)), bits: 1 }, 0));
+    let entries = made_up.chain([copy(70, now_s(), bits(10), 2)]).collect();
+    tokio::select! {
+        has_room = audit.add_restored(entries) => has_room,
+        never = audit.keep_writing() => match never {},
+    }
+}
+
+#[tokio::test]
+async fn made_up_queries_that_take_all_the_room_give_no_budget_back() {
+    let ada = ada();
     for time_s in [now_s(), now_s() - 9 * DAY_S] {
         let [catalog, store] = folders();
         let audit = open(&catalog, &store).await;
-        // Long names stand for the ten thousand short queries that it would take.
-        let made_up =
-            (0..70).map(|nonce| copy(nonce, time_s, Output { study: Some("x".repeat(1 << 19)), bits: 1 }, 0));
-        let entries = made_up.chain([copy(70, now_s(), bits(10), 2)]).collect();
-        tokio::select! {
-            has_room = audit.add_restored(entries) => assert!(!has_room),
-            never = audit.keep_writing() => match never {},
-        }
+        assert!(!restore_after_made_up_queries(&audit, &ada, time_s).await);
         let charged = audit.admit(question(&ada, 71)).and_then(|trail| trail.charge(bits(10), None, BUDGET));
         assert!(matches!(charged, Err(Failure::Refused(_))), "{charged:?}");
     }
+}
+
+/// If its witness is the next to lose its log, no honest party has the query.
+#[tokio::test]
+#[should_panic(expected = "the true query is not copied")]
+async fn known_issue_made_up_queries_keep_a_true_one_from_being_copied() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    restore_after_made_up_queries(&audit, &ada, now_s()).await;
+    let is_copied = entries(&audit).await.iter().any(|entry| entry.output == Some(bits(10)));
+    assert!(is_copied, "the true query is not copied");
 }
 
 #[tokio::test]

@@ -154,8 +154,11 @@ fn a_row_that_stays_tells_nothing_of_its_small_matches() {
     Network::new(Disclosure::approved(11)).shows(&[
         (&format!("SELECT {key} FROM {own}) AS a FULL JOIN (SELECT hospital_id AS k FROM patients) AS b {on} GROUP BY 1"), ""),
         (&format!("SELECT sex, COUNT(*) {repeated} GROUP BY 1 ORDER BY 1"), "F 1; M ?"),
-        (&format!("SELECT r FROM (SELECT ROW_NUMBER() OVER (PARTITION BY sex) AS r {repeated}) AS t WHERE r > 1 GROUP BY 1"), ""),
     ]);
+    let numbers = format!(
+        "SELECT r FROM (SELECT ROW_NUMBER() OVER (PARTITION BY sex) AS r {repeated}) AS t WHERE r > 1 GROUP BY 1"
+    );
+    Network::new(Disclosure::approved(11)).declines("cannot tell", &[&format!("{SUPPRESS} {numbers}")]);
 }
 
 #[test]
@@ -169,14 +172,115 @@ fn a_short_page_does_not_tell_a_small_cell_that_an_outer_join_has_spread() {
 }
 
 #[test]
-#[should_panic(expected = "a large row is left out")]
-fn known_issue_a_small_join_hides_a_large_row_in_a_union_of_five() {
+fn no_gap_in_a_list_shows_the_small_cell_that_a_join_compares_with_it() {
+    let own = "SUM(zip3) FILTER (WHERE VICTIM) AS n FROM patients";
+    for network in both_researchers() {
+        for cells in [
+            format!("SELECT {own}"),
+            format!("SELECT sex, {own} GROUP BY 1"),
+            "SELECT SUM(zip3) AS n FROM patients WHERE VICTIM".to_owned(),
+        ] {
+            let joined = |join, last| {
+                format!(
+                    "SELECT g, n FROM generate_series(230, {last}) AS s (g) {join} JOIN ({cells}) AS c ON n = g ORDER BY 1"
+                )
+            };
+            network.shows(&[(&joined("LEFT", 232), "230 ?; 231 ?; 232 ?")]);
+            // Whether or not it has a match.
+            for last in [230, 232] {
+                network.declines(
+                    "an outer join's condition",
+                    &[&format!("{SUPPRESS} {}", joined("FULL", last))],
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn an_outer_join_on_a_small_cell_leaves_no_large_row_out_silently() {
+    let joined = |b: &str, how| {
+        format!(
+            "SELECT a.sex, a.n, c.n FROM {BY_SEX} AS a LEFT JOIN {b} AS b ON b.sex = a.sex
+             LEFT JOIN {BY_SEX} AS c ON c.sex {how} b.sex ORDER BY 1, a.n"
+        )
+    };
+    for network in both_researchers() {
+        network.shows(&[
+            (&joined(OWN_BY_SEX, "="), "F 29 ?; M 11 ?"),
+            (&joined(BY_SEX, "<"), "F 29 ?; M 11 29"),
+        ]);
+        network.declines("an outer join's condition", &[&format!("{SUPPRESS} {}", joined(OWN_BY_SEX, "<="))]);
+    }
+}
+
+#[test]
+fn a_small_cell_does_not_decide_which_of_the_rows_that_tie_are_on_a_page() {
+    let first = |columns, who| {
+        format!(
+            "SELECT {columns} FROM generate_series(229, 233) AS s (g)
+             FULL JOIN (SELECT zip3 FROM patients WHERE {who} GROUP BY 1) AS c ON zip3 = g LIMIT 2"
+        )
+    };
+    Network::new(Disclosure::self_service(11)).shows(&[
+        (&first("g", "VICTIM"), "229; 230"),
+        (&first("zip3, g", "VICTIM"), "? 229; ? 230"),
+        (&first("zip3, g", "birth_year = 1901"), "? 229; ? 230"),
+    ]);
+}
+
+#[test]
+fn a_joins_condition_leaves_out_a_few_as_a_filter_does() {
+    let count = |rows: String| {
+        format!(
+            "SELECT COUNT(*) FROM (SELECT p.patient_id, {rows}) AS t
+             JOIN medications m ON m.patient_id = t.patient_id AND (NOT is_own OR m.drug_id = 0)"
+        )
+    };
+    Network::new(Disclosure::self_service(11)).shows(&[
+        (&count(format!("v.sex IS NOT NULL AS is_own FROM patients p FULL JOIN {OWN} AS v USING (patient_id)")), "?"),
+        (&count(format!("EXISTS (SELECT 1 FROM {OWN} AS v WHERE v.patient_id = p.patient_id) AS is_own FROM patients p")), "?"),
+    ]);
+}
+
+#[test]
+fn a_small_join_in_a_union_of_five_leaves_no_large_row_out_silently() {
     let pairs = |(key, with)| {
         format!(
             "SELECT '{key}' AS k, v.zip3 FROM medications m JOIN {with} AS v ON v.patient_id = m.encounter_id / 100"
         )
     };
-    let inputs = [("a", OWN), ("b", "patients"), ("b", "patients"), ("b", "patients"), ("a", "patients")];
-    let sql = format!("{SUPPRESS} SELECT k FROM ({}) AS t GROUP BY 1", inputs.map(pairs).join(" UNION ALL "));
-    assert_eq!(Network::new(Disclosure::approved(11)).ask(&sql).unwrap().len(), 2, "a large row is left out");
+    let united = |first| {
+        let inputs =
+            [("a", first), ("b", "patients"), ("b", "patients"), ("b", "patients"), ("a", "patients")];
+        format!("SELECT k FROM ({}) AS t GROUP BY 1 ORDER BY 1", inputs.map(pairs).join(" UNION ALL "))
+    };
+    let network = Network::new(Disclosure::approved(11));
+    network.declines("cannot tell", &[&format!("{SUPPRESS} {}", united(OWN))]);
+    network.shows(&[(&united("patients"), "a; b")]);
+}
+
+#[test]
+fn nor_do_the_few_matches_of_an_outer_join_under_a_limit_or_a_window() {
+    let network = Network::new(Disclosure::approved(11));
+    let queries = |with: &str| {
+        let cells = format!(
+            "FROM {BY_SEX} AS a LEFT JOIN (SELECT sex, race FROM {with} AS v GROUP BY 1, 2) AS b USING (sex)"
+        );
+        [
+            format!(
+                "SELECT sex, MAX(zip3) FROM (SELECT p.sex, p.zip3 FROM patients p LEFT JOIN {with} AS v ON v.zip3 = p.zip3 - 1
+                 ORDER BY p.patient_id LIMIT 999) AS t GROUP BY 1 ORDER BY 1"
+            ),
+            format!("SELECT * FROM (SELECT sex, n {cells} ORDER BY 1 LIMIT 9) AS t ORDER BY 2 DESC"),
+            format!("SELECT sex, RANK() OVER (ORDER BY sex) {cells} ORDER BY 1"),
+        ]
+    };
+    let few = "(SELECT sex, race, zip3 - 1 AS zip3 FROM patients WHERE VICTIM)";
+    for sql in queries(few) {
+        network.declines("cannot tell", &[&format!("{SUPPRESS} {sql}")]);
+    }
+    for (sql, wanted) in queries("patients").iter().zip(["F 230; M 231", "F 29; M 11", "F 1; M 2"]) {
+        network.shows(&[(sql, wanted)]);
+    }
 }
