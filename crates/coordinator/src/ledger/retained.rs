@@ -757,8 +757,11 @@ mod tests {
     #[tokio::test]
     async fn nor_if_the_signature_comes_only_after_later_changes_and_a_restart() {
         let (cluster, release) = miss_a_release().await;
+        // Without the signature, which it stores before it confirms a release, party 1 would follow the other two.
+        cluster.kill_node(1, "coordinator");
         cluster.ledger(0).release("ada", 9, release.change.stamp + 9).await.unwrap();
         cluster.kill_node(0, "coordinator");
+        cluster.start_node(1, "coordinator");
         cluster.ledger(1).remember(release).await.unwrap();
         cluster.start_node(0, "coordinator");
         cluster.await_ready();
