@@ -78,11 +78,13 @@ fn check_one_file(mut file: &File, metadata: &ParquetMetaData) -> io::Result<()>
         let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
         u64::try_from(start.saturating_add(chunk.compressed_size())).unwrap_or(0)
     };
-    file.seek(SeekFrom::Start(chunks.map(end_of).max().unwrap_or(0)))?;
-    let mut last_eight = 0_u64;
-    for byte in BufReader::new(file).bytes() {
-        last_eight = last_eight << 8 | u64::from(byte?);
-        if last_eight.to_be_bytes() == *b"PAR1PAR1" {
+    let start = file.seek(SeekFrom::Start(chunks.map(end_of).max().unwrap_or(0)))?;
+    let mut latest = 0_u128;
+    for (place, byte) in (start..).zip(BufReader::new(file).bytes()) {
+        latest = latest << 8 | u128::from(byte?);
+        // A file ends with the length of its footer and these four bytes. A column's statistics may have them too.
+        let footer_bytes = ((latest >> 64) as u32).swap_bytes();
+        if (latest as u64).to_be_bytes() == *b"PAR1PAR1" && u64::from(footer_bytes) < place {
             return Err(io::Error::other("it is several Parquet files end to end; give each by itself"));
         }
     }

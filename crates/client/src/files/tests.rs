@@ -224,6 +224,15 @@ fn parquet_files_that_were_put_end_to_end_are_refused() {
     assert!(problems.len() == 1 && problems[0].contains("end to end"), "{problems:?}");
 }
 
+#[test]
+fn a_value_that_looks_like_the_seam_of_two_parquet_files_is_taken() {
+    let token = i64::from_le_bytes(*b"PAR1PAR1");
+    let (tokens, none): (ArrayRef, ArrayRef) =
+        (Arc::new(arrow_array::Int64Array::from(vec![token])), Arc::new(Float64Array::from(vec![None])));
+    let upload = Upload::parquet_for("exact", [("token", tokens), ("charge", none.clone()), ("at", none)]);
+    assert_eq!(upload.problems(), [""; 0]);
+}
+
 /// The file has checksums of its pages, which the library that we use can read and not write.
 #[test]
 fn no_damage_to_one_byte_of_a_parquet_file_changes_its_rows() {

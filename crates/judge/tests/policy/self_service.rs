@@ -217,6 +217,16 @@ fn not_exists_leaves_out_a_few_wherever_it_stands_in_a_filter() {
     ]);
 }
 
+/// See journal/bugs/S254.
+#[test]
+#[should_panic(expected = "left: \"39\"")]
+fn known_issue_an_outer_join_can_leave_out_a_few_unchecked() {
+    let sql =
+        "SELECT COUNT(*) FROM patients p LEFT JOIN (SELECT patient_id, sex FROM patients WHERE VICTIM) v
+               ON v.patient_id = p.patient_id WHERE v.sex IS NULL OR p.race IS NULL";
+    network().shows(&[(sql, "?")]);
+}
+
 #[test]
 fn the_schema_says_which_columns_are_for_self_service() {
     let comments = "COMMENT ON COLUMN encounters.provider_id IS 'trefoil: ordinary';

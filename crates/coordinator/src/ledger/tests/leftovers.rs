@@ -110,6 +110,21 @@ async fn a_withdrawal_erases_what_is_left_of_snapshots_that_were_given_up() {
     cluster.assert_holds(&[1]).await;
 }
 
+/// See journal/bugs/B231.
+#[tokio::test]
+#[should_panic(expected = "too often")]
+async fn known_issue_many_merges_anew_in_a_row_are_unavailable_on_a_sound_network() {
+    let cluster = Cluster::start_with_timers(Timers { grace_s: 3600, ..Timers::DEFAULT });
+    cluster.upload(1, "base", &[1]).await.unwrap();
+    for after in 1..=MAX_IDLE_ENTRIES + 1 {
+        eventually(async || match cluster.ledger(0).remerge(after).await {
+            Err(failure) if failure.to_string().contains("too often") => panic!("{failure}"),
+            made => matches!(made, Ok(Some(_))),
+        })
+        .await;
+    }
+}
+
 #[tokio::test]
 async fn a_party_cannot_flood_the_log_with_merges_anew() {
     let cluster = Cluster::start_with_timers(Timers { grace_s: 3600, ..Timers::DEFAULT });
