@@ -61,7 +61,7 @@ export function cohortCards(answer, labels, minCell, definitions) {
   const notes = cautions(steps, strata, minCell);
   return [
     card("Attrition", button("SVG", () => saveChart("attrition.svg", figure)), figure, notes.length > 0 && h("div.footer", {}, notes.join(" "))),
-    chartCard("Strata", { columns: answer.columns.slice(2), rows: strata }),
+    chartCard("Strata", { columns: answer.columns.slice(2), rows: strata, suppression: answer.suppression }),
     tableCard(answer),
   ];
 }

@@ -54,12 +54,13 @@ function bars(points, names, slot, xOf, yOf) {
   });
 }
 
-/** A line breaks at each of the `gaps`, where it would otherwise show a number for a masked cell. */
-function lines(points, gaps, names, xOf, yOf) {
+/** A line breaks at each of the `gaps`, where it would otherwise show a number for a masked cell. Where rows may have been
+ * left out, any two points may have such a cell between them, so none are joined. */
+function lines(points, gaps, mayLackRows, names, xOf, yOf) {
   return names.map((name, index) => {
     const own = points.filter((point) => point.series === name).sort((a, b) => xOf(a.x) - xOf(b.x));
     const breaks = gaps.filter((gap) => gap.series === name).map((gap) => xOf(gap.x));
-    const goesOn = (at) => at > 0 && !breaks.some((x) => xOf(own[at - 1].x) < x && x < xOf(own[at].x));
+    const goesOn = (at) => at > 0 && !mayLackRows && !breaks.some((x) => xOf(own[at - 1].x) < x && x < xOf(own[at].x));
     const path = own.map((point, at) => `${goesOn(at) ? "L" : "M"}${xOf(point.x)},${yOf(point.y)}`).join(" ");
     const dot = (point) => svg("circle", { cx: xOf(point.x), cy: yOf(point.y), r: 2.5, fill: COLOURS[index] }, hint(point));
     return [svg("path", { d: path, fill: "none", stroke: COLOURS[index], "stroke-width": 2 }), own.map(dot)];
@@ -76,7 +77,7 @@ function obstacle(points, names, isLine) {
 }
 
 /** `axes` has the numbers of the columns `x`, `y` and `series`. The last is -1 for none. */
-export function drawChart(columns, rows, axes) {
+export function drawChart(columns, rows, axes, mayLackRows = false) {
   const text = (row, at) => (at < 0 ? "" : (row[at] ?? "NULL"));
   const point = (row) => ({ x: text(row, axes.x), series: text(row, axes.series), y: Number(row[axes.y]), exact: row[axes.y] });
   const points = rows.filter((row) => row[axes.y] !== null).map(point);
@@ -106,7 +107,8 @@ export function drawChart(columns, rows, axes) {
   };
   const title = `${columns[axes.y].name} by ${columns[axes.x].name}`;
   const gaps = rows.filter((row) => row[axes.y] === null).map(point);
-  const note = gaps.length > 0 && svg("text", { x: PLOT.right, y: 26, "text-anchor": "end", opacity: 0.6 }, `${gaps.length} masked or NULL, and not drawn`);
-  const marks = isLine ? lines(points, gaps, names, xOf, yOf) : bars(points, names, slot, xOf, yOf);
+  const missing = [gaps.length > 0 && `${gaps.length} masked or NULL, and not drawn`, mayLackRows && "small groups may be left out"].filter(Boolean);
+  const note = missing.length > 0 && svg("text", { x: PLOT.right, y: 26, "text-anchor": "end", opacity: 0.6 }, missing.join(" · "));
+  const marks = isLine ? lines(points, gaps, mayLackRows, names, xOf, yOf) : bars(points, names, slot, xOf, yOf);
   return canvas(title, HEIGHT, levels.map(level), places.map(label), legend(names, title), marks, note);
 }

@@ -30,7 +30,7 @@ export function tableCard(answer) {
 }
 
 /** A chart of one numeric column by another column, and perhaps by a third. `null` if there is none to draw. */
-export function chartCard(title, { columns, rows, count: allRows = rows.length }) {
+export function chartCard(title, { columns, rows, suppression, count: allRows = rows.length }) {
   const numeric = columns.map((_, at) => at).filter((at) => columns[at].kind === "number");
   if (columns.length < 2 || numeric.length === 0 || rows.length === 0) return null;
   if (allRows > rows.length) return card(title, null, h("p.empty", {}, "There are too many rows for a chart."));
@@ -41,7 +41,7 @@ export function chartCard(title, { columns, rows, count: allRows = rows.length }
   const axes = { y, x: others[0], series: repeats && others.length > 1 ? others[1] : -1 };
 
   const figure = h("figure");
-  const draw = () => show(figure, drawChart(columns, rows, axes));
+  const draw = () => show(figure, drawChart(columns, rows, axes, Boolean(suppression)));
   const choice = (axis, label, among) => {
     const choose = (at) => {
       axes[axis] = at;

@@ -29,7 +29,8 @@ fn a_masked_count_is_drawn_as_masked_and_an_age_is_the_least() {
         "CREATE TABLE patients (patient_id BIGINT NOT NULL, birth_year SMALLINT NOT NULL CHECK (birth_year BETWEEN 1900 AND 2155));
          CREATE TABLE visits (patient_id BIGINT NOT NULL, day DATE NOT NULL CHECK (day BETWEEN '2000-01-01' AND '2030-01-01'),
                               stay SMALLINT NOT NULL CHECK (stay BETWEEN 0 AND 99));
-         CREATE INDEX ON patients (patient_id); CREATE INDEX ON visits (patient_id, day);",
+         CREATE TABLE doses (patient_id BIGINT NOT NULL, week SMALLINT NOT NULL CHECK (week BETWEEN 0 AND 19));
+         CREATE INDEX ON patients (patient_id); CREATE INDEX ON visits (patient_id, day); CREATE INDEX ON doses (patient_id);",
     );
     // One patient of the 200 is very old, and has a long stay.
     let (mut patients, mut visits) =
@@ -39,7 +40,11 @@ fn a_masked_count_is_drawn_as_masked_and_an_age_is_the_least() {
         patients += &if id > 100 { format!("{id},2005\n") } else { String::new() };
         visits += &format!("{id},2020-01-01,2\n");
     }
-    network.upload_files(1, "all", &[("patients", &patients), ("visits", &visits)]).succeeds();
+    // Only three patients have a dose in week 7.
+    let doses_in = |week| (1..=if week == 7 { 3 } else { 100 }).map(move |id| format!("{id},{week}\n"));
+    let doses = "patient_id,week\n".to_owned() + &(0..20).flat_map(doses_in).collect::<String>();
+    let files = [("patients", &*patients), ("visits", &*visits), ("doses", &*doses)];
+    network.upload_files(1, "all", &files).succeeds();
     let mut console = network.client("console", "researcher").stdout(Stdio::piped()).spawn().unwrap();
     let link = BufReader::new(console.stdout.take().unwrap()).lines().next().unwrap().unwrap();
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/masked.py");

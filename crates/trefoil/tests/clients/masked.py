@@ -75,3 +75,13 @@ with sync_playwright() as playwright:
     expect(page.locator("#cohort .problem")).to_be_visible()
     for path in sys.argv[2:]:
         page.screenshot(path=path, full_page=True)
+
+    # A small group has no row at all, so nothing marks its place.
+    page.get_by_role("tab", name="SQL").click()
+    tab = page.locator("#sql")
+    tab.get_by_label("SQL").fill("SET small_cells = 'suppress'; SELECT week, COUNT(*) FROM doses GROUP BY 1")
+    tab.get_by_role("button", name="Run", exact=True).click()
+    expect(tab.locator("figure circle")).to_have_count(19, timeout=120_000)
+    path = tab.locator("figure path").get_attribute("d")
+    assert "L" not in path, path
+    expect(tab.locator("figure")).to_contain_text("small groups may be left out")
