@@ -89,8 +89,7 @@ impl Session {
                     None => {
                         let (schema, views) = (self.schema().await?, self.views()?);
                         views::check(&views, &text, &schema)?;
-                        let zone = self.settings.lock().zone();
-                        views::describe(&views, &text, schema, zone).await
+                        views::describe(&views, &text, schema, self.zone()).await
                     }
                 }
             }
@@ -229,6 +228,10 @@ impl Session {
             .unwrap_or_else(|error| Err(Error::new(NOT_SUPPORTED, error)))
     }
 
+    pub fn zone(&self) -> Zone {
+        self.settings.lock().zone()
+    }
+
     /// The text with its settings and its views, and the length of all that comes before its own.
     async fn spelled_out(&self, text: &Text<'_>) -> Result<(String, usize), Error> {
         let views = self.views()?;
@@ -246,7 +249,7 @@ impl Session {
         // The parties know no zone, so a query that may depend on it is refused here, when it is described.
         let lower = sql.to_lowercase();
         let may_depend = ["trunc", "series", "age", "to_char"].iter().any(|name| lower.contains(name));
-        if may_depend && self.settings.lock().zone() != Zone::Utc {
+        if may_depend && self.zone() != Zone::Utc {
             self.describe(text.text).await?;
         }
         let pinned = self.settings.lock().snapshot();

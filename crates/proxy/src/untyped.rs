@@ -1,6 +1,7 @@
 //! Parameters with no declared type. PostgreSQL gives each one type, that of the first place which it analyses, whereas
 //! a literal takes the type of its own place. So one with several places is cast to that type in all of them.
 
+use trefoil_protocol::planning::Zone;
 use trefoil_schema::Type;
 
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED};
@@ -17,9 +18,12 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
     let (text, mut open) = (Text::new(sql)?, Vec::new());
     for (number, literal) in (1..).zip(&literals).filter(|(_, literal)| literal.ty.is_none()) {
         let (places, value) = (text.places_of(number), literal.value.as_deref());
-        // PostgreSQL takes it for a time with a zone there, where it would ignore the zone of a literal.
-        if value.is_some_and(has_zone) && places.iter().any(|&at| text.function_of(at) == "date") {
-            let why = format!("DATE(${number}) of a time with a zone is not supported");
+        // PostgreSQL takes it for a time with a zone there, where it would ignore the zone of a literal. With none
+        // of its own it gets the session's, and then moves to the next day if the clocks skip to that.
+        let may_move = |value: &str| has_zone(value) || session.zone() == Zone::Other;
+        if value.is_some_and(may_move) && places.iter().any(|&at| text.function_of(at) == "date") {
+            let why =
+                format!("DATE(${number}) of a time with a zone, its own or the session's, is not supported");
             return Err(
                 Error::new(NOT_SUPPORTED, why).with_hint("cast it to timestamp, which drops the zone")
             );

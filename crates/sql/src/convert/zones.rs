@@ -26,6 +26,10 @@ impl ZoneUse {
             ("date_trunc", [_, value]) => self.has_zoned_time |= !value.is_timestamp(),
             ("age" | "to_char", _) => self.reads_midnight |= !arguments.iter().any(Typed::is_timestamp),
             ("in" | "in array", [_, list @ ..]) => list.iter().for_each(|it| self.note_merge(it.kind)),
+            // A quoted time takes the type of the other, and is then the result.
+            ("nullif", [value, other]) => {
+                self.merges_hours |= value.kind == Kind::Literal && other.is_timestamp();
+            }
             // Each value of a series has been written out as such a cast.
             ("as timestamp", _) if !self.has_zoned_time => {
                 self.has_zoned_time = text.as_bytes().windows(6).any(|it| it.eq_ignore_ascii_case(b"series"));

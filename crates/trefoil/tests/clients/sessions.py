@@ -226,12 +226,15 @@ def skipped_hours():
     assert_same(f"SELECT EXTRACT(YEAR FROM AGE(DATE '2019-11-04', DATE_TRUNC('day', {day}::timestamp)))")
     assert_same("SET TIME ZONE 'Pacific/Apia'")
     assert_same("SELECT TO_CHAR(DATE '2011-12-30', 'YYYY-MM-DD')", may_refuse=True)
+    assert_same("SELECT DATE($1)", "2011-12-30", may_refuse=True)
+    assert_same("SELECT DATE($1::timestamp)", "2011-12-30")
 
     skipped, zoned = "TIMESTAMP '2020-03-08 02:30'", f"DATE_TRUNC('day', {day})"
     assert_same("SET TIME ZONE 'America/New_York'")
     for rows in [
         f"SELECT COALESCE({skipped}, {zoned})",
         f"SELECT GREATEST({skipped}, {zoned})",
+        f"SELECT NULLIF('2020-03-08 02:30', {zoned})",
         f"SELECT CASE WHEN id > 0 THEN {skipped} ELSE {zoned} END FROM t",
         f"SELECT LAG({zoned}, 1, {skipped}) OVER (ORDER BY id) FROM t",
         f"SELECT {skipped} UNION ALL SELECT {zoned}",
