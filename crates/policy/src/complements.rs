@@ -138,24 +138,29 @@ enum Role {
 /// Takes a table, the columns that are read of it, its filter, and its role.
 type Check<'c> = &'c mut dyn FnMut(usize, &[(ColumnId, usize)], &Scalar, Role);
 
-/// Later filters may keep a row because one of the `negated` columns is false.
-fn for_each_filter(rel: &Rel, role: Role, negated: &ColumnSet, check: Check<'_>) {
+/// Later filters may keep a row because one of the `later` columns is false, zero or NULL: for want of a match.
+fn for_each_filter(rel: &Rel, role: Role, later: &ColumnSet, check: Check<'_>) {
     if let Rel::Filter { input, predicate } = rel
         && let Rel::Scan { table, columns } = &**input
     {
         return check(*table, columns, predicate, role);
     }
-    let negated = match rel {
-        Rel::Filter { predicate, .. }
-        | Rel::Join { kind: JoinKind::Inner | JoinKind::Semi, on: predicate, .. } => {
-            negated | &negated_in(predicate)
-        }
-        _ => negated.clone(),
-    };
+    let negated = later | &negated_by(rel, later);
     for (side, input) in rel.inputs().into_iter().enumerate() {
         let role = match (rel, side, role) {
             (.., Role::Optional) => Role::Optional,
-            (Rel::Join { kind: JoinKind::Mark(mark), .. }, 1, _) if negated.contains(mark) => Role::Excluding,
+            (Rel::Join { kind: JoinKind::Mark(_) | JoinKind::Group(_), .. }, 1, _)
+                if rel.columns_made().iter().any(|id| negated.contains(id)) =>
+            {
+                Role::Excluding
+            }
+            (Rel::Join { kind: JoinKind::Left | JoinKind::Single, .. }, 1, _)
+                if !input.columns().is_disjoint(later) =>
+            {
+                Role::Excluding
+            }
+            // A mark that is a term of a filter keeps rows as a semi join does.
+            (Rel::Join { kind: JoinKind::Mark(_), .. }, 1, Role::Filtered | Role::Excluding) => role,
             (Rel::Join { kind: JoinKind::Left | JoinKind::Mark(_) | JoinKind::Group(_), .. }, 1, _) => {
                 Role::Optional
             }
@@ -174,6 +179,37 @@ fn for_each_filter(rel: &Rel, role: Role, negated: &ColumnSet, check: Check<'_>)
             _ => role,
         };
         for_each_filter(input, role, &negated, check);
+    }
+}
+
+/// The columns that a node tests, and those from which it makes the ones that are tested `later`.
+/// A mark that is a term of its own can only keep a row that has a match.
+fn negated_by(rel: &Rel, later: &ColumnSet) -> ColumnSet {
+    match rel {
+        Rel::Filter { predicate, .. }
+        | Rel::Join { kind: JoinKind::Inner | JoinKind::Semi, on: predicate, .. } => {
+            let mut read = predicate.columns();
+            rel.walk(&mut |node| {
+                if let Rel::Join { kind: JoinKind::Mark(mark), .. } = node {
+                    read.remove(mark);
+                }
+            });
+            &read | &negated_in(predicate)
+        }
+        Rel::Join { kind: JoinKind::Anti | JoinKind::Mark(_), on, .. } => on.columns(),
+        Rel::Project { columns, .. } => {
+            columns.iter().filter(|(id, _)| later.contains(id)).flat_map(|(_, it)| it.columns()).collect()
+        }
+        Rel::UnionAll { columns, .. } => {
+            columns.iter().filter(|(id, _)| later.contains(id)).flat_map(|(_, ids)| ids.clone()).collect()
+        }
+        Rel::Join { kind: JoinKind::Left | JoinKind::Full | JoinKind::Single, right, on, .. }
+            if !right.columns().is_disjoint(later) =>
+        {
+            on.columns()
+        }
+        _ if rel.columns_made().iter().any(|id| later.contains(id)) => rel.columns_read(),
+        _ => ColumnSet::new(),
     }
 }
 

@@ -217,14 +217,36 @@ fn not_exists_leaves_out_a_few_wherever_it_stands_in_a_filter() {
     ]);
 }
 
-/// See journal/bugs/S254.
 #[test]
-#[should_panic(expected = "left: \"39\"")]
-fn known_issue_an_outer_join_can_leave_out_a_few_unchecked() {
-    let sql =
-        "SELECT COUNT(*) FROM patients p LEFT JOIN (SELECT patient_id, sex FROM patients WHERE VICTIM) v
-               ON v.patient_id = p.patient_id WHERE v.sex IS NULL OR p.race IS NULL";
-    network().shows(&[(sql, "?")]);
+fn an_outer_join_leaves_out_no_few_unchecked() {
+    let joined = |who| {
+        format!(
+            "patients p LEFT JOIN (SELECT patient_id, sex FROM patients WHERE {who}) v ON v.patient_id = p.patient_id"
+        )
+    };
+    let (few, many) = (joined("VICTIM"), joined("birth_year = 1951"));
+    let rare = |of| format!("FROM encounters e WHERE e.patient_id = {of}.patient_id AND dx_group = 99");
+    let (own, other) = (rare("p"), rare("q"));
+    let same = "SELECT 1 FROM patients q WHERE q.patient_id = p.patient_id";
+    let network = network();
+    for rows in [
+        format!("{few} WHERE v.sex IS NULL OR p.race IS NULL"),
+        format!("{few} WHERE COALESCE(v.sex, 'U') = 'U'"),
+        format!("(SELECT 1 FROM {few} GROUP BY p.patient_id HAVING COUNT(v.sex) = 0) AS t"),
+        format!("(SELECT 1 FROM {few} GROUP BY p.patient_id HAVING BOOL_AND(v.sex IS NULL)) AS t"),
+        format!("(SELECT COUNT(v.sex) OVER (PARTITION BY p.patient_id) AS n FROM {few}) AS t WHERE n = 0"),
+        format!("{few} JOIN medications m ON m.patient_id = p.patient_id AND (v.sex IS NULL OR drug_id = 0)"),
+        format!("patients p WHERE (SELECT COUNT(*) {own}) < 5"),
+        format!("patients p WHERE (SELECT MAX(charge) {own}) IS NULL"),
+        format!("patients p WHERE race IS NULL OR EXISTS ({same} AND NOT EXISTS (SELECT 1 {other}))"),
+        format!("patients p WHERE NOT EXISTS ({same} AND (race IS NULL OR EXISTS (SELECT 1 {other})))"),
+    ] {
+        network.shows(&[(&format!("SELECT COUNT(*) FROM {rows}"), "?")]);
+    }
+    network.shows(&[
+        (&format!("SELECT COUNT(*) FROM {many} WHERE v.sex IS NULL OR p.race IS NULL"), "20"),
+        (&format!("SELECT COUNT(*), COUNT(v.sex) FROM {few} WHERE p.sex = 'M'"), "11 ?"),
+    ]);
 }
 
 #[test]
