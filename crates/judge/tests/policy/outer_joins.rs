@@ -161,6 +161,22 @@ fn a_row_that_stays_tells_nothing_of_its_small_matches() {
     Network::new(Disclosure::approved(11)).declines("cannot tell", &[&format!("{SUPPRESS} {numbers}")]);
 }
 
+/// See journal/bugs/S270.
+#[test]
+#[should_panic(expected = "the outcomes differ")]
+fn known_issue_an_error_tells_how_many_small_matches_a_row_has() {
+    let network = Network::new(Disclosure::approved(11));
+    // The victim has three kinds of encounter.
+    let [third, fourth] = [2, 3].map(|before| {
+        network.ask(&format!(
+            "{SUPPRESS} SELECT r FROM (SELECT ROW_NUMBER() OVER (PARTITION BY sex) AS r FROM {BY_SEX} AS a LEFT JOIN
+             (SELECT sex, dx_group FROM patients JOIN encounters USING (patient_id) WHERE VICTIM GROUP BY 1, 2) AS b
+             USING (sex)) AS t WHERE r > {before} GROUP BY 1"
+        ))
+    });
+    assert_eq!(third, fourth, "the outcomes differ");
+}
+
 #[test]
 fn a_short_page_does_not_tell_a_small_cell_that_an_outer_join_has_spread() {
     let series = "generate_series(1, 299) AS s (g)";
