@@ -1,13 +1,16 @@
 //! The rows of "When things break" in `docs/operators.md`, and the other guides' procedures, with real processes and
-//! a log of 130 snapshots. Those of links and of a full disk are in `links.rs`.
+//! a log of 130 snapshots. Those of links and of a full disk are in `links.rs`, and that of S3 in `services.rs`.
 
 mod support;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashSet};
-use std::fs::File;
-use std::sync::Arc;
+use std::fs::{self, File};
+use std::os::unix::net::UnixListener;
+use std::path::PathBuf;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::process::Signal;
@@ -81,6 +84,60 @@ fn a_coordinator_dies_or_is_paused_or_has_its_log_on_a_full_disk() {
     assert_recovered(&site, NIGHTS + 3);
 }
 
+/// Kills a coordinator once a merge has finished one task. A worker dies too, so that only its store has the outputs.
+fn assert_merge_goes_on(site: &mut Site, dead: &str, successor: &str) {
+    let relays = Relays::around_worker(site, 1);
+    // The worker hears of the first task alone.
+    let first = Arc::new(OnceLock::new());
+    let seen = first.clone();
+    relays.watch(move |path, frame| {
+        if let Some(Command::Start(job, assignment)) = work_message(path, &frame, &Role::Coordinator) {
+            let task = (job, assignment.placement.name.task);
+            if *seen.get_or_init(|| task) != task {
+                return;
+            }
+        }
+        path.send(frame);
+    });
+    let auditor = site.command("remerge --profile eve").stderr(Stdio::null()).spawn().unwrap();
+    site.nodes.insert("auditor".into(), auditor);
+    eventually(|| first.get().is_some());
+    let (merge, finished) = *first.get().unwrap();
+    let records = |p| format!("find store-{p}/scratch/{merge} -name '{finished}-*.record' || true");
+    eventually(|| (0..3).all(|p| !shell(site, &records(p)).is_empty()));
+    _ = [dead, "worker-1", "auditor"].map(|name| site.nodes.get_mut(name).map(stop));
+
+    let (tell, started) = mpsc::channel();
+    relays.watch(move |path, frame| {
+        if let Some(Command::Start(job, assignment)) = work_message(path, &frame, &Role::Coordinator) {
+            _ = tell.send((job, assignment.placement));
+        }
+        path.send(frame);
+    });
+    _ = [successor, "worker-1"].map(|name| site.spawn(name));
+    site.ok("remerge --profile eve");
+    let rest: Vec<_> = started.try_iter().filter(|(job, _)| *job == merge).map(|(_, it)| it).collect();
+    assert!(rest.iter().all(|it| it.name.task != finished), "it was done again");
+    assert!(
+        rest.iter().flat_map(|it| &it.inputs).any(|it| it.task == finished),
+        "none of {} read it",
+        rest.len()
+    );
+    assert_recovered(site, NIGHTS + 1);
+}
+
+#[test]
+fn a_standby_carries_on_a_merge_from_its_finished_tasks() {
+    let (mut site, standbys) = aged();
+    let standby = make_standby(&site, 0, standbys[0]);
+    assert_merge_goes_on(&mut site, "coordinator-0", &standby);
+}
+
+#[test]
+fn a_restarted_coordinator_carries_on_a_merge_from_its_finished_tasks() {
+    assert_merge_goes_on(&mut aged().0, "coordinator-1", "coordinator-1");
+}
+
 #[test]
 fn a_party_or_its_store_is_down() {
     let (mut site, _) = aged();
@@ -144,6 +201,42 @@ fn objects_and_pages_of_the_log_are_missing_or_damaged() {
             before.lines().all(|line| now.contains(line))
         });
     }
+}
+
+/// Puts sockets in the place of all files in these folders, so that not even root can open them. Returns what they held.
+fn make_unreadable(site: &Site, folders: &str) -> Vec<(PathBuf, Vec<u8>)> {
+    let (files, socket) =
+        (shell(site, &format!("find {folders} -type f")), site.folder.path().join("socket"));
+    assert!(!files.is_empty());
+    let replace = |file| {
+        let held = fs::read(&file).unwrap();
+        UnixListener::bind(&socket).unwrap();
+        fs::rename(&socket, &file).unwrap();
+        (file, held)
+    };
+    files.lines().map(|file| site.folder.path().join(file)).map(replace).collect()
+}
+
+#[test]
+fn objects_and_copies_of_the_log_are_unreadable() {
+    let (mut site, _) = aged();
+    let await_repair = |files: Vec<(PathBuf, Vec<u8>)>| {
+        eventually(|| files.iter().all(|(file, held)| fs::read(file).is_ok_and(|now| now == *held)));
+    };
+    // On a read.
+    let files = make_unreadable(&site, "store-2/uploads");
+    site.ok("remerge --profile eve");
+    assert_batches(&site, NIGHTS);
+    await_repair(files);
+
+    // On a start.
+    site.nodes.values_mut().for_each(stop);
+    make_unreadable(&site, "store-0/timelines");
+    let files = make_unreadable(&site, "store-0/uploads store-1/log-pages store-2/log");
+    NODES.iter().for_each(|name| site.spawn(name));
+    assert_batches(&site, NIGHTS);
+    await_repair(files);
+    assert_recovered(&site, NIGHTS + 1);
 }
 
 #[test]
@@ -351,7 +444,7 @@ fn a_node_panics_in_an_attempt_or_a_request() {
     assert!(has_logged(&site, "worker-1", "panicked at"));
 
     let newest = shell(&site, &format!("echo store-0/log/*0{NIGHTS}-*"));
-    let newest: Entry = decode(&std::fs::read(site.folder.path().join(newest.trim())).unwrap()).unwrap();
+    let newest: Entry = decode(&fs::read(site.folder.path().join(newest.trim())).unwrap()).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = rpc::Client::<ObjectId, Result<(), Failure>>::coordinator(
             &endpoint_of(&site, "worker-0"),
