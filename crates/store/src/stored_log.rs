@@ -53,7 +53,7 @@ impl StoredLog<'_> {
         while let Some(entries) = pages.next().await {
             take_in(&mut history, &mut strays, entries, keys);
         }
-        // A cell has no checksum. If no signature fits, it is the snapshot that is damaged, and only its number is known.
+        // An old cell has no checksum. If no signature fits, it is the snapshot that is damaged, and only its number is known.
         let mut damaged = Vec::new();
         for (number, cells) in self.cells().await?.into_iter().filter(|(_, cells)| !cells.bytes.is_empty()) {
             match decode::<Entry>(&cells.bytes).filter(|entry| entry.has_any_signature(keys)) {

@@ -43,6 +43,34 @@ async fn a_file_that_is_replaced_or_deleted_is_noticed() {
 }
 
 #[tokio::test]
+async fn no_flipped_bit_is_believed_and_old_or_damaged_cells_can_be_replaced() {
+    let folder = TempDir::new().unwrap();
+    let catalog = open(folder.path()).await;
+    let file = rusqlite::Connection::open(folder.path().join("catalog.db")).unwrap();
+    file.execute_batch("PRAGMA synchronous = OFF").unwrap();
+    let plant = |bytes: &[u8]| file.execute("REPLACE INTO cells VALUES ('key', ?)", [bytes]).unwrap();
+    let (value, old) = (&b"value"[..], &b"a value of an earlier release"[..]);
+    catalog.swap(&[], &[("key", Some(value))]).await.unwrap();
+    let stored: Vec<u8> = file.query_row("SELECT value FROM cells", [], |row| row.get(0)).unwrap();
+    for bit in (0..8 * stored.len()).rev() {
+        let mut damaged = stored.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        plant(&damaged);
+        let read = catalog.get("key").await.unwrap().unwrap();
+        assert!(read == value || read.is_empty(), "bit {bit}");
+        assert_eq!(catalog.list("").await.unwrap(), [("key".to_owned(), read)]);
+    }
+    assert!(!catalog.swap(&[("key", Some(value))], &[("key", None)]).await.unwrap());
+    assert!(catalog.swap(&[("key", Some(&[]))], &[("key", Some(value))]).await.unwrap());
+
+    plant(old);
+    assert_eq!(catalog.get("key").await.unwrap().unwrap(), old);
+    assert!(!catalog.swap(&[("key", None)], &[("key", Some(value))]).await.unwrap());
+    assert!(catalog.swap(&[("key", Some(old))], &[("key", Some(value))]).await.unwrap());
+    assert_eq!(catalog.get("key").await.unwrap().unwrap(), value);
+}
+
+#[tokio::test]
 async fn a_holder_that_is_restarted_again_and_again_gives_way_to_its_standby() {
     let folder = TempDir::new().unwrap();
     let (catalog, silence) = (open(folder.path()).await, Duration::from_secs(3));

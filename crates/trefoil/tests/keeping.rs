@@ -3,6 +3,7 @@
 mod support;
 
 use std::path::Path;
+use std::process::Command;
 
 use support::{Ended, Network, eventually};
 
@@ -48,6 +49,33 @@ fn a_kept_snapshot_outlasts_later_nights_and_a_lost_disk_but_not_a_withdrawal() 
     Ended::of(network.client("withdraw", "hospital-2").args(["--batch", "first"])).succeeds();
     count_in(&network, "2").fails(2, &["erased", "hospital 2"]);
     eventually(|| (0..3).all(|party| stored(&network, party) == 1));
+}
+
+#[test]
+fn a_flipped_bit_in_each_cell_of_a_catalog_costs_no_hold_result_or_audit_record() {
+    const FLIP: &str = "import sqlite3, sys
+with sqlite3.connect(sys.argv[1]) as catalog:
+    for key, value in catalog.execute('SELECT * FROM cells WHERE key NOT LIKE ?', [sys.argv[2]]).fetchall():
+        value = bytearray(value)
+        value[len(value) // 3] ^= 2
+        catalog.execute('UPDATE cells SET value = ? WHERE key = ?', [value, key])";
+    let network = Network::loaded(&[]);
+    assert_eq!(run(&network, "snapshots keep", &[]).succeeds(), "2\n");
+    let ticket = run(&network, "query", &["--detach", COUNT]).succeeds();
+    let fetch = || run(&network, "fetch", &["--format", "csv", ticket.trim()]).succeeds();
+    assert_eq!(fetch(), "n\n4\n");
+    network.upload(1, "second", "4,1,2022-01-01,a,1\n").succeeds();
+
+    // Party 1 keeps one audit record sound, so that those before it are not simply the log's lost end.
+    for (party, spared) in [(0, ""), (1, "audit/records/%3")] {
+        network.kill(|node| node["party"] == party);
+        let catalog = network.path().join(format!("party-{party}/catalog/catalog.db"));
+        Ended::of(Command::new("python3").args(["-c", FLIP]).arg(catalog).arg(spared)).succeeds();
+        Ended::of(&mut network.dev("up")).succeeds();
+        assert_eq!(count_in(&network, "2").succeeds(), "n\n4\n");
+        assert_eq!(fetch(), "n\n4\n");
+        Ended::of(&mut network.client("audit", "auditor")).succeeds();
+    }
 }
 
 #[test]

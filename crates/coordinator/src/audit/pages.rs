@@ -91,7 +91,6 @@ impl Pages {
 
     async fn write_to_catalog(&self, records: &[Placed]) -> Result<(), StoreError> {
         let Some((last, _)) = records.last() else { return Ok(()) };
-        let key_of = |number: u64| format!("{}{number:020}", prefix_of(number / PAGE_RECORDS));
         let (keys, head): (Vec<_>, _) =
             (records.iter().map(|(at, _)| key_of(at.number)).collect(), encode(last));
         let cells = keys.iter().zip(records).map(|(key, (_, bytes))| (&key[..], Some(&bytes[..])));
@@ -102,8 +101,10 @@ impl Pages {
     pub async fn read(&self, page: u64) -> Result<Vec<Vec<u8>>, StoreError> {
         // In this order, a page that is being moved is found in one place or the other.
         let recent = self.term.catalog().list(&prefix_of(page)).await?;
+        let is_damaged = recent.iter().any(|(_, bytes)| bytes.is_empty());
+        let copies = if is_damaged { self.tail.read().await? } else { Vec::new() };
         let archived = self.archive.get(&name_of(page)).await?.as_deref().and_then(decode);
-        Ok(archived.unwrap_or_else(|| recent.into_iter().map(|(_, bytes)| bytes).collect()))
+        Ok(archived.unwrap_or_else(|| mended(recent, &copies)))
     }
 
     /// Moves the pages before `newest` from the catalog to the archive.
@@ -143,6 +144,29 @@ impl Pages {
         }
         Ok(has_lost)
     }
+}
+
+/// The records in these cells, with the store's copy in place of each one that is damaged.
+fn mended(cells: Vec<(String, Vec<u8>)>, copies: &[Placed]) -> Vec<Vec<u8>> {
+    let mut records: Vec<Vec<u8>> = Vec::new();
+    for (key, bytes) in cells.into_iter().rev() {
+        if !bytes.is_empty() {
+            records.push(bytes);
+            continue;
+        }
+        // The store may have records of a rival chain too. The next record says which one it follows.
+        let next = records.last().and_then(|bytes| decode::<Record>(bytes));
+        let of_that_number = copies.iter().filter(|(at, _)| key == key_of(at.number));
+        let copy =
+            of_that_number.max_by_key(|(at, _)| next.as_ref().is_some_and(|next| next.previous == *at));
+        records.push(copy.map_or(bytes, |(_, copy)| copy.clone()));
+    }
+    records.reverse();
+    records
+}
+
+fn key_of(number: u64) -> String {
+    format!("{}{number:020}", prefix_of(number / PAGE_RECORDS))
 }
 
 fn last_record_of(page: u64) -> u64 {

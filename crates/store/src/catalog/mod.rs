@@ -3,6 +3,7 @@
 //! The trait asks for no more than reading and compare-and-swap. Election and fencing are built on
 //! that once, in [`Term`], and so behave the same on every kind of catalog.
 
+mod checked;
 mod election;
 mod etcd;
 mod fence;
@@ -12,6 +13,7 @@ mod sqlite;
 
 use std::sync::Arc;
 
+use checked::Checked;
 pub use election::Term;
 
 use crate::StoreError;
@@ -20,7 +22,7 @@ use crate::StoreError;
 pub const BYTES_PER_WRITE: usize = 1_100_000;
 const VALUES_PER_WRITE: usize = 100;
 
-/// A key with its value (never empty), or with `None` for "absent".
+/// A key with its value (empty only if it was found damaged), or with `None` for "absent".
 pub type Cell<'a> = (&'a str, Option<&'a [u8]>);
 
 /// A linearizable key-value store whose writes are durable when they return.
@@ -58,7 +60,7 @@ pub fn fit_in_one_write(sizes: impl Iterator<Item = usize>) -> usize {
 /// with commas between them.
 pub async fn open(location: &str) -> Result<Arc<dyn Catalog>, StoreError> {
     Ok(match crate::location::catalog_urls(location)? {
-        Some(members) => Arc::new(etcd::Etcd::open(members)?),
-        None => Arc::new(sqlite::Sqlite::open(location.into()).await?),
+        Some(members) => Arc::new(Checked(etcd::Etcd::open(members)?)),
+        None => Arc::new(Checked(sqlite::Sqlite::open(location.into()).await?)),
     })
 }
