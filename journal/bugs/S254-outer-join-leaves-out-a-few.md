@@ -11,4 +11,4 @@ So did `HAVING COUNT(v.sex) = 0` for each patient, a filter on a subquery's coun
 
 **Cost.** One more count of patients for each such filter. If it picks few, the cells are masked even where the later filter keeps those few, as in `v.sex = 'M' OR ...`.
 
-**What it does not cover.** Only a table's filter is counted, as docs/policy.md says. A few can still be left out by a condition on two tables, by an `ON` that reads only the kept side, or by a `HAVING` for each patient. Subtraction tells as much.
+**What it does not cover.** Only a table's filter is counted here. [S300](S300-conditions-leave-out-a-few.md) has the other conditions.

@@ -163,7 +163,7 @@ impl Guard<'_> {
         normalize(rel, wanted, self.schema, self.ids)
     }
 
-    fn any_is_small(&self, supports: &ColumnSet) -> Scalar {
+    pub(crate) fn any_is_small(&self, supports: &ColumnSet) -> Scalar {
         Scalar::any(supports.iter().map(|&support| self.is_small(support.into())))
     }
 

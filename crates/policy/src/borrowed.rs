@@ -127,15 +127,21 @@ impl Guard<'_> {
     /// after `NOT EXISTS`, so the answer rests on those behind all the rows of the `input`.
     pub(crate) fn filter_by(&mut self, input: &Rel, rows: &mut Rows, read: &ColumnSet) {
         for patient in rows.patients.iter().filter(|it| it.bears_on.is_some() && it.bears_on_any(read)) {
-            let mut found = Witnesses::new();
-            let all = self.summed_up(&mut found, patient, Scalar::TRUE, Named::Distinct, |it| it);
-            let count = Scalar::from(all.among.expect("they have been counted"));
-            let mut counted = input.clone().aggregate(Vec::new(), found.folds).extend(found.counts);
-            let support = if self.disclosure.shows_zeros { unless_zero(count) } else { count };
-            let support = counted.materialize(support, self.ids);
+            let (counted, support) = self.all_of(input.clone(), patient);
             self.rest_answer_on(&counted, support);
         }
         rows.choose_by(read);
+    }
+
+    /// One row, and its support: those whom `patient` stands for in all the `rows`.
+    pub(crate) fn all_of(&mut self, rows: Rel, patient: &Patient) -> (Rel, ColumnId) {
+        let mut found = Witnesses::new();
+        let all = self.summed_up(&mut found, patient, Scalar::TRUE, Named::Distinct, |it| it);
+        let count = Scalar::from(all.among.expect("they have been counted"));
+        let mut counted = rows.aggregate(Vec::new(), found.folds).extend(found.counts);
+        let support = if self.disclosure.shows_zeros { unless_zero(count) } else { count };
+        let support = counted.materialize(support, self.ids);
+        (counted, support)
     }
 
     /// A window takes values from the other patients of its partition. A rank takes none.

@@ -31,6 +31,8 @@ pub(crate) struct Cells {
     pub additive: ColumnSet,
     /// Whom the supports count, where that is known.
     pub members: BTreeMap<ColumnId, Members>,
+    /// Whether a union or a join has put its rows together, so that a small one can have the keys of any other.
+    pub is_mixed: bool,
 }
 
 impl Cells {
@@ -186,7 +188,7 @@ impl Guard<'_> {
             ColumnSet::from([united])
         };
         let row = united(inputs.iter().map(|cells| cells.row.clone()).collect());
-        let mut cells = Cells { row, ..Cells::default() };
+        let mut cells = Cells { row, is_mixed: true, ..Cells::default() };
         for (id, sources) in columns {
             let each =
                 inputs.iter().zip(sources).map(|(cells, id)| cells.supports_of(&ColumnSet::from([id])));
@@ -259,21 +261,54 @@ impl Guard<'_> {
             }
             cells.columns.insert(id, own);
         }
+        let (mut needed, mut of_groups) = (ColumnSet::new(), ColumnSet::new());
         if !is_join && !grouped_by.is_empty() {
-            for support in &(&rows.row - &rows.repeating) | &rows.supports_of(&grouped_by) {
-                for combined in self.combined(rows, support, &Aggregate::count_rows()) {
-                    cells.row.insert(self.add_combined(
-                        &mut node,
-                        &mut counted,
-                        &mut recounts,
-                        rows,
-                        combined,
-                    ));
-                }
+            needed = &(&rows.row - &rows.repeating) | &rows.supports_of(&grouped_by);
+        }
+        for &support in &needed {
+            for combined in self.combined(rows, support, &Aggregate::count_rows()) {
+                of_groups.insert(self.add_combined(&mut node, &mut counted, &mut recounts, rows, combined));
             }
         }
+        // Elsewhere all the rows have the same supports, so a large row makes its group large.
+        let can_differ = rows.is_mixed || !rows.supports_of(&grouped_by).is_empty();
+        let best = (can_differ && !needed.is_empty()).then(|| self.best_row(&mut node, &needed));
         let node = self.recounted(node, recounts, &mut cells);
+        for id in of_groups {
+            let support = best.map_or(id, |best| self.unless_shown(&mut supports, &mut cells, id, best));
+            cells.row.insert(support);
+        }
         self.tested(node.extend(counted).extend(supports), cells, test)
+    }
+
+    /// Adds to some `groups` whether any of their rows could be shown with these `supports`, and the support of the best.
+    fn best_row(&mut self, groups: &mut Rel, supports: &ColumnSet) -> [ColumnId; 2] {
+        let is_shown = !self.any_is_small(supports);
+        let largest = Aggregate {
+            filter: is_shown.clone(),
+            ..Aggregate::new(AggregateFunction::Max, weakest(supports))
+        };
+        [Aggregate::new(AggregateFunction::Max, is_shown), largest].map(|it| {
+            let ty = it.ty();
+            self.find_or_add(aggregates_of(groups), it, ty)
+        })
+    }
+
+    /// A group's `support`, unless it is small though a row of the group could be shown. That row alone tells the key, and
+    /// a gap would tell that a small one has the same.
+    fn unless_shown(
+        &mut self,
+        supports: &mut Vec<(ColumnId, Scalar)>,
+        groups: &mut Cells,
+        support: ColumnId,
+        [is_shown, best]: [ColumnId; 2],
+    ) -> ColumnId {
+        let value =
+            Scalar::all([is_shown.into(), self.is_small(support.into())]).choose(best.into(), support.into());
+        let id = self.find_or_add(supports, value, Type::Integer);
+        groups.additive.extend(groups.additive.contains(&support).then_some(id));
+        groups.members.extend(groups.members.get(&support).cloned().map(|members| (id, members)));
+        id
     }
 
     /// Adds a `combined` support of some `rows` to an aggregate or a join. Where it is only a bound, one of the `recounts`
@@ -335,7 +370,8 @@ impl Guard<'_> {
         for (id, function) in functions {
             let read = function.scalars().into_iter().flat_map(Scalar::columns).collect();
             let mut own = rows.supports_of(&placed_by);
-            if self.is_self_service {
+            // Where a zero is shown, a rank among other rows tells no more about a small one than a count for each would.
+            if self.is_self_service || rows.is_mixed && !self.disclosure.shows_zeros {
                 for support in &(&rows.row | &own) | &rows.supports_of(&read) {
                     let least = WindowFunction::Aggregate(
                         Aggregate::new(AggregateFunction::Min, support.into()),
@@ -361,6 +397,9 @@ impl Guard<'_> {
             cells.columns.insert(id, own);
         }
         if !strictest.is_empty() {
+            // The masks of one partition alone would show the key or the cell that has put a small row there.
+            let tells = rows.is_mixed || !rows.supports_of(&partition.iter().copied().collect()).is_empty();
+            let partition = if tells { Vec::new() } else { partition };
             node = Rel::Window { input: Box::new(node), partition, order: Vec::new(), functions: strictest };
         }
         (node.extend(counted).extend(supports), cells)

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Frame, JoinKind, Rel, Scalar,
-    Type, WindowFunction,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, JoinKind,
+    Rel, Scalar, Type, WindowFunction,
 };
 
 use crate::cells::{Cells, weakest};
@@ -29,7 +29,7 @@ impl Guard<'_> {
             let all = self.count(counts, who, Scalar::TRUE);
             let others = all.arithmetic(Arithmetic::Subtract, id.into());
             // An outer join may well match everybody.
-            if of.filter == Scalar::TRUE { unless_zero(others) } else { others }
+            if of.filter == Scalar::TRUE { self.unless_nobody(others) } else { others }
         } else {
             let chooses =
                 matches!(of.argument, Scalar::Case { .. }) || self.lineage.of(&of.argument).is_indicator;
@@ -46,6 +46,11 @@ impl Guard<'_> {
         Some(self.as_support(counts, who, count))
     }
 
+    /// The support of a complement, which is large if it is empty. After an outer join, a NULL would pass for no match.
+    fn unless_nobody(&self, count: Scalar) -> Scalar {
+        self.capped(unless_zero(count))
+    }
+
     /// Makes each group depend on the patients of all the others too.
     pub(crate) fn check_other_groups(&mut self, groups: Rel, cells: &mut Cells) -> Rel {
         let (mut functions, mut others) = (Vec::new(), Vec::new());
@@ -54,7 +59,7 @@ impl Guard<'_> {
                 (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Sum, own.into()));
             functions.push((total, WindowFunction::Aggregate(sum, Frame::WHOLE)));
             let rest = Scalar::from(total).arithmetic(Arithmetic::Subtract, own.into());
-            others.push((self.ids.fresh(Type::Integer), unless_zero(rest)));
+            others.push((self.ids.fresh(Type::Integer), self.unless_nobody(rest)));
         }
         for supports in cells.columns.values_mut() {
             supports.extend(others.iter().map(|(id, _)| *id));
@@ -68,26 +73,26 @@ impl Guard<'_> {
     ///
     /// That says nothing of the groups themselves. So where an aggregate decides which rows there are, or their order,
     /// the answer is withheld: large rows would otherwise vanish, all at once.
+    /// So it is if a filter picks few whose groups are compared with other rows, whose masks would show their keys.
     pub(crate) fn check_filters(&mut self, rows: &Rel, mut groups: Rel, cells: &mut Cells) -> Rel {
         let (mut checked, mut counts) = (BTreeSet::new(), Vec::new());
+        let is_compared = self.is_compared && !cells.row.is_empty();
         for_each_filter(rows, Role::Kept, &ColumnSet::new(), &mut |table, columns, filter, role| {
             for (condition, hides_zero) in [(is_not_true(filter.clone()), false), (filter.clone(), true)] {
                 let mut ids = ColumnIds::default();
                 let names = columns.iter().map(|&(id, _)| (id, ids.fresh(id.ty()))).collect();
                 let places: Vec<usize> = columns.iter().map(|&(_, place)| place).collect();
-                if (!hides_zero || role == Role::Excluding)
+                let withholds = hides_zero && is_compared && role != Role::Optional;
+                if (!hides_zero || role == Role::Excluding || withholds)
                     && checked.insert((table, places, condition.clone().rename(&names)))
                 {
-                    counts.push(self.patients_with(table, columns.to_vec(), condition, hides_zero));
+                    let count = self.patients_with(table, columns.to_vec(), condition, hides_zero);
+                    if withholds { self.withhold_if_small(count) } else { counts.push(count) }
                 }
             }
         });
-        let decides_rows = fed_by(&self.query, cells.columns.keys().copied().collect()).is_none();
-        if decides_rows || !self.disclosure.suppresses {
-            for (mut count, support) in counts {
-                let is_small = count.materialize(self.is_small(support.into()), self.ids);
-                self.small_filters.push((count, is_small));
-            }
+        if self.decide_rows(cells) || !self.disclosure.suppresses {
+            counts.into_iter().for_each(|count| self.withhold_if_small(count));
         } else if !counts.is_empty() {
             let (counts, supports): (Vec<Rel>, ColumnSet) = counts.into_iter().unzip();
             let beside = |left: Rel, right| left.join(JoinKind::Inner, right, Scalar::TRUE);
@@ -99,6 +104,95 @@ impl Guard<'_> {
         groups
     }
 
+    fn withhold_if_small(&mut self, (mut count, support): (Rel, ColumnId)) {
+        let is_small = count.materialize(self.is_small(support.into()), self.ids);
+        self.small_filters.push((count, is_small));
+    }
+
+    /// Whether some `cells` decide which rows the answer has, or their order.
+    fn decide_rows(&self, cells: &Cells) -> bool {
+        fed_by(&self.query, cells.columns.keys().copied().collect()).is_none()
+    }
+
+    /// Makes the aggregates of `groups` depend on those whom all the conditions of their `rows` together leave out,
+    /// however they are spelled. Each group has so many patients `inside`.
+    pub(crate) fn check_outside(
+        &mut self,
+        rows: &Rel,
+        inside: Scalar,
+        groups: Rel,
+        cells: &mut Cells,
+    ) -> Rel {
+        let (total, sum) =
+            (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Sum, inside.clone()));
+        let functions = vec![(total, WindowFunction::Aggregate(sum, Frame::WHOLE))];
+        let summed = Rel::Window {
+            input: Box::new(groups.clone()),
+            partition: Vec::new(),
+            order: Vec::new(),
+            functions,
+        };
+        let (everybody, patient) = self.everybody(rows);
+        let (everybody, all) = self.count_of(everybody, patient);
+        let mut checked = summed.join(JoinKind::Inner, everybody, Scalar::TRUE);
+        // Groups that share patients can add up to more than all. Each is then taken by itself.
+        let inside = Scalar::from(total).compare(Comparison::Le, all.into()).choose(total.into(), inside);
+        let outside = Scalar::from(all).arithmetic(Arithmetic::Subtract, inside);
+        let support = checked.materialize(self.unless_nobody(outside), self.ids);
+        if self.disclosure.suppresses && self.decide_rows(cells) {
+            self.withhold_if_any(&checked, self.is_small(support.into()));
+            return groups;
+        }
+        cells.columns.values_mut().for_each(|own| _ = own.insert(support));
+        checked
+    }
+
+    /// The patients whom some `rows` would have with no condition, and their column.
+    fn everybody(&mut self, rows: &Rel) -> (Rel, ColumnId) {
+        let inputs = rows.inputs();
+        match rows {
+            Rel::Scan { table, .. } => {
+                let mut columns = Vec::new();
+                let patient = self.patient_in(*table, &mut columns);
+                (Rel::Scan { table: *table, columns }, patient)
+            }
+            Rel::Join { kind: JoinKind::Inner | JoinKind::Semi, .. } => {
+                let [(left, ours), (right, theirs)] = [0, 1].map(|side| self.everybody(inputs[side]));
+                if ours.ty() != theirs.ty() {
+                    return (left, ours);
+                }
+                (
+                    left.join(
+                        JoinKind::Semi,
+                        right,
+                        Scalar::from(ours).compare(Comparison::Eq, theirs.into()),
+                    ),
+                    ours,
+                )
+            }
+            Rel::Join { kind: JoinKind::Full, .. } | Rel::UnionAll { .. } => {
+                let each = Vec::from_iter(inputs.into_iter().map(|input| self.everybody(input)));
+                let patient = self.ids.fresh(each[0].1.ty());
+                let (inputs, sources) = each.into_iter().filter(|(_, id)| id.ty() == patient.ty()).unzip();
+                (Rel::UnionAll { inputs, columns: vec![(patient, sources)] }, patient)
+            }
+            _ => self.everybody(inputs[0]),
+        }
+    }
+
+    /// The patient among the `columns` that are read of a table.
+    fn patient_in(&mut self, table: usize, columns: &mut Vec<(ColumnId, usize)>) -> ColumnId {
+        let place = self.schema.tables[table].patient_column().expect("self-service reads no other table");
+        self.find_or_add(columns, place, Type::of(self.schema.tables[table].columns[place].ty))
+    }
+
+    /// One row, and its count of the different values of `patient` in some `rows`.
+    fn count_of(&mut self, rows: Rel, patient: ColumnId) -> (Rel, ColumnId) {
+        let (id, count) =
+            (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Count, patient.into()));
+        (rows.aggregate(Vec::new(), vec![(id, Aggregate { distinct: true, ..count })]), id)
+    }
+
     /// One row, and its support: the patients who meet a `condition` in a table.
     fn patients_with(
         &mut self,
@@ -107,19 +201,27 @@ impl Guard<'_> {
         condition: Scalar,
         hides_zero: bool,
     ) -> (Rel, ColumnId) {
-        let place = self.schema.tables[table].patient_column().expect("self-service reads no other table");
-        let ty = Type::of(self.schema.tables[table].columns[place].ty);
-        let patient = self.find_or_add(&mut columns, place, ty);
-        let (id, count) =
-            (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Count, patient.into()));
-        let rows = Rel::Scan { table, columns }.filter(condition);
-        let mut counted = rows.aggregate(Vec::new(), vec![(id, Aggregate { distinct: true, ..count })]);
+        let patient = self.patient_in(table, &mut columns);
+        let (mut counted, id) = self.count_of(Rel::Scan { table, columns }.filter(condition), patient);
         let support =
             if hides_zero && !self.disclosure.shows_zeros { id.into() } else { unless_zero(id.into()) };
         let support = counted.materialize(support, self.ids);
         let (counted, names) = counted.duplicate(self.ids);
         (counted, names[&support])
     }
+}
+
+/// Whether anything but a table's own filter can leave a patient out of some `rows`.
+pub(crate) fn has_other_conditions(rows: &Rel) -> bool {
+    let mut has_any = false;
+    rows.walk(&mut |node| {
+        has_any |= match node {
+            Rel::Filter { input, .. } => !matches!(**input, Rel::Scan { .. }),
+            Rel::Join { kind: JoinKind::Left | JoinKind::Mark(_) | JoinKind::Group(_), .. } => false,
+            _ => node.inputs().len() > 1,
+        };
+    });
+    has_any
 }
 
 /// What the rows of a relation do to those that are aggregated.

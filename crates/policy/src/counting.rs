@@ -13,6 +13,7 @@ use trefoil_sql::{
 };
 
 use crate::cells::{Cells, as_group_join};
+use crate::complements::has_other_conditions;
 use crate::constants::Contributions;
 use crate::members::{Members, Source};
 use crate::rows::Patient;
@@ -99,6 +100,11 @@ impl Guard<'_> {
         }
         keys.iter().for_each(|&key| self.lineage.share(key));
 
+        let inside = filtered
+            .as_ref()
+            .filter(|rows| has_other_conditions(rows))
+            .map(|_| self.count(&mut counts, everyone[0], Scalar::TRUE));
+
         // A row on the right of a join can be in several groups.
         if matches!(node, Rel::Aggregate { .. }) {
             (cells.additive, cells.members) = (take(&mut counts.additive), take(&mut counts.members));
@@ -108,6 +114,9 @@ impl Guard<'_> {
             node = self.check_other_groups(node, &mut cells);
         }
         if let Some(rows) = filtered {
+            if let Some(inside) = inside {
+                node = self.check_outside(&rows, inside, node, &mut cells);
+            }
             node = self.check_filters(&rows, node, &mut cells);
         }
         self.tested(node, cells, test)

@@ -8,7 +8,15 @@ use trefoil_sql::{
 };
 
 use crate::cells::{Cells, weakest};
-use crate::{Guard, Place};
+use crate::{Guard, Place, coalesce};
+
+/// An outer join that can repeat rows. See [`Guard::either_side`] and [`Cells::repeating`].
+pub(crate) struct Matches {
+    join: Rel,
+    supports: [ColumnSet; 2],
+    is_once: [bool; 2],
+    repeating: ColumnSet,
+}
 
 impl Guard<'_> {
     pub(crate) fn join_of_cells(
@@ -59,15 +67,21 @@ impl Guard<'_> {
                 row.insert(least);
             }
         } else {
-            let both = &left.row | &right.row;
+            let (both, join) = (&left.row | &right.row, node.clone());
             row.extend(match kind {
                 JoinKind::Full => [self.either_side(&mut node, [&left.row, &right.row], [true; 2])].into(),
                 _ => left.row.clone(),
             });
             repeating = &both - &row;
+            if self.disclosure.suppresses {
+                let supports = [left.row.clone(), right.row.clone()];
+                self.unchecked.push(Matches { join, supports, is_once, repeating: repeating.clone() });
+            }
             row.extend(both);
         }
         let (mut columns, mut supports) = (BTreeMap::new(), Vec::new());
+        let is_mixed = left.is_mixed
+            || !is_lookup && (right.is_mixed || kind != JoinKind::Inner || is_once != [true; 2]);
         let members = left.members.clone().into_iter().chain(right.members.clone()).collect();
         let sides = [(&ours, left, kind == JoinKind::Full), (&theirs, right, kind != JoinKind::Inner)];
         for ((side, cells, may_be_absent), is_once) in sides.into_iter().zip(is_once) {
@@ -86,7 +100,7 @@ impl Guard<'_> {
         for id in theirs.columns().into_iter().filter(|_| is_lookup) {
             columns.entry(id).or_default().extend(&read);
         }
-        let cells = Cells { row, repeating, columns, additive: ColumnSet::new(), members };
+        let cells = Cells { row, repeating, columns, additive: ColumnSet::new(), members, is_mixed };
         for [a, b] in equal_keys(&on, &theirs.columns()).into_iter().filter(|_| kind == JoinKind::Full) {
             self.merge_keys([&a, &b], cells.supports_of(&a.iter().chain(&b).copied().collect()));
         }
@@ -96,16 +110,37 @@ impl Guard<'_> {
     /// Withholds the answer if a condition has `read` a small cell in one of the `kept` rows of an outer join, whose `own`
     /// supports are large. That row can neither be shown nor left out. Whether it has a match plays no part.
     fn check_condition(&mut self, kept: &Rel, own: &ColumnSet, read: &ColumnSet) {
-        if read.is_subset(own) {
-            return;
+        if !read.is_subset(own) {
+            self.withhold_if_any(
+                kept,
+                Scalar::all([self.is_small(weakest(read)), !self.is_small(weakest(own))]),
+            );
         }
-        let filter = Scalar::all([self.is_small(weakest(read)), !self.is_small(weakest(own))]);
+    }
+
+    /// Withholds the answer if a large row has only small matches in an outer join with some of the `repeating` supports.
+    /// The join itself is checked, so nothing that follows it decides the error, or can count the matches by it.
+    pub(crate) fn check_matches(&mut self, repeating: &ColumnSet) {
+        let joins = Vec::from_iter(self.unchecked.extract_if(.., |it| !it.repeating.is_disjoint(repeating)));
+        for Matches { mut join, supports, is_once, repeating } in joins {
+            let either = self.either_side(&mut join, supports.each_ref(), is_once);
+            let is_few = |&support: &ColumnId| match self.disclosure.shows_zeros {
+                true => self.is_small(support.into()),
+                false => self.is_small(coalesce(support.into(), Scalar::integer(0))),
+            };
+            let is_large = !self.is_small(self.at_most(either.into()));
+            self.withhold_if_any(&join, Scalar::all([Scalar::any(repeating.iter().map(is_few)), is_large]));
+        }
+    }
+
+    /// Withholds the answer if any of some `rows` passes a `filter`.
+    pub(crate) fn withhold_if_any(&mut self, rows: &Rel, filter: Scalar) {
         let (count, found) = (self.ids.fresh(Type::Integer), Aggregate { filter, ..Aggregate::count_rows() });
         let (mut counted, names) =
-            kept.clone().aggregate(Vec::new(), vec![(count, found)]).duplicate(self.ids);
+            rows.clone().aggregate(Vec::new(), vec![(count, found)]).duplicate(self.ids);
         let is_found = Scalar::from(names[&count]).compare(Comparison::Gt, Scalar::integer(0));
         let is_found = counted.materialize(is_found, self.ids);
-        self.copies_ties |= kept.has_open_ties();
+        self.copies_ties |= rows.has_open_ties();
         self.small_filters.push((counted, is_found));
     }
 

@@ -19,6 +19,7 @@ mod constants;
 mod counting;
 mod distinct_rows;
 mod empty;
+mod errors;
 mod estimates;
 mod joins;
 mod lineage;
@@ -42,6 +43,7 @@ pub use answer::Guarded;
 use cells::Cells;
 use constants::StandIn;
 use distinct_rows::DistinctRows;
+use joins::Matches;
 use lineage::Lineage;
 use rows::Rows;
 use scales::Scales;
@@ -98,7 +100,7 @@ impl Disclosure {
         let rel = rel.without_trimming(schema);
         let is_self_service = self.clearance == Clearance::SelfService;
         if is_self_service {
-            self_service::check(&rel, schema)?;
+            self_service::check(&rel, schema, self.suppresses)?;
         }
         let with_ties = (!is_self_service && rel.has_open_ties()).then(|| rel.clone());
         let mut guard = Guard::new(self, schema, ids);
@@ -137,12 +139,21 @@ impl Disclosure {
         if !self.suppresses {
             return self.withheld_message();
         }
+        let least = self.min_cell;
+        let why = match self.clearance {
+            Clearance::SelfService => format!(
+                "a table's filter leaves out fewer than {least} patients, or the conditions together do, or a filter picks \
+                 so few. That masks the cells, and they decide which rows there are or their order, or a window or a LIMIT \
+                 reads them beside others. Change the filter; or leave out HAVING, and order by the keys"
+            ),
+            Clearance::Approved => format!(
+                "the parties cannot tell whether a row has {least} patients, since an outer join repeats it for a few \
+                 matches before a window, a LIMIT, a union or a join. Bring the matches down to one for each row"
+            ),
+        };
         format!(
-            "withheld by the disclosure policy: a table's filter leaves out fewer than {} patients, or picks so few \
-             to be left out. That masks the cells, and they decide which rows there are, or their order. Change the \
-             filter; or leave out HAVING, and order by the keys. Or else an outer join's condition reads a small cell of \
-             a row that it keeps: join on that row's keys",
-            self.min_cell
+            "withheld by the disclosure policy: {why}. Or else an outer join's condition reads a small cell of a row that \
+             it keeps: join on that row's keys"
         )
     }
 
@@ -233,6 +244,10 @@ struct Guard<'a> {
     overall: Vec<Overall>,
     /// See [`Guarded::small_filters`].
     small_filters: Vec<(Rel, ColumnId)>,
+    /// The outer joins whose matches have not been checked yet.
+    unchecked: Vec<Matches>,
+    /// Whether a window, a limit or a test for matches will read the cells at hand beside other rows.
+    is_compared: bool,
     distinct_rows: Vec<DistinctRows>,
     /// The columns of each key of a full join, and the supports or the patients that they need only when read apart.
     merged_keys: BTreeMap<Vec<ColumnId>, ColumnSet>,
@@ -270,6 +285,8 @@ impl<'a> Guard<'a> {
             query: Rel::one_row(),
             overall: Vec::new(),
             small_filters: Vec::new(),
+            unchecked: Vec::new(),
+            is_compared: false,
             distinct_rows: Vec::new(),
             merged_keys: BTreeMap::new(),
             stand_ins: BTreeMap::new(),
@@ -295,10 +312,12 @@ impl<'a> Guard<'a> {
         let rel = self.note_distinct_rows(rel);
         let (mut node, known) = self.inputs(rel, place);
         // Any other operator takes the matches that repeat a row for a reason why it is there.
-        if !matches!(node, Rel::Filter { .. } | Rel::Project { .. } | Rel::Aggregate { .. })
-            && known.iter().any(|input| matches!(input, Known::Cells(cells) if !cells.repeating.is_empty()))
-        {
-            self.doubt_small();
+        if !matches!(node, Rel::Filter { .. } | Rel::Project { .. } | Rel::Aggregate { .. }) {
+            for input in &known {
+                if let Known::Cells(cells) = input {
+                    self.check_matches(&cells.repeating);
+                }
+            }
         }
         self.lineage.follow(&node, self.schema);
         self.scales.follow(&node);
@@ -307,8 +326,8 @@ impl<'a> Guard<'a> {
             let (node, cells) = self.counted(node, known, place);
             (node, Known::Cells(cells))
         } else if self.stays_cells(&node, &known) {
-            let (node, cells) =
-                self.of_cells(node, known.into_iter().map(Known::into_cells).collect(), place);
+            let inputs = Vec::from_iter(known.into_iter().map(Known::into_cells));
+            let (node, cells) = self.of_cells(self.without_small_errors(node, &inputs), inputs, place);
             (node, Known::Cells(cells))
         } else {
             let (node, rows) = self.of_rows(node, known);
@@ -337,6 +356,8 @@ impl<'a> Guard<'a> {
         let mut unguarded: Vec<Rel> = rel.inputs().into_iter().filter(|_| is_join).cloned().collect();
         // What each input has read into its rows.
         let (mut known, mut overall) = (Vec::new(), Vec::new());
+        let was_compared = self.is_compared;
+        self.is_compared |= place == Place::Inside && rel.inputs().len() > 1;
         let mut node = rel.map_inputs(&mut |input| {
             let first = self.overall.len();
             let (input, of_input) = self.relation(input, below);
@@ -344,6 +365,7 @@ impl<'a> Guard<'a> {
             overall.push(self.overall.split_off(first));
             input
         });
+        self.is_compared = was_compared;
         let (makes_cells, stays_cells) =
             (self.makes_cells(&node, &known, place), self.stays_cells(&node, &known));
         // Only now is it known that groups are joined to rows. As rows themselves, they say who is behind each.

@@ -137,13 +137,8 @@ impl Guard<'_> {
                 }
             });
         }
-        // Those who repeat rows decide which are on a page. But they may be few, and a group on it large.
-        if let (Rel::Sort { .. }, [Some(rows)]) = (&node, &mut inputs[..]) {
-            let repeats = ColumnSet::from([self.multiplicity]);
-            if rows.patients.iter().any(|it| it.bears_on.is_some() && it.bears_on_any(&repeats)) {
-                self.doubt_small();
-            }
-            rows.choose_by(&repeats);
+        if let [Some(rows)] = &mut inputs[..] {
+            self.check_page(&node, rows);
         }
         let mut next = || inputs.remove(0).unwrap_or(Rows { patients: Vec::new(), is_public: true });
         let rows = match &node {
@@ -164,6 +159,22 @@ impl Guard<'_> {
             needed.chain(patient.names()).for_each(|column| pass_through(&mut node, column));
         }
         (node, rows)
+    }
+
+    /// Those who repeat `rows` decide which are on a page, if `node` takes one. But a group on it may be large though it
+    /// has few of them. So with suppression they are counted up to the page's end, and a few withhold the answer.
+    fn check_page(&mut self, node: &Rel, rows: &mut Rows) {
+        let Rel::Sort { input, keys, offset, limit } = node else { return };
+        let repeats = ColumnSet::from([self.multiplicity]);
+        if !self.disclosure.suppresses {
+            return rows.choose_by(&repeats);
+        }
+        let end = limit.map(|limit| limit.saturating_add(*offset));
+        for patient in rows.patients.iter().filter(|it| it.bears_on.is_some() && it.bears_on_any(&repeats)) {
+            let page = Rel::Sort { input: input.clone(), keys: keys.clone(), offset: 0, limit: end };
+            let (counted, support) = self.all_of(page, patient);
+            self.withhold_if_any(&counted, self.is_small(support.into()));
+        }
     }
 
     /// Cells that are united with rows. Each has its number of patients, and names none. `None` if they rest on nobody.

@@ -15,6 +15,7 @@ impl Scalar {
             Scalar::Call(Function::Coalesce | Function::Least | Function::Greatest, all) => {
                 all.iter().any(never)
             }
+            Scalar::Call(Function::Quiet, _) => false,
             Scalar::Case { branches, otherwise } => never(otherwise) && branches.iter().all(|b| never(&b.1)),
             _ => self.children().into_iter().all(never),
         }

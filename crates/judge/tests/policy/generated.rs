@@ -4,11 +4,11 @@ use trefoil_judge::{Choices, Class, query};
 
 use super::*;
 
-fn seeds(usual: u64) -> std::ops::Range<u64> {
+pub(super) fn seeds(usual: u64) -> std::ops::Range<u64> {
     0..std::env::var("POLICY_QUERIES").map_or(usual, |count| count.parse().unwrap())
 }
 
-fn one_of<'a>(choices: &mut Choices, options: &[&'a str]) -> &'a str {
+pub(super) fn one_of<'a>(choices: &mut Choices, options: &[&'a str]) -> &'a str {
     options[choices.below(options.len())]
 }
 

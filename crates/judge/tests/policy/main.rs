@@ -2,6 +2,7 @@
 
 mod approved;
 mod borrowed;
+mod channels;
 mod declarations;
 mod estimates;
 mod generated;

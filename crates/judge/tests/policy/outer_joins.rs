@@ -155,26 +155,60 @@ fn a_row_that_stays_tells_nothing_of_its_small_matches() {
         (&format!("SELECT {key} FROM {own}) AS a FULL JOIN (SELECT hospital_id AS k FROM patients) AS b {on} GROUP BY 1"), ""),
         (&format!("SELECT sex, COUNT(*) {repeated} GROUP BY 1 ORDER BY 1"), "F 1; M ?"),
     ]);
-    let numbers = format!(
-        "SELECT r FROM (SELECT ROW_NUMBER() OVER (PARTITION BY sex) AS r {repeated}) AS t WHERE r > 1 GROUP BY 1"
-    );
-    Network::new(Disclosure::approved(11)).declines("cannot tell", &[&format!("{SUPPRESS} {numbers}")]);
+    // The victim has three kinds of encounter, and 33 encounters.
+    let visits = "(SELECT p.patient_id, sex FROM patients p LEFT JOIN encounters e ON dx_group = 99 AND e.hospital_id = zip3 - 230
+                  ORDER BY 1 LIMIT 999) AS l";
+    let network = Network::new(Disclosure::approved(11));
+    for numbered in [format!("sex) AS r {repeated}"), format!("patient_id) AS r FROM {visits}")] {
+        let outcomes = [1, 2, 3, 29, 30].map(|before| {
+            network.ask(&format!(
+                "{SUPPRESS} SELECT r FROM (SELECT ROW_NUMBER() OVER (PARTITION BY {numbered}) AS t WHERE r > {before} GROUP BY 1"
+            ))
+        });
+        assert!(outcomes.iter().all(|it| *it == outcomes[0]), "{numbered}: {outcomes:?}");
+        assert!(outcomes[0].as_ref().map_or_else(|error| error.contains("cannot tell"), Vec::is_empty));
+    }
 }
 
-/// See journal/bugs/S270.
 #[test]
-#[should_panic(expected = "the outcomes differ")]
-fn known_issue_an_error_tells_how_many_small_matches_a_row_has() {
-    let network = Network::new(Disclosure::approved(11));
-    // The victim has three kinds of encounter.
-    let [third, fourth] = [2, 3].map(|before| {
-        network.ask(&format!(
-            "{SUPPRESS} SELECT r FROM (SELECT ROW_NUMBER() OVER (PARTITION BY sex) AS r FROM {BY_SEX} AS a LEFT JOIN
-             (SELECT sex, dx_group FROM patients JOIN encounters USING (patient_id) WHERE VICTIM GROUP BY 1, 2) AS b
-             USING (sex)) AS t WHERE r > {before} GROUP BY 1"
-        ))
-    });
-    assert_eq!(third, fourth, "the outcomes differ");
+fn where_zeros_are_hidden_no_match_fails_a_query_as_a_few_do() {
+    let network = Network::new(Disclosure { shows_zeros: false, ..Disclosure::approved(11) });
+    for query in [
+        format!(
+            "SELECT sex, RANK() OVER (ORDER BY sex) FROM {BY_SEX} AS a LEFT JOIN (SELECT sex, dx_group FROM patients JOIN encounters
+             USING (patient_id) WHERE WHO GROUP BY 1, 2) AS b USING (sex)"
+        ),
+        "SELECT sex, MAX(zip3) FROM (SELECT p.sex, p.zip3 FROM patients p LEFT JOIN (SELECT * FROM patients WHERE WHO) AS v
+         ON v.zip3 = p.zip3 ORDER BY p.patient_id LIMIT 999) AS t GROUP BY 1".to_owned(),
+    ] {
+        let [none, few] = ["birth_year = 1901", "VICTIM"]
+            .map(|who| network.ask(&format!("{SUPPRESS} {}", query.replace("WHO", who))));
+        assert_eq!(none, few, "{query}");
+    }
+}
+
+#[test]
+fn a_small_cell_takes_no_group_away_that_has_a_large_row() {
+    let own = "SELECT MAX(sex) FILTER (WHERE VICTIM), 1 FROM patients";
+    let summed = |rows: &str| {
+        format!("SELECT sex, SUM(n) FROM ({rows} UNION ALL {own}) AS t (sex, n) GROUP BY 1 ORDER BY 1")
+    };
+    Network::new(Disclosure::approved(11))
+        .shows(&[(&summed(BY_SEX), "F 29; M ?"), (&summed("VALUES ('F', 0), ('M', 0)"), "F 0; M ?")]);
+}
+
+#[test]
+fn an_outer_join_masks_no_cell_for_having_nobody_outside_it() {
+    let joined = |cells: &str| {
+        format!("SELECT sex, b.n FROM {BY_SEX} AS a LEFT JOIN ({cells}) AS b (sex, n) USING (sex) ORDER BY 1")
+    };
+    Network::new(Disclosure::self_service(11)).shows(&[
+        (&joined("SELECT sex, COUNT(*) FROM patients WHERE sex = 'F' GROUP BY 1"), "F 29; M ?"),
+        (
+            &joined("SELECT sex, COUNT(DISTINCT m.patient_id) FROM patients LEFT JOIN medications m USING (patient_id) GROUP BY 1"),
+            "F 29; M 11",
+        ),
+    ]);
 }
 
 #[test]

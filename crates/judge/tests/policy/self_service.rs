@@ -250,6 +250,44 @@ fn an_outer_join_leaves_out_no_few_unchecked() {
 }
 
 #[test]
+fn no_condition_leaves_out_a_few_unchecked() {
+    let joined = "JOIN medications m ON m.patient_id = p.patient_id";
+    let ways = [
+        format!("patients p {joined} WHERE NOT (WHO AND drug_id = 21)"),
+        "patients p JOIN encounters e ON e.patient_id = p.patient_id AND NOT (WHO AND dx_group < 500)".to_owned(),
+        format!("patients p LEFT {joined} AND WHO WHERE drug_id IS NULL"),
+        format!("patients p LEFT {joined} AND NOT WHO WHERE COALESCE(drug_id, 0) > 0"),
+        "patients p WHERE NOT EXISTS (SELECT 1 FROM medications m WHERE m.patient_id = p.patient_id AND WHO)".to_owned(),
+        "medications m WHERE EXISTS (SELECT 1 FROM patients p WHERE m.patient_id = p.patient_id AND NOT (WHO AND drug_id = 21))".to_owned(),
+        "patients p JOIN medications m ON m.patient_id = CASE WHEN NOT WHO THEN p.patient_id END".to_owned(),
+        "(SELECT 1 FROM patients GROUP BY patient_id HAVING NOT BOOL_OR(WHO)) AS t".to_owned(),
+        "(SELECT BOOL_OR(WHO) OVER (PARTITION BY patient_id) AS is_own FROM patients) AS t WHERE NOT is_own".to_owned(),
+        "medications WHERE patient_id NOT IN (SELECT patient_id FROM patients GROUP BY 1 HAVING BOOL_OR(WHO))".to_owned(),
+        "(SELECT patient_id FROM medications EXCEPT SELECT patient_id FROM patients GROUP BY 1 HAVING BOOL_OR(WHO)) AS t".to_owned(),
+        format!("patients p {joined} WHERE sex <> 'U' AND NOT (WHO AND drug_id = 21)"),
+        "(SELECT 1 FROM patients WHERE sex = 'F' AND NOT WHO UNION ALL SELECT 1 FROM patients WHERE sex = 'M' AND NOT WHO) AS t".to_owned(),
+    ];
+    let (mut network, mut shown) = (network(), Vec::new());
+    for rows in ways {
+        let [few, many] = ["(VICTIM)", "(birth_year = 1951)"]
+            .map(|who| format!("SELECT COUNT(*) FROM {}", rows.replace("WHO", who)));
+        network.answers(&[&many]);
+        shown.extend((network.ask(&format!("{SUPPRESS} {few}")) != Ok(vec![vec![None]])).then_some(few));
+    }
+    assert!(shown.is_empty(), "{shown:#?}");
+    let by = |key| {
+        format!(
+            "SELECT {key}, COUNT(*) FROM patients JOIN encounters USING (patient_id) WHERE NOT (VICTIM AND charge > 0) GROUP BY 1"
+        )
+    };
+    network.shows(&[
+        (&format!("{} ORDER BY 1", by("birth_year")), "1950 ?; 1951 ?"),
+        (&format!("{} ORDER BY 1", by("dx_group")), "3 ?; 4 ?"),
+    ]);
+    network.declines("the conditions together", &[&format!("{SUPPRESS} {} ORDER BY 2", by("birth_year"))]);
+}
+
+#[test]
 fn the_schema_says_which_columns_are_for_self_service() {
     let comments = "COMMENT ON COLUMN encounters.provider_id IS 'trefoil: ordinary';
                     COMMENT ON COLUMN encounters.dx_code IS 'trefoil: identifier';

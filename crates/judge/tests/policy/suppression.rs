@@ -148,7 +148,7 @@ fn millions_of_rows_with_random_identifiers() {
 }
 
 /// Whether each shown row is a row of the whole answer, but for masked cells.
-fn is_part_of(mut shown: Rows, mut whole: Rows) -> bool {
+pub(super) fn is_part_of(mut shown: Rows, mut whole: Rows) -> bool {
     shown.sort_by_key(|row| row.iter().filter(|cell| cell.is_none()).count());
     shown.iter().all(|row| {
         let fits = |wanted: &Vec<Option<String>>| row.iter().zip(wanted).all(|(a, b)| a.is_none() || a == b);

@@ -81,6 +81,7 @@ impl Evaluator<'_> {
             Scalar::Or(terms) => self.connective(terms, true),
             Scalar::Case { branches, otherwise } => self.case(branches, otherwise),
             Scalar::Call(Function::Coalesce, arguments) => self.coalesce(arguments),
+            Scalar::Call(Function::Quiet, arguments) => self.quiet(&arguments[0], &arguments[1]),
             Scalar::IsNull(operand) => Value::boolean(self.value(operand).null),
             _ => {
                 let cut = digits_that_matter(scalar);
@@ -171,7 +172,7 @@ impl Evaluator<'_> {
                 self.raise("date field value out of range", !exists);
                 date
             }
-            Function::Coalesce | Function::Least | Function::Greatest => {
+            Function::Coalesce | Function::Least | Function::Greatest | Function::Quiet => {
                 unreachable!("{function:?} has rules of its own for NULL")
             }
             Function::Substring { skip: 0, take: Some(count) } => {
@@ -276,6 +277,19 @@ impl Evaluator<'_> {
             result = Value::choose(self.c, result.null, &fallback, &result.with_null(Wire::ZERO));
         }
         result
+    }
+
+    /// A `value` that is NULL where it would fail in a row that meets a `condition`.
+    fn quiet(&mut self, value: &Scalar, condition: &Scalar) -> Value {
+        let (is_quiet, before) = (self.value(condition).is_true(self.c), self.raised.len());
+        let mut fails = Wire::ZERO;
+        let value = self.only_where(!is_quiet, |this| {
+            let value = this.value(value);
+            fails = word::any(this.c, &Vec::from_iter(this.raised[before..].iter().map(|(_, rows)| *rows)));
+            value
+        });
+        let is_null = self.c.and(fails, is_quiet);
+        if is_null == Wire::ZERO { value } else { value.or_null(self.c, is_null) }
     }
 
     /// The operand that is not NULL and stands in `comparison` to all others.

@@ -11,7 +11,9 @@ mod identifiers;
 use std::fmt::Display;
 
 use trefoil_schema::{Privacy, Schema, TablePrivacy};
-use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, JoinKind, Rel, SqlError, Type};
+use trefoil_sql::{
+    Aggregate, AggregateFunction, ColumnId, Comparison, JoinKind, Rel, Scalar, SqlError, Type,
+};
 
 use crate::{Result, refusal};
 use bounds::Bounds;
@@ -23,9 +25,9 @@ use identifiers::Identifiers;
 const MAX_KEY_VALUES: f64 = 4096.0;
 
 /// Refuses `rel` unless it is on the allow-list.
-pub(crate) fn check(rel: &Rel, schema: &Schema) -> Result<()> {
+pub(crate) fn check(rel: &Rel, schema: &Schema, suppresses: bool) -> Result<()> {
     let (identifiers, failures, bounds) = Default::default();
-    AllowList { schema, identifiers, failures, bounds }.relation(rel).map(drop)
+    AllowList { schema, suppresses, identifiers, failures, bounds }.relation(rel).map(drop)
 }
 
 /// A refusal that says how to stay within self-service, and what to ask for otherwise.
@@ -47,6 +49,7 @@ enum Kind {
 
 struct AllowList<'a> {
     schema: &'a Schema,
+    suppresses: bool,
     identifiers: Identifiers<'a>,
     failures: Failures,
     bounds: Bounds,
@@ -57,7 +60,7 @@ impl AllowList<'_> {
         let inputs =
             node.inputs().into_iter().map(|input| self.relation(input)).collect::<Result<Vec<_>>>()?;
         if !inputs.contains(&Kind::Rows) && !matches!(node, Rel::Scan { .. }) {
-            return of_cells(node);
+            return of_cells(node, self.suppresses);
         }
         if inputs.contains(&Kind::Cells) {
             let instead = "put the constants, or the aggregate's value, into the query's conditions";
@@ -167,13 +170,46 @@ impl AllowList<'_> {
     }
 }
 
-fn of_cells(node: &Rel) -> Result<Kind> {
+fn of_cells(node: &Rel, suppresses: bool) -> Result<Kind> {
     match node {
         Rel::Aggregate { .. } | Rel::Join { kind: JoinKind::Group(_), .. } => {
             Err(needs_steward("an aggregate of aggregates", "aggregate the rows in one step"))
         }
         Rel::Sort { offset: 1.., .. } => Err(needs_steward("OFFSET", "use LIMIT alone")),
+        Rel::Join { kind: JoinKind::Single, right, on, .. } if suppresses && !matches_once(right, on) => {
+            Err(needs_steward(
+                "a scalar subquery that could fail on a second row that is left out",
+                "compare each of its keys with a value, or give it ORDER BY and LIMIT 1",
+            ))
+        }
         _ => Ok(Kind::Cells),
+    }
+}
+
+/// Whether `on` matches one of some `cells` at most, given the keys that their own filters have fixed.
+fn matches_once(cells: &Rel, on: &Scalar) -> bool {
+    let columns = cells.columns();
+    let fixed = columns.iter().filter(|&&id| is_fixed(cells, &id.into()));
+    let equalities = fixed.map(|&id| Scalar::null(id.ty()).compare(Comparison::Eq, id.into()));
+    cells.matches_once(&Scalar::And(equalities.chain(on.conjuncts().iter().cloned()).collect()))
+}
+
+/// Whether a filter has compared `value` with a constant in all the rows of `rel`.
+fn is_fixed(rel: &Rel, value: &Scalar) -> bool {
+    match rel {
+        Rel::Filter { input, predicate } => {
+            let fixes = |term: &Scalar| matches!(term, Scalar::Compare(Comparison::Eq, a, b) if **a == *value && b.columns().is_empty());
+            predicate.conjuncts().iter().any(fixes) || is_fixed(input, value)
+        }
+        Rel::Project { input, columns } => {
+            let value = value.clone().inline(columns);
+            value.columns().is_empty() || is_fixed(input, &value)
+        }
+        Rel::Join { kind: JoinKind::Full, .. } | Rel::UnionAll { .. } => false,
+        Rel::Join { kind: JoinKind::Inner, left, right, .. } => {
+            is_fixed(left, value) || is_fixed(right, value)
+        }
+        _ => rel.inputs().first().is_some_and(|input| is_fixed(input, value)),
     }
 }
 

@@ -205,6 +205,8 @@ pub enum Function {
     Short,
     /// Whether a float is negative. Zero is an error, since its sign is not kept.
     HasMinus,
+    /// The first argument. Where the second is true it raises no error, and is NULL instead. Only the policy makes it.
+    Quiet,
 }
 
 /// An operation of which PostgreSQL rounds the result to a scale that it chooses row by row.
