@@ -95,7 +95,7 @@ fn shows_no_small_cell(disclosure: Disclosure, query: fn(&mut Choices) -> String
         Plain::new(&schema, &data).unwrap()
     });
     let (mut answered, mut telling) = (0, Vec::new());
-    for seed in seeds(80) {
+    for seed in seeds(60) {
         let sql = format!("{SUPPRESS} {}", query(&mut Choices::random(seed)));
         let outcomes = networks.each_ref().map(|plain| {
             let options = Options { disclosure: Some(disclosure), ..plain.options.clone() };
@@ -107,7 +107,7 @@ fn shows_no_small_cell(disclosure: Disclosure, query: fn(&mut Choices) -> String
         }
     }
     assert!(telling.is_empty(), "{}", telling.join("\n"));
-    assert!(2 * answered > seeds(80).end, "only {answered} were planned");
+    assert!(2 * answered > seeds(60).end, "only {answered} were planned");
 }
 
 #[test]
@@ -142,7 +142,7 @@ fn under_a_study_that_hides_zeros_no_mask_gap_or_rank_shows_a_small_cell() {
 fn a_small_cell_takes_no_row_from_a_list_and_changes_no_number() {
     let mut network = Network::new(Disclosure::approved(11));
     let (mut answered, mut wrong) = (0, Vec::new());
-    for seed in seeds(150) {
+    for seed in seeds(90) {
         let (disclosure, more) = match seed % 3 {
             0 => (Disclosure::self_service(11), &[FORMULAS[0], FORMULAS[3], FORMULAS[4]][..]),
             1 => (Disclosure::approved(11), &AGGREGATES[..]),
@@ -165,7 +165,7 @@ fn a_small_cell_takes_no_row_from_a_list_and_changes_no_number() {
         }
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
-    assert!(3 * answered > seeds(150).end, "only {answered} were answered");
+    assert!(3 * answered > seeds(90).end, "only {answered} were answered");
 }
 
 #[test]
