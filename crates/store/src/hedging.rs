@@ -27,12 +27,19 @@ impl HttpConnector for HedgingConnector {
     }
 }
 
+/// Marks a write whose body is to be replaced after its checksum has been taken, to see whether the server notices.
+#[derive(Clone)]
+pub(crate) struct Garbled;
+
 #[derive(Debug)]
 struct Hedging(HttpClient);
 
 #[async_trait]
 impl HttpService for Hedging {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.extensions().get::<Garbled>().is_some() {
+            *request.body_mut() = vec![0; request.body().content_length()].into();
+        }
         let copy = request.clone();
         let hedge = async {
             let sending = Duration::from_secs_f64(copy.body().content_length() as f64 / MIN_BYTES_PER_S);
@@ -128,6 +135,24 @@ mod tests {
         for number in 0..2_u8 {
             let put = records.put("a", Versioned::after(records.get("a").as_ref(), number));
             timeout(SOON, put).await.unwrap().unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_server_that_ignores_checksums_is_noticed() {
+        // It does as a file, as a listing and as the result of a deletion.
+        const ANYTHING: &str = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: 60\r\n\r\n\
+                                <DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>";
+        const BAD_DIGEST: &str = "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+        for (later_writes, is_noticed) in [(FILE, true), (BAD_DIGEST, false)] {
+            let rule = move |number, method: &str| match (number, method) {
+                (0, _) => (Duration::ZERO, FILE),
+                (_, "PUT") => (Duration::ZERO, later_writes),
+                _ => (Duration::ZERO, ANYTHING),
+            };
+            let (location, _) = server(Arc::new(rule)).await;
+            let warnings = crate::Shares::open(&location).unwrap().inspect().await;
+            assert_eq!(warnings.iter().any(|why| why.contains("checksum")), is_noticed, "{warnings:?}");
         }
     }
 

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutOptions};
 
+use crate::hedging::Garbled;
 use crate::{Shares, StoreError};
 
 const FOLDER: &str = "probe";
@@ -21,6 +22,8 @@ const VOLATILE: [(u64, &str); 3] = [
 ];
 const UNSYNCED_SERVER: &str =
     "it is SeaweedFS, which acknowledges a write before it is on the disk, unless its folder is synchronous";
+const UNCHECKED_WRITES: &str = "it stores a write that does not match its checksum, so one that is broken off may replace a \
+                                sound object; try `AWS_CHECKSUM_ALGORITHM=sha256`";
 
 impl Shares {
     /// Writes an object as a share is written, and checks that reading and listing both see it at once.
@@ -55,9 +58,9 @@ impl Shares {
             tracing::warn!(%error, "the store takes no writes");
             tokio::time::sleep(RETRY_PAUSE).await;
         }
-        warnings.extend(
-            self.volatile_file_system().into_iter().chain(self.unsynced_server().await).map(Into::into),
-        );
+        let doubts =
+            [self.volatile_file_system(), self.unsynced_server().await, self.unchecked_writes().await];
+        warnings.extend(doubts.into_iter().flatten().map(Into::into));
         warnings.iter().for_each(|why| tracing::warn!("the store may lose data: {why}"));
         warnings
     }
@@ -65,6 +68,16 @@ impl Shares {
     fn volatile_file_system(&self) -> Option<&'static str> {
         let kind = rustix::fs::statfs(self.0.local_root.as_ref()?).ok()?.f_type as u64;
         VOLATILE.iter().find(|(magic, _)| cfg!(target_os = "linux") && *magic == kind).map(|(_, why)| *why)
+    }
+
+    /// A server that does not know a kind of checksum may ignore it.
+    async fn unchecked_writes(&self) -> Option<&'static str> {
+        self.0.origin.as_ref()?;
+        let (path, mut options) = (Path::from(format!("{FOLDER}/garbled")), PutOptions::default());
+        options.extensions.insert(Garbled);
+        self.0.objects.put_opts(&path, "sound".into(), options).await.ok()?;
+        _ = self.0.delete(vec![path]).await;
+        Some(UNCHECKED_WRITES)
     }
 
     /// A server names itself even when it refuses a request.

@@ -115,6 +115,13 @@ impl<T: Merge> Mirrored<T> {
         self.values.lock().clone()
     }
 
+    /// Those whose names begin with `prefix`.
+    pub fn starting_with(&self, prefix: &str) -> Vec<T> {
+        let values = self.values.lock();
+        let from = values.range(prefix.to_owned()..);
+        from.take_while(|(name, _)| name.starts_with(prefix)).map(|(_, value)| value.clone()).collect()
+    }
+
     /// Where [`Mirrored::open`] found a record.
     pub fn found(&self, name: &str) -> Found {
         self.found.get(name).copied().unwrap_or_default()
@@ -142,6 +149,13 @@ impl<T: Merge> Mirrored<T> {
         places.remove(name);
         self.values.lock().remove(name);
         Ok(())
+    }
+
+    /// Reads both places again, and fails if this coordinator has been replaced. After `Ok`, what the records lack was in
+    /// neither when this was called. It writes nothing.
+    pub async fn refresh(&self) -> Result<(), StoreError> {
+        self.read().await?;
+        self.term.confirm().await
     }
 
     /// Reads both places again, and writes what either has lost meanwhile. To be called now and then.

@@ -123,21 +123,32 @@ impl Owner {
 
     /// Whether there is a mark. It fails if one is another's.
     fn is_marked(&self, what: &str, marks: Vec<String>) -> Result<bool, StoreError> {
-        let mut is_marked = false;
-        for (party, network) in
-            marks.iter().filter_map(|mark| mark.strip_prefix("party-")?.split_once("-of-"))
-        {
+        let (mut is_marked, mut other) = (false, None);
+        for mark in &marks {
+            let Some((party, network)) = mark.strip_prefix("party-").and_then(|it| it.split_once("-of-"))
+            else {
+                continue;
+            };
             let is_listed =
                 |(digits, keys): (&str, &SigningKeys)| keys.0.iter().any(|it| digits_of(it.key) == digits);
             if !network.split('-').zip(&self.keys).all(is_listed) {
-                return Err(foreign(what, "another network"));
+                other = Some((mark, "another network".to_owned()));
+            } else if party != self.party.to_string() {
+                other = Some((mark, format!("party {party} of this network")));
+            } else {
+                is_marked = true;
             }
-            if party != self.party.to_string() {
-                return Err(foreign(what, &format!("party {party} of this network")));
-            }
-            is_marked = true;
         }
-        Ok(is_marked)
+        match other {
+            None => Ok(is_marked),
+            // Of two that claimed it at once, the loser may have failed to take its mark back.
+            Some((mark, whose)) if is_marked => Err(StoreError::Configuration(format!(
+                "this {what} belongs to {whose} as well as to this party, and is left as it is. If that one has never \
+                 stored anything here, delete its mark {FOLDER}/{mark}. Otherwise give this party its own {what}, or an \
+                 empty one"
+            ))),
+            Some((_, whose)) => Err(foreign(what, &whose)),
+        }
     }
 }
 

@@ -213,6 +213,46 @@ async fn a_party_that_signs_an_old_entry_again_with_its_new_key_keeps_nobody_fro
     assert!(parties.restart().await, "it stays at {:?}", parties.lengths());
 }
 
+/// See journal/bugs/L241.
+#[tokio::test]
+async fn the_old_keys_of_both_honest_parties_sign_nothing_once_they_are_retired_again() {
+    for (changes_again, retires_again, is_refused) in
+        [(false, false, true), (true, false, false), (true, true, true)]
+    {
+        let mut parties = Parties::with_entries(1).await;
+        let old = parties.keys.clone();
+        let change_key = |parties: &mut Parties, party: usize, last_snapshot| {
+            parties.keys[party] = PrivateKey::generate();
+            parties.listed[party].0[0].last_snapshot = Some(last_snapshot);
+            parties.listed[party].0.insert(0, present(&parties.keys[party]));
+        };
+        [1, 2].into_iter().for_each(|party| change_key(&mut parties, party, 5));
+        assert!(parties.restart().await);
+        // Party 0's own signature on snapshot 2 names no keys.
+        let snapshot = Snapshot { parent: parties.logs[0].history().head(), ..Snapshot::default() };
+        let [one, two] = [parties.logs[1].sign(&snapshot).await, parties.logs[2].sign(&snapshot).await];
+        let (position, base) = (snapshot.position(), Some(snapshot.parent));
+        let signatures = [position.sign(&old[0]), one.unwrap(), two.unwrap()];
+        let second = Entry { snapshot: snapshot.into(), signatures };
+        let snapshot = Snapshot { parent: position, ..Snapshot::default() };
+        let signatures = old.each_ref().map(|key| snapshot.position().sign(key));
+        let entries = vec![second, Entry { snapshot: snapshot.into(), signatures }];
+        if changes_again {
+            change_key(&mut parties, 1, 2);
+        }
+        if retires_again {
+            [1, 2].into_iter().for_each(|party| {
+                parties.listed[party].0.last_mut().unwrap().last_snapshot = Some(1);
+            });
+        }
+        assert!(parties.restart().await);
+        let shown = Excerpt { is_recovering: false, length: 3, base, entries };
+        let ask =
+            async |question| Ok::<_, LogError>([(0, shown), (2, parties.logs[2].excerpt(question).await?)]);
+        assert_eq!(matches!(parties.logs[1].run_round(ask).await, Err(LogError::Forged(_))), is_refused);
+    }
+}
+
 #[tokio::test]
 async fn entries_under_an_unknown_key_stop_the_log_until_the_key_is_listed() {
     let mut parties = Parties::with_entries(1).await;
@@ -531,6 +571,28 @@ async fn of_two_parties_that_claim_empty_storage_at_once_one_at_most_gets_it_and
         let won = winners(tokio::join!(a.claim_catalog(&*catalog), b.claim_catalog(&*catalog)));
         assert!(won < 2 && catalog.list("owner/").await.unwrap().len() == won);
     }
+}
+
+#[tokio::test]
+async fn a_mark_that_the_loser_of_such_a_race_has_left_is_named_and_can_be_taken_away() {
+    let parties = Parties::with_entries(0).await;
+    let (store, elsewhere) = (parties.path(3, "store"), parties.path(4, "store"));
+    let owner = |party, store: &PathBuf| Owner::new(party, parties.listed.clone(), store.to_str().unwrap());
+    let winner = owner(0, &store).unwrap();
+    winner.claim_store().await.unwrap();
+    // The loser was killed before it could delete its mark, or a write of it has come late.
+    owner(1, &elsewhere).unwrap().claim_store().await.unwrap();
+    let name = fs::read_dir(elsewhere.join("owner")).unwrap().next().unwrap().unwrap().file_name();
+    let mark = format!("owner/{}", name.display());
+    fs::rename(elsewhere.join(&mark), store.join(&mark)).unwrap();
+
+    let refusal = winner.claim_store().await.unwrap_err().to_string();
+    assert!(refusal.contains(&format!("delete its mark {mark}")), "{refusal}");
+    assert!(owner(1, &store).unwrap().claim_store().await.is_err());
+    fs::remove_file(store.join(&mark)).unwrap();
+    winner.claim_store().await.unwrap();
+    let refusal = owner(1, &store).unwrap().claim_store().await.unwrap_err().to_string();
+    assert!(!refusal.contains("delete"), "{refusal}");
 }
 
 #[tokio::test]

@@ -15,6 +15,7 @@ use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, rpc};
 
 use super::check::CheckCommand;
 use super::merge::MergeCommand;
+use super::retained::Known;
 use super::test_query::TestCommand;
 use super::{Ledger, POLL, RETRY_PAUSE};
 
@@ -65,7 +66,7 @@ pub(crate) enum Request {
     /// The time, in seconds since 1970.
     Clock,
     /// The changes of their leases that this researcher has signed, and those leases that parties have countersigned.
-    LeaseChanges(String),
+    LeaseChanges(String, Known),
 }
 
 impl Request {
@@ -110,7 +111,7 @@ impl Ledger {
                 Request::Remerge(snapshot) => reply(self.clone().remerge(snapshot).await),
                 Request::NewestHeld => reply(self.poll_newest_held().await),
                 Request::Clock => reply(Ok(self.clock_s())),
-                Request::LeaseChanges(researcher) => reply(Ok(self.proofs(&researcher))),
+                Request::LeaseChanges(researcher, known) => reply(Ok(self.proofs(&researcher, &known))),
                 Request::LostBatches => reply(Ok(self.lost_batches())),
                 Request::EmptyEntry(number) => {
                     self.note_empty_entry_wanted(number);

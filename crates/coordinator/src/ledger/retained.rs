@@ -4,7 +4,8 @@
 //! store. Both may be old or empty, so the parties also tell each other what they hold: nothing is deleted that any
 //! of them holds, up to this party's own limit, and a party answers for a snapshot that both others hold. One of those
 //! two is honest. A party that has missed or forgotten a change takes it from the other two, before it answers anybody.
-//! From one alone it takes only what the researcher has signed, or what it has itself [`countersigned`].
+//! From one alone it takes only what the researcher has signed, or what it has itself [`countersigned`]. It ends a hold
+//! only on evidence of its ending ([`endings`]).
 //!
 //! A withdrawal outranks a hold. A snapshot that has a withdrawn batch is no longer read, and is erased.
 //!
@@ -12,6 +13,7 @@
 //! any other from being read or kept by that number.
 
 mod countersigned;
+mod endings;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +30,8 @@ use trefoil_store::{Dataset, History, Merge, Mirrored, StoreError, Versioned, de
 use trefoil_wire::{PARTIES, Party, Role};
 
 use self::countersigned::CountersignedLease;
+pub(super) use self::endings::Known;
+use self::endings::Requests;
 use super::parties::Request;
 use super::{Ledger, Pinned};
 use crate::audit::{DAY_S, now_s};
@@ -36,13 +40,12 @@ const KEY: &str = "kept/leases";
 /// Where earlier releases kept [`OldHoldings`], in the catalog alone.
 const OLD_KEY: &str = "kept/holds";
 const SIGNED_PREFIX: &str = "kept/signed/";
+const RELEASED_PREFIX: &str = "kept/released/";
 const COUNTERSIGNED_PREFIX: &str = "kept/countersigned/";
-/// How many of a researcher's signed changes are kept: those of their leases, and then their latest releases.
+/// How many of a researcher's signed changes are kept in one record: those of their leases, and then their latest releases.
 const MAX_SIGNED: usize = 64;
 /// For how many researchers the other parties' signed changes are fetched in one round.
 const MAX_FETCHED: usize = 64;
-/// A lease that has been asked for more often than this is not undone.
-const MAX_KEEPS: usize = 16;
 /// How far a researcher's clock may be behind, for one party's word on their hold to be taken.
 const CLOCK_SLACK_S: u64 = 60;
 /// A hold stays on record for so long after its end, in case it was only the clock that had jumped.
@@ -59,11 +62,14 @@ pub(super) struct Holdings {
     /// this, so it counts however late it comes.
     #[serde(deserialize_with = "empty_if_absent")]
     granted: BTreeMap<(u64, String), u64>,
+    /// By researcher. They change only with that researcher's stamp.
+    #[serde(deserialize_with = "empty_if_absent")]
+    requests: BTreeMap<String, Requests>,
 }
 
 /// Earlier records end before that field.
-fn empty_if_absent<'a, D: Deserializer<'a>>(bytes: D) -> Result<BTreeMap<(u64, String), u64>, D::Error> {
-    Ok(BTreeMap::deserialize(bytes).unwrap_or_default())
+fn empty_if_absent<'a, D: Deserializer<'a>, T: Default + Deserialize<'a>>(bytes: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(bytes).unwrap_or_default())
 }
 
 fn name_of(lease: &Lease) -> (u64, String) {
@@ -75,6 +81,8 @@ fn name_of(lease: &Lease) -> (u64, String) {
 pub(super) struct Proofs {
     changes: Vec<SignedLeaseChange>,
     countersigned: Vec<CountersignedLease>,
+    /// Those that have ended a lease, however long ago.
+    releases: Vec<SignedLeaseChange>,
 }
 
 /// Leases with no digest, and stamps.
@@ -89,7 +97,7 @@ impl From<OldHoldings> for Holdings {
             researcher,
             until_s,
         };
-        Self { leases: leases.into_iter().map(lease).collect(), stamps, granted: BTreeMap::new() }
+        Self { leases: leases.into_iter().map(lease).collect(), stamps, ..Self::default() }
     }
 }
 
@@ -156,8 +164,11 @@ impl Holdings {
             .collect();
         for lease in self.leases.clone() {
             match last.get(&name_of(&lease)).filter(|change| change.stamp > self.granted(&lease)) {
-                // The changes before it may be still to make, so its stamp is not taken.
-                Some(LeaseChange { days: None, .. }) => self.clear(&lease.researcher, lease.snapshot, 0),
+                Some(LeaseChange { days: None, stamp, .. }) => {
+                    self.note_release(&lease.researcher, lease.snapshot, *stamp);
+                    // The changes before it may be still to make, so its stamp is not taken.
+                    self.clear(&lease.researcher, lease.snapshot, 0);
+                }
                 Some(renewal) if renewal.stamp <= self.stamp(&lease.researcher) => {
                     self.grant(lease, renewal.stamp)
                 }
@@ -168,16 +179,23 @@ impl Holdings {
 
     /// Where both others have a later change of some researcher's, takes what the two agree on. So neither can add
     /// or end a hold alone, and a change that has come here first is not taken back.
-    fn follow(&mut self, [one, other]: [&Holdings; 2]) {
+    ///
+    /// An earlier release noted no endings. So its lease, until it `is_countersigned`, ends if both others lack it.
+    fn follow(&mut self, [one, other]: [&Holdings; 2], is_countersigned: impl Fn(&Lease) -> bool) {
         for researcher in one.stamps.keys() {
             let stamp = one.stamp(researcher).min(other.stamp(researcher));
             if stamp <= self.stamp(researcher) {
                 continue;
             }
             self.advance(researcher, stamp);
-            self.leases.retain(|lease| {
-                lease.researcher != *researcher || one.find(lease).or(other.find(lease)).is_some()
-            });
+            for lease in self.leases.clone().iter().filter(|lease| lease.researcher == *researcher) {
+                let is_old = lease.digest.is_none() && !is_countersigned(lease);
+                if one.find(lease).or(other.find(lease)).is_none()
+                    && (self.take_ending(lease, [one, other]) || is_old)
+                {
+                    self.leases.retain(|own| own != lease);
+                }
+            }
             for theirs in other.leases.iter().filter(|lease| lease.researcher == *researcher) {
                 let is_on_the_same = |it: &&Lease| (it.digest, it.made_s) == (theirs.digest, theirs.made_s);
                 let Some(twin) = one.find(theirs).filter(is_on_the_same) else { continue };
@@ -213,6 +231,13 @@ impl Merge for Holdings {
         let own = own.map(|lease| (lease.clone(), self.granted(lease)));
         let mut leases = Vec::from_iter(own.chain(theirs.map(|lease| (lease.clone(), other.granted(lease)))));
         leases.sort_by_key(|(lease, _)| (name_of(lease), Reverse(lease.until_s)));
+        for researcher in other.stamps.keys() {
+            let theirs = other.requests.get(researcher);
+            if (other.stamp(researcher), theirs) > (self.stamp(researcher), self.requests.get(researcher)) {
+                self.requests.remove(researcher);
+                self.requests.extend(theirs.map(|theirs| (researcher.clone(), theirs.clone())));
+            }
+        }
         for (researcher, stamp) in other.stamps {
             let stamp = stamp.max(self.stamp(&researcher));
             self.stamps.insert(researcher, stamp);
@@ -228,12 +253,12 @@ pub(super) struct Retained {
     own: Mirrored<Holdings>,
     /// By researcher: their last change of each lease.
     signed: Mirrored<Versioned<Vec<SignedLeaseChange>>>,
+    /// By researcher and snapshot: the last release that has ended that lease.
+    released: Mirrored<Versioned<SignedLeaseChange>>,
     /// By researcher: the other parties' signatures on those of their leases that no signed change proves.
     countersigned: Mirrored<Versioned<Vec<CountersignedLease>>>,
     /// For each researcher whose signed changes have lately been fetched, the other parties' stamps then.
     fetched: Mutex<BTreeMap<String, [u64; 2]>>,
-    /// For each lease that has begun in this run, the stamps of the requests that it was granted to, less those undone.
-    keeps: Mutex<BTreeMap<(u64, String), BTreeSet<u64>>>,
     /// Held from the reading of `own` to the end of its writing.
     changing: tokio::sync::Mutex<()>,
     /// What each of the other parties last said that it holds.
@@ -248,18 +273,10 @@ impl Retained {
             term.write(&[(OLD_KEY, None)]).await?;
         }
         let signed = Mirrored::open(term.clone(), store, SIGNED_PREFIX).await?;
+        let released = Mirrored::open(term.clone(), store, RELEASED_PREFIX).await?;
         let countersigned = Mirrored::open(term, store, COUNTERSIGNED_PREFIX).await?;
-        let (fetched, keeps, changing, elsewhere) = Default::default();
-        Ok(Self { own, signed, countersigned, fetched, keeps, changing, elsewhere })
-    }
-
-    /// Forgets the leases that have ended. One that has come from the other parties has no request here yet.
-    fn track_keeps(&self, before: &Holdings, after: &Holdings) {
-        let (mut keeps, names) = (self.keeps.lock(), after.names_in_force());
-        keeps.retain(|name, stamps| names.contains(name) && stamps.len() <= MAX_KEEPS);
-        for name in names.difference(&before.names_in_force()) {
-            keeps.entry(name.clone()).or_default();
-        }
+        let (fetched, changing, elsewhere) = Default::default();
+        Ok(Self { own, signed, released, countersigned, fetched, changing, elsewhere })
     }
 
     pub(super) fn on_event(&self, peer: Party, holdings: Holdings) {
@@ -288,6 +305,7 @@ impl Ledger {
         self.retained.fetched.lock().clear();
         self.retained.own.mend().await?;
         self.retained.signed.mend().await?;
+        self.retained.released.mend().await?;
         self.retained.countersigned.mend().await
     }
 
@@ -309,8 +327,8 @@ impl Ledger {
             fetched.push((researcher, self.fetch_proofs(researcher, &mut witnesses).await));
         }
         self.change_leases(|own| {
-            own.follow(theirs.each_ref());
-            for (_, Proofs { changes, countersigned }) in &fetched {
+            own.follow(theirs.each_ref(), |lease| self.is_countersigned(lease));
+            for (_, Proofs { changes, countersigned, .. }) in &fetched {
                 countersigned
                     .iter()
                     .filter(|it| it.party == self.party)
@@ -320,13 +338,14 @@ impl Ledger {
             Ok(())
         })
         .await?;
-        for (researcher, Proofs { changes, countersigned }) in fetched {
+        for (researcher, Proofs { changes, countersigned, releases }) in fetched {
             for signed in changes {
                 self.replay(&signed.change, &theirs).await?;
                 self.remember(signed).await?;
             }
             self.remember_countersigned(researcher, countersigned).await?;
-            if witnesses == self.peers() {
+            let may_be_more = self.remember_releases(&releases).await?;
+            if witnesses == self.peers() && !may_be_more {
                 self.retained.fetched.lock().insert(researcher.clone(), stamps_of(researcher));
             }
         }
@@ -337,8 +356,19 @@ impl Ledger {
         self.retained.signed.get(researcher).map(|signed| signed.value).unwrap_or_default()
     }
 
-    pub(super) fn proofs(&self, researcher: &str) -> Proofs {
-        Proofs { changes: self.lease_changes(researcher), countersigned: self.countersigned(researcher) }
+    pub(super) fn proofs(&self, researcher: &str, known: &Known) -> Proofs {
+        Proofs {
+            changes: self.lease_changes(researcher),
+            countersigned: self.countersigned(researcher),
+            releases: self.releases_beyond(researcher, known),
+        }
+    }
+
+    /// Whether a change is this researcher's, and signed with a key that still counts.
+    fn counts(&self, signed: &SignedLeaseChange, researcher: &str) -> bool {
+        signed.change.researcher == researcher
+            && !self.endpoint().revocations().is_revoked(self.party, &signed.key)
+            && signed.holds(self.endpoint().network())
     }
 
     /// What any party can prove of a researcher's leases, the oldest change first. One that fails is taken off the
@@ -347,19 +377,18 @@ impl Ledger {
         let (mut proofs, endpoint) = (Proofs::default(), self.endpoint());
         proofs.changes = self.lease_changes(researcher);
         for peer in witnesses.clone() {
-            let request = Request::LeaseChanges(researcher.into());
-            let Ok(Proofs { changes, countersigned }) = self.ask(peer, &request).await else {
+            let request = Request::LeaseChanges(researcher.into(), self.known_of(researcher));
+            let Ok(Proofs { changes, countersigned, mut releases }) = self.ask(peer, &request).await else {
                 witnesses.retain(|&witness| witness != peer);
                 continue;
             };
-            for signed in changes.into_iter().take(MAX_SIGNED) {
-                if signed.change.researcher == researcher
-                    && !proofs.changes.contains(&signed)
-                    && signed.holds(endpoint.network())
-                {
+            releases.truncate(MAX_SIGNED);
+            for signed in changes.into_iter().take(MAX_SIGNED).chain(releases.clone()) {
+                if !proofs.changes.contains(&signed) && self.counts(&signed, researcher) {
                     proofs.changes.push(signed);
                 }
             }
+            proofs.releases.extend(releases.into_iter().filter(|signed| proofs.changes.contains(signed)));
             let countersigned = countersigned.into_iter().take(PARTIES * MAX_SIGNED);
             proofs.countersigned.extend(countersigned.filter(|it| it.holds(researcher, endpoint.network())));
         }
@@ -393,6 +422,9 @@ impl Ledger {
         }
         self.change_leases(|own| {
             let mut changed = own.clone();
+            if lease.is_none() {
+                changed.note_release(&researcher, snapshot, stamp);
+            }
             changed.clear(&researcher, snapshot, stamp);
             if is_later(own)
                 && (lease.is_none() || check_room(&changed.leases, &researcher, snapshot, limits).is_ok())
@@ -408,6 +440,7 @@ impl Ledger {
     /// Stores the signature for a change that is in force here.
     async fn remember(&self, signed: SignedLeaseChange) -> Result<(), Failure> {
         let (_turn, researcher) = (self.retained.changing.lock().await, signed.change.researcher.clone());
+        self.remember_ending(&signed).await?;
         let (leases, earlier) = (self.leases(), self.retained.signed.get(&researcher));
         let mut all = self.lease_changes(&researcher);
         all.push(signed);
@@ -474,16 +507,10 @@ impl Ledger {
         let lease = self.lease_on(number, researcher, now_s() + u64::from(days) * DAY_S);
         let lease = lease.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
         self.change_leases(|own| {
-            let (name, mut keeps) = (name_of(&lease), self.retained.keeps.lock());
-            let is_new = !own.names_in_force().contains(&name);
+            own.note_keep(researcher, number, stamp);
             own.clear(researcher, number, stamp);
             check_room(&own.leases, researcher, number, limits)?;
             own.leases.push(lease);
-            if is_new {
-                keeps.insert(name, [stamp].into());
-            } else if let Some(stamps) = keeps.get_mut(&name) {
-                stamps.insert(stamp);
-            }
             Ok(())
         })
         .await
@@ -499,12 +526,7 @@ impl Ledger {
     ) -> Result<(), Failure> {
         self.await_caught_up().await?;
         self.change_leases(|own| {
-            let (name, mut keeps) = ((number, researcher.to_owned()), self.retained.keeps.lock());
-            keeps.entry(name.clone()).and_modify(|stamps| _ = stamps.remove(&keep));
-            // Even with no lease the stamp grows, so that a party which misses this follows the other two.
-            if keeps.get(&name).is_some_and(BTreeSet::is_empty) || !own.names_in_force().contains(&name) {
-                own.clear(researcher, number, stamp);
-            }
+            own.undo(researcher, number, keep, stamp);
             Ok(())
         })
         .await
@@ -526,6 +548,7 @@ impl Ledger {
         // A new stamp on an old catalog's holds would keep them from being repaired.
         self.await_caught_up().await?;
         self.change_leases(|own| {
+            own.note_release(researcher, number, stamp);
             own.clear(researcher, number, stamp);
             Ok(())
         })
@@ -645,7 +668,7 @@ impl Ledger {
         change(&mut own)?;
         let names = BTreeSet::from_iter(own.leases.iter().map(name_of));
         own.granted.retain(|name, _| names.contains(name));
-        self.retained.track_keeps(&before, &own);
+        own.track_keeps(&before);
         if own != before {
             self.retained.own.put("", own).await?;
         }
@@ -672,6 +695,8 @@ fn check_room(leases: &[Lease], researcher: &str, number: u64, limits: &Retentio
     }
 }
 
+#[cfg(test)]
+mod attacks;
 #[cfg(test)]
 mod guards;
 
@@ -768,23 +793,6 @@ mod tests {
         eventually(async || cluster.ledger(0).leases().is_empty()).await;
     }
 
-    /// See journal/bugs/L205.
-    #[tokio::test]
-    #[should_panic(expected = "no honest party can prove it")]
-    async fn known_issue_a_release_is_not_proved_after_many_later_ones() {
-        let (cluster, release) = miss_a_release().await;
-        cluster.kill_node(0, "coordinator");
-        let (witness, ada) =
-            (cluster.ledger(1), cluster.keys.profile(Role::Researcher("ada".into())).unwrap());
-        for later in 0..=MAX_SIGNED as u64 {
-            let (snapshot, stamp) = (1 + later, release.change.stamp + later);
-            let change = LeaseChange { snapshot, stamp, ..release.change.clone() };
-            witness.remember(change.sign(&ada)).await.unwrap();
-        }
-        let is_proved = witness.lease_changes("ada").iter().any(|signed| signed.change.snapshot == 1);
-        assert!(is_proved, "no honest party can prove it");
-    }
-
     #[tokio::test]
     async fn an_old_release_from_a_clock_that_was_ahead_ends_no_newer_hold() {
         let cluster = Cluster::start();
@@ -837,11 +845,11 @@ mod tests {
         let lease =
             |&snapshot| Lease { snapshot, digest: None, made_s: 0, researcher: "ada".into(), until_s: 9 };
         let (leases, stamps) = (snapshots.iter().map(lease).collect(), [("ada".into(), stamp)].into());
-        Holdings { leases, stamps, granted: BTreeMap::new() }
+        Holdings { leases, stamps, ..Holdings::default() }
     }
 
     fn followed(mut own: Holdings, one: Holdings, other: Holdings) -> Holdings {
-        own.follow([&one, &other]);
+        own.follow([&one, &other], |_| false);
         Holdings { granted: BTreeMap::new(), ..own }
     }
 
@@ -888,10 +896,10 @@ mod tests {
         let ada = network.keys.profile(Role::Researcher("ada".into())).unwrap();
         let release = LeaseChange { researcher: "ada".into(), snapshot: 2, days: None, stamp: 5 }.sign(&ada);
         let mut own = holdings(3, &[2]);
-        own.follow([&holdings(5, &[]), &holdings(u64::MAX, &[2])]);
+        own.follow([&holdings(5, &[]), &holdings(u64::MAX, &[2])], |_| false);
         // Nor does the hold become a newer one by passing to a party that has lost everything.
         let mut third = Holdings::default();
-        third.follow([&own, &holdings(u64::MAX, &[2])]);
+        third.follow([&own, &holdings(u64::MAX, &[2])], |_| false);
         for mut holdings in [own, third] {
             let mut stored = holdings.clone();
             holdings.drop_released(std::slice::from_ref(&release));
@@ -903,6 +911,10 @@ mod tests {
     #[test]
     fn holdings_that_were_stored_without_the_stamps_of_their_leases_are_read() {
         let own = holdings(5, &[2]);
+        assert_eq!(
+            decode(&trefoil_store::encode(&(&own.leases, &own.stamps, &own.granted))),
+            Some(own.clone())
+        );
         assert_eq!(decode(&trefoil_store::encode(&(&own.leases, &own.stamps))), Some(own));
     }
 }

@@ -55,6 +55,12 @@ impl Ledger {
         self.unproved_leases(&own, researcher).iter().map(sign).chain(kept).collect()
     }
 
+    /// Whether another party has signed that it has this lease.
+    pub(super) fn is_countersigned(&self, lease: &Lease) -> bool {
+        let kept = self.retained.countersigned.get(&lease.researcher);
+        kept.is_some_and(|kept| kept.value.iter().any(|it| name_of(&it.lease) == name_of(lease)))
+    }
+
     /// Keeps one signature of each other party on each unproved lease that this one has too.
     pub(super) async fn remember_countersigned(
         &self,
@@ -80,15 +86,14 @@ impl Ledger {
     }
 
     fn unproved_leases(&self, own: &Holdings, researcher: &str) -> Vec<Lease> {
-        let (changes, endpoint) = (self.lease_changes(researcher), self.endpoint());
+        let changes = self.lease_changes(researcher);
         let is_proved = |lease: &Lease| {
             // The signature has only the number, which says nothing of a snapshot that was dropped.
             let is_in_log = is_in(&self.log.history(), lease);
             is_in_log
                 && changes.iter().any(|signed| {
                     (signed.change.snapshot, signed.change.days.is_some()) == (lease.snapshot, true)
-                        && !endpoint.revocations().is_revoked(self.party, &signed.key)
-                        && signed.holds(endpoint.network())
+                        && self.counts(signed, researcher)
                 })
         };
         own.leases
@@ -107,7 +112,7 @@ mod tests {
     use trefoil_store::catalog;
     use trefoil_wire::{PARTIES, Revocation, Role};
 
-    use super::super::{OLD_KEY, OldHoldings};
+    use super::super::{OLD_KEY, OldHoldings, attacks};
     use super::*;
     use crate::audit::{DAY_S, now_s};
     use crate::ledger::tests::cluster::Cluster;
@@ -213,6 +218,18 @@ mod tests {
         }
         let answer = trefoil_client::query::run(&ada, "SELECT SUM(person) FROM visits", Some(2), drop).await;
         assert!(answer.is_err_and(|error| error.to_string().contains("gone back")));
+    }
+
+    #[tokio::test]
+    async fn nor_is_one_ended_by_a_cheat_and_a_party_that_has_lost_it() {
+        let cluster = upgraded().await;
+        await_signatures(&cluster, 0, 2).await;
+        cluster.ledger(2).release("ada", 1, u64::MAX).await.unwrap();
+        attacks::lose_records(&cluster, 1);
+        let later = cluster.ledger(0).holdings().stamp("ada") + 1000;
+        cluster.ledger(1).release("ada", 9, later).await.unwrap();
+        attacks::hear_the_others(&cluster.ledger(0)).await;
+        assert_eq!(adas(&cluster, 0).len(), 2);
     }
 
     #[tokio::test]

@@ -131,6 +131,61 @@ async fn nor_by_staying_away_after_an_honest_party_s_restart() {
     cluster.assert_holds(&[1]).await;
 }
 
+fn copy_folder(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// See journal/bugs/L201.
+#[tokio::test]
+async fn a_withdrawal_on_the_losing_side_of_a_fork_loses_no_acknowledged_share() {
+    let (mut cluster, with_it) =
+        start_with_a_batch_to_withdraw(Timers { erasure_s: 3600, ..Timers::DEFAULT }).await;
+    let backups = tempfile::tempdir().unwrap();
+    let backup = |name: &str, party: usize| backups.path().join(format!("{name}-{party}"));
+    let take_backups = |cluster: &Cluster, name| {
+        (0..PARTIES).for_each(|party| cluster.kill_party(party));
+        (0..PARTIES).for_each(|party| copy_folder(&cluster.path(party, ""), &backup(name, party)));
+    };
+    let restore = |cluster: &Cluster, name, party| {
+        cluster.kill_party(party);
+        copy_folder(&backup(name, party), &cluster.path(party, ""));
+        cluster.start_party(party);
+    };
+    let restore_all = |cluster: &Cluster, name| {
+        (0..PARTIES).for_each(|party| restore(cluster, name, party));
+        cluster.await_ready();
+    };
+    take_backups(&cluster, "before");
+    restore_all(&cluster, "before");
+    let queries = [0, 1].map(|party| cluster.ledger(party).newest_known());
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    take_backups(&cluster, "withdrawn");
+    drop(queries);
+    restore_all(&cluster, "before");
+    cluster.upload(3, "night", &[3]).await.unwrap();
+    take_backups(&cluster, "acknowledged");
+
+    cluster.timers.erasure_s = 1;
+    for (name, party) in [("withdrawn", 0), ("withdrawn", 1), ("acknowledged", 2)] {
+        restore(&cluster, name, party);
+    }
+    eventually(async || cluster.ledger(2).conflict().is_some()).await;
+    eventually(async || !has_any_of(&cluster, 0, &with_it) && !has_any_of(&cluster, 1, &with_it)).await;
+
+    // The acknowledged side needs one of them to restore a later backup in any case. The other only gives way.
+    cluster.kill_party(1);
+    let config = cluster.keys.coordinator(1, 0, &cluster.path(1, "")).unwrap();
+    let trefoil_node::Duty::Coordinator(own) = &config.duty else { unreachable!() };
+    crate::ledger::resolve::give_way(&config, own, 3).await.unwrap();
+    restore(&cluster, "acknowledged", 0);
+    cluster.start_party(1);
+    cluster.await_ready();
+    // It merges all other batches anew, from their raw shares.
+    eventually(async || withdraw(&cluster.hospitals[&1], "kept").await.is_ok()).await;
+    cluster.assert_holds(&[2, 3]).await;
+}
+
 #[tokio::test]
 async fn nor_by_answering_slowly_about_researchers_that_it_has_made_up() {
     let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 2, ..Timers::DEFAULT }).await;
@@ -153,7 +208,7 @@ async fn nor_by_answering_slowly_about_researchers_that_it_has_made_up() {
     let serve = move |service, channel: trefoil_wire::Channel| {
         let (cheat, has_asked, asker) = (cheat.clone(), has_asked.clone(), channel.peer.party);
         let answer = move |request| {
-            let is_slow = matches!(request, Request::LeaseChanges(_));
+            let is_slow = matches!(request, Request::LeaseChanges(..));
             has_asked.send_modify(|has_asked| *has_asked |= is_slow && asker == 0);
             let answer = cheat.clone().answer(asker, request);
             async move {

@@ -174,17 +174,25 @@ impl Detached {
 
     /// Deletes the shares that no record names.
     async fn delete_unclaimed(&self) -> Result<(), StoreError> {
-        for file in self.result_store.list().await? {
-            let name = file.split('-').next().unwrap_or_default();
-            let is_claimed = self.slots.get(name).is_some_and(|Slot { record, lineages, .. }| {
-                record
-                    .is_some_and(|record| record.ending.is_none() || file == file_of(name, lineages.first()))
-            });
-            if !is_claimed {
+        let mut files = self.result_store.list().await?;
+        files.retain(|file| !self.is_claimed(file));
+        if !files.is_empty() {
+            // The store may have been mounted with its tickets, or a successor may have given one out.
+            self.slots.refresh().await?;
+        }
+        for file in files {
+            if !self.is_claimed(&file) {
                 self.result_store.delete(&file).await?;
             }
         }
         Ok(())
+    }
+
+    fn is_claimed(&self, file: &str) -> bool {
+        let name = file.split('-').next().unwrap_or_default();
+        self.slots.get(name).is_some_and(|Slot { record, lineages, .. }| {
+            record.is_some_and(|record| record.ending.is_none() || file == file_of(name, lineages.first()))
+        })
     }
 
     /// Forgets what has expired here and at a second party, so that one wrong clock loses nothing. Returns whether
@@ -469,18 +477,17 @@ mod tests {
         assert!(error.to_string().contains("shares of the result are lost"), "{error}");
     }
 
-    #[tokio::test]
-    async fn what_becomes_of_a_discarded_query_does_not_touch_the_next_with_its_ticket() {
-        let [catalog, store, new_catalog, new_store] = [(); 4].map(|()| tempfile::tempdir().unwrap());
-        let open = async |catalog: &tempfile::TempDir, store: &tempfile::TempDir| {
-            let catalog = catalog::open(catalog.path().to_str().unwrap()).await.unwrap();
-            let term = Term::win(catalog, "a", Duration::from_secs(1)).await;
-            Detached::open(term.into(), store.path().to_str().unwrap(), Retention::default()).await.unwrap()
-        };
+    async fn open(catalog: &tempfile::TempDir, store: &tempfile::TempDir) -> Detached {
+        let catalog = catalog::open(catalog.path().to_str().unwrap()).await.unwrap();
+        let term = Term::win(catalog, "a", Duration::from_secs(1)).await;
+        Detached::open(term.into(), store.path().to_str().unwrap(), Retention::default()).await.unwrap()
+    }
+
+    fn record() -> Record {
         let key = trefoil_wire::PrivateKey::generate();
         let request = Request { nonce: Digest::default(), sql: String::new(), reading: Reading::Retained(0) };
         let (key, signature, snapshot) = (key.public(), request.sign(&key), Default::default());
-        let record = Record {
+        Record {
             label: Digest([1; 32]),
             question: Question { researcher: "ada".into(), key, request, signature, snapshot },
             basis: Basis::Release,
@@ -489,9 +496,44 @@ mod tests {
             since_s: 0,
             until_s: 0,
             ending: None,
-        };
+        }
+    }
+
+    async fn store_a_result(detached: &Detached) {
+        detached.write("ticket", Slot::of(Record { ending: Some(Ok(())), ..record() })).await.unwrap();
+        detached.result_store.put("ticket", b"shares".to_vec()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_coordinator_that_has_been_replaced_deletes_no_result() {
+        let [catalog, store] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let paused = open(&catalog, &store).await;
+        paused.write("ticket", Slot::default()).await.unwrap();
+        let successor = open(&catalog, &store).await;
+        store_a_result(&successor).await;
+        let swept = paused.delete_unclaimed().await;
+        assert_eq!(successor.result_store.list().await.unwrap(), ["ticket"]);
+        assert!(matches!(swept, Err(StoreError::Fenced)));
+    }
+
+    #[tokio::test]
+    async fn a_store_that_is_mounted_late_keeps_the_results_that_it_has_tickets_for() {
+        let [catalog, store, new_catalog, mount_point] = [(); 4].map(|()| tempfile::tempdir().unwrap());
+        store_a_result(&open(&catalog, &store).await).await;
+        let detached = open(&new_catalog, &mount_point).await;
+        for folder in ["records", "results"] {
+            std::fs::rename(store.path().join(folder), mount_point.path().join(folder)).unwrap();
+        }
+        detached.result_store.put("stray", b"shares".to_vec()).await.unwrap();
+        detached.delete_unclaimed().await.unwrap();
+        assert_eq!(detached.result_store.list().await.unwrap(), ["ticket"]);
+    }
+
+    #[tokio::test]
+    async fn what_becomes_of_a_discarded_query_does_not_touch_the_next_with_its_ticket() {
+        let [catalog, store, new_catalog, new_store] = [(); 4].map(|()| tempfile::tempdir().unwrap());
         let detached = open(&catalog, &store).await;
-        detached.write("ticket", Slot::of(record)).await.unwrap();
+        detached.write("ticket", Slot::of(record())).await.unwrap();
         detached.update("ticket", Digest([2; 32]), |_| panic!("it is another query's")).await.unwrap();
         detached.update("ticket", Digest([1; 32]), |slot| slot.is_fetched = true).await.unwrap();
 

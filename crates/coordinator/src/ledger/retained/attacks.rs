@@ -1,0 +1,157 @@
+//! One party lies about a hold, while a researcher's requests cross or an honest party has lost its records.
+
+use std::fs;
+
+use trefoil_client::retention::RetentionClient;
+use trefoil_wire::Profile;
+
+use super::*;
+use crate::ledger::tests::cluster::Cluster;
+use crate::testing::eventually;
+
+/// A network with one snapshot, its researcher, and a stamp of this moment.
+async fn start() -> (Cluster, Profile, u64) {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+    (cluster, ada, now_s() * 1_000_000)
+}
+
+async fn ask(ledger: &Arc<Ledger>, ada: &Profile, snapshot: u64, days: Option<u32>, stamp: u64) {
+    let change = LeaseChange { researcher: "ada".into(), snapshot, days, stamp };
+    ledger.change_lease("ada", change.sign(ada)).await.unwrap();
+}
+
+/// From now on, party 2 says that ada's hold on snapshot 1 has ended, later than anything else.
+async fn deny(cluster: &Cluster) {
+    let cheat = cluster.ledger(2);
+    cheat.keep("ada", 1, 1, u64::MAX - 9, &Retention::default()).await.unwrap();
+    cheat.release("ada", 1, u64::MAX - 1).await.unwrap();
+}
+
+/// Returns once this party has acted on what both others say now.
+pub(super) async fn hear_the_others(ledger: &Arc<Ledger>) {
+    eventually(async || ledger.level_with_peers().await.is_ok()).await;
+}
+
+pub(super) fn lose_records(cluster: &Cluster, party: Party) {
+    cluster.kill_party(party);
+    for lost in ["catalog", "store/records"] {
+        fs::remove_dir_all(cluster.path(party, lost)).unwrap();
+    }
+    cluster.start_party(party);
+    cluster.await_ready();
+}
+
+#[tokio::test]
+async fn the_undoing_of_one_keep_ends_no_hold_that_another_was_granted_at_one_party_first() {
+    for (is_first_earlier, cheat_undoes) in [(true, false), (false, true)] {
+        let (cluster, ada, now) = start().await;
+        let [early, late, cheat] = [0, 1, 2].map(|party| cluster.ledger(party));
+        let (failed, confirmed) = if is_first_earlier { (now, now + 10) } else { (now + 10, now) };
+        deny(&cluster).await;
+        if cheat_undoes {
+            cheat.undo_keep("ada", 1, failed, u64::MAX).await.unwrap();
+        }
+        ask(&early, &ada, 1, Some(30), confirmed).await;
+        for ledger in [&early, &late] {
+            ask(ledger, &ada, 1, Some(30), failed).await;
+        }
+        late.undo_keep("ada", 1, failed, now + 20).await.unwrap();
+        hear_the_others(&early).await;
+        early.undo_keep("ada", 1, failed, now + 20).await.unwrap();
+        ask(&late, &ada, 1, Some(30), confirmed).await;
+        assert_eq!([early, late].map(|ledger| ledger.leases().len()), [1; 2]);
+    }
+}
+
+#[tokio::test]
+async fn nor_does_any_other_change_that_overtakes_the_keep() {
+    let (cluster, ada, now) = start().await;
+    let [early, late] = [0, 1].map(|party| cluster.ledger(party));
+    deny(&cluster).await;
+    // The hold that they have both seen end is an earlier one.
+    for (days, stamp) in [(Some(30), now), (None, now + 10)] {
+        ask(&early, &ada, 1, days, stamp).await;
+        ask(&late, &ada, 1, days, stamp).await;
+    }
+    ask(&early, &ada, 1, Some(30), now + 20).await;
+    ask(&late, &ada, 9, None, now + 30).await;
+    hear_the_others(&early).await;
+    ask(&late, &ada, 1, Some(30), now + 20).await;
+    assert_eq!([early, late].map(|ledger| ledger.leases().len()), [1; 2]);
+}
+
+#[tokio::test]
+async fn a_party_that_has_lost_a_hold_is_no_witness_to_its_end() {
+    let (cluster, ada, _) = start().await;
+    let client = RetentionClient::new(&ada).unwrap();
+    client.keep(1, 30, "ada").await.unwrap();
+    cluster.upload(1, "second", &[2]).await.unwrap();
+    deny(&cluster).await;
+    let _its_shares = cluster.ledger(2).pin(1).await.unwrap();
+    lose_records(&cluster, 1);
+    let later = cluster.ledger(0).holdings().stamp("ada") + 10;
+    ask(&cluster.ledger(1), &ada, 9, None, later).await;
+    hear_the_others(&cluster.ledger(0)).await;
+    assert_eq!(cluster.ledger(0).leases().len(), 1, "no honest party keeps the snapshot");
+
+    // It can be renewed, as soon as the cheat does its part.
+    hear_the_others(&cluster.ledger(2)).await;
+    client.keep(1, 30, "ada").await.unwrap();
+    let answer = trefoil_client::query::run(&ada, "SELECT SUM(person) FROM visits", Some(1), drop).await;
+    assert_eq!(answer.unwrap().rows.rows, [[trefoil_schema::Datum::Integer(1)]]);
+}
+
+#[tokio::test]
+async fn a_party_that_was_away_for_an_end_that_no_signature_proves_follows_the_other_two() {
+    let (cluster, ada, now) = start().await;
+    for (stamp, is_undone) in [(now, true), (now + 100, false)] {
+        let others = [1, 2].map(|party| cluster.ledger(party));
+        for ledger in [&cluster.ledger(0), &others[0], &others[1]] {
+            ask(ledger, &ada, 1, Some(30), stamp).await;
+        }
+        cluster.kill_node(0, "coordinator");
+        for ledger in &others {
+            match is_undone {
+                true => ledger.undo_keep("ada", 1, stamp, stamp + 10).await.unwrap(),
+                // From a clock that is behind.
+                false => ask(ledger, &ada, 1, None, now).await,
+            }
+        }
+        cluster.start_node(0, "coordinator");
+        cluster.await_ready();
+        eventually(async || cluster.ledger(0).leases().is_empty()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_release_is_proved_after_many_later_ones_even_by_a_party_that_has_been_rebuilt() {
+    let (cluster, ada, now) = start().await;
+    for party in 0..PARTIES {
+        ask(&cluster.ledger(party), &ada, 1, Some(30), now).await;
+    }
+    let backup = cluster.ledger(0).holdings();
+    for party in 0..PARTIES {
+        ask(&cluster.ledger(party), &ada, 1, None, now + 100).await;
+        for later in 1..=MAX_SIGNED as u64 {
+            ask(&cluster.ledger(party), &ada, 1 + later, None, now + 100 + later).await;
+        }
+    }
+    lose_records(&cluster, 1);
+    eventually(async || cluster.ledger(1).retained.fetched.lock().contains_key("ada")).await;
+
+    // Party 2 claims the hold, and shows no release. Party 0 goes back to a backup.
+    let cheat = cluster.ledger(2);
+    cheat.keep("ada", 1, 30, u64::MAX, &Retention::default()).await.unwrap();
+    cluster.kill_party(0);
+    for lost in ["catalog", "store/records"] {
+        fs::remove_dir_all(cluster.path(0, lost)).unwrap();
+    }
+    let catalog = trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+    assert!(catalog.swap(&[], &[(KEY, Some(&trefoil_store::encode(&backup)))]).await.unwrap());
+    cluster.start_party(0);
+    cluster.await_ready();
+    eventually(async || cluster.ledger(0).retained.fetched.lock().contains_key("ada")).await;
+    assert_eq!(cluster.ledger(0).leases(), [], "the hold is back at two parties");
+}
