@@ -11,4 +11,4 @@ clock that was ahead ends no newer hold. A party asks for the signatures wheneve
 **Test.** `a_missed_release_ends_the_hold_however_late_its_signature_comes`, `nor_if_the_signature_comes_only_after_later_changes_and_a_restart` and
 `an_old_release_from_a_clock_that_was_ahead_ends_no_newer_hold` in `coordinator/src/ledger/retained.rs`.
 
-**Cost.** Holds have one more field, and are still read without it. Two more small calls for each researcher every five minutes. What is left is [L205](L205-old-release-is-not-proved.md).
+**Cost.** Holds have one more field, and are still read without it. Two more small calls for each researcher every five minutes. What was left is [L205](L205-old-release-is-not-proved.md).

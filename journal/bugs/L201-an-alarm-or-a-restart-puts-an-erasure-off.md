@@ -11,3 +11,7 @@ A party that is below its word still deletes nothing.
 **Test.** `nor_by_showing_a_forged_log` and `nor_by_staying_away_after_an_honest_party_s_restart` in `coordinator/src/ledger/tests/deletion.rs`.
 
 **Cost.** None. A query on the withdrawn batch that the restart has cut off still keeps it until the parties are level, as docs/operators.md allows.
+
+**A withdrawal on the losing side of a fork** is erased too, and that loses nothing. A party sees the same if the withdrawal was acknowledged and the third party is silent, so it cannot wait. And it erases only if
+its store has no trace of the other side, and so lacks that side's shares anyway. The later backup that brings those back has the batch, and a party without one gets it from the other two.
+`a_withdrawal_on_the_losing_side_of_a_fork_loses_no_acknowledged_share` goes through that with two such parties.

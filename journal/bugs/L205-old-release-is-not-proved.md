@@ -1,10 +1,14 @@
-# L205 (open). A release cannot be proved after many later ones
+# L205. A release could not be proved after many later ones
 
-**How it shows.** As [L141](L141-one-party-hides-a-release.md) did, but only if the party that has missed the release has also missed its researcher's changes to 64 other snapshots, those that are still kept included.
-The snapshot then stays kept until the hold ends, or is released again. No data is lost, no answer is wrong, and a withdrawal still erases it.
+**How it showed.** As [L141](L141-one-party-hides-a-release.md) did, but only if the party that had missed the release had also missed its researcher's changes to 64 other snapshots.
+The snapshot then stayed kept until the hold ended, or was released again.
 
-**Cause.** A party keeps 64 signatures for each researcher, in one record. Without the signature a release takes the word of both other parties, and one is corrupt.
+**Cause.** A party kept 64 signatures for each researcher, in one record. Without the signature a release takes the word of both other parties, and one is corrupt.
 
-**Considered, and not built.** A higher limit only moves it, and the record must fit into one write. The next thing to try is a record of its own for each release that has ended a hold, kept until that hold would have expired.
+**Fix.** A release that has ended a hold gets a record of its own, by researcher and snapshot, and keeps it. A party that asks for signatures says which of these it has, and
+gets 64 others a round, those of its own holds first. So they also outlast losses in turn.
 
-**Test.** `known_issue_a_release_is_not_proved_after_many_later_ones` in `coordinator/src/ledger/retained.rs`.
+**Test.** `a_release_is_proved_after_many_later_ones_even_by_a_party_that_has_been_rebuilt` in `coordinator/src/ledger/retained/attacks.rs`.
+
+**Cost.** The protocol changes. A few kilobytes in catalog and store for each snapshot that a researcher has ever kept and released. With a corrupt party's help a researcher can have one
+stored for every snapshot of the log, and no more.

@@ -10,4 +10,4 @@ Nothing is signed for that, so no party can pass it on as a release.
 **Test.** `a_keep_that_fails_does_not_end_the_hold_that_another_was_granted_meanwhile` in `coordinator/src/ledger/retained.rs`, and
 `a_keep_that_one_party_refuses_takes_no_room_at_the_others` in `coordinator/src/tests/admission.rs`.
 
-**Cost.** The protocol changes. The note is in memory: if two parties restart between a request and its undoing, the hold stays, as `snapshots list` shows, until it is released or expires.
+**Cost.** The protocol changes. The note was in memory, and is stored since [L300](L300-a-hold-ends-because-another-party-lacks-it.md).

@@ -151,11 +151,17 @@ impl<T: Merge> Mirrored<T> {
         Ok(())
     }
 
-    /// Reads both places again, and fails if this coordinator has been replaced. After `Ok`, what the records lack was in
-    /// neither when this was called. It writes nothing.
-    pub async fn refresh(&self) -> Result<(), StoreError> {
-        self.read().await?;
-        self.term.confirm().await
+    /// The records as [`Mirrored::mend`] would find them, but nothing is changed. It fails if this coordinator has been
+    /// replaced, so no successor had written another when it was called.
+    pub async fn read_afresh(&self) -> Result<BTreeMap<String, T>, StoreError> {
+        let (copies, mut values) = (self.copies().await?, self.all());
+        for (name, Copies { in_catalog, in_store, .. }) in copies {
+            for copy in in_catalog.into_iter().chain(in_store) {
+                let known = values.remove(&name);
+                values.insert(name.clone(), merged(known, copy));
+            }
+        }
+        self.term.confirm().await.map(|()| values)
     }
 
     /// Reads both places again, and writes what either has lost meanwhile. To be called now and then.

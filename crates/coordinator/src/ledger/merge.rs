@@ -183,7 +183,7 @@ impl Ledger {
     async fn merge(self: Arc<Self>, order: MergeCommand) -> Result<Arc<Draft>, Failure> {
         // A party that is being rebuilt would not sign, however well the merge went.
         while self.await_restored().await.is_err() {}
-        let parent = self.pin(order.parent.number).await?;
+        let parent = self.for_own_work(self.pin(order.parent.number).await?);
         let (change, changes_no_row) = self.change_for(&order, &parent)?;
         if changes_no_row {
             let (schema, manifest) = (self.schema_of(&parent.manifest).await?, parent.manifest.clone());

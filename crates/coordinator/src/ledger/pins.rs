@@ -1,10 +1,11 @@
 //! Snapshots that queries are reading, and that must not be deleted under them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use trefoil_protocol::query::{MAX_OUTAGE, Refusal};
 use trefoil_store::upload::Failure;
 use trefoil_store::{History, Manifest, Position};
@@ -26,29 +27,42 @@ pub struct Pinned {
     _pin: Arc<()>,
 }
 
+/// By snapshot, and if it is for no query, by when it was taken.
 #[derive(Default)]
-pub(super) struct Pins(Mutex<BTreeMap<u64, Weak<()>>>);
+pub(super) struct Pins(Mutex<BTreeMap<(u64, Option<Instant>), Weak<()>>>);
 
 impl Pins {
-    fn pin(&self, number: u64) -> Arc<()> {
+    fn pin(&self, number: u64, since: Option<Instant>) -> Arc<()> {
         let mut pins = self.0.lock();
-        let pin = pins.get(&number).and_then(Weak::upgrade).unwrap_or_default();
-        pins.insert(number, Arc::downgrade(&pin));
+        pins.retain(|_, pin| pin.strong_count() > 0);
+        let pin = pins.get(&(number, since)).and_then(Weak::upgrade).unwrap_or_default();
+        pins.insert((number, since), Arc::downgrade(&pin));
         pin
     }
 }
 
 impl Ledger {
-    /// Pins the newest snapshot that this party has. Another party may have a newer one.
+    /// Pins the newest snapshot that this party has, as by [`Ledger::for_own_work`]. Another party may have a newer one.
     pub async fn pin_newest(&self) -> Result<Pinned, Failure> {
         self.await_caught_up().await?;
-        Ok(self.newest_known())
+        Ok(self.for_own_work(self.newest_known()))
     }
 
-    /// As [`Ledger::pin_newest`], but perhaps from an old disk. Good for a report, and not for an answer.
+    /// Pins the newest snapshot, perhaps from an old disk. Good for a report, and not for an answer.
     pub(crate) fn newest_known(&self) -> Pinned {
         let history = self.log.history();
         self.pin_in(&history, history.head())
+    }
+
+    /// For a repair, a receipt, a merge and the like. Another party can draw those out by answering slowly, so they put an
+    /// erasure off for no longer than its word does.
+    pub(super) fn for_own_work(&self, pinned: Pinned) -> Pinned {
+        Pinned { _pin: self.pins.pin(pinned.position.number, Some(Instant::now())), ..pinned }
+    }
+
+    /// The other way round. A query must end by [`Ledger::await_erasure_due`].
+    pub(crate) fn for_a_query(&self, pinned: Pinned) -> Pinned {
+        Pinned { _pin: self.pins.pin(pinned.position.number, None), ..pinned }
     }
 
     /// Pins the snapshot with this number, which the caller knows to be pinned somewhere or newest.
@@ -120,22 +134,32 @@ impl Ledger {
     /// count, since queries on them may overlap without end.
     pub(super) fn oldest_in_use(&self) -> u64 {
         let retained = self.retained_numbers();
-        self.oldest_pinned(|_, number| !retained.contains(&number))
+        self.oldest_pinned(|_, number, _| !retained.contains(&number))
+    }
+
+    /// The oldest snapshot with a withdrawn batch whose erasure a pin puts off, or else the newest.
+    pub(super) fn oldest_with_withdrawn(&self) -> u64 {
+        let grace = seconds(self.parts.timers.erasure_s);
+        self.oldest_pinned(|history, number, since| {
+            since.is_none_or(|since| since.elapsed() < grace) && history.withdrawn_from(number).is_some()
+        })
     }
 
     /// The pinned snapshots that are older than number `limit`.
     pub(super) fn pinned_before(&self, limit: u64) -> Vec<u64> {
         let pins = self.pins.0.lock();
-        pins.range(..limit).filter(|(_, pin)| pin.strong_count() > 0).map(|(&number, _)| number).collect()
+        let older = pins.range(..(limit, None)).filter(|(_, pin)| pin.strong_count() > 0);
+        BTreeSet::from_iter(older.map(|(&(number, _), _)| number)).into_iter().collect()
     }
 
     /// The oldest pinned snapshot that `counts`, or else the newest.
-    pub(super) fn oldest_pinned(&self, counts: impl Fn(&History, u64) -> bool) -> u64 {
+    fn oldest_pinned(&self, counts: impl Fn(&History, u64, Option<Instant>) -> bool) -> u64 {
         // The head cannot move while it is borrowed, so no pin can slip in below the answer.
         let history = self.log.history();
         let mut pins = self.pins.0.lock();
         pins.retain(|_, pin| pin.strong_count() > 0);
-        pins.keys().copied().find(|&number| counts(&history, number)).unwrap_or(history.head().number)
+        let oldest = pins.keys().find(|&&(number, since)| counts(&history, number, since));
+        oldest.map_or(history.head().number, |&(number, _)| number)
     }
 
     fn pin_in(&self, history: &History, position: Position) -> Pinned {
@@ -143,6 +167,6 @@ impl Ledger {
             Some(snapshot) => snapshot.manifest.clone(),
             None => self.parts.schemas.empty_manifest(),
         };
-        Pinned { position, manifest, _pin: self.pins.pin(position.number) }
+        Pinned { position, manifest, _pin: self.pins.pin(position.number, None) }
     }
 }

@@ -138,7 +138,9 @@ impl Queries {
         match (query.request.reading, confirmed) {
             (Reading::Retained(number), _) => Ok(self.ledger.pin_retained(number).await?),
             (Reading::Newest { .. }, Some(position)) => self.ledger.pin_offered(position, false).await,
-            (Reading::Newest { at_least }, None) if newest.position.number >= at_least => Ok(newest),
+            (Reading::Newest { at_least }, None) if newest.position.number >= at_least => {
+                Ok(self.ledger.for_a_query(newest))
+            }
             (Reading::Newest { at_least }, None) => Ok(self.ledger.pin(at_least).await?),
         }
     }

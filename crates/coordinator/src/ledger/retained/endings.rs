@@ -111,7 +111,10 @@ impl Holdings {
                 .all(|other| other.endings_of(&researcher, number).any(|it| it == Ending::Undone(keep)))
         };
         let keeps = self.requests.get(&researcher).and_then(|requests| requests.keeps.get(&number));
-        keeps.is_some_and(|keeps| !keeps.is_empty() && keeps.iter().all(is_undone))
+        // One that has come from the other parties stands at the stamp of its request.
+        keeps.is_some_and(|it| {
+            if it.is_empty() { is_undone(&self.granted(lease)) } else { it.iter().all(is_undone) }
+        })
     }
 }
 

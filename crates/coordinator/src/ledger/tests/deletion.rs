@@ -131,6 +131,25 @@ async fn nor_by_staying_away_after_an_honest_party_s_restart() {
     cluster.assert_holds(&[1]).await;
 }
 
+#[tokio::test]
+async fn nor_by_drawing_out_a_repair_that_began_before_the_withdrawal() {
+    let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 2, ..Timers::DEFAULT }).await;
+    let (ledger, cheat) = (cluster.ledger(1), cluster.ledger(2));
+    let _never_lends =
+        cheat.lending.acquire_many(super::super::repair::OBJECTS_AT_ONCE as u32).await.unwrap();
+    let lost = with_it.manifest.datasets[0].object(0, 2);
+    fs::remove_file(cluster.path(1, &format!("store/{lost}"))).unwrap();
+    let erased = async {
+        withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+        eventually(async || !has_any_of(&cluster, 1, &with_it)).await;
+    };
+    tokio::select! {
+        biased;
+        _ = ledger.clone().answer(2, Request::NewestHeld) => panic!("the erasure has waited for the repair"),
+        () = erased => {}
+    }
+}
+
 fn copy_folder(from: &Path, to: &Path) {
     _ = fs::remove_dir_all(to);
     assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());

@@ -118,6 +118,13 @@ fn file_of(name: &str, lineage: Option<&Digest>) -> String {
     lineage.map_or_else(|| name.to_owned(), |lineage| format!("{name}-{lineage}"))
 }
 
+fn is_claimed(file: &str, slots: &BTreeMap<String, Slot>) -> bool {
+    let name = file.split('-').next().unwrap_or_default();
+    slots.get(name).is_some_and(|Slot { record, lineages, .. }| {
+        record.as_ref().is_some_and(|it| it.ending.is_none() || file == file_of(name, lineages.first()))
+    })
+}
+
 /// A file of a result: the query's label, and this party's shares. One that has no lineage is an earlier release's.
 fn decode_result(bytes: &[u8], lineage: Option<&Digest>) -> Option<(Digest, (Admission, Outcome))> {
     if lineage.is_some() {
@@ -174,25 +181,16 @@ impl Detached {
 
     /// Deletes the shares that no record names.
     async fn delete_unclaimed(&self) -> Result<(), StoreError> {
-        let mut files = self.result_store.list().await?;
-        files.retain(|file| !self.is_claimed(file));
-        if !files.is_empty() {
-            // The store may have been mounted with its tickets, or a successor may have given one out.
-            self.slots.refresh().await?;
+        let (files, known) = (self.result_store.list().await?, self.slots.all());
+        if files.iter().all(|file| is_claimed(file, &known)) {
+            return Ok(());
         }
-        for file in files {
-            if !self.is_claimed(&file) {
-                self.result_store.delete(&file).await?;
-            }
+        // The store may have been mounted with its tickets, or a successor may have given one out.
+        let slots = self.slots.read_afresh().await?;
+        for file in files.iter().filter(|file| !is_claimed(file, &slots)) {
+            self.result_store.delete(file).await?;
         }
         Ok(())
-    }
-
-    fn is_claimed(&self, file: &str) -> bool {
-        let name = file.split('-').next().unwrap_or_default();
-        self.slots.get(name).is_some_and(|Slot { record, lineages, .. }| {
-            record.is_some_and(|record| record.ending.is_none() || file == file_of(name, lineages.first()))
-        })
     }
 
     /// Forgets what has expired here and at a second party, so that one wrong clock loses nothing. Returns whether
