@@ -12,6 +12,6 @@ A party that is below its word still deletes nothing.
 
 **Cost.** None. A query on the withdrawn batch that the restart has cut off still keeps it until the parties are level, as docs/operators.md allows.
 
-**A withdrawal on the losing side of a fork** is erased too, and that loses nothing. A party sees the same if the withdrawal was acknowledged and the third party is silent, so it cannot wait. And it erases only if
-its store has no trace of the other side, and so lacks that side's shares anyway. The later backup that brings those back has the batch, and a party without one gets it from the other two.
+**A withdrawal on the losing side of a fork** is erased too, and that loses nothing. A party sees the same if the withdrawal was acknowledged and the third party is silent, so it cannot wait. It erases only if
+its catalog and store have no trace of the other side, and so were both restored. That backup still has the batch, as has any of the other side. One party's is enough, and the second gets it from the other two.
 `a_withdrawal_on_the_losing_side_of_a_fork_loses_no_acknowledged_share` goes through that with two such parties.

@@ -9,4 +9,4 @@ learnt of the withdrawal again. After all three had, in turn, the approval would
 
 **Test.** `a_study_stays_withdrawn_through_losses_in_turn_after_its_steward_has_left` in `coordinator/src/tests/confirmations.rs`.
 
-**Cost.** None. Such a withdrawal takes two witnesses, since no key that is still believed has signed it.
+**Cost.** None. Such a withdrawal took two witnesses until [L305](L305-one-party-hides-a-study-s-withdrawal.md).

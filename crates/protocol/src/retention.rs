@@ -65,7 +65,7 @@ pub enum RetentionRequest {
     ReleaseResult(String),
     /// For a steward: admit no more queries of this study.
     WithdrawStudy(Withdrawal),
-    /// For a steward or another party: gives every [`Withdrawal`].
+    /// For a steward: gives every [`Withdrawal`]. Another party gets the parties' signatures on them too.
     Withdrawals,
     /// For another party: gives the [`Standing`] of the detached query with this label.
     Standing(Digest),

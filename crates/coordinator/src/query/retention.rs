@@ -26,7 +26,9 @@ impl Queries {
                 Role::Researcher(researcher) => self.run_retention_request(researcher, request).await,
                 Role::Steward(steward) => self.run_steward_request(steward, peer_key, request).await,
                 Role::Coordinator => match request {
-                    RetentionRequest::Withdrawals => Ok(encode(&self.withdrawn.all()).into()),
+                    RetentionRequest::Withdrawals => {
+                        Ok(encode(&(self.withdrawn.all(), self.countersigned_withdrawals())).into())
+                    }
                     RetentionRequest::Standing(label) => Ok(encode(&self.detached.standing(label)).into()),
                     _ => return,
                 },

@@ -1,7 +1,8 @@
 //! What stewards ask of a party: to release a result, or to withdraw a study.
 //!
 //! A query runs only if all three parties admit it, so one party that remembers a withdrawal is enough. The parties
-//! also learn withdrawals from each other, so that none is lost with their catalogs, one after another.
+//! also learn withdrawals from each other, so that none is lost with their catalogs, one after another. Once its steward has
+//! left, each party countersigns it, and the other two keep that signature: one of them is then witness enough.
 
 use std::cmp::min_by_key;
 use std::collections::BTreeMap;
@@ -15,12 +16,16 @@ use trefoil_protocol::approval::Basis;
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Merge, Mirrored, StoreError, decode, encode};
-use trefoil_wire::{Endpoint, PARTIES, Party, Policy, PublicKey, Service, Steward, Withdrawal, rpc};
+use trefoil_store::{Merge, Mirrored, StoreError, Versioned, decode, encode};
+use trefoil_wire::{
+    Endpoint, PARTIES, Party, Policy, PublicKey, Service, Signature, Steward, Withdrawal, rpc,
+};
 
 use super::Queries;
 
 const PREFIX: &str = "withdrawn-study/";
+const COUNTERSIGNED_PREFIX: &str = "countersigned-study/";
+const CONTEXT: &str = "trefoil countersigned withdrawal";
 const ASK_PERIOD: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The most withdrawals that are verified at a time, so that another party cannot keep this one busy.
@@ -39,16 +44,41 @@ impl Merge for Withdrawn {
     }
 }
 
+/// A party's word that it has this withdrawal.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Countersigned {
+    party: Party,
+    withdrawal: Withdrawal,
+    signature: Signature,
+}
+
+impl Countersigned {
+    fn name(&self) -> String {
+        format!("{}/{}", self.party, self.withdrawal.study)
+    }
+
+    /// Whether it is signed with the party's present key. Earlier ones may have been stolen.
+    fn holds(&self, endpoint: &Endpoint) -> bool {
+        let (signer, statement) = (endpoint.network().parties.get(self.party), encode(&self.withdrawal));
+        signer.is_some_and(|signer| signer.signing_key.verifies(CONTEXT, &statement, &self.signature))
+    }
+}
+
 /// The studies whose approvals no longer hold.
-pub(crate) struct WithdrawnStudies(Mirrored<Withdrawn>);
+pub(crate) struct WithdrawnStudies {
+    studies: Mirrored<Withdrawn>,
+    /// The other parties' signatures on those.
+    countersigned: Mirrored<Versioned<Countersigned>>,
+}
 
 impl WithdrawnStudies {
     pub async fn open(term: Arc<Term>, store: &str) -> Result<Self, StoreError> {
-        Ok(Self(Mirrored::open(term, store, PREFIX).await?))
+        let studies = Mirrored::open(term.clone(), store, PREFIX).await?;
+        Ok(Self { studies, countersigned: Mirrored::open(term, store, COUNTERSIGNED_PREFIX).await? })
     }
 
     pub fn check(&self, study: Option<&String>) -> Result<(), Failure> {
-        match study.filter(|study| self.0.get(study).is_some()) {
+        match study.filter(|study| self.studies.get(study).is_some()) {
             Some(study) => Err(Failure::Refused(format!(
                 "a steward has withdrawn the study {study}; `trefoil approvals remove {study}` returns you to self-service"
             ))),
@@ -57,17 +87,38 @@ impl WithdrawnStudies {
     }
 
     pub fn all(&self) -> Vec<Withdrawal> {
-        self.0.all().into_values().map(|withdrawn| withdrawn.0).collect()
+        self.studies.all().into_values().map(|withdrawn| withdrawn.0).collect()
     }
 
     pub async fn mend(&self) -> Result<(), StoreError> {
-        self.0.mend().await
+        self.studies.mend().await?;
+        self.countersigned.mend().await
     }
 
     async fn add(&self, withdrawal: Withdrawal) -> Result<(), StoreError> {
         let study = withdrawal.study.clone();
-        self.0.put(&study, Withdrawn(withdrawal)).await?;
+        self.studies.put(&study, Withdrawn(withdrawal)).await?;
         tracing::info!(study, "a study is withdrawn");
+        Ok(())
+    }
+
+    /// Takes back what this party has signed itself, and then keeps one signature of each other party on what it has.
+    async fn take(&self, mut offered: Vec<Countersigned>, endpoint: &Endpoint) -> Result<(), StoreError> {
+        offered.truncate(PARTIES * MAX_LEARNED);
+        offered.sort_by_key(|it| it.party != endpoint.party());
+        for it in offered {
+            let is_known = self.studies.get(&it.withdrawal.study).is_some();
+            if it.party == endpoint.party() {
+                if !is_known && it.holds(endpoint) {
+                    self.add(it.withdrawal).await?;
+                }
+            } else if is_known {
+                let kept = self.countersigned.get(&it.name());
+                if !kept.as_ref().is_some_and(|kept| kept.value.holds(endpoint)) && it.holds(endpoint) {
+                    self.countersigned.put(&it.name(), Versioned::after(kept.as_ref(), it)).await?;
+                }
+            }
+        }
         Ok(())
     }
 }
@@ -136,6 +187,17 @@ impl Queries {
         Ok(encoded.into())
     }
 
+    /// This party's signatures on the withdrawals that no steward's proves, and those that it keeps for the others.
+    pub(super) fn countersigned_withdrawals(&self) -> Vec<Countersigned> {
+        let sign = |withdrawal| Countersigned {
+            party: self.ledger.endpoint().party(),
+            signature: self.ledger.signing_key().sign(CONTEXT, &encode(&withdrawal)),
+            withdrawal,
+        };
+        let kept = self.withdrawn.countersigned.all().into_values().map(|kept| kept.value);
+        self.withdrawn.all().into_iter().filter(|it| !self.is_signed(it)).map(sign).chain(kept).collect()
+    }
+
     /// Learns the withdrawals that the other parties know, at once and then now and then, for ever.
     pub async fn keep_learning_withdrawals(&self, endpoint: &Endpoint) -> Infallible {
         if self.policy.rules().is_none() {
@@ -161,9 +223,8 @@ impl Queries {
     ) -> Option<()> {
         let client = rpc::Client::<_, RetentionReply>::coordinator(endpoint, party, Service::Keep);
         let reply = client.call(&RetentionRequest::Withdrawals, ASK_TIMEOUT).await.ok()?.ok()?;
-        let news = decode::<Vec<Withdrawal>>(&reply)?
-            .into_iter()
-            .filter(|it| self.withdrawn.check(Some(&it.study)).is_ok());
+        let (withdrawals, countersigned) = decode::<(Vec<Withdrawal>, Vec<Countersigned>)>(&reply)?;
+        let news = withdrawals.into_iter().filter(|it| self.withdrawn.check(Some(&it.study)).is_ok());
         let (mut learned, rest): (Vec<_>, Vec<_>) = news.take(MAX_LEARNED).partition(|it| self.is_signed(it));
         {
             let mut unproved = unproved.lock();
@@ -176,7 +237,7 @@ impl Queries {
         for withdrawal in learned {
             self.withdrawn.add(withdrawal).await.ok()?;
         }
-        Some(())
+        self.withdrawn.take(countersigned, endpoint).await.ok()
     }
 
     fn is_signed(&self, withdrawal: &Withdrawal) -> bool {

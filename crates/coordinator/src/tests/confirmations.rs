@@ -222,10 +222,10 @@ async fn a_thief_s_release_does_not_hold_again_once_the_steward_has_a_new_key() 
     fetch().await.unwrap();
 }
 
-#[tokio::test]
-async fn a_study_stays_withdrawn_through_losses_in_turn_after_its_steward_has_left() {
+/// Another steward than the one who approved ada's study has withdrawn it, and has then left the network file.
+async fn withdraw_and_leave() -> (Cluster, Profile) {
     let (mut cluster, ada) = start().await;
-    let (steward, study) = (cluster.keys.steward().unwrap(), &ada.approvals[0].terms.study);
+    let study = &ada.approvals[0].terms.study;
     let leaver = cluster.keys.profile(trefoil_wire::Role::Steward("leaver".into())).unwrap();
     let mut set_stewards = |others: Option<trefoil_wire::Steward>| {
         let Policy::Guarded(rules) = &mut cluster.network.policy else { unreachable!() };
@@ -241,7 +241,13 @@ async fn a_study_stays_withdrawn_through_losses_in_turn_after_its_steward_has_le
     let withdrawal = Withdrawal::new(study.clone(), &leaver.key);
     RetentionClient::new(&leaver).unwrap().withdraw_study(withdrawal).await.unwrap();
     set_stewards(None);
+    (cluster, ada)
+}
 
+#[tokio::test]
+async fn a_study_stays_withdrawn_through_losses_in_turn_after_its_steward_has_left() {
+    let (cluster, ada) = withdraw_and_leave().await;
+    let steward = cluster.keys.steward().unwrap();
     for party in 0..PARTIES {
         cluster.kill_party(party);
         std::fs::remove_dir_all(cluster.path(party, "")).unwrap();
@@ -251,6 +257,63 @@ async fn a_study_stays_withdrawn_through_losses_in_turn_after_its_steward_has_le
     }
     let refusal = Offered::at(0, &ada, 0).await.err().expect("the study is allowed again");
     assert!(refusal.to_string().contains("has withdrawn the study"), "{refusal}");
+}
+
+#[tokio::test]
+async fn and_if_only_one_other_party_is_a_witness() {
+    let (cluster, ada) = withdraw_and_leave().await;
+    let steward = cluster.keys.steward().unwrap();
+    let catalog_of = async |party| {
+        trefoil_store::catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap()
+    };
+    // Party 2 shows nothing, as if it had lost its records each time too.
+    for (party, witness) in [(0, 1), (1, 0)] {
+        let (catalog, signature) = (catalog_of(witness).await, format!("countersigned-study/{party}/"));
+        eventually(async || !catalog.list(&signature).await.unwrap().is_empty()).await;
+        cluster.kill_party(2);
+        cluster.kill_party(party);
+        for lost in ["catalog", "store/records"] {
+            std::fs::remove_dir_all(cluster.path(party, lost)).unwrap();
+        }
+        cluster.start_party(party);
+        let address = &cluster.network.parties[party].coordinators[0];
+        eventually(async || std::net::TcpStream::connect(address).is_ok()).await;
+        eventually(async || !withdrawals_at(&steward, party).await.is_empty()).await;
+    }
+    cluster.start_party(2);
+    cluster.await_ready();
+    let refusal = Offered::at(0, &ada, 0).await.err().expect("the study is allowed again");
+    assert!(refusal.to_string().contains("has withdrawn the study"), "{refusal}");
+}
+
+#[tokio::test]
+async fn but_that_party_can_withdraw_no_study_in_another_s_name() {
+    let (cluster, ada) = withdraw_and_leave().await;
+    let (cheat, steward) = (cluster.ledger(2), cluster.keys.steward().unwrap());
+    let sign = |party: Party, study: &str, key: &trefoil_wire::PrivateKey| {
+        let withdrawal = Withdrawal::new(study.into(), cheat.signing_key());
+        let signature = key.sign("trefoil countersigned withdrawal", &trefoil_store::encode(&withdrawal));
+        trefoil_store::encode(&(1_u64, party, withdrawal, signature))
+    };
+    let mut records = [0, 2, 9].map(|party| sign(party, "made-up", cheat.signing_key())).to_vec();
+    // It comes after those, and shows when they have been judged.
+    records.push(sign(0, "true", cluster.ledger(0).signing_key()));
+    for party in [2, 0] {
+        cluster.kill_node(party, "coordinator");
+    }
+    let catalog = trefoil_store::catalog::open(cluster.path(2, "catalog").to_str().unwrap()).await.unwrap();
+    for (number, record) in records.iter().enumerate() {
+        assert!(
+            catalog.swap(&[], &[(&format!("countersigned-study/{number}"), Some(record))]).await.unwrap()
+        );
+    }
+    for party in [2, 0] {
+        cluster.start_node(party, "coordinator");
+    }
+    cluster.await_first_coordinators();
+    let studies = async || Vec::from_iter(withdrawals_at(&steward, 0).await.into_iter().map(|it| it.study));
+    eventually(async || studies().await.contains(&"true".into())).await;
+    assert!(studies().await.iter().all(|it| ["true", &ada.approvals[0].terms.study].contains(&&it[..])));
 }
 
 async fn withdrawals_at(steward: &Profile, party: Party) -> Vec<Withdrawal> {
