@@ -27,9 +27,11 @@ pub struct Pinned {
     _pin: Arc<()>,
 }
 
-/// By snapshot, and if it is for no query, by when it was taken.
+/// A snapshot's number, and if the pin is for no query, when it was taken.
+type PinName = (u64, Option<Instant>);
+
 #[derive(Default)]
-pub(super) struct Pins(Mutex<BTreeMap<(u64, Option<Instant>), Weak<()>>>);
+pub(super) struct Pins(Mutex<BTreeMap<PinName, Weak<()>>>);
 
 impl Pins {
     fn pin(&self, number: u64, since: Option<Instant>) -> Arc<()> {
