@@ -262,7 +262,6 @@ async fn a_study_stays_withdrawn_through_losses_in_turn_after_its_steward_has_le
 #[tokio::test]
 async fn and_if_only_one_other_party_is_a_witness() {
     let (cluster, ada) = withdraw_and_leave().await;
-    let steward = cluster.keys.steward().unwrap();
     let catalog_of = async |party| {
         trefoil_store::catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap()
     };
@@ -278,7 +277,8 @@ async fn and_if_only_one_other_party_is_a_witness() {
         cluster.start_party(party);
         let address = &cluster.network.parties[party].coordinators[0];
         eventually(async || std::net::TcpStream::connect(address).is_ok()).await;
-        eventually(async || !withdrawals_at(&steward, party).await.is_empty()).await;
+        let catalog = catalog_of(party).await;
+        eventually(async || !catalog.list("withdrawn-study/").await.unwrap().is_empty()).await;
     }
     cluster.start_party(2);
     cluster.await_ready();
