@@ -115,6 +115,13 @@ impl<T: Merge> Mirrored<T> {
         self.values.lock().clone()
     }
 
+    /// Those whose names begin with `prefix`.
+    pub fn starting_with(&self, prefix: &str) -> Vec<T> {
+        let values = self.values.lock();
+        let from = values.range(prefix.to_owned()..);
+        from.take_while(|(name, _)| name.starts_with(prefix)).map(|(_, value)| value.clone()).collect()
+    }
+
     /// Where [`Mirrored::open`] found a record.
     pub fn found(&self, name: &str) -> Found {
         self.found.get(name).copied().unwrap_or_default()
@@ -142,6 +149,19 @@ impl<T: Merge> Mirrored<T> {
         places.remove(name);
         self.values.lock().remove(name);
         Ok(())
+    }
+
+    /// The records as [`Mirrored::mend`] would find them, but nothing is changed. It fails if this coordinator has been
+    /// replaced, so no successor had written another when it was called.
+    pub async fn read_afresh(&self) -> Result<BTreeMap<String, T>, StoreError> {
+        let (copies, mut values) = (self.copies().await?, self.all());
+        for (name, Copies { in_catalog, in_store, .. }) in copies {
+            for copy in in_catalog.into_iter().chain(in_store) {
+                let known = values.remove(&name);
+                values.insert(name.clone(), merged(known, copy));
+            }
+        }
+        self.term.confirm().await.map(|()| values)
     }
 
     /// Reads both places again, and writes what either has lost meanwhile. To be called now and then.
