@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 pub use trefoil_protocol::audit::Ending;
-use trefoil_protocol::audit::{Entries, Entry, Event, Output, PAGE_RECORDS, Record, RemoteLog};
+use trefoil_protocol::audit::{Entries, Entry, Event, Incomplete, Output, PAGE_RECORDS, Record, RemoteLog};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, decode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile};
@@ -34,6 +34,9 @@ pub struct Report {
     pub queries: Vec<AuditedQuery>,
     /// All that is wrong.
     pub findings: Vec<String>,
+    /// What is missing from logs whose parties say that they are not whole just now. A party gains nothing by saying so
+    /// falsely: it could as well not answer, and the query is shown from the other logs.
+    pub gaps: Vec<String>,
     /// What an auditor should know, though no query is missing for it: a log that was restored, or cannot be read.
     pub notes: Vec<String>,
 }
@@ -114,6 +117,8 @@ struct Log {
     pages: Vec<Vec<Vec<u8>>>,
     /// How many records it had before the last reading of the other logs. Only those are held against them.
     settled: usize,
+    /// What its party has said of any page.
+    incomplete: Option<Incomplete>,
 }
 
 /// Fetches and checks the logs, of which two must be readable. They must have all that an `earlier` audit saw.
@@ -167,6 +172,7 @@ async fn refresh(
         let page = remote.page(number).await?;
         sizes[party].fetch_add(PAGE_BYTES.max(page.records.iter().map(Vec::len).sum()), Ordering::Relaxed);
         log.pages.push(page.records);
+        log.incomplete = log.incomplete.or(page.incomplete);
         if number >= page.newest {
             return Ok(log);
         }
@@ -176,6 +182,7 @@ async fn refresh(
 fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
     let mut report = Report { seen: earlier.clone(), ..Report::default() };
     let silence = logs.each_ref().map(|log| if log.is_ok() { Account::Missing } else { Account::Unknown });
+    let incomplete = |party: Party| Some((party, logs[party].as_ref().ok()?.incomplete?));
     let mut entries = Vec::new();
     // For each query that must be in every log, a party that has had its result.
     let mut witnesses = BTreeMap::<Digest, Party>::new();
@@ -190,7 +197,9 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
             }
         };
         let records: Vec<Record> = log.pages.iter().flatten().filter_map(|bytes| decode(bytes)).collect();
-        report.check_chain(party, &records);
+        for gap in report.check_chain(party, &records) {
+            report.add_gap(gap, incomplete(party));
+        }
         for entry in entries_of(&records[..log.settled.min(records.len())]) {
             if entry.ending.as_ref().is_some_and(Ending::has_result) && entry.restored_from.is_empty() {
                 witnesses.entry(entry.question.identity()).or_insert(party);
@@ -202,18 +211,22 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
     for (identity, entries) in by_query(entries) {
         report.check_signatures(&entries);
         let has_it = |party| entries.iter().any(|it| it.0 == party && it.1.question.identity() == identity);
-        let silent = (0..PARTIES).find(|&party| logs[party].is_ok() && !has_it(party));
+        let silent = (0..PARTIES).filter(|&party| logs[party].is_ok() && !has_it(party));
+        let silent = silent.min_by_key(|&party| incomplete(party).is_some());
         let query = AuditedQuery::new(identity, entries, silence.clone());
         omissions.extend(
-            witnesses.get(&identity).zip(silent).map(|(&witness, silent)| omission(&query, witness, silent)),
+            witnesses.get(&identity).zip(silent).map(|(&witness, silent)| (omission(&query, witness, silent), silent)),
         );
         report.notes.extend(skew(&query));
         queries.insert(identity, query);
     }
-    report.findings.extend(omissions);
+    omissions.into_iter().for_each(|(omission, silent)| report.add_gap(omission, incomplete(silent)));
     let lost = earlier.answered.iter().filter(|identity| !queries.contains_key(identity)).count();
     if lost > 0 {
-        report.findings.push(format!("{lost} answered queries that an earlier audit saw are in no log"));
+        // One party that has read both other logs would have them, if any had.
+        let excuses = (0..PARTIES).filter(|&party| logs[party].is_ok()).map(incomplete);
+        let excuse = excuses.reduce(|one, other| other.and(one)).flatten();
+        report.add_gap(format!("{lost} answered queries that an earlier audit saw are in no log"), excuse);
     }
     report.seen.answered.extend(witnesses.into_keys());
     report.queries = queries.into_values().collect();
@@ -255,7 +268,13 @@ fn entries_of(records: &[Record]) -> Vec<Entry> {
 impl Report {
     /// Checks that the chain is unbroken, and extends what was seen before. A party that lost part of it says so by
     /// restoring queries afterwards. It gains nothing by pretending to: no answered query may be missing either way.
-    fn check_chain(&mut self, party: Party, records: &[Record]) {
+    /// Returns the gaps after which it has restored nothing.
+    fn check_chain(&mut self, party: Party, records: &[Record]) -> Vec<String> {
+        let mut gaps = Vec::new();
+        let mut add_gap = |gap: String, is_restored: bool| match is_restored {
+            true => self.notes.push(format!("{gap}; it has restored queries from the other parties since")),
+            false => gaps.push(gap),
+        };
         let (known, mut head) = (self.seen.heads[party], Position::default());
         let last_restored =
             records.iter().rposition(|record| matches!(record.event, Event::Restored(_) | Event::Copied(..)));
@@ -263,7 +282,7 @@ impl Report {
         for (place, record) in records.iter().enumerate() {
             if record.previous != head {
                 let is_restored = last_restored.is_some_and(|last| last >= place);
-                self.add_gap(
+                add_gap(
                     format!("party {party}'s chain is broken after record {}", head.number),
                     is_restored,
                 );
@@ -273,9 +292,10 @@ impl Report {
         }
         if !extends_known {
             let gap = format!("party {party}'s first {} records are not what they were", known.number);
-            self.add_gap(gap, last_restored.is_some());
+            add_gap(gap, last_restored.is_some());
         }
         self.seen.heads[party] = head;
+        gaps
     }
 
     /// Checks that the researcher has signed what the parties say of one query.
@@ -293,11 +313,10 @@ impl Report {
         }
     }
 
-    fn add_gap(&mut self, gap: String, is_restored: bool) {
-        if is_restored {
-            self.notes.push(format!("{gap}; it has restored queries from the other parties since"));
-        } else {
-            self.findings.push(gap);
+    fn add_gap(&mut self, gap: String, excuse: Option<(Party, Incomplete)>) {
+        match excuse {
+            Some((party, why)) => self.gaps.push(format!("{gap}; party {party} says that {why}")),
+            None => self.findings.push(gap),
         }
     }
 }
@@ -399,7 +418,7 @@ mod tests {
     }
 
     fn whole(records: Vec<Vec<u8>>) -> Result<Log, Failure> {
-        Ok(Log { settled: records.len(), pages: vec![records] })
+        Ok(Log { settled: records.len(), pages: vec![records], incomplete: None })
     }
 
     #[test]
@@ -420,6 +439,29 @@ mod tests {
             Record { previous: Position::default(), time_s: 2, event: Event::Restored(entry.into()) };
         let report = compare(&[(); PARTIES].map(|()| whole(vec![encode(&record)])), &earlier);
         assert_eq!(report.findings, ["1 answered queries that an earlier audit saw are in no log"]);
+    }
+
+    #[test]
+    fn a_party_that_calls_its_log_incomplete_hides_no_query_and_excuses_no_other_party() {
+        let questions = [asked(&PrivateKey::generate(), "SELECT 1")];
+        let full = || whole(log_of(&questions));
+        let excused = |records| whole(records).map(|log| Log { incomplete: Some(Incomplete::Restoring), ..log });
+        let counts = |logs, earlier: &Seen| {
+            let Report { queries, gaps, findings, .. } = compare(&logs, earlier);
+            [queries.len(), gaps.len(), findings.len()]
+        };
+        let nothing = Seen::default();
+        assert_eq!(counts([excused(vec![]), full(), full()], &nothing), [1, 1, 0]);
+        assert_eq!(counts([excused(vec![]), whole(vec![]), full()], &nothing), [1, 0, 1]);
+
+        let answered = Seen { answered: [questions[0].identity()].into(), ..Seen::default() };
+        assert_eq!(counts([excused(vec![]), excused(vec![]), excused(vec![])], &answered), [0, 1, 0]);
+        assert_eq!(counts([excused(vec![]), whole(vec![]), excused(vec![])], &answered), [0, 0, 1]);
+
+        let mut forged = questions.clone();
+        forged[0].request.sql = "SELECT 2".into();
+        let report = compare(&[excused(log_of(&forged)), full(), full()], &nothing);
+        assert!(report.findings[0].contains("lacks the researcher's signature"));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use trefoil_protocol::status::Status;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
@@ -20,9 +20,15 @@ pub async fn remerge(profile: &Profile) -> Result<u64, Failure> {
         status.map(|status| status.snapshot).map_err(|error| Failure::from(error).at(party))
     };
     let after = persist(async || newest_at(PROPOSER).await.map(Some)).await?;
-    let proposer =
-        rpc::Client::<u64, Result<Option<u64>, Failure>>::coordinator(endpoint, PROPOSER, Service::Remerge);
-    let made = persist(async || proposer.call(&after, CALL_TIMEOUT).await?).await?;
+    let parties: [rpc::Client<u64, Result<Option<u64>, Failure>>; PARTIES] =
+        std::array::from_fn(|party| rpc::Client::coordinator(endpoint, party, Service::Remerge));
+    let ask = async |party: usize| parties[party].call(&after, CALL_TIMEOUT).await?;
+    // The other two are told first, since they ration what only the proposer asks for. It knows whether they are there.
+    let ask_all = async || {
+        join_all((0..PARTIES).filter(|&party| party != PROPOSER).map(ask)).await;
+        ask(PROPOSER).await
+    };
+    let made = persist(ask_all).await?;
     let has_stored = &async |party| match newest_at(party).await? >= made {
         true => Ok(Some(())),
         false => Err(Failure::Unavailable(format!("it has yet to store snapshot {made}")).at(party)),

@@ -26,6 +26,8 @@ use tokio::sync::OnceCell;
 use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::{Config, CoordinatorConfig, NodeError, RELEASE, monitor};
 use trefoil_protocol::schema::definition_of;
+use trefoil_protocol::audit::{Incomplete, Page};
+use trefoil_store::upload::Failure;
 use trefoil_protocol::status::{SelfTest, Status};
 use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_schema::SchemaVersion;
@@ -236,7 +238,7 @@ impl Coordinator {
             (Service::Schema, _) => {
                 rpc::serve(channel, |request| self.ledger.clone().describe(request)).await
             }
-            (Service::Remerge, _) => rpc::serve(channel, |after| self.ledger.clone().remerge(after)).await,
+            (Service::Remerge, _) => rpc::serve(channel, |after| self.ledger.clone().remerge_for_auditor(after)).await,
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,
@@ -249,17 +251,21 @@ impl Coordinator {
                 rpc::serve(channel, repair).await;
             }
             (Service::Audit, _) => {
-                let read = |page: u64| {
-                    let audit = self.audit.clone();
-                    async move { audit.complete_page(page).await }
-                };
-                rpc::serve_in_turns(channel, |_| true, read).await;
+                rpc::serve_in_turns(channel, |_| true, |number| self.clone().audit_page(number)).await
             }
             (Service::Schedule, Some(scheduler)) => scheduler.serve(channel).await,
             (Service::Schedule | Service::Fetch | Service::Revocations, _) => {
                 channel.refuse(format!("no {service:?} service here")).await
             }
         }
+    }
+
+    async fn audit_page(self: Arc<Self>, number: u64) -> Result<Page, Failure> {
+        let mut page = self.audit.complete_page(number).await?;
+        if page.is_lost(number) && self.ledger.lacks_newest().await? {
+            page.incomplete = Some(Incomplete::StoreAway);
+        }
+        Ok(page)
     }
 
     /// Sees out the queries that it has now. Later ones are taken too, since a refusal would fail them: a successor

@@ -371,6 +371,36 @@ pub struct Page {
     pub newest: u64,
     /// Encoded, as they are stored. Those that the party has lost are left out.
     pub records: Vec<Vec<u8>>,
+    /// Why the log may have a gap for the time being.
+    pub incomplete: Option<Incomplete>,
+}
+
+impl Page {
+    /// Whether it should be full, having this number, and is empty.
+    pub fn is_lost(&self, number: u64) -> bool {
+        number < self.newest && self.records.is_empty()
+    }
+}
+
+/// Why an honest party's log may lack a query for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Incomplete {
+    /// Its disks have not taken its newest records.
+    Unwritten,
+    /// It has started, or found a page lost, and has not yet read both other logs to the end since.
+    Restoring,
+    /// Its store lacks the newest snapshot as well.
+    StoreAway,
+}
+
+impl std::fmt::Display for Incomplete {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Unwritten => "it cannot write its newest records",
+            Self::Restoring => "it has yet to compare its log with both others",
+            Self::StoreAway => "its store lacks the newest snapshot too, as when it is not mounted",
+        })
+    }
 }
 
 /// Reads another machine's audit log.

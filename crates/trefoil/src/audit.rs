@@ -70,7 +70,11 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     print_bytes(text.as_bytes())?;
     report.notes.iter().for_each(|note| eprintln!("Note: {}", printable(note)));
     if !report.findings.is_empty() {
+        report.gaps.iter().for_each(|gap| eprintln!("Note: {}", printable(gap)));
         return Err(Failure::new(Exit::Tampered, printable(&report.findings.join("\n"))));
+    }
+    if !report.gaps.is_empty() {
+        return Err(Failure::new(Exit::Unavailable, printable(&report.gaps.join("\n"))));
     }
     eprintln!("The logs that were read agree on every query that was answered.");
     arguments.heads.map_or(Ok(()), |path| files::write_toml(&path, &report.seen))

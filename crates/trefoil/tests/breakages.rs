@@ -242,10 +242,40 @@ fn objects_and_copies_of_the_log_are_unreadable() {
 #[test]
 fn no_store_is_mounted() {
     let (mut site, _) = aged();
+    fill_a_page_of_the_audit_logs(&site);
     offline(&mut site, "mkdir unmounted; mv store-? unmounted");
     await_status(&site, Some(3), "but it has held snapshot");
+    await_audit(&site, 3, "as when it is not mounted");
     offline(&mut site, "rm -r store-?; mv unmounted/* .");
     assert_recovered(&site, NIGHTS + 1);
+    await_audit(&site, 0, "agree");
+}
+
+/// It takes most of a day's quota.
+fn fill_a_page_of_the_audit_logs(site: &Site) {
+    site.enrol("researcher", "bo", [9; 3]);
+    (0..16).for_each(|_| _ = site.ok(&format!("{COUNT} bo")));
+    let page = |p| site.folder.path().join(format!("store-{p}/audit/{:020}", 0));
+    eventually(|| (0..3).all(|p| page(p).exists()));
+    site.ok("audit --profile eve --heads heads");
+}
+
+/// Until then, no audit calls anything tampering.
+#[track_caller]
+fn await_audit(site: &Site, code: i32, words: &str) {
+    eventually(|| {
+        let audit = once(site, "audit --profile eve --heads heads");
+        assert_ne!(audit.code, Some(4), "{}", audit.stderr);
+        audit.code == Some(code) && audit.stderr.contains(words) && !audit.stderr.contains("cannot be read")
+    });
+}
+
+#[test]
+fn a_page_of_the_audit_log_is_lost_under_a_running_coordinator() {
+    let (site, _) = aged();
+    fill_a_page_of_the_audit_logs(&site);
+    shell(&site, "rm -r store-0/audit/0*");
+    await_audit(&site, 0, "it has restored queries");
 }
 
 #[test]

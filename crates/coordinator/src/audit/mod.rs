@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use trefoil_node::Quota;
 use trefoil_protocol::audit::{
-    Ending, Entries, Entry, Event, Output, PAGE_RECORDS, Page, Proof, Question, Record,
+    Ending, Entries, Entry, Event, Incomplete, Output, PAGE_RECORDS, Page, Proof, Question, Record,
 };
 use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_store::catalog::{Term, fit_in_one_write};
@@ -44,6 +44,12 @@ struct State {
     usage: BTreeMap<String, Usage>,
     /// The snapshots of recent queries that were running when the last coordinator ended.
     interrupted: BTreeSet<Position>,
+    /// The full pages that were empty when they were last read.
+    lost_pages: BTreeSet<u64>,
+    /// How often a page has been found lost.
+    losses: u64,
+    /// That count at the start of the last comparison that has read both other logs to the end.
+    restored_losses: Option<u64>,
 }
 
 impl State {
@@ -76,6 +82,7 @@ pub(crate) struct Audit {
     quota: Quota,
     state: Mutex<State>,
     appended: Notify,
+    found_loss: Notify,
     /// The number of the last record that earlier coordinators wrote.
     inherited: u64,
     /// The number of the last record that is in both the catalog and the store.
@@ -89,7 +96,8 @@ impl Audit {
         let (head, strays) = pages.recover().await?;
         let (state, written) =
             (Mutex::new(State { head, ..State::default() }), watch::Sender::new(head.number));
-        let audit = Self { pages, quota, state, appended: Notify::new(), inherited: head.number, written };
+        let (appended, found_loss) = Default::default();
+        let audit = Self { pages, quota, state, appended, found_loss, inherited: head.number, written };
         let count = |begun: Begun, entry: Entry| {
             let mut state = audit.state.lock();
             state.count(begun, &entry);
@@ -253,17 +261,24 @@ impl Audit {
         unwritten.iter().take(count).cloned().collect()
     }
 
-    /// One page, for an auditor or another party. The last has every record so far, or is not given: the other parties
-    /// may have answered a query whose record is still on its way to the disk here.
+    /// One page, for an auditor or another party. The last has every record so far, or says that it has not: the other
+    /// parties may have answered a query whose record is still on its way to the disk here, or was when this party fell.
     pub async fn complete_page(&self, number: u64) -> Result<Page, Failure> {
-        let head = self.state.lock().head.number;
-        let page = self.page(number).await?;
+        let (was_restoring, head) = (self.is_restoring(), self.state.lock().head.number);
+        let mut page = self.page(number).await?;
         let last = page.records.last().and_then(|bytes| decode::<Record>(bytes));
-        if number < page.newest || last.is_some_and(|last| last.previous.number + 1 >= head) {
-            return Ok(page);
+        if number >= page.newest && last.is_none_or(|last| last.previous.number + 1 < head) {
+            if self.await_written(head).await.is_err() {
+                return Ok(Page { incomplete: Some(Incomplete::Unwritten), ..page });
+            }
+            page = self.page(number).await?;
         }
-        self.await_written(head).await?;
-        self.page(number).await
+        Ok(Page { incomplete: (was_restoring || self.is_restoring()).then_some(Incomplete::Restoring), ..page })
+    }
+
+    fn is_restoring(&self) -> bool {
+        let state = self.state.lock();
+        state.restored_losses != Some(state.losses)
     }
 
     /// One page of what is on the disk.
@@ -271,8 +286,16 @@ impl Audit {
         Ok(self.stored_page(page).await?)
     }
 
-    async fn stored_page(&self, page: u64) -> Result<Page, StoreError> {
-        Ok(Page { newest: self.newest_page(), records: self.pages.read(page).await? })
+    async fn stored_page(&self, number: u64) -> Result<Page, StoreError> {
+        let page = Page { newest: self.newest_page(), records: self.pages.read(number).await?, incomplete: None };
+        let mut state = self.state.lock();
+        if !page.is_lost(number) {
+            state.lost_pages.remove(&number);
+        } else if state.lost_pages.insert(number) {
+            state.losses += 1;
+            self.found_loss.notify_one();
+        }
+        Ok(page)
     }
 
     fn newest_page(&self) -> u64 {

@@ -11,11 +11,12 @@ mod countersigning;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::join;
 use parking_lot::Mutex;
-use trefoil_protocol::audit::{Countersigned, Ending, Entry, Event, Page, Proof, Record, RemoteLog, Summary};
+use trefoil_protocol::audit::{Countersigned, Ending, Entry, Event, Incomplete, Page, Proof, Record, RemoteLog, Summary};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, decode};
 use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey, Role};
@@ -43,6 +44,8 @@ const MAX_INCOMPLETE: usize = 10_000;
 /// How far the comparing has come since it last began from nothing.
 struct Comparison {
     began: Instant,
+    /// How many pages had been found lost by then.
+    losses: u64,
     /// Up to this time, the log has all that the others' have.
     compared_s: u64,
     timeout: Duration,
@@ -50,9 +53,10 @@ struct Comparison {
 }
 
 impl Comparison {
-    fn new() -> Self {
+    fn new(audit: &Audit) -> Self {
         Self {
             began: Instant::now(),
+            losses: audit.state.lock().losses,
             compared_s: 0,
             timeout: FIRST_TIMEOUT,
             countersigning: Countersigning::default(),
@@ -62,14 +66,15 @@ impl Comparison {
 
 /// Keeps the log whole, for ever.
 pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint, key: &PrivateKey) -> Infallible {
-    let (mut pause, mut period, mut comparison) = (RETRY_PAUSE, RETRY_PAUSE, Comparison::new());
+    let (mut pause, mut period, mut comparison) = (RETRY_PAUSE, RETRY_PAUSE, Comparison::new(audit));
     loop {
         let pass = async {
             if audit.pages.scrub(audit.newest_page()).await?
+                || comparison.losses != audit.state.lock().losses
                 || comparison.began.elapsed().as_secs() > DAY_S
                 || comparison.countersigning.is_outdated(endpoint)
             {
-                comparison = Comparison::new();
+                comparison = Comparison::new(audit);
             }
             restore(audit, endpoint, key, &mut comparison).await
         };
@@ -77,13 +82,13 @@ pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint, key: &Pri
             Ok(()) => {
                 // The others may be countersigning just now.
                 let is_complete = comparison.countersigning.is_complete();
-                tokio::time::sleep(if is_complete { PERIOD } else { period }).await;
+                _ = tokio::time::timeout(if is_complete { PERIOD } else { period }, audit.found_loss.notified()).await;
                 (pause, period) =
                     (RETRY_PAUSE, if is_complete { RETRY_PAUSE } else { PERIOD.min(2 * period) });
             }
             Err(failure) => {
                 tracing::debug!(%failure, "cannot compare the audit log with the other parties'");
-                tokio::time::sleep(pause).await;
+                _ = tokio::time::timeout(pause, audit.found_loss.notified()).await;
                 pause = PERIOD.min(pause + RETRY_PAUSE);
             }
         }
@@ -112,6 +117,7 @@ async fn restore(
     }
 
     let (missing, timeout, found) = (Mutex::new(missing), comparison.timeout, <[Found; PARTIES]>::default());
+    let is_unwritten = AtomicBool::new(false);
     let read = async |step: usize| {
         let peer = (endpoint.party() + step) % PARTIES;
         let (log, mut bytes) = (RemoteLog::new(endpoint, peer), 0);
@@ -122,7 +128,10 @@ async fn restore(
                 bytes += missing.lock().note(peer, entry);
             }
         };
-        let note_new = |page: &Page| found[peer].note(page, |it| countersigning.is_new(it));
+        let note_new = |page: &Page| {
+            is_unwritten.fetch_or(page.incomplete == Some(Incomplete::Unwritten), Ordering::Relaxed);
+            found[peer].note(page, |it| countersigning.is_new(it));
+        };
         let page = async |page| bounded_page(&log, page).await.inspect(note_new);
         let read = tokio::time::timeout(timeout, read_since(since_s, MAX_INCOMPLETE, page, note)).await;
         read.ok().filter(|_| bytes < MAX_PASS_BYTES && !found[peer].is_full())
@@ -156,7 +165,11 @@ async fn restore(
     if !has_room {
         return Err(too_much());
     }
+    if is_unwritten.into_inner() {
+        return Err(Failure::Unavailable("a party has records that it cannot write".into()));
+    }
     comparison.compared_s = began_s;
+    audit.state.lock().restored_losses = Some(comparison.losses);
     Ok(())
 }
 

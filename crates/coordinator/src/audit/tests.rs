@@ -75,7 +75,7 @@ async fn an_auditor_is_shown_no_end_of_the_log_that_lacks_a_query_on_its_way_to_
     let ([catalog, store], ada) = (folders(), ada());
     let audit = open(&catalog, &store).await;
     let _trail = audit.admit(question(&ada, 0)).unwrap();
-    assert!(matches!(audit.complete_page(0).await, Err(Failure::Unavailable(_))));
+    assert_eq!(audit.complete_page(0).await.unwrap().incomplete, Some(Incomplete::Unwritten));
     let (page, ()) = tokio::join!(audit.complete_page(0), write(&audit));
     assert_eq!(page.unwrap().records.len(), 1);
 
@@ -83,6 +83,12 @@ async fn an_auditor_is_shown_no_end_of_the_log_that_lacks_a_query_on_its_way_to_
     let _trail = audit.admit(question(&ada, 1)).unwrap();
     audit.pages.append(&audit.next_group()).await.unwrap();
     assert_eq!(audit.complete_page(0).await.unwrap().records.len(), 2);
+
+    // So it can when the records on their way begin another page.
+    let _trails = Vec::from_iter((2..70).map(|nonce| audit.admit(question(&ada, nonce)).unwrap()));
+    audit.pages.append(&audit.next_group()).await.unwrap();
+    let Page { records, incomplete, .. } = audit.complete_page(0).await.unwrap();
+    assert_eq!((records.len() as u64, incomplete), (PAGE_RECORDS - 1, Some(Incomplete::Unwritten)));
 }
 
 /// Counts the writes of records.
@@ -273,7 +279,7 @@ async fn a_log_of_endings_without_beginnings_is_not_read_on() {
         assert!(number == 0 || number > 900, "it fills the memory");
         let event = Event::Ended { asked: number, ending: Ending::Answered };
         let records = vec![encode(&Record { previous: Position::default(), time_s: 1, event })];
-        Ok::<_, Failure>(Page { newest: 1000, records })
+        Ok::<_, Failure>(Page { newest: 1000, records, incomplete: None })
     };
     read_since(0, 10, page, |_, _| ()).await.unwrap();
 }

@@ -77,6 +77,11 @@ impl Ledger {
         Ok(false)
     }
 
+    /// Whether the store lacks the newest snapshot, or this party cannot tell which that is.
+    pub(crate) async fn lacks_newest(&self) -> Result<bool, Failure> {
+        Ok(!self.is_caught_up() || !self.missing(&self.newest_known().manifest.datasets).await?.is_empty())
+    }
+
     pub(crate) fn has_lost_snapshot(&self, number: u64) -> bool {
         let snapshot = self.log.history().snapshot(number).cloned();
         snapshot.is_some_and(|snapshot| self.has_lost(&snapshot.manifest.datasets))

@@ -198,7 +198,7 @@ impl Ledger {
             }));
         }
         if order.anew && order.pending_changes.is_empty() {
-            self.ration_remerges(order.parent.number + 1)?;
+            self.ration_remerges(order.parent.number + 1).await?;
         }
         let schema = self.schema_for(&order, &parent).await?;
         let sources = match &order.after {

@@ -114,6 +114,8 @@ pub struct Ledger {
     remerges: remerge::Remerges,
     /// The number for which this party last began to merge anew, and when.
     last_remerge: parking_lot::Mutex<Option<(u64, tokio::time::Instant)>>,
+    /// The snapshot after which an auditor has last asked this party for a merge anew.
+    auditor_asked_after: parking_lot::Mutex<Option<u64>>,
     repairing: repair::Repairing,
     /// Bounds the memory of objects on their way to a peer.
     lending: Semaphore,
@@ -153,6 +155,7 @@ impl Ledger {
             refuses_writes: watch::Sender::new(false),
             remerges: remerge::Remerges::default(),
             last_remerge: Default::default(),
+            auditor_asked_after: Default::default(),
             repairing: repair::Repairing::default(),
             lending: Semaphore::new(repair::OBJECTS_AT_ONCE),
             lent: Default::default(),

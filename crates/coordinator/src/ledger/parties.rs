@@ -66,6 +66,8 @@ pub(crate) enum Request {
     Clock,
     /// The changes of their leases that this researcher has signed, and those leases that parties have countersigned.
     LeaseChanges(String),
+    /// Have this party and their other holder lost a share of this snapshot's timelines?
+    HasLostSnapshot(u64),
 }
 
 impl Request {
@@ -112,6 +114,7 @@ impl Ledger {
                 Request::Clock => reply(Ok(self.clock_s())),
                 Request::LeaseChanges(researcher) => reply(Ok(self.proofs(&researcher))),
                 Request::LostBatches => reply(Ok(self.lost_batches())),
+                Request::HasLostSnapshot(number) => reply(Ok(self.has_lost_snapshot(number))),
                 Request::EmptyEntry(number) => {
                     self.note_empty_entry_wanted(number);
                     reply(Ok(()))

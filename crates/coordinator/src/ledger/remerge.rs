@@ -2,11 +2,13 @@
 //! an earlier release has stored them in blocks.
 //!
 //! It changes no row, so the proposer alone decides on it, and the other parties do it on its word. But
-//! each adds an entry to the log for good, so after a long run of entries that no hospital has asked for they slow down.
+//! each adds an entry to the log for good, so after a long run of entries that no hospital has asked for they slow down,
+//! unless they have more than that word: an auditor's own request, or a loss that an honest party has seen.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use trefoil_store::commit::PROPOSER;
@@ -29,6 +31,8 @@ struct State {
     /// The newest snapshot that this coordinator has had made anew, or 0.
     made: u64,
     failed: Option<(Instant, Failure)>,
+    /// The last request that was not given an earlier failure for its answer.
+    retried_after: Option<u64>,
 }
 
 impl State {
@@ -74,6 +78,12 @@ impl Remerges {
 }
 
 impl Ledger {
+    /// An auditor asks all three parties. Only the proposer has an answer.
+    pub(crate) async fn remerge_for_auditor(self: Arc<Self>, after: u64) -> Result<Option<u64>, Failure> {
+        *self.auditor_asked_after.lock() = Some(after);
+        if self.party == PROPOSER { self.remerge(after).await } else { Ok(None) }
+    }
+
     /// Asks for a snapshot after number `after` that is made anew, and waits a moment for its number.
     pub(crate) async fn remerge(self: Arc<Self>, after: u64) -> Result<Option<u64>, Failure> {
         if self.party != PROPOSER {
@@ -83,6 +93,11 @@ impl Ledger {
             return Err(Failure::Unavailable(format!("there is no snapshot {after} yet")));
         }
         let state = &self.remerges.0;
+        // The failure may be that of a request that was rationed.
+        let may_retry = |state: &State| state.retried_after < Some(after) && matches!(state.answer(after), Some(Err(_)));
+        if may_retry(&state.borrow()) && self.has_reason_to_remerge(after + 1).await {
+            state.send_modify(|state| (state.failed, state.retried_after) = (None, Some(after)));
+        }
         self.remerges.want_after(after);
         _ = timeout(POLL, state.subscribe().wait_for(|state| state.answer(after).is_some())).await;
         let answer = state.borrow().answer(after).transpose()?;
@@ -92,8 +107,26 @@ impl Ledger {
         Ok(answer)
     }
 
-    /// Fails if this party has only just begun to merge anew for another number, in a long run of idle entries.
-    pub(super) fn ration_remerges(&self, number: u64) -> Result<(), Failure> {
+    /// Fails if this party has only just begun to merge anew for another number, in a long run of idle entries, and has
+    /// only one party's word that it is needed.
+    pub(super) async fn ration_remerges(self: &Arc<Self>, number: u64) -> Result<(), Failure> {
+        if self.take_turn_to_remerge(number) || self.has_reason_to_remerge(number).await {
+            return Ok(());
+        }
+        Err(Failure::Unavailable("the timelines have been merged anew too often of late".into()))
+    }
+
+    /// Whether an auditor has asked for snapshot `number`; or part of the one before is lost here, or at both other parties.
+    async fn has_reason_to_remerge(self: &Arc<Self>, number: u64) -> bool {
+        // An empty entry may have taken the number that was asked for.
+        let is_it = |after: u64| (1..=2).contains(&number.saturating_sub(after));
+        let (is_asked_for, request) = (self.auditor_asked_after.lock().is_some_and(is_it), Request::HasLostSnapshot(number - 1));
+        is_asked_for
+            || self.has_lost_snapshot(number - 1)
+            || join_all(self.peers().map(|peer| self.ask(peer, &request))).await.iter().all(|it| *it == Ok(true))
+    }
+
+    fn take_turn_to_remerge(&self, number: u64) -> bool {
         let is_idle = {
             let history = self.log.history();
             let first = history.head().number.checked_sub(MAX_IDLE_ENTRIES);
@@ -101,10 +134,10 @@ impl Ledger {
         };
         let (mut last, pause) = (self.last_remerge.lock(), seconds(self.parts.timers.grace_s) / 2);
         if is_idle && last.is_some_and(|(begun, at)| begun != number && at.elapsed() < pause) {
-            return Err(Failure::Unavailable("the timelines have been merged anew too often of late".into()));
+            return false;
         }
         *last = Some((number, Instant::now()));
-        Ok(())
+        true
     }
 
     /// At the proposer. If that fails, queries still read the spare rows, and the next upload's merge takes them out.

@@ -120,7 +120,7 @@ impl Ledger {
 
     /// Gives a peer part of an object, or `None` if this party's copy is damaged too.
     pub(super) async fn lend(
-        &self,
+        self: &Arc<Self>,
         asker: Party,
         id: ObjectId,
         offset: usize,
@@ -140,7 +140,15 @@ impl Ledger {
                 self.lent.lock()[asker] += 1;
                 Ok(Some(part))
             }
-            Err(StoreError::Damaged(_)) => Ok(None),
+            Err(StoreError::Damaged(_)) => {
+                // The third party believes in the loss of a timeline only if both holders have found it.
+                let is_known = self.lost.lock().contains(&id);
+                if matches!(id.folder, Folder::Timelines { .. }) && !is_known && self.is_needed(&id) {
+                    let ledger = self.clone();
+                    tokio::spawn(async move { ledger.examine(id).await });
+                }
+                Ok(None)
+            }
             Err(error) => Err(error.into()),
         }
     }

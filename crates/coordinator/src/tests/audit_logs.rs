@@ -102,7 +102,7 @@ async fn a_false_audit_log_adds_nothing_to_the_honest_ones_and_does_not_stop_the
         Entry { ending: Some(Ending::NotAnswered(long.clone())), ..plain },
         unproved(&key, long, now_s()),
     ]);
-    cheat(&cluster, 2, move || Page { newest: 1, records: records.clone() }).await;
+    cheat(&cluster, 2, move || Page { newest: 1, records: records.clone(), incomplete: None }).await;
 
     cluster.start_party(0);
     cluster.upload(1, "first", &[1]).await.unwrap();
@@ -118,7 +118,7 @@ async fn a_party_and_a_researcher_together_add_no_more_than_the_researcher_s_quo
         let mut entry = unproved(&profile.key, "x".repeat(900_000), now_s() - 9 * DAY_S);
         entry.evidence.proof =
             Some(Proof::new(&profile, &entry.question, entry.output.as_ref(), [entry.time_s; 3]));
-        Page { newest: 25, records: chain_of(&[entry]) }
+        Page { newest: 25, records: chain_of(&[entry]), incomplete: None }
     };
     cheat(&cluster, 3, signed).await;
     let bytes = bytes_in_log(&cluster, 1).await;
@@ -140,7 +140,7 @@ async fn a_party_that_names_another_study_for_a_query_gives_no_budget_back() {
             std::fs::remove_dir_all(cluster.path(party, "catalog")).unwrap();
             _ = std::fs::remove_dir_all(cluster.path(party, "store/audit"));
         }
-        cheat(&cluster, 3, move || Page { newest: 1, records: chain_of(std::slice::from_ref(&entry)) }).await;
+        cheat(&cluster, 3, move || Page { newest: 1, records: chain_of(std::slice::from_ref(&entry)), incomplete: None }).await;
         for party in [1, 2] {
             eventually(async || bytes_in_log(&cluster, party).await > 0).await;
             let log = RemoteLog::new(&Endpoint::client(&auditor(&cluster)).unwrap(), party);
@@ -169,7 +169,7 @@ async fn a_party_whose_log_has_no_end_does_not_keep_the_honest_logs_from_the_aud
     // Four million empty pages, each within its time limit, take two years.
     let slowly = |_: u64| async {
         tokio::time::sleep(Duration::from_secs(15)).await;
-        Ok::<_, Failure>(Page { newest: 1 << 22, records: Vec::new() })
+        Ok::<_, Failure>(Page { newest: 1 << 22, records: Vec::new(), incomplete: None })
     };
     tokio::spawn(async move {
         front.listen(listener, move |_, channel: Channel| rpc::serve(channel, slowly)).await
@@ -203,6 +203,32 @@ async fn a_refused_query_comes_back_from_the_one_party_that_has_it() {
     let is_restored =
         |accounts: &[Account; 3]| accounts[..2].iter().all(|it| matches!(it, Account::Restored { .. }));
     eventually(async || has_one(is_restored).await).await;
+}
+
+/// It runs a query while the record is written, so the other two may answer one of which its disks have no trace.
+#[tokio::test]
+async fn a_party_that_falls_with_a_query_unwritten_is_not_accused_before_it_has_compared() {
+    let cluster = Cluster::start();
+    trefoil_client::query::run(&ada(&cluster), COUNT, None, drop).await.unwrap();
+    await_queries(&cluster, 1).await;
+    cluster.kill_party(2);
+    std::fs::remove_dir_all(cluster.path(2, "store/audit")).unwrap();
+    let catalog = trefoil_store::catalog::open(cluster.path(2, "catalog").to_str().unwrap()).await.unwrap();
+    for (key, _) in catalog.list("audit/").await.unwrap() {
+        assert!(catalog.swap(&[], &[(&key, None)]).await.unwrap());
+    }
+
+    // It comes back to find that it cannot yet reach the others.
+    let mut config = cluster.keys.coordinator(2, 0, &cluster.path(2, "")).unwrap();
+    config.network.parties[..2].iter_mut().for_each(|party| party.coordinators = vec!["127.0.0.1:1".into()]);
+    cluster.start_with(2, "coordinator", config);
+    cluster.await_first_coordinators();
+    let Report { queries, gaps, findings, .. } = audit(&auditor(&cluster), &Seen::default()).await.unwrap();
+    assert_eq!(findings, [""; 0]);
+    assert!(queries.len() == 1 && gaps[0].contains("party 2's log lacks"), "{gaps:?}");
+    cluster.kill_party(2);
+    cluster.start_party(2);
+    await_queries(&cluster, 1).await;
 }
 
 /// Waits until all three logs have so many queries.
@@ -314,7 +340,7 @@ async fn a_party_cannot_countersign_for_another_nor_fill_the_honest_logs_with_si
             Event::Countersigned(Countersigned::new(party, &own.signing_key, vec![summary.clone()]).into());
         records.push(encode(&Record { previous: snapshot, time_s: now_s(), event }));
     }
-    cheat(&cluster, 2, move || Page { newest: 1, records: records.clone() }).await;
+    cheat(&cluster, 2, move || Page { newest: 1, records: records.clone(), incomplete: None }).await;
     assert_eq!([bytes_in_log(&cluster, 1).await, bytes_in_log(&cluster, 2).await], [0, 0]);
 }
 
@@ -326,6 +352,6 @@ async fn nor_do_they_add_a_record_that_is_too_large_to_be_written() {
     let mut entry =
         Entry { output: Some(output.clone()), ..unproved(&profile.key, "SELECT 1".into(), now_s()) };
     entry.evidence.proof = Some(Proof::new(&profile, &entry.question, Some(&output), [entry.time_s; 3]));
-    cheat(&cluster, 2, move || Page { newest: 1, records: chain_of(std::slice::from_ref(&entry)) }).await;
+    cheat(&cluster, 2, move || Page { newest: 1, records: chain_of(std::slice::from_ref(&entry)), incomplete: None }).await;
     assert_eq!(bytes_in_log(&cluster, 1).await, 0);
 }

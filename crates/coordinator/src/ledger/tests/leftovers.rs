@@ -110,18 +110,60 @@ async fn a_withdrawal_erases_what_is_left_of_snapshots_that_were_given_up() {
     cluster.assert_holds(&[1]).await;
 }
 
-/// See journal/bugs/B231.
+/// Asks the proposer as party 2 does when it has lost a timeline.
+async fn remerge_on_one_word(cluster: &Cluster, after: u64) -> Result<u64, Failure> {
+    loop {
+        if let Some(made) = cluster.ledger(2).ask::<Option<u64>>(0, &Request::Remerge(after)).await? {
+            return Ok(made);
+        }
+    }
+}
+
 #[tokio::test]
-#[should_panic(expected = "too often")]
-async fn known_issue_many_merges_anew_in_a_row_are_unavailable_on_a_sound_network() {
+async fn an_auditor_s_merges_anew_are_not_rationed_and_let_no_party_flood_the_log() {
     let cluster = Cluster::start_with_timers(Timers { grace_s: 3600, ..Timers::DEFAULT });
     cluster.upload(1, "base", &[1]).await.unwrap();
-    for after in 1..=MAX_IDLE_ENTRIES + 1 {
-        eventually(async || match cluster.ledger(0).remerge(after).await {
-            Err(failure) if failure.to_string().contains("too often") => panic!("{failure}"),
-            made => matches!(made, Ok(Some(_))),
-        })
-        .await;
+    let (auditor, mut newest) = (cluster.keys.profile(trefoil_wire::Role::Auditor("eve".into())).unwrap(), 1);
+    while newest < MAX_IDLE_ENTRIES + 4 {
+        newest = trefoil_client::remerge::remerge(&auditor).await.unwrap();
+    }
+    // Nor is it told of the failure of a request that is.
+    while let Ok(made) = remerge_on_one_word(&cluster, newest).await {
+        newest = made;
+        assert!(newest <= MAX_IDLE_ENTRIES + 5);
+    }
+    newest = trefoil_client::remerge::remerge(&auditor).await.unwrap();
+
+    // The proposer claims that the auditor asks on and on.
+    let refused = loop {
+        match cluster.ledger(0).remerge_for_auditor(newest).await {
+            Ok(made) => newest = made.unwrap_or(newest),
+            Err(failure) => break failure,
+        }
+        assert!(newest <= MAX_IDLE_ENTRIES + 7);
+    };
+    assert!(refused.to_string().contains("too often"), "{refused}");
+}
+
+#[tokio::test]
+async fn a_lost_timeline_is_merged_anew_at_once_however_many_such_merges_there_have_been() {
+    let cluster = Cluster::start_with_timers(Timers { grace_s: 3600, ..Timers::DEFAULT });
+    cluster.upload(1, "base", &[1]).await.unwrap();
+    for after in 1..=MAX_IDLE_ENTRIES {
+        eventually(async || remerge_on_one_word(&cluster, after).await.is_ok()).await;
+    }
+    for share in 0..PARTIES {
+        let newest = cluster.newest(0).await;
+        let (id, number) = (newest.manifest.datasets[0].object(0, share), newest.position().number);
+        eventually(async || (0..PARTIES).all(|party| cluster.ledger(party).next_number() > number)).await;
+        let holders = trefoil_store::holders_of(share);
+        for holder in holders {
+            let mut others = cluster.shares(holder).list(id.folder).await.unwrap();
+            others.remove(&id.commitment);
+            cluster.shares(holder).retain(id.folder, &others).await.unwrap();
+        }
+        cluster.ledger(holders[0]).repair(id).await.unwrap_err();
+        eventually(async || cluster.newest(0).await.position().number > number).await;
     }
 }
 
@@ -129,11 +171,7 @@ async fn known_issue_many_merges_anew_in_a_row_are_unavailable_on_a_sound_networ
 async fn a_party_cannot_flood_the_log_with_merges_anew() {
     let cluster = Cluster::start_with_timers(Timers { grace_s: 3600, ..Timers::DEFAULT });
     cluster.upload(1, "base", &[1]).await.unwrap();
-    let remerge = async |after| loop {
-        if let Some(made) = cluster.ledger(2).ask::<Option<u64>>(0, &Request::Remerge(after)).await? {
-            break Ok::<_, Failure>(made);
-        }
-    };
+    let remerge = async |after| remerge_on_one_word(&cluster, after).await;
     for after in 1..=MAX_IDLE_ENTRIES {
         eventually(async || remerge(after).await.is_ok()).await;
     }
