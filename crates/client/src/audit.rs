@@ -215,7 +215,10 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
         let silent = silent.min_by_key(|&party| incomplete(party).is_some());
         let query = AuditedQuery::new(identity, entries, silence.clone());
         omissions.extend(
-            witnesses.get(&identity).zip(silent).map(|(&witness, silent)| (omission(&query, witness, silent), silent)),
+            witnesses
+                .get(&identity)
+                .zip(silent)
+                .map(|(&witness, silent)| (omission(&query, witness, silent), silent)),
         );
         report.notes.extend(skew(&query));
         queries.insert(identity, query);
@@ -282,10 +285,7 @@ impl Report {
         for (place, record) in records.iter().enumerate() {
             if record.previous != head {
                 let is_restored = last_restored.is_some_and(|last| last >= place);
-                add_gap(
-                    format!("party {party}'s chain is broken after record {}", head.number),
-                    is_restored,
-                );
+                add_gap(format!("party {party}'s chain is broken after record {}", head.number), is_restored);
             }
             head = record.position();
             extends_known |= head == known;
@@ -445,7 +445,8 @@ mod tests {
     fn a_party_that_calls_its_log_incomplete_hides_no_query_and_excuses_no_other_party() {
         let questions = [asked(&PrivateKey::generate(), "SELECT 1")];
         let full = || whole(log_of(&questions));
-        let excused = |records| whole(records).map(|log| Log { incomplete: Some(Incomplete::Restoring), ..log });
+        let excused =
+            |records| whole(records).map(|log| Log { incomplete: Some(Incomplete::Restoring), ..log });
         let counts = |logs, earlier: &Seen| {
             let Report { queries, gaps, findings, .. } = compare(&logs, earlier);
             [queries.len(), gaps.len(), findings.len()]

@@ -25,13 +25,13 @@ use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
 use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::{Config, CoordinatorConfig, NodeError, RELEASE, monitor};
-use trefoil_protocol::schema::definition_of;
 use trefoil_protocol::audit::{Incomplete, Page};
-use trefoil_store::upload::Failure;
+use trefoil_protocol::schema::definition_of;
 use trefoil_protocol::status::{SelfTest, Status};
 use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_schema::SchemaVersion;
 use trefoil_store::catalog::{self, Catalog, Term};
+use trefoil_store::upload::Failure;
 use trefoil_store::{ObjectId, Owner, RecordedSchema, Scratch, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc, vital};
 
@@ -238,7 +238,9 @@ impl Coordinator {
             (Service::Schema, _) => {
                 rpc::serve(channel, |request| self.ledger.clone().describe(request)).await
             }
-            (Service::Remerge, _) => rpc::serve(channel, |after| self.ledger.clone().remerge_for_auditor(after)).await,
+            (Service::Remerge, _) => {
+                rpc::serve(channel, |after| self.ledger.clone().remerge_for_auditor(after)).await
+            }
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,

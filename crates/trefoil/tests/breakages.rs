@@ -16,6 +16,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use rustix::process::Signal;
 use support::aged::*;
 use support::eventually;
+use support::link::{Link, Quality};
 use support::relays::{Relays, endpoint_of, work_message};
 use support::site::{COUNT, Site, stop};
 use trefoil_client::upload::Acknowledgment;
@@ -24,6 +25,9 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{ChunkSize, Digest, Entry, ObjectId, catalog, decode, encode, shares_of};
 use trefoil_wire::tap::Path;
 use trefoil_wire::{Role, Service, rpc};
+
+/// It sorts, and gives the number of batches.
+const LONG: &str = "SELECT MAX(n) AS n FROM (SELECT COUNT(*) AS n FROM visits GROUP BY person % 1000) t";
 
 fn resolve(site: &mut Site, coordinators: &[&str], arguments: &str) {
     for name in coordinators {
@@ -156,6 +160,73 @@ fn a_party_or_its_store_is_down() {
 }
 
 #[test]
+fn a_long_query_waits_for_a_store_that_is_down_and_an_upload_does_not() {
+    let (mut site, _) = aged();
+    // At this distance the query is long enough to have checkpoints.
+    let near = NODES.map(|name| site.read(name));
+    for (name, settings) in NODES.iter().zip(&near) {
+        assert!(settings.contains("delay_ms = 0.0"));
+        site.write(name, &settings.replace("delay_ms = 0.0", "delay_ms = 100.0"));
+    }
+    offline(&mut site, "rm -rf store-?/scratch");
+    await_status(&site, Some(0), "");
+    site.write("long.sql", LONG);
+    let query =
+        site.command("query --profile ada --format csv --file long.sql").stdout(Stdio::piped()).spawn();
+    site.nodes.insert("query".into(), query.unwrap());
+    eventually(|| !shell(&site, "find store-2/scratch -name '*.record' || true").is_empty());
+
+    shell(&site, "mv store-2 away; until ln -s nowhere -T store-2; do rm -rf store-2; done");
+    once(&site, &upload_line(&format!("check-{}", NIGHTS + 1))).fails(3, &["party 2"]);
+    assert!(is_running(&mut site, "query"));
+    shell(&site, "rm store-2; mv -T away store-2");
+    let answer = site.nodes.remove("query").unwrap().wait_with_output().unwrap();
+    assert_eq!((answer.status.code(), answer.stdout), (Some(0), format!("n\n{NIGHTS}\n").into_bytes()));
+
+    NODES.iter().zip(&near).for_each(|(name, settings)| site.write(name, settings));
+    offline(&mut site, "true");
+    assert_recovered(&site, NIGHTS + 1);
+}
+
+/// The link of a node to a party's first coordinator.
+fn link_to(site: &mut Site, node: &str, party: usize) -> Link {
+    let link = Link::between(site, node, &format!("127.0.0.1:{}", site.ports[party]));
+    site.spawn(node);
+    link
+}
+
+#[test]
+fn two_parties_cannot_reach_each_other() {
+    let (mut site, _) = aged();
+    let links = [link_to(&mut site, "coordinator-0", 2), link_to(&mut site, "coordinator-2", 0)];
+    await_status(&site, Some(0), "");
+    links.iter().for_each(|link| link.set(Quality::Silent));
+    await_status(&site, Some(3), "Party 2 cannot reach party 0");
+    std::thread::scope(|threads| {
+        threads.spawn(|| once(&site, &format!("{COUNT} ada")).fails(3, &[]));
+        once(&site, &upload_line(&format!("check-{}", NIGHTS + 1))).fails(3, &[]);
+    });
+    links.iter().for_each(|link| link.set(Quality::Sound));
+    assert_recovered(&site, NIGHTS + 1);
+}
+
+#[test]
+fn a_coordinator_s_link_to_another_party_or_to_its_workers_is_dead_or_slow() {
+    for (node, to, quality) in [
+        ("coordinator-1", 0, Quality::Silent),
+        ("coordinator-1", 2, Quality::Slow),
+        ("worker-1", 1, Quality::Silent),
+    ] {
+        let (mut site, standbys) = aged();
+        let (link, standby) = (link_to(&mut site, node, to), make_standby(&site, 1, standbys[1]));
+        start_standby(&mut site, 1, &standby);
+        link.set(quality);
+        eventually(|| status_of(&site, 1)["coordinator"] == "b");
+        assert_recovered(&site, NIGHTS + 1);
+    }
+}
+
+#[test]
 fn catalogs_are_old_empty_or_damaged() {
     let (mut site, _) = aged();
     let scripts = [
@@ -170,6 +241,24 @@ fn catalogs_are_old_empty_or_damaged() {
     for (done, script) in scripts.into_iter().enumerate() {
         offline(&mut site, script);
         assert_recovered(&site, NIGHTS + done + 1);
+    }
+}
+
+#[test]
+fn holds_tickets_and_the_audit_log_outlast_all_three_catalogs() {
+    let (mut site, _) = aged();
+    site.ok("snapshots keep --profile ada");
+    let ticket = site.ok("query --profile ada --detach --file count.sql");
+    let fetch = format!("fetch --profile ada --format csv {}", ticket.lines().next().unwrap());
+    site.ok(&fetch);
+    site.ok("audit --profile eve --heads heads");
+    for (done, script) in ["rm -r catalog-?; cp -a early/catalog-? .", "rm -r catalog-?"].iter().enumerate() {
+        offline(&mut site, script);
+        assert_recovered(&site, NIGHTS + done + 1);
+        for line in [&fetch, &format!("{COUNT} ada --snapshot {NIGHTS}")] {
+            site.expect(line, 0, &format!("n\n{}\n", 3 * NIGHTS));
+        }
+        await_audit(&site, 0, "agree");
     }
 }
 
@@ -237,6 +326,57 @@ fn objects_and_copies_of_the_log_are_unreadable() {
     assert_batches(&site, NIGHTS);
     await_repair(files);
     assert_recovered(&site, NIGHTS + 1);
+}
+
+/// Uploads a batch, and returns the folders that it has in a store.
+fn upload_and_find(site: &Site, batch: &str) -> String {
+    let folders = || shell(site, "cd store-0; find uploads -type f | xargs dirname | sort -u");
+    let before = folders();
+    upload(site, batch);
+    Vec::from_iter(folders().lines().filter(|it| !before.contains(it))).join(" ")
+}
+
+#[test]
+fn what_nobody_reads_is_repaired_before_a_receipt_and_in_a_scrub() {
+    let (mut site, _) = aged();
+    let new = upload_and_find(&site, "new");
+    let sums = |site: &Site, folders: &str| {
+        shell(site, &format!("cd store-1; find {folders} -type f ! -name '*#*' | sort | xargs cksum || true"))
+    };
+    let damage = |site: &Site, folders: &str| {
+        let before = sums(site, folders);
+        shell(
+            site,
+            &format!("cd store-1; for file in $(find {folders} -type f); do echo damage >$file; done"),
+        );
+        before
+    };
+    let before = damage(&site, &new);
+    upload(&site, "new");
+    assert_eq!(sums(&site, &new), before);
+
+    let settings =
+        site.read("coordinator-1") + "\n[duty.coordinator.timers]\nfirst_scrub_s = 1\nscrub_s = 1\n";
+    site.write("coordinator-1", &settings);
+    site.spawn("coordinator-1");
+    await_status(&site, Some(0), "");
+    let before = damage(&site, "uploads log-pages log");
+    eventually(|| {
+        let now = sums(&site, "uploads log-pages log");
+        before.lines().all(|line| now.contains(line))
+    });
+    assert_recovered(&site, NIGHTS + 2);
+}
+
+#[test]
+fn the_log_is_written_again_into_a_running_party_s_store_that_was_emptied_or_is_old() {
+    let (site, _) = aged();
+    shell(
+        &site,
+        "mv store-1 gone-1; mv store-2/log store-2/log-pages gone-1/uploads; cp -a early/store-2/log store-2",
+    );
+    let has = |p, file: &str| !shell(&site, &format!("ls -d store-{p}/{file} || true")).is_empty();
+    eventually(|| (1..3).all(|p| has(p, "log-pages/0/content") && has(p, &format!("log/*0{NIGHTS}-*"))));
 }
 
 #[test]
@@ -322,6 +462,7 @@ fn both_holders_have_lost_a_timeline_and_a_kept_snapshot() {
     let kept = format!("{COUNT} ada --snapshot {NIGHTS}");
     site.expect(&kept, 2, "lost");
     await_status(&site, None, &format!("snapshot {NIGHTS}. Only a backup"));
+    site.expect("snapshots list --profile ada", 0, "lost");
     offline(&mut site, "cp -a backup/timelines store-0");
     site.expect(&kept, 0, &format!("n\n{}\n", 3 * NIGHTS));
     assert_recovered(&site, NIGHTS + 2);
@@ -330,12 +471,9 @@ fn both_holders_have_lost_a_timeline_and_a_kept_snapshot() {
 #[test]
 fn a_lost_batch_is_sent_again_and_only_with_its_own_rows() {
     let (mut site, _) = aged();
-    let folders = || shell(&site, "cd store-0; find uploads -type f | xargs dirname | sort -u");
-    let before = folders();
-    upload(&site, "lost");
-    let lost: Vec<_> = folders().lines().filter(|it| !before.contains(it)).map(str::to_owned).collect();
+    let lost = upload_and_find(&site, "lost");
     site.ok("snapshots keep --profile ada");
-    offline(&mut site, &format!("for p in 0 1; do (cd store-$p; rm -rf {}); done", lost.join(" ")));
+    offline(&mut site, &format!("for p in 0 1; do (cd store-$p; rm -rf {lost}); done"));
     once(&site, "batches --profile 1");
     await_status(&site, None, "have its hospital upload it again or withdraw it");
     assert_batches(&site, NIGHTS + 1);
@@ -354,6 +492,34 @@ fn a_lost_batch_is_sent_again_and_only_with_its_own_rows() {
         site.expect(&sum, 0, &format!("n\n{}\n", 6 * (NIGHTS + 1)));
     }
     assert_recovered(&site, NIGHTS + 2);
+}
+
+#[test]
+fn withdrawals_stay_pending_until_each_lost_batch_is_back_or_is_withdrawn_too() {
+    let (mut site, _) = aged();
+    let lost = ["one", "two"].map(|batch| upload_and_find(&site, batch));
+    offline(
+        &mut site,
+        &format!("cp -a store-0 backup; for p in 0 1; do (cd store-$p; rm -rf {}); done", lost.join(" ")),
+    );
+    await_status(&site, None, "two");
+    eventually(|| once(&site, "batches --profile 1").stdout.contains("lost"));
+    std::thread::scope(|threads| {
+        for batch in ["one", "night-70"] {
+            let site = &site;
+            threads.spawn(move || {
+                once(site, &format!("withdraw --profile 1 --batch {batch}"))
+                    .fails(3, &["stays pending", "two"])
+            });
+        }
+        once(&site, "remerge --profile eve").fails(3, &["lost"]);
+    });
+    assert_batches(&site, NIGHTS + 2);
+
+    // Nobody asks for the withdrawals again.
+    shell(&site, &format!("cd backup; cp -a --parents {} ../store-0", lost[1]));
+    eventually(|| status_of(&site, 0)["snapshot"].as_u64() > Some(NIGHTS as u64 + 2));
+    assert_recovered(&site, NIGHTS + 1);
 }
 
 #[test]
@@ -404,6 +570,7 @@ fn snapshots_are_lost_for_good() {
 fn a_stolen_root_is_replaced_and_old_settings_lose_nothing() {
     let (mut site, _) = aged();
     site.copy("coordinator-2", "old-settings");
+    let old_settings = NODES.map(|name| site.read(name));
     site.nodes.values_mut().for_each(stop);
     site.replace_keys();
     site.publish(1, &format!("retire --keys keys-1 --last-snapshot {NIGHTS}"));
@@ -414,6 +581,9 @@ fn a_stolen_root_is_replaced_and_old_settings_lose_nothing() {
     site.nodes.get_mut("coordinator-2").map(stop);
     site.spawn("old-settings");
     eventually(|| matches!(once(&site, "status --profile eve").code, Some(3 | 4)));
+    std::thread::sleep(Duration::from_secs(5));
+    eprintln!("ONE {:?}", once(&site, "status --profile eve"));
+    drop(old_settings);
     assert_ne!(once(&site, &format!("{COUNT} ada")).code, Some(0));
     site.nodes.get_mut("old-settings").map(stop);
     site.spawn("coordinator-2");

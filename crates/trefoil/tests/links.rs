@@ -46,6 +46,24 @@ fn cut(ports: impl IntoIterator<Item = u16>) {
     run(&format!("nft '{chain}; add rule ip cuts input tcp dport {{ {} }} drop'", ports.join(", ")));
 }
 
+/// Drops every other new connection to a port, and a twentieth of all else.
+fn lose_packets(port: u16) {
+    let chain = "add table ip cuts; add chain ip cuts input { type filter hook input priority 0; }";
+    let rule = format!("add rule ip cuts input tcp dport {port}");
+    run(&format!(
+        "nft '{chain}; {rule} tcp flags syn numgen inc mod 2 0 drop; {rule} numgen inc mod 20 0 drop'"
+    ));
+}
+
+/// Lets a few small packets a second through to a port.
+fn narrow(port: u16) {
+    let chain = "add table ip cuts; add chain ip cuts output { type filter hook postrouting priority 0; }";
+    run(&format!(
+        "tc qdisc add dev lo root handle 1: htb && tc class add dev lo classid 1:1 htb rate 4kbit burst 1 cburst 1 &&
+         nft '{chain}; add rule ip cuts output tcp dport {port} meta priority set 1:1'"
+    ));
+}
+
 fn heal() {
     run("nft delete table ip cuts");
 }
@@ -253,7 +271,34 @@ fn a_long_log_outlasts_dead_links_and_a_full_disk() {
     shell(&site, "cat /dev/zero >store-1/ballast || true");
     await_status(&site, Some(3), "Party 1 cannot write to its store");
     assert_batches(&site, NIGHTS + 3);
+    once(&site, &upload_line(&format!("check-{}", NIGHTS + 4))).fails(3, &["party 1"]);
     shell(&site, "rm store-1/ballast");
     assert_recovered(&site, NIGHTS + 4);
     shell(&site, "umount --lazy store-1");
+}
+
+#[test]
+fn a_long_log_outlasts_lossy_and_slow_links_between_workers() {
+    use support::aged::*;
+
+    if !is_inside() {
+        return;
+    }
+    let (mut site, _) = aged();
+    site.write("spare", &site.read("worker-1"));
+    site.spawn("spare");
+    let workers = || status_of(&site, 1)["workers"].as_array().cloned().unwrap_or_default();
+    eventually(|| workers().len() == 2);
+    let ports =
+        workers().into_iter().map(|it| it["address"].as_str().unwrap().parse::<SocketAddr>().unwrap().port());
+    for (done, (impair, port)) in [lose_packets, narrow].into_iter().zip(ports).enumerate() {
+        eventually(|| !once(&site, "status --profile eve").stdout.contains("The link between"));
+        impair(port);
+        let is_named =
+            |line: &str| line.starts_with("The link between") && line.contains(&format!(":{port}"));
+        eventually(|| once(&site, "status --profile eve").stdout.lines().any(is_named));
+        once(&site, &format!("{COUNT} ada")).succeeds();
+        assert_recovered(&site, NIGHTS + done + 1);
+        heal();
+    }
 }

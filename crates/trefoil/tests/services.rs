@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex};
 use std::{fs, thread};
 
 use support::aged::*;
-use support::site::stop;
+use support::link::{Link, Quality};
+use support::site::{COUNT, Site, stop};
 use support::{Ended, Network, eventually};
 use trefoil_store::Servers;
 
@@ -58,11 +59,19 @@ fn relay(mut client: TcpStream, server: &str, loss: &Mutex<Loss>) -> io::Result<
     server.shutdown(Shutdown::Both)
 }
 
-/// A row of "When things break" in `docs/operators.md`, on a log of 130 snapshots.
-#[test]
-#[ignore = "needs SeaweedFS"]
-fn an_s3_server_loses_one_request() {
-    let (mut site, _) = aged();
+// The rest are rows of "When things break" in `docs/operators.md`, on a log of 130 snapshots.
+
+/// Changes a line of these nodes' settings.
+fn set(site: &Site, nodes: &[&str], key: &str, value: &str) {
+    for name in nodes {
+        let settings = site.read(name);
+        let old = settings.lines().find(|line| line.starts_with(&format!("{key} = "))).unwrap();
+        site.write(name, &settings.replace(old, &format!("{key} = \"{value}\"")));
+    }
+}
+
+/// Starts a server, and returns its store's location and its address.
+fn start_s3(site: &mut Site) -> (String, String) {
     let (servers, folder) =
         (Servers::new(trefoil_node::dev::free_port).unwrap(), site.folder.path().join("s3"));
     fs::create_dir(&folder).unwrap();
@@ -71,10 +80,15 @@ fn an_s3_server_loses_one_request() {
     let shares = trefoil_store::Shares::open(&servers.store()).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     eventually(|| runtime.block_on(shares.folders()).is_ok());
+    (servers.store(), servers.store().split(['@', '/']).nth(3).unwrap().to_owned())
+}
 
+/// Party 1 moves to a server that can lose a request, and fills it from the other two.
+fn aged_with_lossy_s3() -> (Site, Arc<Mutex<Loss>>) {
+    let (mut site, _) = aged();
+    let (store, server) = start_s3(&mut site);
     let (listener, loss) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Mutex::new(Loss::Over)));
-    let server = servers.store().split(['@', '/']).nth(3).unwrap().to_owned();
-    let store = servers.store().replace(&server, &listener.local_addr().unwrap().to_string());
+    let store = store.replace(&server, &listener.local_addr().unwrap().to_string());
     let shared = loss.clone();
     thread::spawn(move || {
         for client in listener.incoming().flatten() {
@@ -83,17 +97,18 @@ fn an_s3_server_loses_one_request() {
         }
     });
 
-    // Party 1 moves there, and fills it from the other two.
     let nodes = ["coordinator-1", "worker-1"];
     _ = nodes.map(|name| site.nodes.get_mut(name).map(stop));
-    for name in nodes {
-        let settings = site.read(name);
-        let old = settings.lines().find(|line| line.starts_with("store = ")).unwrap();
-        site.write(name, &settings.replace(old, &format!("store = \"{store}\"")));
-        site.spawn(name);
-    }
+    set(&site, &nodes, "store", &store);
+    _ = nodes.map(|name| site.spawn(name));
     assert_recovered(&site, NIGHTS + 1);
+    (site, loss)
+}
 
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn an_s3_server_loses_one_request() {
+    let (mut site, loss) = aged_with_lossy_s3();
     *loss.lock().unwrap() = Loss::Due("GET /shares/log-pages/");
     site.spawn("coordinator-1");
     assert_recovered(&site, NIGHTS + 2);
@@ -107,4 +122,97 @@ fn an_s3_server_loses_one_request() {
     for path in ["/shares/log-pages/", "/shares/uploads/"] {
         assert!(log.lines().any(|line| line.contains("has not answered a request") && line.contains(path)));
     }
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn an_s3_server_loses_a_large_write() {
+    let (site, loss) = aged_with_lossy_s3();
+    site.write("visits.csv", &format!("person\n{}", "7\n".repeat(600_000)));
+    *loss.lock().unwrap() = Loss::Due("PUT /shares/uploads/");
+    upload(&site, "large");
+    assert!(*loss.lock().unwrap() == Loss::Over);
+    assert_batches(&site, NIGHTS + 1 + 200_000);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn an_s3_server_loses_a_deletion() {
+    let (site, loss) = aged_with_lossy_s3();
+    let settings: trefoil_node::Config = toml::from_str(&site.read("coordinator-1")).unwrap();
+    let (shares, runtime) =
+        (trefoil_store::Shares::open(&settings.store).unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let folders = || runtime.block_on(shares.folders()).unwrap().len();
+    // A folder for each batch, and one for the timeline.
+    eventually(|| folders() == NIGHTS + 2);
+    *loss.lock().unwrap() = Loss::Due("POST /shares?delete");
+    site.ok("withdraw --profile 1 --batch night-70");
+    assert_batches(&site, NIGHTS);
+    eventually(|| *loss.lock().unwrap() == Loss::Over && folders() == NIGHTS + 1);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_worker_s_or_a_coordinator_s_link_to_the_store_is_dead_or_slow() {
+    let (mut site, standbys) = aged();
+    let ((store, server), standby) = (start_s3(&mut site), make_standby(&site, 1, standbys[1]));
+    let nodes = ["coordinator-1", "worker-1", &standby];
+    _ = nodes.map(|name| site.nodes.get_mut(name).map(stop));
+    set(&site, &nodes, "store", &store);
+    site.copy("worker-1", "spare");
+    let [first, worker, second] = nodes.map(|name| Link::between(&site, name, &server));
+    _ = ["coordinator-1", "worker-1", "spare"].map(|name| site.spawn(name));
+    assert_recovered(&site, NIGHTS + 1);
+
+    drop(worker);
+    await_status(&site, Some(0), "store is dead");
+    once(&site, &format!("{COUNT} ada")).succeeds();
+
+    start_standby(&mut site, 1, &standby);
+    first.set(Quality::Silent);
+    eventually(|| status_of(&site, 1)["coordinator"] == "b");
+    assert_recovered(&site, NIGHTS + 2);
+
+    first.set(Quality::Sound);
+    start_standby(&mut site, 1, "coordinator-1");
+    second.set(Quality::Slow);
+    eventually(|| status_of(&site, 1)["coordinator"] == "a");
+    assert_recovered(&site, NIGHTS + 3);
+}
+
+#[test]
+#[ignore = "needs etcd"]
+fn a_coordinator_s_link_to_the_catalog_is_dead_or_slow() {
+    let (mut site, standbys) = aged();
+    let (servers, standby) =
+        (Servers::new(trefoil_node::dev::free_port).unwrap(), make_standby(&site, 1, standbys[1]));
+    for member in 0..Servers::ETCD_MEMBERS {
+        let etcd = servers.etcd(member, site.folder.path()).stderr(Stdio::null()).spawn().unwrap();
+        site.nodes.insert(format!("etcd-{member}"), etcd);
+    }
+    let (nodes, catalog) = (["coordinator-1", &standby], servers.catalog());
+    site.nodes.get_mut("coordinator-1").map(stop);
+    set(&site, &nodes, "catalog", &catalog);
+    let members = || catalog.split(',').map(|member| member.trim_start_matches("http://"));
+    let [first, second] =
+        nodes.map(|name| Vec::from_iter(members().map(|member| Link::between(&site, name, member))));
+    let set_all = |links: &[Link], quality| links.iter().for_each(|link| link.set(quality));
+    site.spawn("coordinator-1");
+    assert_recovered(&site, NIGHTS + 1);
+
+    start_standby(&mut site, 1, &standby);
+    set_all(&first, Quality::Silent);
+    eventually(|| status_of(&site, 1)["coordinator"] == "b");
+    assert_recovered(&site, NIGHTS + 2);
+
+    set_all(&first, Quality::Sound);
+    start_standby(&mut site, 1, "coordinator-1");
+    set_all(&second, Quality::Slow);
+    eventually(|| status_of(&site, 1)["coordinator"] == "a");
+    assert_recovered(&site, NIGHTS + 3);
+
+    // With no standby.
+    site.nodes.get_mut(&standby).map(stop);
+    set_all(&first, Quality::Silent);
+    once(&site, &format!("{COUNT} ada")).fails(3, &["party 1"]);
 }

@@ -23,11 +23,13 @@ use trefoil_store::{Digest, Position, StoreError, decode, encode};
 
 use self::pages::Pages;
 pub(crate) use self::restore::keep_restoring;
-use self::usage::Usage;
+use self::usage::{Room, Usage};
 
 pub(crate) const DAY_S: u64 = 24 * 3600;
 /// A record is one value in etcd, and must stay under 1.5 MiB.
 const MAX_SQL_BYTES: usize = 1_000_000;
+/// Room in a record, or in an honest entry, for all but the text.
+const MAX_OTHER_BYTES: usize = 12 << 10;
 const RESTORED_AT_ONCE: usize = 100;
 const MAX_REASON_CHARS: usize = 500;
 /// With so many records waiting for the catalog, no more queries are taken.
@@ -54,11 +56,11 @@ struct State {
 
 impl State {
     /// Holds an entry of the log against its researcher's quota, unless it rests on one other party's word.
-    fn count(&mut self, Begun { number, time_s }: Begun, entry: &Entry) {
+    fn count(&mut self, Begun { number, time_s }: Begun, entry: &Entry, room: Room) {
         let usage = self.usage.entry(entry.question.researcher.clone()).or_default();
         let is_lone = entry.restored_from.len() == 1;
         if is_lone {
-            usage.add_lone_copy(time_s, size_of(entry));
+            usage.add_lone_copy(entry.restored_from[0], room, size_of(entry), time_s);
         }
         if (!is_lone || entry.evidence.proof.is_some()) && entry.time_s.saturating_add(DAY_S) > now_s() {
             usage.add_entry(number, entry);
@@ -100,7 +102,7 @@ impl Audit {
         let audit = Self { pages, quota, state, appended, found_loss, inherited: head.number, written };
         let count = |begun: Begun, entry: Entry| {
             let mut state = audit.state.lock();
-            state.count(begun, &entry);
+            state.count(begun, &entry, Room::of(&entry, begun.time_s));
             let is_recent = now_s().saturating_sub(entry.time_s) < MAX_OUTAGE.as_secs();
             if is_recent && entry.restored_from.is_empty() && entry.output.is_some() && entry.ending.is_none()
             {
@@ -110,7 +112,7 @@ impl Audit {
         read_since(now_s().saturating_sub(DAY_S), usize::MAX, |page| audit.stored_page(page), count).await?;
         let mut entries = Entries::default();
         for entry in strays.into_iter().rev().filter_map(|record| entries.take(record)) {
-            audit.add_copy(&mut audit.state.lock(), entry);
+            audit.add_copy(&mut audit.state.lock(), Room::of(&entry, now_s()), entry);
         }
         Ok(Arc::new(audit))
     }
@@ -124,10 +126,9 @@ impl Audit {
         if state.unwritten.len() >= MAX_UNWRITTEN {
             return Err(cannot_write());
         }
-        let max_queries = self.quota.exceptions.get(name).copied().or(self.quota.queries_per_day);
         let asked = state.head.number + 1;
         let usage = state.usage.entry(name.clone()).or_default();
-        usage.check_asking(&question, max_queries, now)?;
+        usage.check_asking(&question, self.max_queries(name), now)?;
         usage.add(asked, &question, now);
         self.append(&mut state, Event::Asked(Box::new(question.clone())));
         let progress = Mutex::new(Progress {
@@ -137,6 +138,10 @@ impl Audit {
             proof: None,
         });
         Ok(Trail { audit: self.clone(), question, asked, progress })
+    }
+
+    fn max_queries(&self, researcher: &str) -> Option<usize> {
+        self.quota.exceptions.get(researcher).copied().or(self.quota.queries_per_day)
     }
 
     /// The snapshots of recent queries that an earlier coordinator did not see to their end.
@@ -179,17 +184,17 @@ impl Audit {
     }
 
     /// Appends the entries a few at a time, so that new queries find room between them. Returns whether all had room.
-    async fn add_restored(&self, entries: Vec<Entry>) -> bool {
+    async fn add_restored(&self, entries: Vec<Entry>, is_hearsay: impl Fn(&Entry) -> bool) -> bool {
         let mut has_room = true;
         for some in entries.chunks(RESTORED_AT_ONCE) {
             for entry in some {
                 let mut state = self.state.lock();
                 let usage = state.usage.entry(entry.question.researcher.clone()).or_default();
-                let is_charged = entry.output.is_some() && entry.time_s.saturating_add(DAY_S) > now_s();
-                if entry.restored_from.len() > 1 || usage.has_room_for_lone_copy(is_charged, now_s()) {
-                    self.add_copy(&mut state, entry.clone());
-                } else {
-                    has_room = false;
+                let max_queries = self.max_queries(&entry.question.researcher);
+                let room = if is_hearsay(entry) { Room::Hearsay } else { Room::of(entry, now_s()) };
+                match entry.restored_from[..] {
+                    [witness] if usage.is_full(witness, room, max_queries, now_s()) => has_room = false,
+                    _ => self.add_copy(&mut state, room, entry.clone()),
                 }
             }
             self.flush().await;
@@ -197,8 +202,8 @@ impl Audit {
         has_room
     }
 
-    fn add_copy(&self, state: &mut State, entry: Entry) {
-        state.count(Begun { number: state.head.number + 1, time_s: now_s() }, &entry);
+    fn add_copy(&self, state: &mut State, room: Room, entry: Entry) {
+        state.count(Begun { number: state.head.number + 1, time_s: now_s() }, &entry, room);
         self.append(state, entry.into());
     }
 
@@ -273,7 +278,10 @@ impl Audit {
             }
             page = self.page(number).await?;
         }
-        Ok(Page { incomplete: (was_restoring || self.is_restoring()).then_some(Incomplete::Restoring), ..page })
+        Ok(Page {
+            incomplete: (was_restoring || self.is_restoring()).then_some(Incomplete::Restoring),
+            ..page
+        })
     }
 
     fn is_restoring(&self) -> bool {
@@ -287,7 +295,8 @@ impl Audit {
     }
 
     async fn stored_page(&self, number: u64) -> Result<Page, StoreError> {
-        let page = Page { newest: self.newest_page(), records: self.pages.read(number).await?, incomplete: None };
+        let page =
+            Page { newest: self.newest_page(), records: self.pages.read(number).await?, incomplete: None };
         let mut state = self.state.lock();
         if !page.is_lost(number) {
             state.lost_pages.remove(&number);
@@ -433,8 +442,12 @@ impl Drop for Trail {
 }
 
 fn shortened(ending: Ending) -> Ending {
+    shortened_to(ending, MAX_REASON_CHARS)
+}
+
+fn shortened_to(ending: Ending, reason_chars: usize) -> Ending {
     match ending {
-        Ending::NotAnswered(reason) => Ending::NotAnswered(reason.chars().take(MAX_REASON_CHARS).collect()),
+        Ending::NotAnswered(reason) => Ending::NotAnswered(reason.chars().take(reason_chars).collect()),
         other => other,
     }
 }

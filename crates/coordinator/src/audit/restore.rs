@@ -16,13 +16,15 @@ use std::time::{Duration, Instant};
 
 use futures::future::join;
 use parking_lot::Mutex;
-use trefoil_protocol::audit::{Countersigned, Ending, Entry, Event, Incomplete, Page, Proof, Record, RemoteLog, Summary};
+use trefoil_protocol::audit::{
+    Countersigned, Ending, Entry, Event, Incomplete, Page, Proof, Record, RemoteLog, Summary,
+};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, decode};
 use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey, Role};
 
 use self::countersigning::{Countersigning, Found};
-use super::{Audit, Begun, DAY_S, MAX_SQL_BYTES, now_s, read_since, shortened, size_of};
+use super::{Audit, Begun, DAY_S, MAX_OTHER_BYTES, MAX_SQL_BYTES, now_s, read_since, shortened, size_of};
 
 const PERIOD: Duration = Duration::from_secs(300);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -36,8 +38,6 @@ const SLACK_S: u64 = 3600;
 const ARRIVAL_S: u64 = 60;
 /// The most that one pass takes from one party. What is left waits for the next pass.
 const MAX_PASS_BYTES: usize = 256 << 20;
-/// Room in a record for all but the text.
-const MAX_OTHER_BYTES: usize = 12 << 10;
 /// Far more entries than are ever open at once. A log that has so many without a beginning is made up.
 const MAX_INCOMPLETE: usize = 10_000;
 
@@ -82,7 +82,11 @@ pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint, key: &Pri
             Ok(()) => {
                 // The others may be countersigning just now.
                 let is_complete = comparison.countersigning.is_complete();
-                _ = tokio::time::timeout(if is_complete { PERIOD } else { period }, audit.found_loss.notified()).await;
+                _ = tokio::time::timeout(
+                    if is_complete { PERIOD } else { period },
+                    audit.found_loss.notified(),
+                )
+                .await;
                 (pause, period) =
                     (RETRY_PAUSE, if is_complete { RETRY_PAUSE } else { PERIOD.min(2 * period) });
             }
@@ -151,13 +155,13 @@ async fn restore(
         countersigned.extend(found.verified(endpoint).await?);
     }
     countersigned.iter().for_each(|it| missing.note_countersigned(endpoint.party(), it));
-    let judge = endpoint.clone();
+    let (judge, hearsay) = (endpoint.clone(), missing.hearsay(endpoint.party()));
     let entries = missing.choose(move |entry| is_proved(entry, &judge), began_s).await?;
     if !entries.is_empty() {
         tracing::warn!(queries = entries.len(), "restoring the audit log from the other parties");
     }
     entries.iter().for_each(|entry| countersigning.note_entry(entry, true, endpoint));
-    let has_room = audit.add_restored(entries).await;
+    let has_room = audit.add_restored(entries, |entry| hearsay.contains(&subject_of(entry))).await;
     countersigning.complete(audit, endpoint.party(), key, countersigned).await?;
     let too_much = || Failure::Unavailable("a party has more than one pass can take".into());
     one.ok_or_else(too_much)??;
@@ -261,6 +265,16 @@ impl Missing {
         size_of(accounts.entry(party).or_insert(entry))
     }
 
+    /// What one witness has only from the other, by its own account.
+    fn hearsay(&self, own: Party) -> BTreeSet<Digest> {
+        let is_hearsay = |it: &Entry| !it.restored_from.is_empty() && !it.restored_from.contains(&own);
+        self.accounts
+            .iter()
+            .filter(|(_, accounts)| accounts.values().all(is_hearsay))
+            .map(|it| *it.0)
+            .collect()
+    }
+
     /// A day's proofs take seconds to check, and the coordinator must not fall silent meanwhile.
     async fn choose(
         self,
@@ -282,10 +296,8 @@ impl Missing {
                 account.evidence.proof = None;
             }
             let proved = accounts.iter().position(|account| account.evidence.proof.is_some());
-            let countersigned = self
-                .countersigned
-                .get(&subject)
-                .filter(|_| proved.is_none() && self.own.get(&subject) != Some(&Own::Unended));
+            let countersigned =
+                self.countersigned.get(&subject).filter(|_| self.own.get(&subject) != Some(&Own::Unended));
             let is_wanted = match self.own.get(&subject) {
                 None => has_two || proved.is_some() || countersigned.is_some(),
                 Some(Own::LoneCopy) => has_two || countersigned.is_some(),
@@ -297,7 +309,11 @@ impl Missing {
                 let mut copy = accounts.swap_remove(proved.unwrap_or(0));
                 accounts.into_iter().for_each(|other| combine(&mut copy, other));
                 if let Some((party, summary)) = countersigned {
-                    restore_own(&mut copy, summary);
+                    if proved.is_some() {
+                        second(&mut copy, summary)
+                    } else {
+                        restore_own(&mut copy, summary)
+                    }
                     restored_from.extend((!has_two).then_some(party));
                 }
                 // A later time than was signed needs both witnesses.
@@ -319,6 +335,12 @@ fn restore_own(copy: &mut Entry, Summary { snapshot, time_s, ending, .. }: &Summ
     if (ending, &copy.ending) != (&Some(Ending::Stored), &Some(Ending::Answered)) {
         copy.ending = ending.clone();
     }
+}
+
+/// Adds this party's own word to that of a witness who has a proof, as if it were a second witness's.
+fn second(copy: &mut Entry, Summary { time_s, ending, .. }: &Summary) {
+    copy.time_s = copy.time_s.max(*time_s);
+    ending.iter().for_each(|ending| ending.clone().add_to(&mut copy.ending));
 }
 
 /// Where two accounts differ, takes that by which more has left the network, and more lately.

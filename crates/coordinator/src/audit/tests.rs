@@ -148,7 +148,7 @@ async fn restore_after_made_up_queries(audit: &Audit, ada: &Profile, time_s: u64
         (0..70).map(|nonce| copy(nonce, time_s, Output { study: Some("x".repeat(1 << 19)), bits: 1 }, 0));
     let entries = made_up.chain([copy(70, now_s(), bits(10), 2)]).collect();
     tokio::select! {
-        has_room = audit.add_restored(entries) => has_room,
+        has_room = audit.add_restored(entries, |_| false) => has_room,
         never = audit.keep_writing() => match never {},
     }
 }
@@ -165,15 +165,39 @@ async fn made_up_queries_that_take_all_the_room_give_no_budget_back() {
     }
 }
 
-/// If its witness is the next to lose its log, no honest party has the query.
 #[tokio::test]
-#[should_panic(expected = "the true query is not copied")]
-async fn known_issue_made_up_queries_keep_a_true_one_from_being_copied() {
+async fn made_up_queries_keep_no_true_one_from_being_copied() {
     let ([catalog, store], ada) = (folders(), ada());
     let audit = open(&catalog, &store).await;
     restore_after_made_up_queries(&audit, &ada, now_s()).await;
     let is_copied = entries(&audit).await.iter().any(|entry| entry.output == Some(bits(10)));
     assert!(is_copied, "the true query is not copied");
+}
+
+#[test]
+fn all_that_a_researcher_can_ask_in_a_day_finds_room_whatever_else_is_copied() {
+    let (mut admitting, mut restoring, ada, now) = (Usage::default(), Usage::default(), ada(), 9 * DAY_S);
+    let (max_queries, mut admitted) = (Some(250), 0);
+    let entry = |nonce, time_s, output: Option<Output>| {
+        let mut question = question(&ada, nonce);
+        question.request.sql = "x".repeat((32 << 20) / 250);
+        let proof = Some(Proof::new(&ada, &question, output.as_ref(), [time_s; 3]));
+        let (ending, evidence) =
+            (Some(shortened(Ending::NotAnswered("é".repeat(9999)))), Evidence { proof, released_by: None });
+        Entry { question, time_s, output, ending, restored_from: vec![1], evidence }
+    };
+    for (witness, room) in [(1, Room::Older), (1, Room::NeverRan), (1, Room::Hearsay), (2, Room::Charges)] {
+        restoring.add_lone_copy(witness, room, 1 << 30, now);
+    }
+    for entry in (0..=255).map(|nonce| entry(nonce, now, Some(bits(1)))) {
+        if admitting.check_asking(&entry.question, max_queries, now).is_ok() {
+            admitted += 1;
+            admitting.add_entry(admitted, &entry);
+            assert!(!restoring.is_full(1, Room::Charges, max_queries, now), "query {admitted}");
+            restoring.add_lone_copy(1, Room::Charges, size_of(&entry), now);
+        }
+    }
+    assert_eq!(admitted, 250);
 }
 
 #[tokio::test]
@@ -243,7 +267,7 @@ async fn one_party_s_copy_is_charged_only_with_the_researcher_s_proof() {
         let (output, evidence) = (Some(bits(6)), Evidence { proof, released_by: None });
         let copy =
             Entry { question, time_s: now_s(), output, ending: None, restored_from: vec![2], evidence };
-        audit.add_copy(&mut audit.state.lock(), copy);
+        audit.add_copy(&mut audit.state.lock(), Room::Charges, copy);
         assert_eq!(trail.check_budget(&bits(6), BUDGET).is_err(), is_proved);
     }
 }

@@ -94,7 +94,8 @@ impl Ledger {
         }
         let state = &self.remerges.0;
         // The failure may be that of a request that was rationed.
-        let may_retry = |state: &State| state.retried_after < Some(after) && matches!(state.answer(after), Some(Err(_)));
+        let may_retry =
+            |state: &State| state.retried_after < Some(after) && matches!(state.answer(after), Some(Err(_)));
         if may_retry(&state.borrow()) && self.has_reason_to_remerge(after + 1).await {
             state.send_modify(|state| (state.failed, state.retried_after) = (None, Some(after)));
         }
@@ -120,10 +121,14 @@ impl Ledger {
     async fn has_reason_to_remerge(self: &Arc<Self>, number: u64) -> bool {
         // An empty entry may have taken the number that was asked for.
         let is_it = |after: u64| (1..=2).contains(&number.saturating_sub(after));
-        let (is_asked_for, request) = (self.auditor_asked_after.lock().is_some_and(is_it), Request::HasLostSnapshot(number - 1));
+        let (is_asked_for, request) =
+            (self.auditor_asked_after.lock().is_some_and(is_it), Request::HasLostSnapshot(number - 1));
         is_asked_for
             || self.has_lost_snapshot(number - 1)
-            || join_all(self.peers().map(|peer| self.ask(peer, &request))).await.iter().all(|it| *it == Ok(true))
+            || join_all(self.peers().map(|peer| self.ask(peer, &request)))
+                .await
+                .iter()
+                .all(|it| *it == Ok(true))
     }
 
     fn take_turn_to_remerge(&self, number: u64) -> bool {

@@ -140,7 +140,12 @@ async fn a_party_that_names_another_study_for_a_query_gives_no_budget_back() {
             std::fs::remove_dir_all(cluster.path(party, "catalog")).unwrap();
             _ = std::fs::remove_dir_all(cluster.path(party, "store/audit"));
         }
-        cheat(&cluster, 3, move || Page { newest: 1, records: chain_of(std::slice::from_ref(&entry)), incomplete: None }).await;
+        cheat(&cluster, 3, move || Page {
+            newest: 1,
+            records: chain_of(std::slice::from_ref(&entry)),
+            incomplete: None,
+        })
+        .await;
         for party in [1, 2] {
             eventually(async || bytes_in_log(&cluster, party).await > 0).await;
             let log = RemoteLog::new(&Endpoint::client(&auditor(&cluster)).unwrap(), party);
@@ -297,6 +302,58 @@ async fn an_earlier_release_s_queries_come_back_from_the_one_party_that_has_them
     assert_eq!(audit(&auditor(&cluster), &Seen::default()).await.unwrap().findings, [""; 0]);
 }
 
+/// The third party is silent, and they are more than one party's word is taken for in a day.
+#[tokio::test]
+async fn so_does_a_long_history_of_queries_with_proofs() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::Open);
+    let profile = ada(&cluster);
+    let proved = |_| {
+        let mut entry = unproved(&profile.key, "x".repeat(450_000), now_s() - 9 * DAY_S);
+        entry.evidence.proof =
+            Some(Proof::new(&profile, &entry.question, entry.output.as_ref(), [entry.time_s; 3]));
+        entry
+    };
+    let old = Vec::from_iter((0..63).map(proved));
+    for party in [1, 2] {
+        let archive = Files::audit_archive(cluster.path(party, "store").to_str().unwrap()).unwrap();
+        archive.put(&format!("{:020}", 0), encode(&chain_of(&old))).await.unwrap();
+        cluster.start_node(party, "coordinator");
+    }
+    for (loser, witness) in [(1, 2), (2, 1)] {
+        cluster.await_first_coordinators_of(&[1, 2]);
+        eventually(async || countersigned_in(&cluster, witness).await.iter().any(|it| it.party == loser))
+            .await;
+        cluster.kill_party(loser);
+        std::fs::remove_dir_all(cluster.path(loser, "")).unwrap();
+        cluster.start_node(loser, "coordinator");
+        let has_all = |report: Report| {
+            report.queries.iter().filter(|it| it.accounts[loser].is_answered()).count() == old.len()
+        };
+        eventually(async || audit(&auditor(&cluster), &Seen::default()).await.is_ok_and(has_all)).await;
+    }
+}
+
+#[tokio::test]
+async fn made_up_queries_that_an_honest_party_has_copied_do_not_crowd_out_its_own() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::Open);
+    let profile = ada(&cluster);
+    let proved = |sql, time_s, restored_from| {
+        let mut entry = Entry { restored_from, ..unproved(&profile.key, sql, time_s) };
+        entry.evidence.proof =
+            Some(Proof::new(&profile, &entry.question, entry.output.as_ref(), [time_s; 3]));
+        entry
+    };
+    let made_up = (0..62).map(|_| proved("x".repeat(600_000), now_s(), vec![0]));
+    let entries =
+        Vec::from_iter([proved(COUNT.into(), now_s() - 600, Vec::new())].into_iter().chain(made_up));
+    let archive = Files::audit_archive(cluster.path(2, "store").to_str().unwrap()).unwrap();
+    archive.put(&format!("{:020}", 0), encode(&chain_of(&entries))).await.unwrap();
+    [1, 2].into_iter().for_each(|party| cluster.start_node(party, "coordinator"));
+    let has_it =
+        |report: Report| report.queries.iter().any(|it| it.sql == COUNT && it.accounts[1].is_answered());
+    eventually(async || audit(&auditor(&cluster), &Seen::default()).await.is_ok_and(has_it)).await;
+}
+
 #[tokio::test]
 async fn so_do_those_of_a_researcher_whose_key_is_revoked() {
     let cluster = Cluster::start();
@@ -345,6 +402,34 @@ async fn a_party_cannot_countersign_for_another_nor_fill_the_honest_logs_with_si
 }
 
 #[tokio::test]
+async fn nor_can_it_pad_its_signature_on_a_true_query() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::Open);
+    let trefoil_node::Duty::Coordinator(own) = cluster.keys.coordinator(0, 0, Path::new("")).unwrap().duty
+    else {
+        unreachable!()
+    };
+    let profile = ada(&cluster);
+    let mut entry = unproved(&profile.key, COUNT.into(), now_s());
+    entry.evidence.proof =
+        Some(Proof::new(&profile, &entry.question, entry.output.as_ref(), [entry.time_s; 3]));
+    let subject = Digest::of("trefoil charge", &(entry.question.identity(), entry.output.as_ref().unwrap()));
+    let (mut records, snapshot) = (chain_of(&[entry]), Position::default());
+    for (copies, time_s) in [(100, 0), (1, 1), (1, 2)] {
+        let summaries =
+            vec![trefoil_protocol::audit::Summary { subject, snapshot, time_s, ending: None }; copies];
+        let event = Event::Countersigned(Countersigned::new(0, &own.signing_key, summaries).into());
+        records.push(encode(&Record { previous: snapshot, time_s: now_s(), event }));
+    }
+    cheat(&cluster, 2, move || Page { newest: 1, records: records.clone(), incomplete: None }).await;
+    for party in [1, 2] {
+        assert_eq!(
+            Vec::from_iter(countersigned_in(&cluster, party).await.iter().map(|it| it.summaries.len())),
+            [1]
+        );
+    }
+}
+
+#[tokio::test]
 async fn nor_do_they_add_a_record_that_is_too_large_to_be_written() {
     let cluster = Cluster::stopped(SCHEMA, Policy::Open);
     let profile = ada(&cluster);
@@ -352,6 +437,11 @@ async fn nor_do_they_add_a_record_that_is_too_large_to_be_written() {
     let mut entry =
         Entry { output: Some(output.clone()), ..unproved(&profile.key, "SELECT 1".into(), now_s()) };
     entry.evidence.proof = Some(Proof::new(&profile, &entry.question, Some(&output), [entry.time_s; 3]));
-    cheat(&cluster, 2, move || Page { newest: 1, records: chain_of(std::slice::from_ref(&entry)), incomplete: None }).await;
+    cheat(&cluster, 2, move || Page {
+        newest: 1,
+        records: chain_of(std::slice::from_ref(&entry)),
+        incomplete: None,
+    })
+    .await;
     assert_eq!(bytes_in_log(&cluster, 1).await, 0);
 }

@@ -119,3 +119,20 @@ pub fn make_standby(site: &Site, p: usize, port: u16) -> String {
     ));
     format!("standby-{p}")
 }
+
+/// What `status` says of one party.
+pub fn status_of(site: &Site, party: usize) -> serde_json::Value {
+    let statuses =
+        serde_json::from_str::<serde_json::Value>(&once(site, "status --json --profile eve").stdout);
+    statuses.unwrap_or_default()[party].take()
+}
+
+/// Starts a standby, and returns once its party's coordinator knows that it reaches everything.
+pub fn start_standby(site: &mut Site, party: usize, standby: &str) {
+    await_status(site, Some(0), "");
+    site.spawn(standby);
+    eventually(|| {
+        let standbys = status_of(site, party)["standbys"].as_array().cloned().unwrap_or_default();
+        standbys.iter().any(|it| it["party"] == party && it["missing"] == serde_json::json!([]))
+    });
+}

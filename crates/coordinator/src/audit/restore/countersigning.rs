@@ -1,5 +1,8 @@
 //! Queries for which no researcher has signed what they gave out, as under an earlier release, or whose
 //! researcher's key or certificates no longer count. Each party signs what its own log says of them, and copies the other two's signatures into its log.
+//!
+//! So it does for all other queries that ran, now and then. What has only the researcher's signature is copied a little
+//! each day, since that researcher may be making it up; with the party's own, years come back at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,16 +13,25 @@ use trefoil_store::{Digest, decode, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey, PublicKey};
 
 use super::{MAX_OTHER_BYTES, MAX_PASS_BYTES, subject_of};
-use crate::audit::{Audit, shortened};
+use crate::audit::{Audit, MAX_REASON_CHARS, shortened_to, size_of};
 
 /// No more summaries are added to a record of this size. The rest is room for the longest.
 const SUMMARIES_BYTES: usize = MAX_OTHER_BYTES - (4 << 10);
+/// Queries with a proof are signed together, once so much of the log is unsigned. Copies from one party count, since
+/// they may be made up, and come back to crowd the true ones out.
+const MAX_UNSIGNED_BYTES: usize = 1 << 20;
+/// The summary of such a query must be far smaller than the query.
+const MAX_SIGNED_REASON_CHARS: usize = 60;
 
 /// Which queries of this party's log need whose signature.
 #[derive(Default)]
 pub(super) struct Countersigning {
     /// By subject.
     unproved: BTreeMap<Digest, Summary>,
+    /// By subject, the sizes of the other queries that ran.
+    proved: BTreeMap<Digest, usize>,
+    /// Those of them that this party can sign, and may not have yet.
+    signable: BTreeMap<Digest, Summary>,
     /// The signatures that the log has.
     signed: BTreeSet<(Party, Digest)>,
     /// Whether each key that has signed a proof, with these certificates, still counts.
@@ -42,11 +54,23 @@ impl Countersigning {
                 !*counts && restored_from.len() != 1
             }
         };
-        if needs_signatures {
-            let (subject, snapshot, time_s) = (subject_of(entry), entry.question.snapshot, entry.time_s);
+        let (subject, snapshot, time_s) = (subject_of(entry), entry.question.snapshot, entry.time_s);
+        let add_to = |summaries: &mut BTreeMap<_, _>, reason_chars| {
             let summary =
-                self.unproved.entry(subject).or_insert(Summary { subject, snapshot, time_s, ending: None });
-            entry.ending.clone().into_iter().for_each(|ending| shortened(ending).add_to(&mut summary.ending));
+                summaries.entry(subject).or_insert(Summary { subject, snapshot, time_s, ending: None });
+            entry
+                .ending
+                .clone()
+                .into_iter()
+                .for_each(|ending| shortened_to(ending, reason_chars).add_to(&mut summary.ending));
+        };
+        if needs_signatures {
+            add_to(&mut self.unproved, MAX_REASON_CHARS);
+        } else if evidence.proof.is_some() && entry.output.is_some() {
+            self.proved.insert(subject, size_of(entry));
+            if restored_from.len() != 1 && (is_settled || entry.ending.is_some()) {
+                add_to(&mut self.signable, MAX_SIGNED_REASON_CHARS);
+            }
         }
     }
 
@@ -73,7 +97,7 @@ impl Countersigning {
     }
 
     /// Signs as party `own` what it has not yet, and copies those of the `others`' signatures that fill a gap. So no party
-    /// can add more than one record for each such query.
+    /// can add more than one record for each query without a proof, nor more than half the size of the others.
     pub async fn complete(
         &mut self,
         audit: &Audit,
@@ -81,18 +105,32 @@ impl Countersigning {
         key: &PrivateKey,
         others: Vec<Countersigned>,
     ) -> Result<(), Failure> {
+        self.signable.retain(|subject, _| !self.signed.contains(&(own, *subject)));
+        let is_due = self.unsigned_bytes(own, self.proved.keys().copied().collect()) >= MAX_UNSIGNED_BYTES;
         let unsigned = self.unproved.values().filter(|summary| self.lacks(own, summary.subject));
+        let unsigned = unsigned.chain(self.signable.values().filter(|_| is_due));
         let own = in_records(unsigned).into_iter().map(|summaries| Countersigned::new(own, key, summaries));
         for it in own.chain(others) {
             let fills_gap = |Summary { subject, .. }: &Summary| {
                 self.unproved.contains_key(subject) && self.lacks(it.party, *subject)
             };
-            if it.summaries.iter().any(fills_gap) {
+            let covered =
+                self.unsigned_bytes(it.party, it.summaries.iter().map(|summary| summary.subject).collect());
+            if it.summaries.iter().any(fills_gap) || covered >= 2 * encode(&it).len() {
                 audit.record(Event::Countersigned(it.clone().into())).await?;
                 self.note_signed(&it);
             }
         }
         Ok(())
+    }
+
+    /// The size of those of these queries that have a proof, and lack this party's signature.
+    fn unsigned_bytes(&self, party: Party, subjects: BTreeSet<Digest>) -> usize {
+        subjects
+            .iter()
+            .filter(|subject| self.lacks(party, **subject))
+            .filter_map(|it| self.proved.get(it))
+            .sum()
     }
 }
 
@@ -148,6 +186,7 @@ mod tests {
     use trefoil_store::Position;
 
     use super::*;
+    use crate::audit::shortened;
 
     #[test]
     fn no_record_of_summaries_is_larger_than_another_party_reads() {

@@ -72,8 +72,12 @@ impl Cluster {
 
     /// On a busy disk their start can take longer than a client waits.
     pub fn await_first_coordinators(&self) {
+        self.await_first_coordinators_of(&[0, 1, 2]);
+    }
+
+    pub fn await_first_coordinators_of(&self, parties: &[Party]) {
         let deadline = Instant::now() + Duration::from_secs(120);
-        for party in &self.network.parties {
+        for party in parties.iter().map(|&party| &self.network.parties[party]) {
             while TcpStream::connect(&party.coordinators[0]).is_err() {
                 assert!(Instant::now() < deadline, "a coordinator never listened");
                 std::thread::sleep(Duration::from_millis(10));
