@@ -1,9 +1,15 @@
-# B231 (open). The 17th `remerge` in a row exits 3 on a sound network
+# B231. The 17th `remerge` in a row exited 3 on a sound network
 
-**How it shows.** "The timelines have been merged anew too often of late", for up to three and a half minutes or until the next upload (P37). The new merge of a lost timeline waits as long.
+**How it showed.** "The timelines have been merged anew too often of late", for up to three and a half minutes or until the next upload (P37). The new merge of a lost timeline waited as long.
 
-**Cause.** After 16 entries that change nothing, such merges are rationed, so that one party cannot flood the log. An operator's request looks like that party's.
+**Cause.** After 16 entries that change nothing, such merges are rationed, so that one party cannot flood the log. An auditor's request, and a true loss, looked like that party's word.
 
-**Not tried.** To wait instead, which could pass the 120 s of P35; or to let a request with an auditor's signature through.
+**Fix.** A party does not ration a merge for which it has a reason of its own (`coordinator/src/ledger/remerge.rs`).
+- The auditor tells each party itself, so there is nothing to replay. One request is good for the two numbers after its snapshot, since an empty entry may take the first.
+- It has lost part of the timelines, or both others say that they have. A party that is asked for a timeline's object, and has none, now looks for it too.
 
-**Test.** `known_issue_many_merges_anew_in_a_row_are_unavailable_on_a_sound_network` in `coordinator/src/ledger/tests/leftovers.rs`.
+Such a request is not answered with the failure of one that was rationed.
+
+**Test.** `an_auditor_s_merges_anew_are_not_rationed_and_let_no_party_flood_the_log` and `a_lost_timeline_is_merged_anew_at_once_however_many_such_merges_there_have_been` in `coordinator/src/ledger/tests/leftovers.rs`.
+
+**Cost.** One new message. An auditor can add an entry with each merge, until its key is revoked; a corrupt proposer gets one more for each request of an auditor's.

@@ -8,6 +8,8 @@ had signed. The true charge, which only the other honest party admitted to, foun
 **Fix.** Its last 8 MiB are for the day's charges alone. While those too are taken, the party refuses that researcher's queries, since it cannot know what has been spent (`coordinator/src/audit/usage.rs`).
 The record of a query that found no room stays in the other honest log, and is copied once there is room.
 
+The rooms have [changed since](S253-true-query-finds-no-room.md).
+
 **Test.** `made_up_queries_that_take_all_the_room_give_no_budget_back` in `coordinator/src/audit/tests.rs`.
 
 **Cost.** Older queries come back from a lone witness at 24 MiB a day. A researcher with thousands of one day's queries may be refused for a day, if a party has lost its log and only one other has them.
