@@ -72,7 +72,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
     let endpoint = config.endpoint()?;
     let scratch = Scratch::open(&config.store)?;
     let catalog = catalog::open(&own.catalog).await?;
-    let prober = Arc::new(Prober::new(&endpoint, &own.name));
+    let prober = Arc::new(Prober::new(&endpoint, &own.name, &own.catalog));
     let others = (0..PARTIES).filter(|&party| party != endpoint.party());
     tokio::select! {
         never = endpoint.keep_learning_revocations(others) => match never {},

@@ -26,9 +26,6 @@ use trefoil_store::{ChunkSize, Digest, Entry, ObjectId, catalog, decode, encode,
 use trefoil_wire::tap::Path;
 use trefoil_wire::{Role, Service, rpc};
 
-/// It sorts, and gives the number of batches.
-const LONG: &str = "SELECT MAX(n) AS n FROM (SELECT COUNT(*) AS n FROM visits GROUP BY person % 1000) t";
-
 fn resolve(site: &mut Site, coordinators: &[&str], arguments: &str) {
     for name in coordinators {
         site.expect(&format!("log resolve --config {name} {arguments}"), 0, "has dropped");
@@ -166,11 +163,15 @@ fn a_long_query_waits_for_a_store_that_is_down_and_an_upload_does_not() {
     let near = NODES.map(|name| site.read(name));
     for (name, settings) in NODES.iter().zip(&near) {
         assert!(settings.contains("delay_ms = 0.0"));
-        site.write(name, &settings.replace("delay_ms = 0.0", "delay_ms = 100.0"));
+        site.write(name, &settings.replace("delay_ms = 0.0", "delay_ms = 12.0"));
     }
     offline(&mut site, "rm -rf store-?/scratch");
     await_status(&site, Some(0), "");
-    site.write("long.sql", LONG);
+    let sorted = |rows, modulus| {
+        format!("SELECT MIN(person) AS person, SUM(n) AS n FROM ({rows}) t GROUP BY person % {modulus}")
+    };
+    let rows = (1_000_001..1_000_006).fold("SELECT person, 1 AS n FROM visits".to_owned(), sorted);
+    site.write("long.sql", &format!("SELECT MAX(n) AS n FROM ({rows}) t"));
     let query =
         site.command("query --profile ada --format csv --file long.sql").stdout(Stdio::piped()).spawn();
     site.nodes.insert("query".into(), query.unwrap());
@@ -210,20 +211,29 @@ fn two_parties_cannot_reach_each_other() {
     assert_recovered(&site, NIGHTS + 1);
 }
 
+/// `node` is at one end of a link of party 1's coordinator, which leads to the coordinator of party `to`.
+fn assert_standby_takes_over(node: &str, to: usize, quality: Quality) {
+    let (mut site, standbys) = aged();
+    let (link, standby) = (link_to(&mut site, node, to), make_standby(&site, 1, standbys[1]));
+    start_standby(&mut site, 1, &standby);
+    link.set(quality);
+    eventually(|| status_of(&site, 1)["coordinator"] == "b");
+    assert_recovered(&site, NIGHTS + 1);
+}
+
 #[test]
-fn a_coordinator_s_link_to_another_party_or_to_its_workers_is_dead_or_slow() {
-    for (node, to, quality) in [
-        ("coordinator-1", 0, Quality::Silent),
-        ("coordinator-1", 2, Quality::Slow),
-        ("worker-1", 1, Quality::Silent),
-    ] {
-        let (mut site, standbys) = aged();
-        let (link, standby) = (link_to(&mut site, node, to), make_standby(&site, 1, standbys[1]));
-        start_standby(&mut site, 1, &standby);
-        link.set(quality);
-        eventually(|| status_of(&site, 1)["coordinator"] == "b");
-        assert_recovered(&site, NIGHTS + 1);
-    }
+fn a_coordinator_s_link_to_another_party_is_dead() {
+    assert_standby_takes_over("coordinator-1", 0, Quality::Silent);
+}
+
+#[test]
+fn a_coordinator_s_link_to_another_party_is_slow() {
+    assert_standby_takes_over("coordinator-1", 2, Quality::Slow);
+}
+
+#[test]
+fn a_coordinator_s_link_to_its_workers_is_dead() {
+    assert_standby_takes_over("worker-1", 1, Quality::Silent);
 }
 
 #[test]
@@ -371,12 +381,12 @@ fn what_nobody_reads_is_repaired_before_a_receipt_and_in_a_scrub() {
 #[test]
 fn the_log_is_written_again_into_a_running_party_s_store_that_was_emptied_or_is_old() {
     let (site, _) = aged();
-    shell(
-        &site,
-        "mv store-1 gone-1; mv store-2/log store-2/log-pages gone-1/uploads; cp -a early/store-2/log store-2",
-    );
     let has = |p, file: &str| !shell(&site, &format!("ls -d store-{p}/{file} || true")).is_empty();
-    eventually(|| (1..3).all(|p| has(p, "log-pages/0/content") && has(p, &format!("log/*0{NIGHTS}-*"))));
+    let await_log = |p| eventually(|| has(p, "log-pages/0/content") && has(p, &format!("log/*0{NIGHTS}-*")));
+    shell(&site, "mv store-1 gone-1");
+    await_log(1);
+    shell(&site, "mv store-2 gone-2; mkdir -p store-2; cp -a early/store-2/log* store-2");
+    await_log(2);
 }
 
 #[test]
@@ -503,7 +513,7 @@ fn withdrawals_stay_pending_until_each_lost_batch_is_back_or_is_withdrawn_too() 
         &format!("cp -a store-0 backup; for p in 0 1; do (cd store-$p; rm -rf {}); done", lost.join(" ")),
     );
     await_status(&site, None, "two");
-    eventually(|| once(&site, "batches --profile 1").stdout.contains("lost"));
+    eventually(|| once(&site, "batches --profile 1").stderr.contains("have lost shares of"));
     std::thread::scope(|threads| {
         for batch in ["one", "night-70"] {
             let site = &site;
@@ -580,14 +590,20 @@ fn a_stolen_root_is_replaced_and_old_settings_lose_nothing() {
 
     site.nodes.get_mut("coordinator-2").map(stop);
     site.spawn("old-settings");
-    eventually(|| matches!(once(&site, "status --profile eve").code, Some(3 | 4)));
-    std::thread::sleep(Duration::from_secs(5));
-    eprintln!("ONE {:?}", once(&site, "status --profile eve"));
-    drop(old_settings);
+    await_status(&site, Some(4), "start it with the newest settings");
     assert_ne!(once(&site, &format!("{COUNT} ada")).code, Some(0));
     site.nodes.get_mut("old-settings").map(stop);
     site.spawn("coordinator-2");
     assert_recovered(&site, NIGHTS + 2);
+
+    // If nobody has the newest, there is no alarm.
+    let newest = NODES.map(|name| site.read(name));
+    NODES.iter().zip(&old_settings).for_each(|(name, settings)| site.write(name, settings));
+    offline(&mut site, "true");
+    await_status(&site, Some(3), "start it with the newest settings");
+    NODES.iter().zip(&newest).for_each(|(name, settings)| site.write(name, settings));
+    offline(&mut site, "true");
+    assert_recovered(&site, NIGHTS + 3);
     site.ok("audit --profile eve");
 }
 

@@ -294,8 +294,7 @@ fn a_long_log_outlasts_lossy_and_slow_links_between_workers() {
     for (done, (impair, port)) in [lose_packets, narrow].into_iter().zip(ports).enumerate() {
         eventually(|| !once(&site, "status --profile eve").stdout.contains("The link between"));
         impair(port);
-        let is_named =
-            |line: &str| line.starts_with("The link between") && line.contains(&format!(":{port}"));
+        let is_named = |line: &str| line.contains("The link between") && line.contains(&format!(":{port}"));
         eventually(|| once(&site, "status --profile eve").stdout.lines().any(is_named));
         once(&site, &format!("{COUNT} ada")).succeeds();
         assert_recovered(&site, NIGHTS + done + 1);

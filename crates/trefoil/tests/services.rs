@@ -142,13 +142,17 @@ fn an_s3_server_loses_a_deletion() {
     let settings: trefoil_node::Config = toml::from_str(&site.read("coordinator-1")).unwrap();
     let (shares, runtime) =
         (trefoil_store::Shares::open(&settings.store).unwrap(), tokio::runtime::Runtime::new().unwrap());
-    let folders = || runtime.block_on(shares.folders()).unwrap().len();
-    // A folder for each batch, and one for the timeline.
-    eventually(|| folders() == NIGHTS + 2);
+    let batches = || {
+        let mut folders = runtime.block_on(shares.folders()).unwrap();
+        folders.retain(|folder| !matches!(folder, trefoil_store::Folder::Timelines { .. }));
+        // Two shares of each.
+        runtime.block_on(shares.list_all(folders.into_iter().collect())).unwrap().len() / 2
+    };
+    eventually(|| batches() == NIGHTS + 1);
     *loss.lock().unwrap() = Loss::Due("POST /shares?delete");
     site.ok("withdraw --profile 1 --batch night-70");
     assert_batches(&site, NIGHTS);
-    eventually(|| *loss.lock().unwrap() == Loss::Over && folders() == NIGHTS + 1);
+    eventually(|| *loss.lock().unwrap() == Loss::Over && batches() == NIGHTS);
 }
 
 #[test]

@@ -140,12 +140,14 @@ struct State {
 pub struct Prober {
     endpoint: Endpoint,
     name: String,
+    is_catalog_remote: bool,
     state: Mutex<State>,
 }
 
 impl Prober {
-    pub fn new(endpoint: &Endpoint, name: &str) -> Self {
-        Self { endpoint: endpoint.clone(), name: name.into(), state: Mutex::default() }
+    pub fn new(endpoint: &Endpoint, name: &str, catalog: &str) -> Self {
+        let is_catalog_remote = catalog.contains("://");
+        Self { endpoint: endpoint.clone(), name: name.into(), is_catalog_remote, state: Mutex::default() }
     }
 
     /// Keeps asking, for ever.
@@ -295,7 +297,8 @@ impl Prober {
     fn reach(&self) -> Reach {
         let (state, now) = (self.state.lock(), Instant::now());
         let link = |contact: &Contact| contact.gauge.delay(now).filter(|_| !contact.is_one_way(now));
-        Reach { parties: state.parties.each_ref().map(link), store: state.store.delay(now) }
+        let catalog = if self.is_catalog_remote { state.catalog.delay(now) } else { Some(Duration::ZERO) };
+        Reach { parties: state.parties.each_ref().map(link), store: state.store.delay(now), catalog }
     }
 
     /// A standby's probe of the workers that the coordinator in charge has lost. A handshake shows that one runs.

@@ -27,6 +27,8 @@ const MAX_LOST_WORKERS: usize = 4;
 pub(super) struct Reach {
     pub parties: [Option<Duration>; PARTIES],
     pub store: Option<Duration>,
+    /// Zero for a folder. There is no link to that, and reads of it wait for the writes of whoever is in charge.
+    pub catalog: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,7 +41,7 @@ enum Advantage {
 impl Reach {
     /// The greatest that this has over `other` on any one link.
     fn advantage_over(&self, other: &Self) -> Advantage {
-        let links = |reach: &Self| reach.parties.into_iter().chain([reach.store]);
+        let links = |reach: &Self| reach.parties.into_iter().chain([reach.store, reach.catalog]);
         let on_link = |delays| match delays {
             (Some(_), None) => Advantage::Reaches,
             (Some(own), Some(others)) if others > 2 * own + SLOW_SLACK => Advantage::Faster,
@@ -120,7 +122,7 @@ mod tests {
     /// Of a coordinator of party 0: the milliseconds to parties 1 and 2 and to the store, with 0 for a dead link.
     fn reach(ms: [u64; 3]) -> Reach {
         let [first, second, store] = ms.map(|ms| (ms > 0).then(|| Duration::from_millis(ms)));
-        Reach { parties: [None, first, second], store }
+        Reach { parties: [None, first, second], store, catalog: Some(Duration::ZERO) }
     }
 
     /// After how many seconds a standby takes over.

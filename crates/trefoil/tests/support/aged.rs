@@ -127,12 +127,12 @@ pub fn status_of(site: &Site, party: usize) -> serde_json::Value {
     statuses.unwrap_or_default()[party].take()
 }
 
-/// Starts a standby, and returns once its party's coordinator knows that it reaches everything.
+/// Starts a standby, and returns once the next party knows that it reaches everything.
 pub fn start_standby(site: &mut Site, party: usize, standby: &str) {
     await_status(site, Some(0), "");
     site.spawn(standby);
     eventually(|| {
-        let standbys = status_of(site, party)["standbys"].as_array().cloned().unwrap_or_default();
+        let standbys = status_of(site, (party + 1) % 3)["standbys"].as_array().cloned().unwrap_or_default();
         standbys.iter().any(|it| it["party"] == party && it["missing"] == serde_json::json!([]))
     });
 }

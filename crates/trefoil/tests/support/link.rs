@@ -13,7 +13,7 @@ use super::site::Site;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Quality {
     Sound,
-    /// Half a second each way.
+    /// A fifth of a second each way.
     Slow,
     /// Connections are made, and nothing arrives.
     Silent,
@@ -68,7 +68,7 @@ async fn carry(
     while let length @ 1.. = from.read(&mut buffer).await? {
         let now = *quality.subscribe().wait_for(|&it| it != Quality::Silent).await.unwrap();
         if now == Quality::Slow {
-            tokio::time::sleep(Duration::from_millis(500)).await;
+            tokio::time::sleep(Duration::from_millis(200)).await;
         }
         to.write_all(&buffer[..length]).await?;
     }
