@@ -465,6 +465,18 @@ mod tests {
         assert!(report.findings[0].contains("lacks the researcher's signature"));
     }
 
+    /// See journal/bugs/B302.
+    #[test]
+    #[should_panic(expected = "the alarm stands")]
+    fn known_issue_a_break_in_the_chains_with_nothing_to_copy_is_an_alarm_for_good() {
+        let key = PrivateKey::generate();
+        let log = log_of(&[asked(&key, "SELECT 1"), asked(&key, "SELECT 2")]);
+        let audit = |earlier: &Seen| compare(&[(); PARTIES].map(|()| whole(log[2..].to_vec())), earlier);
+        let first = audit(&Seen::default());
+        assert_eq!(first.findings.len(), PARTIES);
+        assert!(audit(&first.seen).findings.is_empty(), "the alarm stands");
+    }
+
     #[test]
     fn one_party_does_not_set_a_query_s_time() {
         let question = asked(&PrivateKey::generate(), "SELECT 1");
