@@ -152,7 +152,7 @@ fn a_party_or_its_store_is_down() {
     shell(&site, "mv store-2 away; until ln -s nowhere -T store-2; do rm -rf store-2; done");
     await_status(&site, Some(3), "its store");
     once(&site, &format!("{COUNT} ada")).fails(3, &["party 2"]);
-    shell(&site, "rm store-2; mv -T away store-2");
+    shell(&site, "ln -s away back; mv -T back store-2");
     assert_recovered(&site, NIGHTS + 2);
 }
 
@@ -180,7 +180,7 @@ fn a_long_query_waits_for_a_store_that_is_down_and_an_upload_does_not() {
     shell(&site, "mv store-2 away; until ln -s nowhere -T store-2; do rm -rf store-2; done");
     once(&site, &upload_line(&format!("check-{}", NIGHTS + 1))).fails(3, &["party 2"]);
     assert!(is_running(&mut site, "query"));
-    shell(&site, "rm store-2; mv -T away store-2");
+    shell(&site, "ln -s away back; mv -T back store-2");
     let answer = site.nodes.remove("query").unwrap().wait_with_output().unwrap();
     assert_eq!((answer.status.code(), answer.stdout), (Some(0), format!("n\n{NIGHTS}\n").into_bytes()));
 
@@ -385,7 +385,7 @@ fn the_log_is_written_again_into_a_running_party_s_store_that_was_emptied_or_is_
     let await_log = |p| eventually(|| has(p, "log-pages/0/content") && has(p, &format!("log/*0{NIGHTS}-*")));
     shell(&site, "mv store-1 gone-1");
     await_log(1);
-    shell(&site, "mv store-2 gone-2; mkdir -p store-2; cp -a early/store-2/log* store-2");
+    shell(&site, "mv store-2 gone-2; mkdir -p store-2; cp -a early/store-2/log* store-2 || true");
     await_log(2);
 }
 

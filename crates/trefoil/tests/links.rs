@@ -296,7 +296,7 @@ fn a_long_log_outlasts_lossy_and_slow_links_between_workers() {
         impair(port);
         let is_named = |line: &str| line.contains("The link between") && line.contains(&format!(":{port}"));
         eventually(|| once(&site, "status --profile eve").stdout.lines().any(is_named));
-        once(&site, &format!("{COUNT} ada")).succeeds();
+        once(&site, &format!("{} ada", support::site::COUNT)).succeeds();
         assert_recovered(&site, NIGHTS + done + 1);
         heal();
     }
