@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_operators::Heading;
-pub use trefoil_plan::Zone;
+pub use trefoil_plan::ZoneUse;
 use trefoil_plan::{CostModel, Options, PlanError, Query as Plan};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_wire::Links;
@@ -61,22 +61,20 @@ pub fn check_newest(schema: &Schema, newest: &Schema, sql: &str, permit: &Permit
         .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
 }
 
-/// Finds the columns that a query, with no settings before it, would return.
+/// Finds the columns that a query, with no settings before it, would return, and what a time zone could change in it.
 #[derive(Serialize, Deserialize)]
 pub struct Describe {
     pub schema: Arc<Schema>,
     pub sql: String,
-    /// The session's time zone.
-    pub zone: Zone,
 }
 
 impl Work for Describe {
     const NAME: &str = "describe";
-    type Output = Vec<Heading>;
+    type Output = (Vec<Heading>, ZoneUse);
 
-    fn run(self) -> Result<Vec<Heading>, Refusal> {
-        let fields = trefoil_plan::fields(&self.schema, &self.sql, self.zone)
+    fn run(self) -> Result<(Vec<Heading>, ZoneUse), Refusal> {
+        let (fields, zone_use) = trefoil_plan::fields(&self.schema, &self.sql)
             .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
-        Ok(fields.iter().map(Heading::of).collect())
+        Ok((fields.iter().map(Heading::of).collect(), zone_use))
     }
 }

@@ -15,6 +15,7 @@ mod transaction;
 mod untyped;
 mod values;
 mod views;
+mod zone;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};

@@ -12,7 +12,7 @@ use trefoil_client::query::{self, Progress};
 use trefoil_client::schema::SchemaClient;
 use trefoil_client::upload::Failure;
 use trefoil_operators::{Heading, Kind, Rows};
-use trefoil_protocol::planning::Zone;
+use trefoil_protocol::planning::ZoneUse;
 use trefoil_schema::{Datum, Schema};
 use trefoil_wire::{Endpoint, Profile};
 
@@ -22,6 +22,7 @@ use crate::settings::{Settings, check_transaction};
 use crate::text::Text;
 use crate::transaction::{Status, Transaction};
 use crate::views::{self, View, Views};
+use crate::zone::Zone;
 
 /// How long the parties are waited for, where the schema from the proxy's start would do.
 const SCHEMA_TIMEOUT: Duration = Duration::from_secs(3);
@@ -86,15 +87,29 @@ impl Session {
             "" | "select" | "with" | "values" if !statement.is_empty() => {
                 match self.ask_catalog(&text).await? {
                     Some(rows) => Ok(rows.columns),
-                    None => {
-                        let (schema, views) = (self.schema().await?, self.views()?);
-                        views::check(&views, &text, &schema)?;
-                        views::describe(&views, &text, schema, self.zone()).await
-                    }
+                    None => Ok(self.describe_query(&text).await?.0),
                 }
             }
             _ => Ok(Vec::new()),
         }
+    }
+
+    /// The parties know no zone, so a query that may depend on it is refused here.
+    async fn describe_query(&self, text: &Text<'_>) -> Result<(Vec<Heading>, ZoneUse), Error> {
+        let (schema, views) = (self.schema().await?, self.views()?);
+        views::check(&views, text, &schema)?;
+        let (columns, zone_use) = views::describe(&views, text, schema).await?;
+        self.zone().check_query(&zone_use).map(|()| (columns, zone_use))
+    }
+
+    /// What the session's zone could change in a query of the tables. Nothing, in UTC.
+    pub(crate) async fn zone_use(&self, text: &Text<'_>) -> Result<ZoneUse, Error> {
+        let sql = views::spelled_out(&self.views()?, text, "").0.to_lowercase();
+        let may_depend = ["trunc", "series", "age", "to_char"].iter().any(|name| sql.contains(name));
+        if !may_depend || self.zone() == Zone::Utc {
+            return Ok(ZoneUse::default());
+        }
+        Ok(self.describe_query(text).await?.1)
     }
 
     /// Runs a statement that was sent by itself. Dropping the future cancels it on the cluster.
@@ -228,7 +243,7 @@ impl Session {
             .unwrap_or_else(|error| Err(Error::new(NOT_SUPPORTED, error)))
     }
 
-    pub fn zone(&self) -> Zone {
+    pub(crate) fn zone(&self) -> Zone {
         self.settings.lock().zone()
     }
 
@@ -246,15 +261,11 @@ impl Session {
             return Ok(rows);
         }
         let (sql, prefix_len) = self.spelled_out(text).await?;
-        // The parties know no zone, so a query that may depend on it is refused here, when it is described.
-        let lower = sql.to_lowercase();
-        let may_depend = ["trunc", "series", "age", "to_char"].iter().any(|name| lower.contains(name));
-        if may_depend && self.zone() != Zone::Utc {
-            self.describe(text.text).await?;
-        }
+        let zone_use = self.zone_use(text).await?;
         let pinned = self.settings.lock().snapshot();
         let answer = query::run(&self.network.profile, &sql, pinned, progress).await;
-        Ok(answer.map_err(|error| Error::of_query(error, prefix_len, text.text))?.rows)
+        let rows = answer.map_err(|error| Error::of_query(error, prefix_len, text.text))?.rows;
+        self.zone().check_answer(&zone_use, &rows).map(|()| rows)
     }
 
     async fn explain(&self, text: &Text<'_>) -> Result<Rows, Error> {

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_protocol::planning::Zone;
-
 use crate::catalog::SERVER_VERSION;
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
 use crate::text::Text;
+use crate::zone::Zone;
 
 /// These are sent along with each query.
 const QUERY_SETTINGS: [&str; 4] = ["join_rows", "small_cells", "patient_counts", "sort_method"];
@@ -14,19 +13,6 @@ const QUERY_SETTINGS: [&str; 4] = ["join_rows", "small_cells", "patient_counts",
 const SNAPSHOT: &str = "snapshot";
 /// JDBC sends its machine's, so any is taken. It is not sent on: a query whose answer may depend on it is refused.
 const TIME_ZONE: &str = "timezone";
-/// Zones whose clocks have never skipped a midnight, nor the time just before one. Those of most others have.
-const ZONES_THAT_KEEP_MIDNIGHTS: [&str; 10] = [
-    "america/anchorage",
-    "america/chicago",
-    "america/denver",
-    "america/detroit",
-    "america/indiana/indianapolis",
-    "america/los_angeles",
-    "america/new_york",
-    "america/phoenix",
-    "australia/sydney",
-    "pacific/honolulu",
-];
 /// Each query reads its own snapshot, which is what PostgreSQL does at both of these levels.
 const ISOLATION: &[&str] = &["read committed", "read uncommitted"];
 
@@ -108,15 +94,7 @@ impl Settings {
     }
 
     pub fn zone(&self) -> Zone {
-        let name = self.values.get(TIME_ZONE).map_or("utc", String::as_str).to_lowercase();
-        match name.trim_start_matches("etc/") {
-            "utc" | "gmt" | "0" => Zone::Utc,
-            // A number is a fixed offset.
-            name if ZONES_THAT_KEEP_MIDNIGHTS.contains(&name) || name.parse::<i8>().is_ok() => {
-                Zone::KeepsMidnights
-            }
-            _ => Zone::Other,
-        }
+        self.values.get(TIME_ZONE).map_or(Zone::Utc, |name| Zone::named(name))
     }
 
     /// What goes before each query.

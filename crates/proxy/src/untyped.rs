@@ -1,12 +1,12 @@
 //! Parameters with no declared type. PostgreSQL gives each one type, that of the first place which it analyses, whereas
 //! a literal takes the type of its own place. So one with several places is cast to that type in all of them.
 
-use trefoil_protocol::planning::Zone;
-use trefoil_schema::Type;
+use trefoil_schema::{Type, calendar};
 
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED};
 use crate::session::Session;
 use crate::text::{Literal, Text};
+use crate::zone::Zone;
 
 /// Only a text can be spelled so. In a place of another type, the planner's error names that type.
 const PROBE: &str = "'?'";
@@ -20,7 +20,10 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
         let (places, value) = (text.places_of(number), literal.value.as_deref());
         // PostgreSQL takes it for a time with a zone there, where it would ignore the zone of a literal. With none
         // of its own it gets the session's, and then moves to the next day if the clocks skip to that.
-        let may_move = |value: &str| has_zone(value) || session.zone() == Zone::Other;
+        let may_move = |value: &str| {
+            let time = calendar::parse_timestamp(value.trim());
+            has_zone(value) || time.map_or(session.zone() != Zone::Utc, |time| session.zone().may_skip(time))
+        };
         if value.is_some_and(may_move) && places.iter().any(|&at| text.function_of(at) == "date") {
             let why =
                 format!("DATE(${number}) of a time with a zone, its own or the session's, is not supported");
@@ -36,6 +39,7 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
     }
     // The type of one may follow from that of an earlier one.
     open.sort();
+    let mut maybe_zoned = None;
     for (done, ((_, first), number, places)) in open.iter().enumerate() {
         let untyped: Vec<usize> = open[done..].iter().flat_map(|(.., places)| places).copied().collect();
         let statement = Statement { session, text: &text, literals: &literals, untyped: &untyped };
@@ -51,8 +55,22 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
                 return Err(untold(*number));
             }
         };
+        if literals[number - 1].ty.as_deref() == Some("timestamp") && text.cast_of(*first).is_none() {
+            if text.function_of(*first) == "date" && session.zone() != Zone::Utc {
+                return Err(untold(*number));
+            }
+            maybe_zoned = Some(*number);
+        }
     }
-    text.bound(&literals, &[])
+    let bound = text.bound(&literals, &[])?;
+    // With the session's zone, its other uses could give other values.
+    if let Some(number) = maybe_zoned {
+        let zone_use = session.zone_use(&Text::new(&bound)?).await?;
+        if zone_use.makes_zoned_time || zone_use.has_age {
+            return Err(untold(number));
+        }
+    }
+    Ok(bound)
 }
 
 fn untold(number: usize) -> Error {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_client::notes::Notes;
 use trefoil_operators::Heading;
-use trefoil_protocol::planning::{Describe, Zone};
+use trefoil_protocol::planning::{Describe, ZoneUse};
 use trefoil_protocol::sandbox;
 use trefoil_schema::Schema;
 
@@ -270,22 +270,22 @@ pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String,
     (format!("{settings}{open}{}{close}", query.text), settings.len() + open.len())
 }
 
-/// The columns that a query would return.
+/// The columns that a query would return, and what a time zone could change in it.
 pub async fn describe(
     views: &[View],
     query: &Text<'_>,
     schema: Arc<Schema>,
-    zone: Zone,
-) -> Result<Vec<Heading>, Error> {
+) -> Result<(Vec<Heading>, ZoneUse), Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
-    let described = sandbox::run(&Describe { schema, sql, zone }).await;
+    let described = sandbox::run(&Describe { schema, sql }).await;
     described.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
 }
 
 /// As [`describe`], while the file of the views is locked.
 fn columns(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<Vec<Heading>, Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
-    sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql, zone: Zone::Utc })
+    sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql })
+.map(|(columns, _)| columns)
         .map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
 }
 

@@ -27,6 +27,7 @@ use std::collections::BTreeSet;
 use datafusion_sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser, tokenizer};
 use trefoil_schema::Schema;
 
+pub use convert::ZoneUse;
 pub use error::SqlError;
 pub use normalize::{normalize, simplify};
 pub use ties::{Ties, break_ties};
@@ -49,10 +50,8 @@ pub struct Statement {
     pub implied_order: ColumnSet,
     /// The source of ids for the columns that later rewrites add.
     pub ids: ColumnIds,
-    /// Whether PostgreSQL's answer may be another in a session whose time zone is not UTC.
-    pub heeds_zone: bool,
-    /// Whether it may be another in a zone whose clocks have ever skipped a midnight.
-    pub needs_midnights: bool,
+    /// How PostgreSQL's answer may depend on the session's time zone.
+    pub zone_use: ZoneUse,
 }
 
 /// One column of a query's answer.
@@ -95,13 +94,13 @@ pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
 }
 
 fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
-    let Statement { rel, fields, implied_order, mut ids, heeds_zone, needs_midnights } =
+    let Statement { rel, fields, implied_order, mut ids, zone_use } =
         typed_tree(schema, text)?;
     let wanted = fields.iter().map(|field| field.column).collect();
     let rel = break_ties(rel, &wanted, Ties::OfCopies, &mut ids);
     let rel = rel.map_shared(&mut |shared, outputs| normalize(shared, outputs, schema, &mut ids));
     let rel = normalize(rel, &wanted, schema, &mut ids);
-    Ok(Statement { rel, fields, implied_order, ids, heeds_zone, needs_midnights })
+    Ok(Statement { rel, fields, implied_order, ids, zone_use })
 }
 
 /// The binder knows no types. So where USING turns out to merge a column with one of a wider type, the query is bound

@@ -9,7 +9,7 @@ use std::process::{Child, Stdio};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use support::{Ended, Network, SCHEMA, eventually};
-use trefoil_protocol::planning::{Describe, Zone};
+use trefoil_protocol::planning::Describe;
 use trefoil_protocol::sandbox::{self, Limits, Stopped};
 use trefoil_schema::Schema;
 
@@ -95,7 +95,7 @@ impl Drop for Client {
 async fn a_child_is_stopped_at_its_limits() {
     sandbox::enable(env!("CARGO_BIN_EXE_trefoil").into());
     let describe =
-        |sql: String| Describe { schema: Schema::parse(SCHEMA, 2).unwrap().into(), sql, zone: Zone::Utc };
+        |sql: String| Describe { schema: Schema::parse(SCHEMA, 2).unwrap().into(), sql };
     let (brief, small) =
         (Limits { processor_s: 1, ..Limits::FULL }, Limits { memory_bytes: 32 << 20, ..Limits::FULL });
     let doubling = "SELECT x || x AS x FROM (".repeat(40) + "SELECT 'a' AS x" + &") t".repeat(40);
@@ -103,7 +103,7 @@ async fn a_child_is_stopped_at_its_limits() {
         let ended = sandbox::run_within(&describe(sql), limits).await;
         assert!(matches!(ended, Err(Stopped::OverLimit)), "{ended:?}");
     }
-    assert_eq!(sandbox::run(&describe(COUNT.into())).await.unwrap()[0].name, "count");
+    assert_eq!(sandbox::run(&describe(COUNT.into())).await.unwrap().0[0].name, "count");
 }
 
 #[test]

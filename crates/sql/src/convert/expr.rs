@@ -42,7 +42,7 @@ impl Converter<'_> {
                     self.expr(operand, input).and_then(|operand| self.case(Some(operand), arguments, input))
                 }
                 (name, arguments) => self.exprs(arguments, input).and_then(|arguments| {
-                    self.zone_use.note(name, &arguments, self.text);
+                    self.zone_use.note_call(expr, &arguments, self.text);
                     calls::call(name, arguments)
                 }),
             },
@@ -61,7 +61,11 @@ impl Converter<'_> {
             Ok(value) if self.respells_key(&value.scalar) => {
                 Err(self.locate(grouping::respelled_key(), expr))
             }
-            value => value.map_err(|error| self.locate(error, expr)),
+            Ok(value) => {
+                self.zone_use.note_value(&value);
+                Ok(value)
+            }
+            Err(error) => Err(self.locate(error, expr)),
         }
     }
 

@@ -33,6 +33,7 @@ use numbers::{Number, NumberType};
 use padded::Padding;
 pub(crate) use scales::{fixed as fixed_scales, with_scale};
 use typed::{Kind, Typed};
+pub use zones::ZoneUse;
 
 type Result<T> = std::result::Result<T, SqlError>;
 
@@ -59,7 +60,7 @@ pub(crate) fn convert(
         asked_order: ColumnSet::new(),
         shared_plans: BTreeMap::new(),
         shared: BTreeMap::new(),
-        zone_use: zones::ZoneUse::default(),
+        zone_use: zones::Notes::default(),
     };
     let Input { mut rel, row, order } = converter.plan(plan)?;
     let mut fields = Vec::new();
@@ -83,8 +84,7 @@ pub(crate) fn convert(
         fields,
         implied_order,
         ids: converter.ids,
-        heeds_zone: converter.zone_use.may_matter(),
-        needs_midnights: converter.zone_use.needs_midnights(),
+        zone_use: converter.zone_use.finish(),
     })
 }
 
@@ -108,7 +108,7 @@ struct Converter<'a> {
     /// The CTEs that are too large to copy, and those of them that have been converted.
     shared_plans: BTreeMap<u64, std::sync::Arc<LogicalPlan>>,
     shared: BTreeMap<u64, shared::Converted>,
-    zone_use: zones::ZoneUse,
+    zone_use: zones::Notes,
 }
 
 /// A relation, and what DataFusion calls its columns.
@@ -206,6 +206,7 @@ impl Converter<'_> {
         let (mut columns, mut values) = (Vec::new(), Vec::new());
         for column in &table.columns {
             let id = self.ids.fresh(Type::of(column.ty));
+            self.zone_use.note_column(id, column);
             let kind = match column.ty {
                 schema::Type::Timestamp => Kind::Instant,
                 schema::Type::BigInt => Kind::Number(NumberType::BigInt),

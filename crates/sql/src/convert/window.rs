@@ -77,6 +77,14 @@ impl Converter<'_> {
             keys.filter(|key| key.column == unchecked).for_each(|key| key.column = checked);
         }
         let frame = frame(&call.window_frame, &over.order, key.as_ref())?;
+        for bound in [&call.window_frame.start_bound, &call.window_frame.end_bound] {
+            if let WindowFrameBound::Preceding(distance) | WindowFrameBound::Following(distance) = bound
+                && let ScalarValue::Utf8(Some(distance)) = distance
+                && key.as_ref().is_some_and(Typed::is_timestamp)
+            {
+                self.zone_use.note_reach(Interval::parse(distance)?);
+            }
+        }
         if let WindowFunctionDefinition::AggregateUDF(_) = function {
             let formula =
                 self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
