@@ -15,6 +15,9 @@ const AFTER_TABLE: [Keyword; 11] = {
     [AND, EXCEPT, HAVING, INTERSECT, JOIN, LIMIT, ON, OR, UNION, USING, WHERE]
 };
 
+/// The most items of a list whose types are compared. Each costs a plan.
+const MAX_ITEMS: usize = 8;
+
 /// A parameter's value, as SQL.
 pub(crate) struct Literal {
     /// `None` is NULL.
@@ -303,6 +306,115 @@ impl<'a> Text<'a> {
             }
         }
         keys.into_iter().min()
+    }
+
+    /// How tightly token number `at` binds its operands. 0 if it is no operator.
+    fn precedence(&self, at: usize) -> u8 {
+        use Keyword::{AND, BETWEEN, DISTINCT, FROM, ILIKE, IN, IS, LIKE, NOT, OR};
+        let is_list = |at: usize| self.is_any_of(at, &[BETWEEN, IN, LIKE, ILIKE]);
+        match self.token(at) {
+            Some(Token::Caret) => 9,
+            Some(Token::Mul | Token::Div | Token::Mod) => 8,
+            Some(Token::Plus | Token::Minus) => 7,
+            Some(Token::StringConcat | Token::Tilde | Token::Ampersand | Token::Pipe) => 6,
+            _ if is_list(at) || self.is_any_of(at, &[NOT]) && is_list(at + 1) => 5,
+            _ if self.is_any_of(at, &[IS]) => 3,
+            _ if self.is_any_of(at, &[FROM]) && self.is_any_of(at.saturating_sub(1), &[DISTINCT]) => 3,
+            Some(_) if self.is_comparison(at) => 4,
+            _ if self.is_any_of(at, &[NOT]) => 2,
+            _ => self.is_any_of(at, &[AND, OR]).into(),
+        }
+    }
+
+    /// The tokens that PostgreSQL analyses after token number `at`, but before it gives that a type: the other operand
+    /// of its operator, or the rest of its list.
+    pub(crate) fn before_typing(&self, at: usize) -> Range<usize> {
+        use Keyword::*;
+        let (before, after) = self.around(at);
+        let (left, right) = (self.precedence(before), self.precedence(after));
+        let is_item = matches!(self.token(before), Some(Token::LParen | Token::LBracket | Token::Comma))
+            || self.is_any_of(before, &[THEN, ELSE, VALUES]);
+        let is_argument = self.is_call(before + 1) && !self.is_any_of(before, &[VALUES, IN]) && left == 0;
+        if self.cast_of(at).is_some() || is_argument || right <= left && !is_item {
+            return after..after;
+        }
+        // An operator may have several words.
+        let is_of_operator =
+            |it: &usize| self.is_any_of(*it, &[IS, NOT, DISTINCT, FROM, IN, BETWEEN, LIKE, ILIKE]);
+        let words = (after..self.tokens.len()).take_while(is_of_operator).count().max(1);
+        let (start, mut depth) = (if right > 0 { after + words } else { after }, 0);
+        let ends = |it: &usize| {
+            let token = &self.tokens[*it].0;
+            depth +=
+                i32::from(matches!(token, Token::LParen | Token::LBracket) || self.is_any_of(*it, &[CASE]));
+            depth -=
+                i32::from(matches!(token, Token::RParen | Token::RBracket) || self.is_any_of(*it, &[END]));
+            let ends_operand = *token == Token::Comma
+                || self.is_any_of(*it, &[WHEN, THEN, ELSE, ON, JOIN])
+                || (1..=right).contains(&self.precedence(*it));
+            depth < 0 || depth == 0 && (self.ends_select_list(*it) || right > 0 && ends_operand)
+        };
+        start..(start..self.tokens.len()).find(ends).unwrap_or(self.tokens.len())
+    }
+
+    /// Whether token number `at` is the whole of an operator's right operand, and `left` that of its left one.
+    pub(crate) fn is_opposite(&self, left: usize, at: usize) -> bool {
+        let (before, after) = self.around(at);
+        self.precedence(self.around(left).1) > 0 && self.before_typing(left) == (before + 1..after)
+    }
+
+    /// Whether token number `at` stands where a value of any type will do, so that it gets none.
+    pub(crate) fn takes_any_type(&self, at: usize) -> bool {
+        let (before, after) = self.around(at);
+        let null_at = after + 1 + usize::from(self.is_any_of(after + 1, &[Keyword::NOT]));
+        let is_tested = self.is_any_of(after, &[Keyword::IS]) && self.is_any_of(null_at, &[Keyword::NULL]);
+        let is_concatenated = || {
+            let calls = (1..at).filter(|&it| self.word(it - 1) == "concat");
+            calls.flat_map(|it| self.items(it)).any(|item| item == (before + 1..after))
+        };
+        match self.function_of(at).as_str() {
+            "count" | "concat" => true,
+            "" => is_tested && self.precedence(before) < 3 || is_concatenated(),
+            _ => false,
+        }
+    }
+
+    /// The numbers of the tokens of each item of the list that token number `at` opens.
+    fn items(&self, at: usize) -> Vec<Range<usize>> {
+        let (list, mut depth) = (self.inside(at), 0);
+        let ends = |it: &usize| {
+            depth += i32::from(self.tokens[*it].0 == Token::LParen)
+                - i32::from(self.tokens[*it].0 == Token::RParen);
+            depth == 0 && self.tokens[*it].0 == Token::Comma
+        };
+        let mut start = list.start;
+        let item = |end: usize| std::mem::replace(&mut start, end + 1)..end;
+        list.clone().filter(ends).chain([list.end]).map(item).filter(|item| !item.is_empty()).collect()
+    }
+
+    /// If token number `at` is looked for in a list whose items PostgreSQL compares one by one, as it does columns, the
+    /// text with each of those in the place of the list.
+    pub(crate) fn with_each_item(&self, at: usize) -> Vec<String> {
+        let (before, after) = self.around(at);
+        let open = after + 1 + usize::from(self.is_any_of(after, &[Keyword::NOT]));
+        let is_sought = self.is_any_of(open - 1, &[Keyword::IN]) && self.precedence(before) < 5;
+        if !is_sought || !self.function_of(at).is_empty() || self.token(open) != Some(&Token::LParen) {
+            return Vec::new();
+        }
+        let items = self.items(open);
+        let constants = items.iter().filter(|item| (*item).clone().all(|it| self.word(it).is_empty()));
+        if items.len() < 2
+            || constants.count() > 1
+            || self.is_any_of(open + 1, &[Keyword::SELECT, Keyword::WITH, Keyword::VALUES])
+        {
+            return Vec::new();
+        }
+        let (start, end) = (self.tokens[open].1.end, self.tokens[self.inside(open).end].1.start);
+        let alone = |item: &Range<usize>| {
+            let item = self.tokens[item.start].1.start..self.tokens[item.end - 1].1.end;
+            [&self.text[..start], &self.text[item], &self.text[end..]].concat()
+        };
+        items.iter().take(MAX_ITEMS).map(alone).collect()
     }
 
     /// The numbers of the tokens in the parentheses that token number `at` opens, if it does.

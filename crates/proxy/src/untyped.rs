@@ -31,6 +31,16 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
                 Error::new(NOT_SUPPORTED, why).with_hint("cast it to timestamp, which drops the zone")
             );
         }
+        let first = text.first_analysed(&places).map(|(_, first)| first);
+        if places.is_empty() || first.is_some_and(|first| text.takes_any_type(first)) {
+            return Err(Error::new(
+                BAD_QUERY,
+                format!("could not determine data type of parameter ${number}"),
+            ));
+        }
+        if let Some(first) = first {
+            check_list(session, &text, &literals, first, number).await?;
+        }
         // The subject of a BETWEEN stands in two comparisons.
         let has_several = places.len() > 1 || places.iter().any(|&at| text.is_before_between(at));
         if has_several && !value.is_some_and(is_only_text) && !text.have_one_cast(&places) {
@@ -46,7 +56,11 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
         let value = literals[number - 1].value.as_deref().unwrap_or_default();
         // Where we find a timestamp, PostgreSQL may find one with a zone, and a cast would drop that.
         let loses_zone = has_zone(value) && text.cast_of(*first).is_none();
-        literals[number - 1].ty = match statement.type_at(*first, places).await? {
+        let found = statement.type_at(*first, places).await?;
+        if matches!(found, Found::Type(_)) && !statement.is_consistent(*first, found, places).await? {
+            return Err(inconsistent(*number));
+        }
+        literals[number - 1].ty = match found {
             Found::Type(ty) if ty != "timestamp" || !loses_zone => Some(ty.to_owned()),
             // A CHAR(n) would cut the spaces at its end, and the probe cannot tell that type from a text.
             Found::Text if !value.ends_with(' ') && statement.is_text_in_all(places).await? => None,
@@ -71,6 +85,29 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
         }
     }
     Ok(bound)
+}
+
+/// Refuses a parameter that is looked for among columns of different types, at its `first` place.
+async fn check_list(
+    session: &Session,
+    text: &Text<'_>,
+    literals: &[Literal],
+    first: usize,
+    number: usize,
+) -> Result<(), Error> {
+    let mut types = Vec::new();
+    for sql in text.with_each_item(first) {
+        let text = Text::new(&sql)?;
+        let statement = Statement { session, text: &text, literals, untyped: &text.places_of(number) };
+        types.push(statement.probe(&[first]).await?);
+    }
+    types.retain(|found| matches!(found, Found::Type(_) | Found::Text));
+    if types.iter().all(|found| *found == types[0]) { Ok(()) } else { Err(inconsistent(number)) }
+}
+
+fn inconsistent(number: usize) -> Error {
+    Error::new(BAD_QUERY, format!("inconsistent types deduced for parameter ${number}"))
+        .with_hint(format!("declare its type, or write the same cast after each ${number}"))
 }
 
 fn untold(number: usize) -> Error {
@@ -135,6 +172,22 @@ impl Statement<'_> {
             }
         }
         Ok(Found::Nothing)
+    }
+
+    /// A place that PostgreSQL comes to while the `first` has no type yet gets its own, and that must be the one `found`.
+    async fn is_consistent(&self, first: usize, found: Found, places: &[usize]) -> Result<bool, Error> {
+        let mut waiting = first;
+        for _ in 0..MAX_PROBES {
+            let meanwhile = self.text.before_typing(waiting);
+            let inner: Vec<usize> = places.iter().copied().filter(|at| meanwhile.contains(at)).collect();
+            let Some((_, next)) = self.text.first_analysed(&inner) else { break };
+            let own = self.type_at(next, places).await?;
+            if self.text.is_opposite(waiting, next) || matches!(own, Found::Type(_)) && own != found {
+                return Ok(false);
+            }
+            waiting = next;
+        }
+        Ok(true)
     }
 
     /// Whether a text can stand in each of these places that has no cast.

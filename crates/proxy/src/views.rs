@@ -285,7 +285,7 @@ pub async fn describe(
 fn columns(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<Vec<Heading>, Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
     sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql })
-.map(|(columns, _)| columns)
+        .map(|(columns, _)| columns)
         .map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
 }
 

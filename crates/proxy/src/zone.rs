@@ -34,7 +34,8 @@ impl Zone {
     /// A zone of which nothing is known is taken to skip every time.
     pub fn named(name: &str) -> Zone {
         let name = name.to_lowercase();
-        let fixed = Regex::new(r"^((utc|gmt)?[+-]?\d{1,2}(:\d\d){0,2}|[+-]?\d{1,2}\.\d+)$").expect("it is valid");
+        let fixed =
+            Regex::new(r"^((utc|gmt)?[+-]?\d{1,2}(:\d\d){0,2}|[+-]?\d{1,2}\.\d+)$").expect("it is valid");
         match name.strip_prefix("etc/").unwrap_or(&name) {
             "utc" | "gmt" | "0" => Zone::Utc,
             name if fixed.is_match(name) => Zone::Local { gaps: Vec::new(), unsure_from: EVER.end },
@@ -58,7 +59,8 @@ impl Zone {
         let skips = |of: fn(&Range<i64>) -> Range<i64>| {
             gaps.iter().map(of).chain([*unsure_from..EVER.end]).any(has_midnight)
         };
-        let may_differ = query.makes_zoned_time && (query.counts_hours || query.reads_hours && skips(widened))
+        let may_differ = query.makes_zoned_time
+            && (query.counts_hours || query.reads_hours && skips(widened))
             || query.has_age && skips(Range::clone)
             || (query.makes_zoned_time || query.spells_day)
                 && gaps.iter().filter(is_long).map(widened).any(has_midnight);
@@ -67,9 +69,7 @@ impl Zone {
 
     /// Refuses an answer that shows a midnight which PostgreSQL may have moved.
     pub fn check_answer(&self, query: &ZoneUse, answer: &Rows) -> Result<(), Error> {
-        let is_moved = |datum: &Datum| {
-            matches!(*datum, Datum::Timestamp(micros) if micros % (DAY_S * 1_000_000) == 0 && self.may_skip(micros))
-        };
+        let is_moved = |datum: &Datum| matches!(*datum, Datum::Timestamp(micros) if micros % (DAY_S * 1_000_000) == 0 && self.may_skip(micros));
         let may_differ = query.makes_zoned_time && answer.rows.iter().flatten().any(is_moved);
         if may_differ { Err(depends_on_zone()) } else { Ok(()) }
     }
@@ -107,9 +107,8 @@ fn parse(mut file: &[u8]) -> Option<Zone> {
     };
     // The first block has only the times that fit 32 bits.
     let [times, kinds, types, _] = block(4).and(block(8))?;
-    let offset = |kind: u8| {
-        Some(i64::from(i32::from_be_bytes(*types?.get(6 * usize::from(kind)..)?.first_chunk()?)))
-    };
+    let offset =
+        |kind: u8| Some(i64::from(i32::from_be_bytes(*types?.get(6 * usize::from(kind)..)?.first_chunk()?)));
     let (mut gaps, mut before, mut last) = (Vec::new(), offset(0)?, EVER.start);
     for (&time, &kind) in times?.as_chunks().0.iter().zip(kinds?) {
         let (time, after) = (i64::from_be_bytes(time).clamp(EVER.start, EVER.end), offset(kind)?);
@@ -142,7 +141,11 @@ mod tests {
             ("../zoneinfo/Europe/Berlin", "2018-11-04", true),
             ("tzdata.zi", "2018-11-04", true),
         ] {
-            assert_eq!(Zone::named(name).may_skip(parse_timestamp(time).unwrap()), is_skipped, "{name} {time}");
+            assert_eq!(
+                Zone::named(name).may_skip(parse_timestamp(time).unwrap()),
+                is_skipped,
+                "{name} {time}"
+            );
         }
     }
 }

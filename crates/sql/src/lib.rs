@@ -94,8 +94,7 @@ pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
 }
 
 fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
-    let Statement { rel, fields, implied_order, mut ids, zone_use } =
-        typed_tree(schema, text)?;
+    let Statement { rel, fields, implied_order, mut ids, zone_use } = typed_tree(schema, text)?;
     let wanted = fields.iter().map(|field| field.column).collect();
     let rel = break_ties(rel, &wanted, Ties::OfCopies, &mut ids);
     let rel = rel.map_shared(&mut |shared, outputs| normalize(shared, outputs, schema, &mut ids));

@@ -262,6 +262,41 @@ fn an_hour_that_the_clocks_skip_changes_no_answer() {
 }
 
 #[test]
+fn a_zone_refuses_only_what_its_skipped_times_can_reach() {
+    as_in_postgresql("reach", false);
+}
+
+#[test]
+fn a_frame_of_hours_does_not_ignore_the_zone() {
+    as_in_postgresql("zoned_frame", false);
+}
+
+#[test]
+fn a_repeated_parameter_does_not_lose_the_sessions_zone() {
+    as_in_postgresql("zoned_parameter", false);
+}
+
+#[test]
+fn a_parameter_that_postgresql_cannot_type_is_refused() {
+    as_in_postgresql("inconsistent", false);
+}
+
+#[test]
+fn an_ill_typed_query_of_the_catalog_is_refused() {
+    as_in_postgresql("ill_typed", false);
+}
+
+#[test]
+fn an_oid_a_letter_and_a_name_are_compared_as_in_postgresql() {
+    as_in_postgresql("catalog_comparisons", false);
+}
+
+#[test]
+fn a_total_of_an_empty_catalog_has_its_row() {
+    as_in_postgresql("empty_totals", false);
+}
+
+#[test]
 fn a_float_is_written_as_postgresql_writes_it() {
     as_in_postgresql("floats", false);
 }

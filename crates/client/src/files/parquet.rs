@@ -72,19 +72,32 @@ fn stated_rows(metadata: &ParquetMetaData) -> Option<u64> {
 }
 
 /// Of files that were put end to end, the last one's footer may fit the first one's pages, and only those would be read.
+/// The bytes that come before the last file are then as many as are left over before its footer.
 fn check_one_file(mut file: &File, metadata: &ParquetMetaData) -> io::Result<()> {
-    let chunks = metadata.row_groups().iter().flat_map(RowGroupMetaData::columns);
-    let end_of = |chunk: &ColumnChunkMetaData| {
-        let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
-        u64::try_from(start.saturating_add(chunk.compressed_size())).unwrap_or(0)
+    let chunks = || metadata.row_groups().iter().flat_map(RowGroupMetaData::columns);
+    let end = |start: Option<i64>, bytes: Option<i64>| start.unwrap_or(0).saturating_add(bytes.unwrap_or(0));
+    let pages = |it: &ColumnChunkMetaData| {
+        end(it.dictionary_page_offset().or(Some(it.data_page_offset())), Some(it.compressed_size()))
     };
-    let start = file.seek(SeekFrom::Start(chunks.map(end_of).max().unwrap_or(0)))?;
-    let mut latest = 0_u128;
-    for (place, byte) in (start..).zip(BufReader::new(file).bytes()) {
-        latest = latest << 8 | u128::from(byte?);
-        // A file ends with the length of its footer and these four bytes. A column's statistics may have them too.
-        let footer_bytes = ((latest >> 64) as u32).swap_bytes();
-        if (latest as u64).to_be_bytes() == *b"PAR1PAR1" && u64::from(footer_bytes) < place {
+    let indexes = |it: &ColumnChunkMetaData| {
+        let columns = end(it.column_index_offset(), it.column_index_length().map(i64::from));
+        let offsets = end(it.offset_index_offset(), it.offset_index_length().map(i64::from));
+        columns.max(offsets).max(end(it.bloom_filter_offset(), it.bloom_filter_length().map(i64::from)))
+    };
+    let magic_bytes = MAGIC.len() as u64;
+    let pages_end = chunks().map(pages).fold(magic_bytes as i64, i64::max);
+    let named_end = chunks().map(indexes).fold(pages_end, i64::max);
+
+    let (footer_end, mut length) = (file.seek(SeekFrom::End(-8))?, [0; 4]);
+    file.read_exact(&mut length)?;
+    let footer = footer_end.saturating_sub(u32::from_le_bytes(length).into());
+    let left_over = footer.saturating_sub(named_end as u64);
+    // Some writers leave a few bytes that they do not name, so the last file may begin sooner.
+    let first = file.seek(SeekFrom::Start(left_over.min(pages_end as u64).max(magic_bytes)))?;
+    let mut latest = 0_u32;
+    for byte in BufReader::new(file).take((left_over + magic_bytes).saturating_sub(first)).bytes() {
+        latest = latest << 8 | u32::from(byte?);
+        if latest.to_be_bytes() == MAGIC {
             return Err(io::Error::other("it is several Parquet files end to end; give each by itself"));
         }
     }

@@ -220,8 +220,13 @@ fn parquet_files_that_were_put_end_to_end_are_refused() {
         let columns = [("token", floats(Some(token))), ("charge", floats(None)), ("at", floats(None))];
         std::fs::read(&Upload::parquet_for("exact", columns).files[0].1).unwrap()
     };
-    let problems = Upload::new("exact", &[file(1.0), file(2.0)].concat()).problems();
-    assert!(problems.len() == 1 && problems[0].contains("end to end"), "{problems:?}");
+    let (first, last) = (file(1.0), file(2.0));
+    // The first may be cut short, or be followed by a line's end.
+    let cuts = (4..=first.len()).map(|bytes| first[..bytes].to_vec());
+    for before in cuts.chain([[&first[..], b"\n"].concat()]) {
+        let problems = Upload::new("exact", &[&before[..], &last].concat()).problems();
+        assert!(problems.len() == 1 && problems[0].contains("end to end"), "{}: {problems:?}", before.len());
+    }
 }
 
 #[test]
@@ -231,6 +236,20 @@ fn a_value_that_looks_like_the_seam_of_two_parquet_files_is_taken() {
         (Arc::new(arrow_array::Int64Array::from(vec![token])), Arc::new(Float64Array::from(vec![None])));
     let upload = Upload::parquet_for("exact", [("token", tokens), ("charge", none.clone()), ("at", none)]);
     assert_eq!(upload.problems(), [""; 0]);
+}
+
+/// In a large file, almost any four bytes are such a length.
+#[test]
+fn a_seam_after_a_footers_length_is_taken_too_if_it_is_in_the_footer() {
+    let none = || -> ArrayRef { Arc::new(Float64Array::from(vec![None])) };
+    let batch = RecordBatch::try_from_iter([("token", none()), ("charge", none()), ("at", none())]).unwrap();
+    let mut writer = ::parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    writer.append_key_value_metadata(::parquet::file::metadata::KeyValue::new(
+        "\x10\0\0\0PAR1PAR1".into(),
+        None,
+    ));
+    assert_eq!(Upload::new("exact", &writer.into_inner().unwrap()).problems(), [""; 0]);
 }
 
 /// The file has checksums of its pages, which the library that we use can read and not write.

@@ -16,6 +16,8 @@ pub const INTEGERS: [(&str, RangeInclusive<i64>); 4] = [
     ("as_oid", 0..=u32::MAX as i64),
     ("as_bigint", i64::MIN..=i64::MAX),
 ];
+/// PostgreSQL cuts a longer `name`.
+pub const MAX_NAME_BYTES: usize = 63;
 /// Clients look for comments on tables by this number.
 const PG_CLASS_OID: i64 = 1259;
 /// PostgreSQL quotes a table that has one of these names.
@@ -58,6 +60,11 @@ pub fn add_functions(database: &Connection) -> rusqlite::Result<()> {
         _ => None,
     })?;
 
+    add(database, "as_name", |value| match value {
+        Value::Text(text) if text.len() > MAX_NAME_BYTES => None,
+        _ => Some(value.clone()),
+    })?;
+
     let mut relations = names(database, "SELECT oid, relname FROM pg_class")?;
     relations.push((PG_CLASS_OID, "pg_class".to_owned()));
     add_names(database, "regclass", relations, relation_name)?;
@@ -67,7 +74,8 @@ pub fn add_functions(database: &Connection) -> rusqlite::Result<()> {
     let (known, read) = (types.clone(), |text: &str| Some(text.trim().to_lowercase()));
     add(database, "to_regtype", move |value| {
         let Value::Text(text) = value else { return None };
-        let name = read(text)?;
+        let name = read(text)
+            .filter(|name| name.starts_with(|first: char| first.is_alphabetic() || first == '"'))?;
         Some(known.iter().find(|(_, known)| *known == name).map(|(oid, _)| *oid).into())
     })?;
     add_names(database, "regtype", types, read)?;

@@ -3,6 +3,7 @@
 //! Clients ask with SQL of every kind, so the catalog is a real database in memory.
 
 mod casts;
+mod clauses;
 mod translate;
 mod types;
 
@@ -241,10 +242,10 @@ fn select(
     let datum = |value: Value, (column, ty): &(String, ValueType)| match (value, ty) {
         (Value::Null, _) => Ok(Datum::Null),
         (Value::Integer(value), ValueType::Boolean) => Ok(Datum::Boolean(value != 0)),
-        (Value::Integer(value), ValueType::Integer) => Ok(Datum::Integer(value)),
+        (Value::Integer(value), ValueType::Integer | ValueType::Oid) => Ok(Datum::Integer(value)),
         (Value::Integer(oid), ValueType::Regclass) => name("SELECT regclass_text(?)", oid),
         (Value::Integer(oid), ValueType::Regtype) => name("SELECT regtype_text(?)", oid),
-        (Value::Text(text), ValueType::Text) => Ok(Datum::Text(text)),
+        (Value::Text(text), ValueType::Text | ValueType::Letter) => Ok(Datum::Text(text)),
         _ => Err(casts::failure(format!("the type of the column {column} is unknown"))),
     };
     let rows =
@@ -253,7 +254,7 @@ fn select(
     let heading = |(name, ty)| {
         let kind = match ty {
             ValueType::Boolean => Kind::Boolean,
-            ValueType::Integer => Kind::Integer,
+            ValueType::Integer | ValueType::Oid => Kind::Integer,
             _ => Kind::Text,
         };
         Heading { name, kind }

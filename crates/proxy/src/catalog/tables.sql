@@ -2,28 +2,28 @@
 ATTACH ':memory:' AS pg_catalog;
 ATTACH ':memory:' AS information_schema;
 
-CREATE TABLE pg_catalog.pg_namespace (oid INTEGER, nspname TEXT, nspowner INTEGER DEFAULT 10);
+CREATE TABLE pg_catalog.pg_namespace (oid OID, nspname TEXT, nspowner OID DEFAULT 10);
 INSERT INTO pg_namespace (oid, nspname) VALUES (11, 'pg_catalog'), (2200, 'public');
 
 CREATE TABLE pg_catalog.pg_class (
-    oid INTEGER, relname TEXT, relnamespace INTEGER DEFAULT 2200, relkind TEXT DEFAULT 'r',
-    relowner INTEGER DEFAULT 10, relam INTEGER DEFAULT 0, relchecks INTEGER DEFAULT 0,
-    reltablespace INTEGER DEFAULT 0, reloftype INTEGER DEFAULT 0, reltoastrelid INTEGER DEFAULT 0,
-    relpersistence TEXT DEFAULT 'p', relreplident TEXT DEFAULT 'd', reloptions TEXT,
+    oid OID, relname TEXT, relnamespace OID DEFAULT 2200, relkind CHAR DEFAULT 'r',
+    relowner OID DEFAULT 10, relam OID DEFAULT 0, relchecks INTEGER DEFAULT 0,
+    reltablespace OID DEFAULT 0, reloftype OID DEFAULT 0, reltoastrelid OID DEFAULT 0,
+    relpersistence CHAR DEFAULT 'p', relreplident CHAR DEFAULT 'd', reloptions TEXT,
     relhasindex BOOLEAN DEFAULT 0, relhasrules BOOLEAN DEFAULT 0, relhastriggers BOOLEAN DEFAULT 0,
     relrowsecurity BOOLEAN DEFAULT 0, relforcerowsecurity BOOLEAN DEFAULT 0, relispartition BOOLEAN DEFAULT 0
 );
 
 CREATE TABLE pg_catalog.pg_attribute (
-    attrelid INTEGER, attnum INTEGER, attname TEXT, atttypid INTEGER, atttypmod INTEGER, attnotnull BOOLEAN,
-    attlen INTEGER DEFAULT -1, attcollation INTEGER DEFAULT 0, attidentity TEXT DEFAULT '',
-    attgenerated TEXT DEFAULT '', attisdropped BOOLEAN DEFAULT 0, atthasdef BOOLEAN DEFAULT 0
+    attrelid OID, attnum INTEGER, attname TEXT, atttypid OID, atttypmod INTEGER, attnotnull BOOLEAN,
+    attlen INTEGER DEFAULT -1, attcollation OID DEFAULT 0, attidentity CHAR DEFAULT '',
+    attgenerated CHAR DEFAULT '', attisdropped BOOLEAN DEFAULT 0, atthasdef BOOLEAN DEFAULT 0
 );
 
 CREATE TABLE pg_catalog.pg_type (
-    oid INTEGER, typname TEXT, sql_name TEXT, typnamespace INTEGER DEFAULT 11, typtype TEXT DEFAULT 'b',
-    typcollation INTEGER DEFAULT 0, typbasetype INTEGER DEFAULT 0, typtypmod INTEGER DEFAULT -1,
-    typarray INTEGER DEFAULT 0, typelem INTEGER DEFAULT 0, typdelim TEXT DEFAULT ',', typdefault TEXT,
+    oid OID, typname TEXT, sql_name TEXT, typnamespace OID DEFAULT 11, typtype CHAR DEFAULT 'b',
+    typcollation OID DEFAULT 0, typbasetype OID DEFAULT 0, typtypmod INTEGER DEFAULT -1,
+    typarray OID DEFAULT 0, typelem OID DEFAULT 0, typdelim CHAR DEFAULT ',', typdefault TEXT,
     typnotnull BOOLEAN DEFAULT 0
 );
 INSERT INTO pg_type (oid, typname, sql_name) VALUES
@@ -32,20 +32,20 @@ INSERT INTO pg_type (oid, typname, sql_name) VALUES
     (1042, 'bpchar', 'character'), (1082, 'date', 'date'), (1114, 'timestamp', 'timestamp without time zone'), (1700, 'numeric', 'numeric');
 
 -- Clients join these, and find nothing.
-CREATE TABLE pg_catalog.pg_am (oid INTEGER, amname TEXT);
-CREATE TABLE pg_catalog.pg_attrdef (adrelid INTEGER, adnum INTEGER, adbin TEXT);
-CREATE TABLE pg_catalog.pg_collation (oid INTEGER, collname TEXT, collnamespace INTEGER);
+CREATE TABLE pg_catalog.pg_am (oid OID, amname TEXT);
+CREATE TABLE pg_catalog.pg_attrdef (adrelid OID, adnum INTEGER, adbin TEXT);
+CREATE TABLE pg_catalog.pg_collation (oid OID, collname TEXT, collnamespace OID);
 CREATE TABLE pg_catalog.pg_constraint (
-    oid INTEGER, conname TEXT, contype TEXT, conrelid INTEGER, confrelid INTEGER, contypid INTEGER
+    oid OID, conname TEXT, contype CHAR, conrelid OID, confrelid OID, contypid OID
 );
-CREATE TABLE pg_catalog.pg_enum (enumtypid INTEGER, enumlabel TEXT, enumsortorder INTEGER);
-CREATE TABLE pg_catalog.pg_inherits (inhrelid INTEGER, inhparent INTEGER, inhseqno INTEGER);
+CREATE TABLE pg_catalog.pg_enum (enumtypid OID, enumlabel TEXT, enumsortorder INTEGER);
+CREATE TABLE pg_catalog.pg_inherits (inhrelid OID, inhparent OID, inhseqno INTEGER);
 CREATE TABLE pg_catalog.pg_sequence (
-    seqrelid INTEGER, seqstart INTEGER, seqincrement INTEGER, seqmin INTEGER, seqmax INTEGER, seqcache INTEGER,
+    seqrelid OID, seqstart INTEGER, seqincrement INTEGER, seqmin INTEGER, seqmax INTEGER, seqcache INTEGER,
     seqcycle BOOLEAN
 );
-CREATE TABLE pg_catalog.pg_tablespace (oid INTEGER, spcname TEXT);
-CREATE TABLE pg_catalog.pg_description (objoid INTEGER, classoid INTEGER, objsubid INTEGER, description TEXT);
+CREATE TABLE pg_catalog.pg_tablespace (oid OID, spcname TEXT);
+CREATE TABLE pg_catalog.pg_description (objoid OID, classoid OID, objsubid INTEGER, description TEXT);
 
 CREATE TABLE pg_catalog.pg_tables (schemaname TEXT, tablename TEXT, tableowner TEXT);
 CREATE TABLE pg_catalog.pg_views (schemaname TEXT, viewname TEXT, viewowner TEXT);

@@ -4,15 +4,15 @@ use std::ops::ControlFlow;
 
 use sqlparser::ast::{
     BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, GroupByExpr, Ident, Join, JoinOperator, ObjectName, OrderByExpr, OrderBySort, Query,
-    Select, SelectItem, SetExpr, SetOperator, Statement, TableFactor, TableWithJoins, Value, ValueWithSpan,
-    Visit, VisitMut, Visitor, VisitorMut, visit_expressions, visit_relations,
+    FunctionArguments, Ident, Join, JoinOperator, ObjectName, OrderByExpr, OrderBySort, Query, Select,
+    SelectItem, SetExpr, SetOperator, Statement, TableFactor, TableWithJoins, Value, ValueWithSpan, Visit,
+    VisitMut, Visitor, VisitorMut, visit_expressions, visit_relations,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
 use super::types::{Type, Types, arguments_of};
-use super::{casts, is_catalog_function};
+use super::{casts, clauses, is_catalog_function};
 
 /// Catalogs of things that Trefoil does not have. Queries that start from one are often the most exotic.
 const ALWAYS_EMPTY: [&str; 11] = [
@@ -29,8 +29,25 @@ const ALWAYS_EMPTY: [&str; 11] = [
     "pg_trigger",
 ];
 
-const TOTALS: [&str; 9] =
-    ["count", "sum", "min", "max", "avg", "bool_and", "bool_or", "array_agg", "string_agg"];
+/// The types of the arguments of each function that has only one list of them, or a few. `Null` stands for any.
+const SIGNATURES: [(&[&str], &[&[Type]]); 13] = {
+    use Type::{Boolean, Integer, Null, Oid, Text};
+    [
+        (&["version", "current_schema", "current_database", "row_number", "rank", "dense_rank"], &[&[]]),
+        (&["sum", "abs"], &[&[Integer]]),
+        (&["count", "min", "max", "array_agg"], &[&[Null]]),
+        (&["length", "lower", "upper", "current_setting", "to_regtype"], &[&[Text]]),
+        (&["string_agg", "pg_get_serial_sequence"], &[&[Text, Text]]),
+        (&["replace"], &[&[Text, Text, Text]]),
+        (&["pg_get_userbyid"], &[&[Oid]]),
+        (&["pg_table_is_visible", "pg_type_is_visible", "pg_collation_is_visible"], &[&[Oid]]),
+        (&["format_type", "col_description"], &[&[Oid, Integer]]),
+        (&["obj_description"], &[&[Oid], &[Oid, Text]]),
+        (&["pg_get_constraintdef"], &[&[Oid], &[Oid, Boolean]]),
+        (&["pg_get_indexdef"], &[&[Oid], &[Oid, Integer, Boolean]]),
+        (&["pg_get_expr"], &[&[Text, Oid], &[Text, Oid, Boolean]]),
+    ]
+};
 
 pub enum Translation {
     /// With the types of its columns up to the first `*`, and those that tell the others by their names.
@@ -54,8 +71,8 @@ pub fn translate(sql: &str, is_own: impl Fn(&str) -> bool) -> Option<Translation
         let name = name.to_string().to_lowercase().replace('"', "");
         let is_catalog = name.starts_with("pg_") && !is_own(&name) || name.starts_with("information_schema.");
         (reads_tables, reads_catalog) = (true, reads_catalog || is_catalog);
-        // SQLite would take a table of the network that is called `columns` for the catalog's.
-        if !is_catalog && !is_cte(&name) && is_own(&name) {
+        // SQLite would take a plain `columns` for the catalog's.
+        if !is_catalog && !is_cte(&name) && !stranger.as_ref().is_some_and(|it: &String| is_own(it)) {
             stranger = Some(name);
         }
         ControlFlow::<()>::Continue(())
@@ -68,18 +85,24 @@ pub fn translate(sql: &str, is_own: impl Fn(&str) -> bool) -> Option<Translation
         return None;
     }
     let Statement::Query(query) = statement else { return None };
-    if let Some(name) = stranger {
+    if let Some(name) = stranger.as_ref().filter(|name| is_own(name)) {
         return Some(Translation::Unsupported(format!("reading {name} beside it")));
     }
     let hides_catalog = ALWAYS_EMPTY.iter().any(|name| is_own(name));
-    if let Some(names) = columns_if_empty(&query.body).filter(|_| !hides_catalog) {
+    if let Some(names) = columns_if_empty(&query.body, &clauses::order_of(query)).filter(|_| !hides_catalog) {
         return Some(Translation::NoRows(names));
+    }
+    if let Some(name) = stranger {
+        return Some(Translation::Unsupported(format!("reading {name} beside it")));
     }
     if let SetExpr::Select(select) = &mut *query.body {
         select.projection.iter_mut().for_each(name_column);
     }
     let types = Types::of(query);
     let columns = types.of_columns(&query.body);
+    if let ControlFlow::Break(what) = clauses::check(query, &types) {
+        return Some(Translation::Unsupported(what));
+    }
     if let ControlFlow::Break(what) = VisitMut::visit(query, &mut ToSqlite(&types)) {
         return Some(Translation::Unsupported(what));
     }
@@ -93,14 +116,9 @@ pub fn translate(sql: &str, is_own: impl Fn(&str) -> bool) -> Option<Translation
 /// PostgreSQL reads a quoted constant at once, and SQLite would only if a row reached its cast.
 fn check_constant(expression: &Expr) -> ControlFlow<String> {
     let Expr::Function(call) = expression else { return ControlFlow::Continue(()) };
-    let (name, mut value) = (last_part(&call.name), arguments_of(call).next().flatten());
-    while let Some(Expr::Nested(inner)) = value {
-        value = Some(inner);
-    }
-    match value {
-        Some(Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }))
-            if casts::rejects(&name, text) =>
-        {
+    let name = last_part(&call.name);
+    match arguments_of(call).next().flatten().and_then(quoted_text) {
+        Some(text) if casts::rejects(&name, text) => {
             ControlFlow::Break(format!("'{text}' is not a valid {}", name.trim_start_matches("as_")))
         }
         _ => ControlFlow::Continue(()),
@@ -146,8 +164,15 @@ impl ToSqlite<'_> {
     /// Gives quoted constants the type of the values that they stand with. `None` if those have no one type.
     fn unify<'a>(&self, values: impl IntoIterator<Item = &'a mut Expr>) -> Option<()> {
         let values: Vec<&mut Expr> = values.into_iter().collect();
-        match Type::common(values.iter().map(|value| self.0.of_value(value).compared())) {
+        let types: Vec<Type> = values.iter().map(|value| self.0.of_value(value)).collect();
+        let has_oid = types.iter().any(|ty| ty.compared() == Type::Oid);
+        let compared = |ty: &Type| if has_oid && *ty == Type::Integer { Type::Oid } else { ty.compared() };
+        // PostgreSQL cuts a constant that stands with a `"char"` or a `name`.
+        let most_bytes = if types.contains(&Type::Letter) { 1 } else { casts::MAX_NAME_BYTES };
+        let is_cut = |value: &&mut Expr| quoted_text(value).is_some_and(|text| text.len() > most_bytes);
+        match Type::common(types.iter().map(compared)) {
             Type::Unknown => None,
+            Type::Text if values.iter().any(is_cut) => None,
             ty => self.require(ty, values),
         }
     }
@@ -160,8 +185,10 @@ impl ToSqlite<'_> {
             match (self.0.of_value(value), ty) {
                 (Type::Literal, Type::Boolean) => *value = self.cast(value, ty)?,
                 (Type::Literal, Type::Integer) => *value = call(widest, value),
-                (Type::Literal | Type::Null, _) | (Type::Regclass | Type::Regtype, Type::Integer) => {}
-                (own, _) if own == ty => {}
+                // PostgreSQL would take a negative one for a large one.
+                (Type::Literal | Type::Integer, Type::Oid) => *value = call("as_oid", value),
+                (Type::Literal | Type::Null, _) => {}
+                (own, _) if own.compared() == ty => {}
                 _ => return None,
             }
         }
@@ -179,15 +206,69 @@ impl ToSqlite<'_> {
             (_, Type::Regtype) => "as_regtype",
             (_, Type::Boolean) => "as_boolean",
             (_, Type::Integer) => "as_bigint",
+            (_, Type::Oid) => "as_oid",
             _ => "as_text",
         };
         Some(call(function, value))
+    }
+
+    /// Whether PostgreSQL has a cast of `value` to the type with this `name`, which is a `ty`.
+    fn has_cast(&self, value: &Expr, ty: Type, name: &DataType) -> bool {
+        let name = name.to_string().to_lowercase();
+        let is_any_of = |names: &[&str]| names.contains(&name.trim_start_matches("pg_catalog."));
+        match (self.0.of_value(value), ty) {
+            (own, _) if own == ty || ty == Type::Text => true,
+            (Type::Literal | Type::Null | Type::Text, _) => true,
+            (Type::Boolean, _) => is_any_of(&["int", "int4", "integer"]),
+            (Type::Integer, Type::Boolean) => self.0.widest([value]) == "as_integer",
+            (Type::Letter, _) | (_, Type::Boolean) => false,
+            (_, Type::Integer) => is_any_of(&["int", "int4", "integer", "int8", "bigint"]),
+            (Type::Regclass, Type::Regtype) | (Type::Regtype, Type::Regclass) => false,
+            _ => true,
+        }
+    }
+
+    /// As [`ToSqlite::coerce`], for the arguments of a call.
+    fn coerce_call(&self, call: &mut Function) -> Option<()> {
+        let (name, is_aggregate) = (last_part(&call.name), clauses::is_aggregate(call));
+        self.require(Type::Boolean, call.filter.as_deref_mut())?;
+        let FunctionArguments::List(list) = &mut call.args else { return Some(()) };
+        let is_star = list.args == [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)];
+        let values = list.args.iter_mut().filter_map(|argument| match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+            _ => None,
+        });
+        let mut values: Vec<&mut Expr> = values.collect();
+        let first = values.first().map(|value| self.0.of_value(value));
+        match (name.as_str(), first) {
+            _ if list.duplicate_treatment.is_some() && !is_aggregate => None,
+            ("count", None) if is_star => Some(()),
+            ("min" | "max", Some(Type::Boolean))
+            | ("sum" | "array_agg", Some(Type::Literal | Type::Null)) => None,
+            // Its first argument is a tree, and only this column has one.
+            ("pg_get_expr", _) if !values.first()?.to_string().ends_with("adbin") => None,
+            ("json_build_object", _) => Some(()),
+            ("coalesce", _) => self.unify(values),
+            ("nullif", _) if values.len() == 2 => self.unify(values),
+            ("concat", _) => values.iter_mut().try_for_each(|value| {
+                // It writes a Boolean otherwise than a cast does.
+                **value = self.cast(value, Type::Text).filter(|_| self.0.of_value(value) != Type::Boolean)?;
+                Some(())
+            }),
+            _ => {
+                let (_, lists) = SIGNATURES.iter().find(|(names, _)| names.contains(&name.as_str()))?;
+                let types = lists.iter().find(|types| types.len() == values.len())?;
+                let mut typed = types.iter().zip(values).filter(|(ty, _)| **ty != Type::Null);
+                typed.try_for_each(|(&ty, value)| self.require(ty, [value]))
+            }
+        }
     }
 
     /// Makes SQLite read the operands of `expression` as PostgreSQL does. `None` if that cannot be done.
     fn coerce(&self, expression: &mut Expr) -> Option<()> {
         use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or, StringConcat};
         let ty = self.0.of_value(expression);
+        let is_untyped = |value: &Expr| matches!(self.0.of_value(value), Type::Literal | Type::Null);
         match expression {
             // A column of an unknown type may still be counted, or tested for NULL.
             Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Nested(_) | Expr::Array(_) => Some(()),
@@ -201,18 +282,34 @@ impl ToSqlite<'_> {
                     .any(|it| data_type.to_string().to_lowercase().ends_with(it));
                 let cast =
                     self.cast(expr, ty).filter(|_| !is_name || self.0.of_value(expr) != Type::Boolean)?;
-                *expression = if ty == Type::Integer { call(integer_cast(data_type), expr) } else { cast };
+                *expression = match ty {
+                    _ if !self.has_cast(expr, ty, data_type) => return None,
+                    Type::Integer => call(integer_cast(data_type), expr),
+                    _ if is_name => call("as_name", &cast),
+                    _ => cast,
+                };
                 Some(())
             }
             Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
             | Expr::IsDistinctFrom(left, right)
             | Expr::IsNotDistinctFrom(left, right) => self.unify([&mut **left, right]),
             Expr::BinaryOp { left, op: StringConcat, right } => {
+                let types = [self.0.of_value(left), self.0.of_value(right)];
+                let is_text = |ty: &Type| matches!(ty, Type::Text | Type::Literal | Type::Null);
+                if types.contains(&Type::Letter) || !types.iter().any(is_text) {
+                    return None;
+                }
                 (**left, **right) = (self.cast(left, ty)?, self.cast(right, ty)?);
                 Some(())
             }
             Expr::BinaryOp { left, op: And | Or, right } => self.require(ty, [&mut **left, right]),
+            Expr::BinaryOp { left, right, .. } if is_untyped(left) && is_untyped(right) => None,
             Expr::BinaryOp { left, right, .. } => self.require(Type::Integer, [&mut **left, right]),
+            Expr::UnaryOp { expr, .. } if ty == Type::Integer && is_untyped(expr) => None,
+            Expr::Substring { expr, .. } => self.require(ty, [&mut **expr]),
+            Expr::Trim { expr, trim_characters, .. } => {
+                self.require(ty, trim_characters.iter_mut().flatten().chain([&mut **expr]))
+            }
             Expr::UnaryOp { expr, .. }
             | Expr::IsTrue(expr)
             | Expr::IsNotTrue(expr)
@@ -236,25 +333,7 @@ impl ToSqlite<'_> {
                 }
                 self.unify(conditions.iter_mut().map(|it| &mut it.result).chain(else_result.as_deref_mut()))
             }
-            Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => {
-                let mut values = list.args.iter_mut().filter_map(|argument| match argument {
-                    FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
-                    _ => None,
-                });
-                match last_part(name).as_str() {
-                    "coalesce" | "nullif" => self.unify(values),
-                    "sum" | "abs" => self.require(Type::Integer, values),
-                    "concat" => values.try_for_each(|value| {
-                        // It writes a Boolean otherwise than a cast does.
-                        *value = self.cast(value, ty).filter(|_| self.0.of_value(value) != Type::Boolean)?;
-                        Some(())
-                    }),
-                    "length" | "lower" | "upper" | "replace" | "string_agg" => {
-                        self.require(Type::Text, values)
-                    }
-                    _ => Some(()),
-                }
-            }
+            Expr::Function(call) => self.coerce_call(call),
             _ => Some(()),
         }
     }
@@ -264,6 +343,18 @@ impl VisitorMut for ToSqlite<'_> {
     type Break = String;
 
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<String> {
+        let is_misplaced = match &*expression {
+            Expr::Collate { expr, .. } => {
+                !matches!(self.0.of_value(expr), Type::Text | Type::Literal | Type::Null)
+            }
+            Expr::Function(call) => {
+                call.name.0.len() > 1 && call.name.0[0].to_string().to_lowercase() != "pg_catalog"
+            }
+            _ => false,
+        };
+        if is_misplaced {
+            return ControlFlow::Break(expression.to_string());
+        }
         in_sqlite(expression).into_iter().for_each(|simpler| *expression = simpler);
         let is_chain = compared(expression).iter().any(|operand| !compared(operand).is_empty());
         if is_chain || self.coerce(expression).is_none() {
@@ -336,10 +427,13 @@ pub fn last_part(name: &ObjectName) -> String {
     name.0.last().and_then(|part| part.as_ident()).map(|part| part.value.to_lowercase()).unwrap_or_default()
 }
 
-fn columns_if_empty(body: &SetExpr) -> Option<Vec<String>> {
+/// The names of the columns of `body`, if it has no rows. It is sorted by the `order`.
+fn columns_if_empty(body: &SetExpr, order: &[&Expr]) -> Option<Vec<String>> {
     let is_empty = |table: &TableFactor| match table {
         TableFactor::Table { name, .. } => ALWAYS_EMPTY.contains(&last_part(name).as_str()),
-        TableFactor::Derived { subquery, .. } => columns_if_empty(&subquery.body).is_some(),
+        TableFactor::Derived { subquery, .. } => {
+            columns_if_empty(&subquery.body, &clauses::order_of(subquery)).is_some()
+        }
         _ => false,
     };
     let joins_nothing = |join: &Join| {
@@ -361,29 +455,27 @@ fn columns_if_empty(body: &SetExpr) -> Option<Vec<String>> {
         other => other.to_string().rsplit('.').next().unwrap_or_default().to_owned(),
     };
     match body {
-        SetExpr::Select(select) if select.from.iter().any(has_no_rows) && !is_one_total(select) => {
+        SetExpr::Select(select)
+            if select.from.iter().any(has_no_rows) && !clauses::has_total(select, order) =>
+        {
             Some(select.projection.iter().map(name).collect())
         }
-        SetExpr::SetOperation { left, right, .. } => columns_if_empty(right).and(columns_if_empty(left)),
+        SetExpr::SetOperation { left, right, .. } => {
+            columns_if_empty(right, &[]).and(columns_if_empty(left, &[]))
+        }
         _ => None,
     }
 }
 
-/// Whether it has an aggregate and no groups, and so gives a row even of none.
-fn is_one_total(select: &Select) -> bool {
-    let is_aggregate = |expression: &Expr| match expression {
-        Expr::Function(call) if call.over.is_none() && TOTALS.contains(&last_part(&call.name).as_str()) => {
-            ControlFlow::Break(())
-        }
-        _ => ControlFlow::Continue(()),
-    };
-    let is_own = |item: &&SelectItem| !item.to_string().contains("SELECT ");
-    matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty())
-        && select
-            .projection
-            .iter()
-            .filter(is_own)
-            .any(|item| visit_expressions(item, is_aggregate).is_break())
+fn quoted_text(value: &Expr) -> Option<&str> {
+    match value {
+        Expr::Nested(inner) => quoted_text(inner),
+        Expr::Value(ValueWithSpan {
+            value: Value::SingleQuotedString(text) | Value::EscapedStringLiteral(text),
+            ..
+        }) => Some(text),
+        _ => None,
+    }
 }
 
 fn text(text: &str) -> Expr {
@@ -435,7 +527,6 @@ fn compared(expression: &Expr) -> Vec<&Expr> {
 fn integer_cast(ty: &DataType) -> &'static str {
     match ty.to_string().to_lowercase().trim_start_matches("pg_catalog.") {
         "int2" | "smallint" => "as_smallint",
-        "oid" => "as_oid",
         "int8" | "bigint" | "numeric" => "as_bigint",
         _ => "as_integer",
     }

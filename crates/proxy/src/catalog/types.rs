@@ -22,7 +22,11 @@ const SMALLINTS: [&str; 4] = ["adnum", "attlen", "attnum", "relchecks"];
 pub enum Type {
     Boolean,
     Integer,
+    /// A number that is never negative, and has no arithmetic.
+    Oid,
     Text,
+    /// A `"char"`.
+    Letter,
     /// A number that is shown as a table's name.
     Regclass,
     /// A number that is shown as a type's name.
@@ -40,8 +44,10 @@ impl Type {
             "regclass" => Type::Regclass,
             "regtype" => Type::Regtype,
             "bool" | "boolean" => Type::Boolean,
-            "oid" | "int2" | "int4" | "int8" | "smallint" | "int" | "integer" | "bigint" | "numeric"
-            | "float8" => Type::Integer,
+            "oid" => Type::Oid,
+            "int2" | "int4" | "int8" | "smallint" | "int" | "integer" | "bigint" | "numeric" | "float8" => {
+                Type::Integer
+            }
             "text" | "varchar" | "character varying" | "name" | "information_schema.sql_identifier" => {
                 Type::Text
             }
@@ -61,7 +67,11 @@ impl Type {
 
     /// A name is compared by its number.
     pub fn compared(self) -> Type {
-        if matches!(self, Type::Regclass | Type::Regtype) { Type::Integer } else { self }
+        match self {
+            Type::Regclass | Type::Regtype => Type::Oid,
+            Type::Letter => Type::Text,
+            _ => self,
+        }
     }
 
     /// As a result, a quoted constant is a text.
@@ -81,6 +91,8 @@ impl Types {
         let column = |pair: &[&str]| match pair[1] {
             "BOOLEAN" => Some((pair[0].to_owned(), Type::Boolean)),
             "INTEGER" => Some((pair[0].to_owned(), Type::Integer)),
+            "OID" => Some((pair[0].to_owned(), Type::Oid)),
+            "CHAR" => Some((pair[0].to_owned(), Type::Letter)),
             "TEXT" => Some((pair[0].to_owned(), Type::Text)),
             _ => None,
         };
@@ -135,7 +147,7 @@ impl Types {
             Expr::Function(call) => self.of_call(call),
             Expr::Case { conditions, else_result, .. } => {
                 let results = conditions.iter().map(|it| &it.result).chain(else_result.as_deref());
-                Type::common(results.map(|it| self.of_value(it))).resolved()
+                self.of_choice(results)
             }
             Expr::Subquery(query) => self.of_columns(&query.body).first().copied().unwrap_or(Type::Unknown),
             Expr::BinaryOp { op: Plus | Minus | Multiply | BitwiseAnd | BitwiseOr, .. }
@@ -195,20 +207,27 @@ impl Types {
         values.into_iter().map(cast).max_by_key(width).unwrap_or("as_smallint")
     }
 
+    /// The type of whichever of these is chosen. A plain count can stand for an `oid`.
+    fn of_choice<'a>(&self, values: impl Iterator<Item = &'a Expr>) -> Type {
+        let (counts, others): (Vec<_>, Vec<_>) = values.partition(|value| is_count(value));
+        match Type::common(others.into_iter().map(|value| self.of_value(value))) {
+            ty if counts.is_empty() || ty == Type::Oid => ty.resolved(),
+            ty => Type::common([ty, Type::Integer]),
+        }
+    }
+
     fn of_call(&self, call: &Function) -> Type {
-        let arguments = || {
-            Type::common(arguments_of(call).map(|it| it.map_or(Type::Unknown, |it| self.of_value(it))))
-                .resolved()
-        };
+        let arguments = || self.of_choice(arguments_of(call).flatten());
         match last_part(&call.name).as_str() {
             "coalesce" => arguments(),
             "nullif" | "min" | "max" => arguments().compared(),
+            "as_oid" => Type::Oid,
             "as_boolean" => Type::Boolean,
             "as_regclass" => Type::Regclass,
             "as_regtype" | "to_regtype" => Type::Regtype,
             name if INTEGERS.iter().any(|known| known.0 == name) => Type::Integer,
             "count" | "sum" | "abs" | "length" | "row_number" | "rank" | "dense_rank" => Type::Integer,
-            "as_text" | "boolean_text" | "regclass_text" | "regtype_text" | "current_setting"
+            "as_text" | "as_name" | "boolean_text" | "regclass_text" | "regtype_text" | "current_setting"
             | "format_type" | "lower" | "upper" | "replace" | "concat" | "string_agg" => Type::Text,
             name if name.ends_with("_is_visible") => Type::Boolean,
             name if CONSTANT_FUNCTIONS.iter().any(|known| known.0 == name) => Type::Text,
@@ -228,7 +247,7 @@ pub fn arguments_of(call: &Function) -> impl Iterator<Item = Option<&Expr>> {
     })
 }
 
-fn is_count(value: &Expr) -> bool {
+pub fn is_count(value: &Expr) -> bool {
     matches!(value, Expr::Value(constant) if constant.to_string().parse::<u16>().is_ok())
 }
 

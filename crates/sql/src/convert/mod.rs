@@ -79,13 +79,7 @@ pub(crate) fn convert(
     }
     let rel = scales::provide(rel, &ColumnSet::new(), &mut converter.ids).0;
     let implied_order = &converter.implied_order - &converter.asked_order;
-    Ok(Statement {
-        rel,
-        fields,
-        implied_order,
-        ids: converter.ids,
-        zone_use: converter.zone_use.finish(),
-    })
+    Ok(Statement { rel, fields, implied_order, ids: converter.ids, zone_use: converter.zone_use.finish() })
 }
 
 struct Converter<'a> {

@@ -62,7 +62,10 @@ impl Notes {
             Kind::Instant => self.found.reads_hours = true,
             // Its place may make it either.
             Kind::Literal => {
-                [Kind::Plain, Kind::Timestamp].into_iter().flat_map(as_time).for_each(|it| self.note_value(&it));
+                [Kind::Plain, Kind::Timestamp]
+                    .into_iter()
+                    .flat_map(as_time)
+                    .for_each(|it| self.note_value(&it));
             }
             Kind::Plain | Kind::Timestamp if value.is_time() => {
                 let days = self.bounds(&value.scalar);

@@ -246,6 +246,124 @@ def skipped_hours():
     assert_same(f"SELECT COALESCE({zoned}, {day})::date, EXTRACT(YEAR FROM AGE(date, {day})) FROM t ORDER BY id")
 
 
+def reach():
+    """The table's dates have no CHECK, so they may be any. Berlin last skipped a midnight in 1893."""
+    month, recent = "DATE_TRUNC('month', date)", "(VALUES (DATE '1900-04-01'), (DATE '2020-03-29')) x (date)"
+    for zone in ["Europe/Berlin", "europe/london", "Europe/Rome", "America/Sao_Paulo", "Asia/Beirut", "GMT-01:00"]:
+        assert_same(f"SET TIME ZONE '{zone}'")
+        assert_same("SELECT TO_CHAR(date, 'YYYY-MM-DD'), TO_CHAR(id, '000'), DATE($1) FROM t ORDER BY id", "2020-03-28")
+        assert_same(f"SELECT {month}::date, COUNT(*) FROM t WHERE {month} < date GROUP BY {month} ORDER BY 1")
+        ours, theirs = (db.execute(f"SELECT {month} FROM t ORDER BY id").fetchall() for db in [proxy, judge])
+        assert ours == [(at.replace(tzinfo=None),) for at, in theirs], (zone, ours, theirs)
+    for zone in ["Europe/Berlin", "Europe/London"]:
+        assert_same(f"SET TIME ZONE '{zone}'")
+        assert_same(f"SELECT EXTRACT(YEAR FROM AGE(date + 30, date)), {month} + INTERVAL '1 month' > date FROM {recent}")
+        assert_same("SELECT MAX(day)::timestamp FROM generate_series(DATE '2020-03-01', '2020-04-01', INTERVAL '1 day') day")
+
+    day, skipped = "DATE_TRUNC('day', date)", "(VALUES (DATE '1893-04-01')) x (date)"
+    assert_same("SET TIME ZONE 'Europe/Berlin'")
+    for sql in [
+        f"SELECT {day} FROM {skipped}",
+        f"SELECT {day} + INTERVAL '1 day' = date + 1 FROM {skipped}",
+        f"SELECT {day}::timestamp = date FROM {skipped}",
+        f"SELECT {day} < '1893-04-01 00:03', {day} = '1893-04-01 00:06:32' FROM {skipped}",
+        f"SELECT EXTRACT(MINUTE FROM {day}) FROM {skipped}",
+        f"SELECT EXTRACT(YEAR FROM AGE(date, '1893-04-01')) FROM {recent}",
+        f"SELECT EXTRACT(YEAR FROM AGE(date, date - 2556)) FROM {recent}",
+        f"SELECT {day} - INTERVAL '7 years' + INTERVAL '7 years' = date FROM {recent}",
+    ]:
+        assert answer(judge, sql) is not None and answer(proxy, sql) is None, sql
+
+
+def zoned_frame():
+    assert_same("SET TIME ZONE 'America/New_York'")
+    days = "(VALUES (DATE '2020-11-01'), (DATE '2020-11-02')) x (day)"
+    count = f"SELECT COUNT(*) OVER (ORDER BY DATE_TRUNC('day', day) RANGE '{{}}' PRECEDING) FROM {days} ORDER BY day".format
+    assert_same(count("24 hours"), may_refuse=True)
+    assert_same(count("1 day"))
+
+
+def zoned_parameter():
+    assert_same("SET TIME ZONE 'America/New_York'")
+    for first in ["DATE($1)", "EXTRACT(YEAR FROM AGE(date, $1))"]:
+        sql = f"SELECT {first}, ($1 + INTERVAL '24 hours')::date FROM t ORDER BY id"
+        assert answer(judge, sql, ["2020-11-01"]) is not None, sql
+        assert_same(sql, "2020-11-01", may_refuse=True)
+
+
+def inconsistent():
+    rows = "SELECT {} FROM (SELECT id, id * 1.5 AS x FROM t) t ORDER BY id".format
+    for value in [
+        "$1 < x + id * $1", "$1 = (SELECT x + $1::int)", "$1 IS DISTINCT FROM x - id * $1", "$1 IN (id * $1, 2.5)", "$1 + $1",
+        "COALESCE($1, $1, id * $1, x)", "CASE WHEN id > 1 THEN $1 WHEN id > 2 THEN id * $1 ELSE x END", "POWER($1, id + $1)",
+        "$1 BETWEEN $1 AND x", "$1 IN (id, x)", "$1 NOT IN (id, 1.5)", "$1 IS NULL", "$1 IS NULL OR $1::int > 0", "CONCAT('a', $1)",
+    ]:
+        assert answer(judge, rows(value), ["2"]) is None, value
+        assert_same(rows(value), "2")
+    assert_same("SELECT $2 + 1", "1", "2")
+    for value in [
+        "$1 < id * $1", "$1 < x * $1 + id * $1", "$1 + id > x * $1", "$1 < id AND x > $1", "COALESCE($1, $1, id * $1)", "$1 IN (id, id + 1)",
+        "$1 IN (1, 2, x)", "$1 BETWEEN id AND x * $1", "id = $1 OR $1 IS NULL", "id + $1 IS NULL", "CONCAT('a', $1::int, $1)",
+    ]:
+        assert answer(judge, rows(value), ["2"]) is not None, value
+        assert_same(rows(value), "2")
+
+
+def ill_typed():
+    column = "FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum = 2"
+    values = [
+        "min(attnotnull)", "min(attnum, 1)", "sum(attrelid)", "attrelid + 1", "-'1'", "attnum || attnum", "trim(attnum)",
+        "substr(attnum, 1, 1)", 'attnum COLLATE "C"', "count(*) FILTER (WHERE attnum)", "lower(DISTINCT attname)", "as_text(1)",
+        "attnotnull::int8", "attnum::bool", "attrelid::int2", "attrelid::regclass::regtype", "COALESCE(attidentity, attname)",
+        "attrelid = 5000000000", "obj_description(attname)", "pg_get_expr(1, 1)", "other.lower(attname)", "count()",
+        "attname, count(*)", "rowid IS NULL", '"ATTNUM"', "(SELECT 1 FROM tables LIMIT 1)", "(SELECT 1 FROM pg_am, pg_am)",
+        "(SELECT 1 FROM pg_am a JOIN pg_am b ON 1)",
+    ]
+    clauses = ["GROUP BY attname", "GROUP BY attnum HAVING attname = 'a'", "GROUP BY 1 ORDER BY attname", "LIMIT -1", "ORDER BY 'a'"]
+    for sql in [
+        *(f"SELECT {value} {column}" for value in values),
+        *(f"SELECT attnum {column} {clause}" for clause in clauses),
+        f"SELECT DISTINCT attnum {column} ORDER BY attname",
+    ]:
+        assert answer(judge, sql) is None, sql
+        assert_same(sql)
+    for sql in [
+        f"SELECT lower(attname) AS name, MAX(attnum) {column} GROUP BY name HAVING COUNT(*) > 0 ORDER BY lower(attname) LIMIT '1'",
+        f"SELECT attnotnull::int, atttypmod::bool, atttypid::int8 + 1, COALESCE(atttypid, 0), attname || attnum {column}",
+        "SELECT c.relname, COUNT(*) FILTER (WHERE attnum > 0) FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND relname = 't' GROUP BY c.oid",
+    ]:
+        assert answer(judge, sql) is not None, sql
+        assert_same(sql)
+
+
+def catalog_comparisons():
+    columns, long = "FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 0", "v" * 63
+    assert_same(f"CREATE VIEW {long} AS SELECT 1")
+    for sql in [
+        f"SELECT attrelid > atttypmod {columns}",
+        f"SELECT COALESCE(atttypmod, attrelid) {columns}",
+        "SELECT COUNT(*) FROM pg_class WHERE relname = 't' AND relkind = 'regular'",
+        f"SELECT COUNT(*) FROM pg_class WHERE relname = '{long}x'",
+        f"SELECT length('{long}x'::name), current_schema()",
+        f'SELECT attnum AS "ATTNAME" {columns} ORDER BY attname',
+    ]:
+        assert answer(judge, sql) is not None, sql
+        assert_same(sql, may_refuse=True)
+
+
+def empty_totals():
+    for sql in [
+        "SELECT 1 FROM pg_enum HAVING true",
+        "SELECT 1 FROM pg_enum ORDER BY count(*)",
+        "SELECT 1 FROM pg_enum GROUP BY ()",
+        "SELECT enumlabel FROM pg_enum GROUP BY ROLLUP (enumlabel)",
+        "SELECT every(true) FROM pg_enum",
+        "SELECT (SELECT 1) + count(*) FROM pg_enum",
+    ]:
+        assert len(answer(judge, sql)) == 1, sql
+        assert_same(sql, may_refuse=True)
+
+
 def floats():
     for value in ["0.0001", "0.00001234", "-1e-20", "999999999999999", "1e15", "-1234567890123456789", "0", "NULL"]:
         assert_same(f"SELECT id * {value}::float8 FROM t ORDER BY id")
@@ -267,9 +385,8 @@ def zones():
             "SELECT DATE_PART('epoch', day) FROM generate_series(DATE '2020-01-01', DATE '2020-01-02', INTERVAL '1 day') day",
         ]:
             assert_same(sql, may_refuse=True)
-        # Berlin has skipped a midnight, so there no DATE_TRUNC of a date need be answered.
         ends = f"SELECT ({month} + INTERVAL '1 month' - INTERVAL '1 day')::date, date - DATE '2020-01-01' FROM t ORDER BY id"
-        assert_same(ends, may_refuse="Berlin" in setting)
+        assert_same(ends)
         assert_same(days.replace("0)", "0 + INTERVAL '0 days')"))
     for setting in ["SET TIME ZONE 'UTC'", "RESET TIME ZONE"]:
         assert_same(setting)

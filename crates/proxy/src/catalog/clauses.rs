@@ -1,0 +1,271 @@
+//! The rules for names and clauses that PostgreSQL has and SQLite lacks. `translate` has those for values.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use sqlparser::ast::{
+    Distinct, Expr, Function, GroupByExpr, Ident, JoinConstraint, JoinOperator, LimitClause, OrderByKind,
+    Query, Select, SelectItem, TableFactor, Value, Visit, Visitor,
+};
+
+use super::translate::last_part;
+use super::types::{Type, Types, is_count};
+
+/// PostgreSQL's aggregates have one of these names, or end with `_agg`, or begin as one that ends with `_`.
+const AGGREGATES: [&str; 21] = [
+    "avg",
+    "bit_and",
+    "bit_or",
+    "bit_xor",
+    "bool_",
+    "corr",
+    "count",
+    "covar_",
+    "every",
+    "max",
+    "min",
+    "mode",
+    "percentile_",
+    "regr_",
+    "stddev",
+    "stddev_",
+    "sum",
+    "var_",
+    "variance",
+    "xmlagg",
+    "grouping",
+];
+/// Columns that only SQLite's tables have.
+const HIDDEN: [&str; 3] = ["rowid", "_rowid_", "sql_name"];
+
+/// Says what PostgreSQL would reject, or read otherwise.
+pub fn check(query: &Query, types: &Types) -> ControlFlow<String> {
+    let mut aliases = Aliases::default();
+    _ = query.visit(&mut aliases);
+    query.visit(&mut Checker { types, aliases: aliases.0 })
+}
+
+pub fn is_aggregate(call: &Function) -> bool {
+    let name = last_part(&call.name);
+    let is_known = |known: &&str| name == *known || known.ends_with('_') && name.starts_with(known);
+    name.ends_with("_agg") || AGGREGATES.iter().any(is_known) || !call.within_group.is_empty()
+}
+
+/// Whether it has a row even if it reads none. It is sorted by the `order`.
+pub fn has_total(select: &Select, order: &[&Expr]) -> bool {
+    let is_set =
+        |key: &Expr| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_) | Expr::Tuple(_));
+    match keys_of(select) {
+        [] => select.having.is_some() || Reads::of(select, order, &[]).has_aggregate,
+        keys => keys.iter().any(is_set),
+    }
+}
+
+pub fn order_of(query: &Query) -> Vec<&Expr> {
+    match query.order_by.as_ref().map(|order| &order.kind) {
+        Some(OrderByKind::Expressions(keys)) => keys.iter().map(|key| &key.expr).collect(),
+        _ => Vec::new(),
+    }
+}
+
+fn keys_of(select: &Select) -> &[Expr] {
+    if let GroupByExpr::Expressions(keys, _) = &select.group_by { keys } else { &[] }
+}
+
+fn folded(name: &Ident) -> String {
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
+}
+
+fn column_name(value: &Expr) -> Option<String> {
+    match value {
+        Expr::Identifier(name) => Some(folded(name)),
+        Expr::CompoundIdentifier(parts) => parts.last().map(folded),
+        _ => None,
+    }
+}
+
+fn are_same(one: &Expr, other: &Expr) -> bool {
+    match (one, other) {
+        (Expr::Nested(one), other) | (other, Expr::Nested(one)) => are_same(one, other),
+        (Expr::Identifier(name), other) | (other, Expr::Identifier(name)) => {
+            column_name(other) == Some(folded(name))
+        }
+        _ => one.to_string().eq_ignore_ascii_case(&other.to_string()),
+    }
+}
+
+fn value_of(item: &SelectItem) -> Option<&Expr> {
+    match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    }
+}
+
+/// The column of the answer that `key` gives the number or the alias of.
+fn selected<'a>(select: &'a Select, key: &Expr) -> Option<&'a Expr> {
+    let is_meant = |(number, item): &(usize, &SelectItem)| match (item, key) {
+        (SelectItem::ExprWithAlias { alias, .. }, Expr::Identifier(name)) => folded(alias) == folded(name),
+        _ => is_count(key) && key.to_string() == number.to_string(),
+    };
+    (1..).zip(&select.projection).find(is_meant).and_then(|(_, item)| value_of(item))
+}
+
+/// What a query reads after it has grouped its rows, outside its subqueries.
+struct Reads<'a> {
+    keys: &'a [&'a Expr],
+    has_aggregate: bool,
+    /// A column that is in no key and no aggregate.
+    loose: Option<String>,
+    /// How deep the visit is within a key, an aggregate or a subquery.
+    depth: usize,
+}
+
+impl<'a> Reads<'a> {
+    fn of(select: &Select, order: &[&Expr], keys: &'a [&'a Expr]) -> Reads<'a> {
+        let has_star = select.projection.iter().any(|item| value_of(item).is_none());
+        let mut reads = Reads { keys, has_aggregate: false, loose: has_star.then(|| "*".into()), depth: 0 };
+        let order = order.iter().copied().filter(|key| selected(select, key).is_none());
+        for value in select.projection.iter().filter_map(value_of).chain(&select.having).chain(order) {
+            _ = value.visit(&mut reads);
+        }
+        reads
+    }
+}
+
+impl Visitor for Reads<'_> {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, value: &Expr) -> ControlFlow<()> {
+        if self.depth > 0 || self.keys.iter().any(|key| are_same(key, value)) {
+            self.depth += 1;
+        } else if matches!(value, Expr::Function(call) if call.over.is_none() && is_aggregate(call)) {
+            (self.has_aggregate, self.depth) = (true, 1);
+        } else if let Some(name) = column_name(value) {
+            self.loose = Some(name);
+        }
+        Continue(())
+    }
+
+    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        self.depth = self.depth.saturating_sub(1);
+        Continue(())
+    }
+
+    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        self.depth += 1;
+        Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        self.depth -= 1;
+        Continue(())
+    }
+}
+
+#[derive(Default)]
+struct Aliases(HashSet<String>);
+
+impl Visitor for Aliases {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        for item in &select.projection {
+            if let SelectItem::ExprWithAlias { alias, .. } = item {
+                self.0.insert(folded(alias));
+            }
+        }
+        Continue(())
+    }
+}
+
+struct Checker<'a> {
+    types: &'a Types,
+    aliases: HashSet<String>,
+}
+
+fn refuse_if(is_wrong: bool, what: &str) -> ControlFlow<String> {
+    if is_wrong { Break(what.to_owned()) } else { Continue(()) }
+}
+
+fn check_groups(select: &Select, order: &[&Expr]) -> ControlFlow<String> {
+    let keys = keys_of(select).iter().flat_map(|key| [Some(key), selected(select, key)]);
+    let keys: Vec<&Expr> = keys.flatten().collect();
+    let reads = Reads::of(select, order, &keys);
+    let is_grouped = !keys.is_empty() || select.having.is_some() || reads.has_aggregate;
+    // A table's other columns follow from its primary key.
+    let has_primary_key = keys.iter().any(|key| column_name(key).as_deref() == Some("oid"));
+    match reads.loose {
+        Some(name) if is_grouped && !has_primary_key => Break(format!("{name} is not grouped")),
+        _ => Continue(()),
+    }
+}
+
+impl Visitor for Checker<'_> {
+    type Break = String;
+
+    /// SQLite ignores the case of a name, in quotes too.
+    fn pre_visit_expr(&mut self, value: &Expr) -> ControlFlow<String> {
+        let Some(name) = column_name(value) else { return Continue(()) };
+        let is_unknown = HIDDEN.contains(&name.as_str()) || name != name.to_lowercase();
+        let has_twin = self.aliases.iter().any(|alias| *alias != name && alias.eq_ignore_ascii_case(&name));
+        refuse_if(has_twin || is_unknown && !self.aliases.contains(&name), &format!("the name \"{name}\""))
+    }
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<String> {
+        let order = order_of(query);
+        let is_constant = |key: &&Expr| matches!(key, Expr::Value(_)) && !is_count(key);
+        refuse_if(order.iter().any(is_constant), "a constant in ORDER BY")?;
+        if let Some(clause) = &query.limit_clause {
+            let LimitClause::LimitOffset { limit, offset, .. } = clause else {
+                return Break(clause.to_string());
+            };
+            let is_plain = |count: &Expr| {
+                let mut count = count;
+                while let Expr::Cast { expr, .. } | Expr::Nested(expr) = count {
+                    count = expr;
+                }
+                let Expr::Value(count) = count else { return false };
+                matches!(&count.value, Value::Number(it, _) | Value::SingleQuotedString(it) if it.parse::<u64>().is_ok())
+            };
+            let mut counts = limit.iter().chain(offset.iter().map(|offset| &offset.value));
+            refuse_if(!counts.all(is_plain), "a LIMIT or an OFFSET that is no plain count")?;
+        }
+        let Some(select) = query.body.as_select() else { return Continue(()) };
+        let is_selected = |key: &&Expr| {
+            selected(select, key).is_some()
+                || select.projection.iter().any(|item| value_of(item).is_none_or(|it| are_same(it, key)))
+        };
+        let is_distinct = select.distinct == Some(Distinct::Distinct);
+        refuse_if(is_distinct && !order.iter().all(is_selected), "sorting DISTINCT rows by another value")?;
+        check_groups(select, &order)
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<String> {
+        let joins = || select.from.iter().flat_map(|from| &from.joins);
+        let mut names = HashSet::new();
+        for table in select.from.iter().map(|from| &from.relation).chain(joins().map(|join| &join.relation)) {
+            let name = match table {
+                TableFactor::Table { alias: Some(alias), .. }
+                | TableFactor::Derived { alias: Some(alias), .. } => alias.name.value.to_lowercase(),
+                TableFactor::Table { name, .. } => last_part(name),
+                TableFactor::Derived { .. } => return Break("a subquery with no alias".to_owned()),
+                _ => continue,
+            };
+            refuse_if(!names.insert(name), "two tables of one name")?;
+        }
+        for join in joins() {
+            use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+            let (Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on)
+            | FullOuter(on)) = &join.join_operator
+            else {
+                continue;
+            };
+            let is_condition = match on {
+                JoinConstraint::On(test) => matches!(self.types.of_value(test), Type::Boolean | Type::Null),
+                other => *other != JoinConstraint::None,
+            };
+            refuse_if(!is_condition, "a join with no Boolean condition")?;
+        }
+        check_groups(select, &[])
+    }
+}
