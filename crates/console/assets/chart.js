@@ -82,8 +82,12 @@ export function drawChart(columns, rows, axes, mayLackRows = false) {
   const point = (row) => ({ x: text(row, axes.x), series: text(row, axes.series), y: Number(row[axes.y]), exact: row[axes.y] });
   const points = rows.filter((row) => row[axes.y] !== null).map(point);
   const [names, places] = ["series", "x"].map((field) => [...new Set(points.map((it) => it[field]))]);
-  const valueOf = { number: Number, date: (date) => Date.parse(date.replace(" ", "T")) }[columns[axes.x].kind];
-  const isLine = valueOf && places.length > 12 && !places.includes("NULL");
+  // A timestamp has no zone. In the browser's, one that the clocks skip would be drawn after later ones.
+  const instant = (date) => Date.parse(date.includes(" ") ? `${date.replace(" ", "T")}Z` : date);
+  const valueOf = { number: Number, date: instant }[columns[axes.x].kind];
+  const keys = [...new Set(rows.map((row) => row[axes.x]))].filter((key) => key !== null);
+  const areApart = valueOf && new Set(keys.map(valueOf).filter(Number.isFinite)).size === keys.length;
+  const isLine = areApart && places.length > 12 && !places.includes("NULL");
   const why = obstacle(points, names, isLine);
   if (why) return h("p.empty", {}, why);
 

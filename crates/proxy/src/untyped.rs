@@ -49,7 +49,7 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
     }
     // The type of one may follow from that of an earlier one.
     open.sort();
-    let mut maybe_zoned = None;
+    let mut maybe_zoned = Vec::new();
     for (done, ((_, first), number, places)) in open.iter().enumerate() {
         let untyped: Vec<usize> = open[done..].iter().flat_map(|(.., places)| places).copied().collect();
         let statement = Statement { session, text: &text, literals: &literals, untyped: &untyped };
@@ -70,17 +70,14 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
             }
         };
         if literals[number - 1].ty.as_deref() == Some("timestamp") && text.cast_of(*first).is_none() {
-            if text.function_of(*first) == "date" && session.zone() != Zone::Utc {
-                return Err(untold(*number));
-            }
-            maybe_zoned = Some(*number);
+            maybe_zoned.push((*number, *first));
         }
     }
     let bound = text.bound(&literals, &[])?;
-    // With the session's zone, its other uses could give other values.
-    if let Some(number) = maybe_zoned {
-        let zone_use = session.zone_use(&Text::new(&bound)?).await?;
-        if zone_use.makes_zoned_time || zone_use.has_age {
+    // PostgreSQL's has the session's zone in DATE, in AGE and beside a time with one, and its other uses may show that.
+    for (number, first) in maybe_zoned.into_iter().filter(|_| session.zone() != Zone::Utc) {
+        let is_argument = text.function_of(first) == "date" || text.words().iter().any(|word| word == "age");
+        if is_argument || session.zone_use(&Text::new(&bound)?).await?.makes_zoned_time {
             return Err(untold(number));
         }
     }

@@ -152,7 +152,13 @@ impl Converter<'_> {
             }
             LogicalPlan::Projection(projection) => {
                 let input = self.plan(&projection.input)?;
-                self.project(input, &projection.expr)?
+                let zone_use = self.zone_use.found.clone();
+                let output = self.project(input, &projection.expr)?;
+                // The binder renames all of a table's columns, and that is no use of them.
+                if matches!(*projection.input, LogicalPlan::TableScan(_)) {
+                    self.zone_use.found = zone_use;
+                }
+                output
             }
             LogicalPlan::Filter(filter) => {
                 let input = self.plan(&filter.input)?;

@@ -35,7 +35,7 @@ const ANY: Bounds = (i64::MIN, i64::MAX);
 /// Finds the [`ZoneUse`] of a query. It has to be told of every value, after those that it is made from.
 #[derive(Default)]
 pub(super) struct Notes {
-    found: ZoneUse,
+    pub(super) found: ZoneUse,
     /// Of the tables' columns.
     domains: BTreeMap<ColumnId, Bounds>,
     /// The calls that take a timestamp to another day, with its time of day, unless only the day is then read.

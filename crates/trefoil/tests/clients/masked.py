@@ -32,7 +32,7 @@ def figures(page, entry, rules=(), strata=()):
 
 
 with sync_playwright() as playwright:
-    page = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=FLAGS).new_page()
+    page = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=FLAGS).new_page(timezone_id="America/New_York")
     page.set_default_timeout(120_000)
     page.goto(sys.argv[1])
     page.wait_for_selector("#cohort .builder")
@@ -63,6 +63,17 @@ with sync_playwright() as playwright:
         return chart.querySelector("path")?.getAttribute("d").replace(/[^ML]/g, "");
     }""")
     assert strokes == "M" + "L" * 6 + "M" + "L" * 11, strokes
+    # The browser's clocks skip from 02:00 to 03:00 on that day. And a float cannot tell the large keys apart.
+    hours, large = page.evaluate("""async () => {
+        const { drawChart } = await import("./chart.js");
+        const draw = (kind, key) => {
+            const rows = Array.from({ length: 20 }, (_, at) => [key(`${at}`.padStart(2, "0")), at === 2 ? null : "500"]);
+            const chart = drawChart([{ name: "at", kind }, { name: "n", kind: "number" }], rows, { x: 0, y: 1, series: -1 });
+            return chart.querySelector("path")?.getAttribute("d").replace(/[^ML]/g, "") ?? "bars";
+        };
+        return [draw("date", (hour) => `2020-03-08 ${hour}:00:00`), draw("number", (last) => `9000000000000000${last}`)];
+    }""")
+    assert (hours, large) == ("ML" + "M" + "L" * 16, "bars"), (hours, large)
     labels = page.evaluate("""async () => {
         const columns = ["step", "criterion", "stage", "patients"].map((name, at) => ({ name, kind: at % 3 ? "text" : "number" }));
         const answer = { columns, rows: [["0", "All", null, "40"], ["1", "Stratum", "4: 2 sites", "40"]], stats: { bytes_sent: [0] }, seconds: 1 };
