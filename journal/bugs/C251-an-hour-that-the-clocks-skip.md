@@ -10,5 +10,4 @@ known never to have skipped a midnight, so is every `DATE_TRUNC`, `AGE`, `TO_CHA
 
 **Test.** `an_hour_that_the_clocks_skip_changes_no_answer` in `trefoil/tests/postgres.rs`, against PostgreSQL.
 
-**Cost.** JDBC in Europe, for one, needs `SET TIME ZONE 'UTC'` or a cast to `timestamp` for those functions; the message says so. The test of C205
-lets one such query be refused in Berlin, which skipped a midnight in 1893.
+**Cost.** That refused JDBC's users in most of the world. [C300](C300-zones-refused-everyday-queries.md) has narrowed it, and replaced the list of zones.

@@ -5,7 +5,7 @@
 
 **Cause.** In both places PostgreSQL reads a value with no type as a time with a zone. C251 knew neither.
 
-**Fix.** The first counts as a merge, and so is refused outside UTC. The second is refused unless the zone is known to keep its midnights.
+**Fix.** The first counts as a merge, and so is refused outside UTC. The second is refused if the zone skips that time.
 
 **Test.** `an_hour_that_the_clocks_skip_changes_no_answer` in `trefoil/tests/postgres.rs`, against PostgreSQL.
 

@@ -8,7 +8,7 @@
 **Fix.** A literal is read as the type that it meets, which among several is the widest, and is an error where PostgreSQL cannot choose. A call checks its operands' types in SQL. A constant must fit its cast.
 
 **Still open.** About 200 of those queries are still answered, with what they plainly mean. docs/sql.md lists their kinds under "Fewer errors". `workload/` needs DuckDB's spellings. A check for overflow would let any sum of two columns fail on one row, which self-service must refuse.
-The proxy adds a few of its own: an ill-typed query of the catalog, such as `MIN` of a boolean, and a parameter whose places PostgreSQL calls inconsistent.
+The proxy now refuses ill-typed queries of the catalog and parameters whose places PostgreSQL calls inconsistent, but for the few that [C303](C303-proxy-answered-what-postgresql-rejects.md) lists.
 
 **Test.** `judge/tests/behaviour/rejected.slt`, against PostgreSQL.
 

@@ -333,11 +333,13 @@ impl<'a> Text<'a> {
         let (before, after) = self.around(at);
         let (left, right) = (self.precedence(before), self.precedence(after));
         let is_item = matches!(self.token(before), Some(Token::LParen | Token::LBracket | Token::Comma))
-            || self.is_any_of(before, &[THEN, ELSE, VALUES]);
+            || self.is_any_of(before, &[SELECT, THEN, ELSE, VALUES]);
         let is_argument = self.is_call(before + 1) && !self.is_any_of(before, &[VALUES, IN]) && left == 0;
         if self.cast_of(at).is_some() || is_argument || right <= left && !is_item {
             return after..after;
         }
+        // A column of the answer that still has no type after WHERE and HAVING is a text.
+        let is_column = right == 0 && self.select_lists()[at];
         // An operator may have several words.
         let is_of_operator =
             |it: &usize| self.is_any_of(*it, &[IS, NOT, DISTINCT, FROM, IN, BETWEEN, LIKE, ILIKE]);
@@ -352,7 +354,9 @@ impl<'a> Text<'a> {
             let ends_operand = *token == Token::Comma
                 || self.is_any_of(*it, &[WHEN, THEN, ELSE, ON, JOIN])
                 || (1..=right).contains(&self.precedence(*it));
-            depth < 0 || depth == 0 && (self.ends_select_list(*it) || right > 0 && ends_operand)
+            let ends_list =
+                self.ends_select_list(*it) && !(is_column && self.is_any_of(*it, &[FROM, WHERE, HAVING]));
+            depth < 0 || depth == 0 && (ends_list || right > 0 && ends_operand)
         };
         start..(start..self.tokens.len()).find(ends).unwrap_or(self.tokens.len())
     }

@@ -57,7 +57,7 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
         // Where we find a timestamp, PostgreSQL may find one with a zone, and a cast would drop that.
         let loses_zone = has_zone(value) && text.cast_of(*first).is_none();
         let found = statement.type_at(*first, places).await?;
-        if matches!(found, Found::Type(_)) && !statement.is_consistent(*first, found, places).await? {
+        if found != Found::Nothing && !statement.is_consistent(*first, found, places).await? {
             return Err(inconsistent(*number));
         }
         literals[number - 1].ty = match found {
@@ -173,13 +173,20 @@ impl Statement<'_> {
 
     /// A place that PostgreSQL comes to while the `first` has no type yet gets its own, and that must be the one `found`.
     async fn is_consistent(&self, first: usize, found: Found, places: &[usize]) -> Result<bool, Error> {
+        let is_text = |found| matches!(found, Found::Text | Found::Type("text" | "varchar" | "bpchar"));
+        // Two values with no type are compared as texts, and have no arithmetic.
+        let is_opposite = |one, other| !is_text(found) && self.text.is_opposite(one, other);
+        if self.untyped.iter().any(|&at| is_opposite(first, at)) {
+            return Ok(false);
+        }
         let mut waiting = first;
         for _ in 0..MAX_PROBES {
             let meanwhile = self.text.before_typing(waiting);
             let inner: Vec<usize> = places.iter().copied().filter(|at| meanwhile.contains(at)).collect();
             let Some((_, next)) = self.text.first_analysed(&inner) else { break };
             let own = self.type_at(next, places).await?;
-            if self.text.is_opposite(waiting, next) || matches!(own, Found::Type(_)) && own != found {
+            let differs = matches!(own, Found::Type(_)) && own != found && !(is_text(own) && is_text(found));
+            if differs || is_opposite(waiting, next) || self.text.takes_any_type(next) {
                 return Ok(false);
             }
             waiting = next;

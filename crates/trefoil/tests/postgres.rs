@@ -287,6 +287,12 @@ fn an_ill_typed_query_of_the_catalog_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "an ill-typed query was answered")]
+fn known_issue_a_query_of_an_empty_catalog_is_not_checked() {
+    as_in_postgresql("unchecked", false);
+}
+
+#[test]
 fn an_oid_a_letter_and_a_name_are_compared_as_in_postgresql() {
     as_in_postgresql("catalog_comparisons", false);
 }

@@ -111,12 +111,12 @@ impl Notes {
             _ => {}
         }
         match (call.name(), arguments) {
-            _ if !has_timestamp => {}
             ("date_trunc" | "date_part" | "extract", [unit, _])
                 if is_any_of(unit, &["hour", "minute", "second"]) =>
             {
                 found.reads_hours = true;
             }
+            _ if !has_timestamp => {}
             (name @ ("date" | "date_trunc" | "date_part" | "extract" | "to_char" | "+" | "-"), _) => {
                 self.moves.pop_if(|last| call.args.iter().any(|it| std::ptr::eq(it, *last)));
                 self.moves.extend(matches!(name, "+" | "-").then_some(std::ptr::from_ref(expr)));

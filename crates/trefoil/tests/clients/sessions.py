@@ -268,6 +268,7 @@ def reach():
         f"SELECT {day}::timestamp = date FROM {skipped}",
         f"SELECT {day} < '1893-04-01 00:03', {day} = '1893-04-01 00:06:32' FROM {skipped}",
         f"SELECT EXTRACT(MINUTE FROM {day}) FROM {skipped}",
+        f"SELECT DATE_TRUNC('hour', date)::date FROM {skipped}",
         f"SELECT EXTRACT(YEAR FROM AGE(date, '1893-04-01')) FROM {recent}",
         f"SELECT EXTRACT(YEAR FROM AGE(date, date - 2556)) FROM {recent}",
         f"SELECT {day} - INTERVAL '7 years' + INTERVAL '7 years' = date FROM {recent}",
@@ -300,7 +301,10 @@ def inconsistent():
     ]:
         assert answer(judge, rows(value), ["2"]) is None, value
         assert_same(rows(value), "2")
-    assert_same("SELECT $2 + 1", "1", "2")
+    for sql in ["SELECT $2 + 1", "SELECT $1 / $2, $1 + id, $2 + id FROM t", "SELECT $1 FROM t WHERE $1::int > $2"]:
+        assert answer(judge, sql, ["1", "2"]) is None, sql
+        assert_same(sql, "1", "2")
+    assert_same("SELECT $1, $1::text FROM t WHERE $1 < '3'", "2")
     for value in [
         "$1 < id * $1", "$1 < x * $1 + id * $1", "$1 + id > x * $1", "$1 < id AND x > $1", "COALESCE($1, $1, id * $1)", "$1 IN (id, id + 1)",
         "$1 IN (1, 2, x)", "$1 BETWEEN id AND x * $1", "id = $1 OR $1 IS NULL", "id + $1 IS NULL", "CONCAT('a', $1::int, $1)",
@@ -334,6 +338,10 @@ def ill_typed():
     ]:
         assert answer(judge, sql) is not None, sql
         assert_same(sql)
+
+
+def unchecked():
+    assert answer(proxy, "SELECT nothing FROM pg_index") is None, "an ill-typed query was answered"
 
 
 def catalog_comparisons():
