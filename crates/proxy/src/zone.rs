@@ -57,7 +57,7 @@ impl Zone {
         let widened = |gap: &Range<i64>| gap.start..2 * gap.end - gap.start;
         let is_long = |gap: &&Range<i64>| gap.end - gap.start >= LONG_GAP_S;
         let skips = |of: fn(&Range<i64>) -> Range<i64>| {
-            gaps.iter().map(of).chain([*unsure_from..EVER.end]).any(has_midnight)
+            gaps.iter().map(of).any(has_midnight) || has_midnight(*unsure_from..EVER.end)
         };
         let may_differ = query.makes_zoned_time
             && (query.counts_hours || query.reads_hours && skips(widened))

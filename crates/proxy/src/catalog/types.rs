@@ -267,7 +267,11 @@ impl Visitor for Aliases<'_> {
             if let SelectItem::ExprWithAlias { expr, alias } = item {
                 let ty = self.known.of_value(expr).resolved();
                 let found = self.found.0.entry(alias.value.to_lowercase()).or_insert(ty);
-                *found = Type::common([*found, ty]);
+                *found = match (*found, ty) {
+                    // What is allowed of a letter is allowed of a text, and means the same.
+                    (Type::Letter, Type::Text) | (Type::Text, Type::Letter) => Type::Letter,
+                    (known, ty) => Type::common([known, ty]),
+                };
                 self.found.1.insert(alias.value.to_lowercase());
             }
         }

@@ -253,8 +253,8 @@ def reach():
         assert_same(f"SET TIME ZONE '{zone}'")
         assert_same("SELECT TO_CHAR(date, 'YYYY-MM-DD'), TO_CHAR(id, '000'), DATE($1) FROM t ORDER BY id", "2020-03-28")
         assert_same(f"SELECT {month}::date, COUNT(*) FROM t WHERE {month} < date GROUP BY {month} ORDER BY 1")
-        ours, theirs = (db.execute(f"SELECT {month} FROM t ORDER BY id").fetchall() for db in [proxy, judge])
-        assert ours == [(at.replace(tzinfo=None),) for at, in theirs], (zone, ours, theirs)
+        shown = answer(proxy, f"SELECT {month} FROM t ORDER BY id")
+        assert shown and shown == answer(judge, f"SELECT {month}::timestamp FROM t ORDER BY id"), (zone, shown)
     for zone in ["Europe/Berlin", "Europe/London"]:
         assert_same(f"SET TIME ZONE '{zone}'")
         assert_same(f"SELECT EXTRACT(YEAR FROM AGE(date + 30, date)), {month} + INTERVAL '1 month' > date FROM {recent}")
