@@ -59,8 +59,8 @@ impl Zone {
         let skips = |of: fn(&Range<i64>) -> Range<i64>| {
             gaps.iter().map(of).any(has_midnight) || has_midnight(*unsure_from..EVER.end)
         };
-        let may_differ = query.makes_zoned_time
-            && (query.counts_hours || query.reads_hours && skips(widened))
+        let sees_gap = query.reads_hours && skips(Range::clone) || query.has_time_of_day && skips(widened);
+        let may_differ = query.makes_zoned_time && (query.counts_hours || sees_gap)
             || query.has_age && skips(Range::clone)
             || (query.makes_zoned_time || query.spells_day)
                 && gaps.iter().filter(is_long).map(widened).any(has_midnight);

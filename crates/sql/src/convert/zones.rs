@@ -24,6 +24,8 @@ pub struct ZoneUse {
     pub counts_hours: bool,
     /// It may tell a midnight from a later time of the same day, otherwise than by showing that very value.
     pub reads_hours: bool,
+    /// It has a time that may be no midnight.
+    pub has_time_of_day: bool,
     /// The first and the last day that it can meet, by the public domains.
     pub days: Option<RangeInclusive<i64>>,
 }
@@ -59,7 +61,7 @@ impl Notes {
     pub(super) fn note_value(&mut self, value: &Typed) {
         let as_time = |kind| value.clone().like(&Typed { scalar: Scalar::null(Type::Date), kind });
         match value.kind {
-            Kind::Instant => self.found.reads_hours = true,
+            Kind::Instant => self.found.has_time_of_day = true,
             // Its place may make it either.
             Kind::Literal => {
                 [Kind::Plain, Kind::Timestamp]

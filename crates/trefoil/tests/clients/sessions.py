@@ -269,6 +269,7 @@ def reach():
         f"SELECT {day} < '1893-04-01 00:03', {day} = '1893-04-01 00:06:32' FROM {skipped}",
         f"SELECT EXTRACT(MINUTE FROM {day}) FROM {skipped}",
         f"SELECT DATE_TRUNC('hour', date)::date FROM {skipped}",
+        "SELECT DATE_TRUNC('day', DATE '1916-05-01') > TIMESTAMP '1916-04-30 23:30'",
         f"SELECT EXTRACT(YEAR FROM AGE(date, '1893-04-01')) FROM {recent}",
         f"SELECT EXTRACT(YEAR FROM AGE(date, date - 2556)) FROM {recent}",
         f"SELECT {day} - INTERVAL '7 years' + INTERVAL '7 years' = date FROM {recent}",
