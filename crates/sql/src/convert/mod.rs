@@ -33,6 +33,7 @@ use numbers::{Number, NumberType};
 use padded::Padding;
 pub(crate) use scales::{fixed as fixed_scales, with_scale};
 use typed::{Kind, Typed};
+pub use zones::ZoneUse;
 
 type Result<T> = std::result::Result<T, SqlError>;
 
@@ -59,7 +60,7 @@ pub(crate) fn convert(
         asked_order: ColumnSet::new(),
         shared_plans: BTreeMap::new(),
         shared: BTreeMap::new(),
-        zone_use: zones::ZoneUse::default(),
+        zone_use: zones::Notes::default(),
     };
     let Input { mut rel, row, order } = converter.plan(plan)?;
     let mut fields = Vec::new();
@@ -78,14 +79,7 @@ pub(crate) fn convert(
     }
     let rel = scales::provide(rel, &ColumnSet::new(), &mut converter.ids).0;
     let implied_order = &converter.implied_order - &converter.asked_order;
-    Ok(Statement {
-        rel,
-        fields,
-        implied_order,
-        ids: converter.ids,
-        heeds_zone: converter.zone_use.may_matter(),
-        needs_midnights: converter.zone_use.needs_midnights(),
-    })
+    Ok(Statement { rel, fields, implied_order, ids: converter.ids, zone_use: converter.zone_use.finish() })
 }
 
 struct Converter<'a> {
@@ -108,7 +102,7 @@ struct Converter<'a> {
     /// The CTEs that are too large to copy, and those of them that have been converted.
     shared_plans: BTreeMap<u64, std::sync::Arc<LogicalPlan>>,
     shared: BTreeMap<u64, shared::Converted>,
-    zone_use: zones::ZoneUse,
+    zone_use: zones::Notes,
 }
 
 /// A relation, and what DataFusion calls its columns.
@@ -158,7 +152,13 @@ impl Converter<'_> {
             }
             LogicalPlan::Projection(projection) => {
                 let input = self.plan(&projection.input)?;
-                self.project(input, &projection.expr)?
+                let zone_use = self.zone_use.found.clone();
+                let output = self.project(input, &projection.expr)?;
+                // The binder renames all of a table's columns, and that is no use of them.
+                if matches!(*projection.input, LogicalPlan::TableScan(_)) {
+                    self.zone_use.found = zone_use;
+                }
+                output
             }
             LogicalPlan::Filter(filter) => {
                 let input = self.plan(&filter.input)?;
@@ -206,6 +206,7 @@ impl Converter<'_> {
         let (mut columns, mut values) = (Vec::new(), Vec::new());
         for column in &table.columns {
             let id = self.ids.fresh(Type::of(column.ty));
+            self.zone_use.note_column(id, column);
             let kind = match column.ty {
                 schema::Type::Timestamp => Kind::Instant,
                 schema::Type::BigInt => Kind::Number(NumberType::BigInt),
