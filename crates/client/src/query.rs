@@ -193,11 +193,21 @@ async fn submit(
     let endpoint = Endpoint::client(profile).map_err(Failure::from)?;
     endpoint.await_revocations(TIMEOUT).await.map_err(|(party, error)| unanswered(error).at(party))?;
     let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
-    let mut request = Request { nonce: Digest(random_bytes()), sql: sql.into(), reading };
+    let request = Request { nonce: Digest(random_bytes()), sql: sql.into(), reading };
+    let send = |request, times_s| Submission::new(profile, &endpoint, request, &basis, times_s);
+    send_until_agreed(profile, request, send, progress).await
+}
+
+async fn send_until_agreed(
+    profile: &Profile,
+    mut request: Request,
+    send: impl Fn(Request, [u64; PARTIES]) -> Submission,
+    progress: &mut impl FnMut(Progress),
+) -> Result<(Submission, Admission), QueryError> {
     let mut times_s = [UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()); PARTIES];
     let mut waited = Waited::default();
     for _ in 0..MAX_SUBMISSIONS {
-        let mut submission = Submission::new(profile, &endpoint, request.clone(), &basis, times_s);
+        let mut submission = send(request.clone(), times_s);
         submission.waited = waited;
         let offers = submission.offers(progress).await?;
         waited = submission.waited;
@@ -665,6 +675,31 @@ mod tests {
         submission.replies =
             select_all([futures::stream::repeat((1, Ok(Reply::Progress(Progress::default())))).boxed()]);
         assert!(submission.next_reply().await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_by_having_the_query_sent_afresh() {
+        let ddl = "CREATE TABLE t (n INT)".into();
+        let network = trefoil_node::dev::DevNetwork::generate(ddl, 1, trefoil_wire::Policy::Open, 1).unwrap();
+        let ada = network.profile(Role::Researcher("ada".into())).unwrap();
+        let offer: Offer = trefoil_store::decode(&[0; 256]).unwrap();
+        let mut other = offer.clone();
+        other.admission.snapshot.number += 1;
+        // Each time party 1 is just in time, and offers another snapshot.
+        let send = |_, _| {
+            let honest = || vec![Reply::Offered(offer.clone())];
+            let (mut submission, late) =
+                (submission(Duration::ZERO, [honest(), vec![], honest()]), Reply::Offered(other.clone()));
+            let late = async { (tokio::time::sleep(LAST_PARTY_TIMEOUT - RETRY_PAUSE).await, (1, Ok(late))).1 };
+            submission.replies.push(futures::stream::once(late).boxed());
+            submission
+        };
+        let reading = Reading::Newest { at_least: 0 };
+        let (request, began) =
+            (Request { nonce: Digest::default(), sql: String::new(), reading }, tokio::time::Instant::now());
+        let error = send_until_agreed(&ada, request, send, &mut drop).await.err().unwrap();
+        assert!(began.elapsed() < Duration::from_secs(120), "{:?}", began.elapsed());
+        assert!(error.to_string().contains("party 1: it has fallen far behind"), "{error}");
     }
 
     #[test]

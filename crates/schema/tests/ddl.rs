@@ -91,6 +91,15 @@ fn other_checks_become_rules_with_the_logic_of_sql() {
 }
 
 #[test]
+fn spaces_at_the_end_do_not_count_if_either_side_of_a_rule_is_a_char() {
+    for (rule, is_allowed) in [("c <> v", false), ("v <> c", false), ("v <> w", true)] {
+        let ddl = format!("CREATE TABLE t (c CHAR(3), v VARCHAR(3), w VARCHAR(3), CHECK ({rule}))");
+        let row = ["a", "a ", "a"].map(|text| Datum::Text(text.into()));
+        assert_eq!(Schema::parse(&ddl, 1).unwrap().tables[0].rules[0].allows(&row), is_allowed, "{rule}");
+    }
+}
+
+#[test]
 fn only_small_tables_of_long_timelines_have_narrow_copies() {
     let schema = Schema::parse(TIDEWATER, 18).unwrap();
     let copied = |thousands: [usize; 3]| {

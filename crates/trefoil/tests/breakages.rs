@@ -499,6 +499,23 @@ fn a_node_panics_in_its_own_long_running_work() {
     assert_recovered(&site, NIGHTS + 2);
 }
 
+/// The record is planted, as if the store had lost its copy.
+#[tokio::test]
+async fn an_alarm_that_only_a_catalog_has_stands_until_it_is_acknowledged() {
+    let (mut site, _) = aged();
+    let (key, alarm) =
+        (format!("alarms/{}", "07".repeat(32)), encode(&(false, 1_u64, [7_u8; 32], "a false proof")));
+    let catalog = catalog::open(site.folder.path().join("catalog-1").to_str().unwrap()).await.unwrap();
+    assert!(catalog.swap(&[], &[(&key, Some(&alarm))]).await.unwrap());
+    drop(catalog);
+    for _restart in 0..2 {
+        site.spawn("coordinator-1");
+        await_status(&site, Some(4), "a false proof");
+    }
+    site.expect("acknowledge --config coordinator-1", 0, "a false proof");
+    assert_recovered(&site, NIGHTS + 1);
+}
+
 /// Ends the alarms of each party that has one. Returns what they said.
 fn acknowledge(site: &Site) -> String {
     let said = RefCell::new(String::new());

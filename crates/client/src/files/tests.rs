@@ -170,9 +170,11 @@ fn synthetic_hospitals_read_the_same_from_both_formats() {
 }
 
 #[test]
-fn a_row_of_endless_commas_is_not_kept() {
-    let problems = Upload::new("t", &[b"n,s,d\n", &[b','; 1 << 20][..]].concat()).problems();
-    assert!(problems[0].ends_with("the row on line 2 never ends"), "{problems:?}");
+fn a_row_of_endless_commas_or_with_an_open_quote_is_not_kept() {
+    for row in [",".repeat(1 << 20), "\"".to_owned() + &"x".repeat(1 << 25)] {
+        let problems = Upload::new("t", format!("n,s,d\n{row}").as_bytes()).problems();
+        assert!(problems[0].ends_with("the row on line 2 never ends"), "{problems:?}");
+    }
 }
 
 #[test]
@@ -284,6 +286,19 @@ fn a_parquet_duration_is_not_taken_for_a_number() {
     let problems =
         Upload::parquet_for("exact", [("token", two_days), ("charge", none()), ("at", none())]).problems();
     assert!(problems.len() == 1 && problems[0].contains("token has durations"), "{problems:?}");
+}
+
+#[test]
+fn nor_is_a_period_of_pandas() {
+    use arrow_schema::{DataType, Field};
+    let hint = [("ARROW:extension:name".to_owned(), "pandas.period".to_owned())];
+    let period = Field::new("n", DataType::Int64, true).with_metadata(std::collections::HashMap::from(hint));
+    let (schema, months) = (arrow_schema::Schema::new(vec![period]), arrow_array::Int64Array::from(vec![600]));
+    let batch = RecordBatch::try_new(Arc::new(schema), vec![Arc::new(months)]).unwrap();
+    let mut writer = ::parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    let problems = Upload::new("one", &writer.into_inner().unwrap()).problems();
+    assert!(problems.len() == 1 && problems[0].contains("n has durations or periods"), "{problems:?}");
 }
 
 #[test]

@@ -25,6 +25,12 @@ fn question(profile: &Profile, nonce: u8) -> Question {
     Question { researcher: "ada".into(), key, request, signature, snapshot }
 }
 
+fn long_question(profile: &Profile, nonce: u8) -> Question {
+    let short = question(profile, nonce);
+    let request = Request { sql: "x".repeat(MAX_SQL_BYTES), ..short.request.clone() };
+    Question { signature: request.sign(&profile.key), request, ..short }
+}
+
 fn bits(bits: u64) -> Output {
     Output { study: None, bits }
 }
@@ -85,6 +91,75 @@ async fn an_auditor_is_shown_no_end_of_the_log_that_lacks_a_query_on_its_way_to_
     assert_eq!(audit.complete_page(0).await.unwrap().records.len(), 2);
 }
 
+#[tokio::test]
+async fn an_earlier_page_waits_for_no_record() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    (0..PAGE_RECORDS as u8).for_each(|nonce| drop(audit.admit(question(&ada, nonce)).unwrap()));
+    write(&audit).await;
+    let _trail = audit.admit(question(&ada, 99)).unwrap();
+    audit.complete_page(0).await.unwrap();
+}
+
+#[tokio::test]
+async fn neither_old_nor_refused_queries_take_the_room_of_a_charge() {
+    let ada = ada();
+    let copy = |question, time_s, output| Entry {
+        question,
+        time_s,
+        output,
+        ending: None,
+        restored_from: vec![0],
+        evidence: Evidence::default(),
+    };
+    for (time_s, output) in [(now_s() - 9 * DAY_S, Some(bits(1))), (now_s(), None)] {
+        let [catalog, store] = folders();
+        let audit = open(&catalog, &store).await;
+        let others = (0..40).map(|nonce| copy(long_question(&ada, nonce), time_s, output.clone()));
+        let all = others.chain([copy(question(&ada, 40), now_s(), Some(bits(10)))]).collect();
+        tokio::select! {
+            has_room = audit.add_restored(all) => assert!(!has_room),
+            never = audit.keep_writing() => match never {},
+        }
+        assert!(entries(&audit).await.iter().any(|entry| entry.output == Some(bits(10))));
+    }
+}
+
+#[tokio::test]
+async fn a_query_is_countersigned_once_and_as_soon_as_its_key_is_revoked() {
+    let keys = DevNetwork::generate("CREATE TABLE t (a INT)".into(), 1, Policy::Open, 1).unwrap();
+    let ([catalog, store], ada) = (folders(), keys.profile(Role::Researcher("ada".into())).unwrap());
+    let earlier = open(&catalog, &store).await;
+    for nonce in [0, 1] {
+        let trail = earlier.admit(question(&ada, nonce)).unwrap();
+        let proof = Proof::new(&ada, trail.question(), Some(&bits(1)), [now_s(); 3]);
+        trail.charge(bits(1), (nonce == 1).then_some(proof), None).unwrap();
+    }
+    write(&earlier).await;
+
+    let (audit, config) = (open(&catalog, &store).await, keys.coordinator(0, 0, store.path()).unwrap());
+    let (trefoil_node::Duty::Coordinator(own), endpoint) = (&config.duty, config.endpoint().unwrap()) else {
+        unreachable!()
+    };
+    let sizes = async || {
+        let size = |bytes: &Vec<u8>| match decode::<Record>(bytes)?.event {
+            Event::Countersigned(it) => Some(it.summaries.len()),
+            _ => None,
+        };
+        Vec::from_iter(audit.page(0).await.unwrap().records.iter().filter_map(size))
+    };
+    let revoke = async {
+        crate::testing::eventually(async || sizes().await.len() == 1).await;
+        endpoint.revocations().learn(vec![trefoil_wire::Revocation::new(keys.authority(0), ada.key.public())]);
+        crate::testing::eventually(async || sizes().await.len() > 1).await;
+    };
+    tokio::select! {
+        () = revoke => assert_eq!(sizes().await, [1, 1]),
+        never = audit.keep_writing() => match never {},
+        never = keep_restoring(&audit, &endpoint, &own.signing_key) => match never {},
+    }
+}
+
 /// Counts the writes of records.
 struct Counting(Arc<dyn Catalog>, AtomicUsize);
 
@@ -99,6 +174,8 @@ impl Catalog for Counting {
     }
 
     async fn swap(&self, expected: &[Cell<'_>], writes: &[Cell<'_>]) -> Result<bool, StoreError> {
+        let bytes: usize = writes.iter().map(|(_, value)| value.map_or(0, <[u8]>::len)).sum();
+        assert!(writes.len() <= 128 && bytes < 3 << 19, "etcd would refuse it");
         let is_record = |(key, _): &Cell| key.starts_with("audit/") || key.starts_with("numbers/");
         self.1.fetch_add(writes.iter().any(is_record).into(), Ordering::Relaxed);
         self.0.swap(expected, writes).await
@@ -107,7 +184,7 @@ impl Catalog for Counting {
 
 #[tokio::test]
 async fn a_start_on_an_empty_catalog_brings_the_records_back_in_few_writes() {
-    let ([first, second, store], ada) = (folders(), ada());
+    let ([first, second, third, store], ada) = (folders(), ada());
     let start = async |folder: &TempDir| {
         let catalog = trefoil_store::catalog::open(folder.path().to_str().unwrap()).await.unwrap();
         let (catalog, store) = (Arc::new(Counting(catalog, 0.into())), store.path().to_str().unwrap());
@@ -126,6 +203,18 @@ async fn a_start_on_an_empty_catalog_brings_the_records_back_in_few_writes() {
     assert_eq!(catalog.1.load(Ordering::Relaxed), 2 + 1);
     assert_eq!(restarted.page(0).await.unwrap().records, audit.page(0).await.unwrap().records);
     assert_eq!(catalog.list("numbers/").await.unwrap().len(), 55);
+
+    // But in no write that is too large.
+    for number in 55..200 {
+        numbers.put(&number.to_string(), Versioned::after(None, number)).await.unwrap();
+    }
+    for nonce in 55..58 {
+        drop(audit.admit(long_question(&ada, nonce)).unwrap());
+    }
+    write(&audit).await;
+    let (restarted, _, catalog) = start(&third).await;
+    assert_eq!(restarted.state.lock().head, audit.state.lock().head);
+    assert!(catalog.1.load(Ordering::Relaxed) > 2 + 1);
 }
 
 /// Restores made-up queries of some time, and then a true one. The researcher signs them, and a corrupt party serves

@@ -137,6 +137,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_scheduler_is_not_blamed_for_the_pauses_of_a_task_that_keeps_failing() {
+        let mut stagnation = Stagnation::default();
+        stagnation.note_idleness(NOTICE, true);
+        assert!(stagnation.cause().contains("no turn"));
+        stagnation.note_try(0, FAILING_AFTER_TRIES);
+        assert!(!stagnation.cause().contains("no turn"));
+    }
+
+    #[test]
     fn only_time_with_a_turn_and_no_progress_counts() {
         let mut stagnation = Stagnation::default();
         stagnation.pass(MAX_OUTAGE, false);

@@ -377,3 +377,21 @@ pub fn withheld(error: StoreError) -> String {
     tracing::warn!(%error, "a probe has failed");
     "it fails, and the coordinator's log says why".into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::tests::cluster::{Cluster, SCHEMA};
+
+    #[test]
+    fn a_coordinator_is_starting_only_from_its_election_until_it_listens() {
+        let cluster = Cluster::stopped(SCHEMA, trefoil_wire::Policy::Open);
+        let endpoint = cluster.keys.coordinator(0, 0, &cluster.path(0, "")).unwrap().endpoint().unwrap();
+        let prober = Prober::new(&endpoint, "a");
+        assert!(!prober.ping().is_starting);
+        prober.state.lock().took_charge = Some(Instant::now());
+        assert!(prober.ping().is_starting);
+        prober.note_listening();
+        assert!(!prober.ping().is_starting);
+    }
+}

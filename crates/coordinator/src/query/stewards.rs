@@ -183,3 +183,37 @@ impl Queries {
         self.policy.rules().is_some_and(|rules| withdrawal.is_signed_under(rules))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trefoil_store::catalog;
+
+    use super::*;
+    use crate::ledger::tests::cluster::{Cluster, SCHEMA};
+    use crate::testing::eventually;
+
+    #[tokio::test]
+    async fn a_withdrawal_that_no_steward_has_signed_takes_two_parties_and_the_shorter_of_their_copies() {
+        let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2));
+        let honest = Withdrawal::new("real".into(), &trefoil_wire::PrivateKey::generate());
+        let forged = |study: &str| decode::<Withdrawal>(&encode(&(study, 0_u8, vec![0_u8; 9999]))).unwrap();
+        for (party, withdrawals) in [(0, vec![honest.clone()]), (2, vec![forged("made up"), forged("real")])] {
+            let (folder, store) = (tempfile::tempdir().unwrap(), cluster.path(party, "store"));
+            let catalog = catalog::open(folder.path().to_str().unwrap()).await.unwrap();
+            let term = Arc::new(Term::win(catalog, "a", Duration::from_secs(1)).await);
+            let studies = WithdrawnStudies::open(term, store.to_str().unwrap()).await.unwrap();
+            for withdrawal in withdrawals {
+                studies.add(withdrawal).await.unwrap();
+            }
+        }
+        let cluster = cluster.started();
+        let steward = Endpoint::client(&cluster.keys.steward().unwrap()).unwrap();
+        let client = rpc::Client::<_, RetentionReply>::coordinator(&steward, 1, Service::Keep);
+        let learned = async || {
+            let reply = client.call(&RetentionRequest::Withdrawals, Duration::from_secs(60)).await;
+            decode::<Vec<Withdrawal>>(&reply.unwrap().unwrap()).unwrap()
+        };
+        eventually(async || !learned().await.is_empty()).await;
+        assert!(learned().await == [honest]);
+    }
+}

@@ -53,7 +53,8 @@ fn chain_of(entries: &[Entry]) -> Vec<Vec<u8>> {
 /// Serves party 0's audit log with `page`, until parties 1 and 2 have each begun to read it `passes` times.
 async fn cheat(cluster: &Cluster, passes: usize, page: impl Fn() -> Page + Send + Sync + 'static) {
     let endpoint = cluster.keys.coordinator(0, 0, Path::new("")).unwrap().endpoint().unwrap();
-    let listener = TcpListener::bind(&cluster.network.parties[0].coordinators[0]).await.unwrap();
+    let listener = crate::listen_when_free(cluster.network.parties[0].coordinators[0].parse().unwrap()).await;
+    let listener = trefoil_node::asynchronous(listener.unwrap()).unwrap();
     let (page, (begun, mut readers)) = (Arc::new(page), watch::channel([0; 3]));
     let serve = move |service, channel: Channel| {
         let (page, begun, reader) = (page.clone(), begun.clone(), channel.peer.party);
@@ -105,6 +106,7 @@ async fn a_false_audit_log_adds_nothing_to_the_honest_ones_and_does_not_stop_the
     cheat(&cluster, 2, move || Page { newest: 1, records: records.clone() }).await;
 
     cluster.start_party(0);
+    cluster.await_ready();
     cluster.upload(1, "first", &[1]).await.unwrap();
     assert_eq!([bytes_in_log(&cluster, 1).await, bytes_in_log(&cluster, 2).await], [0, 0]);
     trefoil_client::query::run(&ada(&cluster), COUNT, None, drop).await.unwrap();
@@ -149,7 +151,7 @@ async fn a_party_that_names_another_study_for_a_query_gives_no_budget_back() {
         }
         [1, 2].into_iter().for_each(|party| cluster.kill_party(party));
     }
-    (0..3).for_each(|party| cluster.start_party(party));
+    let cluster = cluster.started();
     cluster.upload(1, "first", &[1]).await.unwrap();
     let refusal =
         trefoil_client::query::run(&profile, COUNT, None, drop).await.err().expect("it is answered");

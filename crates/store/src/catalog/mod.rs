@@ -62,3 +62,15 @@ pub async fn open(location: &str) -> Result<Arc<dyn Catalog>, StoreError> {
         None => Arc::new(sqlite::Sqlite::open(location.into()).await?),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_has_one_value_at_least_and_no_more_than_etcd_takes() {
+        for (size, count) in [(1, VALUES_PER_WRITE), (BYTES_PER_WRITE / 2, 2), (2 * BYTES_PER_WRITE, 1)] {
+            assert_eq!(fit_in_one_write(std::iter::repeat_n(size, 999)), count);
+        }
+    }
+}

@@ -95,7 +95,7 @@ mod tests {
 
     /// The lock is made up, and the processes are real.
     #[test]
-    fn only_this_program_is_ended_and_only_if_it_is_stopped_and_has_the_file_open() {
+    fn only_this_program_is_ended_and_only_if_it_is_stopped_and_has_the_file_open_and_locked() {
         use std::os::unix::process::ExitStatusExt;
 
         let folder = tempfile::tempdir().unwrap();
@@ -106,11 +106,12 @@ mod tests {
         let signal = |name: &str, pid| {
             Command::new("bash").args(["-c", &format!("kill -{name} {pid}")]).status().unwrap()
         };
-        for (program, open, stops, is_ended) in [
-            (&*namesake, &file, true, true),
-            (Path::new("/bin/bash"), &file, true, false),
-            (&namesake, &other_file, true, false),
-            (&namesake, &file, false, false),
+        for (program, open, stops, keeps_lock, is_ended) in [
+            (&*namesake, &file, true, true, true),
+            (Path::new("/bin/bash"), &file, true, true, false),
+            (&namesake, &other_file, true, true, false),
+            (&namesake, &file, false, true, false),
+            (&namesake, &file, true, false, false),
         ] {
             let mut command = Command::new(program);
             command.args(["-c", "read; true"]).stdin(Stdio::piped()).stdout(fs::File::create(open).unwrap());
@@ -121,15 +122,21 @@ mod tests {
                 assert!(!stops || signal("STOP", pid).success());
             }
             std::os::unix::fs::symlink(&process, folder.path().join(pid.to_string())).unwrap();
-            fs::write(
-                folder.path().join("locks"),
-                format!("1: POSIX ADVISORY WRITE {pid} 8:1:{inode} 120 120"),
-            )
-            .unwrap();
-
-            end_holders_in(folder.path(), &file);
+            // The first look at the locks reads a pipe, and does not end until a file has taken its place.
+            let (locks, line) =
+                (folder.path().join("locks"), format!("1: POSIX ADVISORY WRITE {pid} 8:1:{inode} 120 120"));
+            assert!(Command::new("mkfifo").arg(&locks).status().unwrap().success());
+            std::thread::scope(|scope| {
+                scope.spawn(|| end_holders_in(folder.path(), &file));
+                let mut pipe = fs::File::options().write(true).open(&locks).unwrap();
+                std::io::Write::write_all(&mut pipe, line.as_bytes()).unwrap();
+                fs::remove_file(&locks).unwrap();
+                fs::write(&locks, if keeps_lock { &line } else { "" }).unwrap();
+            });
+            fs::remove_file(locks).unwrap();
             signal("CONT", pid);
-            assert_eq!(child.wait().unwrap().signal().is_some(), is_ended, "{program:?}, {open:?}, {stops}");
+            let signal = child.wait().unwrap().signal();
+            assert_eq!(signal.is_some(), is_ended, "{program:?}, {open:?}, {stops}, {keeps_lock}");
         }
     }
 }

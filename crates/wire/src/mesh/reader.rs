@@ -172,3 +172,36 @@ impl Reader {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::time::Duration;
+
+    use super::super::Address;
+    use super::*;
+    use crate::testing::World;
+
+    #[test]
+    fn a_message_that_stands_still_gives_its_room_up() {
+        let (world, listener) = (World::new(vec![]), TcpListener::bind("127.0.0.1:0").unwrap());
+        let (sender, socket) = (world.node(0, Role::Worker), listener.local_addr().unwrap());
+        let sending = thread::spawn(move || {
+            let name = tls::server_name(&Peer { party: 1, role: Role::Worker });
+            let tls = rustls::ClientConnection::new(sender.dialling[1].clone(), name).unwrap();
+            let mut stream = rustls::StreamOwned::new(tls, TcpStream::connect(socket).unwrap());
+            let greeting = Greeting { version: VERSION, from: Address { run: 0, socket }, background: false };
+            let greeting = postcard::to_stdvec(&greeting).unwrap();
+            let header = Header { tag: [1; 16], mark: [0; 8], lane: 0, number: 0, len: 1 << 20 };
+            stream.write_all(&[&[greeting.len() as u8], &greeting[..], &header.to_bytes()].concat()).unwrap();
+            stream.flush().map(|()| stream)
+        });
+        let (mut reader, _) = Reader::greet(&world.node(1, Role::Worker), listener.accept().unwrap().0).unwrap();
+        let (_open, allowance) = (sending.join().unwrap().unwrap(), Allowance::of_node());
+        // So the periods pass quickly.
+        reader.socket.get_ref().set_read_timeout(Some(Duration::from_millis(1))).unwrap();
+        let room = allowance.incoming.available_permits();
+        assert!(matches!(reader.message(&allowance), Err(WireError::Timeout)));
+        assert_eq!(allowance.incoming.available_permits(), room);
+    }
+}

@@ -164,4 +164,34 @@ mod tests {
             }
         }
     }
+
+    fn summary(subject: u8) -> Summary {
+        Summary { subject: Digest([subject; 32]), snapshot: Position::default(), time_s: 0, ending: None }
+    }
+
+    #[tokio::test]
+    async fn another_party_s_signature_is_copied_once_and_only_for_a_query_that_needs_it() {
+        let (folders, key) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), PrivateKey::generate());
+        let [catalog, store] = folders.each_ref().map(|folder| folder.path().to_str().unwrap());
+        let catalog = trefoil_store::catalog::open(catalog).await.unwrap();
+        let term = trefoil_store::catalog::Term::win(catalog, "a", std::time::Duration::from_secs(1)).await;
+        let audit = Audit::open(term.into(), store, Default::default()).await.unwrap();
+        let unproved = [(summary(1).subject, summary(1))].into();
+        let mut countersigning = Countersigning { unproved, ..Countersigning::default() };
+        let others = [1, 1, 2].map(|subject| Countersigned::new(1, &key, vec![summary(subject)]));
+        tokio::select! {
+            done = countersigning.complete(&audit, 0, &key, others.into()) => done.unwrap(),
+            never = audit.keep_writing() => match never {},
+        }
+        assert_eq!(audit.page(0).await.unwrap().records.len(), 2);
+    }
+
+    #[test]
+    fn one_pass_takes_only_so_many_signatures() {
+        let it = Countersigned::new(1, &PrivateKey::generate(), vec![summary(1)]);
+        let record = Record { previous: Position::default(), time_s: 0, event: Event::Countersigned(it.into()) };
+        let found = Found(Mutex::new((Vec::new(), MAX_PASS_BYTES - 1)));
+        found.note(&Page { newest: 0, records: vec![encode(&record); 2] }, |_| true);
+        assert!(found.is_full() && found.0.into_inner().0.len() == 1);
+    }
 }

@@ -95,10 +95,14 @@ fn signed_for(profile: &Profile, times_s: [u64; PARTIES], mut entry: Entry) -> E
 
 #[test]
 fn one_witness_cannot_date_an_old_query_today() {
+    // It has offered a false time too.
+    [[NOW_S, 5, 5], [5, NOW_S, 5], [5, 5, NOW_S]].into_iter().for_each(assert_stays_old);
+}
+
+fn assert_stays_old(times_s: [u64; PARTIES]) {
     let keys = network();
     let profile = ada(&keys);
-    // It has offered a false time too.
-    let old = signed_for(&profile, [5, NOW_S, 5], confirmed(&profile, "ada"));
+    let old = signed_for(&profile, times_s, confirmed(&profile, "ada"));
     let redated = Entry { time_s: NOW_S, ..old.clone() };
     let mut forged = redated.clone();
     forged.evidence.proof.as_mut().unwrap().times_s = [NOW_S; PARTIES];
@@ -189,6 +193,55 @@ fn an_earlier_release_s_query_is_copied_from_one_party_only_as_this_one_has_coun
             forge(&mut forged);
             assert!(copies(0, &forged).iter().all(|copy| trefoil_store::encode(copy) == own));
         }
+    }
+}
+
+fn summary_of(entry: &Entry) -> Summary {
+    let Entry { time_s, ending, question: Question { snapshot, .. }, .. } = entry.clone();
+    Summary { subject: subject_of(entry), snapshot, time_s, ending }
+}
+
+#[test]
+fn a_party_s_own_word_corrects_a_lone_copy_and_takes_back_nothing_that_has_happened_since() {
+    let profile = ada(&network());
+    let proved = Entry { ending: Some(Ending::Answered), ..confirmed(&profile, "ada") };
+    let answered = Entry { evidence: Evidence::default(), ..proved.clone() };
+    // The witnesses and the ending of what party 0 copies, if it has once signed for this `ending`.
+    let copy = |own: Option<Entry>, ending: Option<Ending>, accounts: &[&Entry]| {
+        let (mut missing, summary) = (Missing::default(), Summary { ending, ..summary_of(&answered) });
+        own.inspect(|own| missing.note_own(own, true));
+        missing.note_countersigned(0, &Countersigned::new(0, &profile.key, vec![summary]));
+        (1..).zip(accounts).for_each(|(party, &entry)| _ = missing.note(party, entry.clone()));
+        let copy = missing.into_copies(|entry| entry.evidence.proof.is_some(), NOW_S).remove(0);
+        (copy.restored_from, copy.ending)
+    };
+    let (lone, unended) =
+        (Entry { restored_from: vec![2], ..answered.clone() }, Entry { ending: None, ..answered.clone() });
+    assert_eq!(copy(Some(lone), None, &[&answered]), (vec![1, 0], None));
+    assert_eq!(copy(None, Some(Ending::Stored), &[&answered]), (vec![1, 0], Some(Ending::Answered)));
+    assert_eq!(copy(None, None, &[&proved]), (vec![1], Some(Ending::Answered)));
+    assert_eq!(copy(Some(unended), None, &[&answered; 2]), (vec![1, 2], Some(Ending::Answered)));
+
+    let mut missing = Missing::default();
+    missing.note_own(&answered, true);
+    missing.note_countersigned(0, &Countersigned::new(0, &profile.key, vec![summary_of(&answered)]));
+    assert!(missing.countersigned.is_empty(), "it holds on to what it does not need");
+}
+
+#[test]
+fn a_party_countersigns_only_what_nothing_proves_and_no_single_witness_has_told_it() {
+    let keys = network();
+    let endpoint = keys.coordinator(0, 0, std::path::Path::new("")).unwrap().endpoint().unwrap();
+    let is_signed = |entry: &Entry, is_settled| {
+        let mut countersigning = Countersigning::default();
+        countersigning.note_entry(entry, is_settled, &endpoint);
+        !countersigning.is_complete()
+    };
+    let (proved, uncertified) = (confirmed(&ada(&keys), "ada"), confirmed(&ada(&network()), "ada"));
+    let unproved = Entry { evidence: Evidence::default(), ..proved.clone() };
+    assert!(!is_signed(&proved, true) && !is_signed(&unproved, false));
+    for entry in [unproved, uncertified] {
+        assert!(is_signed(&entry, true) && !is_signed(&Entry { restored_from: vec![2], ..entry }, true));
     }
 }
 

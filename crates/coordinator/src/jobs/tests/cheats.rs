@@ -163,3 +163,39 @@ async fn a_scheduler_can_keep_a_job_queued_only_while_another_runs() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_test_query_that_runs_is_no_reason_to_wait() {
+    Puppeteer::undisturbed(TWO_CHUNKS, async |cheat| {
+        let test = Prepared::new(cheat.rig.spec(&gathered_products(false), 0, Class::SELF_TEST));
+        let (jobs, query) = (&cheat.rig.jobs[&1], prepare(&cheat.rig, false, 1));
+        let (_test, queued) = (jobs.open(&test).await.unwrap(), jobs.open(&query).await.unwrap());
+        let (name, workers) = (name(0, 0), cheat.workers);
+        let placement = Placement { name, workers, inputs: vec![], checkpoint: false, cached: false };
+        let (mut job_table, now) = (jobs.job_table.lock(), std::time::Instant::now());
+        job_table.apply(vec![
+            SchedulerCommand::Heartbeat { active: Some(vec![test.id, query.id]), sent_at: Duration::ZERO },
+            SchedulerCommand::Place(test.id, placement),
+        ]);
+        (1..=110).for_each(|second| job_table.review_jobs(now + Duration::from_secs(second)));
+        assert!(queued.borrow().ended.is_some());
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_waits_for_a_party_or_may_be_behind_one_that_does_is_not_taken_to_be_forgotten() {
+    let prepared = prepare(&Rig::new(TWO_CHUNKS).await, false, 0);
+    let is_given_up = |change: fn(&mut job::Job)| {
+        let mut job = job::Job::new(&prepared, Parcel::Stored([0; 32]));
+        job.stalled_since = None;
+        change(&mut job);
+        let at_first = job.stagnates(Duration::from_secs(110), true);
+        job.stalled_since = None;
+        at_first || job.stagnates(Duration::ZERO, true)
+    };
+    assert!(is_given_up(|_| ()));
+    assert!(!is_given_up(|job| job.is_detached = true));
+    assert!(!is_given_up(|job| job.view.send_modify(|view| view.has_checkpoints = true)));
+    assert!(!is_given_up(|job| job.stalled_since = Some(std::time::Instant::now())));
+}

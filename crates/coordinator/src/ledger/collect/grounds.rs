@@ -37,6 +37,11 @@ fn put_folder(cluster: &Cluster, folder: Folder) -> std::path::PathBuf {
     path
 }
 
+/// As if a later backup had been copied into party 1's store.
+fn vouch_for_more(cluster: &Cluster) {
+    fs::write(cluster.path(1, &format!("store/log-vouched/{:020}-{}", 9, Digest([9; 32]))), "").unwrap();
+}
+
 fn evidence(stored: u64, oldest_needed: u64, erasable: u64) -> Evidence {
     Evidence { stored, oldest_needed, erasable }
 }
@@ -133,7 +138,7 @@ async fn a_party_that_finds_itself_below_its_word_answers_and_deletes_nothing() 
     let (ledger, begun) = (halted(&cluster), Folder::Upload(Digest::default()));
     drop(ledger.claim(begun).await.unwrap());
     let paths = [begun, RIVAL].map(|folder| put_folder(&cluster, folder));
-    fs::write(cluster.path(1, &format!("store/log-vouched/{:020}-{}", 9, Digest([9; 32]))), "").unwrap();
+    vouch_for_more(&cluster);
     ledger.log.check_vouched().await.unwrap_err();
 
     assert!(ledger.pin_newest().await.is_err());
@@ -241,4 +246,48 @@ async fn no_party_holds_the_collector_up_by_sending_without_end() {
     let collecting = collector.collect(&ledger, Some(Agreement { stored: 1, oldest_in_use: 1 }));
     let both = timeout(12 * CALL_TIMEOUT, futures::future::join(collecting, ledger.may_drop(1, 2)));
     both.await.expect("it is held up").0.unwrap();
+}
+
+#[tokio::test]
+async fn nor_does_it_keep_a_party_from_finding_itself_below_its_word() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let ledger = halted(&cluster);
+    keep_callers_waiting(&cluster).await;
+    for peer in [0, 2] {
+        // The first call may fail at once, on a connection of the halted coordinator's.
+        while timeout(CALL_TIMEOUT / 5, ledger.ask::<u64>(peer, &Request::Clock)).await.is_ok_and(|it| it.is_err()) {}
+    }
+    vouch_for_more(&cluster);
+    tokio::select! {
+        never = ledger.keep_level_and_collect() => match never {},
+        () = eventually(async || !ledger.is_caught_up()) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_party_that_is_below_its_word_erases_nothing_while_it_starts() {
+    let cluster = Cluster::start_with_timers(Timers { erasure_s: 0, ..Timers::DEFAULT });
+    cluster.upload(2, "taken", &[2]).await.unwrap();
+    let folder = cluster.newest(1).await.change.added[0].folder();
+    trefoil_client::upload::withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    let ledger = halted(&cluster);
+    let path = put_folder(&cluster, folder);
+    vouch_for_more(&cluster);
+    tokio::select! {
+        never = ledger.keep_erasing() => match never {},
+        () = eventually(async || !ledger.is_caught_up() || !path.exists()) => assert!(path.exists()),
+    }
+}
+
+#[tokio::test]
+async fn under_an_alarm_no_party_s_word_is_a_ground() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let (ledger, rival) = (halted(&cluster), put_folder(&cluster, RIVAL));
+    for conflict in [Some("a fork".into()), None] {
+        ledger.conflict.send_replace(conflict.clone());
+        Collector::default().collect(&ledger, Some(Agreement { stored: 1, oldest_in_use: 1 })).await.unwrap();
+        assert_eq!(rival.exists(), conflict.is_some());
+    }
 }

@@ -237,4 +237,73 @@ mod tests {
         lose_all_records(&cluster, [0, 1]).await;
         assert_eq!([adas(&cluster, 0), adas(&cluster, 1)], [[], []]);
     }
+
+    #[tokio::test]
+    async fn a_party_s_own_word_gives_back_only_a_hold_that_it_has_lost_and_another_still_has() {
+        let cluster = upgraded().await;
+        let (signed, witness) = (cluster.ledger(0).countersigned("ada").remove(0), cluster.ledger(2).holdings());
+        assert!(signed.holds("ada", &cluster.network) && !signed.holds("bob", &cluster.network));
+        let restored = |mut own: Holdings, other: Holdings| {
+            signed.restore(&mut own, &[witness.clone(), other]);
+            own.leases
+        };
+        let released = Holdings { stamps: [("ada".into(), signed.granted + 1)].into(), ..Holdings::default() };
+        let renewed = vec![Lease { until_s: u64::MAX, ..signed.lease.clone() }];
+        assert_eq!(restored(Holdings::default(), Holdings::default()), std::slice::from_ref(&signed.lease));
+        assert_eq!(restored(released.clone(), Holdings::default()), []);
+        assert_eq!(restored(Holdings::default(), released), []);
+        assert_eq!(restored(Holdings { leases: renewed.clone(), ..Holdings::default() }, witness.clone()), renewed);
+    }
+
+    #[tokio::test]
+    async fn a_party_takes_only_so_many_signatures_and_keeps_one_sound_one_of_each_other_for_each_hold() {
+        let cluster = upgraded().await;
+        await_signatures(&cluster, 1, 2).await;
+        await_signatures(&cluster, 2, 2).await;
+        let (ledger, cheat) = (cluster.ledger(1), cluster.ledger(2));
+        cluster.kill_node(1, "coordinator");
+        let kept = || ledger.retained.countersigned.get("ada").unwrap();
+        let (sound, mut offered) = (kept().value, cheat.countersigned("ada"));
+        let lease = Lease { snapshot: 9, ..offered[0].lease.clone() };
+        offered.push(CountersignedLease { lease, ..offered[0].clone() });
+        let spoiled = sound.iter().map(|it| CountersignedLease { granted: 0, ..it.clone() }).collect();
+        ledger.retained.countersigned.put("ada", Versioned::after(Some(&kept()), spoiled)).await.unwrap();
+        ledger.remember_countersigned("ada", [&offered[..]; 2].concat()).await.unwrap();
+        assert!(kept().value == sound);
+
+        let records = cluster.path(1, "store/records/kept-countersigned");
+        fs::remove_dir_all(&records).unwrap();
+        ledger.mend_leases().await.unwrap();
+        assert!(records.exists());
+
+        let (_turn, most) = (cheat.retained.changing.lock().await, PARTIES * super::super::MAX_SIGNED);
+        let many = Versioned::after(cheat.retained.countersigned.get("ada").as_ref(), vec![sound[0].clone(); most]);
+        cheat.retained.countersigned.put("ada", many).await.unwrap();
+        let taken = async || ledger.fetch_proofs("ada", &mut vec![2]).await.countersigned.len();
+        eventually(async || match taken().await {
+            0 => false,
+            count => (assert_eq!(count, most), true).1,
+        })
+        .await;
+    }
+
+    #[tokio::test]
+    async fn only_a_sound_signature_for_keeping_that_very_snapshot_spares_a_hold_the_parties_own() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+        RetentionClient::new(&ada).unwrap().keep(1, 30, "ada").await.unwrap();
+        let ledger = cluster.ledger(1);
+        cluster.kill_node(1, "coordinator");
+        assert!(ledger.countersigned("ada").is_empty());
+        let mut altered = ledger.lease_changes("ada").remove(0);
+        altered.change.stamp += 1;
+        let [mut other, mut release] = [(); 2].map(|()| altered.change.clone());
+        (other.snapshot, release.days) = (2, None);
+        for signed in [altered, other.sign(&ada), release.sign(&ada)] {
+            let changes = Versioned::after(ledger.retained.signed.get("ada").as_ref(), vec![signed]);
+            ledger.retained.signed.put("ada", changes).await.unwrap();
+            assert_eq!(ledger.countersigned("ada").len(), 1);
+        }
+    }
 }

@@ -182,3 +182,92 @@ async fn only_so_many_signatures_are_stored_and_only_for_what_is_in_force() {
     ledger.remember(release("ada", 99, 99).sign(&ada)).await.unwrap();
     assert_eq!(ledger.lease_changes("ada").len(), MAX_SIGNED);
 }
+
+/// Ada's stamp, and her hold on snapshot 1, which was last known to stand at `granted`.
+fn granted_at(granted: u64, stamp: u64) -> Holdings {
+    let mut own = Holdings { stamps: [("ada".into(), stamp)].into(), ..Holdings::default() };
+    own.grant(Lease { snapshot: 1, digest: None, made_s: 0, researcher: "ada".into(), until_s: 9 }, granted);
+    own
+}
+
+#[test]
+fn the_stamp_of_a_hold_grows_only_by_what_an_honest_party_or_its_researcher_says() {
+    let stamp_of = |holdings: &Holdings| holdings.granted(&holdings.leases[0]);
+    for (own, one, other, wanted) in [(1, 3, 99, 3), (1, 99, 3, 3), (4, 3, 3, 4), (1, 99, 99, 9)] {
+        let mut own = granted_at(own, 5);
+        own.follow([&granted_at(one, 9), &granted_at(other, 9)]);
+        assert_eq!(stamp_of(&own), wanted);
+    }
+    for [one, other] in [[3, 4], [4, 3]] {
+        let mut merged = granted_at(one, 5);
+        merged.merge(granted_at(other, 5));
+        assert_eq!(stamp_of(&merged), 4);
+    }
+    // A renewal that is later than all else has yet to be made.
+    let ada = profile(&Cluster::stopped(SCHEMA, Policy::Open), "ada");
+    for (renewed, wanted) in [(2, 3), (4, 4), (6, 3)] {
+        let mut own = granted_at(3, 5);
+        own.drop_released(&[LeaseChange { days: Some(1), ..release("ada", 1, renewed) }.sign(&ada)]);
+        assert_eq!(stamp_of(&own), wanted);
+    }
+    // Or the signature that has brought it back would do so again.
+    let mut released = granted_at(9, 1);
+    released.clear("ada", 1, 0);
+    assert_eq!(released.stamp("ada"), 9);
+}
+
+#[tokio::test]
+async fn a_hold_is_undone_only_with_the_last_request_that_it_was_granted_to() {
+    let cluster = with_a_batch().await;
+    let ledger = cluster.ledger(1);
+    let keep = async |stamp| ledger.keep("ada", 1, 1, stamp, &Retention::default()).await.unwrap();
+    let stays_without = async |keep| {
+        ledger.undo_keep("ada", 1, keep, 1000).await.unwrap();
+        !ledger.leases().is_empty()
+    };
+    assert!(!stays_without(1).await && ledger.holdings().stamp("ada") == 1000);
+    keep(1).await;
+    keep(2).await;
+    assert!(stays_without(1).await && !stays_without(2).await);
+    assert!(ledger.retained.keeps.lock().is_empty());
+
+    // It has come from the other two, who had granted that request.
+    edit(&ledger, |own| own.grant(ledger.lease_on(1, "ada", u64::MAX).unwrap(), 0)).await;
+    assert!(!stays_without(3).await);
+
+    for stamp in 0..=MAX_KEEPS as u64 {
+        keep(stamp).await;
+    }
+    assert!(ledger.retained.keeps.lock().is_empty());
+    // Nobody knows who has been told of it, as after a restart.
+    keep(99).await;
+    assert!(stays_without(99).await);
+
+    edit(&ledger, |own| (own.advance("ada", 0), own.leases.clear()).1).await;
+    assert!(ledger.retained.own.get("").unwrap().granted.is_empty());
+}
+
+#[tokio::test]
+async fn a_party_that_is_below_its_word_undoes_nothing() {
+    let cluster = with_a_batch().await;
+    let ledger = halted(&cluster);
+    let note = format!("store/log-vouched/{:020}-{}", 9, trefoil_store::Digest([9; 32]));
+    std::fs::write(cluster.path(1, &note), "").unwrap();
+    ledger.log.check_vouched().await.unwrap_err();
+    ledger.undo_keep("ada", 1, 1, 2).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn a_party_s_own_signatures_of_a_researcher_count_too_and_once() {
+    let cluster = with_a_batch().await;
+    let (ledger, signed) = (halted(&cluster), release("ada", 1, 1).sign(&profile(&cluster, "ada")));
+    ledger.remember(signed.clone()).await.unwrap();
+    assert_eq!(ledger.fetch_proofs("ada", &mut Vec::new()).await.changes, std::slice::from_ref(&signed));
+    cluster.ledger(2).remember(signed).await.unwrap();
+    eventually(async || {
+        let mut witnesses = vec![2];
+        assert_eq!(ledger.fetch_proofs("ada", &mut witnesses).await.changes.len(), 1);
+        !witnesses.is_empty()
+    })
+    .await;
+}

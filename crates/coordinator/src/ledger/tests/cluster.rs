@@ -70,11 +70,18 @@ impl Cluster {
         self
     }
 
-    /// On a busy disk their start can take longer than a client waits.
+    /// On a busy disk their start can take longer than a client waits. A connection alone proves nothing, since a child
+    /// that another test is starting may still have the last coordinator's socket. Only a coordinator hangs up in turn.
     pub fn await_first_coordinators(&self) {
+        let hang_up = |address: &str| {
+            let mut stream = TcpStream::connect(address)?;
+            stream.set_read_timeout(Some(Duration::from_secs(10)))?;
+            stream.shutdown(std::net::Shutdown::Write)?;
+            std::io::copy(&mut stream, &mut std::io::sink())
+        };
         let deadline = Instant::now() + Duration::from_secs(120);
         for party in &self.network.parties {
-            while TcpStream::connect(&party.coordinators[0]).is_err() {
+            while hang_up(&party.coordinators[0]).is_err() {
                 assert!(Instant::now() < deadline, "a coordinator never listened");
                 std::thread::sleep(Duration::from_millis(10));
             }
@@ -127,8 +134,7 @@ impl Cluster {
         self.start_with(party, role, config);
     }
 
-    /// The ledger of a party's coordinator, which may just have been started. That its port answers does not say that it
-    /// has one: a child that another test is starting may still have the last coordinator's socket.
+    /// The ledger of a party's coordinator, which may just have been started.
     pub fn ledger(&self, party: Party) -> Arc<Ledger> {
         let deadline = Instant::now() + Duration::from_secs(120);
         loop {

@@ -166,3 +166,24 @@ async fn one_partys_advice_is_never_the_last_word() {
     assert!(failure.ends_with("keep the batch's name, whatever a party says"), "{failure}");
     cluster.assert_holds(&[7]).await;
 }
+
+#[tokio::test]
+async fn one_partys_list_cannot_fill_the_hospital_s_memory() {
+    static PAGES: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
+    let mut cluster = Cluster::start();
+    cluster.upload(1, "own", &[1]).await.unwrap();
+    let repeat = |mut answer: Answer| {
+        static LOST: OnceLock<Statement> = OnceLock::new();
+        if let Ok(Reply::Receipts(page)) = &mut answer {
+            let mut lost = LOST.get_or_init(|| Statement::Lost(page[0].receipt().clone())).receipt().clone();
+            lost.name.name = "x".repeat(32 << 10);
+            *page = vec![Statement::Lost(lost); 128];
+            PAGES.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        }
+        answer
+    };
+    let _liar = liar(&mut cluster, 0, repeat).await;
+    let failure = list_batches(&cluster.hospitals[&1]).await.unwrap_err();
+    assert!(failure.to_string().contains("party 0 sent a list without end"), "{failure}");
+    assert!(PAGES.load(std::sync::atomic::Ordering::Relaxed) < 128);
+}

@@ -336,3 +336,27 @@ async fn another_party_s_large_answers_wait_for_a_turn_and_its_small_ones_do_not
     drop(lending);
     assert!(channel.receiver.recv::<u64>().await.unwrap() < 100);
 }
+
+#[tokio::test]
+async fn so_do_the_pages_of_the_audit_log() {
+    let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
+    let (ledger, asker) = (cluster.ledger(1), cluster.ledger(0));
+    let lending = ledger.lending.acquire_many(crate::ledger::repair::OBJECTS_AT_ONCE as u32).await;
+    let connect = async |service| asker.endpoint().connect_coordinator(1, service).await.unwrap();
+    let (mut storage, mut audit) = (connect(Service::Storage).await, connect(Service::Audit).await);
+    let fetch = Request::Fetch { object: batch.manifest.datasets[0].object(0, 1), offset: 0 };
+    (0..100_u64).for_each(|id| storage.sender.post(&(id, &fetch)));
+    // Party 2 has turns of its own.
+    let other = trefoil_protocol::audit::RemoteLog::new(cluster.ledger(2).endpoint(), 1);
+    for id in 100..200_u64 {
+        if id == 150 {
+            audit.sender.post(&(0_u64, 0_u64));
+        }
+        storage.sender.post(&(id, Request::Clock));
+        assert_eq!(storage.receiver.recv::<u64>().await.unwrap(), id);
+        other.page(0).await.unwrap();
+    }
+    assert!(audit.receiver.recv::<u64>().now_or_never().is_none());
+    drop((lending, storage));
+    assert_eq!(audit.receiver.recv::<u64>().await.unwrap(), 0);
+}
