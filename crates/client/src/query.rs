@@ -690,7 +690,8 @@ mod tests {
             let honest = || vec![Reply::Offered(offer.clone())];
             let (mut submission, late) =
                 (submission(Duration::ZERO, [honest(), vec![], honest()]), Reply::Offered(other.clone()));
-            let late = async { (tokio::time::sleep(LAST_PARTY_TIMEOUT - RETRY_PAUSE).await, (1, Ok(late))).1 };
+            let late =
+                async { (tokio::time::sleep(LAST_PARTY_TIMEOUT - RETRY_PAUSE).await, (1, Ok(late))).1 };
             submission.replies.push(futures::stream::once(late).boxed());
             submission
         };

@@ -223,6 +223,7 @@ fn known_issue_a_subquery_whose_rows_are_dropped_later_raises_its_error() {
 fn a_subquery_may_compare_two_values_that_can_fail() {
     let file = "
         SELECT COUNT(*) FROM encounters e WHERE 100 / e.dx_group > ANY (SELECT drug_id * 30 / days_supply FROM medications);
+        SELECT (SELECT MAX(100 / length_of_stay) FROM encounters WHERE 100 / dx_group > 12 / p.hospital_id) FROM patients p;
         SELECT encounter_id FROM encounters e
         WHERE NOT EXISTS (SELECT 1 FROM medications m WHERE 900 / m.days_supply > e.charge / e.dx_group);\n";
     for_each_method(&mut with_one_zero(), |oracle| assert_all_right(oracle, file));

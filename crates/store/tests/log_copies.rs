@@ -185,6 +185,19 @@ async fn retired_keys_sign_nothing_after_an_entry_that_was_made_since_their_reti
 }
 
 #[tokio::test]
+async fn nor_does_one_complete_an_entry_that_a_party_has_signed_since() {
+    let mut parties = Parties::with_entries(1).await;
+    let old = std::mem::replace(&mut parties.keys[2], PrivateKey::generate());
+    parties.listed[2].0[0].last_snapshot = Some(5);
+    parties.listed[2].0.insert(0, present(&parties.keys[2]));
+    assert!(parties.restart().await);
+    let snapshot = Snapshot { parent: parties.logs[0].history().head(), ..Snapshot::default() };
+    let signatures = [parties.logs[1].sign(&snapshot).await.unwrap(), snapshot.position().sign(&old)];
+    let proposed = parties.logs[0].propose(async { Ok::<_, LogError>((snapshot, signatures)) }).await;
+    assert!(matches!(proposed, Err(LogError::Forged(_))));
+}
+
+#[tokio::test]
 async fn a_party_that_signs_an_old_entry_again_with_its_new_key_keeps_nobody_from_taking_the_next() {
     let mut parties = Parties::with_entries(2).await;
     let old = parties.keys.clone();

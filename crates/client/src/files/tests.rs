@@ -229,10 +229,14 @@ fn parquet_files_that_were_put_end_to_end_are_refused() {
 #[test]
 fn a_value_that_looks_like_the_seam_of_two_parquet_files_is_taken() {
     let token = i64::from_le_bytes(*b"PAR1PAR1");
-    let (tokens, none): (ArrayRef, ArrayRef) =
-        (Arc::new(arrow_array::Int64Array::from(vec![token])), Arc::new(Float64Array::from(vec![None])));
-    let upload = Upload::parquet_for("exact", [("token", tokens), ("charge", none.clone()), ("at", none)]);
-    assert_eq!(upload.problems(), [""; 0]);
+    // After a zero it looks like the end of a file with an empty footer.
+    for tokens in [vec![token], vec![0, token]] {
+        let none: ArrayRef = Arc::new(Float64Array::from(vec![None; tokens.len()]));
+        let tokens = Arc::new(arrow_array::Int64Array::from(tokens));
+        let upload =
+            Upload::parquet_for("exact", [("token", tokens), ("charge", none.clone()), ("at", none)]);
+        assert_eq!(upload.problems(), [""; 0]);
+    }
 }
 
 /// The file has checksums of its pages, which the library that we use can read and not write.
@@ -293,7 +297,8 @@ fn nor_is_a_period_of_pandas() {
     use arrow_schema::{DataType, Field};
     let hint = [("ARROW:extension:name".to_owned(), "pandas.period".to_owned())];
     let period = Field::new("n", DataType::Int64, true).with_metadata(std::collections::HashMap::from(hint));
-    let (schema, months) = (arrow_schema::Schema::new(vec![period]), arrow_array::Int64Array::from(vec![600]));
+    let (schema, months) =
+        (arrow_schema::Schema::new(vec![period]), arrow_array::Int64Array::from(vec![600]));
     let batch = RecordBatch::try_new(Arc::new(schema), vec![Arc::new(months)]).unwrap();
     let mut writer = ::parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
     writer.write(&batch).unwrap();

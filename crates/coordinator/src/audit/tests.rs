@@ -150,7 +150,9 @@ async fn a_query_is_countersigned_once_and_as_soon_as_its_key_is_revoked() {
     };
     let revoke = async {
         crate::testing::eventually(async || sizes().await.len() == 1).await;
-        endpoint.revocations().learn(vec![trefoil_wire::Revocation::new(keys.authority(0), ada.key.public())]);
+        endpoint
+            .revocations()
+            .learn(vec![trefoil_wire::Revocation::new(keys.authority(0), ada.key.public())]);
         crate::testing::eventually(async || sizes().await.len() > 1).await;
     };
     tokio::select! {

@@ -197,7 +197,8 @@ mod tests {
         let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2));
         let honest = Withdrawal::new("real".into(), &trefoil_wire::PrivateKey::generate());
         let forged = |study: &str| decode::<Withdrawal>(&encode(&(study, 0_u8, vec![0_u8; 9999]))).unwrap();
-        for (party, withdrawals) in [(0, vec![honest.clone()]), (2, vec![forged("made up"), forged("real")])] {
+        for (party, withdrawals) in [(0, vec![honest.clone()]), (2, vec![forged("made up"), forged("real")])]
+        {
             let (folder, store) = (tempfile::tempdir().unwrap(), cluster.path(party, "store"));
             let catalog = catalog::open(folder.path().to_str().unwrap()).await.unwrap();
             let term = Arc::new(Term::win(catalog, "a", Duration::from_secs(1)).await);

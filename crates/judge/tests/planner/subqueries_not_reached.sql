@@ -30,3 +30,17 @@ SELECT sex, (SELECT SUM(100 / dx_group) FROM encounters), (SELECT SUM(charge) / 
 
 SELECT sex = 'F' OR birth_year > (SELECT SUM(9000 / dx_group) FROM encounters), zip3 = 1 AND EXISTS (SELECT 1 FROM encounters WHERE 9 / dx_group = 1)
 FROM patients;
+
+-- A guard raises no error that the query would not.
+SELECT v FROM (
+  SELECT length_of_stay, 100 / length_of_stay > 1 AND dx_group < (SELECT SUM(900 / dx_group) FROM encounters) AS v FROM encounters
+) e WHERE length_of_stay > 0;
+
+SELECT v FROM (
+  SELECT length_of_stay, SUM((SELECT SUM(900 / dx_group) FROM encounters)) FILTER (WHERE 100 / length_of_stay > 1) AS v FROM encounters GROUP BY 1
+) e WHERE length_of_stay > 0;
+
+SELECT v FROM (
+  SELECT length_of_stay, (SELECT SUM(900 / dx_group) FROM encounters) AS v
+  FROM (SELECT length_of_stay FROM encounters WHERE 100 / length_of_stay > 1 UNION ALL SELECT drug_id FROM medications) u
+) e WHERE length_of_stay > 0;

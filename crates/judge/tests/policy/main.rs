@@ -5,6 +5,7 @@ mod borrowed;
 mod declarations;
 mod estimates;
 mod generated;
+mod guards;
 mod outer_joins;
 mod padded;
 mod scales;

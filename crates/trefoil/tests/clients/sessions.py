@@ -205,6 +205,10 @@ def unclear_places():
         assert_same(sql, "2", may_refuse=True)
     for value in ["id IN ($1, 2.5)", "id IN (id / $1, 2)", "id > $1 AND id = ANY (SELECT 1.5 * $1)"]:
         assert_same(f"SELECT {value}, id / $1 > 0 FROM t ORDER BY id", "2")
+    assert_same("SELECT ABS($1)::int, id / $1 > 0 FROM t ORDER BY id", "2", may_refuse=True)
+    assert_same("SELECT $1 || 'a', id = $1 FROM t", "1")
+    midnight = "DATE_TRUNC('day', date)"
+    assert_same(f"SELECT {midnight} <= $1, {midnight} = $1 FROM t ORDER BY id", "2020-02-03 00:00+02", may_refuse=True)
     window = "PARTITION BY id / $1 ORDER BY range, 1.5 * $1, id"
     assert_same(f"SELECT RANK() OVER ({window}) FROM (SELECT id, 1 AS range FROM t) x ORDER BY id", "8")
 
@@ -239,6 +243,7 @@ def skipped_hours():
         f"SELECT LAG({zoned}, 1, {skipped}) OVER (ORDER BY id) FROM t",
         f"SELECT {skipped} UNION ALL SELECT {zoned}",
         f"VALUES ({skipped}), ({zoned})",
+        f"SELECT at FROM (SELECT {skipped} AS at) a LEFT JOIN (SELECT {zoned} AS at) b USING (at)",
         f"SELECT UNNEST(ARRAY[{skipped}, {zoned}])",
         f"SELECT date FROM t WHERE TIMESTAMP '2020-03-08 03:30' = ANY (ARRAY[{skipped}, {zoned}])",
     ]:
@@ -264,14 +269,17 @@ def zones():
             "SELECT * FROM days",
             f"SELECT EXTRACT(EPOCH FROM {month}) FROM t ORDER BY id",
             f"SELECT ({month} + INTERVAL '743 hours')::date FROM t ORDER BY id",
+            f"SELECT (INTERVAL '743 hours' + {month})::date FROM t ORDER BY id",
             "SELECT DATE_PART('epoch', day) FROM generate_series(DATE '2020-01-01', DATE '2020-01-02', INTERVAL '1 day') day",
         ]:
             assert_same(sql, may_refuse=True)
+        # The simple protocol describes nothing first.
+        assert proxy.pgconn.exec_(days.encode()).error_message
         # Berlin has skipped a midnight, so there no DATE_TRUNC of a date need be answered.
         ends = f"SELECT ({month} + INTERVAL '1 month' - INTERVAL '1 day')::date, date - DATE '2020-01-01' FROM t ORDER BY id"
         assert_same(ends, may_refuse="Berlin" in setting)
         assert_same(days.replace("0)", "0 + INTERVAL '0 days')"))
-    for setting in ["SET TIME ZONE 'UTC'", "RESET TIME ZONE"]:
+    for setting in ["SET TIME ZONE 'UTC'", "RESET TIME ZONE", "SET TIME ZONE LOCAL"]:
         assert_same(setting)
         assert_same(days)
 
@@ -286,9 +294,12 @@ def catalog_limits():
         assert_same(f"SELECT {value} {columns}")
     for value in [
         "atttypmod::oid", "atttypmod::regclass", "9007199254740993::float8", "attnotnull::name", "pg_table_is_visible(1)",
-        "format_type(200, NULL)", "format_type(1114, 4)", "false = attnum BETWEEN 2 AND 3",
+        "format_type(200, NULL)", "format_type(1700, 329731)", "format_type(1114, 4)", "false = attnum BETWEEN 2 AND 3",
     ]:
         assert_same(f"SELECT {value} {columns}", may_refuse=True)
+    for condition in ["attnotnull = 'x'", "attnum = '70000'"]:
+        assert_same(f"SELECT 1 FROM pg_attribute WHERE attrelid = 0 AND {condition}")
+    assert_same(f"SELECT n * n FROM (SELECT 200::int2 AS n {columns}) x")
     assert_same("CREATE VIEW columns AS SELECT 1 AS one")
     assert_same("SELECT COUNT(*) FROM columns WHERE EXISTS (SELECT 1 FROM pg_class)", may_refuse=True)
 

@@ -183,7 +183,7 @@ mod tests {
     use crate::testing::World;
 
     #[test]
-    fn a_message_that_stands_still_gives_its_room_up() {
+    fn only_a_message_that_stands_still_gives_its_room_up() {
         let (world, listener) = (World::new(vec![]), TcpListener::bind("127.0.0.1:0").unwrap());
         let (sender, socket) = (world.node(0, Role::Worker), listener.local_addr().unwrap());
         let sending = thread::spawn(move || {
@@ -192,12 +192,18 @@ mod tests {
             let mut stream = rustls::StreamOwned::new(tls, TcpStream::connect(socket).unwrap());
             let greeting = Greeting { version: VERSION, from: Address { run: 0, socket }, background: false };
             let greeting = postcard::to_stdvec(&greeting).unwrap();
-            let header = Header { tag: [1; 16], mark: [0; 8], lane: 0, number: 0, len: 1 << 20 };
-            stream.write_all(&[&[greeting.len() as u8], &greeting[..], &header.to_bytes()].concat()).unwrap();
+            let header = Header { tag: [1; 16], mark: [0; 8], lane: 0, number: 0, len: 4 << 20 };
+            let (header, body) = (header.to_bytes(), vec![0; 4 << 20]);
+            stream
+                .write_all(&[&[greeting.len() as u8], &greeting[..], &header, &body, &header].concat())
+                .unwrap();
             stream.flush().map(|()| stream)
         });
-        let (mut reader, _) = Reader::greet(&world.node(1, Role::Worker), listener.accept().unwrap().0).unwrap();
-        let (_open, allowance) = (sending.join().unwrap().unwrap(), Allowance::of_node());
+        let (mut reader, _) =
+            Reader::greet(&world.node(1, Role::Worker), listener.accept().unwrap().0).unwrap();
+        let allowance = Allowance::of_node();
+        reader.message(&allowance).unwrap();
+        let _open = sending.join().unwrap().unwrap();
         // So the periods pass quickly.
         reader.socket.get_ref().set_read_timeout(Some(Duration::from_millis(1))).unwrap();
         let room = allowance.incoming.available_permits();

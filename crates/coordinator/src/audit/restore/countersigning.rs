@@ -189,7 +189,8 @@ mod tests {
     #[test]
     fn one_pass_takes_only_so_many_signatures() {
         let it = Countersigned::new(1, &PrivateKey::generate(), vec![summary(1)]);
-        let record = Record { previous: Position::default(), time_s: 0, event: Event::Countersigned(it.into()) };
+        let record =
+            Record { previous: Position::default(), time_s: 0, event: Event::Countersigned(it.into()) };
         let found = Found(Mutex::new((Vec::new(), MAX_PASS_BYTES - 1)));
         found.note(&Page { newest: 0, records: vec![encode(&record); 2] }, |_| true);
         assert!(found.is_full() && found.0.into_inner().0.len() == 1);

@@ -309,3 +309,57 @@ fn neither_an_offer_that_ran_later_nor_a_query_that_has_not_ended_is_copied_besi
     assert_eq!(copies(&keys, &[], &accounts).len(), 1);
     assert!(copies(&keys, &[ran], &accounts).is_empty());
 }
+
+async fn open_audit(folder: &tempfile::TempDir) -> std::sync::Arc<Audit> {
+    let [catalog, store] = ["catalog", "store"].map(|name| folder.path().join(name).display().to_string());
+    let catalog = trefoil_store::catalog::open(&catalog).await.unwrap();
+    let term = trefoil_store::catalog::Term::win(catalog, "a", Duration::from_secs(1)).await;
+    Audit::open(term.into(), &store, Default::default()).await.unwrap()
+}
+
+#[tokio::test]
+async fn what_a_party_countersigns_is_bounded_though_an_earlier_release_s_record_is_not() {
+    let (keys, folder) = (network(), tempfile::tempdir().unwrap());
+    let endpoint = keys.coordinator(0, 0, folder.path()).unwrap().endpoint().unwrap();
+    let (audit, profile, mut countersigning) =
+        (open_audit(&folder).await, ada(&keys), Countersigning::default());
+    let ending = Some(Ending::NotAnswered("x".repeat(MAX_OTHER_BYTES)));
+    let entry = Entry { evidence: Evidence::default(), ending, ..confirmed(&profile, "ada") };
+    countersigning.note_entry(&entry, true, &endpoint);
+    tokio::select! {
+        done = countersigning.complete(&audit, 0, &profile.key, Vec::new()) => done.unwrap(),
+        never = audit.keep_writing() => match never {},
+    }
+    assert!(audit.page(0).await.unwrap().records[0].len() <= MAX_OTHER_BYTES);
+}
+
+#[tokio::test]
+async fn a_pass_is_incomplete_if_a_party_has_too_many_signatures_that_are_new() {
+    let (keys, folder) = (network(), tempfile::tempdir().unwrap());
+    let audit = open_audit(&folder).await;
+    let cheat = keys.coordinator(1, 0, folder.path()).unwrap().endpoint().unwrap();
+    let summary = summary_of(&confirmed(&ada(&keys), "ada"));
+    for (summaries, is_too_much) in [(vec![summary], true), (vec![], false)] {
+        let long = decode(&trefoil_store::encode(&(1_usize, summaries, 0_u8, vec![0_u8; 11 << 10]))).unwrap();
+        let record =
+            Record { previous: Position::default(), time_s: now_s(), event: Event::Countersigned(long) };
+        let page = Page { newest: 400, records: vec![trefoil_store::encode(&record); 64] };
+        let serve = move |_, channel| {
+            let page = page.clone();
+            trefoil_wire::rpc::serve(channel, move |_: u64| {
+                std::future::ready(Ok::<_, Failure>(page.clone()))
+            })
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut config = keys.coordinator(0, 0, folder.path()).unwrap();
+        config.network.parties[1].coordinators = vec![listener.local_addr().unwrap().to_string()];
+        let (endpoint, key) = (config.endpoint().unwrap(), PrivateKey::generate());
+        let mut comparison = Comparison { timeout: MAX_TIMEOUT, ..Comparison::new() };
+        // Party 2 is down, and comes second.
+        let failure = tokio::select! {
+            () = cheat.listen(listener, serve) => unreachable!(),
+            ended = restore(&audit, &endpoint, &key, &mut comparison) => ended.unwrap_err().to_string(),
+        };
+        assert_eq!(failure.contains("more than one pass"), is_too_much, "{failure}");
+    }
+}

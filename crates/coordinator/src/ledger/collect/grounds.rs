@@ -256,7 +256,10 @@ async fn nor_does_it_keep_a_party_from_finding_itself_below_its_word() {
     keep_callers_waiting(&cluster).await;
     for peer in [0, 2] {
         // The first call may fail at once, on a connection of the halted coordinator's.
-        while timeout(CALL_TIMEOUT / 5, ledger.ask::<u64>(peer, &Request::Clock)).await.is_ok_and(|it| it.is_err()) {}
+        while timeout(CALL_TIMEOUT / 5, ledger.ask::<u64>(peer, &Request::Clock))
+            .await
+            .is_ok_and(|it| it.is_err())
+        {}
     }
     vouch_for_more(&cluster);
     tokio::select! {
@@ -289,5 +292,26 @@ async fn under_an_alarm_no_party_s_word_is_a_ground() {
         ledger.conflict.send_replace(conflict.clone());
         Collector::default().collect(&ledger, Some(Agreement { stored: 1, oldest_in_use: 1 })).await.unwrap();
         assert_eq!(rival.exists(), conflict.is_some());
+    }
+}
+
+#[tokio::test]
+async fn a_party_that_has_not_caught_up_erases_only_what_its_log_lists() {
+    let cluster = Cluster::start_with_timers(Timers { erasure_s: 0, ..Timers::DEFAULT });
+    cluster.upload(2, "taken", &[2]).await.unwrap();
+    let withdrawn = cluster.newest(1).await.change.added[0].folder();
+    trefoil_client::upload::withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    let ledger = halted(&cluster);
+    drop(ledger.claim(RIVAL).await.unwrap());
+    let rival = put_folder(&cluster, RIVAL);
+    let two_passes = async {
+        for _ in 0..2 {
+            let path = put_folder(&cluster, withdrawn);
+            eventually(async || !path.exists()).await;
+        }
+    };
+    tokio::select! {
+        never = ledger.keep_erasing() => match never {},
+        () = two_passes => assert!(rival.exists()),
     }
 }

@@ -241,18 +241,23 @@ mod tests {
     #[tokio::test]
     async fn a_party_s_own_word_gives_back_only_a_hold_that_it_has_lost_and_another_still_has() {
         let cluster = upgraded().await;
-        let (signed, witness) = (cluster.ledger(0).countersigned("ada").remove(0), cluster.ledger(2).holdings());
+        let (signed, witness) =
+            (cluster.ledger(0).countersigned("ada").remove(0), cluster.ledger(2).holdings());
         assert!(signed.holds("ada", &cluster.network) && !signed.holds("bob", &cluster.network));
         let restored = |mut own: Holdings, other: Holdings| {
             signed.restore(&mut own, &[witness.clone(), other]);
             own.leases
         };
-        let released = Holdings { stamps: [("ada".into(), signed.granted + 1)].into(), ..Holdings::default() };
+        let released =
+            Holdings { stamps: [("ada".into(), signed.granted + 1)].into(), ..Holdings::default() };
         let renewed = vec![Lease { until_s: u64::MAX, ..signed.lease.clone() }];
         assert_eq!(restored(Holdings::default(), Holdings::default()), std::slice::from_ref(&signed.lease));
         assert_eq!(restored(released.clone(), Holdings::default()), []);
         assert_eq!(restored(Holdings::default(), released), []);
-        assert_eq!(restored(Holdings { leases: renewed.clone(), ..Holdings::default() }, witness.clone()), renewed);
+        assert_eq!(
+            restored(Holdings { leases: renewed.clone(), ..Holdings::default() }, witness.clone()),
+            renewed
+        );
     }
 
     #[tokio::test]
@@ -277,7 +282,8 @@ mod tests {
         assert!(records.exists());
 
         let (_turn, most) = (cheat.retained.changing.lock().await, PARTIES * super::super::MAX_SIGNED);
-        let many = Versioned::after(cheat.retained.countersigned.get("ada").as_ref(), vec![sound[0].clone(); most]);
+        let many =
+            Versioned::after(cheat.retained.countersigned.get("ada").as_ref(), vec![sound[0].clone(); most]);
         cheat.retained.countersigned.put("ada", many).await.unwrap();
         let taken = async || ledger.fetch_proofs("ada", &mut vec![2]).await.countersigned.len();
         eventually(async || match taken().await {
