@@ -26,3 +26,17 @@ expected failures.
 | budgets of gates and rounds rose for quotients, means and deviations, in `costs.rs` and `scans.rs` | the price of PostgreSQL's digits ([benchmarks](../../docs/benchmarks.md#what-the-fixes-cost)) |
 | three long powers in `precision.rs` may be refused; the operators' random test has no `STDDEV`, which is no longer an operator | the product has changed. Shorter powers must still be right, to the last digit |
 | all else | as strict, or stricter |
+
+**Compared again at `4e350edd`,** likewise, with each test's form at `4a509527` and at `8b0ad91`. `scripts/` and `crates/chaos/mutants` had not changed since `4a509527`.
+
+| what differs | verdict |
+| --- | --- |
+| the test of a planted alarm gave way to one of a real failed proof, which acknowledges until `status` is quiet | the old one is back beside it: an alarm in a catalog alone, and one acknowledgment |
+| `one_witness_cannot_date_an_old_query_today` moved the false time to another party | it now has it at each of the three |
+| two CSV files lost their mixed line ends; every INT96 time is refused; `INTERVAL '1' WEEK` became `INTERVAL 1 WEEK`; `DATE_TRUNC` of a quoted text is an error | the product now refuses these, as PostgreSQL does or (INT96) since a zone may be lost. A test demands each refusal |
+| the forger of `forge_with_earlier_key` is a bare listener where the retirement lies ahead | needed: no coordinator starts with that entry now. What is demanded is the same |
+| `a_hold_that_two_parties_have_lost_twice_over` removes the countersignatures too | needed, or the hold would come back and the test would show nothing |
+| three `known_issue_` tests went with their bugs (L120 twice, L142), and W74's took a new query | each old case has an ordinary test. A loss before the countersigning is in the row above |
+| the attackers of the test of floods have threads of their own; the servers of `conformance` have other ports; many tests first wait until their parties are ready | the same limits, workloads and assertions |
+| the generated tests of the policy skip a query that a filter withholds | only in the new steps. For the older ones the limit fell from a fifth to a tenth, and a large row may no longer be missing |
+| `many_batches`, `years.rs`, the traffic test, `approved.rs`, `scales.rs`, the load of the fault suite, all else | as strict, or stricter |
