@@ -14,13 +14,13 @@ The last four have these. The timeout of a self-test's status, and the shell's r
 | the look at what was vouched for, while a party draws its answers out | `nor_does_it_keep_a_party_from_finding_itself_below_its_word` in `ledger/collect/grounds.rs` |
 | the second look at who holds SQLite's lock | the last case of the test in `store/src/catalog/paused.rs` |
 
-**Between `4a509527` and `4e350edd`,** 338 conditions and checks were added to the Rust code, in all crates. Each was switched off in turn, in one build, and the tests that
+**Between `4a509527` and `4e350edd`,** a reading of the Rust code's changes, in all crates, found 338 new conditions and checks. Each was switched off in turn, in one build, and tests that
 reach it were run. 326 now fail a test. For about 130 of them that test is new or has a new case; not all of those were tried against every older test.
-In the policy, 25 that keep a small cell from showing, or a large one from vanishing, had none (`judge/tests/policy/guards.rs`). The console's scripts and the OMOP preset were not taken apart so.
+In the policy, 26 that keep a small cell from showing, or a large one from vanishing, failed none of the likely tests (`judge/tests/policy/guards.rs`). The console's scripts and the OMOP preset were not taken apart so.
 
 The other twelve fail none, and no query was found whose answer they change:
 
-| | why |
+| | why, by reading |
 | --- | --- |
 | in `only_where`: `has_a_row`, a subquery with outer columns, and a total; in `connective`: `reads_only`; in `doubt_small`: `suppresses`; the rewriting of `small_filters` | they only spare gates |
 | `is_join` in `only_where` | it keeps an error where PostgreSQL's plan decides whether there is one |
