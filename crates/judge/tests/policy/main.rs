@@ -6,6 +6,7 @@ mod channels;
 mod declarations;
 mod estimates;
 mod generated;
+mod guards;
 mod outer_joins;
 mod padded;
 mod scales;
