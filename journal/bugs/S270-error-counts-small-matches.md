@@ -10,7 +10,7 @@ those who repeat rows are few, up to the end of the page (`check_page` in `rows.
 
 **Not built.** To mask the row's number would give no rows for `r > 1`, as before W290. But `r = 1` would then leave the large row out again.
 
-**Test.** `a_row_that_stays_tells_nothing_of_its_small_matches`, which asks that five values of `k` end alike, and `where_zeros_are_hidden_no_match_fails_a_query_as_a_few_do`, in `judge/tests/policy/outer_joins.rs`.
+**Test.** `a_row_that_stays_tells_nothing_of_its_small_matches`, which asks that six values of `k` fail alike, and `where_zeros_are_hidden_no_match_fails_a_query_as_a_few_do`, in `judge/tests/policy/outer_joins.rs`.
 
 **Cost.** One more sort of the joined cells, or one more count of the page. The query fails even if a later filter drops that row. But a cell that really is small no longer fails it.
 

@@ -10,5 +10,5 @@
 
 **Cost.** One more count of patients, with no filter, for a query that joins or unites tables: about 5% more gates over `workload/` in self-service.
 
-**What is no complement.** A patient who keeps some rows in a cell is not outside it, nor is one whose value in a sum is NULL or zero. And a cell that lacks many is large, whoever else it lacks, as `sex = 'F' AND NOT one` always was.
-That goes for groups that share patients too. To count their union exactly was tried, and took `workload/more/three_tables.sql` over the planner's budget.
+**What is no complement.** A patient who keeps some rows in a cell is not outside it, nor is one whose stored value in a sum is NULL or zero (but see [S360](S360-a-sum-leaves-out-a-few.md)). And a cell that lacks many is large, whoever else it lacks, as `sex = 'F' AND NOT one` always was.
+For groups that share patients, see [W352](W352-shared-patients-pass-for-all-but-a-few.md).

@@ -10,7 +10,7 @@ A filter that picks few, or none, for such groups fails the query, as it emptied
 
 **Test.** `in_self_service_no_mask_or_gap_shows_a_small_cell` and `under_a_study_that_hides_zeros_no_mask_gap_or_rank_shows_a_small_cell` in `judge/tests/policy/channels.rs`.
 
-**Cost.** One small row masks such a window in every partition, as over a `ROLLUP`.
+**Cost.** One small row masks such a window in every partition, as over a `ROLLUP`. [W350](W350-a-window-emptied-other-partitions.md) has narrowed that.
 
 **What stays** is what docs/policy.md has always listed. Masks tell whether there is a small row at all, or in a partition of one aggregate's groups, as their total less the rows that are shown does. A small row counts towards a `LIMIT`.
 Where zeros are shown, `list NOT IN (one patient's group)` has a gap at the one row where a count of that patient is not zero. Where they are hidden it has no rows.

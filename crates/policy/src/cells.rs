@@ -33,6 +33,8 @@ pub(crate) struct Cells {
     pub members: BTreeMap<ColumnId, Members>,
     /// Whether a union or a join has put its rows together, so that a small one can have the keys of any other.
     pub is_mixed: bool,
+    /// If so, the supports of one aggregate's groups, which joins have only given more columns.
+    pub unmixed: ColumnSet,
 }
 
 impl Cells {
@@ -44,6 +46,11 @@ impl Cells {
     fn choose_by(&mut self, supports: ColumnSet) {
         self.repeating = &self.repeating - &supports;
         self.row.extend(supports);
+    }
+
+    /// The supports that no union or join has put beside the keys of other rows.
+    pub fn unmixed(&self) -> ColumnSet {
+        if self.is_mixed { self.unmixed.clone() } else { self.all() }
     }
 
     /// Whether it rests on nobody, as constants do.
@@ -363,7 +370,10 @@ impl Guard<'_> {
             unreachable!("it is a window")
         };
         let placed_by = partition.iter().copied().chain(order.iter().map(|key| key.column)).collect();
-        let (mut strictest, mut supports) = (Vec::new(), Vec::new());
+        let (mut of_partition, mut of_all, mut supports) = (Vec::new(), Vec::new(), Vec::new());
+        // The masks of one partition alone would show the key or the cell that has put a small row there.
+        let is_by_cell = !cells.supports_of(&partition.iter().copied().collect()).is_empty();
+        let (unmixed, mut deciding) = (cells.unmixed(), ColumnSet::new());
         // A row's number tells how often the row is there.
         cells.repeating.clear();
         let (rows, mut counted) = (cells.clone(), Vec::new());
@@ -377,7 +387,10 @@ impl Guard<'_> {
                         Aggregate::new(AggregateFunction::Min, support.into()),
                         Frame::WHOLE,
                     );
-                    let least = self.find_or_add(&mut strictest, least, Type::Integer);
+                    let spreads = !partition.is_empty() && (is_by_cell || !unmixed.contains(&support));
+                    deciding.extend((spreads && self.decide_rows([id].into())).then_some(support));
+                    let strictest = if spreads { &mut of_all } else { &mut of_partition };
+                    let least = self.find_or_add(strictest, least, Type::Integer);
                     self.repeated.insert(least);
                     own.insert(least);
                 }
@@ -396,11 +409,14 @@ impl Guard<'_> {
             }
             cells.columns.insert(id, own);
         }
-        if !strictest.is_empty() {
-            // The masks of one partition alone would show the key or the cell that has put a small row there.
-            let tells = rows.is_mixed || !rows.supports_of(&partition.iter().copied().collect()).is_empty();
-            let partition = if tells { Vec::new() } else { partition };
-            node = Rel::Window { input: Box::new(node), partition, order: Vec::new(), functions: strictest };
+        // Partitions that have no small row would vanish too.
+        if self.disclosure.suppresses && !deciding.is_empty() {
+            self.withhold_if_any(&input, self.any_is_small(&deciding));
+        }
+        for (partition, functions) in [(partition, of_partition), (Vec::new(), of_all)] {
+            if !functions.is_empty() {
+                node = Rel::Window { input: Box::new(node), partition, order: Vec::new(), functions };
+            }
         }
         (node.extend(counted).extend(supports), cells)
     }

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, JoinKind,
-    Rel, Scalar, Type, WindowFunction,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, Function,
+    JoinKind, Rel, Scalar, Type, WindowFunction,
 };
 
 use crate::cells::{Cells, weakest};
@@ -31,9 +31,7 @@ impl Guard<'_> {
             // An outer join may well match everybody.
             if of.filter == Scalar::TRUE { self.unless_nobody(others) } else { others }
         } else {
-            let chooses =
-                matches!(of.argument, Scalar::Case { .. }) || self.lineage.of(&of.argument).is_indicator;
-            let condition = if chooses && of.function != AggregateFunction::Count {
+            let condition = if self.chooses(of) {
                 Scalar::all(self.contributions(of).conditions())
             } else {
                 of.filter.clone()
@@ -44,6 +42,30 @@ impl Guard<'_> {
             self.count(counts, who, is_not_true(condition))
         };
         Some(self.as_support(counts, who, count))
+    }
+
+    /// Whether the argument of an aggregate is itself a condition.
+    fn chooses(&self, of: &Aggregate) -> bool {
+        of.function != AggregateFunction::Count
+            && (matches!(of.argument, Scalar::Case { .. }) || self.lineage.of(&of.argument).is_indicator)
+    }
+
+    /// The support of those in a group who add nothing to an aggregate, if an earlier condition has chosen its argument.
+    pub(crate) fn passed_over(
+        &mut self,
+        counts: &mut Counts,
+        who: Counted<'_>,
+        of: &Aggregate,
+    ) -> Option<ColumnId> {
+        if of.function == AggregateFunction::Count
+            || self.chooses(of)
+            || !self.lineage.of(&of.argument).is_chosen
+        {
+            return None;
+        }
+        let inside = self.count(counts, who, self.contributions(of).present);
+        let others = self.count(counts, who, of.filter.clone()).arithmetic(Arithmetic::Subtract, inside);
+        Some(self.as_support(counts, who, self.unless_nobody(others)))
     }
 
     /// The support of a complement, which is large if it is empty. After an outer join, a NULL would pass for no match.
@@ -91,7 +113,7 @@ impl Guard<'_> {
                 }
             }
         });
-        if self.decide_rows(cells) || !self.disclosure.suppresses {
+        if self.decide_rows(cells.columns.keys().copied().collect()) || !self.disclosure.suppresses {
             counts.into_iter().for_each(|count| self.withhold_if_small(count));
         } else if !counts.is_empty() {
             let (counts, supports): (Vec<Rel>, ColumnSet) = counts.into_iter().unzip();
@@ -109,9 +131,9 @@ impl Guard<'_> {
         self.small_filters.push((count, is_small));
     }
 
-    /// Whether some `cells` decide which rows the answer has, or their order.
-    fn decide_rows(&self, cells: &Cells) -> bool {
-        fed_by(&self.query, cells.columns.keys().copied().collect()).is_none()
+    /// Whether some `columns` decide which rows the answer has, or their order.
+    pub(crate) fn decide_rows(&self, columns: ColumnSet) -> bool {
+        fed_by(&self.query, columns).is_none()
     }
 
     /// Makes the aggregates of `groups` depend on those whom all the conditions of their `rows` together leave out,
@@ -119,32 +141,54 @@ impl Guard<'_> {
     pub(crate) fn check_outside(
         &mut self,
         rows: &Rel,
-        inside: Scalar,
+        (who, inside): (Counted<'_>, Scalar),
         groups: Rel,
         cells: &mut Cells,
     ) -> Rel {
-        let (total, sum) =
-            (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Sum, inside.clone()));
-        let functions = vec![(total, WindowFunction::Aggregate(sum, Frame::WHOLE))];
-        let summed = Rel::Window {
-            input: Box::new(groups.clone()),
-            partition: Vec::new(),
-            order: Vec::new(),
-            functions,
-        };
+        let (checked, together) = self.together(rows, who, inside.clone(), groups.clone());
         let (everybody, patient) = self.everybody(rows);
         let (everybody, all) = self.count_of(everybody, patient);
-        let mut checked = summed.join(JoinKind::Inner, everybody, Scalar::TRUE);
-        // Groups that share patients can add up to more than all. Each is then taken by itself.
-        let inside = Scalar::from(total).compare(Comparison::Le, all.into()).choose(total.into(), inside);
-        let outside = Scalar::from(all).arithmetic(Arithmetic::Subtract, inside);
-        let support = checked.materialize(self.unless_nobody(outside), self.ids);
-        if self.disclosure.suppresses && self.decide_rows(cells) {
+        let mut checked = checked.join(JoinKind::Inner, everybody, Scalar::TRUE);
+        let outside = |inside| {
+            let others = Scalar::from(all).arithmetic(Arithmetic::Subtract, inside);
+            self.unless_nobody(Scalar::Call(Function::Greatest, vec![others, Scalar::integer(0)]))
+        };
+        let least = Scalar::Call(Function::Least, [inside, together.into()].map(outside).into());
+        let support = checked.materialize(least, self.ids);
+        if self.disclosure.suppresses && self.decide_rows(cells.columns.keys().copied().collect()) {
             self.withhold_if_any(&checked, self.is_small(support.into()));
             return groups;
         }
         cells.columns.values_mut().for_each(|own| _ = own.insert(support));
         checked
+    }
+
+    /// Adds to the `groups` of some `rows` the number of patients in them all.
+    fn together(&mut self, rows: &Rel, who: Counted<'_>, inside: Scalar, groups: Rel) -> (Rel, ColumnId) {
+        let mut joins = Vec::new();
+        rows.walk(&mut |node| {
+            if let Rel::Join { kind: JoinKind::Inner, on, .. } = node {
+                joins.push(
+                    on.conjuncts().iter().all(|term| matches!(term, Scalar::Compare(Comparison::Eq, ..))),
+                );
+            }
+        });
+        // To plan harder joins twice can pass the planner's budget. There the sum must do, though groups can share patients.
+        if groups.is_unique_on(&ColumnSet::new()) || !matches!(joins[..], [] | [true]) {
+            let (total, sum) =
+                (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Sum, inside));
+            let functions = vec![(total, WindowFunction::Aggregate(sum, Frame::WHOLE))];
+            return (
+                Rel::Window { input: Box::new(groups), partition: Vec::new(), order: Vec::new(), functions },
+                total,
+            );
+        }
+        let mut counts = Counts::default();
+        let count = self.count(&mut counts, who, Scalar::TRUE);
+        let mut counted = counts.put_in(rows.clone().aggregate(Vec::new(), Vec::new()));
+        let count = counted.materialize(count, self.ids);
+        let (counted, names) = counted.duplicate(self.ids);
+        (groups.join(JoinKind::Inner, counted, Scalar::TRUE), names[&count])
     }
 
     /// The patients whom some `rows` would have with no condition, and their column.

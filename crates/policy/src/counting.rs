@@ -89,6 +89,7 @@ impl Guard<'_> {
                 supports.extend(self.supports(&mut counts, who, *id, aggregate));
                 if self.is_self_service {
                     supports.extend(self.complement(&mut counts, who, *id, aggregate));
+                    supports.extend(self.passed_over(&mut counts, who, aggregate));
                 }
             }
             cells.columns.insert(*id, supports);
@@ -115,7 +116,7 @@ impl Guard<'_> {
         }
         if let Some(rows) = filtered {
             if let Some(inside) = inside {
-                node = self.check_outside(&rows, inside, node, &mut cells);
+                node = self.check_outside(&rows, (everyone[0], inside), node, &mut cells);
             }
             node = self.check_filters(&rows, node, &mut cells);
         }

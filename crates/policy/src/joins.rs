@@ -82,6 +82,13 @@ impl Guard<'_> {
         let (mut columns, mut supports) = (BTreeMap::new(), Vec::new());
         let is_mixed = left.is_mixed
             || !is_lookup && (right.is_mixed || kind != JoinKind::Inner || is_once != [true; 2]);
+        let mut unmixed = ColumnSet::new();
+        if is_lookup || kind == JoinKind::Inner && is_once[0] {
+            unmixed.extend(left.unmixed());
+        }
+        if kind == JoinKind::Inner && is_once[1] {
+            unmixed.extend(right.unmixed());
+        }
         let members = left.members.clone().into_iter().chain(right.members.clone()).collect();
         let sides = [(&ours, left, kind == JoinKind::Full), (&theirs, right, kind != JoinKind::Inner)];
         for ((side, cells, may_be_absent), is_once) in sides.into_iter().zip(is_once) {
@@ -100,7 +107,7 @@ impl Guard<'_> {
         for id in theirs.columns().into_iter().filter(|_| is_lookup) {
             columns.entry(id).or_default().extend(&read);
         }
-        let cells = Cells { row, repeating, columns, additive: ColumnSet::new(), members, is_mixed };
+        let cells = Cells { row, repeating, columns, additive: ColumnSet::new(), members, is_mixed, unmixed };
         for [a, b] in equal_keys(&on, &theirs.columns()).into_iter().filter(|_| kind == JoinKind::Full) {
             self.merge_keys([&a, &b], cells.supports_of(&a.iter().chain(&b).copied().collect()));
         }

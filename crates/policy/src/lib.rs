@@ -153,7 +153,8 @@ impl Disclosure {
         };
         format!(
             "withheld by the disclosure policy: {why}. Or else an outer join's condition reads a small cell of a row that \
-             it keeps: join on that row's keys"
+             it keeps: join on that row's keys. Or a small row masks a window in all partitions, and the window decides \
+             which rows there are or their order: compute it before any union or join, and partition it by keys"
         )
     }
 

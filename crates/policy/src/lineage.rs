@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use trefoil_schema::{Column, Schema};
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, Constant, Function, JoinKind, Numeric, Rel, Scalar,
-    Type, WindowFunction,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Constant, Function, JoinKind,
+    Numeric, Rel, Scalar, Type, WindowFunction,
 };
 
 /// What is known of a value from the way that it is computed.
@@ -19,6 +19,8 @@ pub(crate) struct Origin<'a> {
     pub is_indicator: bool,
     /// It is measured, as a charge or the days between two dates are. Its zeros do not stand for rows that are left out.
     pub is_amount: bool,
+    /// A condition can have put a NULL or a constant in its place.
+    pub is_chosen: bool,
 }
 
 /// The origins of the columns that have been made so far.
@@ -37,6 +39,7 @@ impl<'a> Lineage<'a> {
                     reveals,
                     is_indicator: has_two_values(column),
                     is_amount: !has_two_values(column),
+                    is_chosen: false,
                 }
             }),
             Rel::Project { columns, .. } => each(columns, |value| self.of(value)),
@@ -55,6 +58,21 @@ impl<'a> Lineage<'a> {
             Rel::Values { .. } | Rel::Filter { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
         };
         self.0.extend(made);
+        // Unless it only equates stored columns, the condition of an outer join chooses among the values of its optional side.
+        if let Rel::Join { kind, left, on, .. } = node
+            && *kind != JoinKind::Inner
+            && !on.conjuncts().iter().all(|term| self.equates_stored(term))
+        {
+            let kept = if *kind == JoinKind::Full { ColumnSet::new() } else { left.columns() };
+            (&node.columns() - &kept)
+                .into_iter()
+                .for_each(|id| self.0.entry(id).or_default().is_chosen = true);
+        }
+    }
+
+    fn equates_stored(&self, term: &Scalar) -> bool {
+        let is_stored = |value| matches!(self.of(value), Origin { copy_of: Some(_), is_chosen: false, .. });
+        matches!(term, Scalar::Compare(Comparison::Eq, a, b) if is_stored(a) && is_stored(b))
     }
 
     /// Notes that enough patients share each value of `key`, which therefore names none of them.
@@ -67,15 +85,18 @@ impl<'a> Lineage<'a> {
             Scalar::Literal(..) => {
                 Origin { is_indicator: true, is_amount: value.as_number() != Some(0), ..Origin::default() }
             }
-            _ if value.ty() == Type::Boolean => Origin { is_indicator: true, ..Origin::default() },
+            _ if value.ty() == Type::Boolean => {
+                Origin { is_indicator: true, is_chosen: true, ..Origin::default() }
+            }
             Scalar::Column(id) => self.0.get(id).copied().unwrap_or_default(),
             Scalar::Cast(from, _) => self.of(from),
             Scalar::Call(Function::Float | Function::Numeric(Numeric::OfFloat | Numeric::WholePower), of) => {
                 self.of(&of[0])
             }
-            Scalar::Case { branches, otherwise } => {
-                self.one_of(branches.iter().map(|(_, then)| then).chain([&**otherwise]))
-            }
+            Scalar::Case { branches, otherwise } => Origin {
+                is_chosen: true,
+                ..self.one_of(branches.iter().map(|(_, then)| then).chain([&**otherwise]))
+            },
             Scalar::Call(Function::Coalesce | Function::Least | Function::Greatest, choices) => {
                 self.one_of(choices)
             }
@@ -93,7 +114,7 @@ impl<'a> Lineage<'a> {
     fn of_aggregate(&self, aggregate: &Aggregate) -> Origin<'a> {
         use AggregateFunction::*;
         let argument = self.of(&aggregate.argument);
-        match aggregate.function {
+        let origin = match aggregate.function {
             Count => Origin::default(),
             Min | Max | PercentileDisc { .. } => argument,
             // An undeclared column that somebody adds up is an amount.
@@ -102,7 +123,8 @@ impl<'a> Lineage<'a> {
                 is_amount: argument.is_amount && !argument.is_indicator,
                 ..Origin::default()
             },
-        }
+        };
+        Origin { is_chosen: argument.is_chosen || aggregate.filter != Scalar::TRUE, ..origin }
     }
 
     fn one_of<'s>(&self, values: impl IntoIterator<Item = &'s Scalar>) -> Origin<'a> {
@@ -112,6 +134,7 @@ impl<'a> Lineage<'a> {
             reveals: a.reveals.or(b.reveals),
             is_indicator: a.is_indicator && b.is_indicator,
             is_amount: a.is_amount && b.is_amount,
+            is_chosen: a.is_chosen || b.is_chosen,
         };
         values.map(|value| self.of(value)).reduce(either).unwrap_or_default()
     }

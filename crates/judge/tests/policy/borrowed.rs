@@ -135,6 +135,13 @@ fn self_service_names_the_logarithm_or_power_that_one_row_could_fail() {
 
 #[test]
 fn a_default_with_more_digits_that_one_patient_needs_hides_no_mean() {
-    Network::new(Disclosure::self_service(11))
-        .answers(&["SELECT AVG(COALESCE(CASE WHEN NOT VICTIM THEN zip3 END, 0.0)) FROM patients"]);
+    let without_area = |schema: &Schema| {
+        let mut data = data(schema);
+        data.tables[0][0][5] = Datum::Null;
+        data
+    };
+    let mut network = Network::of(Disclosure::self_service(11), SCHEMA, without_area);
+    network.answers(&["SELECT AVG(COALESCE(zip3, 0.0)) FROM patients"]);
+    // A condition that picks that patient leaves a few out.
+    network.hides(&["SELECT AVG(COALESCE(CASE WHEN NOT VICTIM THEN zip3 END, 0.0)) FROM patients"]);
 }

@@ -180,6 +180,53 @@ fn a_scalar_subquery_of_groups_is_answered_if_all_its_keys_are_fixed() {
         (&of("sex", "= 'F'"), "29"),
         (&of("birth_year", "= 1900"), "?"),
         (&of("birth_year % 2", "= 1"), "20"),
+        (&of("sex = 'F'", ""), "29"),
+        (&of("sex = 'F'", "= false"), "11"),
+        (&of("death_date IS NULL", ""), "40"),
+        (&of("NULLIF(sex, 'M')", "IS NULL"), "11"),
+        (&of("CASE WHEN sex = 'F' THEN 'women' ELSE 'men' END", "= 'women'"), "29"),
+        (&of("CASE WHEN sex = 'F' THEN 'women' ELSE 'men' END", "= 'men'"), "11"),
     ]);
     network.declines("a scalar subquery", &[&format!("{SUPPRESS} {}", of("sex", "< 'M'"))]);
+}
+
+/// Groups of which only the men's have a small one.
+const BY_KIND: &str =
+    "(SELECT sex, dx_group, COUNT(*) AS n FROM patients JOIN encounters USING (patient_id) GROUP BY 1, 2)";
+
+fn commonest(from: &str) -> String {
+    format!(
+        "SELECT sex, dx_group FROM (SELECT sex, dx_group, RANK() OVER (PARTITION BY sex ORDER BY n DESC) AS r FROM {from}) AS t
+         WHERE r = 1"
+    )
+}
+
+#[test]
+fn a_join_that_adds_denominators_spreads_no_small_row_to_other_partitions() {
+    let by_sex = "(SELECT sex, COUNT(*) AS m FROM patients GROUP BY 1) AS b";
+    Network::new(Disclosure::self_service(11)).shows(&[
+        (&commonest(&format!("{BY_KIND} AS a")), "F 3"),
+        (&commonest(&format!("{BY_KIND} AS a JOIN {by_sex} USING (sex)")), "F 3"),
+        (&commonest(&format!("{by_sex} JOIN {BY_KIND} AS a USING (sex)")), "F 3"),
+        (
+            &commonest(&format!(
+                "{BY_KIND} AS a JOIN (SELECT COUNT(*) AS m FROM patients) AS b ON n < 9 * m"
+            )),
+            "F 3",
+        ),
+    ]);
+}
+
+#[test]
+fn a_window_that_is_masked_in_all_partitions_empties_no_answer_silently() {
+    let united =
+        |more: &str| commonest(&format!("({more} UNION ALL SELECT 'U', 1, COUNT(*) FROM medications) AS a"));
+    let large = "SELECT sex, 0 AS dx_group, COUNT(*) AS n FROM patients GROUP BY 1";
+    for disclosure in
+        [Disclosure::self_service(11), Disclosure { shows_zeros: false, ..Disclosure::approved(11) }]
+    {
+        let network = Network::new(disclosure);
+        network.declines("masks a window in all partitions", &[&format!("{SUPPRESS} {}", united(BY_KIND))]);
+        network.shows(&[(&format!("{} ORDER BY 1", united(large)), "F 0; M 0; U 1")]);
+    }
 }

@@ -160,13 +160,13 @@ fn a_row_that_stays_tells_nothing_of_its_small_matches() {
                   ORDER BY 1 LIMIT 999) AS l";
     let network = Network::new(Disclosure::approved(11));
     for numbered in [format!("sex) AS r {repeated}"), format!("patient_id) AS r FROM {visits}")] {
-        let outcomes = [1, 2, 3, 29, 30].map(|before| {
+        let outcomes = [0, 1, 2, 3, 29, 30].map(|before| {
             network.ask(&format!(
                 "{SUPPRESS} SELECT r FROM (SELECT ROW_NUMBER() OVER (PARTITION BY {numbered}) AS t WHERE r > {before} GROUP BY 1"
             ))
         });
         assert!(outcomes.iter().all(|it| *it == outcomes[0]), "{numbered}: {outcomes:?}");
-        assert!(outcomes[0].as_ref().map_or_else(|error| error.contains("cannot tell"), Vec::is_empty));
+        assert!(outcomes[0].as_ref().is_err_and(|error| error.contains("cannot tell")), "{numbered}");
     }
 }
 

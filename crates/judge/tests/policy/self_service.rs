@@ -359,3 +359,59 @@ fn a_study_may_ask_all_that_analysts_ask() {
         assert!(!faults.contains("a join has more") && !faults.contains("cannot tell"), "{sql}: {faults}");
     }
 }
+
+#[test]
+fn no_earlier_condition_leaves_a_few_out_of_a_sum() {
+    let sums = [
+        "SELECT SUM(z) FROM (SELECT CASE WHEN KEPT THEN zip3 END AS z FROM patients) AS t",
+        "SELECT SUM(z) FROM (SELECT CASE WHEN KEPT THEN zip3 ELSE 0 END AS z FROM patients) AS t",
+        "SELECT SUM(zip3 * (KEPT)::integer) FROM patients",
+        "SELECT SUM(z) FROM (SELECT SUM(charge) FILTER (WHERE KEPT) AS z FROM patients JOIN encounters USING (patient_id)
+         GROUP BY patient_id) AS t",
+        "SELECT SUM((SELECT COUNT(*) FROM encounters e WHERE e.patient_id = p.patient_id AND KEPT)) FROM patients p",
+        "SELECT SUM(charge) FROM patients p LEFT JOIN encounters e ON e.patient_id = p.patient_id AND KEPT",
+    ];
+    let mut network = Network::new(Disclosure::self_service(11));
+    for sum in sums {
+        network.hides(&[&sum.replace("KEPT", "NOT VICTIM")]);
+        network.answers(&[&sum.replace("KEPT", "sex = 'F'"), &sum.replace("KEPT", "zip3 > 0")]);
+    }
+}
+
+/// See journal/bugs/S361.
+#[test]
+#[should_panic(expected = "all but one are shown")]
+fn known_issue_a_default_other_than_zero_leaves_a_few_out_of_a_sum() {
+    let rows = Network::new(Disclosure::self_service(11)).ask(&format!(
+        "{SUPPRESS} SELECT SUM(z) FROM (SELECT CASE WHEN NOT VICTIM THEN zip3 ELSE 1 END AS z FROM patients) AS t"
+    ));
+    assert_eq!(rows.unwrap(), [[None]], "all but one are shown");
+}
+
+/// The same 19 patients of 40 are in both groups.
+fn groups_that_share_patients(joins: &str) -> String {
+    format!("SELECT dx_group, COUNT(*) FROM patients {joins} WHERE birth_year = 1950 GROUP BY 1 ORDER BY 1")
+}
+
+#[test]
+fn the_patients_of_all_groups_are_counted_once_each() {
+    let joins = "JOIN encounters USING (patient_id)";
+    Network::new(Disclosure::self_service(11)).shows(&[
+        (&groups_that_share_patients(joins), "3 38; 4 19"),
+        (
+            "SELECT sex, dx_group, COUNT(*) FROM (SELECT patient_id, sex, VICTIM AS is_own FROM patients GROUP BY 1, 2, 3
+             HAVING COUNT(*) > (VICTIM)::integer) AS p JOIN encounters USING (patient_id) GROUP BY 1, 2 ORDER BY 1, 2",
+            "F 3 ?; F 4 ?",
+        ),
+    ]);
+}
+
+/// See journal/bugs/W352.
+#[test]
+#[should_panic(expected = "large cells are masked")]
+fn known_issue_groups_that_share_patients_can_pass_for_all_but_a_few() {
+    let sql =
+        groups_that_share_patients("JOIN encounters USING (patient_id) JOIN medications USING (patient_id)");
+    let rows = Network::new(Disclosure::self_service(11)).ask(&format!("{SUPPRESS} {sql}"));
+    assert!(rows.unwrap().iter().flatten().all(Option::is_some), "large cells are masked");
+}

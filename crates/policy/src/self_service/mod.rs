@@ -12,7 +12,7 @@ use std::fmt::Display;
 
 use trefoil_schema::{Privacy, Schema, TablePrivacy};
 use trefoil_sql::{
-    Aggregate, AggregateFunction, ColumnId, Comparison, JoinKind, Rel, Scalar, SqlError, Type,
+    Aggregate, AggregateFunction, ColumnId, Comparison, JoinKind, Rel, Scalar, SqlError, Type, simplify,
 };
 
 use crate::{Result, refusal};
@@ -179,7 +179,7 @@ fn of_cells(node: &Rel, suppresses: bool) -> Result<Kind> {
         Rel::Join { kind: JoinKind::Single, right, on, .. } if suppresses && !matches_once(right, on) => {
             Err(needs_steward(
                 "a scalar subquery that could fail on a second row that is left out",
-                "compare each of its keys with a value, or give it ORDER BY and LIMIT 1",
+                "compare each of its keys with a value",
             ))
         }
         _ => Ok(Kind::Cells),
@@ -194,12 +194,33 @@ fn matches_once(cells: &Rel, on: &Scalar) -> bool {
     cells.matches_once(&Scalar::And(equalities.chain(on.conjuncts().iter().cloned()).collect()))
 }
 
-/// Whether a filter has compared `value` with a constant in all the rows of `rel`.
+/// The conditions that leave a truth value, or a choice among constants, one value. A filter has them in this form.
+fn ways_to_fix(value: &Scalar) -> Vec<Scalar> {
+    let mut ways = vec![value.clone().is_null()];
+    if value.ty() == Type::Boolean {
+        ways.extend([value.clone(), !value.clone()]);
+    }
+    if let Scalar::Case { branches, otherwise } = value {
+        let labels =
+            branches.iter().map(|(_, then)| then).chain([&**otherwise]).filter(|it| it.columns().is_empty());
+        ways.extend(labels.map(|label| value.clone().compare(Comparison::Eq, label.clone())));
+        ways.extend(
+            branches.first().filter(|(_, then)| then.columns().is_empty()).map(|(when, _)| when.clone()),
+        );
+    }
+    ways.into_iter().map(simplify).filter(|way| !way.columns().is_empty()).collect()
+}
+
+/// Whether a filter has left `value` one value in all the rows of `rel`.
 fn is_fixed(rel: &Rel, value: &Scalar) -> bool {
     match rel {
         Rel::Filter { input, predicate } => {
             let fixes = |term: &Scalar| matches!(term, Scalar::Compare(Comparison::Eq, a, b) if **a == *value && b.columns().is_empty());
-            predicate.conjuncts().iter().any(fixes) || is_fixed(input, value)
+            let is_required =
+                |way: &Scalar| way.conjuncts().iter().all(|term| predicate.conjuncts().contains(term));
+            predicate.conjuncts().iter().any(fixes)
+                || ways_to_fix(value).iter().any(is_required)
+                || is_fixed(input, value)
         }
         Rel::Project { input, columns } => {
             let value = value.clone().inline(columns);
