@@ -157,12 +157,16 @@ async fn a_lost_timeline_is_merged_anew_at_once_however_many_such_merges_there_h
         let (id, number) = (newest.manifest.datasets[0].object(0, share), newest.position().number);
         eventually(async || (0..PARTIES).all(|party| cluster.ledger(party).next_number() > number)).await;
         let holders = trefoil_store::holders_of(share);
-        for holder in holders {
-            let mut others = cluster.shares(holder).list(id.folder).await.unwrap();
-            others.remove(&id.commitment);
-            cluster.shares(holder).retain(id.folder, &others).await.unwrap();
-        }
-        cluster.ledger(holders[0]).repair(id).await.unwrap_err();
+        // A scrub may repair the first copy before the second has gone.
+        eventually(async || {
+            for holder in holders {
+                let mut others = cluster.shares(holder).list(id.folder).await.unwrap();
+                others.remove(&id.commitment);
+                cluster.shares(holder).retain(id.folder, &others).await.unwrap();
+            }
+            cluster.ledger(holders[0]).repair(id).await.is_err()
+        })
+        .await;
         eventually(async || cluster.newest(0).await.position().number > number).await;
     }
 }
