@@ -5,4 +5,4 @@
 - `s3_is_a_store`, in both: SeaweedFS never answered. Its ports were drawn from the range of outgoing connections and set free before it started, so most likely
   one was taken meanwhile. Its output was not kept. They now come from a range of their own.
 - `a_worker_keeps_failing_its_tasks`, in one: another party's worker went, with no line in its log, and so no test query ran. **Why it went is not known.**
-  A failing test now says how each node has ended.
+  A failing test now says how each node has ended. [X303](X303-a-signal-for-a-number-that-was-used-again.md) is a cause that fits.

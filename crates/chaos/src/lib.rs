@@ -13,3 +13,5 @@ pub mod nemesis;
 pub mod questions;
 pub mod record;
 pub mod summary;
+
+pub use local::Node;

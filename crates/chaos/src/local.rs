@@ -8,7 +8,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, RngExt};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal};
 use serde::Deserialize;
 
 /// A network that `trefoil dev` runs. It is stopped when this is dropped.
@@ -25,6 +25,29 @@ pub struct Node {
     pub index: usize,
     pub dir: PathBuf,
     pid: i32,
+}
+
+impl Node {
+    /// Sends `signal`, unless the node has ended: its number may be another process's by now. It is known by its standard
+    /// input, which is a pid file of its party.
+    #[cfg(target_os = "linux")]
+    pub fn signal(&self, signal: Signal) {
+        use rustix::process::{PidfdFlags, pidfd_open, pidfd_send_signal};
+        // First, since a handle stays with one process.
+        let handle = Pid::from_raw(self.pid).and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
+        let input = fs::read_link(format!("/proc/{}/fd/0", self.pid));
+        let pid_files = self.dir.with_file_name("run").canonicalize();
+        if let (Some(handle), Ok(input), Ok(pid_files)) = (handle, input, pid_files)
+            && input.starts_with(pid_files)
+        {
+            _ = pidfd_send_signal(handle, signal);
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn signal(&self, signal: Signal) {
+        Pid::from_raw(self.pid).map(|pid| rustix::process::kill_process(pid, signal));
+    }
 }
 
 impl std::fmt::Display for Node {
@@ -88,9 +111,7 @@ impl Drop for Network {
 
 /// A node may have ended by itself since it was listed, as a replaced coordinator does.
 pub fn signal(nodes: &[Node], signal: Signal) {
-    for pid in nodes.iter().filter_map(|node| Pid::from_raw(node.pid)) {
-        _ = kill_process(pid, signal);
-    }
+    nodes.iter().for_each(|node| node.signal(signal));
 }
 
 /// The files in `folder`, at any depth. Those that vanish meanwhile may be left out.
@@ -135,5 +156,26 @@ pub fn unless_gone(result: std::io::Result<()>) -> Result<()> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => Ok(result?),
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use super::*;
+
+    #[test]
+    fn a_process_that_has_taken_a_node_s_number_gets_no_signal() {
+        let party = tempfile::tempdir().unwrap();
+        fs::create_dir(party.path().join("run")).unwrap();
+        for (input, ending) in [("run/worker-0.pid", Signal::KILL), ("other", Signal::TERM)] {
+            let input = fs::File::create(party.path().join(input)).unwrap();
+            let mut child = Command::new("sleep").arg("600").stdin(input).spawn().unwrap();
+            let (pid, dir) = (child.id() as i32, party.path().join("worker-0"));
+            signal(&[Node { party: 0, role: "worker".into(), index: 0, dir, pid }], Signal::KILL);
+            rustix::process::kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+            assert_eq!(child.wait().unwrap().signal(), Some(ending.as_raw()));
+        }
     }
 }

@@ -56,7 +56,35 @@ impl Process {
     /// Sends `signal`, and says whether the process was there.
     pub fn signal(&self, signal: Signal) -> io::Result<bool> {
         let pid = self.pid()?.and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
-        Ok(pid.is_some_and(|pid| kill_process(pid, signal).is_ok()))
+        Ok(pid.is_some_and(|pid| self.send(pid, signal).is_ok()))
+    }
+
+    /// The process may have ended since its number was read, or another may hold the lock for a moment. So the signal
+    /// goes through a handle, which stays with one process, and only if that has the pid file as its input.
+    #[cfg(target_os = "linux")]
+    fn send(&self, pid: Pid, signal: Signal) -> io::Result<()> {
+        use std::os::unix::fs::MetadataExt;
+
+        use rustix::io::Errno;
+        use rustix::process::{PidfdFlags, pidfd_open, pidfd_send_signal};
+        let handle = match pidfd_open(pid, PidfdFlags::empty()) {
+            Err(Errno::NOSYS | Errno::PERM) => return Ok(kill_process(pid, signal)?),
+            handle => handle?,
+        };
+        let own = fs::metadata(&self.pid_file)?;
+        match fs::metadata(format!("/proc/{}/fd/0", pid.as_raw_nonzero())) {
+            Ok(input) if (input.dev(), input.ino()) == (own.dev(), own.ino()) => {
+                Ok(pidfd_send_signal(handle, signal)?)
+            }
+            Ok(_) => Err(io::ErrorKind::NotFound.into()),
+            // It is ending and has closed its files, or it cannot be looked into.
+            Err(_) => Ok(pidfd_send_signal(handle, signal)?),
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn send(&self, pid: Pid, signal: Signal) -> io::Result<()> {
+        Ok(kill_process(pid, signal)?)
     }
 
     /// The last lines that it wrote.
@@ -89,5 +117,19 @@ mod tests {
             std::thread::yield_now();
         }
         assert!(!process.signal(Signal::KILL).unwrap());
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_process_that_has_taken_the_number_gets_no_signal() {
+        use std::os::unix::process::ExitStatusExt;
+        let folder = tempfile::tempdir().unwrap();
+        let process = Process { pid_file: folder.path().join("pid"), log_file: folder.path().join("log") };
+        let mut other = Command::new("sleep").arg("600").stdin(std::process::Stdio::null()).spawn().unwrap();
+        let mut lock = File::create(&process.pid_file).unwrap();
+        lock.lock().and_then(|()| writeln!(lock, "{}", other.id())).unwrap();
+        process.signal(Signal::KILL).unwrap();
+        kill_process(Pid::from_child(&other), Signal::TERM).unwrap();
+        assert_eq!(other.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
     }
 }

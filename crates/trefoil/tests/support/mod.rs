@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -137,7 +137,7 @@ impl Network {
                 return;
             }
             for node in nodes {
-                _ = kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL);
+                serde_json::from_value::<trefoil_chaos::Node>(node).unwrap().signal(Signal::KILL);
             }
         }
     }

@@ -171,3 +171,57 @@ async fn one_wrong_clock_neither_stops_an_upload_nor_dates_it() {
         clock.store(0, Ordering::Relaxed);
     }
 }
+
+#[tokio::test]
+async fn a_merge_that_a_party_would_not_sign_is_not_run() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "base", &[1]).await.unwrap();
+    cluster.kill_node(1, "coordinator");
+    for nonce in [1, 2] {
+        let folder = Folder::Timelines { snapshot: 2, nonce };
+        fs::create_dir(cluster.path(1, &format!("store/{folder}"))).unwrap();
+    }
+    cluster.start_node(1, "coordinator");
+    cluster.await_ready();
+    // No merge can end without it, but an empty entry needs no worker.
+    cluster.kill_node(1, "worker");
+    let make_room = async {
+        eventually(async || cluster.log(0).await.len() == 2).await;
+        cluster.start_node(1, "worker");
+    };
+    let remerge = eventually(async || matches!(cluster.ledger(0).remerge(1).await, Ok(Some(3))));
+    tokio::join!(make_room, remerge);
+    cluster.assert_holds(&[1]).await;
+}
+
+#[tokio::test]
+async fn it_is_run_after_all_if_another_party_signs_no_empty_entry() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "base", &[1]).await.unwrap();
+    cluster.ledger(2).ration_empty_entries(1, true).unwrap();
+    for nonce in [1, 2] {
+        cluster.ledger(1).record_signature(2, [Folder::Timelines { snapshot: 2, nonce }].into()).await.unwrap();
+    }
+    cluster.upload(1, "later", &[2]).await.unwrap();
+    cluster.assert_holds(&[1, 2]).await;
+}
+
+#[tokio::test]
+async fn a_withdrawal_does_not_wait_for_a_merge_anew_and_then_repeat_it() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "kept", &[1]).await.unwrap();
+    cluster.upload(2, "taken", &[2]).await.unwrap();
+    cluster.kill_node(1, "worker");
+    let is_merging = async || cluster.ledger(0).merges.any(|name| name.0 > Folder::Timelines { snapshot: 3, nonce: 0 });
+    let fault = async {
+        eventually(is_merging).await;
+        _ = cluster.ledger(0).remerge(2).await;
+        // The withdrawal's first try fails.
+        cluster.ledger(0).parts.jobs.end_merges(|_| true);
+        cluster.start_node(1, "worker");
+    };
+    tokio::join!(fault, eventually(async || withdraw(&cluster.hospitals[&2], "taken").await.is_ok()));
+    eventually(async || matches!(cluster.ledger(0).remerge(2).await, Ok(Some(_)))).await;
+    assert_eq!(cluster.log(0).await.len(), 3);
+    cluster.assert_holds(&[1]).await;
+}
