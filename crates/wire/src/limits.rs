@@ -21,6 +21,8 @@ const MAX_CLIENT_INCOMING_BYTES: usize = 128 << 20;
 const READERS_TURNS: usize = 2;
 const HOSPITALS_TURNS: usize = 8;
 const MAX_CLIENT_CALLS: usize = 8;
+/// Each can hold a part of an object while it waits for a turn. An uploader sends two at a time.
+const MAX_HOSPITAL_CALLS: usize = 4;
 /// Of another party's coordinators, and again of its workers. A coordinator has one for each detached query that runs.
 /// A worker has up to 30 to each that it has lately worked with.
 const MAX_PARTY_CONNECTIONS: usize = 8192;
@@ -112,7 +114,10 @@ impl Guests {
                 Allowance::new(MAX_PARTY_BYTES, MAX_PARTY_BYTES, PARTIES_TURNS, MAX_PARTY_CALLS),
             ),
             Role::Researcher(_) => (MAX_RESEARCHER_CONNECTIONS, client(READERS_TURNS)),
-            Role::Hospital(_) => (MAX_OTHER_CLIENT_CONNECTIONS, client(HOSPITALS_TURNS)),
+            Role::Hospital(_) => (
+                MAX_OTHER_CLIENT_CONNECTIONS,
+                Allowance { max_calls: MAX_HOSPITAL_CALLS, ..client(HOSPITALS_TURNS) },
+            ),
             Role::Auditor(_) | Role::Steward(_) => (MAX_OTHER_CLIENT_CONNECTIONS, client(READERS_TURNS)),
         };
         let mut guests = self.0.lock();

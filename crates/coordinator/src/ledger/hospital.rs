@@ -12,12 +12,12 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use trefoil_schema::Schema;
 use trefoil_store::upload::{
-    Failure, LostSharing, OBJECTS_IN_FLIGHT, Part, Receipt, Reply, Request, SignedReceipt, Statement,
-    check_name,
+    Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply, Request, SignedReceipt,
+    Statement, check_name,
 };
 use trefoil_store::{
-    Batch, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Object, ObjectId, RecordedSchema,
-    StoreError,
+    Batch, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Manifest, Object, ObjectId,
+    RecordedSchema, StoreError, encode,
 };
 use trefoil_wire::Sender;
 
@@ -25,6 +25,8 @@ use super::intake::{PendingChange, Stage};
 use super::running::Running;
 use super::{Ledger, POLL, blocking};
 
+/// A batch's sizes take a few bytes for each table.
+const MAX_SIZES_BYTES: usize = 64 << 10;
 const RECEIPTS_PER_PAGE: usize = 1000;
 /// An uploader that has begun an object, and has sent no byte for this long, is paused or cut off.
 const MAX_SILENCE: Duration = Duration::from_secs(10);
@@ -81,6 +83,7 @@ impl UploadSession {
     }
 
     pub(super) async fn answer(self: Arc<Self>, request: Request) -> Result<Reply, Failure> {
+        check_size(&request)?;
         match request {
             Request::Announce => {
                 self.ledger.intake.announce(self.connection, self.transfer.lock().is_none());
@@ -243,7 +246,6 @@ impl UploadSession {
 
     async fn withdraw(&self, name: BatchName) -> Result<Reply, Failure> {
         let ledger = &self.ledger;
-        check_name(&name.name)?;
         ledger.await_caught_up().await?;
         if ledger.log.history().batch(&name).is_none() {
             return Err(Failure::Refused(format!("there is no {name}")));
@@ -328,6 +330,23 @@ impl UploadSession {
         };
         Ok(Reply::Receipts(receipts.into_iter().map(listed).collect()))
     }
+}
+
+/// A request may have to wait, and by then it no longer counts against its connection's room. Decoded, it can also be many
+/// times as large as it was on its way.
+fn check_size(request: &Request) -> Result<(), Failure> {
+    let fits = match request {
+        Request::Submit(batch) | Request::Resend { batch, .. } => {
+            let Manifest { sizes, datasets, .. } = &batch.manifest;
+            datasets.len() == sizes.table_groups.len()
+                && encode(sizes).len() <= MAX_SIZES_BYTES
+                && encode(batch).len() <= PART_BYTES
+        }
+        Request::Put(part) => part.bytes.len() <= PART_BYTES,
+        Request::Withdraw(name) | Request::List(Some(name)) => return check_name(name),
+        Request::Announce | Request::List(None) => true,
+    };
+    if fits { Ok(()) } else { Err(Failure::Refused("that request does not fit any upload".into())) }
 }
 
 fn receipt_for(history: &History, batch: &Batch, fate: Fate) -> Receipt {

@@ -141,6 +141,32 @@ async fn a_signature_is_remembered_in_this_run_and_the_next() {
 }
 
 #[tokio::test]
+async fn a_hospital_s_swollen_request_is_not_kept_while_the_party_catches_up() {
+    let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
+    cluster.ledger(1).caught_up.send_replace(false);
+    let swollen = |swell: fn(&mut Manifest)| {
+        let mut batch = batch.clone();
+        swell(&mut batch.manifest);
+        batch
+    };
+    let (_, object) = batch.manifest.datasets[0].objects_of_party(1).next().unwrap();
+    let requests = [
+        upload::Request::Submit(swollen(|it| it.sizes.table_rows = vec![0; 1 << 20])),
+        upload::Request::Submit(swollen(|it| it.datasets = vec![Dataset::empty(); 1 << 12])),
+        upload::Request::Resend {
+            batch: swollen(|it| it.datasets[0].chunks = vec![Default::default(); 1 << 17]),
+            lost: batch.folder(),
+        },
+        upload::Request::List(Some("a".repeat(1 << 20))),
+        upload::Request::Put(Part { object, offset: 0, bytes: vec![0; 8 << 20].into(), last: false }),
+    ];
+    for request in requests {
+        let answer = answer_to(&cluster, request).await;
+        assert!(matches!(answer, Err(Failure::Refused(_))), "{answer:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_party_signs_no_third_merge_for_one_number() {
     let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
     // Or the proposer would take the number, and so free the others.

@@ -1,0 +1,10 @@
+# X304. One hospital could fill a coordinator's memory with requests that wait
+
+- **How it showed.** By attacking the fix of [X112](X112-swollen-confirmations.md) on a real node that was catching up. Four of a hospital's 64 connections took it to 4.1 GiB.
+- **Cause.** The bound on a client's messages ends when they are decoded. Each connection had eight calls of up to 16 MiB in progress, and a batch's sizes decode to eight times their bytes.
+  Parts that wait for a turn, and lists, were held likewise.
+- **Fix.** A request that is larger than any uploader sends is refused before it waits. A hospital's connection has four calls in progress.
+- **Test.** `a_hospital_s_swollen_request_is_not_kept_while_the_party_catches_up`.
+- **Cost.** None. A hospital can still make a coordinator hold about 1 GiB of parts, and decode a few requests of some hundred MiB at a time.
+- **Not a bug.** Another party's request also grows as it is decoded: one of 60 MiB took 1.5 GiB. So a corrupt party may exhaust a coordinator's memory. That stops the service, which it can do by
+  staying away ([security.md](../../docs/security.md)). The end of a coordinator loses nothing, and an erasure goes on after it.
