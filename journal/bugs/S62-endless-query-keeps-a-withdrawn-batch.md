@@ -4,4 +4,4 @@
   and a researcher on its side never cancels it.
 - **Fix.** Each party ends a query a day after a batch of the query's snapshot was withdrawn (see [S230](S230-takeover-put-an-erasure-off.md)).
 - **Test.** `no_query_keeps_a_withdrawn_batch_for_ever`.
-- **Cost.** A sound query that runs for more than a day after a withdrawal must be asked again.
+- **Cost.** A sound query that runs for more than a day after a withdrawal must be asked again, unless it is detached ([X302](X302-a-withdrawal-ended-a-detached-query.md)).

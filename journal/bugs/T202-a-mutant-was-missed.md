@@ -11,4 +11,4 @@ several restarts a party had two earlier merges that it might have signed, refus
 
 **Test.** `crates/chaos/mutants SCRATCH rename`.
 
-**Cost.** None. That a merge is lost after such restarts stays, as a delay.
+**Cost.** None. The lost merge is [X300](X300-a-merge-was-run-and-then-not-signed.md).

@@ -3,12 +3,14 @@
 
 use std::sync::Arc;
 
-use futures::future::join;
+use futures::future::{join, join_all};
+use tokio::time::{Instant, sleep};
+use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
 
-use super::Ledger;
 use super::parties::Request;
+use super::{Ledger, POLL};
 use crate::audit::now_s;
 
 const MAX_SKEW_S: u64 = 300;
@@ -28,6 +30,27 @@ impl Ledger {
         let mut times = [self.clock_s(), one?, other?];
         times.sort_unstable();
         Ok(times[1])
+    }
+
+    /// Returns once it is this late by this party's clock and by another's. So one wrong clock does not bring that on. Nor
+    /// can one party put it off, even with the third out of reach.
+    pub(crate) async fn await_time(self: &Arc<Self>, time_s: u64) {
+        let mut last_denied = Instant::now();
+        loop {
+            if self.clock_s() >= time_s {
+                let clocks = join_all(self.peers().map(|peer| self.ask::<u64>(peer, &Request::Clock))).await;
+                if clocks.iter().flatten().any(|&clock_s| clock_s >= time_s) {
+                    return;
+                } else if clocks.iter().all(Result::is_ok) {
+                    last_denied = Instant::now();
+                } else if last_denied.elapsed() > MAX_OUTAGE {
+                    return;
+                }
+            } else {
+                last_denied = Instant::now();
+            }
+            sleep(POLL).await;
+        }
     }
 
     /// For a follower: fails unless this is the time by its own clock, or by the other follower's.

@@ -186,23 +186,54 @@ impl Ledger {
             return Ok(());
         }
         let mut rules = self.custodian.lock().await;
-        let is_draft =
-            |folder: &Folder| matches!(*folder, Folder::Timelines { snapshot, .. } if snapshot == number);
-        let others = rules.signed().filter(|folder| is_draft(folder) && !folders.contains(folder)).count();
-        if others >= MAX_SIGNED_DRAFTS && folders.iter().any(is_draft) {
+        if let Err(failure) = check_room_for_draft(&rules, number, &folders) {
             drop(rules);
             self.ask_for_empty_entry(number).await;
-            return Err(Failure::Unavailable(format!(
-                "it keeps {others} other merges for snapshot {number}"
-            )));
+            return Err(failure);
         }
         folders.iter().for_each(|&folder| rules.note_signed(folder, number));
         drop(rules);
         Ok(self.custodian.record.put("", Signed { number, folders }).await?)
     }
 
+    /// Fails before a merge is run that this party would not sign. But if an empty entry has been tried in vain, the merge
+    /// is the way to one: a party that rations those signs another once it has been asked to sign a merge.
+    pub(super) async fn check_signable(self: &Arc<Self>, order: &MergeCommand) -> Result<(), Failure> {
+        let number = order.parent.number + 1;
+        if self.empty_entries.was_tried(number) {
+            return Ok(());
+        }
+        let mut rules = self.custodian.lock().await;
+        // The first sweep may be yet to come.
+        let present = self.parts.shares.folders().await?.into_iter();
+        present.filter(|&it| is_draft(it, number)).for_each(|it| rules.note_found(it, number));
+        let room = check_room_for_draft(&rules, number, &[order.folder()].into());
+        drop(rules);
+        if room.is_err() {
+            self.ask_for_empty_entry(number).await;
+        }
+        room
+    }
+
     /// The number that the next entry will have.
     pub(super) fn next_number(&self) -> u64 {
         self.log.history().head().number + 1
     }
+}
+
+fn is_draft(folder: Folder, number: u64) -> bool {
+    matches!(folder, Folder::Timelines { snapshot, .. } if snapshot == number)
+}
+
+/// Fails if there is a merge for this number among `folders`, and the party keeps too many others that it may have signed.
+fn check_room_for_draft(
+    rules: &Custody<Folder>,
+    number: u64,
+    folders: &BTreeSet<Folder>,
+) -> Result<(), Failure> {
+    let others = rules.signed().filter(|it| is_draft(*it, number) && !folders.contains(it)).count();
+    if others >= MAX_SIGNED_DRAFTS && folders.iter().any(|&it| is_draft(it, number)) {
+        return Err(Failure::Unavailable(format!("it keeps {others} other merges for snapshot {number}")));
+    }
+    Ok(())
 }

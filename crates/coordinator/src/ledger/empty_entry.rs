@@ -4,6 +4,7 @@
 //! brings one, or those shares leave no room for it, the party asks the proposer for an entry that needs none.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -25,6 +26,8 @@ pub(super) struct EmptyEntries {
     not_before: parking_lot::Mutex<Option<Instant>>,
     /// The number of the last one that this party has signed, and when; unless it has seen a reason for another since.
     last_signed: parking_lot::Mutex<Option<(u64, Instant)>>,
+    /// The number of the last one that has been proposed to this party.
+    tried: AtomicU64,
 }
 
 impl EmptyEntries {
@@ -39,6 +42,14 @@ impl EmptyEntries {
         if let Some(not_before) = not_before {
             sleep_until(not_before).await;
         }
+    }
+
+    pub(super) fn was_tried(&self, number: u64) -> bool {
+        self.tried.load(Ordering::Relaxed) == number
+    }
+
+    pub(super) fn note_tried(&self, number: u64) {
+        self.tried.store(number, Ordering::Relaxed);
     }
 
     pub(super) fn note_made(&self, pause: Duration) {

@@ -185,6 +185,9 @@ impl Ledger {
         while self.await_restored().await.is_err() {}
         let parent = self.pin(order.parent.number).await?;
         let (change, changes_no_row) = self.change_for(&order, &parent)?;
+        if order.is_empty(&parent.manifest) {
+            self.empty_entries.note_tried(order.parent.number + 1);
+        }
         if changes_no_row {
             let (schema, manifest) = (self.schema_of(&parent.manifest).await?, parent.manifest.clone());
             let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };
@@ -197,6 +200,7 @@ impl Ledger {
                 remainder: None,
             }));
         }
+        self.check_signable(&order).await?;
         if order.anew && order.pending_changes.is_empty() {
             self.ration_remerges(order.parent.number + 1)?;
         }

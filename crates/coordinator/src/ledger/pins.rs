@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use trefoil_node::Timers;
 use trefoil_protocol::query::{MAX_OUTAGE, Refusal};
 use trefoil_store::upload::Failure;
 use trefoil_store::{History, Manifest, Position};
@@ -106,14 +107,17 @@ impl Ledger {
     /// Returns once a query on this snapshot has put off the erasure of a withdrawn batch for long enough. A corrupt
     /// scheduler can keep it from ever ending. The time runs from the withdrawal, so a takeover does not begin it again.
     pub(crate) fn await_erasure_due(&self, number: u64) -> impl Future<Output = ()> + use<> {
-        let (mut history, grace) =
-            (self.log.subscribe(), seconds(self.parts.timers.erasure_s) * OWN_QUERIES_FACTOR);
+        let (mut history, timers) = (self.log.subscribe(), self.parts.timers);
         async move {
             _ = history.wait_for(|history| history.withdrawn_from(number).is_some()).await;
-            let withdrawn_s = history.borrow().first_withdrawal_from(number).map(|(_, entry)| entry.time_s);
-            let passed_s = withdrawn_s.map_or(0, |withdrawn_s| now_s().saturating_sub(withdrawn_s));
-            tokio::time::sleep(grace.saturating_sub(Duration::from_secs(passed_s))).await;
+            let left = time_to_erasure(&history.borrow(), number, timers);
+            tokio::time::sleep(left.unwrap_or_default()).await;
         }
+    }
+
+    /// Whether [`Ledger::await_erasure_due`] has nothing to wait for.
+    pub(crate) fn is_erasure_due(&self, number: u64) -> bool {
+        time_to_erasure(&self.log.history(), number, self.parts.timers).is_some_and(|left| left.is_zero())
     }
 
     /// The oldest snapshot that a query at this party reads, or can still come to read. Those that are retained do not
@@ -145,4 +149,11 @@ impl Ledger {
         };
         Pinned { position, manifest, _pin: self.pins.pin(position.number) }
     }
+}
+
+/// For how much longer a query may read the snapshot with this number, if a batch of it is withdrawn.
+fn time_to_erasure(history: &History, number: u64, timers: Timers) -> Option<Duration> {
+    let (_, withdrawal) = history.first_withdrawal_from(number)?;
+    let passed = Duration::from_secs(now_s().saturating_sub(withdrawal.time_s));
+    Some((seconds(timers.erasure_s) * OWN_QUERIES_FACTOR).saturating_sub(passed))
 }

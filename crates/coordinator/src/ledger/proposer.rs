@@ -211,7 +211,20 @@ impl Ledger {
                 (pending_changes, schema, false)
             }
         };
+        let pending_changes = if anew { self.ready_withdrawals().await } else { pending_changes };
         MergeCommand { parent, pending_changes, schema, anew, nonce: random_number(), after: None }
+    }
+
+    /// They merge anew too, so they go with a merge anew, and do not wait for it only to repeat it.
+    async fn ready_withdrawals(self: &Arc<Self>) -> Vec<Digest> {
+        let mut ready = admitted(&self.intake.subscribe().borrow());
+        ready.retain(|(.., pending)| pending.batch().is_none());
+        self.mergeable(ready)
+            .await
+            .into_iter()
+            .map(|(_, digest, _)| digest)
+            .take(WITHDRAWALS_PER_MERGE)
+            .collect()
     }
 
     /// Waits until both other parties' network files ask for the `next` version too, which may be never.

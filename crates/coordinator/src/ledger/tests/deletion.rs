@@ -199,3 +199,15 @@ async fn a_folder_that_cannot_be_swept_does_not_keep_the_next() {
     withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
     eventually(async || !has_any_of(&cluster, 1, &with_it)).await;
 }
+
+#[tokio::test]
+async fn one_party_cannot_stop_the_time_while_the_third_is_out_of_reach() {
+    let cluster = Cluster::start();
+    let (ledger, time_s) = (cluster.ledger(1), now_s());
+    cluster.ledger(0).clock_error_s.store(-1 << 25, std::sync::atomic::Ordering::Relaxed);
+    cluster.kill_party(2);
+    tokio::time::pause();
+    let began = tokio::time::Instant::now();
+    ledger.await_time(time_s).await;
+    assert!(began.elapsed() > trefoil_protocol::query::MAX_OUTAGE);
+}

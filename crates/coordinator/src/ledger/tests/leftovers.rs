@@ -200,7 +200,11 @@ async fn it_is_run_after_all_if_another_party_signs_no_empty_entry() {
     cluster.upload(1, "base", &[1]).await.unwrap();
     cluster.ledger(2).ration_empty_entries(1, true).unwrap();
     for nonce in [1, 2] {
-        cluster.ledger(1).record_signature(2, [Folder::Timelines { snapshot: 2, nonce }].into()).await.unwrap();
+        cluster
+            .ledger(1)
+            .record_signature(2, [Folder::Timelines { snapshot: 2, nonce }].into())
+            .await
+            .unwrap();
     }
     cluster.upload(1, "later", &[2]).await.unwrap();
     cluster.assert_holds(&[1, 2]).await;
@@ -212,7 +216,8 @@ async fn a_withdrawal_does_not_wait_for_a_merge_anew_and_then_repeat_it() {
     cluster.upload(1, "kept", &[1]).await.unwrap();
     cluster.upload(2, "taken", &[2]).await.unwrap();
     cluster.kill_node(1, "worker");
-    let is_merging = async || cluster.ledger(0).merges.any(|name| name.0 > Folder::Timelines { snapshot: 3, nonce: 0 });
+    let is_merging =
+        async || cluster.ledger(0).merges.any(|name| name.0 > Folder::Timelines { snapshot: 3, nonce: 0 });
     let fault = async {
         eventually(is_merging).await;
         _ = cluster.ledger(0).remerge(2).await;

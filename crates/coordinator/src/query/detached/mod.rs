@@ -307,6 +307,10 @@ impl Queries {
                 "you have {own} detached queries, which is the most; `trefoil discard` makes room"
             )));
         }
+        if self.ledger.is_erasure_due(admission.snapshot.number) {
+            // Or one ticket after another could put it off for ever.
+            return Err(Failure::Unavailable(Refusal::SnapshotGone(admission.snapshot.number).to_string()));
+        }
         let since_s = now_s();
         let record = Record {
             label: query.label,

@@ -131,8 +131,13 @@ impl Queries {
 
     async fn see_through(self: Arc<Self>, run: Arc<Run>, mut snapshot: Option<Pinned>) {
         let number = run.record.question.snapshot.number;
+        // A ticket holds for as long as was promised, and that bounds how long its query can put off an erasure.
+        let outstayed = async {
+            self.ledger.await_erasure_due(number).await;
+            self.ledger.await_time(run.record.until_s).await;
+        };
         let ending = tokio::select! {
-            () = self.ledger.await_erasure_due(number) => Err(Refusal::SnapshotGone(number)),
+            () = outstayed => Err(Refusal::SnapshotGone(number)),
             lost = self.await_loss(&run) => Err(lost.into()),
             refusal = self.keep_running(&run, &mut snapshot) => Err(refusal),
             agreed = self.await_others(&run) => agreed,
