@@ -1,10 +1,16 @@
-# X253 (open). Under a study, a join that is not on the patient can pass 120 s on an overloaded machine
+# X253 (open in part). Under a study, a join that is not on the patient can pass 120 s on an overloaded machine
 
 **How it shows.** In the check of promises, with seven or more times as much work as cores, such a query took 160 s, and once exited 3 after 243 s (P35). Its tasks got on, and faults began them again.
 Alone it takes 6 s. No answer was wrong.
 
-**Cause.** The patients of both sides are counted, and exactly, which takes two more sorts. It sends 102 MB, against 63 at `8b0ad91` and 15 with no policy ([benchmarks](../../docs/benchmarks.md#what-the-fixes-cost)).
+**Cause.** The patients of both sides are counted, among all rows and among those that add to a sum, and each count took a sort. It sent 102 MB, against 63 at `8b0ad91` and 15 with no policy
+([benchmarks](../../docs/benchmarks.md#what-the-fixes-cost)).
 
-**Not tried.** To share one sort between the counts.
+**Fix.** `DISTINCT` aggregates of one column share one sort, whatever their filters (`plan/src/general/distinct.rs`). The policy is unchanged. On the same 6,320 rows, with `SET join_rows = 8192`, it sends 64.3 MB
+in 735 rounds, against 61.9 MB in 734 at `8b0ad91`. Without that setting it sends 1.81 GB, against 1.98 then and 3.18 before the fix.
 
-**Test.** `known_issue_a_join_that_is_not_on_the_patient_costs_much_more_under_a_study` in `judge/tests/spellings.rs`. It shows the cost, and not the time.
+**What is left.** The join must carry the second side's patient. To fold the sorted groups by a scan, in place of counting them side by side, cost 1.5% more.
+
+**Test.** `the_counts_of_one_side_s_patients_share_a_sort` and `known_issue_a_join_that_is_not_on_the_patient_costs_much_more_under_a_study` in `judge/tests/spellings.rs`; the answers are in `judge/tests/sorting/groups.sql`.
+
+**Cost.** None.

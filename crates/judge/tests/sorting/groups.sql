@@ -30,3 +30,12 @@ SELECT dx_code, patient_id, COUNT(*), MAX(charge) FROM encounters WHERE dx_group
 SELECT patient_id, charge, RANK() OVER (PARTITION BY patient_id ORDER BY charge DESC) FROM encounters WHERE dx_group <> 3;
 SELECT provider_id, dx_code, n, SUM(n) OVER (PARTITION BY provider_id ORDER BY n, dx_code)
 FROM (SELECT provider_id, dx_code, COUNT(*) AS n FROM encounters GROUP BY 1, 2) x WHERE n <> 2;
+-- DISTINCT aggregates that share a sort.
+SELECT dx_code, COUNT(DISTINCT provider_id), COUNT(DISTINCT provider_id) FILTER (WHERE dx_group < 5),
+       SUM(DISTINCT provider_id) FILTER (WHERE length_of_stay > 1), COUNT(DISTINCT charge), AVG(DISTINCT charge) FILTER (WHERE dx_group > 3),
+       COUNT(DISTINCT encounter_id), MEDIAN(charge), SUM(charge) FILTER (WHERE hospital_id = 1)
+FROM encounters WHERE dx_group <> 2 GROUP BY 1;
+SELECT e.hospital_id, COUNT(DISTINCT m.patient_id), COUNT(DISTINCT m.patient_id) FILTER (WHERE m.days_supply > 20),
+       COUNT(DISTINCT m.patient_id) FILTER (WHERE FALSE), COUNT(DISTINCT e.patient_id) FILTER (WHERE m.days_supply > 20), COUNT(DISTINCT e.patient_id)
+FROM encounters e LEFT JOIN medications m USING (encounter_id) GROUP BY 1;
+SELECT COUNT(DISTINCT charge) FILTER (WHERE dx_group < 5), COUNT(DISTINCT charge) FILTER (WHERE dx_group >= 3) FROM encounters;

@@ -1,12 +1,17 @@
 //! DISTINCT aggregates of a column that the rows are already in order of, such as a count of patients.
 //!
 //! `f(DISTINCT x)` = `f(x) FILTER (WHERE the row is the first of its group in its run of x)`, which takes no sort.
+//! Those of one column that differ in their filters share one sort in the same way.
+
+use std::collections::BTreeMap;
 
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word;
+use trefoil_operators::segments::Op;
 use trefoil_operators::{Grouping, Value};
 use trefoil_sql::{Aggregate, ColumnId, Type};
 
+use super::keys::ascending;
 use super::{General, Side};
 
 /// With more groups, telling them apart in each run costs more than a sort of all the table's rows.
@@ -29,6 +34,48 @@ impl General<'_> {
             }
         }
         aggregates
+    }
+
+    /// The same aggregates, with no DISTINCT on a column that has it under several filters. `None` if there is no such
+    /// column. Otherwise `input` has been sorted once for each.
+    pub(super) fn without_shared_distincts(
+        &mut self,
+        input: &mut Side<'_>,
+        keys: &[ColumnId],
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Option<Vec<(ColumnId, Aggregate)>> {
+        let column_of = |aggregate: &Aggregate| aggregate.argument.as_column().filter(|_| aggregate.distinct);
+        let is_shared = |(_, one): &(ColumnId, Aggregate)| {
+            let mut others = aggregates.iter().filter(|(_, other)| other.filter != one.filter);
+            column_of(one).is_some() && others.any(|(_, other)| column_of(other) == column_of(one))
+        };
+        let (mut shared, rest): (Vec<_>, Vec<_>) = aggregates.iter().cloned().partition(is_shared);
+        if shared.is_empty() {
+            return None;
+        }
+        let rest = self.with_arguments(&mut input.table, &rest);
+        let mut flags = BTreeMap::<ColumnId, Vec<ColumnId>>::new();
+        for (_, aggregate) in &mut shared {
+            let (is_taken, flag) = (
+                input.table.predicate(self.c, self.faults, &aggregate.filter),
+                self.ids.fresh(Type::Boolean),
+            );
+            input.table.columns.insert(flag, Value::boolean(is_taken));
+            flags.entry(column_of(aggregate).expect("it is shared")).or_default().push(flag);
+            (aggregate.distinct, aggregate.filter) = (false, flag.into());
+        }
+        for (argument, flags) in flags {
+            let order = [self.orders.arrange(&input.table, keys), vec![ascending(argument)]].concat();
+            let sorted = self.order(input, &order);
+            let peers = sorted.runs(self.c, order.len());
+            input.table = sorted.table;
+            for flag in flags {
+                let is_taken = input.table.filter(self.c, self.faults, &flag.into()).valid;
+                let is_repeated = peers.so_far(self.c, Direction::Forward, Op::Max, &[is_taken]).before[0];
+                input.table.columns.insert(flag, Value::boolean(self.c.and(is_taken, !is_repeated)));
+            }
+        }
+        Some([shared, rest].concat())
     }
 
     /// True in one of the rows that bring each value to each group.

@@ -31,6 +31,9 @@ impl General<'_> {
         {
             return table;
         }
+        if let Some(aggregates) = self.without_shared_distincts(&mut input, keys, aggregates) {
+            return self.aggregate(input, keys, &aggregates);
+        }
         let aggregates = self.with_arguments(&mut input.table, aggregates);
         if aggregates.iter().any(|(_, aggregate)| is_holistic(aggregate)) {
             return self.aggregate_holistic(input, keys, aggregates);
