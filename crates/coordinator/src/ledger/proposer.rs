@@ -333,8 +333,9 @@ impl Ledger {
         let [first, second] = self.peers();
         let signatures = try_join(self.ask(first, &request), self.ask(second, &request));
         let collect = async {
-            let (snapshot, signatures) =
-                try_join(self.vouch_for(order, commitments, time_s), signatures).await?;
+            // The others are asked even if this party refuses at once, since they then sign its empty entry.
+            let (signatures, snapshot) =
+                try_join(signatures, self.vouch_for(order, commitments, time_s)).await?;
             Ok((snapshot, <[Signature; 2]>::from(signatures)))
         };
         self.log.propose(collect).await

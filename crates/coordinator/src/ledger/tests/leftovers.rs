@@ -191,7 +191,21 @@ async fn a_merge_that_a_party_would_not_sign_is_not_run() {
     };
     let remerge = eventually(async || matches!(cluster.ledger(0).remerge(1).await, Ok(Some(3))));
     tokio::join!(make_room, remerge);
+    for party in 0..PARTIES {
+        eventually(async || cluster.log(party).await.len() == 3).await;
+    }
     cluster.assert_holds(&[1]).await;
+}
+
+#[tokio::test]
+async fn merges_that_were_called_off_before_they_began_do_not_count_as_signed() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "base", &[1]).await.unwrap();
+    for nonce in 0..2 {
+        cluster.ledger(1).abandon(&order_anew(&cluster, nonce).await).await.unwrap();
+    }
+    cluster.upload(1, "later", &[2]).await.unwrap();
+    assert_eq!(cluster.log(0).await.len(), 2, "an empty entry was needed");
 }
 
 #[tokio::test]
