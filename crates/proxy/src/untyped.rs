@@ -1,12 +1,12 @@
 //! Parameters with no declared type. PostgreSQL gives each one type, that of the first place which it analyses, whereas
 //! a literal takes the type of its own place. So one with several places is cast to that type in all of them.
 
-use trefoil_protocol::planning::Zone;
-use trefoil_schema::Type;
+use trefoil_schema::{Type, calendar};
 
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED};
 use crate::session::Session;
 use crate::text::{Literal, Text};
+use crate::zone::Zone;
 
 /// Only a text can be spelled so. In a place of another type, the planner's error names that type.
 const PROBE: &str = "'?'";
@@ -20,13 +20,26 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
         let (places, value) = (text.places_of(number), literal.value.as_deref());
         // PostgreSQL takes it for a time with a zone there, where it would ignore the zone of a literal. With none
         // of its own it gets the session's, and then moves to the next day if the clocks skip to that.
-        let may_move = |value: &str| has_zone(value) || session.zone() == Zone::Other;
+        let may_move = |value: &str| {
+            let time = calendar::parse_timestamp(value.trim());
+            has_zone(value) || time.map_or(session.zone() != Zone::Utc, |time| session.zone().may_skip(time))
+        };
         if value.is_some_and(may_move) && places.iter().any(|&at| text.function_of(at) == "date") {
             let why =
                 format!("DATE(${number}) of a time with a zone, its own or the session's, is not supported");
             return Err(
                 Error::new(NOT_SUPPORTED, why).with_hint("cast it to timestamp, which drops the zone")
             );
+        }
+        let first = text.first_analysed(&places).map(|(_, first)| first);
+        if places.is_empty() || first.is_some_and(|first| text.takes_any_type(first)) {
+            return Err(Error::new(
+                BAD_QUERY,
+                format!("could not determine data type of parameter ${number}"),
+            ));
+        }
+        if let Some(first) = first {
+            check_list(session, &text, &literals, first, number).await?;
         }
         // The subject of a BETWEEN stands in two comparisons.
         let has_several = places.len() > 1 || places.iter().any(|&at| text.is_before_between(at));
@@ -36,13 +49,18 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
     }
     // The type of one may follow from that of an earlier one.
     open.sort();
+    let mut maybe_zoned = Vec::new();
     for (done, ((_, first), number, places)) in open.iter().enumerate() {
         let untyped: Vec<usize> = open[done..].iter().flat_map(|(.., places)| places).copied().collect();
         let statement = Statement { session, text: &text, literals: &literals, untyped: &untyped };
         let value = literals[number - 1].value.as_deref().unwrap_or_default();
         // Where we find a timestamp, PostgreSQL may find one with a zone, and a cast would drop that.
         let loses_zone = has_zone(value) && text.cast_of(*first).is_none();
-        literals[number - 1].ty = match statement.type_at(*first, places).await? {
+        let found = statement.type_at(*first, places).await?;
+        if found != Found::Nothing && !statement.is_consistent(*first, found, places).await? {
+            return Err(inconsistent(*number));
+        }
+        literals[number - 1].ty = match found {
             Found::Type(ty) if ty != "timestamp" || !loses_zone => Some(ty.to_owned()),
             // A CHAR(n) would cut the spaces at its end, and the probe cannot tell that type from a text.
             Found::Text if !value.ends_with(' ') && statement.is_text_in_all(places).await? => None,
@@ -51,8 +69,42 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
                 return Err(untold(*number));
             }
         };
+        if literals[number - 1].ty.as_deref() == Some("timestamp") && text.cast_of(*first).is_none() {
+            maybe_zoned.push((*number, *first));
+        }
     }
-    text.bound(&literals, &[])
+    let bound = text.bound(&literals, &[])?;
+    // PostgreSQL's has the session's zone in DATE, in AGE and beside a time with one, and its other uses may show that.
+    for (number, first) in maybe_zoned.into_iter().filter(|_| session.zone() != Zone::Utc) {
+        let is_argument = text.function_of(first) == "date" || text.words().iter().any(|word| word == "age");
+        if is_argument || session.zone_use(&Text::new(&bound)?).await?.makes_zoned_time {
+            return Err(untold(number));
+        }
+    }
+    Ok(bound)
+}
+
+/// Refuses a parameter that is looked for among columns of different types, at its `first` place.
+async fn check_list(
+    session: &Session,
+    text: &Text<'_>,
+    literals: &[Literal],
+    first: usize,
+    number: usize,
+) -> Result<(), Error> {
+    let mut types = Vec::new();
+    for sql in text.with_each_item(first) {
+        let text = Text::new(&sql)?;
+        let statement = Statement { session, text: &text, literals, untyped: &text.places_of(number) };
+        types.push(statement.probe(&[first]).await?);
+    }
+    types.retain(|found| matches!(found, Found::Type(_) | Found::Text));
+    if types.iter().all(|found| *found == types[0]) { Ok(()) } else { Err(inconsistent(number)) }
+}
+
+fn inconsistent(number: usize) -> Error {
+    Error::new(BAD_QUERY, format!("inconsistent types deduced for parameter ${number}"))
+        .with_hint(format!("declare its type, or write the same cast after each ${number}"))
 }
 
 fn untold(number: usize) -> Error {
@@ -117,6 +169,29 @@ impl Statement<'_> {
             }
         }
         Ok(Found::Nothing)
+    }
+
+    /// A place that PostgreSQL comes to while the `first` has no type yet gets its own, and that must be the one `found`.
+    async fn is_consistent(&self, first: usize, found: Found, places: &[usize]) -> Result<bool, Error> {
+        let is_text = |found| matches!(found, Found::Text | Found::Type("text" | "varchar" | "bpchar"));
+        // Two values with no type are compared as texts, and have no arithmetic.
+        let is_opposite = |one, other| !is_text(found) && self.text.is_opposite(one, other);
+        if self.untyped.iter().any(|&at| is_opposite(first, at)) {
+            return Ok(false);
+        }
+        let mut waiting = first;
+        for _ in 0..MAX_PROBES {
+            let meanwhile = self.text.before_typing(waiting);
+            let inner: Vec<usize> = places.iter().copied().filter(|at| meanwhile.contains(at)).collect();
+            let Some((_, next)) = self.text.first_analysed(&inner) else { break };
+            let own = self.type_at(next, places).await?;
+            let differs = matches!(own, Found::Type(_)) && own != found && !(is_text(own) && is_text(found));
+            if differs || is_opposite(waiting, next) || self.text.takes_any_type(next) {
+                return Ok(false);
+            }
+            waiting = next;
+        }
+        Ok(true)
     }
 
     /// Whether a text can stand in each of these places that has no cast.

@@ -170,9 +170,11 @@ fn synthetic_hospitals_read_the_same_from_both_formats() {
 }
 
 #[test]
-fn a_row_of_endless_commas_is_not_kept() {
-    let problems = Upload::new("t", &[b"n,s,d\n", &[b','; 1 << 20][..]].concat()).problems();
-    assert!(problems[0].ends_with("the row on line 2 never ends"), "{problems:?}");
+fn a_row_of_endless_commas_or_with_an_open_quote_is_not_kept() {
+    for row in [",".repeat(1 << 20), "\"".to_owned() + &"x".repeat(1 << 25)] {
+        let problems = Upload::new("t", format!("n,s,d\n{row}").as_bytes()).problems();
+        assert!(problems[0].ends_with("the row on line 2 never ends"), "{problems:?}");
+    }
 }
 
 #[test]
@@ -220,17 +222,40 @@ fn parquet_files_that_were_put_end_to_end_are_refused() {
         let columns = [("token", floats(Some(token))), ("charge", floats(None)), ("at", floats(None))];
         std::fs::read(&Upload::parquet_for("exact", columns).files[0].1).unwrap()
     };
-    let problems = Upload::new("exact", &[file(1.0), file(2.0)].concat()).problems();
-    assert!(problems.len() == 1 && problems[0].contains("end to end"), "{problems:?}");
+    let (first, last) = (file(1.0), file(2.0));
+    // The first may be cut short, or be followed by a line's end.
+    let cuts = (4..=first.len()).map(|bytes| first[..bytes].to_vec());
+    for before in cuts.chain([[&first[..], b"\n"].concat()]) {
+        let problems = Upload::new("exact", &[&before[..], &last].concat()).problems();
+        assert!(problems.len() == 1 && problems[0].contains("end to end"), "{}: {problems:?}", before.len());
+    }
 }
 
 #[test]
 fn a_value_that_looks_like_the_seam_of_two_parquet_files_is_taken() {
     let token = i64::from_le_bytes(*b"PAR1PAR1");
-    let (tokens, none): (ArrayRef, ArrayRef) =
-        (Arc::new(arrow_array::Int64Array::from(vec![token])), Arc::new(Float64Array::from(vec![None])));
-    let upload = Upload::parquet_for("exact", [("token", tokens), ("charge", none.clone()), ("at", none)]);
-    assert_eq!(upload.problems(), [""; 0]);
+    // After a zero it looks like the end of a file with an empty footer.
+    for tokens in [vec![token], vec![0, token]] {
+        let none: ArrayRef = Arc::new(Float64Array::from(vec![None; tokens.len()]));
+        let tokens = Arc::new(arrow_array::Int64Array::from(tokens));
+        let upload =
+            Upload::parquet_for("exact", [("token", tokens), ("charge", none.clone()), ("at", none)]);
+        assert_eq!(upload.problems(), [""; 0]);
+    }
+}
+
+/// In a large file, almost any four bytes are such a length.
+#[test]
+fn a_seam_after_a_footers_length_is_taken_too_if_it_is_in_the_footer() {
+    let none = || -> ArrayRef { Arc::new(Float64Array::from(vec![None])) };
+    let batch = RecordBatch::try_from_iter([("token", none()), ("charge", none()), ("at", none())]).unwrap();
+    let mut writer = ::parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    writer.append_key_value_metadata(::parquet::file::metadata::KeyValue::new(
+        "\x10\0\0\0PAR1PAR1".into(),
+        None,
+    ));
+    assert_eq!(Upload::new("exact", &writer.into_inner().unwrap()).problems(), [""; 0]);
 }
 
 /// The file has checksums of its pages, which the library that we use can read and not write.
@@ -284,6 +309,20 @@ fn a_parquet_duration_is_not_taken_for_a_number() {
     let problems =
         Upload::parquet_for("exact", [("token", two_days), ("charge", none()), ("at", none())]).problems();
     assert!(problems.len() == 1 && problems[0].contains("token has durations"), "{problems:?}");
+}
+
+#[test]
+fn nor_is_a_period_of_pandas() {
+    use arrow_schema::{DataType, Field};
+    let hint = [("ARROW:extension:name".to_owned(), "pandas.period".to_owned())];
+    let period = Field::new("n", DataType::Int64, true).with_metadata(std::collections::HashMap::from(hint));
+    let (schema, months) =
+        (arrow_schema::Schema::new(vec![period]), arrow_array::Int64Array::from(vec![600]));
+    let batch = RecordBatch::try_new(Arc::new(schema), vec![Arc::new(months)]).unwrap();
+    let mut writer = ::parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    let problems = Upload::new("one", &writer.into_inner().unwrap()).problems();
+    assert!(problems.len() == 1 && problems[0].contains("n has durations or periods"), "{problems:?}");
 }
 
 #[test]

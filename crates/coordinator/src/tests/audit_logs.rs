@@ -53,7 +53,8 @@ fn chain_of(entries: &[Entry]) -> Vec<Vec<u8>> {
 /// Serves party 0's audit log with `page`, until parties 1 and 2 have each begun to read it `passes` times.
 async fn cheat(cluster: &Cluster, passes: usize, page: impl Fn() -> Page + Send + Sync + 'static) {
     let endpoint = cluster.keys.coordinator(0, 0, Path::new("")).unwrap().endpoint().unwrap();
-    let listener = TcpListener::bind(&cluster.network.parties[0].coordinators[0]).await.unwrap();
+    let listener = crate::listen_when_free(cluster.network.parties[0].coordinators[0].parse().unwrap()).await;
+    let listener = trefoil_node::asynchronous(listener.unwrap()).unwrap();
     let (page, (begun, mut readers)) = (Arc::new(page), watch::channel([0; 3]));
     let serve = move |service, channel: Channel| {
         let (page, begun, reader) = (page.clone(), begun.clone(), channel.peer.party);
@@ -102,9 +103,10 @@ async fn a_false_audit_log_adds_nothing_to_the_honest_ones_and_does_not_stop_the
         Entry { ending: Some(Ending::NotAnswered(long.clone())), ..plain },
         unproved(&key, long, now_s()),
     ]);
-    cheat(&cluster, 2, move || Page { newest: 1, records: records.clone() }).await;
+    cheat(&cluster, 2, move || Page { newest: 1, records: records.clone(), incomplete: None }).await;
 
     cluster.start_party(0);
+    cluster.await_ready();
     cluster.upload(1, "first", &[1]).await.unwrap();
     assert_eq!([bytes_in_log(&cluster, 1).await, bytes_in_log(&cluster, 2).await], [0, 0]);
     trefoil_client::query::run(&ada(&cluster), COUNT, None, drop).await.unwrap();
@@ -118,7 +120,7 @@ async fn a_party_and_a_researcher_together_add_no_more_than_the_researcher_s_quo
         let mut entry = unproved(&profile.key, "x".repeat(900_000), now_s() - 9 * DAY_S);
         entry.evidence.proof =
             Some(Proof::new(&profile, &entry.question, entry.output.as_ref(), [entry.time_s; 3]));
-        Page { newest: 25, records: chain_of(&[entry]) }
+        Page { newest: 25, records: chain_of(&[entry]), incomplete: None }
     };
     cheat(&cluster, 3, signed).await;
     let bytes = bytes_in_log(&cluster, 1).await;
@@ -140,7 +142,12 @@ async fn a_party_that_names_another_study_for_a_query_gives_no_budget_back() {
             std::fs::remove_dir_all(cluster.path(party, "catalog")).unwrap();
             _ = std::fs::remove_dir_all(cluster.path(party, "store/audit"));
         }
-        cheat(&cluster, 3, move || Page { newest: 1, records: chain_of(std::slice::from_ref(&entry)) }).await;
+        cheat(&cluster, 3, move || Page {
+            newest: 1,
+            records: chain_of(std::slice::from_ref(&entry)),
+            incomplete: None,
+        })
+        .await;
         for party in [1, 2] {
             eventually(async || bytes_in_log(&cluster, party).await > 0).await;
             let log = RemoteLog::new(&Endpoint::client(&auditor(&cluster)).unwrap(), party);
@@ -149,7 +156,7 @@ async fn a_party_that_names_another_study_for_a_query_gives_no_budget_back() {
         }
         [1, 2].into_iter().for_each(|party| cluster.kill_party(party));
     }
-    (0..3).for_each(|party| cluster.start_party(party));
+    let cluster = cluster.started();
     cluster.upload(1, "first", &[1]).await.unwrap();
     let refusal =
         trefoil_client::query::run(&profile, COUNT, None, drop).await.err().expect("it is answered");
@@ -169,7 +176,7 @@ async fn a_party_whose_log_has_no_end_does_not_keep_the_honest_logs_from_the_aud
     // Four million empty pages, each within its time limit, take two years.
     let slowly = |_: u64| async {
         tokio::time::sleep(Duration::from_secs(15)).await;
-        Ok::<_, Failure>(Page { newest: 1 << 22, records: Vec::new() })
+        Ok::<_, Failure>(Page { newest: 1 << 22, records: Vec::new(), incomplete: None })
     };
     tokio::spawn(async move {
         front.listen(listener, move |_, channel: Channel| rpc::serve(channel, slowly)).await
@@ -203,6 +210,32 @@ async fn a_refused_query_comes_back_from_the_one_party_that_has_it() {
     let is_restored =
         |accounts: &[Account; 3]| accounts[..2].iter().all(|it| matches!(it, Account::Restored { .. }));
     eventually(async || has_one(is_restored).await).await;
+}
+
+/// It runs a query while the record is written, so the other two may answer one of which its disks have no trace.
+#[tokio::test]
+async fn a_party_that_falls_with_a_query_unwritten_is_not_accused_before_it_has_compared() {
+    let cluster = Cluster::start();
+    trefoil_client::query::run(&ada(&cluster), COUNT, None, drop).await.unwrap();
+    await_queries(&cluster, 1).await;
+    cluster.kill_party(2);
+    std::fs::remove_dir_all(cluster.path(2, "store/audit")).unwrap();
+    let catalog = trefoil_store::catalog::open(cluster.path(2, "catalog").to_str().unwrap()).await.unwrap();
+    for (key, _) in catalog.list("audit/").await.unwrap() {
+        assert!(catalog.swap(&[], &[(&key, None)]).await.unwrap());
+    }
+
+    // It comes back to find that it cannot yet reach the others.
+    let mut config = cluster.keys.coordinator(2, 0, &cluster.path(2, "")).unwrap();
+    config.network.parties[..2].iter_mut().for_each(|party| party.coordinators = vec!["127.0.0.1:1".into()]);
+    cluster.start_with(2, "coordinator", config);
+    cluster.await_first_coordinators();
+    let Report { queries, gaps, findings, .. } = audit(&auditor(&cluster), &Seen::default()).await.unwrap();
+    assert_eq!(findings, [""; 0]);
+    assert!(queries.len() == 1 && gaps[0].contains("party 2's log lacks"), "{gaps:?}");
+    cluster.kill_party(2);
+    cluster.start_party(2);
+    await_queries(&cluster, 1).await;
 }
 
 /// Waits until all three logs have so many queries.
@@ -271,6 +304,58 @@ async fn an_earlier_release_s_queries_come_back_from_the_one_party_that_has_them
     assert_eq!(audit(&auditor(&cluster), &Seen::default()).await.unwrap().findings, [""; 0]);
 }
 
+/// The third party is silent, and they are more than one party's word is taken for in a day.
+#[tokio::test]
+async fn so_does_a_long_history_of_queries_with_proofs() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::Open);
+    let profile = ada(&cluster);
+    let proved = |_| {
+        let mut entry = unproved(&profile.key, "x".repeat(450_000), now_s() - 9 * DAY_S);
+        entry.evidence.proof =
+            Some(Proof::new(&profile, &entry.question, entry.output.as_ref(), [entry.time_s; 3]));
+        entry
+    };
+    let old = Vec::from_iter((0..63).map(proved));
+    for party in [1, 2] {
+        let archive = Files::audit_archive(cluster.path(party, "store").to_str().unwrap()).unwrap();
+        archive.put(&format!("{:020}", 0), encode(&chain_of(&old))).await.unwrap();
+        cluster.start_node(party, "coordinator");
+    }
+    for (loser, witness) in [(1, 2), (2, 1)] {
+        cluster.await_first_coordinators_of(&[1, 2]);
+        eventually(async || countersigned_in(&cluster, witness).await.iter().any(|it| it.party == loser))
+            .await;
+        cluster.kill_party(loser);
+        std::fs::remove_dir_all(cluster.path(loser, "")).unwrap();
+        cluster.start_node(loser, "coordinator");
+        let has_all = |report: Report| {
+            report.queries.iter().filter(|it| it.accounts[loser].is_answered()).count() == old.len()
+        };
+        eventually(async || audit(&auditor(&cluster), &Seen::default()).await.is_ok_and(has_all)).await;
+    }
+}
+
+#[tokio::test]
+async fn made_up_queries_that_an_honest_party_has_copied_do_not_crowd_out_its_own() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::Open);
+    let profile = ada(&cluster);
+    let proved = |sql, time_s, restored_from| {
+        let mut entry = Entry { restored_from, ..unproved(&profile.key, sql, time_s) };
+        entry.evidence.proof =
+            Some(Proof::new(&profile, &entry.question, entry.output.as_ref(), [time_s; 3]));
+        entry
+    };
+    let made_up = (0..62).map(|_| proved("x".repeat(600_000), now_s(), vec![0]));
+    let entries =
+        Vec::from_iter([proved(COUNT.into(), now_s() - 600, Vec::new())].into_iter().chain(made_up));
+    let archive = Files::audit_archive(cluster.path(2, "store").to_str().unwrap()).unwrap();
+    archive.put(&format!("{:020}", 0), encode(&chain_of(&entries))).await.unwrap();
+    [1, 2].into_iter().for_each(|party| cluster.start_node(party, "coordinator"));
+    let has_it =
+        |report: Report| report.queries.iter().any(|it| it.sql == COUNT && it.accounts[1].is_answered());
+    eventually(async || audit(&auditor(&cluster), &Seen::default()).await.is_ok_and(has_it)).await;
+}
+
 #[tokio::test]
 async fn so_do_those_of_a_researcher_whose_key_is_revoked() {
     let cluster = Cluster::start();
@@ -314,8 +399,36 @@ async fn a_party_cannot_countersign_for_another_nor_fill_the_honest_logs_with_si
             Event::Countersigned(Countersigned::new(party, &own.signing_key, vec![summary.clone()]).into());
         records.push(encode(&Record { previous: snapshot, time_s: now_s(), event }));
     }
-    cheat(&cluster, 2, move || Page { newest: 1, records: records.clone() }).await;
+    cheat(&cluster, 2, move || Page { newest: 1, records: records.clone(), incomplete: None }).await;
     assert_eq!([bytes_in_log(&cluster, 1).await, bytes_in_log(&cluster, 2).await], [0, 0]);
+}
+
+#[tokio::test]
+async fn nor_can_it_pad_its_signature_on_a_true_query() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::Open);
+    let trefoil_node::Duty::Coordinator(own) = cluster.keys.coordinator(0, 0, Path::new("")).unwrap().duty
+    else {
+        unreachable!()
+    };
+    let profile = ada(&cluster);
+    let mut entry = unproved(&profile.key, COUNT.into(), now_s());
+    entry.evidence.proof =
+        Some(Proof::new(&profile, &entry.question, entry.output.as_ref(), [entry.time_s; 3]));
+    let subject = Digest::of("trefoil charge", &(entry.question.identity(), entry.output.as_ref().unwrap()));
+    let (mut records, snapshot) = (chain_of(&[entry]), Position::default());
+    for (copies, time_s) in [(100, 0), (1, 1), (1, 2)] {
+        let summaries =
+            vec![trefoil_protocol::audit::Summary { subject, snapshot, time_s, ending: None }; copies];
+        let event = Event::Countersigned(Countersigned::new(0, &own.signing_key, summaries).into());
+        records.push(encode(&Record { previous: snapshot, time_s: now_s(), event }));
+    }
+    cheat(&cluster, 2, move || Page { newest: 1, records: records.clone(), incomplete: None }).await;
+    for party in [1, 2] {
+        assert_eq!(
+            Vec::from_iter(countersigned_in(&cluster, party).await.iter().map(|it| it.summaries.len())),
+            [1]
+        );
+    }
 }
 
 #[tokio::test]
@@ -326,6 +439,11 @@ async fn nor_do_they_add_a_record_that_is_too_large_to_be_written() {
     let mut entry =
         Entry { output: Some(output.clone()), ..unproved(&profile.key, "SELECT 1".into(), now_s()) };
     entry.evidence.proof = Some(Proof::new(&profile, &entry.question, Some(&output), [entry.time_s; 3]));
-    cheat(&cluster, 2, move || Page { newest: 1, records: chain_of(std::slice::from_ref(&entry)) }).await;
+    cheat(&cluster, 2, move || Page {
+        newest: 1,
+        records: chain_of(std::slice::from_ref(&entry)),
+        incomplete: None,
+    })
+    .await;
     assert_eq!(bytes_in_log(&cluster, 1).await, 0);
 }

@@ -2,9 +2,11 @@
 
 mod approved;
 mod borrowed;
+mod channels;
 mod declarations;
 mod estimates;
 mod generated;
+mod guards;
 mod outer_joins;
 mod padded;
 mod scales;

@@ -95,10 +95,14 @@ fn signed_for(profile: &Profile, times_s: [u64; PARTIES], mut entry: Entry) -> E
 
 #[test]
 fn one_witness_cannot_date_an_old_query_today() {
+    // It has offered a false time too.
+    [[NOW_S, 5, 5], [5, NOW_S, 5], [5, 5, NOW_S]].into_iter().for_each(assert_stays_old);
+}
+
+fn assert_stays_old(times_s: [u64; PARTIES]) {
     let keys = network();
     let profile = ada(&keys);
-    // It has offered a false time too.
-    let old = signed_for(&profile, [5, NOW_S, 5], confirmed(&profile, "ada"));
+    let old = signed_for(&profile, times_s, confirmed(&profile, "ada"));
     let redated = Entry { time_s: NOW_S, ..old.clone() };
     let mut forged = redated.clone();
     forged.evidence.proof.as_mut().unwrap().times_s = [NOW_S; PARTIES];
@@ -192,6 +196,55 @@ fn an_earlier_release_s_query_is_copied_from_one_party_only_as_this_one_has_coun
     }
 }
 
+fn summary_of(entry: &Entry) -> Summary {
+    let Entry { time_s, ending, question: Question { snapshot, .. }, .. } = entry.clone();
+    Summary { subject: subject_of(entry), snapshot, time_s, ending }
+}
+
+#[test]
+fn a_party_s_own_word_corrects_a_lone_copy_and_takes_back_nothing_that_has_happened_since() {
+    let profile = ada(&network());
+    let proved = Entry { ending: Some(Ending::Answered), ..confirmed(&profile, "ada") };
+    let answered = Entry { evidence: Evidence::default(), ..proved.clone() };
+    // The witnesses and the ending of what party 0 copies, if it has once signed for this `ending`.
+    let copy = |own: Option<Entry>, ending: Option<Ending>, accounts: &[&Entry]| {
+        let (mut missing, summary) = (Missing::default(), Summary { ending, ..summary_of(&answered) });
+        own.inspect(|own| missing.note_own(own, true));
+        missing.note_countersigned(0, &Countersigned::new(0, &profile.key, vec![summary]));
+        (1..).zip(accounts).for_each(|(party, &entry)| _ = missing.note(party, entry.clone()));
+        let copy = missing.into_copies(|entry| entry.evidence.proof.is_some(), NOW_S).remove(0);
+        (copy.restored_from, copy.ending)
+    };
+    let (lone, unended) =
+        (Entry { restored_from: vec![2], ..answered.clone() }, Entry { ending: None, ..answered.clone() });
+    assert_eq!(copy(Some(lone), None, &[&answered]), (vec![1, 0], None));
+    assert_eq!(copy(None, Some(Ending::Stored), &[&answered]), (vec![1, 0], Some(Ending::Answered)));
+    assert_eq!(copy(None, None, &[&proved]), (vec![1], Some(Ending::Answered)));
+    assert_eq!(copy(Some(unended), None, &[&answered; 2]), (vec![1, 2], Some(Ending::Answered)));
+
+    let mut missing = Missing::default();
+    missing.note_own(&answered, true);
+    missing.note_countersigned(0, &Countersigned::new(0, &profile.key, vec![summary_of(&answered)]));
+    assert!(missing.countersigned.is_empty(), "it holds on to what it does not need");
+}
+
+#[test]
+fn a_party_countersigns_only_what_nothing_proves_and_no_single_witness_has_told_it() {
+    let keys = network();
+    let endpoint = keys.coordinator(0, 0, std::path::Path::new("")).unwrap().endpoint().unwrap();
+    let is_signed = |entry: &Entry, is_settled| {
+        let mut countersigning = Countersigning::default();
+        countersigning.note_entry(entry, is_settled, &endpoint);
+        !countersigning.is_complete()
+    };
+    let (proved, uncertified) = (confirmed(&ada(&keys), "ada"), confirmed(&ada(&network()), "ada"));
+    let unproved = Entry { evidence: Evidence::default(), ..proved.clone() };
+    assert!(!is_signed(&proved, true) && !is_signed(&unproved, false));
+    for entry in [unproved, uncertified] {
+        assert!(is_signed(&entry, true) && !is_signed(&Entry { restored_from: vec![2], ..entry }, true));
+    }
+}
+
 #[test]
 fn the_latest_charges_are_copied_first() {
     let keys = network();
@@ -255,4 +308,58 @@ fn neither_an_offer_that_ran_later_nor_a_query_that_has_not_ended_is_copied_besi
     let accounts = [(1, offered.clone()), (2, offered), (1, ran.clone()), (2, ran.clone())];
     assert_eq!(copies(&keys, &[], &accounts).len(), 1);
     assert!(copies(&keys, &[ran], &accounts).is_empty());
+}
+
+async fn open_audit(folder: &tempfile::TempDir) -> std::sync::Arc<Audit> {
+    let [catalog, store] = ["catalog", "store"].map(|name| folder.path().join(name).display().to_string());
+    let catalog = trefoil_store::catalog::open(&catalog).await.unwrap();
+    let term = trefoil_store::catalog::Term::win(catalog, "a", Duration::from_secs(1)).await;
+    Audit::open(term.into(), &store, Default::default()).await.unwrap()
+}
+
+#[tokio::test]
+async fn what_a_party_countersigns_is_bounded_though_an_earlier_release_s_record_is_not() {
+    let (keys, folder) = (network(), tempfile::tempdir().unwrap());
+    let endpoint = keys.coordinator(0, 0, folder.path()).unwrap().endpoint().unwrap();
+    let (audit, profile, mut countersigning) =
+        (open_audit(&folder).await, ada(&keys), Countersigning::default());
+    let ending = Some(Ending::NotAnswered("x".repeat(MAX_OTHER_BYTES)));
+    let entry = Entry { evidence: Evidence::default(), ending, ..confirmed(&profile, "ada") };
+    countersigning.note_entry(&entry, true, &endpoint);
+    tokio::select! {
+        done = countersigning.complete(&audit, 0, &profile.key, Vec::new()) => done.unwrap(),
+        never = audit.keep_writing() => match never {},
+    }
+    assert!(audit.page(0).await.unwrap().records[0].len() <= MAX_OTHER_BYTES);
+}
+
+#[tokio::test]
+async fn a_pass_is_incomplete_if_a_party_has_too_many_signatures_that_are_new() {
+    let (keys, folder) = (network(), tempfile::tempdir().unwrap());
+    let audit = open_audit(&folder).await;
+    let cheat = keys.coordinator(1, 0, folder.path()).unwrap().endpoint().unwrap();
+    let summary = summary_of(&confirmed(&ada(&keys), "ada"));
+    for (summaries, is_too_much) in [(vec![summary], true), (vec![], false)] {
+        let long = decode(&trefoil_store::encode(&(1_usize, summaries, 0_u8, vec![0_u8; 11 << 10]))).unwrap();
+        let record =
+            Record { previous: Position::default(), time_s: now_s(), event: Event::Countersigned(long) };
+        let page = Page { newest: 400, records: vec![trefoil_store::encode(&record); 64] };
+        let serve = move |_, channel| {
+            let page = page.clone();
+            trefoil_wire::rpc::serve(channel, move |_: u64| {
+                std::future::ready(Ok::<_, Failure>(page.clone()))
+            })
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut config = keys.coordinator(0, 0, folder.path()).unwrap();
+        config.network.parties[1].coordinators = vec![listener.local_addr().unwrap().to_string()];
+        let (endpoint, key) = (config.endpoint().unwrap(), PrivateKey::generate());
+        let mut comparison = Comparison { timeout: MAX_TIMEOUT, ..Comparison::new() };
+        // Party 2 is down, and comes second.
+        let failure = tokio::select! {
+            () = cheat.listen(listener, serve) => unreachable!(),
+            ended = restore(&audit, &endpoint, &key, &mut comparison) => ended.unwrap_err().to_string(),
+        };
+        assert_eq!(failure.contains("more than one pass"), is_too_much, "{failure}");
+    }
 }
