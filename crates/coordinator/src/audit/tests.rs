@@ -124,7 +124,7 @@ async fn neither_old_nor_refused_queries_take_the_room_of_a_charge() {
         let others = (0..40).map(|nonce| copy(long_question(&ada, nonce), time_s, output.clone()));
         let all = others.chain([copy(question(&ada, 40), now_s(), Some(bits(10)))]).collect();
         tokio::select! {
-            has_room = audit.add_restored(all) => assert!(!has_room),
+            has_room = audit.add_restored(all, |_| false) => assert!(!has_room),
             never = audit.keep_writing() => match never {},
         }
         assert!(entries(&audit).await.iter().any(|entry| entry.output == Some(bits(10))));

@@ -390,7 +390,7 @@ mod tests {
     fn a_coordinator_is_starting_only_from_its_election_until_it_listens() {
         let cluster = Cluster::stopped(SCHEMA, trefoil_wire::Policy::Open);
         let endpoint = cluster.keys.coordinator(0, 0, &cluster.path(0, "")).unwrap().endpoint().unwrap();
-        let prober = Prober::new(&endpoint, "a");
+        let prober = Prober::new(&endpoint, "a", "catalog");
         assert!(!prober.ping().is_starting);
         prober.state.lock().took_charge = Some(Instant::now());
         assert!(prober.ping().is_starting);

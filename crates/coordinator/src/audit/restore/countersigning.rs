@@ -231,7 +231,7 @@ mod tests {
         let record =
             Record { previous: Position::default(), time_s: 0, event: Event::Countersigned(it.into()) };
         let found = Found(Mutex::new((Vec::new(), MAX_PASS_BYTES - 1)));
-        found.note(&Page { newest: 0, records: vec![encode(&record); 2] }, |_| true);
+        found.note(&Page { newest: 0, records: vec![encode(&record); 2], incomplete: None }, |_| true);
         assert!(found.is_full() && found.0.into_inner().0.len() == 1);
     }
 }

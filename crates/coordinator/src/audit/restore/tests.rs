@@ -343,7 +343,7 @@ async fn a_pass_is_incomplete_if_a_party_has_too_many_signatures_that_are_new() 
         let long = decode(&trefoil_store::encode(&(1_usize, summaries, 0_u8, vec![0_u8; 11 << 10]))).unwrap();
         let record =
             Record { previous: Position::default(), time_s: now_s(), event: Event::Countersigned(long) };
-        let page = Page { newest: 400, records: vec![trefoil_store::encode(&record); 64] };
+        let page = Page { newest: 400, records: vec![trefoil_store::encode(&record); 64], incomplete: None };
         let serve = move |_, channel| {
             let page = page.clone();
             trefoil_wire::rpc::serve(channel, move |_: u64| {
@@ -354,7 +354,7 @@ async fn a_pass_is_incomplete_if_a_party_has_too_many_signatures_that_are_new() 
         let mut config = keys.coordinator(0, 0, folder.path()).unwrap();
         config.network.parties[1].coordinators = vec![listener.local_addr().unwrap().to_string()];
         let (endpoint, key) = (config.endpoint().unwrap(), PrivateKey::generate());
-        let mut comparison = Comparison { timeout: MAX_TIMEOUT, ..Comparison::new() };
+        let mut comparison = Comparison { timeout: MAX_TIMEOUT, ..Comparison::new(&audit) };
         // Party 2 is down, and comes second.
         let failure = tokio::select! {
             () = cheat.listen(listener, serve) => unreachable!(),

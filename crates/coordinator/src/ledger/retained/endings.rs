@@ -11,7 +11,7 @@ use trefoil_store::upload::Failure;
 use super::{Holdings, Ledger, MAX_SIGNED, name_of};
 
 /// A lease that has been asked for more often than this is not undone.
-const MAX_KEEPS: usize = 16;
+pub(super) const MAX_KEEPS: usize = 16;
 /// For each researcher. Earlier releases are proved by their signatures.
 const MAX_ENDINGS: usize = 8;
 

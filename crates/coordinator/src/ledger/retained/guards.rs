@@ -195,7 +195,7 @@ fn the_stamp_of_a_hold_grows_only_by_what_an_honest_party_or_its_researcher_says
     let stamp_of = |holdings: &Holdings| holdings.granted(&holdings.leases[0]);
     for (own, one, other, wanted) in [(1, 3, 99, 3), (1, 99, 3, 3), (4, 3, 3, 4), (1, 99, 99, 9)] {
         let mut own = granted_at(own, 5);
-        own.follow([&granted_at(one, 9), &granted_at(other, 9)]);
+        own.follow([&granted_at(one, 9), &granted_at(other, 9)], |_| true);
         assert_eq!(stamp_of(&own), wanted);
     }
     for [one, other] in [[3, 4], [4, 3]] {
@@ -229,19 +229,19 @@ async fn a_hold_is_undone_only_with_the_last_request_that_it_was_granted_to() {
     keep(1).await;
     keep(2).await;
     assert!(stays_without(1).await && !stays_without(2).await);
-    assert!(ledger.retained.keeps.lock().is_empty());
 
     // It has come from the other two, who had granted that request.
     edit(&ledger, |own| own.grant(ledger.lease_on(1, "ada", u64::MAX).unwrap(), 0)).await;
     assert!(!stays_without(3).await);
 
-    for stamp in 0..=MAX_KEEPS as u64 {
+    for stamp in 0..=endings::MAX_KEEPS as u64 {
         keep(stamp).await;
     }
-    assert!(ledger.retained.keeps.lock().is_empty());
-    // Nobody knows who has been told of it, as after a restart.
+    // So many requests are no longer told apart.
     keep(99).await;
-    assert!(stays_without(99).await);
+    for stamp in (0..=endings::MAX_KEEPS as u64).chain([99]) {
+        assert!(stays_without(stamp).await);
+    }
 
     edit(&ledger, |own| (own.advance("ada", 0), own.leases.clear()).1).await;
     assert!(ledger.retained.own.get("").unwrap().granted.is_empty());
