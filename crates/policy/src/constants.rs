@@ -215,6 +215,7 @@ impl Guard<'_> {
                 | Function::RoundHalfToEven
                 | Function::Short
                 | Function::Float
+                | Function::Real
                 | Function::Numeric(Numeric::Quotient | Numeric::Mean | Numeric::Root | Numeric::OfFloat)
                 | Function::Sqrt,
                 _,

@@ -70,9 +70,10 @@ impl<'a> Lineage<'a> {
             _ if value.ty() == Type::Boolean => Origin { is_indicator: true, ..Origin::default() },
             Scalar::Column(id) => self.0.get(id).copied().unwrap_or_default(),
             Scalar::Cast(from, _) => self.of(from),
-            Scalar::Call(Function::Float | Function::Numeric(Numeric::OfFloat | Numeric::WholePower), of) => {
-                self.of(&of[0])
-            }
+            Scalar::Call(
+                Function::Float | Function::Real | Function::Numeric(Numeric::OfFloat | Numeric::WholePower),
+                of,
+            ) => self.of(&of[0]),
             Scalar::Case { branches, otherwise } => {
                 self.one_of(branches.iter().map(|(_, then)| then).chain([&**otherwise]))
             }

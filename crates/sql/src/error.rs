@@ -32,6 +32,11 @@ impl SqlError {
         SqlError::new("the query is too long, or nests too deeply").help("split it into several queries")
     }
 
+    /// Whether it says what we cannot do, and not what is wrong with the query.
+    pub(crate) fn is_our_limit(&self) -> bool {
+        self.message.ends_with("is not supported") || self.message == SqlError::too_complex().message
+    }
+
     pub(crate) fn help(self, help: impl Into<String>) -> SqlError {
         SqlError { help: Some(help.into()), ..self }
     }

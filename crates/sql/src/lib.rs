@@ -15,6 +15,7 @@ mod catalog;
 mod convert;
 mod decorrelate;
 mod error;
+mod failing_constants;
 mod interval;
 mod normalize;
 mod properties;
@@ -98,9 +99,14 @@ fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
     let Statement { rel, fields, implied_order, mut ids, heeds_zone, needs_midnights } =
         typed_tree(schema, text)?;
     let wanted = fields.iter().map(|field| field.column).collect();
+    let is_written = failing_constants::error(&rel).is_some();
     let rel = break_ties(rel, &wanted, Ties::OfCopies, &mut ids);
     let rel = rel.map_shared(&mut |shared, outputs| normalize(shared, outputs, schema, &mut ids));
     let rel = normalize(rel, &wanted, schema, &mut ids);
+    // The normal form has dropped what nothing reads, but has made more constants than PostgreSQL sees.
+    if is_written && let Some(error) = failing_constants::error(&rel) {
+        return Err(error);
+    }
     Ok(Statement { rel, fields, implied_order, ids, heeds_zone, needs_midnights })
 }
 

@@ -122,7 +122,7 @@ impl Scalar {
                 (from.ty() == Type::Integer && to.is_number() || *to == Type::Double)
                     && from.is_never_zero(nonzero)
             }
-            Scalar::Call(Function::Float, of) => of[0].is_never_zero(nonzero),
+            Scalar::Call(Function::Float | Function::Real, of) => of[0].is_never_zero(nonzero),
             Scalar::Call(Function::Greatest, choices) => {
                 choices.iter().any(|choice| choice.as_number() > Some(0))
             }

@@ -57,7 +57,6 @@ SELECT COUNT(DISTINCT 1.0 / (1e10 + dx_group)) FROM encounters;
 WITH t AS (SELECT 1.0 / (1e10 + dx_group) AS r FROM encounters) SELECT COUNT(*) FROM t WHERE r = (SELECT MAX(r) FROM t);
 
 -- W8. Floats are exact fractions.
--- refused
 SELECT COUNT(*) FROM labs WHERE result::real >= 5.7;
 -- refused
 SELECT MAX(charge::real::numeric) FROM encounters;

@@ -151,10 +151,14 @@ pub(super) fn absolute(c: &mut Circuit, value: &Value) -> Value {
     Value::double(value.ratio(c).sign_and_size(c).1)
 }
 
-/// The nearest float. That of an integer is an integer.
-pub(super) fn nearest_float(c: &mut Circuit, value: &Value) -> Value {
+/// The float that `round` makes. That of an integer is an integer.
+pub(super) fn nearest_float(
+    c: &mut Circuit,
+    value: &Value,
+    round: fn(&Ratio, &mut Circuit) -> Ratio,
+) -> Value {
     let exact = value.ratio(c);
-    let float = exact.to_float(c);
+    let float = round(&exact, c);
     match value.ty() {
         Type::Integer if float == exact => value.clone(),
         Type::Integer => Value::exact(Type::Integer, float.floor(c)),

@@ -11,16 +11,20 @@ use trefoil_gates::{Circuit, Wire};
 
 use super::{Number, Ratio, Sum};
 
-const SIGNIFICANT_BITS: usize = 53;
+/// The significant bits of a `double precision`, and of a `real`.
+const DOUBLE_BITS: usize = 53;
+const REAL_BITS: usize = 24;
 
 impl Ratio {
-    /// The nearest float. Of two that are equally near, it is the one whose last bit is clear.
-    fn nearest_float(&self, c: &mut Circuit) -> Ratio {
+    /// The nearest float of so many bits. Of two that are equally near, it is the one whose last bit is clear.
+    fn nearest_float(&self, c: &mut Circuit, precision: usize) -> Ratio {
+        // A bound from above that rounding cannot pass.
+        let widened = |bound: &BigInt| bound + (bound.abs() >> precision);
         let (negative, size) = self.sign_and_size(c);
-        let (bits, point) = size.in_binary(c);
-        let rounded = rounded_in_place(c, &bits);
+        let (bits, point) = size.in_binary(c, precision);
+        let rounded = rounded_in_place(c, &bits, precision);
         // No float in the range has a bit below this place.
-        let kept = (SIGNIFICANT_BITS as i64 - 1 - self.least).clamp(0, point as i64) as usize;
+        let kept = (precision as i64 - 1 - self.least).clamp(0, point as i64) as usize;
         let most = widened(&self.magnitude());
         let top = (&most << kept).min(widened(&Number::unsigned(&bits).high) >> (point - kept));
         let size = Number::new(rounded.get(point - kept..).unwrap_or_default(), 0, top).narrowed();
@@ -30,7 +34,7 @@ impl Ratio {
 
     /// The float nearest to the root, where the fraction is not negative.
     pub fn float_root(&self, c: &mut Circuit) -> Ratio {
-        let point = (SIGNIFICANT_BITS as i64 + 2 - self.least.div_euclid(2)).max(0);
+        let point = (DOUBLE_BITS as i64 + 2 - self.least.div_euclid(2)).max(0);
         let root = self.square_root(c, BigInt::one() << point);
         // The root of a float is never halfway between two, so a cut one that seems to be lies above that.
         let bits = root.numerator.binary(c);
@@ -38,17 +42,17 @@ impl Ratio {
         Ratio::new(marked, root.unit * 2)
             .bounded(root.low, root.high + 1)
             .no_smaller_than(root.least)
-            .nearest_float(c)
+            .nearest_float(c, DOUBLE_BITS)
     }
 
     /// Enough bits of a fraction that is not negative to round it by, and how many are after the point. If they are
     /// not all of it, the lowest is set.
-    fn in_binary(&self, c: &mut Circuit) -> (Vec<Wire>, usize) {
+    fn in_binary(&self, c: &mut Circuit, precision: usize) -> (Vec<Wire>, usize) {
         let denominator = self.denominator(c);
         if let Some(whole) = denominator.as_constant().filter(|whole| whole.magnitude().count_ones() == 1) {
             return (self.numerator.binary(c), whole.bits() as usize - 1);
         }
-        let point = (SIGNIFICANT_BITS as i64 + 1 - self.least).max(0) as usize;
+        let point = (precision as i64 + 1 - self.least).max(0) as usize;
         let factor = BigInt::one() << point;
         let quotient = self.floor_times(c, &factor);
         // What is left is less than the denominator, so only that many bits of it are worked out.
@@ -64,29 +68,29 @@ impl Ratio {
     }
 
     /// Whether every value in the range is a float as it is.
-    fn is_float(&self) -> bool {
+    fn is_float(&self, precision: usize) -> bool {
         self.divisor.as_constant().is_some_and(BigInt::is_one)
             && self.unit.magnitude().count_ones() == 1
-            && self.numerator.magnitude().bits() <= SIGNIFICANT_BITS as u64
+            && self.numerator.magnitude().bits() <= precision as u64
     }
 
     /// The float nearest to this fraction, at no cost if it is one.
     pub fn to_float(&self, c: &mut Circuit) -> Ratio {
-        if self.is_float() { self.clone() } else { self.nearest_float(c) }
+        if self.is_float(DOUBLE_BITS) { self.clone() } else { self.nearest_float(c, DOUBLE_BITS) }
+    }
+
+    /// The same for a `real`.
+    pub fn to_real(&self, c: &mut Circuit) -> Ratio {
+        if self.is_float(REAL_BITS) { self.clone() } else { self.nearest_float(c, REAL_BITS) }
     }
 }
 
-/// A bound from above that rounding cannot pass.
-fn widened(bound: &BigInt) -> BigInt {
-    bound + (bound.abs() >> SIGNIFICANT_BITS)
-}
-
-/// The number with no more than its first `SIGNIFICANT_BITS`, each in its place. It has one bit more.
-fn rounded_in_place(c: &mut Circuit, bits: &[Wire]) -> Vec<Wire> {
+/// The number with no more than its first `precision` bits, each in its place. It has one bit more.
+fn rounded_in_place(c: &mut Circuit, bits: &[Wire], precision: usize) -> Vec<Wire> {
     let reversed: Vec<Wire> = bits.iter().rev().copied().collect();
     let (any_up_to, mut any_from) = (running_or(c, bits), running_or(c, &reversed));
     any_from.reverse();
-    let is_dropped = |place: usize| word::bit(&any_from, place + SIGNIFICANT_BITS);
+    let is_dropped = |place: usize| word::bit(&any_from, place + precision);
     let (mut kept, mut steps) = (Vec::new(), vec![Wire::ZERO]);
     for (place, &bit) in bits.iter().enumerate() {
         kept.push(c.and(bit, !is_dropped(place)));

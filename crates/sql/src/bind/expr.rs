@@ -277,7 +277,10 @@ impl Binder<'_> {
         match right {
             Expr::Subquery(query) => self.subquery(&format!("any {op}"), *query, row(left)),
             Expr::Array(Array { elem, named: true }) if *op == BinaryOperator::Eq => match left {
-                Expr::Tuple(_) => self.in_list(left, elem),
+                // PostgreSQL compares those as records, in which a NULL equals a NULL.
+                Expr::Tuple(_) => {
+                    Err(SqlError::unsupported("an ARRAY of rows").help("write IN").at(left.span(), self.text))
+                }
                 _ => self.call("in array", [left].into_iter().chain(elem)),
             },
             other => self.refuse("ANY or ALL of anything but a subquery", other.span()),
@@ -313,7 +316,8 @@ impl Binder<'_> {
             return self.call("joined interval", [(**left).clone(), (**right).clone()]);
         }
         let (name, parameter) = match &to {
-            SmallInt(None) | Int(None) | Integer(None) | Int2(None) | Int4(None) => ("as integer", None),
+            SmallInt(None) | Int2(None) => ("as smallint", None),
+            Int(None) | Integer(None) | Int4(None) => ("as integer", None),
             BigInt(None) | Int8(None) => ("as bigint", None),
             Numeric(digits) | Decimal(digits) | Dec(digits) => match digits {
                 ExactNumberInfo::None => ("as numeric", None),
@@ -321,7 +325,7 @@ impl Binder<'_> {
                 ExactNumberInfo::PrecisionAndScale(1..=1000, scale) => ("as numeric", Some(number(scale))),
                 _ => return self.reject("a numeric has from 1 to 1000 digits", value.span()),
             },
-            // Not `real`, nor the `float(p)` that means it: each operation on those rounds at the seventh digit.
+            Real | Float4 | Float(ExactNumberInfo::Precision(1..=24)) => ("as real", None),
             Double(ExactNumberInfo::None) | DoublePrecision | Float8 => ("as double", None),
             Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => ("as double", None),
             Varchar(Some(CharacterLength::IntegerLength { length: length @ 1.., unit: None }))
@@ -342,7 +346,7 @@ impl Binder<'_> {
         };
         // Casts to different types are different keys of a grouping, though we compute them alike.
         let width = match &to {
-            SmallInt(_) | Int2(_) | Varchar(_) | CharacterVarying(_) => Some(0),
+            Varchar(_) | CharacterVarying(_) => Some(0),
             Numeric(digits) | Decimal(digits) | Dec(digits) => match digits {
                 ExactNumberInfo::None => None,
                 ExactNumberInfo::Precision(digits) | ExactNumberInfo::PrecisionAndScale(digits, _) => {

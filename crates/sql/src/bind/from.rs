@@ -186,12 +186,13 @@ impl Binder<'_> {
         may_be_common: bool,
         span: Span,
     ) -> Result<(String, Vec<String>)> {
-        if let Some(cte) = self.ctes.iter().rfind(|cte| may_be_common && cte.name == name) {
-            let found = (cte.bound.clone(), cte.columns.clone());
-
+        if let Some(cte) = self.ctes.iter_mut().rfind(|cte| may_be_common && cte.name == name) {
+            let (found, weight) = ((cte.bound.clone(), cte.columns.clone()), cte.weight);
+            cte.is_used = true;
             self.shared_uses += usize::from(cte.is_shared);
-            return self.add_weight(cte.weight).map(|()| found);
+            return self.add_weight(weight).map(|()| found);
         }
+        self.scope().has_stored_table = true;
         let Some(table) = self.schema.all_tables().find(|table| shortened(&table.name) == name) else {
             let known = self
                 .schema

@@ -100,6 +100,7 @@ struct CommonTable {
     bound: String,
     columns: Vec<String>,
     is_shared: bool,
+    is_used: bool,
     /// What each use of it adds to the query.
     weight: usize,
 }
@@ -200,7 +201,11 @@ impl Binder<'_> {
         };
         self.check_order(order)?;
         let names = self.body(body, order)?;
-        self.ctes.truncate(outer_ctes);
+        // DataFusion would drop a CTE that is not materialized, and nothing would check its types.
+        let ctes = with.iter_mut().flat_map(|with| &mut with.cte_tables).zip(self.ctes.drain(outer_ctes..));
+        for (cte, _) in ctes.filter(|(_, bound)| !bound.is_used) {
+            cte.materialized = Some(CteAsMaterialized::Materialized);
+        }
         Ok(names)
     }
 
@@ -283,6 +288,7 @@ impl Binder<'_> {
             bound,
             columns,
             is_shared,
+            is_used: false,
             weight: if is_shared { TABLE_WEIGHT } else { weight },
         });
         Ok(())
@@ -377,12 +383,12 @@ impl Binder<'_> {
         }
         // The keys may come in any order, but DataFusion wants that of ORDER BY.
         distinct_on.sort_by_key(|key| order.iter().position(|sorted| sorted.expr == *key));
-        self.scopes.pop();
+        let mut unused = self.scopes.pop().expect("it was pushed above").keys_of_unused_windows();
 
         // The call hides which columns are keys of a subquery's groups. DataFusion would otherwise add the
         // columns that depend on them to any later GROUP BY.
         for (place, item) in items.iter().enumerate() {
-            let expr = call("same", [item.expr.clone()]);
+            let expr = call("same", [item.expr.clone()].into_iter().chain(unused.drain(..)));
             select.projection.push(SelectItem::ExprWithAlias { expr, alias: output_name(place) });
         }
         Ok(items.into_iter().map(|item| item.name).collect())
@@ -427,9 +433,12 @@ impl Binder<'_> {
                 _ => members.push(key),
             }
         }
-        let places = members.iter_mut().map(|key| self.group_key(key)).collect::<Result<Vec<_>>>()?;
+        let found = members.iter_mut().map(|key| self.noting_levels(|this| this.group_key(key)));
+        let found = found.collect::<Result<Vec<_>>>()?;
         if has_sets {
-            self.tell_equal_outputs_apart(members.into_iter().zip(places))?;
+            let keys =
+                members.into_iter().zip(found).map(|(key, (place, read))| (key, place, read.is_empty()));
+            self.tell_equal_outputs_apart(keys)?;
         }
         let weight = self.weight - before;
         keys.iter_mut().try_for_each(|key| self.list_grouping_sets(key, weight))?;
@@ -488,17 +497,20 @@ impl Binder<'_> {
     /// A key that has no place stands for the first such output. A constant is a key only in its own place.
     fn tell_equal_outputs_apart<'k>(
         &mut self,
-        keys: impl Iterator<Item = (&'k mut Expr, Option<usize>)>,
+        keys: impl Iterator<Item = (&'k mut Expr, Option<usize>, bool)>,
     ) -> Result<()> {
         let items = &mut self.scope().items;
         let originals: Vec<Expr> = items.iter().map(|item| item.expr.clone()).collect();
         let mut first_places = HashMap::new();
-        for (key, place) in keys {
+        for (key, place, is_constant) in keys {
             let Some(place) = place.or_else(|| originals.iter().position(|output| output == key)) else {
+                if is_constant {
+                    *key = call("copy", [key.clone()]);
+                }
                 continue;
             };
             match place.cmp(first_places.entry(&originals[place]).or_insert(place)) {
-                Ordering::Equal if !items[place].levels_read.is_empty() => {}
+                Ordering::Equal if !is_constant => {}
                 Ordering::Equal | Ordering::Greater => {
                     *key = call("copy", [originals[place].clone(), number(place)]);
                     items[place].expr = key.clone();
@@ -539,6 +551,9 @@ impl Binder<'_> {
             }
             Expr::Value(ValueWithSpan { value, span }) if constants::quoted_text(value).is_some() => {
                 self.reject("a quoted text names no column; use double quotes", *span)
+            }
+            Expr::Value(ValueWithSpan { value: Value::Null | Value::Boolean(_), span }) => {
+                self.reject("this constant names no column", *span)
             }
             Expr::Identifier(ident) => {
                 let name = fold(ident);

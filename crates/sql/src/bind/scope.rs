@@ -9,6 +9,7 @@ pub(super) struct Scope {
     /// The select list, as far as it is read. What follows may use its aliases.
     pub(super) items: Vec<Item>,
     pub(super) windows: Vec<window::NamedWindow>,
+    pub(super) has_stored_table: bool,
 }
 
 /// A column of a FROM clause.
@@ -27,7 +28,16 @@ pub(super) struct Visible {
 
 impl Scope {
     pub(super) fn has_column(&self, name: &str) -> bool {
-        self.columns.iter().any(|column| column.name == name)
+        self.columns.iter().any(|column| column.name == name) || self.has_system_column(name)
+    }
+
+    /// Whether it is one of the columns that PostgreSQL adds to every stored table.
+    fn has_system_column(&self, name: &str) -> bool {
+        self.has_stored_table && ["cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"].contains(&name)
+    }
+
+    fn has_table(&self, name: &str) -> bool {
+        self.columns.iter().any(|column| column.table.as_deref() == Some(name))
     }
 }
 
@@ -108,6 +118,9 @@ impl Binder<'_> {
                     self.levels_read.insert(level);
                     return Ok(column.expr(span));
                 }
+                [] if table.is_none() && scope.has_system_column(&name) => {
+                    return self.refuse(format!("the system column {name}"), span);
+                }
                 [] => known.extend(visible.map(|column| column.name.as_str())),
                 _ => {
                     let error = SqlError::new(format!("more than one table here has a column {name}"));
@@ -120,6 +133,10 @@ impl Binder<'_> {
         }
         let mut items = self.scopes.last().into_iter().flat_map(|scope| &scope.items);
         match (items.find(|item| item.name == name).cloned(), table) {
+            (Some(_), None) if self.scopes.iter().any(|scope| scope.has_table(&name)) => {
+                let error = SqlError::unsupported(format!("the whole row of the table {name}"));
+                Err(error.help("give the column another alias").at(span, self.text))
+            }
             (Some(item), None) => self.copy(&item),
             (_, Some(table)) if known.is_empty() => {
                 self.reject(format!("there is no table {table} here"), span)

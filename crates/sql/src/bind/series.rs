@@ -10,6 +10,12 @@ const MAX_ROWS: usize = 10_000;
 /// The rows of `generate_series`, of integers or of dates.
 pub(super) fn series(arguments: &[FunctionArg]) -> Option<Box<Query>> {
     let arguments: Vec<&Expr> = arguments.iter().map(function::plain_argument).collect::<Option<_>>()?;
+    if arguments
+        .iter()
+        .all(|it| matches!(bare(it), Expr::Value(it) if constants::quoted_text(&it.value).is_some()))
+    {
+        return None;
+    }
     let rows = integers(&arguments).or_else(|| dates(&arguments))?;
     let text = (1..=MAX_ROWS).contains(&rows.len()).then(|| format!("VALUES ({})", rows.join("), (")))?;
     crate::syntax_tree(&text).ok().map(Box::new)
@@ -28,19 +34,23 @@ pub(super) fn elements(arrays: &[Expr]) -> Option<Box<Query>> {
 impl Binder<'_> {
     /// `SELECT UNNEST(...)` and `SELECT generate_series(...)`, with nothing else, read the function as a table.
     pub(super) fn move_series_to_from(&self, select: &mut Select) -> Result<()> {
-        let ([], [SelectItem::UnnamedExpr(item) | SelectItem::ExprWithAlias { expr: item, alias: _ }]) =
-            (&select.from[..], &mut select.projection[..])
-        else {
-            return Ok(());
+        // The rest of the query cannot name the table, since PostgreSQL has none.
+        const HIDDEN: &str = "moved series";
+        let (item, alias) = match (&select.from[..], &select.projection[..]) {
+            ([], [SelectItem::UnnamedExpr(item)]) => (item, None),
+            ([], [SelectItem::ExprWithAlias { expr, alias }]) => (expr, Some(alias.clone())),
+            _ => return Ok(()),
         };
-        let Expr::Function(function) = &*item else { return Ok(()) };
+        let Expr::Function(function) = item else { return Ok(()) };
         let name = self.simple_name(&function.name)?;
         if ["unnest", "generate_series"].contains(&name.as_str())
             && synonyms::is_bare(function)
-            && let Ok(query) = crate::syntax_tree(&format!("SELECT 1 FROM {item}"))
+            && let Ok(query) = crate::syntax_tree(&format!("SELECT 1 FROM {item} \"{HIDDEN}\""))
             && let SetExpr::Select(moved) = *query.body
         {
-            (select.from, *item) = (moved.from, Expr::Identifier(quoted(&name, item.span())));
+            let expr = Expr::Identifier(quoted(HIDDEN, item.span()));
+            let alias = alias.unwrap_or_else(|| quoted(&name, item.span()));
+            (select.from, select.projection) = (moved.from, vec![SelectItem::ExprWithAlias { expr, alias }]);
         }
         Ok(())
     }

@@ -9,6 +9,16 @@ pub(super) struct NamedWindow {
     name: String,
     window: WindowSpec,
     weight: usize,
+    is_used: bool,
+}
+
+impl Scope {
+    /// The keys of the windows that nothing names. They must have types, and an aggregate among them groups the rows.
+    pub(super) fn keys_of_unused_windows(self) -> Vec<Expr> {
+        let keys =
+            |it: WindowSpec| it.partition_by.into_iter().chain(it.order_by.into_iter().map(|key| key.expr));
+        self.windows.into_iter().filter(|named| !named.is_used).flat_map(|named| keys(named.window)).collect()
+    }
 }
 
 impl Binder<'_> {
@@ -21,7 +31,7 @@ impl Binder<'_> {
             NamedWindowExpr::NamedWindow(other) => WindowType::NamedWindow(other),
             NamedWindowExpr::WindowSpec(window) => WindowType::WindowSpec(window),
         })?;
-        let named = NamedWindow { name: fold(&name), window, weight: self.weight - before };
+        let named = NamedWindow { name: fold(&name), window, weight: self.weight - before, is_used: false };
         self.scope().windows.push(named);
         Ok(())
     }
@@ -49,10 +59,12 @@ impl Binder<'_> {
     }
 
     fn named_window(&mut self, name: &Ident) -> Result<WindowSpec> {
-        let mut windows = self.scopes.last().into_iter().flat_map(|scope| &scope.windows);
-        let Some(named) = windows.find(|window| window.name == fold(name)).cloned() else {
+        let mut windows = self.scopes.last_mut().into_iter().flat_map(|scope| &mut scope.windows);
+        let Some(named) = windows.find(|window| window.name == fold(name)) else {
             return self.reject(format!("there is no window {name} here"), name.span);
         };
+        named.is_used = true;
+        let named = named.clone();
         self.add_weight(named.weight).map(|()| named.window)
     }
 

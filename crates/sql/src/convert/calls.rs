@@ -11,8 +11,8 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         terms.into_iter().map(|term| term.expect(Type::Boolean)).collect::<Result<Vec<_>>>()
     };
     let scalar = match name {
-        "same" => return exactly(arguments).map(|[value]| value),
-        "copy" => return exactly(arguments).map(|[value, _place]| value),
+        // The other arguments are only for DataFusion to see.
+        "same" | "copy" => return Ok(arguments.swap_remove(0)),
         "of width" => {
             return exactly(arguments).and_then(|[value, width]| of_width(value, width.constant()?));
         }
@@ -33,6 +33,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
                 .and_then(|[value]| Ok(value.number()?.into()));
         }
         "as bpchar" => return exactly(arguments).and_then(|[value]| padded::cast(value)),
+        "as real" => return exactly(arguments).and_then(|[value]| real::cast(value)),
         "in" => in_list(arguments)?,
         "in array" => in_array(arguments)?,
         "as boolean" => match exactly(arguments)? {
@@ -46,15 +47,17 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         _ if let Some(how) = comparison(name) => exactly(arguments).and_then(|[a, b]| compare(how, a, b))?,
         _ if dates::handles(name, &arguments) => return dates::call(name, arguments),
         _ if text::NAMES.contains(&name) => text::call(name, arguments)?,
-        _ => return numbers::call(name, floats_if_untyped(name, arguments)?).map(Typed::from),
+        _ => {
+            return numbers::call(name, floats_if_untyped(name, real::arguments(name, arguments))?)
+                .map(Typed::from);
+        }
     };
     Ok(scalar.into())
 }
 
-/// The result of a cast to a `numeric` of so many digits, or with 0 to a `smallint` or a `varchar`. A constant must fit.
+/// The result of a cast to a `numeric` of so many digits, or with 0 to a `varchar`. A constant must fit.
 fn of_width(value: Typed, digits: u32) -> Result<Typed> {
     let limit = match value.kind {
-        Kind::Number(NumberType::Integer) => Some(-(1 << 15)..1 << 15),
         Kind::Number(_) => 10_i128.checked_pow(digits).map(|limit| 1 - limit..limit),
         _ => None,
     };
@@ -84,7 +87,7 @@ fn floats_if_untyped(name: &str, arguments: Vec<Typed>) -> Result<Vec<Typed>> {
 /// The result has the type that the first argument is compared as.
 fn null_if(value: Typed, other: Typed) -> Result<Typed> {
     let mut value = value.like(&other)?;
-    if matches!(value.kind, Kind::Number(_)) && other.kind.is_float() {
+    if matches!(value.kind, Kind::Number(_)) && other.clone().widened().kind.is_float() {
         value = value.number()?.float().into();
     }
     // PostgreSQL would drop the padding beside a `text`, and keep it beside a `varchar`.
@@ -93,7 +96,7 @@ fn null_if(value: Typed, other: Typed) -> Result<Typed> {
     }
     let Typed { scalar, kind } = value;
     let kind = match (kind, other.kind) {
-        (Kind::Literal, _) => Kind::Plain,
+        (Kind::Literal | Kind::Null, _) => Kind::Plain,
         (Kind::Number(ours), Kind::Number(theirs)) if !theirs.is_integer() => {
             Kind::Number(ours.max(NumberType::Numeric))
         }
@@ -118,7 +121,8 @@ fn choice(function: Function, arguments: Vec<Typed>) -> Result<Typed> {
 fn in_list(arguments: Vec<Typed>) -> Result<Scalar> {
     let (tested, list) = arguments.split_first().expect("something is tested");
     let any = |test: fn(&Typed) -> bool| list.iter().any(test);
-    let is_not_rounded = |it: &Typed| it.kind.is_float() || it.kind == Kind::Number(NumberType::Integer);
+    let is_not_rounded =
+        |it: &Typed| matches!(it.kind, Kind::Number(ty) if ty.is_float() || ty <= NumberType::Integer);
     let rounds_some = !tested.kind.is_float()
         && !arguments.iter().all(is_not_rounded)
         && any(|it| it.kind.is_float())
@@ -139,11 +143,7 @@ fn in_array(mut arguments: Vec<Typed>) -> Result<Scalar> {
         return Err(SqlError::new("an empty array has no type"));
     }
     let (elements, kind) = unify(arguments.split_off(1))?;
-    let typed = |scalar: Scalar| {
-        let is_null = scalar == Scalar::null(Type::Text);
-        Typed { scalar: simplify(scalar), kind: if is_null { Kind::Null } else { kind } }
-    };
-    arguments.extend(elements.into_iter().map(typed));
+    arguments.extend(elements.into_iter().map(|scalar| Typed { scalar: simplify(scalar), kind }));
     equals_any(arguments)
 }
 

@@ -189,9 +189,12 @@ fn operator(symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
     let mismatch = SqlError::new(format!("there is no {} {symbol} {}", left.type_name(), right.type_name()));
     let is_interval = |value: &Typed| matches!(value.kind, Kind::Interval { .. });
     Ok(match (symbol, left.kind, right.kind) {
-        ("+", Kind::Literal, _) => operator(symbol, right, left)?,
+        ("+", Kind::Literal | Kind::Null, _) => operator(symbol, right, left)?,
         // After a date it could also be a number of days.
-        ("+", Kind::Plain, Kind::Literal) => return right.check_typed().and(Err(mismatch)),
+        ("+", Kind::Plain, Kind::Literal | Kind::Null) => return right.check_typed().and(Err(mismatch)),
+        ("+", _, Kind::Null) | ("-", Kind::Interval { .. }, Kind::Null) => {
+            operator(symbol, left, days(Scalar::null(Type::Integer), true))?
+        }
         ("+", _, Kind::Literal) => operator(symbol, left, interval(vec![right])?)?,
         ("-", Kind::Literal, Kind::Interval { .. }) => operator(symbol, left.like(&right)?, right)?,
         ("-", Kind::Interval { .. }, Kind::Literal) => operator(symbol, left, interval(vec![right])?)?,

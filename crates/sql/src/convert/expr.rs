@@ -88,8 +88,8 @@ impl Converter<'_> {
     /// `arguments` are `when, then, when, then, ..., otherwise`.
     fn case(&mut self, operand: Option<Typed>, arguments: &[Expr], input: &mut Input) -> Result<Typed> {
         let (outer_guards, mut conditions, mut values) = (self.guards.len(), Vec::new(), Vec::new());
-        // A quoted operand is a text, whatever it is compared with.
-        let operand = operand.map(|it| if it.kind == Kind::Literal { it.scalar.into() } else { it });
+        // An untyped operand is a text, whatever it is compared with.
+        let operand = operand.map(Typed::settled);
         for branch in arguments.chunks(2) {
             let [when, then] = branch else {
                 values.push(self.expr(&branch[0], input)?);

@@ -76,10 +76,14 @@ impl Converter<'_> {
         let definitions: Vec<Scalar> = definitions.into_iter().map(simplify).collect();
         let columns: ColumnSet = outputs.iter().flat_map(|output| output.scalar.columns()).collect();
         let is_copy = |key: &Expr| matches!(key, Expr::ScalarFunction(call) if call.name() == "copy");
-        let originals =
-            || (0..keys.len()).filter(|&it| !is_copy(keys[it]) && !definitions[it].columns().is_empty());
+        let is_constant = |place: usize| definitions[place].columns().is_empty();
+        let originals = || (0..keys.len()).filter(|&it| !is_copy(keys[it]));
         for place in originals().filter(|&place| !matches!(keys[place], Expr::Column(_))) {
-            let others = originals().filter(|&other| other != place);
+            // It names a column and yet is constant. PostgreSQL may see that too, and then reads no key for it.
+            if is_constant(place) {
+                return Err(respelled_key());
+            }
+            let others = originals().filter(|&other| other != place && !is_constant(other));
             let others = others.map(|other| (&definitions[other], &outputs[other].scalar)).collect();
             let derived = in_terms_of(definitions[place].clone(), &others);
             if !derived.reads_only(&columns) {
@@ -267,9 +271,10 @@ fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typ
             value.check_typed()?;
             return Ok((PercentileDisc { fraction, descending }, value));
         }
-        return Ok((PercentileCont { fraction }, ordered_as_float(value.number()?)));
+        return Ok((PercentileCont { fraction }, ordered_as_float(value.widened().number()?)));
     }
     let [value] = exactly(arguments)?;
+    let value = if matches!(name, "min" | "max" | "sum") { value } else { value.widened() };
     let function = match name {
         "count" => return Ok((Count, Number { scalar: value.scalar, ty: NumberType::BigInt }.into())),
         "min" => return Ok((Min, value)),
@@ -286,13 +291,13 @@ fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typ
         "stddev_pop" | "stddev_samp" | "stddev" => Variance { sample: name != "stddev_pop" },
         _ => return Err(SqlError::unsupported(format!("{name} here"))),
     };
-    if value.kind == Kind::Null && !matches!(function, Sum | Avg) {
-        return Ok((function, value.number()?.float().into()));
+    if value.is_untyped() && !matches!(function, Sum | Avg) {
+        return Ok((function, numbers::call("as double", vec![value])?.into()));
     }
     value.check_typed()?;
     let Number { scalar, ty } = value.number()?;
     let ty = match function {
-        Sum if ty == NumberType::Integer => NumberType::BigInt,
+        Sum if ty <= NumberType::Integer => NumberType::BigInt,
         Sum => ty.max(NumberType::Numeric),
         _ => ty.of_quotient(),
     };

@@ -8,6 +8,7 @@ mod intervals;
 mod null_constants;
 mod numbers;
 mod padded;
+mod real;
 mod scales;
 mod sets;
 mod shared;
@@ -46,21 +47,7 @@ pub(crate) fn convert(
     text: &str,
     widened: &mut BTreeSet<usize>,
 ) -> Result<Statement> {
-    let mut converter = Converter {
-        schema,
-        text,
-        widened,
-        ids: ColumnIds::default(),
-        outer: Vec::new(),
-        guards: Vec::new(),
-        texts: BTreeMap::new(),
-        derived_keys: BTreeSet::new(),
-        implied_order: ColumnSet::new(),
-        asked_order: ColumnSet::new(),
-        shared_plans: BTreeMap::new(),
-        shared: BTreeMap::new(),
-        zone_use: zones::ZoneUse::default(),
-    };
+    let mut converter = Converter::new(schema, text, widened);
     let Input { mut rel, row, order } = converter.plan(plan)?;
     let mut fields = Vec::new();
     for (name, value) in bound.headings.into_iter().zip(row.values) {
@@ -134,7 +121,25 @@ struct Row {
     values: Vec<Typed>,
 }
 
-impl Converter<'_> {
+impl<'a> Converter<'a> {
+    fn new(schema: &'a Schema, text: &'a str, widened: &'a mut BTreeSet<usize>) -> Converter<'a> {
+        Converter {
+            schema,
+            text,
+            widened,
+            ids: ColumnIds::default(),
+            outer: Vec::new(),
+            guards: Vec::new(),
+            texts: BTreeMap::new(),
+            derived_keys: BTreeSet::new(),
+            implied_order: ColumnSet::new(),
+            asked_order: ColumnSet::new(),
+            shared_plans: BTreeMap::new(),
+            shared: BTreeMap::new(),
+            zone_use: zones::ZoneUse::default(),
+        }
+    }
+
     fn plan(&mut self, plan: &LogicalPlan) -> Result<Input> {
         self.ids.check_budget()?;
         let Output { rel, values, mut order } = match plan {
@@ -143,7 +148,9 @@ impl Converter<'_> {
             LogicalPlan::Values(values) => self.values(&values.values)?.into(),
             LogicalPlan::MaterializedCte(df::MaterializedCtePlan::Cte(with)) => {
                 self.shared_plans.insert(with.id.as_u64(), with.cte.clone());
-                self.plan(&with.continuation)?.into()
+                let output = self.plan(&with.continuation)?.into();
+                self.check_if_unused(with.id.as_u64())?;
+                output
             }
             LogicalPlan::MaterializedCte(df::MaterializedCtePlan::Scan(scan)) => {
                 self.shared(scan.id.as_u64())?
@@ -152,8 +159,13 @@ impl Converter<'_> {
             | LogicalPlan::Subquery(df::Subquery { subquery: input, .. }) => {
                 // The query around it reads only its outputs.
                 let derived_keys = std::mem::take(&mut self.derived_keys);
-                let output = self.plan(input)?.into();
+                let mut output: Output = self.plan(input)?.into();
                 self.derived_keys = derived_keys;
+                // Only an operand of a set operation keeps a bare NULL, and DataFusion may name that so.
+                if !matches!(plan, LogicalPlan::SubqueryAlias(it) if ["left", "right"].contains(&it.alias.table()))
+                {
+                    output.values = output.values.into_iter().map(Typed::settled).collect();
+                }
                 output
             }
             LogicalPlan::Projection(projection) => {
@@ -208,6 +220,7 @@ impl Converter<'_> {
             let id = self.ids.fresh(Type::of(column.ty));
             let kind = match column.ty {
                 schema::Type::Timestamp => Kind::Instant,
+                schema::Type::SmallInt => Kind::Number(NumberType::SmallInt),
                 schema::Type::BigInt => Kind::Number(NumberType::BigInt),
                 _ => Typed::from(Scalar::from(id)).kind,
             };
@@ -299,6 +312,13 @@ impl Converter<'_> {
                 (input, row)
             })?,
         };
+        for key in &sort.expr {
+            if let Expr::Column(column) = &key.expr
+                && let Some(place) = input.row.names.maybe_index_of_column(column)
+            {
+                input.row.values[place] = input.row.values[place].clone().settled();
+            }
+        }
         let keys = self.within(&unselected, |this| this.sort_keys(&sort.expr, &mut input))?;
         self.asked_order.extend(keys.iter().map(|key| key.column));
         Ok(Input { order: refined(keys, &[], &input.order), ..input })

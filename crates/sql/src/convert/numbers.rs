@@ -16,7 +16,7 @@ const MAX_MULTIPLIED_POWER: i128 = 8;
 /// PostgreSQL's type of a number. Two numbers have the later of their types in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum NumberType {
-    /// Also `smallint`.
+    SmallInt,
     Integer,
     BigInt,
     /// A `numeric` that has, in every row, as many digits after its point as the tree holds.
@@ -38,6 +38,17 @@ impl NumberType {
             Type::Double => Some(NumberType::VaryingNumeric),
             _ => None,
         }
+    }
+
+    /// The values of an integer type.
+    pub(super) fn range(self) -> Option<std::ops::Range<i128>> {
+        let limit = match self {
+            NumberType::SmallInt => 1 << 15,
+            NumberType::Integer => 1 << 31,
+            NumberType::BigInt => 1 << 63,
+            _ => return None,
+        };
+        Some(-limit..limit)
     }
 
     pub(super) fn is_integer(self) -> bool {
@@ -93,33 +104,31 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Number> {
         }
         let left = left.like(&right)?;
         let right = right.like(&left)?;
-        if left.kind == Kind::Literal && right.kind == Kind::Literal {
-            left.check_typed()?;
-        }
-        return binary(name, left.number()?, right.number()?);
+        left.check_typed()?;
+        return binary(name, left.number()?, right.number()?)?.checked();
     }
     let [mut value] = exactly(arguments)?;
     if name == "as double" {
         value = value.like(&Number { scalar: Scalar::integer(0), ty: NumberType::Float }.into())?;
     }
-    let integer = if name == "as bigint" { NumberType::BigInt } else { NumberType::Integer };
-    let scalar = match (name, value.kind, value.scalar.ty()) {
-        ("as integer", _, Type::Boolean) => value.scalar.cast(Type::Integer),
-        ("as integer" | "as bigint", Kind::Literal, _) => {
-            value.like(&Number { scalar: Scalar::integer(0), ty: integer }.into())?.scalar
-        }
-        ("as integer" | "as bigint", Kind::Plain, Type::Text) => {
+    let ty = match name {
+        "as smallint" => NumberType::SmallInt,
+        "as integer" => NumberType::Integer,
+        "as bigint" => NumberType::BigInt,
+        _ => return unary(name, value.number()?)?.checked(),
+    };
+    let scalar = match (value.kind, value.scalar.ty()) {
+        (_, Type::Boolean) if ty == NumberType::Integer => value.scalar.cast(Type::Integer),
+        (Kind::Literal, _) => value.like(&Number { scalar: Scalar::integer(0), ty }.into())?.scalar,
+        (Kind::Plain | Kind::Padded(_), Type::Text) => {
             Scalar::Call(Function::ReadInteger, vec![value.scalar])
         }
-        ("as integer" | "as bigint", ..) => whole(value.number()?.nearest_integer()),
-        _ => return unary(name, value.number()?),
+        _ => whole(value.number()?.nearest_integer()),
     };
-    let limit = if integer == NumberType::BigInt { 1 << 63 } else { 1 << 31 };
-    check_constant(&scalar, -limit..limit)?;
-    Ok(Number { scalar, ty: integer })
+    Number { scalar, ty }.checked()
 }
 
-/// Refuses the result of a cast, if it is a constant whose units are not in the `range` of its type.
+/// Refuses a result, if it is a constant whose units are not in the `range` of its type.
 pub(super) fn check_constant(value: &Scalar, range: std::ops::Range<i128>) -> Result<()> {
     let units = value.columns().is_empty().then(|| simplify(value.clone()).as_number()).flatten();
     match units {
@@ -254,6 +263,11 @@ impl Number {
         Ok(Number { scalar, ty })
     }
 
+    /// Refuses a constant that its integer type cannot hold.
+    fn checked(self) -> Result<Number> {
+        self.ty.range().map_or(Ok(()), |range| check_constant(&self.scalar, range)).map(|()| self)
+    }
+
     fn is_positive_constant(&self) -> bool {
         self.scalar.unconverted().as_number().is_some_and(|number| number > 0)
     }
@@ -281,7 +295,7 @@ impl Number {
     /// As a `double precision`, which holds every `integer`.
     pub(super) fn float(self) -> Number {
         let scalar = match (self.ty, self.scalar.ty().scale()) {
-            (ty, _) if ty == NumberType::Integer || ty.is_float() => self.scalar,
+            (ty, _) if ty <= NumberType::Integer || ty.is_float() => self.scalar,
             (_, Some(0)) => self.scalar.cast(Type::Integer).nearest_float(),
             _ => self.scalar.nearest_float(),
         };
@@ -414,5 +428,5 @@ fn halves(constant: &Scalar) -> Option<i128> {
 
 /// The value, where PostgreSQL takes a float and makes one of any other number.
 pub(super) fn float_if_quoted(value: Typed) -> Result<Number> {
-    if value.kind == Kind::Literal { call("as double", vec![value]) } else { value.number() }
+    if value.kind == Kind::Literal { call("as double", vec![value]) } else { value.widened().number() }
 }

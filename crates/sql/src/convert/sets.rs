@@ -51,18 +51,25 @@ impl Converter<'_> {
     }
 
     pub(super) fn union(&mut self, inputs: &[Arc<LogicalPlan>]) -> Result<(Rel, Vec<Typed>)> {
-        fn operands(plan: &LogicalPlan) -> Vec<&LogicalPlan> {
-            match plan {
-                LogicalPlan::Union(union) => union.inputs.iter().flat_map(|input| operands(input)).collect(),
-                _ => vec![plan],
+        let operands = self.operands(inputs)?;
+        self.union_of(operands)
+    }
+
+    /// The inputs of a union, and of the unions among them. PostgreSQL types each by itself, so two NULLs make a text.
+    fn operands(&mut self, inputs: &[Arc<LogicalPlan>]) -> Result<Vec<(Rel, Vec<Typed>)>> {
+        let mut operands = Vec::new();
+        for input in inputs {
+            match &**input {
+                LogicalPlan::Union(union) => operands.extend(self.operands(&union.inputs)?),
+                other => operands.push(self.plan(other)?.into_parts()),
             }
         }
-        let inputs = inputs
-            .iter()
-            .flat_map(|input| operands(input))
-            .map(|input| self.plan(input).map(Input::into_parts));
-        let inputs = inputs.collect::<Result<_>>()?;
-        self.union_of(inputs)
+        for place in 0..operands[0].1.len() {
+            if operands.iter().all(|(_, row)| row[place].kind == Kind::Null) {
+                operands[0].1[place].kind = Kind::Plain;
+            }
+        }
+        Ok(operands)
     }
 
     pub(super) fn union_of(&mut self, mut inputs: Vec<(Rel, Vec<Typed>)>) -> Result<(Rel, Vec<Typed>)> {
@@ -154,7 +161,7 @@ fn written(floats: Vec<Scalar>) -> Result<Vec<Scalar>> {
 type Aligned = (Vec<ColumnId>, Kind);
 
 fn column_of(column: ColumnId, kind: Kind) -> Typed {
-    Typed { scalar: if kind == Kind::Null { Scalar::null(column.ty()) } else { column.into() }, kind }
+    Typed { scalar: column.into(), kind }
 }
 
 /// Whether `cells` read no column, and some are no constants of the tree, as a quotient is not.

@@ -19,6 +19,21 @@ pub(super) struct Converted {
 }
 
 impl Converter<'_> {
+    /// Checks the types of the CTE with this `id`, if no use of it has. It may hold what we cannot compute.
+    pub(super) fn check_if_unused(&mut self, id: u64) -> Result<()> {
+        if self.shared.contains_key(&id) {
+            return Ok(());
+        }
+        let (mut widened, shared_plans) = (BTreeSet::new(), self.shared_plans.clone());
+        let mut apart = Converter::new(self.schema, self.text, &mut widened);
+        (apart.outer, apart.ids, apart.shared_plans) = (self.outer.clone(), self.ids.clone(), shared_plans);
+        match apart.plan(&self.shared_plans[&id]) {
+            // Its types are not yet right where USING has to widen one.
+            Err(error) if !error.is_our_limit() && widened.is_subset(self.widened) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// One more use of the CTE that DataFusion has given this `id`.
     pub(super) fn shared(&mut self, id: u64) -> Result<Output> {
         if !self.shared.contains_key(&id) {

@@ -14,7 +14,8 @@ impl Converter<'_> {
         only_truth: bool,
     ) -> Result<Typed> {
         let operands = self.exprs(operands, input)?;
-        let (rel, mut values) = self.within(&input.row, |this| this.plan(plan))?.into_parts();
+        let (rel, values) = self.within(&input.row, |this| this.plan(plan))?.into_parts();
+        let mut values = Vec::from_iter(values.into_iter().map(Typed::settled));
         let guard = Scalar::all(self.guards.clone());
         let rel = crate::decorrelate::only_where(
             rel,

@@ -183,7 +183,12 @@ fn to_date(text: Scalar, format: &str) -> Result<Scalar> {
     let separator = SEPARATORS.into_iter().find(|separator| pattern.contains(separator));
     let mut names: Vec<&str> = NAMES.into_iter().filter(|name| pattern.contains(name)).collect();
     names.sort_by_key(|name| pattern.find(name));
-    if !names.contains(&"YYYY") || names.join(separator.unwrap_or_default()) != pattern {
+    // To PostgreSQL, `Mm` and `Dd` are other things.
+    let has_one_case = |name: &&str| format.contains(name) || format.contains(&name.to_ascii_lowercase());
+    if !names.contains(&"YYYY")
+        || !names.iter().all(has_one_case)
+        || names.join(separator.unwrap_or_default()) != pattern
+    {
         return Err(unsupported());
     }
     let mut text = Scalar::Call(Function::Trim { leading: true, trailing: true }, vec![text]);
@@ -196,8 +201,10 @@ fn to_date(text: Scalar, format: &str) -> Result<Scalar> {
         Some(own) => {
             SEPARATORS.into_iter().filter(|it| *it != own).fold(text, |text, it| replaced(text, it, own))
         }
-        // PostgreSQL would skip a space, and read each later part from another place. Here it is an error.
-        None => replaced(text, " ", "?"),
+        // PostgreSQL would skip any kind of space, and read each later part from another place. Here it is an error.
+        None => {
+            [" ", "\t", "\n", "\x0b", "\x0c", "\r"].into_iter().fold(text, |text, it| replaced(text, it, "?"))
+        }
     };
     let part = |name: &str| {
         let Some(place) = names.iter().position(|present| *present == name) else {

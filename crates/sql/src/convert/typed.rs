@@ -19,6 +19,8 @@ pub(super) enum Kind {
     /// A Boolean, a date or a text.
     Plain,
     Number(NumberType),
+    /// See [`real`].
+    Real,
     /// A `CHAR(n)`. The scalar has no spaces at its end.
     Padded(Padding),
     /// A bare NULL, which takes any type.
@@ -59,6 +61,8 @@ impl Typed {
         match self.kind {
             Kind::Timestamp | Kind::Instant => "timestamp".to_owned(),
             Kind::Interval { .. } | Kind::Age => "interval".to_owned(),
+            Kind::Real => "real".to_owned(),
+            Kind::Number(NumberType::SmallInt) => "smallint".to_owned(),
             Kind::Number(NumberType::Integer) => "integer".to_owned(),
             Kind::Number(NumberType::BigInt) => "bigint".to_owned(),
             Kind::Number(NumberType::Numeric | NumberType::VaryingNumeric) => "numeric".to_owned(),
@@ -71,14 +75,18 @@ impl Typed {
         matches!(self.kind, Kind::Null | Kind::Literal)
     }
 
-    /// Refuses a quoted literal where PostgreSQL cannot choose among the types that it could have.
+    /// Refuses a quoted literal or a bare NULL where PostgreSQL cannot choose among the types that it could have.
     pub(super) fn check_typed(&self) -> Result<()> {
-        match self.as_text().filter(|_| self.kind == Kind::Literal) {
-            Some(text) => {
-                Err(SqlError::new(format!("'{text}' could have more than one type here")).help("cast it"))
-            }
-            None => Ok(()),
+        if !self.is_untyped() {
+            return Ok(());
         }
+        let written = self.as_text().map_or("NULL".to_owned(), |text| format!("'{text}'"));
+        Err(SqlError::new(format!("{written} could have more than one type here")).help("cast it"))
+    }
+
+    /// What has no type by now is a text.
+    pub(super) fn settled(self) -> Typed {
+        if self.is_untyped() { self.scalar.into() } else { self }
     }
 
     /// The text, if this is a constant one.
@@ -102,6 +110,7 @@ impl Typed {
                 let help = "subtract dates, or EXTRACT a part of it";
                 return Err(SqlError::unsupported("an interval in the answer").help(help));
             }
+            Kind::Real => return Err(real::unsupported()),
             Kind::Timestamp | Kind::Instant => Some(DeclaredType::Timestamp),
             kind if kind.is_float() => Some(DeclaredType::Float),
             Kind::Number(ty) if !ty.is_integer() && self.scalar.ty() == Type::Integer => {
@@ -114,8 +123,10 @@ impl Typed {
     /// The value, where only a `ty` will do.
     pub(super) fn expect(self, ty: Type) -> Result<Scalar> {
         let value = self.like(&Scalar::null(ty).into())?;
-        let is_plain =
-            matches!(value.kind, Kind::Plain | Kind::Number(NumberType::Integer) | Kind::Padded(_));
+        let is_plain = matches!(
+            value.kind,
+            Kind::Plain | Kind::Number(NumberType::SmallInt | NumberType::Integer) | Kind::Padded(_)
+        );
         if !is_plain || value.scalar.ty() != ty {
             return Err(SqlError::new(format!("expected {ty}, but found {}", value.type_name())));
         }
@@ -128,6 +139,7 @@ impl Typed {
         let value = self.like(&Number { scalar: Scalar::integer(0), ty }.into())?;
         match value.kind {
             Kind::Number(ty) => Ok(Number { scalar: value.scalar, ty }),
+            Kind::Real => Err(real::unsupported()),
             _ => Err(SqlError::new(format!("expected a number, but found {}", value.type_name()))),
         }
     }
@@ -152,6 +164,7 @@ impl Typed {
             (Kind::Interval { .. }, _) => return intervals::parse(text),
             (Kind::Instant | Kind::Timestamp, _) => schema::Type::Timestamp,
             (Kind::Padded(_), _) => return Ok(padded::literal(text)),
+            (Kind::Real, _) => return real::cast(self),
             (_, Type::Text) => return Ok(self.scalar.into()),
             (_, Type::Date) => schema::Type::Date,
             (_, Type::Boolean) => schema::Type::Boolean,
@@ -160,8 +173,9 @@ impl Typed {
         let invalid = || SqlError::new(format!("'{text}' is not a valid {}", model.type_name()));
         // The readers take more than PostgreSQL does: any kind of space, and a fraction for any number.
         let fits = match model.kind {
-            Kind::Number(NumberType::Integer) => text.trim().parse::<i32>().is_ok(),
-            Kind::Number(NumberType::BigInt) => text.trim().parse::<i64>().is_ok(),
+            Kind::Number(ty) if let Some(range) = ty.range() => {
+                text.trim().parse().is_ok_and(|number| range.contains(&number))
+            }
             _ => !model.is_time() || is_plain_time(text),
         };
         if !fits || !text.is_ascii() {
@@ -171,7 +185,7 @@ impl Typed {
         let number = |scalar, own: NumberType| match model.kind {
             kind if kind.is_float() => {
                 let is_minus_zero = text.contains('-') && Scalar::as_number(&scalar) == Some(0);
-                let float = Number { scalar, ty: own }.float();
+                let float = Number { scalar, ty: own.max(NumberType::BigInt) }.float();
                 Number { ty: if is_minus_zero { NumberType::FloatWithSignedZero } else { float.ty }, ..float }
                     .into()
             }
@@ -186,7 +200,7 @@ impl Typed {
         };
         Ok(match reader.parse(text).or_else(otherwise) {
             Some(Datum::Boolean(value)) => Scalar::boolean(value).into(),
-            Some(Datum::Integer(value)) => number(Scalar::integer(value.into()), NumberType::Integer),
+            Some(Datum::Integer(value)) => number(Scalar::integer(value.into()), NumberType::SmallInt),
             Some(Datum::Decimal { units, scale }) if scale <= MAX_SCALE => {
                 number(literal(units, Type::Decimal { scale }), NumberType::Numeric)
             }
@@ -274,9 +288,6 @@ pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
     };
     let typed = values.iter().filter(|value| !value.is_untyped());
     let model = typed.reduce(|model, value| if is_wider(value, model) { value } else { model });
-    if model.is_none() && values.iter().all(|value| value.kind == Kind::Null) {
-        return Ok((values.into_iter().map(|value| value.scalar).collect(), Kind::Null));
-    }
     let model = model.unwrap_or(&text).clone();
     let values: Vec<Typed> = values.into_iter().map(|value| value.like(&model)).collect::<Result<_>>()?;
     let has_float = values.iter().any(|value| value.kind.is_float());
@@ -290,6 +301,7 @@ pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
         let other = value.scalar.ty();
         (ty, kind) = match (kind, value.kind) {
             _ if (ty, kind) == (other, value.kind) => continue,
+            (Kind::Real, _) | (_, Kind::Real) => return Err(real::unsupported()),
             (Kind::Instant, _) | (_, Kind::Instant) if model.is_time() && value.is_time() => {
                 (Type::Integer, Kind::Instant)
             }
@@ -356,7 +368,7 @@ pub(super) fn compare(how: Comparison, left: Typed, right: Typed) -> Result<Scal
     let left = left.like(&right)?;
     let right = right.like(&left)?;
     left.check_comparable()?;
-    let (mut sides, _) = unify(vec![in_days(left), in_days(right)])?;
+    let (mut sides, _) = unify(vec![in_days(left.widened()), in_days(right.widened())])?;
     Ok(sides.remove(0).compare(how, sides.remove(0)))
 }
 

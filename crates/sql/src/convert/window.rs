@@ -85,6 +85,9 @@ impl Converter<'_> {
             return Ok(formula.value);
         }
         let arguments = self.exprs(&call.args, input)?;
+        if matches!(name, "lag" | "lead" | "first_value" | "last_value") && arguments.len() < 3 {
+            arguments.iter().take(1).try_for_each(Typed::check_typed)?;
+        }
         let (function, kind) = match name {
             "lag" | "lead" => shift(if name == "lag" { -1 } else { 1 }, arguments)?,
             "first_value" => {

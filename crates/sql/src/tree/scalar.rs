@@ -205,6 +205,8 @@ pub enum Function {
     Short,
     /// Whether a float is negative. Zero is an error, since its sign is not kept.
     HasMinus,
+    /// The same as [`Function::Float`], for a `real`.
+    Real,
 }
 
 /// An operation of which PostgreSQL rounds the result to a scale that it chooses row by row.
@@ -358,10 +360,12 @@ impl Scalar {
             Scalar::Call(Function::Scale(_) | Function::ScaleOf | Function::RowScale | Function::Tag, _) => {
                 Type::Integer
             }
-            Scalar::Call(Function::Float | Function::Numeric(Numeric::OfFloat), of) => match of[0].ty() {
-                Type::Integer => Type::Integer,
-                _ => Type::Double,
-            },
+            Scalar::Call(Function::Float | Function::Real | Function::Numeric(Numeric::OfFloat), of) => {
+                match of[0].ty() {
+                    Type::Integer => Type::Integer,
+                    _ => Type::Double,
+                }
+            }
             Scalar::Call(Function::Numeric(_) | Function::Mean | Function::Tagged | Function::Sqrt, _) => {
                 Type::Double
             }
