@@ -164,7 +164,9 @@ impl Converter<'_> {
         }
         let (_, kind) = unify(vec![kept.clone(), other.clone()])?;
         self.zone_use.note_merge(kind);
-        if (Typed { kind, ..other.clone() }).type_name() != kept.type_name() && !kept.is_untyped() {
+        // An `integer` computes as a `smallint` does, and PostgreSQL lets the query group by either column.
+        let is_alike = kind == Kind::Number(NumberType::Integer);
+        if (Typed { kind, ..other.clone() }).type_name() != kept.type_name() && !is_alike {
             self.widened.insert(number.constant()?);
         }
         Ok(compare(Comparison::Eq, kept, other)?.into())
