@@ -93,22 +93,31 @@ fn show(cell: Option<String>) -> String {
     }
 }
 
-/// See journal/bugs/W200. There is a query for each entry of "Fewer errors" in docs/sql.md.
-#[test]
-#[should_panic(expected = "6 of 6 are answered")]
-fn known_issue_some_queries_that_postgresql_rejects_are_answered() {
+fn with_one_row() -> Database {
     let mut database = Database::new().unwrap();
-    for sql in ["CREATE TABLE t (n INT, s SMALLINT, x DECIMAL(9, 2))", "INSERT INTO t VALUES (70000, 1, 0.5)"]
-    {
+    for sql in ["CREATE TABLE t (n INT, s VARCHAR(8))", r"INSERT INTO t VALUES (70000, E'2020\t101')"] {
         database.run(sql).unwrap();
     }
+    database
+}
+
+/// PostgreSQL skips the tab, and reads the month from another place.
+#[test]
+fn a_date_with_a_tab_among_its_digits_is_an_error() {
+    let outcome = with_one_row().query("SELECT TO_DATE(s, 'YYYYMMDD') FROM t");
+    assert_eq!(outcome.map(|run| run.rows).ok(), None);
+}
+
+/// See journal/bugs/W200. There is a query for each kind that it leaves open.
+#[test]
+#[should_panic(expected = "4 of 4 are answered")]
+fn known_issue_some_queries_that_postgresql_rejects_are_answered() {
+    let mut database = with_one_row();
     let rejected = [
         "SELECT n * n FROM t",
-        "SELECT s::boolean FROM t",
-        "SELECT SUM(NULL) FROM t",
-        "SELECT COUNT(*) FROM t a FULL JOIN t b ON a.n < b.n",
-        "WITH unused AS (SELECT x + true FROM t) SELECT n FROM t",
-        "SELECT 1 / 0 FROM t WHERE n < 0",
+        "SELECT n year FROM t",
+        "SELECT (WITH unused AS (SELECT n + true) SELECT 1) FROM t",
+        "SELECT 1 / LN(1.0) FROM t WHERE n < 0",
     ];
     for sql in rejected {
         assert!(database.postgres.run(sql).unwrap().is_err(), "PostgreSQL answers {sql}");
@@ -130,6 +139,6 @@ macro_rules! files {
 }
 
 files!(
-    corners, front_end, functions, order, types, aggregates, dates, errors, joins, names, numbers, public,
-    rejected, rules, sets, subqueries, text, windows
+    corners, front_end, functions, order, types, aggregates, dates, errors, joins, misread, names, numbers,
+    public, real, rejected, rules, sets, subqueries, text, windows
 );

@@ -107,7 +107,13 @@ impl Binder<'_> {
             }
             [name] => (None, fold(name)),
             [table, name] => (Some(fold(table)), fold(name)),
-            [schema, table, name] if fold(schema) == "public" => (Some(fold(table)), fold(name)),
+            // With its schema, PostgreSQL would look past an alias of the same name.
+            [schema, table, name]
+                if fold(schema) == "public"
+                    && self.scopes.iter().filter(|scope| scope.has_table(&fold(table))).count() <= 1 =>
+            {
+                (Some(fold(table)), fold(name))
+            }
             _ => return self.refuse("a name with this database or schema", span),
         };
         let mut known = Vec::new();

@@ -130,7 +130,11 @@ fn in_list(arguments: Vec<Typed>) -> Result<Scalar> {
     let meets = |one, other| tested.kind == one && list.iter().any(|it| it.kind == other);
     let cuts_some =
         any(Typed::is_timestamp) && (meets(Kind::Plain, Kind::Literal) || meets(Kind::Literal, Kind::Plain));
-    if (rounds_some || cuts_some) && any(|it| !it.scalar.columns().is_empty()) {
+    // Two texts are compared as texts, whatever the columns beside them are.
+    let is_text = |it: &Typed| matches!(it.kind, Kind::Plain | Kind::Literal) && it.scalar.ty() == Type::Text;
+    let retypes_some =
+        is_text(tested) && any(is_text) && list.iter().any(|it| !is_text(it) && it.kind != Kind::Null);
+    if (rounds_some || cuts_some || retypes_some) && any(|it| !it.scalar.columns().is_empty()) {
         return Err(SqlError::unsupported("a list of columns and other values of such different types")
             .help("cast them to one type, or join the comparisons with OR"));
     }

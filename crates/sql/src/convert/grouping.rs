@@ -37,7 +37,12 @@ impl Converter<'_> {
             .map(|call| self.call(call, &keys, &mut input).map_err(|e| self.locate(e, call)));
         let calls: Vec<Call> = calls.collect::<Result<_>>()?;
         let Some(sets) = sets else {
-            return Ok(self.group(input.rel, values, &vec![true; keys.len()], &calls));
+            let (mut rel, mut values) = self.group(input.rel, values, &vec![true; keys.len()], &calls);
+            // `GROUPING` is zero, but in a list PostgreSQL takes it for a column.
+            for value in values.iter_mut().filter(|value| value.scalar.as_number().is_some()) {
+                self.materialize(&mut rel, std::slice::from_mut(value));
+            }
+            return Ok((rel, values));
         };
 
         let mut branches = Vec::new();
