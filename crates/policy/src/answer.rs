@@ -18,7 +18,8 @@ pub struct Guarded {
     pub small_row: Option<ColumnId>,
     /// With suppression: for a column of the answer, the column that is true where it must be masked.
     pub small_cells: BTreeMap<ColumnId, ColumnId>,
-    /// Whether an answer with no rows is withheld too, so that none looks like a few.
+    /// Whether an answer with no rows is withheld too, so that none looks like a few. With suppression: since one small
+    /// row may have taken the large ones with it.
     pub withholds_nothing_found: bool,
     /// Relations of one row, each with a column that is true if a table's filter or a join's condition withholds the answer.
     pub small_filters: Vec<(Rel, ColumnId)>,
@@ -74,7 +75,9 @@ impl Guard<'_> {
         self.mask_before_errors(&mut rows, &cells, &paged_by);
         // A short page tells how many rows were left out. That must not be the value of a small cell.
         let repeated = &cells.row & &self.repeated;
-        if is_paged && self.disclosure.suppresses && self.is_self_service && !repeated.is_empty() {
+        let is_one_page =
+            is_paged && self.disclosure.suppresses && self.is_self_service && !repeated.is_empty();
+        if is_one_page {
             let keys = [keys, self.tie_breakers(&mut rows, fields, &cells)?].concat();
             rows = self.rest_on_page(
                 Rel::Sort { input: Box::new(rows), keys, offset: 0, limit: end },
@@ -135,7 +138,8 @@ impl Guard<'_> {
         }
         if small_row != Scalar::FALSE {
             guarded.small_row = Some(self.find_or_add(&mut flags, small_row, Type::Boolean));
-            guarded.withholds_nothing_found = !self.disclosure.suppresses && !self.disclosure.shows_zeros;
+            guarded.withholds_nothing_found =
+                is_one_page || !self.disclosure.suppresses && !self.disclosure.shows_zeros;
         }
         *body = rows.extend(flags);
         let wanted = fields.iter().map(|field| field.column).chain(guarded.flags()).collect();

@@ -20,6 +20,7 @@ use trefoil_schema::{Datum, Schema};
 /// The one patient whom the attacks are about.
 const VICTIM: &str = "birth_year = 1900";
 const SUPPRESS: &str = "SET small_cells = 'suppress';";
+const EMPTY_PAGE: &str = "this page has no row that may be shown";
 
 /// 40 patients with three encounters and a fill each. The victim also has 30 encounters of a rare kind.
 fn data(schema: &Schema) -> Data {
@@ -110,6 +111,8 @@ impl Network {
         for sql in queries {
             match self.ask(&format!("{SUPPRESS} {sql}")) {
                 Ok(rows) => assert!(rows.iter().flatten().all(Option::is_none), "{sql}: {rows:?}"),
+                // This stands for an answer with no rows, and for nothing else.
+                Err(error) if error.contains(EMPTY_PAGE) => {}
                 Err(error) => assert!(error.contains("refused by the disclosure policy"), "{sql}: {error}"),
             }
         }
@@ -359,6 +362,31 @@ fn a_small_cell_does_not_decide_which_rows_a_limit_keeps() {
     }
     Network::new(Disclosure::self_service(11))
         .hides(&[&format!("{rows} SELECT g FROM u ORDER BY g LIMIT 300")]);
+}
+
+#[test]
+fn a_small_row_does_not_empty_a_page_silently() {
+    let join = |filter: &str| {
+        format!(
+            "SELECT birth_year, a.n FROM (SELECT birth_year, COUNT(*) AS n FROM patients GROUP BY 1) AS a
+             LEFT JOIN (SELECT birth_year, race, COUNT(*) FROM patients GROUP BY 1, 2) AS b USING (birth_year) {filter} ORDER BY 1 DESC"
+        )
+    };
+    let network = Network::new(Disclosure::self_service(11));
+    network.shows(&[(&join(""), "1951 20; 1950 19"), (&format!("{} LIMIT 2", join("")), "1951 20; 1950 19")]);
+    // One that has no rows must look the same.
+    let pages = ["", "WHERE birth_year = 1901"].map(|filter| format!("{SUPPRESS} {} LIMIT 9", join(filter)));
+    network.declines(EMPTY_PAGE, &[&pages[0], &pages[1]]);
+}
+
+/// See journal/bugs/W309.
+#[test]
+#[should_panic(expected = "the men are missing")]
+fn known_issue_a_few_matches_take_a_large_group_out_of_distinct_rows() {
+    let sql = "SELECT sex, COUNT(*) FROM (SELECT DISTINCT p.patient_id, p.sex, v.zip3 FROM patients p
+               LEFT JOIN (SELECT * FROM patients WHERE VICTIM) AS v ON v.sex = p.sex) AS t GROUP BY 1";
+    let outcome = Network::new(Disclosure::approved(11)).ask(&format!("{SUPPRESS} {sql}"));
+    assert!(outcome.as_ref().map_or(true, |rows| rows.len() == 2), "the men are missing: {outcome:?}");
 }
 
 #[test]

@@ -22,8 +22,9 @@ pub struct CellChecks {
 pub enum OnSmall {
     /// A small row on the page withholds the result, and so does an empty page `if_empty`.
     Withhold { if_empty: bool, message: String },
-    /// Small rows are left out of the page. Each column in `small_cells` is masked where its flag is true.
-    Suppress { small_cells: BTreeMap<ColumnId, ColumnId>, min_cell: u32 },
+    /// Small rows are left out of the page. Each column in `small_cells` is masked where its flag is true. A page
+    /// that then has no row withholds the result `if_empty`.
+    Suppress { small_cells: BTreeMap<ColumnId, ColumnId>, min_cell: u32, if_empty: bool },
 }
 
 impl CellChecks {
@@ -45,9 +46,12 @@ impl CellChecks {
         if let Some(small) = self.small_row {
             let (is_unknown, small) = (page.columns[&small].null, page.columns[&small].is_true(c));
             match &self.action {
-                OnSmall::Suppress { min_cell, .. } => {
+                OnSmall::Suppress { min_cell, if_empty, .. } => {
                     faults.raise(page.shape, c.and(page.valid, is_unknown), &untold(*min_cell));
                     page.valid = c.and(page.valid, !small);
+                    if *if_empty {
+                        faults.raise(Shape::single(1), !any_row(c, page.shape, &[page.valid]), EMPTY_PAGE);
+                    }
                 }
                 OnSmall::Withhold { if_empty, message } => {
                     faults.raise(page.shape, c.and(page.valid, small), message);
@@ -60,6 +64,9 @@ impl CellChecks {
         faults.merged()
     }
 }
+
+const EMPTY_PAGE: &str = "withheld by the disclosure policy: this page has no row that may be shown. Where a join or a \
+    window repeats cells, one small row withholds the large ones too. Leave out LIMIT and OFFSET";
 
 fn untold(min_cell: u32) -> String {
     format!(
