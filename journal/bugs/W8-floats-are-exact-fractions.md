@@ -9,5 +9,5 @@ A cast to `numeric` keeps 15 digits. Sums of floats are exact and rounded at the
 
 **Test.** `floats` in `crates/judge/tests/numbers.rs`, and `floats_are_right_to_the_last_bit` in `precision.rs`.
 
-**Cost.** `real` is refused, and so is a `RANGE` frame with an offset over a float that need not be whole. A float that is worked out in every row costs a
+**Cost.** Much of `real` is refused ([W307](W307-real-was-refused.md)), and so is a `RANGE` frame with an offset over a float that need not be whole. A float that is worked out in every row costs a
 division: `high_cost_persistence`, with `PERCENT_RANK`, went from 53,100 gates a row to 59,300.
