@@ -171,7 +171,7 @@ fn a_refusal_says_what_and_where() {
         ("SELECT CURRENT_DATE", "current_date is not supported", "CURRENT_DATE"),
         ("SELECT 1 FROM patients WHERE sex ~ 'F'", "the operator ~ is not supported", "sex ~ 'F'"),
         ("SELECT 1 FROM patients WHERE death_date > '2021-02-30'", "not a valid date", "'2021-02-30'"),
-        ("SELECT sex = zip3 FROM patients", "text and integer do not go together", "sex = zip3"),
+        ("SELECT sex = zip3 FROM patients", "text and smallint do not go together", "sex = zip3"),
         ("SELECT SUM(sex) FROM patients", "expected a number", "sex"),
         ("SELECT sex FROM patients ORDER BY 2", "no column number 2", "2"),
         ("DELETE FROM patients", "other than SELECT", "DELETE"),

@@ -3,7 +3,7 @@
 use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion_common::{Column, ScalarValue, Span};
 
-use super::typed::{MAX_SCALE, compare, exactly, unify};
+use super::typed::{MAX_SCALE, UNTYPED_NULL, compare, exactly, unify};
 use super::*;
 
 /// The most nodes in one expression, some of whose operands have been copied.
@@ -60,6 +60,10 @@ impl Converter<'_> {
             Ok(value) if value.scalar.size() > MAX_SIZE => Err(SqlError::too_complex()),
             Ok(value) if self.respells_key(&value.scalar) => {
                 Err(self.locate(grouping::respelled_key(), expr))
+            }
+            Err(error) if error.message == UNTYPED_NULL => {
+                self.last_error = self.last_error.take().or(Some(self.locate(error, expr)));
+                literal(&ScalarValue::Null)
             }
             value => value.map_err(|error| self.locate(error, expr)),
         }

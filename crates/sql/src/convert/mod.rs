@@ -49,6 +49,7 @@ pub(crate) fn convert(
 ) -> Result<Statement> {
     let mut converter = Converter::new(schema, text, widened);
     let Input { mut rel, row, order } = converter.plan(plan)?;
+    converter.last_error.take().map_or(Ok(()), Err)?;
     let mut fields = Vec::new();
     for (name, value) in bound.headings.into_iter().zip(row.values) {
         let named = |error| SqlError { message: format!("{name}: {error}"), ..error };
@@ -96,6 +97,9 @@ struct Converter<'a> {
     shared_plans: BTreeMap<u64, std::sync::Arc<LogicalPlan>>,
     shared: BTreeMap<u64, shared::Converted>,
     zone_use: zones::ZoneUse,
+    /// A NULL's lack of a type, which is raised only if nothing else is wrong. The proxy learns the type of one parameter
+    /// from the error in its place, while the others are NULL.
+    last_error: Option<SqlError>,
 }
 
 /// A relation, and what DataFusion calls its columns.
@@ -137,6 +141,7 @@ impl<'a> Converter<'a> {
             shared_plans: BTreeMap::new(),
             shared: BTreeMap::new(),
             zone_use: zones::ZoneUse::default(),
+            last_error: None,
         }
     }
 

@@ -119,6 +119,8 @@ pub(super) fn admit_constants(values: &mut [Typed]) {
         for value in values.iter_mut().filter(|value| value.kind == Kind::Plain) {
             if value.as_text().is_some_and(|text| !text.ends_with(' ')) {
                 value.kind = Kind::Literal;
+            } else if value.scalar == Scalar::null(Type::Text) {
+                value.kind = Kind::Null;
             }
         }
     }

@@ -7,6 +7,8 @@ use super::*;
 /// More digits after the point than this would overflow the planners' public ranges.
 pub(super) const MAX_SCALE: u8 = 30;
 
+pub(super) const UNTYPED_NULL: &str = "NULL could have more than one type here";
+
 /// An expression, and what it is to SQL.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Typed {
@@ -77,11 +79,12 @@ impl Typed {
 
     /// Refuses a quoted literal or a bare NULL where PostgreSQL cannot choose among the types that it could have.
     pub(super) fn check_typed(&self) -> Result<()> {
-        if !self.is_untyped() {
-            return Ok(());
-        }
-        let written = self.as_text().map_or("NULL".to_owned(), |text| format!("'{text}'"));
-        Err(SqlError::new(format!("{written} could have more than one type here")).help("cast it"))
+        let message = match (self.kind, self.as_text()) {
+            (Kind::Null, _) => UNTYPED_NULL.to_owned(),
+            (Kind::Literal, Some(text)) => format!("'{text}' could have more than one type here"),
+            _ => return Ok(()),
+        };
+        Err(SqlError::new(message).help("cast it"))
     }
 
     /// What has no type by now is a text.
@@ -301,6 +304,7 @@ pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
         let other = value.scalar.ty();
         (ty, kind) = match (kind, value.kind) {
             _ if (ty, kind) == (other, value.kind) => continue,
+            (Kind::Real, Kind::Real) => (wider(ty, other), kind),
             (Kind::Real, _) | (_, Kind::Real) => return Err(real::unsupported()),
             (Kind::Instant, _) | (_, Kind::Instant) if model.is_time() && value.is_time() => {
                 (Type::Integer, Kind::Instant)
