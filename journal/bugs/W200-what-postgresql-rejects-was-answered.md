@@ -20,7 +20,8 @@ is typed. And `1 / 0`, `LN(0)` and their like fail at planning (`sql/src/failing
   `2024 - year` fail, so self-service must either refuse that ([S10](S10-one-row-raised-an-error.md)) or answer it.
 - *Slips of syntax,* such as `SELECT n year`, `x!=-1` or `public.abs(x)`. The parser takes more than PostgreSQL's, in places that only PostgreSQL's own grammar would list.
 - A type error in an unused CTE that reads an outer column, which DataFusion drops; and a constant that fails only once the circuit has worked it out, such as `1 / LN(1.0)`, if no row reaches it.
-- The proxy adds a few of its own: an ill-typed query of the catalog, such as `MIN` of a boolean, and a parameter whose places PostgreSQL calls inconsistent.
+
+The proxy now refuses ill-typed queries of the catalog and parameters whose places PostgreSQL calls inconsistent, but for the few that [C303](C303-proxy-answered-what-postgresql-rejects.md) lists.
 
 **Test.** `judge/tests/behaviour/rejected.slt`, against PostgreSQL.
 

@@ -11,17 +11,20 @@ mod countersigning;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::join;
 use parking_lot::Mutex;
-use trefoil_protocol::audit::{Countersigned, Ending, Entry, Event, Page, Proof, Record, RemoteLog, Summary};
+use trefoil_protocol::audit::{
+    Countersigned, Ending, Entry, Event, Incomplete, Page, Proof, Record, RemoteLog, Summary,
+};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, decode};
 use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey, Role};
 
 use self::countersigning::{Countersigning, Found};
-use super::{Audit, Begun, DAY_S, MAX_SQL_BYTES, now_s, read_since, shortened, size_of};
+use super::{Audit, Begun, DAY_S, MAX_OTHER_BYTES, MAX_SQL_BYTES, now_s, read_since, shortened, size_of};
 
 const PERIOD: Duration = Duration::from_secs(300);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -35,14 +38,14 @@ const SLACK_S: u64 = 3600;
 const ARRIVAL_S: u64 = 60;
 /// The most that one pass takes from one party. What is left waits for the next pass.
 const MAX_PASS_BYTES: usize = 256 << 20;
-/// Room in a record for all but the text.
-const MAX_OTHER_BYTES: usize = 12 << 10;
 /// Far more entries than are ever open at once. A log that has so many without a beginning is made up.
 const MAX_INCOMPLETE: usize = 10_000;
 
 /// How far the comparing has come since it last began from nothing.
 struct Comparison {
     began: Instant,
+    /// How many pages had been found lost by then.
+    losses: u64,
     /// Up to this time, the log has all that the others' have.
     compared_s: u64,
     timeout: Duration,
@@ -50,9 +53,10 @@ struct Comparison {
 }
 
 impl Comparison {
-    fn new() -> Self {
+    fn new(audit: &Audit) -> Self {
         Self {
             began: Instant::now(),
+            losses: audit.state.lock().losses,
             compared_s: 0,
             timeout: FIRST_TIMEOUT,
             countersigning: Countersigning::default(),
@@ -62,14 +66,15 @@ impl Comparison {
 
 /// Keeps the log whole, for ever.
 pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint, key: &PrivateKey) -> Infallible {
-    let (mut pause, mut period, mut comparison) = (RETRY_PAUSE, RETRY_PAUSE, Comparison::new());
+    let (mut pause, mut period, mut comparison) = (RETRY_PAUSE, RETRY_PAUSE, Comparison::new(audit));
     loop {
         let pass = async {
             if audit.pages.scrub(audit.newest_page()).await?
+                || comparison.losses != audit.state.lock().losses
                 || comparison.began.elapsed().as_secs() > DAY_S
                 || comparison.countersigning.is_outdated(endpoint)
             {
-                comparison = Comparison::new();
+                comparison = Comparison::new(audit);
             }
             restore(audit, endpoint, key, &mut comparison).await
         };
@@ -77,13 +82,17 @@ pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint, key: &Pri
             Ok(()) => {
                 // The others may be countersigning just now.
                 let is_complete = comparison.countersigning.is_complete();
-                tokio::time::sleep(if is_complete { PERIOD } else { period }).await;
+                _ = tokio::time::timeout(
+                    if is_complete { PERIOD } else { period },
+                    audit.found_loss.notified(),
+                )
+                .await;
                 (pause, period) =
                     (RETRY_PAUSE, if is_complete { RETRY_PAUSE } else { PERIOD.min(2 * period) });
             }
             Err(failure) => {
                 tracing::debug!(%failure, "cannot compare the audit log with the other parties'");
-                tokio::time::sleep(pause).await;
+                _ = tokio::time::timeout(pause, audit.found_loss.notified()).await;
                 pause = PERIOD.min(pause + RETRY_PAUSE);
             }
         }
@@ -112,6 +121,7 @@ async fn restore(
     }
 
     let (missing, timeout, found) = (Mutex::new(missing), comparison.timeout, <[Found; PARTIES]>::default());
+    let is_unwritten = AtomicBool::new(false);
     let read = async |step: usize| {
         let peer = (endpoint.party() + step) % PARTIES;
         let (log, mut bytes) = (RemoteLog::new(endpoint, peer), 0);
@@ -122,7 +132,10 @@ async fn restore(
                 bytes += missing.lock().note(peer, entry);
             }
         };
-        let note_new = |page: &Page| found[peer].note(page, |it| countersigning.is_new(it));
+        let note_new = |page: &Page| {
+            is_unwritten.fetch_or(page.incomplete == Some(Incomplete::Unwritten), Ordering::Relaxed);
+            found[peer].note(page, |it| countersigning.is_new(it));
+        };
         let page = async |page| bounded_page(&log, page).await.inspect(note_new);
         let read = tokio::time::timeout(timeout, read_since(since_s, MAX_INCOMPLETE, page, note)).await;
         read.ok().filter(|_| bytes < MAX_PASS_BYTES && !found[peer].is_full())
@@ -142,13 +155,13 @@ async fn restore(
         countersigned.extend(found.verified(endpoint).await?);
     }
     countersigned.iter().for_each(|it| missing.note_countersigned(endpoint.party(), it));
-    let judge = endpoint.clone();
+    let (judge, hearsay) = (endpoint.clone(), missing.hearsay(endpoint.party()));
     let entries = missing.choose(move |entry| is_proved(entry, &judge), began_s).await?;
     if !entries.is_empty() {
         tracing::warn!(queries = entries.len(), "restoring the audit log from the other parties");
     }
     entries.iter().for_each(|entry| countersigning.note_entry(entry, true, endpoint));
-    let has_room = audit.add_restored(entries).await;
+    let has_room = audit.add_restored(entries, |entry| hearsay.contains(&subject_of(entry))).await;
     countersigning.complete(audit, endpoint.party(), key, countersigned).await?;
     let too_much = || Failure::Unavailable("a party has more than one pass can take".into());
     one.ok_or_else(too_much)??;
@@ -156,7 +169,11 @@ async fn restore(
     if !has_room {
         return Err(too_much());
     }
+    if is_unwritten.into_inner() {
+        return Err(Failure::Unavailable("a party has records that it cannot write".into()));
+    }
     comparison.compared_s = began_s;
+    audit.state.lock().restored_losses = Some(comparison.losses);
     Ok(())
 }
 
@@ -248,6 +265,16 @@ impl Missing {
         size_of(accounts.entry(party).or_insert(entry))
     }
 
+    /// What one witness has only from the other, by its own account.
+    fn hearsay(&self, own: Party) -> BTreeSet<Digest> {
+        let is_hearsay = |it: &Entry| !it.restored_from.is_empty() && !it.restored_from.contains(&own);
+        self.accounts
+            .iter()
+            .filter(|(_, accounts)| accounts.values().all(is_hearsay))
+            .map(|it| *it.0)
+            .collect()
+    }
+
     /// A day's proofs take seconds to check, and the coordinator must not fall silent meanwhile.
     async fn choose(
         self,
@@ -269,10 +296,8 @@ impl Missing {
                 account.evidence.proof = None;
             }
             let proved = accounts.iter().position(|account| account.evidence.proof.is_some());
-            let countersigned = self
-                .countersigned
-                .get(&subject)
-                .filter(|_| proved.is_none() && self.own.get(&subject) != Some(&Own::Unended));
+            let countersigned =
+                self.countersigned.get(&subject).filter(|_| self.own.get(&subject) != Some(&Own::Unended));
             let is_wanted = match self.own.get(&subject) {
                 None => has_two || proved.is_some() || countersigned.is_some(),
                 Some(Own::LoneCopy) => has_two || countersigned.is_some(),
@@ -284,7 +309,11 @@ impl Missing {
                 let mut copy = accounts.swap_remove(proved.unwrap_or(0));
                 accounts.into_iter().for_each(|other| combine(&mut copy, other));
                 if let Some((party, summary)) = countersigned {
-                    restore_own(&mut copy, summary);
+                    if proved.is_some() {
+                        second(&mut copy, summary)
+                    } else {
+                        restore_own(&mut copy, summary)
+                    }
                     restored_from.extend((!has_two).then_some(party));
                 }
                 // A later time than was signed needs both witnesses.
@@ -306,6 +335,12 @@ fn restore_own(copy: &mut Entry, Summary { snapshot, time_s, ending, .. }: &Summ
     if (ending, &copy.ending) != (&Some(Ending::Stored), &Some(Ending::Answered)) {
         copy.ending = ending.clone();
     }
+}
+
+/// Adds this party's own word to that of a witness who has a proof, as if it were a second witness's.
+fn second(copy: &mut Entry, Summary { time_s, ending, .. }: &Summary) {
+    copy.time_s = copy.time_s.max(*time_s);
+    ending.iter().for_each(|ending| ending.clone().add_to(&mut copy.ending));
 }
 
 /// Where two accounts differ, takes that by which more has left the network, and more lately.

@@ -183,8 +183,11 @@ impl Ledger {
     async fn merge(self: Arc<Self>, order: MergeCommand) -> Result<Arc<Draft>, Failure> {
         // A party that is being rebuilt would not sign, however well the merge went.
         while self.await_restored().await.is_err() {}
-        let parent = self.pin(order.parent.number).await?;
+        let parent = self.for_own_work(self.pin(order.parent.number).await?);
         let (change, changes_no_row) = self.change_for(&order, &parent)?;
+        if order.is_empty(&parent.manifest) {
+            self.empty_entries.note_tried(order.parent.number + 1);
+        }
         if changes_no_row {
             let (schema, manifest) = (self.schema_of(&parent.manifest).await?, parent.manifest.clone());
             let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };
@@ -197,8 +200,9 @@ impl Ledger {
                 remainder: None,
             }));
         }
+        self.check_signable(&order).await?;
         if order.anew && order.pending_changes.is_empty() {
-            self.ration_remerges(order.parent.number + 1)?;
+            self.ration_remerges(order.parent.number + 1).await?;
         }
         let schema = self.schema_for(&order, &parent).await?;
         let sources = match &order.after {

@@ -140,12 +140,14 @@ struct State {
 pub struct Prober {
     endpoint: Endpoint,
     name: String,
+    is_catalog_remote: bool,
     state: Mutex<State>,
 }
 
 impl Prober {
-    pub fn new(endpoint: &Endpoint, name: &str) -> Self {
-        Self { endpoint: endpoint.clone(), name: name.into(), state: Mutex::default() }
+    pub fn new(endpoint: &Endpoint, name: &str, catalog: &str) -> Self {
+        let is_catalog_remote = catalog.contains("://");
+        Self { endpoint: endpoint.clone(), name: name.into(), is_catalog_remote, state: Mutex::default() }
     }
 
     /// Keeps asking, for ever.
@@ -295,7 +297,8 @@ impl Prober {
     fn reach(&self) -> Reach {
         let (state, now) = (self.state.lock(), Instant::now());
         let link = |contact: &Contact| contact.gauge.delay(now).filter(|_| !contact.is_one_way(now));
-        Reach { parties: state.parties.each_ref().map(link), store: state.store.delay(now) }
+        let catalog = if self.is_catalog_remote { state.catalog.delay(now) } else { Some(Duration::ZERO) };
+        Reach { parties: state.parties.each_ref().map(link), store: state.store.delay(now), catalog }
     }
 
     /// A standby's probe of the workers that the coordinator in charge has lost. A handshake shows that one runs.
@@ -376,4 +379,22 @@ impl Prober {
 pub fn withheld(error: StoreError) -> String {
     tracing::warn!(%error, "a probe has failed");
     "it fails, and the coordinator's log says why".into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::tests::cluster::{Cluster, SCHEMA};
+
+    #[test]
+    fn a_coordinator_is_starting_only_from_its_election_until_it_listens() {
+        let cluster = Cluster::stopped(SCHEMA, trefoil_wire::Policy::Open);
+        let endpoint = cluster.keys.coordinator(0, 0, &cluster.path(0, "")).unwrap().endpoint().unwrap();
+        let prober = Prober::new(&endpoint, "a");
+        assert!(!prober.ping().is_starting);
+        prober.state.lock().took_charge = Some(Instant::now());
+        assert!(prober.ping().is_starting);
+        prober.note_listening();
+        assert!(!prober.ping().is_starting);
+    }
 }

@@ -34,6 +34,7 @@ use numbers::{Number, NumberType};
 use padded::Padding;
 pub(crate) use scales::{fixed as fixed_scales, with_scale};
 use typed::{Kind, Typed};
+pub use zones::ZoneUse;
 
 type Result<T> = std::result::Result<T, SqlError>;
 
@@ -66,14 +67,7 @@ pub(crate) fn convert(
     }
     let rel = scales::provide(rel, &ColumnSet::new(), &mut converter.ids).0;
     let implied_order = &converter.implied_order - &converter.asked_order;
-    Ok(Statement {
-        rel,
-        fields,
-        implied_order,
-        ids: converter.ids,
-        heeds_zone: converter.zone_use.may_matter(),
-        needs_midnights: converter.zone_use.needs_midnights(),
-    })
+    Ok(Statement { rel, fields, implied_order, ids: converter.ids, zone_use: converter.zone_use.finish() })
 }
 
 struct Converter<'a> {
@@ -96,7 +90,7 @@ struct Converter<'a> {
     /// The CTEs that are too large to copy, and those of them that have been converted.
     shared_plans: BTreeMap<u64, std::sync::Arc<LogicalPlan>>,
     shared: BTreeMap<u64, shared::Converted>,
-    zone_use: zones::ZoneUse,
+    zone_use: zones::Notes,
     /// A NULL's lack of a type, which is raised only if nothing else is wrong. The proxy learns the type of one parameter
     /// from the error in its place, while the others are NULL.
     last_error: Option<SqlError>,
@@ -140,7 +134,7 @@ impl<'a> Converter<'a> {
             asked_order: ColumnSet::new(),
             shared_plans: BTreeMap::new(),
             shared: BTreeMap::new(),
-            zone_use: zones::ZoneUse::default(),
+            zone_use: zones::Notes::default(),
             last_error: None,
         }
     }
@@ -175,7 +169,13 @@ impl<'a> Converter<'a> {
             }
             LogicalPlan::Projection(projection) => {
                 let input = self.plan(&projection.input)?;
-                self.project(input, &projection.expr)?
+                let zone_use = self.zone_use.found.clone();
+                let output = self.project(input, &projection.expr)?;
+                // The binder renames all of a table's columns, and that is no use of them.
+                if matches!(*projection.input, LogicalPlan::TableScan(_)) {
+                    self.zone_use.found = zone_use;
+                }
+                output
             }
             LogicalPlan::Filter(filter) => {
                 let input = self.plan(&filter.input)?;
@@ -223,6 +223,7 @@ impl<'a> Converter<'a> {
         let (mut columns, mut values) = (Vec::new(), Vec::new());
         for column in &table.columns {
             let id = self.ids.fresh(Type::of(column.ty));
+            self.zone_use.note_column(id, column);
             let kind = match column.ty {
                 schema::Type::Timestamp => Kind::Instant,
                 schema::Type::SmallInt => Kind::Number(NumberType::SmallInt),

@@ -55,6 +55,12 @@ impl Ledger {
         self.unproved_leases(&own, researcher).iter().map(sign).chain(kept).collect()
     }
 
+    /// Whether another party has signed that it has this lease.
+    pub(super) fn is_countersigned(&self, lease: &Lease) -> bool {
+        let kept = self.retained.countersigned.get(&lease.researcher);
+        kept.is_some_and(|kept| kept.value.iter().any(|it| name_of(&it.lease) == name_of(lease)))
+    }
+
     /// Keeps one signature of each other party on each unproved lease that this one has too.
     pub(super) async fn remember_countersigned(
         &self,
@@ -80,15 +86,14 @@ impl Ledger {
     }
 
     fn unproved_leases(&self, own: &Holdings, researcher: &str) -> Vec<Lease> {
-        let (changes, endpoint) = (self.lease_changes(researcher), self.endpoint());
+        let changes = self.lease_changes(researcher);
         let is_proved = |lease: &Lease| {
             // The signature has only the number, which says nothing of a snapshot that was dropped.
             let is_in_log = is_in(&self.log.history(), lease);
             is_in_log
                 && changes.iter().any(|signed| {
                     (signed.change.snapshot, signed.change.days.is_some()) == (lease.snapshot, true)
-                        && !endpoint.revocations().is_revoked(self.party, &signed.key)
-                        && signed.holds(endpoint.network())
+                        && self.counts(signed, researcher)
                 })
         };
         own.leases
@@ -107,7 +112,7 @@ mod tests {
     use trefoil_store::catalog;
     use trefoil_wire::{PARTIES, Revocation, Role};
 
-    use super::super::{OLD_KEY, OldHoldings};
+    use super::super::{OLD_KEY, OldHoldings, attacks};
     use super::*;
     use crate::audit::{DAY_S, now_s};
     use crate::ledger::tests::cluster::Cluster;
@@ -216,6 +221,18 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn nor_is_one_ended_by_a_cheat_and_a_party_that_has_lost_it() {
+        let cluster = upgraded().await;
+        await_signatures(&cluster, 0, 2).await;
+        cluster.ledger(2).release("ada", 1, u64::MAX).await.unwrap();
+        attacks::lose_records(&cluster, 1);
+        let later = cluster.ledger(0).holdings().stamp("ada") + 1000;
+        cluster.ledger(1).release("ada", 9, later).await.unwrap();
+        attacks::hear_the_others(&cluster.ledger(0)).await;
+        assert_eq!(adas(&cluster, 0).len(), 2);
+    }
+
+    #[tokio::test]
     async fn that_party_can_neither_add_nor_alter_one() {
         let cluster = upgraded().await;
         await_signatures(&cluster, 2, 2).await;
@@ -236,5 +253,80 @@ mod tests {
         cheat.retained.countersigned.put("ada", Versioned::after(earlier.as_ref(), forged)).await.unwrap();
         lose_all_records(&cluster, [0, 1]).await;
         assert_eq!([adas(&cluster, 0), adas(&cluster, 1)], [[], []]);
+    }
+
+    #[tokio::test]
+    async fn a_party_s_own_word_gives_back_only_a_hold_that_it_has_lost_and_another_still_has() {
+        let cluster = upgraded().await;
+        let (signed, witness) =
+            (cluster.ledger(0).countersigned("ada").remove(0), cluster.ledger(2).holdings());
+        assert!(signed.holds("ada", &cluster.network) && !signed.holds("bob", &cluster.network));
+        let restored = |mut own: Holdings, other: Holdings| {
+            signed.restore(&mut own, &[witness.clone(), other]);
+            own.leases
+        };
+        let released =
+            Holdings { stamps: [("ada".into(), signed.granted + 1)].into(), ..Holdings::default() };
+        let renewed = vec![Lease { until_s: u64::MAX, ..signed.lease.clone() }];
+        assert_eq!(restored(Holdings::default(), Holdings::default()), std::slice::from_ref(&signed.lease));
+        assert_eq!(restored(released.clone(), Holdings::default()), []);
+        assert_eq!(restored(Holdings::default(), released), []);
+        assert_eq!(
+            restored(Holdings { leases: renewed.clone(), ..Holdings::default() }, witness.clone()),
+            renewed
+        );
+    }
+
+    #[tokio::test]
+    async fn a_party_takes_only_so_many_signatures_and_keeps_one_sound_one_of_each_other_for_each_hold() {
+        let cluster = upgraded().await;
+        await_signatures(&cluster, 1, 2).await;
+        await_signatures(&cluster, 2, 2).await;
+        let (ledger, cheat) = (cluster.ledger(1), cluster.ledger(2));
+        cluster.kill_node(1, "coordinator");
+        let kept = || ledger.retained.countersigned.get("ada").unwrap();
+        let (sound, mut offered) = (kept().value, cheat.countersigned("ada"));
+        let lease = Lease { snapshot: 9, ..offered[0].lease.clone() };
+        offered.push(CountersignedLease { lease, ..offered[0].clone() });
+        let spoiled = sound.iter().map(|it| CountersignedLease { granted: 0, ..it.clone() }).collect();
+        ledger.retained.countersigned.put("ada", Versioned::after(Some(&kept()), spoiled)).await.unwrap();
+        ledger.remember_countersigned("ada", [&offered[..]; 2].concat()).await.unwrap();
+        assert!(kept().value == sound);
+
+        let records = cluster.path(1, "store/records/kept-countersigned");
+        fs::remove_dir_all(&records).unwrap();
+        ledger.mend_leases().await.unwrap();
+        assert!(records.exists());
+
+        let (_turn, most) = (cheat.retained.changing.lock().await, PARTIES * super::super::MAX_SIGNED);
+        let many =
+            Versioned::after(cheat.retained.countersigned.get("ada").as_ref(), vec![sound[0].clone(); most]);
+        cheat.retained.countersigned.put("ada", many).await.unwrap();
+        let taken = async || ledger.fetch_proofs("ada", &mut vec![2]).await.countersigned.len();
+        eventually(async || match taken().await {
+            0 => false,
+            count => (assert_eq!(count, most), true).1,
+        })
+        .await;
+    }
+
+    #[tokio::test]
+    async fn only_a_sound_signature_for_keeping_that_very_snapshot_spares_a_hold_the_parties_own() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+        RetentionClient::new(&ada).unwrap().keep(1, 30, "ada").await.unwrap();
+        let ledger = cluster.ledger(1);
+        cluster.kill_node(1, "coordinator");
+        assert!(ledger.countersigned("ada").is_empty());
+        let mut altered = ledger.lease_changes("ada").remove(0);
+        altered.change.stamp += 1;
+        let [mut other, mut release] = [(); 2].map(|()| altered.change.clone());
+        (other.snapshot, release.days) = (2, None);
+        for signed in [altered, other.sign(&ada), release.sign(&ada)] {
+            let changes = Versioned::after(ledger.retained.signed.get("ada").as_ref(), vec![signed]);
+            ledger.retained.signed.put("ada", changes).await.unwrap();
+            assert_eq!(ledger.countersigned("ada").len(), 1);
+        }
     }
 }
