@@ -52,22 +52,13 @@ fn nor_on_a_page_whose_rows_it_has_spread() {
             "SELECT 0 AS g FROM generate_series({from}, 237) AS s (g) JOIN (SELECT zip3 FROM {OWN} AS v GROUP BY 1) AS c ON g <= zip3"
         )
     };
-    Network::new(Disclosure::self_service(11)).shows(&[
-        (
-            &format!(
-                "{} UNION ALL SELECT g FROM generate_series(1, 9) AS s (g) ORDER BY g LIMIT 6",
-                spread(229)
-            ),
-            "",
-        ),
-        (
-            &format!(
-                "SELECT 1 FROM ({} UNION ALL SELECT 1 FROM generate_series(1, 3)) AS t LIMIT 2",
-                spread(230)
-            ),
-            "1; 1",
-        ),
-    ]);
+    let network = Network::new(Disclosure::self_service(11));
+    let page =
+        format!("{} UNION ALL SELECT g FROM generate_series(1, 9) AS s (g) ORDER BY g LIMIT 6", spread(229));
+    network.declines(EMPTY_PAGE, &[&format!("{SUPPRESS} {page}")]);
+    let ones =
+        format!("SELECT 1 FROM ({} UNION ALL SELECT 1 FROM generate_series(1, 3)) AS t LIMIT 2", spread(230));
+    network.shows(&[(&ones, "1; 1")]);
 }
 
 #[test]
