@@ -9,6 +9,7 @@ pub(super) struct Scope {
     /// The select list, as far as it is read. What follows may use its aliases.
     pub(super) items: Vec<Item>,
     pub(super) windows: Vec<window::NamedWindow>,
+    pub(super) has_stored_table: bool,
 }
 
 /// A column of a FROM clause.
@@ -27,7 +28,16 @@ pub(super) struct Visible {
 
 impl Scope {
     pub(super) fn has_column(&self, name: &str) -> bool {
-        self.columns.iter().any(|column| column.name == name)
+        self.columns.iter().any(|column| column.name == name) || self.has_system_column(name)
+    }
+
+    /// Whether it is one of the columns that PostgreSQL adds to every stored table.
+    fn has_system_column(&self, name: &str) -> bool {
+        self.has_stored_table && ["cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"].contains(&name)
+    }
+
+    fn has_table(&self, name: &str) -> bool {
+        self.columns.iter().any(|column| column.table.as_deref() == Some(name))
     }
 }
 
@@ -97,7 +107,13 @@ impl Binder<'_> {
             }
             [name] => (None, fold(name)),
             [table, name] => (Some(fold(table)), fold(name)),
-            [schema, table, name] if fold(schema) == "public" => (Some(fold(table)), fold(name)),
+            // With its schema, PostgreSQL would look past an alias of the same name.
+            [schema, table, name]
+                if fold(schema) == "public"
+                    && self.scopes.iter().filter(|scope| scope.has_table(&fold(table))).count() <= 1 =>
+            {
+                (Some(fold(table)), fold(name))
+            }
             _ => return self.refuse("a name with this database or schema", span),
         };
         let mut known = Vec::new();
@@ -107,6 +123,9 @@ impl Binder<'_> {
                 [column] => {
                     self.levels_read.insert(level);
                     return Ok(column.expr(span));
+                }
+                [] if table.is_none() && scope.has_system_column(&name) => {
+                    return self.refuse(format!("the system column {name}"), span);
                 }
                 [] => known.extend(visible.map(|column| column.name.as_str())),
                 _ => {
@@ -120,6 +139,10 @@ impl Binder<'_> {
         }
         let mut items = self.scopes.last().into_iter().flat_map(|scope| &scope.items);
         match (items.find(|item| item.name == name).cloned(), table) {
+            (Some(_), None) if self.scopes.iter().any(|scope| scope.has_table(&name)) => {
+                let error = SqlError::unsupported(format!("the whole row of the table {name}"));
+                Err(error.help("give the column another alias").at(span, self.text))
+            }
             (Some(item), None) => self.copy(&item),
             (_, Some(table)) if known.is_empty() => {
                 self.reject(format!("there is no table {table} here"), span)
