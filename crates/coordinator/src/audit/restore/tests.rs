@@ -219,7 +219,7 @@ fn a_party_s_own_word_corrects_a_lone_copy_and_takes_back_nothing_that_has_happe
         (Entry { restored_from: vec![2], ..answered.clone() }, Entry { ending: None, ..answered.clone() });
     assert_eq!(copy(Some(lone), None, &[&answered]), (vec![1, 0], None));
     assert_eq!(copy(None, Some(Ending::Stored), &[&answered]), (vec![1, 0], Some(Ending::Answered)));
-    assert_eq!(copy(None, None, &[&proved]), (vec![1], Some(Ending::Answered)));
+    assert_eq!(copy(None, None, &[&proved]), (vec![1, 0], Some(Ending::Answered)));
     assert_eq!(copy(Some(unended), None, &[&answered; 2]), (vec![1, 2], Some(Ending::Answered)));
 
     let mut missing = Missing::default();
