@@ -211,7 +211,20 @@ impl Ledger {
                 (pending_changes, schema, false)
             }
         };
+        let pending_changes = if anew { self.ready_withdrawals().await } else { pending_changes };
         MergeCommand { parent, pending_changes, schema, anew, nonce: random_number(), after: None }
+    }
+
+    /// They merge anew too, so they go with a merge anew, and do not wait for it only to repeat it.
+    async fn ready_withdrawals(self: &Arc<Self>) -> Vec<Digest> {
+        let mut ready = admitted(&self.intake.subscribe().borrow());
+        ready.retain(|(.., pending)| pending.batch().is_none());
+        self.mergeable(ready)
+            .await
+            .into_iter()
+            .map(|(_, digest, _)| digest)
+            .take(WITHDRAWALS_PER_MERGE)
+            .collect()
     }
 
     /// Waits until both other parties' network files ask for the `next` version too, which may be never.
@@ -320,8 +333,9 @@ impl Ledger {
         let [first, second] = self.peers();
         let signatures = try_join(self.ask(first, &request), self.ask(second, &request));
         let collect = async {
-            let (snapshot, signatures) =
-                try_join(self.vouch_for(order, commitments, time_s), signatures).await?;
+            // The others are asked even if this party refuses at once, since they then sign its empty entry.
+            let (signatures, snapshot) =
+                try_join(signatures, self.vouch_for(order, commitments, time_s)).await?;
             Ok((snapshot, <[Signature; 2]>::from(signatures)))
         };
         self.log.propose(collect).await
