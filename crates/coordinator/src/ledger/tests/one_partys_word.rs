@@ -175,9 +175,11 @@ async fn one_partys_list_cannot_fill_the_hospital_s_memory() {
     let repeat = |mut answer: Answer| {
         static LOST: OnceLock<Statement> = OnceLock::new();
         if let Ok(Reply::Receipts(page)) = &mut answer {
-            let mut lost = LOST.get_or_init(|| Statement::Lost(page[0].receipt().clone())).receipt().clone();
-            lost.name.name = "x".repeat(32 << 10);
-            *page = vec![Statement::Lost(lost); 128];
+            let last = LOST.get_or_init(|| Statement::Lost(page[0].receipt().clone()));
+            let mut long = last.receipt().clone();
+            long.name.name = "x".repeat(32 << 10);
+            *page = vec![Statement::Lost(long); 128];
+            page.push(last.clone());
             PAGES.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         }
         answer
