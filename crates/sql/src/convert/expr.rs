@@ -3,7 +3,7 @@
 use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion_common::{Column, ScalarValue, Span};
 
-use super::typed::{MAX_SCALE, compare, exactly, unify};
+use super::typed::{MAX_SCALE, UNTYPED_NULL, compare, exactly, unify};
 use super::*;
 
 /// The most nodes in one expression, some of whose operands have been copied.
@@ -61,6 +61,10 @@ impl Converter<'_> {
             Ok(value) if self.respells_key(&value.scalar) => {
                 Err(self.locate(grouping::respelled_key(), expr))
             }
+            Err(error) if error.message == UNTYPED_NULL => {
+                self.last_error = self.last_error.take().or(Some(self.locate(error, expr)));
+                literal(&ScalarValue::Null)
+            }
             Ok(value) => {
                 self.zone_use.note_value(&value);
                 Ok(value)
@@ -92,8 +96,8 @@ impl Converter<'_> {
     /// `arguments` are `when, then, when, then, ..., otherwise`.
     fn case(&mut self, operand: Option<Typed>, arguments: &[Expr], input: &mut Input) -> Result<Typed> {
         let (outer_guards, mut conditions, mut values) = (self.guards.len(), Vec::new(), Vec::new());
-        // A quoted operand is a text, whatever it is compared with.
-        let operand = operand.map(|it| if it.kind == Kind::Literal { it.scalar.into() } else { it });
+        // An untyped operand is a text, whatever it is compared with.
+        let operand = operand.map(Typed::settled);
         for branch in arguments.chunks(2) {
             let [when, then] = branch else {
                 values.push(self.expr(&branch[0], input)?);
@@ -168,7 +172,9 @@ impl Converter<'_> {
         }
         let (_, kind) = unify(vec![kept.clone(), other.clone()])?;
         self.zone_use.note_merge(kind);
-        if (Typed { kind, ..other.clone() }).type_name() != kept.type_name() && !kept.is_untyped() {
+        // An `integer` computes as a `smallint` does, and PostgreSQL lets the query group by either column.
+        let is_alike = kind == Kind::Number(NumberType::Integer);
+        if (Typed { kind, ..other.clone() }).type_name() != kept.type_name() && !is_alike {
             self.widened.insert(number.constant()?);
         }
         Ok(compare(Comparison::Eq, kept, other)?.into())
