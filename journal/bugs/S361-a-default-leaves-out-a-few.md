@@ -1,6 +1,6 @@
 # S361. In self-service, a default other than zero leaves a few patients out of a sum (open)
 
-**How it shows.** The sum of `CASE WHEN NOT one THEN x ELSE 1 END` is shown if the `CASE` is in a subquery. It is everybody's `x` but one patient's (P55). The total less this is that patient's value, as any subtraction gives it.
+**How it shows.** `SUM(COALESCE(CASE WHEN NOT one THEN x END, 1))` is shown. It is everybody's `x` but one patient's (P55). The total less this is that patient's value, as any subtraction gives it.
 
 **Cause.** [S360](S360-a-sum-leaves-out-a-few.md) takes a patient for outside a sum only if all their terms are NULL or zero.
 

@@ -383,7 +383,7 @@ fn no_earlier_condition_leaves_a_few_out_of_a_sum() {
 #[should_panic(expected = "all but one are shown")]
 fn known_issue_a_default_other_than_zero_leaves_a_few_out_of_a_sum() {
     let rows = Network::new(Disclosure::self_service(11)).ask(&format!(
-        "{SUPPRESS} SELECT SUM(z) FROM (SELECT CASE WHEN NOT VICTIM THEN zip3 ELSE 1 END AS z FROM patients) AS t"
+        "{SUPPRESS} SELECT SUM(COALESCE(CASE WHEN NOT VICTIM THEN zip3 END, 1)) FROM patients"
     ));
     assert_eq!(rows.unwrap(), [[None]], "all but one are shown");
 }
