@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Progress};
 pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket, Waiting};
-use trefoil_protocol::retention::{LeaseChange, RetentionReply, RetentionRequest};
+use trefoil_protocol::retention::{LeaseChange, RetentionReply, RetentionRequest, SignedDiscard};
 use trefoil_protocol::status::Status;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Role, Service, Withdrawal, rpc};
@@ -181,7 +181,8 @@ impl RetentionClient {
 
     /// Cancels a detached query, or deletes its result.
     pub async fn discard(&self, ticket: Ticket) -> Result<(), Failure> {
-        self.all::<()>(&RetentionRequest::Discard(ticket)).await.map(drop)
+        let signed = SignedDiscard::new(&self.profile, ticket);
+        self.all::<()>(&RetentionRequest::Discard(signed.into())).await.map(drop)
     }
 
     /// For a steward: the results that wait at two parties or more, oldest first, each with its largest stated size.

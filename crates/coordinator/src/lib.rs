@@ -219,6 +219,7 @@ impl Coordinator {
             self.ledger.run(),
             self.audit.keep_writing(),
             self.audit.keep_archiving(),
+            self.audit.keep_counting(),
             audit::keep_restoring(&self.audit, endpoint, self.ledger.signing_key()),
             self.queries.sweep_detached(),
             self.queries.keep_mending(),

@@ -15,6 +15,7 @@ use crate::query::{Progress, Refusal, Request};
 
 const TICKET_DIGITS: usize = 12;
 const LEASE_CONTEXT: &str = "trefoil change of a lease";
+const DISCARD_CONTEXT: &str = "trefoil discard of a detached query";
 
 /// Names a detached query among those of its researcher. It is no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +59,7 @@ pub enum RetentionRequest {
     /// Gives its admission and its outcome.
     Fetch(Ticket),
     /// Cancel it, or delete its result.
-    Discard(Ticket),
+    Discard(Box<SignedDiscard>),
     /// For a steward: gives every result that is [`Waiting`].
     Waiting,
     /// For a steward: let the result with this [`Question::release_name`] be fetched.
@@ -80,6 +81,34 @@ pub enum RetentionRequest {
         /// As in a [`LeaseChange`].
         stamp: u64,
     },
+    /// For another party: gives, by name, the [`SignedDiscard`] of each of these detached queries that has one.
+    Discards(Vec<String>),
+}
+
+/// A researcher's request to discard a detached query. One party can pass it on to those that have forgotten it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedDiscard {
+    /// Which.
+    pub ticket: Ticket,
+    /// The researcher's.
+    pub key: PublicKey,
+    signature: Signature,
+    certificates: [String; PARTIES],
+}
+
+impl SignedDiscard {
+    /// Signs as the holder of `profile`.
+    pub fn new(profile: &Profile, ticket: Ticket) -> Self {
+        let signature = profile.key.sign(DISCARD_CONTEXT, &encode(&(&profile.role, ticket)));
+        Self { ticket, key: profile.key.public(), signature, certificates: profile.certificates.clone() }
+    }
+
+    /// Whether it is signed with a key that an honest party has certified for this researcher.
+    pub fn holds(&self, researcher: &str, network: &Network) -> bool {
+        let role = Role::Researcher(researcher.to_owned());
+        self.key.verifies(DISCARD_CONTEXT, &encode(&(&role, self.ticket)), &self.signature)
+            && network.certifies(&self.certificates, &role, self.key)
+    }
 }
 
 /// A researcher's request to keep a snapshot, or to release it.

@@ -3,6 +3,7 @@
 mod support;
 
 use std::fs;
+use std::process::Command;
 
 use support::{Ended, Network, eventually};
 
@@ -57,6 +58,90 @@ fn restart_without(network: &Network, parties: &[usize], folders: &[&str]) {
         _ = fs::remove_dir_all(network.path().join(format!("party-{party}/{folder}")));
     }
     Ended::of(&mut network.dev("up")).succeeds();
+}
+
+/// Runs a script in the folder of each of these parties, while they are down.
+fn offline(network: &Network, parties: &[usize], script: &str) {
+    network.kill(|node| parties.iter().any(|&party| node["party"] == party));
+    for party in parties {
+        let folder = network.path().join(format!("party-{party}"));
+        Ended::of(Command::new("sh").args(["-ec", script]).current_dir(folder)).succeeds();
+    }
+    Ended::of(&mut network.dev("up")).succeeds();
+}
+
+const BACK_UP: &str = "mkdir backup; cp -a store catalog backup";
+const GO_BACK: &str = "rm -r store catalog; cp -a backup/store backup/catalog .";
+
+#[test]
+fn a_release_and_a_fetch_stay_in_the_audit_while_each_party_in_turn_goes_back() {
+    let network = guarded();
+    let ticket = detach(&network, &["--for-release", MOST]);
+    eventually(|| run(&network, "researcher", "tickets", &[]).succeeds().contains("waits"));
+    offline(&network, &[0, 1, 2], BACK_UP);
+    let waiting = run(&network, "steward", "steward waiting", &[]).succeeds();
+    run(&network, "steward", "steward release", &[waiting.split(' ').next().unwrap()]).succeeds();
+    ask(&network, "fetch", &[&ticket]).succeeds();
+    let shown = || run(&network, "auditor", "audit", &["--json"]).stdout;
+    for party in 0..3 {
+        offline(&network, &[party], GO_BACK);
+        eventually(|| shown().matches("Answered").count() == 3);
+    }
+    assert!(run(&network, "auditor", "audit", &[]).succeeds().contains("released by steward"));
+}
+
+#[test]
+fn a_discard_comes_back_from_the_one_party_that_has_it() {
+    let network = Network::loaded(&[]);
+    let [discarded, other] = [(); 2].map(|()| detach(&network, &["--detach", COUNT]));
+    ask(&network, "fetch", &[&discarded]).succeeds();
+    ask(&network, "fetch", &[&other]).succeeds();
+    offline(&network, &[0, 1, 2], BACK_UP);
+    run(&network, "researcher", "discard", &[&discarded]).succeeds();
+    // The second time, the witness is a party that had it from another.
+    for parties in [[0, 1], [1, 2]] {
+        offline(&network, &parties, GO_BACK);
+        eventually(|| !run(&network, "researcher", "tickets", &[]).succeeds().contains(&discarded));
+        ask(&network, "fetch", &[&discarded]).fails(2, &["no query with the ticket"]);
+    }
+    assert_eq!(ask(&network, "fetch", &[&other]).succeeds(), "n\n4\n");
+}
+
+#[test]
+fn a_shortened_hold_stays_short_while_each_party_in_turn_goes_back() {
+    let network = Network::loaded(&[]);
+    let keep = |days| run(&network, "researcher", "snapshots keep", &["2", "--days", days]).succeeds();
+    let last_month = || {
+        let list = run(&network, "researcher", "snapshots list", &[]).succeeds();
+        let row = list.lines().find(|row| row.contains("researcher")).unwrap();
+        row.split_whitespace().rfind(|word| word.matches('-').count() == 2).unwrap()[..7].to_owned()
+    };
+    keep("100");
+    let between = last_month();
+    keep("300");
+    offline(&network, &[0, 1, 2], BACK_UP);
+    keep("1");
+    for party in 0..3 {
+        offline(&network, &[party], GO_BACK);
+        // It waits until all three have caught up.
+        ask(&network, "query", &[COUNT]).succeeds();
+    }
+    assert!(last_month() < between, "the hold has grown back");
+}
+
+#[test]
+fn a_hold_comes_back_to_two_parties_that_must_repair_its_timeline() {
+    let network = Network::loaded(&[]);
+    offline(&network, &[0, 2], BACK_UP);
+    run(&network, "researcher", "snapshots keep", &["2"]).succeeds();
+    // A later snapshot that moves no share, so that none is lost with the two disks.
+    let ddl = format!("{} CREATE TABLE notes (n SMALLINT); INSERT INTO notes VALUES (1);", support::SCHEMA);
+    Ended::of(network.dev("alter").arg("--schema").arg(network.write("schema.sql", &ddl))).succeeds();
+    run(&network, "researcher", "snapshots release", &["3"]).succeeds();
+    let lose_one = "for folder in store/timelines/*; do for object in $folder/*; do
+        if [ -e ../party-1/$object ]; then rm $object; break; fi; done; done";
+    offline(&network, &[0, 2], &format!("{GO_BACK}; {lose_one}"));
+    assert_eq!(ask(&network, "query", &["--snapshot", "2", COUNT]).succeeds(), "n\n4\n");
 }
 
 #[test]

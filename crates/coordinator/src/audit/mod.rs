@@ -37,6 +37,9 @@ const MAX_UNWRITTEN: usize = 1024;
 const PAGES_AT_ONCE: usize = 16;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const CLOCK_PERIOD: Duration = Duration::from_secs(1);
+/// A clock that is set back by less than this does not have the day's queries counted again.
+const CLOCK_SLACK_S: u64 = 60;
 
 #[derive(Default)]
 struct State {
@@ -44,6 +47,8 @@ struct State {
     unwritten: VecDeque<(Position, Vec<u8>)>,
     /// By researcher.
     usage: BTreeMap<String, Usage>,
+    /// The latest time by which entries of the log have been judged too old to count.
+    counted_s: u64,
     /// The snapshots of recent queries that were running when the last coordinator ended.
     interrupted: BTreeSet<Position>,
     /// The full pages that were empty when they were last read.
@@ -55,15 +60,21 @@ struct State {
 }
 
 impl State {
-    /// Holds an entry of the log against its researcher's quota, unless it rests on one other party's word.
+    /// Counts an entry of the log, and the room that it takes if it is a copy from one party.
     fn count(&mut self, Begun { number, time_s }: Begun, entry: &Entry, room: Room) {
-        let usage = self.usage.entry(entry.question.researcher.clone()).or_default();
-        let is_lone = entry.restored_from.len() == 1;
-        if is_lone {
-            usage.add_lone_copy(entry.restored_from[0], room, size_of(entry), time_s);
+        if let [witness] = entry.restored_from[..] {
+            let usage = self.usage.entry(entry.question.researcher.clone()).or_default();
+            usage.add_lone_copy(witness, room, size_of(entry), time_s);
         }
-        if (!is_lone || entry.evidence.proof.is_some()) && entry.time_s.saturating_add(DAY_S) > now_s() {
-            usage.add_entry(number, entry);
+        self.charge(number, entry);
+    }
+
+    /// Holds an entry of the log against its researcher's quota, unless it rests on one other party's word.
+    fn charge(&mut self, number: u64, entry: &Entry) {
+        let (is_lone, now_s) = (entry.restored_from.len() == 1, now_s());
+        self.counted_s = self.counted_s.max(now_s);
+        if (!is_lone || entry.evidence.proof.is_some()) && entry.time_s.saturating_add(DAY_S) > now_s {
+            self.usage.entry(entry.question.researcher.clone()).or_default().add_entry(number, entry);
         }
     }
 }
@@ -96,8 +107,10 @@ impl Audit {
     pub async fn open(term: Arc<Term>, store: &str, quota: Quota) -> Result<Arc<Self>, StoreError> {
         let pages = Pages::open(term, store)?;
         let (head, strays) = pages.recover().await?;
-        let (state, written) =
-            (Mutex::new(State { head, ..State::default() }), watch::Sender::new(head.number));
+        let (state, written) = (
+            Mutex::new(State { head, counted_s: now_s(), ..State::default() }),
+            watch::Sender::new(head.number),
+        );
         let (appended, found_loss) = Default::default();
         let audit = Self { pages, quota, state, appended, found_loss, inherited: head.number, written };
         let count = |begun: Begun, entry: Entry| {
@@ -248,6 +261,24 @@ impl Audit {
                 Err(error) => {
                     tracing::warn!(%error, "cannot archive the audit log");
                     tokio::time::sleep(WRITE_TIMEOUT).await;
+                }
+            }
+        }
+    }
+
+    /// Counts the last day's queries again if the clock was ahead when they were read from the log, or copied into it.
+    pub async fn keep_counting(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(CLOCK_PERIOD).await;
+            let (now_s, before_s) = (now_s(), self.state.lock().counted_s);
+            if before_s > now_s + CLOCK_SLACK_S {
+                self.state.lock().counted_s = now_s;
+                self.flush().await;
+                let charge = |begun: Begun, entry| self.state.lock().charge(begun.number, &entry);
+                let page = |page| self.stored_page(page);
+                if let Err(error) = read_since(now_s.saturating_sub(DAY_S), usize::MAX, page, charge).await {
+                    tracing::warn!(%error, "cannot count the day's queries again");
+                    self.state.lock().counted_s = before_s;
                 }
             }
         }

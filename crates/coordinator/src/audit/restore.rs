@@ -11,6 +11,7 @@ mod countersigning;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::ops::{BitAnd, BitOr};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -210,6 +211,8 @@ fn subject_of(entry: &Entry) -> Digest {
 #[derive(Default)]
 struct Missing {
     own: BTreeMap<Digest, Own>,
+    /// How far this party has seen each result come. Even of a whole entry, the later records may have been lost.
+    reached: BTreeMap<Digest, Reach>,
     accounts: BTreeMap<Digest, BTreeMap<Party, Entry>>,
     /// What this party has once signed, and its number.
     countersigned: BTreeMap<Digest, (Party, Summary)>,
@@ -225,6 +228,47 @@ enum Own {
     Whole,
 }
 
+/// What has become of a result. A stored one is released and fetched days after its entry has an ending.
+#[derive(Clone, Copy, PartialEq)]
+struct Reach {
+    exists: bool,
+    is_released: bool,
+    has_left: bool,
+}
+
+impl Reach {
+    const FINAL: Self = Self { exists: true, is_released: true, has_left: true };
+
+    fn of(Entry { ending, evidence, .. }: &Entry) -> Self {
+        Self {
+            exists: ending.as_ref().is_some_and(Ending::has_result),
+            is_released: evidence.released_by.is_some(),
+            has_left: *ending == Some(Ending::Answered),
+        }
+    }
+
+    fn zip(self, other: Self, join: fn(bool, bool) -> bool) -> Self {
+        Self {
+            exists: join(self.exists, other.exists),
+            is_released: join(self.is_released, other.is_released),
+            has_left: join(self.has_left, other.has_left),
+        }
+    }
+
+    fn is_beyond(self, other: Self) -> bool {
+        self.zip(other, bool::bitor) != other
+    }
+
+    /// Takes out of an entry whatever goes further.
+    fn limit(self, entry: &mut Entry) {
+        entry.evidence.released_by.take_if(|_| !self.is_released);
+        if !self.has_left && entry.ending == Some(Ending::Answered) {
+            entry.ending = Some(Ending::Stored);
+        }
+        entry.ending.take_if(|ending| ending.has_result() && !self.exists);
+    }
+}
+
 impl Missing {
     fn note_own(&mut self, entry: &Entry, is_inherited: bool) {
         let own = match (entry.restored_from.len(), &entry.ending) {
@@ -232,9 +276,17 @@ impl Missing {
             (0, None) if is_inherited => Own::Unended,
             _ => Own::Whole,
         };
-        self.own.entry(subject_of(entry)).and_modify(|known| *known = own.max(*known)).or_insert(own);
+        let (subject, reach) = (subject_of(entry), Reach::of(entry));
+        self.own.entry(subject).and_modify(|known| *known = own.max(*known)).or_insert(own);
         if entry.output.is_some() {
             self.own.insert(entry.question.submission(), Own::Whole);
+            // This coordinator knows best what becomes of a query that it runs, or has seen fail.
+            let is_known = !is_inherited && entry.restored_from.is_empty() && !reach.exists;
+            let reach = if is_known { Reach::FINAL } else { reach };
+            self.reached
+                .entry(subject)
+                .and_modify(|known| *known = reach.zip(*known, bool::bitor))
+                .or_insert(reach);
         }
     }
 
@@ -250,7 +302,9 @@ impl Missing {
     fn note(&mut self, party: Party, mut entry: Entry) -> usize {
         let subject = subject_of(&entry);
         let is_hearsay = entry.restored_from.len() == 1 && entry.evidence.proof.is_none();
-        if self.own.get(&subject) == Some(&Own::Whole) || is_hearsay || !entry.question.is_genuine() {
+        let is_news = self.own.get(&subject) != Some(&Own::Whole)
+            || self.reached.get(&subject).is_some_and(|&own| Reach::of(&entry).is_beyond(own));
+        if !is_news || is_hearsay || !entry.question.is_genuine() {
             return 0;
         }
         // A query that gives nothing out has no result, and a proof that it was asked must not pass for one.
@@ -296,18 +350,25 @@ impl Missing {
                 account.evidence.proof = None;
             }
             let proved = accounts.iter().position(|account| account.evidence.proof.is_some());
-            let countersigned =
-                self.countersigned.get(&subject).filter(|_| self.own.get(&subject) != Some(&Own::Unended));
-            let is_wanted = match self.own.get(&subject) {
+            let own = self.own.get(&subject);
+            let countersigned = self.countersigned.get(&subject).filter(|_| own < Some(&Own::Unended));
+            let agreed =
+                accounts.iter().map(Reach::of).fold(Reach::FINAL, |all, it| all.zip(it, bool::bitand));
+            let is_wanted = match own {
                 None => has_two || proved.is_some() || countersigned.is_some(),
                 Some(Own::LoneCopy) => has_two || countersigned.is_some(),
                 Some(Own::Unended) => has_two && have_ended,
-                Some(Own::Whole) => false,
+                Some(Own::Whole) => {
+                    has_two && self.reached.get(&subject).is_some_and(|&it| agreed.is_beyond(it))
+                }
             };
             if is_wanted {
                 let earlier_s = accounts.iter().map(|it| it.time_s).min().filter(|_| has_two).unwrap_or(0);
                 let mut copy = accounts.swap_remove(proved.unwrap_or(0));
                 accounts.into_iter().for_each(|other| combine(&mut copy, other));
+                if own == Some(&Own::Whole) {
+                    agreed.limit(&mut copy);
+                }
                 if let Some((party, summary)) = countersigned {
                     if proved.is_some() {
                         second(&mut copy, summary)

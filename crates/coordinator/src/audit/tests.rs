@@ -347,6 +347,37 @@ fn what_was_asked_while_the_clock_was_ahead_counts_for_one_day() {
     assert!(usage.check_asking(&question(&ada, 1), Some(1), 2 * DAY_S).is_ok());
 }
 
+#[test]
+fn a_clock_that_was_wrong_for_one_query_gives_no_quota_or_budget_back() {
+    let (ada, now_s) = (ada(), 9 * DAY_S);
+    for wrong_s in [now_s + 2 * DAY_S, now_s - 2 * DAY_S] {
+        let (mut usage, next) = (Usage::default(), question(&ada, 1));
+        usage.add(1, &question(&ada, 0), now_s);
+        usage.set_output(1, &bits(10));
+        _ = usage.check_asking(&next, Some(1), wrong_s);
+        assert!(usage.check_asking(&next, Some(1), now_s + 1).is_err());
+        assert!(usage.check_output(&next, &bits(1), BUDGET).is_err());
+        usage.check_asking(&next, Some(1), now_s + DAY_S).unwrap();
+        usage.check_output(&next, &bits(1), BUDGET).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn nor_does_one_that_was_ahead_at_the_start() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    audit.admit(question(&ada, 0)).unwrap().charge(bits(10), None, BUDGET).unwrap();
+    write(&audit).await;
+    // As such a start leaves it.
+    audit.state.lock().usage.clear();
+    audit.state.lock().counted_s += 2 * DAY_S;
+    tokio::select! {
+        () = crate::testing::eventually(async || audit.has_charged(&question(&ada, 0))) => {}
+        never = audit.keep_counting() => match never {},
+    }
+    assert!(audit.admit(question(&ada, 1)).unwrap().check_budget(&bits(1), BUDGET).is_err());
+}
+
 #[tokio::test]
 async fn one_party_s_copy_is_charged_only_with_the_researcher_s_proof() {
     let ([catalog, store], ada) = (folders(), ada());

@@ -1,6 +1,7 @@
 //! What one researcher has used in the last 24 hours, and the limits on it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 use trefoil_protocol::audit::{Entry, Output, Question};
 use trefoil_store::Digest;
@@ -62,13 +63,38 @@ struct Asking {
     time_s: u64,
     text_bytes: usize,
     output: Option<Output>,
+    /// The time at which it was first seen to lie in the future, while it does. Its day then runs from that.
+    early_s: Option<u64>,
+    /// Whether it was within its day when the clock was last read. The clock may be wrong, so that can come back.
+    counts: bool,
+    added: Instant,
+}
+
+impl Asking {
+    fn until_s(&self) -> u64 {
+        self.early_s.unwrap_or(self.time_s).saturating_add(DAY_S)
+    }
 }
 
 impl Usage {
     pub fn add(&mut self, number: u64, question: &Question, time_s: u64) {
         let (submission, identity) = (question.submission(), question.identity());
-        let text_bytes = question.request.sql.len();
-        self.askings.insert(number, Asking { submission, identity, time_s, text_bytes, output: None });
+        let (text_bytes, added) = (question.request.sql.len(), Instant::now());
+        let asking = Asking {
+            submission,
+            identity,
+            time_s,
+            text_bytes,
+            output: None,
+            early_s: None,
+            counts: true,
+            added,
+        };
+        self.askings.entry(number).or_insert(asking);
+    }
+
+    fn askings(&self) -> impl Iterator<Item = &Asking> {
+        self.askings.values().filter(|asking| asking.counts)
     }
 
     /// Adds what the log says was used. A query that failed here counts too, since any two parties can answer it.
@@ -102,9 +128,9 @@ impl Usage {
         now_s: u64,
     ) -> Result<(), Failure> {
         self.askings.retain(|_, asking| {
-            // What was asked while the clock was ahead would otherwise count until that time has come.
-            asking.time_s = asking.time_s.min(now_s);
-            asking.time_s + DAY_S > now_s
+            asking.early_s = (now_s < asking.time_s).then(|| asking.early_s.unwrap_or(now_s));
+            asking.counts = asking.until_s() > now_s;
+            asking.counts || asking.added.elapsed().as_secs() < DAY_S
         });
         // A true charge may be among those that found no room.
         let mut rooms =
@@ -115,7 +141,7 @@ impl Usage {
                 question.researcher
             )));
         }
-        let (submission, askings) = (question.submission(), || self.askings.values());
+        let (submission, askings) = (question.submission(), || self.askings());
         match askings().filter(|asking| asking.submission == submission).count() {
             0 => {}
             1..MAX_STARTS if self.text_bytes() < 2 * MAX_TEXT_BYTES_PER_DAY => return Ok(()),
@@ -123,21 +149,21 @@ impl Usage {
         }
         let queries = || askings().map(|asking| asking.submission).collect::<BTreeSet<_>>().len();
         let quota = match max_queries {
-            Some(max) if self.askings.len() >= max && queries() >= max => format!("{max} queries"),
+            Some(max) if askings().count() >= max && queries() >= max => format!("{max} queries"),
             _ if self.text_bytes() + question.request.sql.len() > MAX_TEXT_BYTES_PER_DAY => {
                 format!("{} MiB of query text", MAX_TEXT_BYTES_PER_DAY >> 20)
             }
             _ => return Ok(()),
         };
-        let oldest_s = askings().map(|asking| asking.time_s).min().unwrap_or(now_s);
-        let (name, minutes) = (&question.researcher, (oldest_s + DAY_S - now_s).div_ceil(60));
+        let until_s = askings().map(Asking::until_s).min().unwrap_or(now_s + DAY_S);
+        let (name, minutes) = (&question.researcher, (until_s - now_s).div_ceil(60));
         Err(Failure::Refused(format!(
             "{name} has used up a quota of {quota} a day; wait {minutes} minutes, or ask for more"
         )))
     }
 
     fn text_bytes(&self) -> usize {
-        self.askings.values().map(|asking| asking.text_bytes).sum()
+        self.askings().map(|asking| asking.text_bytes).sum()
     }
 
     /// Checks that `output` is within `budget_bits`. A request that is sent again after a failover has the same answer,
@@ -149,7 +175,7 @@ impl Usage {
         budget_bits: Option<u64>,
     ) -> Result<(), Failure> {
         let (submission, identity, mut spent) = (question.submission(), question.identity(), BTreeMap::new());
-        for (asking, charged) in self.askings.values().filter_map(|it| Some((it, it.output.as_ref()?))) {
+        for (asking, charged) in self.askings().filter_map(|it| Some((it, it.output.as_ref()?))) {
             if asking.submission == submission
                 && (asking.identity != identity || charged.study != output.study)
             {
@@ -178,6 +204,8 @@ impl Usage {
 
     /// Whether a record up to the one with this number has charged for it.
     pub fn has_charged(&self, identity: Digest, up_to: u64) -> bool {
-        self.askings.range(..=up_to).any(|(_, asking)| asking.identity == identity && asking.output.is_some())
+        self.askings
+            .range(..=up_to)
+            .any(|(_, asking)| asking.counts && asking.identity == identity && asking.output.is_some())
     }
 }

@@ -46,6 +46,7 @@ use parties::Parties;
 pub use pins::Pinned;
 use pins::Pins;
 use retained::Retained;
+pub(crate) use retained::empty_if_absent;
 use running::Running;
 pub use schemas::Schemas;
 use tokio::sync::{Notify, Semaphore, watch};

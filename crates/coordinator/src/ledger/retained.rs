@@ -16,7 +16,7 @@ mod countersigned;
 mod endings;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -68,7 +68,9 @@ pub(super) struct Holdings {
 }
 
 /// Earlier records end before that field.
-fn empty_if_absent<'a, D: Deserializer<'a>, T: Default + Deserialize<'a>>(bytes: D) -> Result<T, D::Error> {
+pub(crate) fn empty_if_absent<'a, D: Deserializer<'a>, T: Default + Deserialize<'a>>(
+    bytes: D,
+) -> Result<T, D::Error> {
     Ok(T::deserialize(bytes).unwrap_or_default())
 }
 
@@ -204,7 +206,11 @@ impl Holdings {
                     other.granted(theirs).min(one.granted(twin)).min(stamp),
                 );
                 if let Some(own) = self.find(theirs) {
-                    (until_s, granted) = (until_s.max(own.until_s), granted.max(self.granted(own)));
+                    // If both have seen a later request for this very lease, it may have been for fewer days.
+                    let is_superseded = granted > self.granted(own);
+                    let latest_s = if is_superseded { theirs.until_s.max(twin.until_s) } else { u64::MAX };
+                    (until_s, granted) =
+                        (own.until_s.clamp(until_s, latest_s), granted.max(self.granted(own)));
                 }
                 self.grant(Lease { until_s, ..theirs.clone() }, granted);
             }
@@ -405,7 +411,7 @@ impl Ledger {
         if !is_later(&self.holdings()) {
             return Ok(());
         }
-        let (limits, mut lease) = (&self.parts.retention, None);
+        let (limits, mut lease, mut is_damaged) = (&self.parts.retention, None, false);
         if let Some(days) = days {
             let until_s = (stamp / 1_000_000).min(now_s()) + u64::from(days) * DAY_S;
             let Some(asked) = self.lease_on(snapshot, &researcher, until_s) else { return Ok(()) };
@@ -415,9 +421,11 @@ impl Ledger {
                 && asked.made_s <= stamp / 1_000_000 + CLOCK_SLACK_S
                 && self.why_dropped(snapshot).is_none()
                 && Holdings::stands_at(theirs, &asked, stamp);
-            if !is_due || timelines.is_empty() || !self.missing(&timelines).await?.is_empty() {
+            // It cannot wait for a repair: the researcher's next change would make this one an old one.
+            if !is_due || self.has_deleted(&timelines).await? {
                 return Ok(());
             }
+            is_damaged = !self.missing(&timelines).await?.is_empty();
             lease = Some(asked);
         }
         self.change_leases(|own| {
@@ -434,7 +442,20 @@ impl Ledger {
             }
             Ok(())
         })
-        .await
+        .await?;
+        if is_damaged && self.retained_numbers().contains(&snapshot) {
+            self.damage_found.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Whether nothing is left here of a folder of these timelines. If only some objects are missing, they can be repaired.
+    async fn has_deleted(&self, timelines: &[Dataset]) -> Result<bool, Failure> {
+        let missing: HashSet<_> = self.missing(timelines).await?.into_iter().collect();
+        let objects = timelines.iter().flat_map(|timeline| timeline.objects_of_party(self.party));
+        let left =
+            BTreeSet::from_iter(objects.filter(|(_, id)| !missing.contains(id)).map(|(_, id)| id.folder));
+        Ok(timelines.is_empty() || missing.iter().any(|id| !left.contains(&id.folder)))
     }
 
     /// Stores the signature for a change that is in force here.
@@ -534,13 +555,13 @@ impl Ledger {
 
     /// A snapshot that only empty entries have followed is as good as the newest. And if two parties have lost a hold,
     /// the third's has saved the snapshot's files, and a researcher can renew it.
-    async fn can_still_be_kept(&self, number: u64, newest: &Pinned) -> Result<bool, Failure> {
+    async fn can_still_be_kept(self: &Arc<Self>, number: u64, newest: &Pinned) -> Result<bool, Failure> {
         let timelines = self.timelines_of([number]);
         let is_saved = timelines == newest.manifest.datasets || self.holders().contains_key(&number);
         Ok(is_saved
             && self.why_dropped(number).is_none()
-            && !timelines.is_empty()
-            && self.missing(&timelines).await?.is_empty())
+            && !self.has_deleted(&timelines).await?
+            && self.restore(&timelines).await.unwrap_or(false))
     }
 
     /// Ends the researcher's lease on a snapshot, if they have one.
@@ -881,6 +902,20 @@ mod tests {
         let lie = || holdings(u64::MAX, &[7]);
         assert_eq!(followed(holdings(3, &[2]), lie(), holdings(5, &[2])), holdings(5, &[2]));
         assert_eq!(followed(holdings(3, &[2]), holdings(5, &[2]), lie()), holdings(5, &[2]));
+    }
+
+    #[test]
+    fn nor_can_it_shorten_one_further_than_the_other_has_seen_it_shortened() {
+        let at = |stamp, granted, until_s| {
+            let mut it = holdings(stamp, &[2]);
+            it.grant(Lease { until_s, ..it.leases[0].clone() }, granted);
+            it
+        };
+        for (honest, wanted_s) in [(at(5, 5, 20), 20), (at(5, 3, 20), 300), (at(5, 5, 400), 300)] {
+            for [one, other] in [[honest.clone(), at(9, 9, 1)], [at(9, 9, 1), honest]] {
+                assert_eq!(followed(at(3, 3, 300), one, other).leases[0].until_s, wanted_s);
+            }
+        }
     }
 
     #[test]

@@ -9,6 +9,7 @@ use trefoil_store::encode;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Channel, Role};
 
+use super::detached::counts;
 use super::{Queries, SUBMIT_TIMEOUT};
 
 const MENDING_PERIOD: Duration = Duration::from_secs(300);
@@ -30,6 +31,7 @@ impl Queries {
                         Ok(encode(&(self.withdrawn.all(), self.countersigned_withdrawals())).into())
                     }
                     RetentionRequest::Standing(label) => Ok(encode(&self.detached.standing(label)).into()),
+                    RetentionRequest::Discards(names) => Ok(encode(&self.detached.discards(names)).into()),
                     _ => return,
                 },
                 _ => return,
@@ -74,11 +76,15 @@ impl Queries {
                 encode(&detached.look(researcher, ticket)?)
             }
             RetentionRequest::Fetch(ticket) => encode(&self.fetch(researcher, ticket).await?),
-            RetentionRequest::Discard(ticket) => encode(&detached.discard(researcher, ticket).await?),
+            RetentionRequest::Discard(signed) => {
+                let (ticket, counts) = (signed.ticket, counts(&signed, researcher, ledger.endpoint()));
+                encode(&detached.discard(researcher, ticket, counts.then_some(Arc::from(signed))).await?)
+            }
             RetentionRequest::Waiting
             | RetentionRequest::ReleaseResult(_)
             | RetentionRequest::WithdrawStudy(_)
             | RetentionRequest::Withdrawals
+            | RetentionRequest::Discards(_)
             | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }

@@ -87,6 +87,39 @@ fn a_second_witness_corrects_the_first_once_and_a_lost_ending_comes_back() {
     }
 }
 
+/// The same query, when it has come this far.
+fn reaching(entry: &Entry, ending: Ending, steward: Option<&str>) -> Entry {
+    let evidence = Evidence { released_by: steward.map(str::to_owned), ..entry.evidence.clone() };
+    Entry { ending: Some(ending), evidence, ..entry.clone() }
+}
+
+#[test]
+fn what_became_of_a_result_later_is_copied_once_and_only_as_far_as_both_others_say() {
+    let keys = network();
+    let asked = confirmed(&ada(&keys), "ada");
+    let [abandoned, stored, answered] =
+        [Ending::Abandoned, Ending::Stored, Ending::Answered].map(|ending| reaching(&asked, ending, None));
+    let [released, fetched] = [Ending::Stored, Ending::Answered].map(|it| reaching(&asked, it, Some("sam")));
+    let unended_copy = Entry { restored_from: vec![1, 2], ..asked.clone() };
+    for (own, one, other, wanted) in [
+        (&stored, &fetched, &fetched, Some(&fetched)),
+        (&answered, &fetched, &fetched, Some(&fetched)),
+        (&abandoned, &answered, &answered, Some(&answered)),
+        (&unended_copy, &answered, &answered, Some(&answered)),
+        (&stored, &fetched, &released, Some(&released)),
+        (&stored, &answered, &fetched, Some(&answered)),
+        (&stored, &fetched, &stored, None),
+        (&stored, &answered, &released, None),
+        (&stored, &stored, &stored, None),
+    ] {
+        let (own, accounts) = (vec![own.clone()], [(1, one.clone()), (2, other.clone())]);
+        let copied = copies(&keys, &own, &accounts);
+        let end_of = |entry: &Entry| (entry.ending.clone(), entry.evidence.released_by.clone());
+        assert_eq!(Vec::from_iter(copied.iter().map(end_of)), Vec::from_iter(wanted.map(end_of)));
+        assert!(copies(&keys, &[own, copied].concat(), &accounts).is_empty());
+    }
+}
+
 /// `entry`, with its researcher's signature on these times.
 fn signed_for(profile: &Profile, times_s: [u64; PARTIES], mut entry: Entry) -> Entry {
     entry.evidence.proof = Some(Proof::new(profile, &entry.question, entry.output.as_ref(), times_s));

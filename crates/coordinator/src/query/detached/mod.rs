@@ -17,16 +17,17 @@ use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{Ending, Event, Question};
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Refusal};
-use trefoil_protocol::retention::{Stage, Standing, StoredResult, Ticket, Waiting};
+use trefoil_protocol::retention::{SignedDiscard, Stage, Standing, StoredResult, Ticket, Waiting};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Files, Merge, Mirrored, StoreError, decode};
-use trefoil_wire::PublicKey;
+use trefoil_wire::{Endpoint, PublicKey};
 
 use self::run::{Peers, Running};
 use super::Queries;
 use super::stewards::with_key;
 use crate::audit::{DAY_S, now_s};
+use crate::ledger::empty_if_absent;
 
 const PREFIX: &str = "ticket/";
 /// Where earlier releases kept a [`Record`] for each, in the catalog alone.
@@ -67,6 +68,18 @@ struct Slot {
     lineages: Vec<Digest>,
     /// Whether the audit log says that shares have left.
     is_fetched: bool,
+    /// For another party, whose backup may be from before the query was discarded.
+    #[serde(deserialize_with = "empty_if_absent")]
+    discard: Option<Arc<SignedDiscard>>,
+}
+
+/// By name.
+type Discards = BTreeMap<String, Arc<SignedDiscard>>;
+
+/// Whether a discard is this researcher's, and signed with a key that still counts.
+pub(super) fn counts(signed: &SignedDiscard, researcher: &str, endpoint: &Endpoint) -> bool {
+    !endpoint.revocations().is_revoked(endpoint.party(), &signed.key)
+        && signed.holds(researcher, endpoint.network())
 }
 
 impl PartialEq for Slot {
@@ -281,13 +294,40 @@ impl Detached {
     }
 
     /// Cancels a query, or deletes its result.
-    pub async fn discard(&self, researcher: &str, ticket: Ticket) -> Result<(), Failure> {
+    pub async fn discard(
+        &self,
+        researcher: &str,
+        ticket: Ticket,
+        discard: Option<Arc<SignedDiscard>>,
+    ) -> Result<(), StoreError> {
         let (name, _turn) = (name_of(researcher, ticket), self.changing.lock().await);
         if let Some(Slot { until_s, record: Some(_), .. }) = self.slots.get(&name) {
-            self.write(&name, Slot { until_s, ..Slot::default() }).await?;
+            self.write(&name, Slot { until_s, discard, ..Slot::default() }).await?;
         }
         self.running.lock().remove(&name);
-        Ok(self.delete_unclaimed().await?)
+        self.delete_unclaimed().await
+    }
+
+    /// The proofs that any of these queries has been discarded.
+    pub fn discards(&self, names: Vec<String>) -> Discards {
+        names.into_iter().filter_map(|name| self.slots.get(&name)?.discard.map(|it| (name, it))).collect()
+    }
+
+    /// Discards what either other party can prove was discarded. Returns whether both were heard, if there was need.
+    async fn learn_discards(&self, peers: &Peers, endpoint: &Endpoint) -> Result<bool, StoreError> {
+        let records = Vec::from_iter(self.records());
+        if records.is_empty() {
+            return Ok(true);
+        }
+        let answers = peers.discards(records.iter().map(|(name, _)| name.clone()).collect()).await;
+        for (name, record) in records {
+            let (researcher, ticket) = (&record.question.researcher, record.question.request.ticket());
+            let mut shown = answers.iter().flatten().filter_map(|discards| discards.get(&name));
+            if let Some(signed) = shown.find(|it| it.ticket == ticket && counts(it, researcher, endpoint)) {
+                self.discard(researcher, ticket, Some(signed.clone())).await?;
+            }
+        }
+        Ok(answers.iter().all(Option::is_some))
     }
 }
 
@@ -385,13 +425,14 @@ impl Queries {
         Ok(())
     }
 
-    /// Deletes results as they expire, for ever.
+    /// Deletes results as they expire, and those whose discard this party has missed or forgotten, for ever.
     pub async fn sweep_detached(&self) -> Infallible {
         let peers = Peers::new(self.ledger.endpoint());
         loop {
-            let swept = self.detached.sweep(&peers).await;
+            let learnt = self.detached.learn_discards(&peers, self.ledger.endpoint()).await;
+            let swept = self.detached.sweep(&peers).await.and_then(|is_decided| Ok(learnt? && is_decided));
             if let Err(error) = &swept {
-                tracing::warn!(%error, "cannot delete expired results");
+                tracing::warn!(%error, "cannot delete expired or discarded results");
             }
             tokio::time::sleep(if swept.unwrap_or(true) { SWEEP_PERIOD } else { SWEEP_RETRY_PAUSE }).await;
         }
@@ -405,10 +446,11 @@ mod tests {
     use trefoil_protocol::query::{Reading, Request};
     use trefoil_schema::Datum;
     use trefoil_store::{catalog, encode};
-    use trefoil_wire::{PARTIES, Role};
+    use trefoil_wire::{PARTIES, Revocation, Role};
 
     use super::*;
     use crate::ledger::tests::cluster::Cluster;
+    use crate::testing::eventually;
 
     #[tokio::test]
     async fn an_earlier_release_s_unfinished_query_is_charged_for_its_larger_result() {
@@ -473,6 +515,55 @@ mod tests {
         }
         let error = retention.fetch(stored[1].0, drop).await.err().unwrap();
         assert!(error.to_string().contains("shares of the result are lost"), "{error}");
+    }
+
+    #[tokio::test]
+    async fn another_party_s_discard_counts_only_if_the_researcher_has_signed_it_for_that_ticket() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1, 2]).await.unwrap();
+        let profile = |name: &str| cluster.keys.profile(Role::Researcher(name.into())).unwrap();
+        let (ada, thief, mut tickets) = (profile("ada"), profile("ada"), Vec::new());
+        for _ in 0..5 {
+            let ticket =
+                trefoil_client::query::detach(&ada, "SELECT COUNT(*) FROM visits", None).await.unwrap();
+            RetentionClient::new(&ada).unwrap().fetch(ticket, drop).await.unwrap();
+            tickets.push(ticket);
+        }
+        let open_party = async |party| {
+            cluster.kill_node(party, "coordinator");
+            let [catalog, store] =
+                ["catalog", "store"].map(|it| cluster.path(party, it).display().to_string());
+            let term = Term::win(catalog::open(&catalog).await.unwrap(), "a", Duration::from_secs(1)).await;
+            Detached::open(term.into(), &store, Retention::default()).await.unwrap()
+        };
+        let mut altered = SignedDiscard::new(&ada, tickets[4]);
+        altered.ticket = tickets[0];
+        let claims = [
+            altered,
+            SignedDiscard::new(&ada, tickets[4]),
+            SignedDiscard::new(&profile("eve"), tickets[2]),
+            SignedDiscard::new(&thief, tickets[3]),
+            SignedDiscard::new(&ada, tickets[4]),
+        ];
+        let cheat = open_party(2).await;
+        for (&ticket, claim) in tickets.iter().zip(claims) {
+            cheat.discard("ada", ticket, Some(claim.into())).await.unwrap();
+        }
+        drop(cheat);
+        let (endpoint, honest) = (cluster.ledger(0).endpoint().clone(), open_party(0).await);
+        endpoint.revocations().learn(vec![Revocation::new(cluster.keys.authority(0), thief.key.public())]);
+        cluster.start_node(2, "coordinator");
+        let peers = Peers::new(&endpoint);
+        eventually(async || honest.learn_discards(&peers, &endpoint).await.unwrap()).await;
+        let is_left = |&ticket: &Ticket| honest.look("ada", ticket).is_ok();
+        assert_eq!(Vec::from_iter(tickets.iter().map(is_left)), [true, true, true, true, false]);
+    }
+
+    #[test]
+    fn a_slot_that_was_stored_without_room_for_a_discard_is_read() {
+        let Slot { until_s, record, lineages, .. } = Slot::of(record());
+        let slot: Slot = decode(&encode(&(7_u64, until_s, record, lineages, true))).unwrap();
+        assert!(slot.version == 7 && slot.is_fetched && slot.record.is_some() && slot.discard.is_none());
     }
 
     async fn open(catalog: &tempfile::TempDir, store: &tempfile::TempDir) -> Detached {

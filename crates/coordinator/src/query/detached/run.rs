@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
+use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -21,7 +22,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, decode, encode};
 use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
 
-use super::{Record, Slot, file_of};
+use super::{Discards, Record, Slot, file_of};
 use crate::jobs::View;
 use crate::ledger::Pinned;
 use crate::query::admission::Planned;
@@ -93,7 +94,15 @@ impl Peers {
 
     /// How a query stands at those that answer.
     pub async fn ask(&self, label: Digest) -> [Option<Standing>; 2] {
-        let request = RetentionRequest::Standing(label);
+        self.call(RetentionRequest::Standing(label)).await
+    }
+
+    /// What those that answer say has been discarded, of the queries with these names.
+    pub async fn discards(&self, names: Vec<String>) -> [Option<Discards>; 2] {
+        self.call(RetentionRequest::Discards(names)).await
+    }
+
+    async fn call<T: DeserializeOwned>(&self, request: RetentionRequest) -> [Option<T>; 2] {
         let (one, other) =
             join(self.0[0].call(&request, ASK_TIMEOUT), self.0[1].call(&request, ASK_TIMEOUT)).await;
         [one, other].map(|reply| decode(&reply.ok()?.ok()?))
