@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Progress};
 pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket, Waiting};
-use trefoil_protocol::retention::{LeaseChange, RetentionReply, RetentionRequest, SignedDiscard};
+use trefoil_protocol::retention::{LeaseChange, RetentionReply, RetentionRequest, SignedTicket, TicketUse};
 use trefoil_protocol::status::Status;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Role, Service, Withdrawal, rpc};
@@ -170,7 +170,8 @@ impl RetentionClient {
             }
             sleep(POLL).await;
         }
-        let shares = self.all::<(Admission, Outcome)>(&RetentionRequest::Fetch(ticket)).await?;
+        let signed = SignedTicket::new(&self.profile, TicketUse::Fetch, ticket);
+        let shares = self.all::<(Admission, Outcome)>(&RetentionRequest::Fetch(signed.into())).await?;
         let outcomes = shares.each_ref().map(|(_, outcome)| outcome);
         if outcomes.iter().any(|outcome| outcome.lineage != outcomes[0].lineage) {
             let why = Failure::Unavailable("the parties kept the results of different attempts".into());
@@ -181,7 +182,7 @@ impl RetentionClient {
 
     /// Cancels a detached query, or deletes its result.
     pub async fn discard(&self, ticket: Ticket) -> Result<(), Failure> {
-        let signed = SignedDiscard::new(&self.profile, ticket);
+        let signed = SignedTicket::new(&self.profile, TicketUse::Discard, ticket);
         self.all::<()>(&RetentionRequest::Discard(signed.into())).await.map(drop)
     }
 

@@ -11,6 +11,7 @@ use trefoil_wire::{
 };
 
 use crate::query::Request;
+use crate::retention::SignedTicket;
 
 /// How many records an auditor gets at once.
 pub const PAGE_RECORDS: u64 = 64;
@@ -86,6 +87,13 @@ pub enum Event {
     },
     /// Some party's word on queries that have no [`Proof`], or one that no longer holds.
     Countersigned(Box<Countersigned>),
+    /// Shares of a stored result leave. An earlier release recorded that as [`Event::DetachedEnded`].
+    Fetched {
+        /// Its [`Question::identity`].
+        identity: Digest,
+        /// The researcher's request.
+        request: Box<SignedTicket>,
+    },
 }
 
 /// A party's signature on what its log says of some queries. The other two keep it, so if that party loses its log, it
@@ -190,6 +198,9 @@ pub struct Evidence {
     pub proof: Option<Proof>,
     /// The steward who released its result.
     pub released_by: Option<String>,
+    /// The request for its stored result. It has a record of its own, even in a copy.
+    #[serde(skip)]
+    pub fetch: Option<Box<SignedTicket>>,
 }
 
 /// Who asked what, on which snapshot.
@@ -273,6 +284,10 @@ impl Entries {
             Event::Released { identity, steward } => {
                 by_identity.entry(identity).or_default().evidence.released_by = Some(steward)
             }
+            Event::Fetched { identity, request } => {
+                let later = by_identity.entry(identity).or_default();
+                (later.ending, later.evidence.fetch) = (Some(Ending::Answered), Some(request));
+            }
             Event::Countersigned(_) => {}
             Event::Restored(entry) => return Some(self.complete(*entry)),
             Event::Copied(entry, evidence) => {
@@ -305,6 +320,7 @@ impl Entries {
             && let Some(Later { ending, evidence, .. }) = self.by_identity.remove(&entry.question.identity())
         {
             entry.evidence.released_by = evidence.released_by.or(entry.evidence.released_by);
+            entry.evidence.fetch = evidence.fetch;
             ending.into_iter().for_each(|ending| ending.add_to(&mut entry.ending));
         }
         entry

@@ -8,14 +8,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, encode};
-use trefoil_wire::{Network, PARTIES, Profile, PublicKey, Role, Signature, Withdrawal};
+use trefoil_wire::{Endpoint, Network, PARTIES, Profile, PublicKey, Role, Signature, Withdrawal};
 
 use crate::audit::Question;
 use crate::query::{Progress, Refusal, Request};
 
 const TICKET_DIGITS: usize = 12;
 const LEASE_CONTEXT: &str = "trefoil change of a lease";
-const DISCARD_CONTEXT: &str = "trefoil discard of a detached query";
+const TICKET_CONTEXT: &str = "trefoil use of a ticket";
 
 /// Names a detached query among those of its researcher. It is no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,9 +57,9 @@ pub enum RetentionRequest {
     /// Gives this one's [`Stage`].
     Look(Ticket),
     /// Gives its admission and its outcome.
-    Fetch(Ticket),
+    Fetch(Box<SignedTicket>),
     /// Cancel it, or delete its result.
-    Discard(Box<SignedDiscard>),
+    Discard(Box<SignedTicket>),
     /// For a steward: gives every result that is [`Waiting`].
     Waiting,
     /// For a steward: let the result with this [`Question::release_name`] be fetched.
@@ -81,33 +81,43 @@ pub enum RetentionRequest {
         /// As in a [`LeaseChange`].
         stamp: u64,
     },
-    /// For another party: gives, by name, the [`SignedDiscard`] of each of these detached queries that has one.
+    /// For another party: gives, by name, the [`SignedTicket`] of each of these detached queries that was discarded.
     Discards(Vec<String>),
 }
 
-/// A researcher's request to discard a detached query. One party can pass it on to those that have forgotten it.
+/// What a researcher can ask of a ticket, that the parties must not forget.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub enum TicketUse {
+    /// As [`RetentionRequest::Fetch`].
+    Fetch,
+    /// As [`RetentionRequest::Discard`].
+    Discard,
+}
+
+/// A researcher's signature on one [`TicketUse`]. One party can pass it on to two that have forgotten it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SignedDiscard {
+pub struct SignedTicket {
     /// Which.
     pub ticket: Ticket,
-    /// The researcher's.
-    pub key: PublicKey,
+    key: PublicKey,
     signature: Signature,
     certificates: [String; PARTIES],
 }
 
-impl SignedDiscard {
+impl SignedTicket {
     /// Signs as the holder of `profile`.
-    pub fn new(profile: &Profile, ticket: Ticket) -> Self {
-        let signature = profile.key.sign(DISCARD_CONTEXT, &encode(&(&profile.role, ticket)));
+    pub fn new(profile: &Profile, purpose: TicketUse, ticket: Ticket) -> Self {
+        let signature = profile.key.sign(TICKET_CONTEXT, &encode(&(&profile.role, purpose, ticket)));
         Self { ticket, key: profile.key.public(), signature, certificates: profile.certificates.clone() }
     }
 
-    /// Whether it is signed with a key that an honest party has certified for this researcher.
-    pub fn holds(&self, researcher: &str, network: &Network) -> bool {
+    /// Whether it is signed for this, with a key that an honest party has certified for the researcher, and that is not
+    /// revoked.
+    pub fn holds(&self, researcher: &str, purpose: TicketUse, endpoint: &Endpoint) -> bool {
         let role = Role::Researcher(researcher.to_owned());
-        self.key.verifies(DISCARD_CONTEXT, &encode(&(&role, self.ticket)), &self.signature)
-            && network.certifies(&self.certificates, &role, self.key)
+        self.key.verifies(TICKET_CONTEXT, &encode(&(&role, purpose, self.ticket)), &self.signature)
+            && endpoint.network().certifies(&self.certificates, &role, self.key)
+            && !endpoint.revocations().is_revoked(endpoint.party(), &self.key)
     }
 }
 

@@ -74,7 +74,7 @@ const BACK_UP: &str = "mkdir backup; cp -a store catalog backup";
 const GO_BACK: &str = "rm -r store catalog; cp -a backup/store backup/catalog .";
 
 #[test]
-fn a_release_and_a_fetch_stay_in_the_audit_while_each_party_in_turn_goes_back() {
+fn a_release_and_a_fetch_stay_in_the_audit_while_the_parties_go_back_in_turn() {
     let network = guarded();
     let ticket = detach(&network, &["--for-release", MOST]);
     eventually(|| run(&network, "researcher", "tickets", &[]).succeeds().contains("waits"));
@@ -83,8 +83,9 @@ fn a_release_and_a_fetch_stay_in_the_audit_while_each_party_in_turn_goes_back() 
     run(&network, "steward", "steward release", &[waiting.split(' ').next().unwrap()]).succeeds();
     ask(&network, "fetch", &[&ticket]).succeeds();
     let shown = || run(&network, "auditor", "audit", &["--json"]).stdout;
-    for party in 0..3 {
-        offline(&network, &[party], GO_BACK);
+    // In the end, the only witness is a party that had it from another.
+    for parties in [&[0][..], &[1], &[2], &[0, 1], &[1, 2]] {
+        offline(&network, parties, GO_BACK);
         eventually(|| shown().matches("Answered").count() == 3);
     }
     assert!(run(&network, "auditor", "audit", &[]).succeeds().contains("released by steward"));

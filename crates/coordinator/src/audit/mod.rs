@@ -215,9 +215,13 @@ impl Audit {
         has_room
     }
 
-    fn add_copy(&self, state: &mut State, room: Room, entry: Entry) {
+    fn add_copy(&self, state: &mut State, room: Room, mut entry: Entry) {
         state.count(Begun { number: state.head.number + 1, time_s: now_s() }, &entry, room);
+        let (identity, fetch) = (entry.question.identity(), entry.evidence.fetch.take());
         self.append(state, entry.into());
+        if let Some(request) = fetch {
+            self.append(state, Event::Fetched { identity, request });
+        }
     }
 
     fn append(&self, state: &mut State, event: Event) -> u64 {

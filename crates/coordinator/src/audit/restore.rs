@@ -2,7 +2,8 @@
 //!
 //! One party may make things up. So a query is copied if both others give the same account of what it gave out, or if
 //! one has the researcher's [`Proof`] of that, or this party's own [countersignature](countersigning). Each copy names
-//! its witnesses.
+//! its witnesses. It is copied again if its result has come further by both others' account, or one has the
+//! researcher's request to fetch it.
 //!
 //! An old disk looks like any other, so the whole logs are compared whenever a coordinator takes charge, and daily.
 
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use trefoil_protocol::audit::{
     Countersigned, Ending, Entry, Event, Incomplete, Page, Proof, Record, RemoteLog, Summary,
 };
+use trefoil_protocol::retention::TicketUse;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, decode};
 use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey, Role};
@@ -157,6 +159,7 @@ async fn restore(
     }
     countersigned.iter().for_each(|it| missing.note_countersigned(endpoint.party(), it));
     let (judge, hearsay) = (endpoint.clone(), missing.hearsay(endpoint.party()));
+    let missing = missing.without_false_fetches(endpoint.clone()).await?;
     let entries = missing.choose(move |entry| is_proved(entry, &judge), began_s).await?;
     if !entries.is_empty() {
         tracing::warn!(queries = entries.len(), "restoring the audit log from the other parties");
@@ -329,6 +332,21 @@ impl Missing {
             .collect()
     }
 
+    /// There may be many to check, and the coordinator must not fall silent meanwhile.
+    async fn without_false_fetches(mut self, endpoint: Endpoint) -> Result<Self, Failure> {
+        let check = move || {
+            for Entry { question, evidence, .. } in self.accounts.values_mut().flat_map(BTreeMap::values_mut)
+            {
+                evidence.fetch.take_if(|it| {
+                    it.ticket != question.request.ticket()
+                        || !it.holds(&question.researcher, TicketUse::Fetch, &endpoint)
+                });
+            }
+            self
+        };
+        tokio::task::spawn_blocking(check).await.map_err(|error| Failure::Unavailable(error.to_string()))
+    }
+
     /// A day's proofs take seconds to check, and the coordinator must not fall silent meanwhile.
     async fn choose(
         self,
@@ -354,19 +372,20 @@ impl Missing {
             let countersigned = self.countersigned.get(&subject).filter(|_| own < Some(&Own::Unended));
             let agreed =
                 accounts.iter().map(Reach::of).fold(Reach::FINAL, |all, it| all.zip(it, bool::bitand));
+            let reached = self.reached.get(&subject);
+            let is_fetched = proved.is_some() && accounts.iter().any(|it| it.evidence.fetch.is_some());
             let is_wanted = match own {
+                _ if is_fetched && reached.is_some_and(|it| !it.has_left) => true,
                 None => has_two || proved.is_some() || countersigned.is_some(),
                 Some(Own::LoneCopy) => has_two || countersigned.is_some(),
                 Some(Own::Unended) => has_two && have_ended,
-                Some(Own::Whole) => {
-                    has_two && self.reached.get(&subject).is_some_and(|&it| agreed.is_beyond(it))
-                }
+                Some(Own::Whole) => has_two && reached.is_some_and(|&it| agreed.is_beyond(it)),
             };
             if is_wanted {
                 let earlier_s = accounts.iter().map(|it| it.time_s).min().filter(|_| has_two).unwrap_or(0);
                 let mut copy = accounts.swap_remove(proved.unwrap_or(0));
                 accounts.into_iter().for_each(|other| combine(&mut copy, other));
-                if own == Some(&Own::Whole) {
+                if own == Some(&Own::Whole) && !is_fetched {
                     agreed.limit(&mut copy);
                 }
                 if let Some((party, summary)) = countersigned {
@@ -411,6 +430,7 @@ fn combine(known: &mut Entry, other: Entry) {
     known.evidence.proof = proofs.into_iter().flatten().max_by_key(Proof::latest_s);
     other.ending.into_iter().for_each(|ending| ending.add_to(&mut known.ending));
     known.evidence.released_by = known.evidence.released_by.take().or(other.evidence.released_by);
+    known.evidence.fetch = known.evidence.fetch.take().or(other.evidence.fetch);
 }
 
 #[cfg(test)]

@@ -231,7 +231,7 @@ async fn restore_after_made_up_queries(audit: &Audit, ada: &Profile, time_s: u64
     let copy = |nonce, time_s, output: Output, witness| {
         let question = question(ada, nonce);
         let proof = Some(Proof::new(ada, &question, Some(&output), [time_s; 3]));
-        let evidence = Evidence { proof, released_by: None };
+        let evidence = Evidence { proof, ..Evidence::default() };
         Entry { question, time_s, output: Some(output), ending: None, restored_from: vec![witness], evidence }
     };
     // Long names stand for the ten thousand short queries that it would take.
@@ -273,8 +273,10 @@ fn all_that_a_researcher_can_ask_in_a_day_finds_room_whatever_else_is_copied() {
         let mut question = question(&ada, nonce);
         question.request.sql = "x".repeat((32 << 20) / 250);
         let proof = Some(Proof::new(&ada, &question, output.as_ref(), [time_s; 3]));
-        let (ending, evidence) =
-            (Some(shortened(Ending::NotAnswered("é".repeat(9999)))), Evidence { proof, released_by: None });
+        let (ending, evidence) = (
+            Some(shortened(Ending::NotAnswered("é".repeat(9999)))),
+            Evidence { proof, ..Evidence::default() },
+        );
         Entry { question, time_s, output, ending, restored_from: vec![1], evidence }
     };
     for (witness, room) in [(1, Room::Older), (1, Room::NeverRan), (1, Room::Hearsay), (2, Room::Charges)] {
@@ -386,7 +388,7 @@ async fn one_party_s_copy_is_charged_only_with_the_researcher_s_proof() {
     for (nonce, is_proved) in [(1, false), (2, true)] {
         let question = question(&ada, nonce);
         let proof = is_proved.then(|| Proof::new(&ada, &question, Some(&bits(6)), [now_s(); 3]));
-        let (output, evidence) = (Some(bits(6)), Evidence { proof, released_by: None });
+        let (output, evidence) = (Some(bits(6)), Evidence { proof, ..Evidence::default() });
         let copy =
             Entry { question, time_s: now_s(), output, ending: None, restored_from: vec![2], evidence };
         audit.add_copy(&mut audit.state.lock(), Room::Charges, copy);

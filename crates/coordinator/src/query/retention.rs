@@ -4,12 +4,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
+use trefoil_protocol::retention::{RetentionReply, RetentionRequest, TicketUse};
 use trefoil_store::encode;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Channel, Role};
 
-use super::detached::counts;
 use super::{Queries, SUBMIT_TIMEOUT};
 
 const MENDING_PERIOD: Duration = Duration::from_secs(300);
@@ -75,9 +74,10 @@ impl Queries {
                 detached.check_progress(researcher, ticket)?;
                 encode(&detached.look(researcher, ticket)?)
             }
-            RetentionRequest::Fetch(ticket) => encode(&self.fetch(researcher, ticket).await?),
+            RetentionRequest::Fetch(signed) => encode(&self.fetch(researcher, signed).await?),
             RetentionRequest::Discard(signed) => {
-                let (ticket, counts) = (signed.ticket, counts(&signed, researcher, ledger.endpoint()));
+                let (ticket, counts) =
+                    (signed.ticket, signed.holds(researcher, TicketUse::Discard, ledger.endpoint()));
                 encode(&detached.discard(researcher, ticket, counts.then_some(Arc::from(signed))).await?)
             }
             RetentionRequest::Waiting

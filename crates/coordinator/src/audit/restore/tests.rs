@@ -1,6 +1,7 @@
 use trefoil_node::dev::DevNetwork;
 use trefoil_protocol::audit::{Ending, Evidence, MAX_CLOCK_ERROR_S, Output, Proof, Question};
 use trefoil_protocol::query::{Reading, Request};
+use trefoil_protocol::retention::SignedTicket;
 use trefoil_store::Position;
 use trefoil_wire::{Policy, Profile};
 
@@ -22,8 +23,10 @@ fn confirmed(profile: &Profile, researcher: &str) -> Entry {
     let (key, signature, snapshot) = (profile.key.public(), request.sign(&profile.key), Position::default());
     let question = Question { researcher: researcher.into(), key, request, signature, snapshot };
     let output = Output { study: None, bits: 9 };
-    let evidence =
-        Evidence { proof: Some(Proof::new(profile, &question, Some(&output), [5; 3])), released_by: None };
+    let evidence = Evidence {
+        proof: Some(Proof::new(profile, &question, Some(&output), [5; 3])),
+        ..Evidence::default()
+    };
     Entry { question, time_s: 5, output: Some(output), ending: None, restored_from: Vec::new(), evidence }
 }
 
@@ -117,6 +120,34 @@ fn what_became_of_a_result_later_is_copied_once_and_only_as_far_as_both_others_s
         let end_of = |entry: &Entry| (entry.ending.clone(), entry.evidence.released_by.clone());
         assert_eq!(Vec::from_iter(copied.iter().map(end_of)), Vec::from_iter(wanted.map(end_of)));
         assert!(copies(&keys, &[own, copied].concat(), &accounts).is_empty());
+    }
+}
+
+#[tokio::test]
+async fn one_party_s_word_on_a_fetch_is_taken_only_with_the_researcher_s_request_for_it() {
+    let keys = network();
+    let endpoint = keys.coordinator(0, 0, std::path::Path::new("")).unwrap().endpoint().unwrap();
+    let (profile, stranger) = (ada(&keys), ada(&network()));
+    let stored = reaching(&confirmed(&profile, "ada"), Ending::Stored, None);
+    let (ticket, another) = (stored.question.request.ticket(), "00000000000f".parse().unwrap());
+    for (signer, purpose, ticket, is_taken) in [
+        (&profile, TicketUse::Fetch, ticket, true),
+        (&profile, TicketUse::Fetch, another, false),
+        (&profile, TicketUse::Discard, ticket, false),
+        (&stranger, TicketUse::Fetch, ticket, false),
+    ] {
+        let mut fetched = reaching(&stored, Ending::Answered, None);
+        fetched.evidence.fetch = Some(SignedTicket::new(signer, purpose, ticket).into());
+        let mut own = vec![stored.clone()];
+        for _ in 0..2 {
+            let mut missing = Missing::default();
+            own.iter().for_each(|entry| missing.note_own(entry, true));
+            missing.note(2, fetched.clone());
+            let missing = missing.without_false_fetches(endpoint.clone()).await.unwrap();
+            own.extend(missing.into_copies(|entry| is_proved(entry, &endpoint), NOW_S));
+        }
+        assert_eq!(own.len(), 1 + usize::from(is_taken));
+        assert!(own[1..].iter().all(|copy| copy.restored_from == [2] && copy.evidence.fetch.is_some()));
     }
 }
 

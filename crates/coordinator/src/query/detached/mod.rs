@@ -14,10 +14,10 @@ use serde::{Deserialize, Serialize};
 use trefoil_node::Retention;
 use trefoil_plan::ResultLayout;
 use trefoil_protocol::approval::Basis;
-use trefoil_protocol::audit::{Ending, Event, Question};
+use trefoil_protocol::audit::{Event, Question};
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Refusal};
-use trefoil_protocol::retention::{SignedDiscard, Stage, Standing, StoredResult, Ticket, Waiting};
+use trefoil_protocol::retention::{SignedTicket, Stage, Standing, StoredResult, Ticket, TicketUse, Waiting};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Files, Merge, Mirrored, StoreError, decode};
@@ -70,17 +70,11 @@ struct Slot {
     is_fetched: bool,
     /// For another party, whose backup may be from before the query was discarded.
     #[serde(deserialize_with = "empty_if_absent")]
-    discard: Option<Arc<SignedDiscard>>,
+    discard: Option<Arc<SignedTicket>>,
 }
 
 /// By name.
-type Discards = BTreeMap<String, Arc<SignedDiscard>>;
-
-/// Whether a discard is this researcher's, and signed with a key that still counts.
-pub(super) fn counts(signed: &SignedDiscard, researcher: &str, endpoint: &Endpoint) -> bool {
-    !endpoint.revocations().is_revoked(endpoint.party(), &signed.key)
-        && signed.holds(researcher, endpoint.network())
-}
+type Discards = BTreeMap<String, Arc<SignedTicket>>;
 
 impl PartialEq for Slot {
     fn eq(&self, other: &Self) -> bool {
@@ -298,7 +292,7 @@ impl Detached {
         &self,
         researcher: &str,
         ticket: Ticket,
-        discard: Option<Arc<SignedDiscard>>,
+        discard: Option<Arc<SignedTicket>>,
     ) -> Result<(), StoreError> {
         let (name, _turn) = (name_of(researcher, ticket), self.changing.lock().await);
         if let Some(Slot { until_s, record: Some(_), .. }) = self.slots.get(&name) {
@@ -323,7 +317,9 @@ impl Detached {
         for (name, record) in records {
             let (researcher, ticket) = (&record.question.researcher, record.question.request.ticket());
             let mut shown = answers.iter().flatten().filter_map(|discards| discards.get(&name));
-            if let Some(signed) = shown.find(|it| it.ticket == ticket && counts(it, researcher, endpoint)) {
+            if let Some(signed) =
+                shown.find(|it| it.ticket == ticket && it.holds(researcher, TicketUse::Discard, endpoint))
+            {
                 self.discard(researcher, ticket, Some(signed.clone())).await?;
             }
         }
@@ -385,7 +381,12 @@ impl Queries {
     }
 
     /// This party's shares of a result that is ready.
-    pub async fn fetch(&self, researcher: &str, ticket: Ticket) -> Result<(Admission, Outcome), Failure> {
+    pub async fn fetch(
+        &self,
+        researcher: &str,
+        request: Box<SignedTicket>,
+    ) -> Result<(Admission, Outcome), Failure> {
+        let ticket = request.ticket;
         let (name, detached) = (name_of(researcher, ticket), &self.detached);
         let slot = detached.slots.get(&name).unwrap_or_default();
         let Some(record) = slot.record.filter(|record| matches!(detached.stage(&name, record), Stage::Ready))
@@ -401,7 +402,11 @@ impl Queries {
             return Err(Failure::Refused("its shares of the result are lost; ask the query again".into()));
         };
         if !slot.is_fetched {
-            self.audit.end_detached(record.question.identity(), Ending::Answered).await?;
+            if !request.holds(researcher, TicketUse::Fetch, self.ledger.endpoint()) {
+                let why = "the request lacks the signature of a key that two parties have certified";
+                return Err(Failure::Refused(why.into()));
+            }
+            self.audit.record(Event::Fetched { identity: record.question.identity(), request }).await?;
             detached.update(&name, record.label, |slot| slot.is_fetched = true).await?;
         }
         Ok(shares)
@@ -527,7 +532,7 @@ mod tests {
         cluster.upload(1, "first", &[1, 2]).await.unwrap();
         let profile = |name: &str| cluster.keys.profile(Role::Researcher(name.into())).unwrap();
         let (ada, thief, mut tickets) = (profile("ada"), profile("ada"), Vec::new());
-        for _ in 0..5 {
+        for _ in 0..6 {
             let ticket =
                 trefoil_client::query::detach(&ada, "SELECT COUNT(*) FROM visits", None).await.unwrap();
             RetentionClient::new(&ada).unwrap().fetch(ticket, drop).await.unwrap();
@@ -540,14 +545,15 @@ mod tests {
             let term = Term::win(catalog::open(&catalog).await.unwrap(), "a", Duration::from_secs(1)).await;
             Detached::open(term.into(), &store, Retention::default()).await.unwrap()
         };
-        let mut altered = SignedDiscard::new(&ada, tickets[4]);
+        let mut altered = SignedTicket::new(&ada, TicketUse::Discard, tickets[4]);
         altered.ticket = tickets[0];
         let claims = [
             altered,
-            SignedDiscard::new(&ada, tickets[4]),
-            SignedDiscard::new(&profile("eve"), tickets[2]),
-            SignedDiscard::new(&thief, tickets[3]),
-            SignedDiscard::new(&ada, tickets[4]),
+            SignedTicket::new(&ada, TicketUse::Discard, tickets[4]),
+            SignedTicket::new(&profile("eve"), TicketUse::Discard, tickets[2]),
+            SignedTicket::new(&thief, TicketUse::Discard, tickets[3]),
+            SignedTicket::new(&ada, TicketUse::Discard, tickets[4]),
+            SignedTicket::new(&ada, TicketUse::Fetch, tickets[5]),
         ];
         let cheat = open_party(2).await;
         for (&ticket, claim) in tickets.iter().zip(claims) {
@@ -560,7 +566,7 @@ mod tests {
         let peers = Peers::new(&endpoint);
         eventually(async || honest.learn_discards(&peers, &endpoint).await.unwrap()).await;
         let is_left = |&ticket: &Ticket| honest.look("ada", ticket).is_ok();
-        assert_eq!(Vec::from_iter(tickets.iter().map(is_left)), [true, true, true, true, false]);
+        assert_eq!(Vec::from_iter(tickets.iter().map(is_left)), [true, true, true, true, false, true]);
     }
 
     #[test]
