@@ -464,6 +464,11 @@ impl<'a> Text<'a> {
         if self.is_call(before + 1) { self.word(before) } else { String::new() }
     }
 
+    /// Whether it has this name before a parenthesis.
+    pub(crate) fn calls(&self, function: &str) -> bool {
+        (1..self.tokens.len()).any(|at| self.tokens[at].0 == Token::LParen && self.word(at - 1) == function)
+    }
+
     /// The text with each `$n` replaced by `literals[n - 1]`. An exception is a token's number, and other SQL for it.
     pub(crate) fn bound(&self, literals: &[Literal], exceptions: &[(usize, &str)]) -> Result<String, Error> {
         let (mut bound, mut done, is_in_list) = (String::new(), 0, self.select_lists());

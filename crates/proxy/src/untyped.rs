@@ -76,7 +76,7 @@ pub async fn bind(session: &Session, sql: &str, mut literals: Vec<Literal>) -> R
     let bound = text.bound(&literals, &[])?;
     // PostgreSQL's has the session's zone in DATE, in AGE and beside a time with one, and its other uses may show that.
     for (number, first) in maybe_zoned.into_iter().filter(|_| session.zone() != Zone::Utc) {
-        let is_argument = text.function_of(first) == "date" || text.words().iter().any(|word| word == "age");
+        let is_argument = text.function_of(first) == "date" || text.calls("age");
         if is_argument || session.zone_use(&Text::new(&bound)?).await?.makes_zoned_time {
             return Err(untold(number));
         }

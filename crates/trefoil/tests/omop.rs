@@ -80,3 +80,30 @@ fn a_vocabulary_is_taken_as_it_is_or_not_at_all() {
     }
     assert!(schema("1,\"a\r\nb\",c\u{85}d").unwrap().contains("(1, 'a\r\nb', 'c\u{85}d')"));
 }
+
+#[test]
+fn a_vocabulary_with_a_stray_quote_or_line_break_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("CONCEPT.csv");
+    for text in ["concept_id,concept_code\n1, \"E11\"\n", "concept_code\nE\"11\"\n", "concept_code\nE\r11\n"]
+    {
+        fs::write(&file, text).unwrap();
+        assert!(made_from(&file).is_none(), "{text}");
+    }
+}
+
+#[test]
+fn the_numbers_of_a_vocabulary_are_not_compared_as_texts() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("STRENGTH.csv");
+    let rows = "100,100,100,100,\n20,20,20,2.5e-3,\n";
+    fs::write(&file, format!("concept_id_1,concept_id_2,box_size,amount_value,numerator_value\n{rows}"))
+        .unwrap();
+    let schema = made_from(&file).unwrap();
+    trefoil_schema::Schema::parse(&schema, 1).unwrap();
+    let mut postgres = Postgres::start().unwrap();
+    postgres.load(&schema).unwrap();
+    let sql = "SELECT 1 FROM strength
+               WHERE concept_id_1 < '100' AND concept_id_2 < '100' AND box_size < '100' AND amount_value = '0.0025'";
+    assert_eq!(postgres.run(sql).unwrap().unwrap().rows.len(), 1);
+}

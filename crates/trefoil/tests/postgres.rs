@@ -352,3 +352,18 @@ fn a_change_of_views_that_waits_holds_up_no_other_connection() {
     drop(notes);
     assert!(waiting.into_iter().all(|mut psql| psql.wait().unwrap().success()));
 }
+
+#[test]
+fn a_total_of_an_empty_catalog_may_stand_in_a_subquery() {
+    as_in_postgresql("outer_totals", false);
+}
+
+#[test]
+fn the_catalog_tells_names_apart_by_their_case() {
+    as_in_postgresql("capitals", false);
+}
+
+#[test]
+fn the_checks_of_types_and_groups_let_sound_statements_pass() {
+    as_in_postgresql("everyday", false);
+}

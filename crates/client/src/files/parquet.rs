@@ -16,6 +16,8 @@ use super::{Problem, Sink, spelled, whole_file};
 
 /// The first bytes of every Parquet file.
 pub(super) const MAGIC: &[u8] = b"PAR1";
+/// Comes before each of the numbers with which a page's header begins.
+const THRIFT_INTEGER: u8 = 0x15;
 
 /// Gives the value in a row that is not NULL.
 type Values<'a> = Box<dyn Fn(usize) -> Datum + 'a>;
@@ -92,12 +94,15 @@ fn check_one_file(mut file: &File, metadata: &ParquetMetaData) -> io::Result<()>
     file.read_exact(&mut length)?;
     let footer = footer_end.saturating_sub(u32::from_le_bytes(length).into());
     let left_over = footer.saturating_sub(named_end as u64);
-    // Some writers leave a few bytes that they do not name, so the last file may begin sooner.
-    let first = file.seek(SeekFrom::Start(left_over.min(pages_end as u64).max(magic_bytes)))?;
-    let mut latest = 0_u32;
-    for byte in BufReader::new(file).take((left_over + magic_bytes).saturating_sub(first)).bytes() {
-        latest = latest << 8 | u32::from(byte?);
-        if latest.to_be_bytes() == MAGIC {
+    // Some writers leave a few bytes that they do not name, so the last file may begin sooner, even among the pages.
+    file.seek(SeekFrom::Start(magic_bytes))?;
+    let mut latest = 0_u64;
+    for (place, byte) in (magic_bytes..).zip(BufReader::new(file).take(left_over + magic_bytes).bytes()) {
+        latest = latest << 8 | u64::from(byte?);
+        let [magic @ .., field, page_type, next_field, _] = latest.to_be_bytes();
+        // There a value may look like its first bytes, but is not followed by a page's header.
+        let has_page = matches!([field, page_type, next_field], [THRIFT_INTEGER, ..=6, THRIFT_INTEGER]);
+        if magic == MAGIC && (has_page || place - 7 >= pages_end as u64) {
             return Err(io::Error::other("it is several Parquet files end to end; give each by itself"));
         }
     }

@@ -226,9 +226,22 @@ fn parquet_files_that_were_put_end_to_end_are_refused() {
     // The first may be cut short, or be followed by a line's end.
     let cuts = (4..=first.len()).map(|bytes| first[..bytes].to_vec());
     for before in cuts.chain([[&first[..], b"\n"].concat()]) {
-        let problems = Upload::new("exact", &[&before[..], &last].concat()).problems();
-        assert!(problems.len() == 1 && problems[0].contains("end to end"), "{}: {problems:?}", before.len());
+        for last in [&last, &with_unnamed_bytes(&last)] {
+            let problems = Upload::new("exact", &[&before[..], last].concat()).problems();
+            assert!(
+                problems.len() == 1 && problems[0].contains("end to end"),
+                "{}: {problems:?}",
+                before.len()
+            );
+        }
     }
+}
+
+/// Arrow 14 leaves about so many before the footer.
+fn with_unnamed_bytes(file: &[u8]) -> Vec<u8> {
+    let footer_bytes = u32::from_le_bytes(*file[file.len() - 8..].first_chunk().unwrap()) as usize;
+    let (pages, footer) = file.split_at(file.len() - 8 - footer_bytes);
+    [pages, &[0; 83], footer].concat()
 }
 
 #[test]
@@ -241,6 +254,8 @@ fn a_value_that_looks_like_the_seam_of_two_parquet_files_is_taken() {
         let upload =
             Upload::parquet_for("exact", [("token", tokens), ("charge", none.clone()), ("at", none)]);
         assert_eq!(upload.problems(), [""; 0]);
+        let file = with_unnamed_bytes(&std::fs::read(&upload.files[0].1).unwrap());
+        assert_eq!(Upload::new("exact", &file).problems(), [""; 0]);
     }
 }
 

@@ -4,10 +4,11 @@ use std::collections::HashSet;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use sqlparser::ast::{
-    Distinct, Expr, Function, GroupByExpr, Ident, JoinConstraint, JoinOperator, LimitClause, OrderByKind,
-    Query, Select, SelectItem, TableFactor, Value, Visit, Visitor,
+    Distinct, Expr, Function, GroupByExpr, JoinConstraint, JoinOperator, LimitClause, OrderByKind, Query,
+    Select, SelectItem, TableFactor, Value, Visit, Visitor, visit_expressions, visit_expressions_mut,
 };
 
+use super::TABLES;
 use super::translate::last_part;
 use super::types::{Type, Types, is_count};
 
@@ -56,7 +57,11 @@ pub fn has_total(select: &Select, order: &[&Expr]) -> bool {
     let is_set =
         |key: &Expr| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_) | Expr::Tuple(_));
     match keys_of(select) {
-        [] => select.having.is_some() || Reads::of(select, order, &[]).has_aggregate,
+        [] => {
+            let mut values = select.projection.iter().filter_map(value_of).chain(order.iter().copied());
+            select.having.is_some()
+                || values.any(|value| value.visit(&mut OwnAggregate::default()).is_break())
+        }
         keys => keys.iter().any(is_set),
     }
 }
@@ -72,25 +77,31 @@ fn keys_of(select: &Select) -> &[Expr] {
     if let GroupByExpr::Expressions(keys, _) = &select.group_by { keys } else { &[] }
 }
 
-fn folded(name: &Ident) -> String {
-    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
-}
-
-fn column_name(value: &Expr) -> Option<String> {
+pub fn column_name(value: &Expr) -> Option<&str> {
     match value {
-        Expr::Identifier(name) => Some(folded(name)),
-        Expr::CompoundIdentifier(parts) => parts.last().map(folded),
+        Expr::Identifier(name) => Some(&name.value),
+        Expr::CompoundIdentifier(parts) => parts.last().map(|name| name.value.as_str()),
         _ => None,
     }
 }
 
 fn are_same(one: &Expr, other: &Expr) -> bool {
+    let without_tables = |value: &Expr| {
+        let mut value = value.clone();
+        _ = visit_expressions_mut(&mut value, |part| {
+            if let Expr::CompoundIdentifier(names) = part {
+                *part = Expr::Identifier(names[names.len() - 1].clone());
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        value
+    };
     match (one, other) {
         (Expr::Nested(one), other) | (other, Expr::Nested(one)) => are_same(one, other),
         (Expr::Identifier(name), other) | (other, Expr::Identifier(name)) => {
-            column_name(other) == Some(folded(name))
+            column_name(other) == Some(&name.value)
         }
-        _ => one.to_string().eq_ignore_ascii_case(&other.to_string()),
+        _ => one == other || without_tables(one) == *other || *one == without_tables(other),
     }
 }
 
@@ -104,7 +115,7 @@ fn value_of(item: &SelectItem) -> Option<&Expr> {
 /// The column of the answer that `key` gives the number or the alias of.
 fn selected<'a>(select: &'a Select, key: &Expr) -> Option<&'a Expr> {
     let is_meant = |(number, item): &(usize, &SelectItem)| match (item, key) {
-        (SelectItem::ExprWithAlias { alias, .. }, Expr::Identifier(name)) => folded(alias) == folded(name),
+        (SelectItem::ExprWithAlias { alias, .. }, Expr::Identifier(name)) => alias.value == name.value,
         _ => is_count(key) && key.to_string() == number.to_string(),
     };
     (1..).zip(&select.projection).find(is_meant).and_then(|(_, item)| value_of(item))
@@ -141,7 +152,7 @@ impl Visitor for Reads<'_> {
         } else if matches!(value, Expr::Function(call) if call.over.is_none() && is_aggregate(call)) {
             (self.has_aggregate, self.depth) = (true, 1);
         } else if let Some(name) = column_name(value) {
-            self.loose = Some(name);
+            self.loose = Some(name.to_owned());
         }
         Continue(())
     }
@@ -162,6 +173,70 @@ impl Visitor for Reads<'_> {
     }
 }
 
+/// Stops at an aggregate that may be the query's own. In a subquery, that is one which reads only the query's columns.
+#[derive(Default)]
+struct OwnAggregate {
+    /// For each subquery that the visit is in, the names of its tables and of the columns that they are known to have.
+    scopes: Vec<HashSet<String>>,
+}
+
+impl Visitor for OwnAggregate {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        let mut names = HashSet::new();
+        for table in tables_of(select) {
+            names.extend(name_of(table).map(|name| name + "."));
+            if let TableFactor::Table { name, .. } = table {
+                let start = format!(".{} (", last_part(name));
+                let columns =
+                    TABLES.split(';').filter_map(|definition| Some(definition.split_once(&start)?.1));
+                names.extend(columns.flat_map(str::split_whitespace).map(str::to_owned));
+            }
+        }
+        self.scopes.push(names);
+        Continue(())
+    }
+
+    fn post_visit_select(&mut self, _: &Select) -> ControlFlow<()> {
+        self.scopes.pop();
+        Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, value: &Expr) -> ControlFlow<()> {
+        if !matches!(value, Expr::Function(call) if call.over.is_none() && is_aggregate(call)) {
+            return Continue(());
+        }
+        let mut names = Vec::new();
+        visit_expressions(value, |part| {
+            match part {
+                Expr::Identifier(column) => names.push(column.value.clone()),
+                Expr::CompoundIdentifier(parts) => names.push(format!("{}.", parts[parts.len() - 2].value)),
+                _ => {}
+            }
+            ControlFlow::<()>::Continue(())
+        })?;
+        let owns =
+            |scope: &HashSet<String>| names.is_empty() || names.iter().any(|name| scope.contains(name));
+        if self.scopes.iter().any(owns) { Continue(()) } else { Break(()) }
+    }
+}
+
+fn tables_of(select: &Select) -> impl Iterator<Item = &TableFactor> {
+    select.from.iter().flat_map(|from| from.joins.iter().map(|join| &join.relation).chain([&from.relation]))
+}
+
+/// The name by which the query knows it.
+fn name_of(table: &TableFactor) -> Option<String> {
+    match table {
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. }
+        | TableFactor::UNNEST { alias: Some(alias), .. } => Some(alias.name.value.clone()),
+        TableFactor::Table { name, .. } => Some(last_part(name)),
+        _ => None,
+    }
+}
+
 #[derive(Default)]
 struct Aliases(HashSet<String>);
 
@@ -171,7 +246,7 @@ impl Visitor for Aliases {
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
         for item in &select.projection {
             if let SelectItem::ExprWithAlias { alias, .. } = item {
-                self.0.insert(folded(alias));
+                self.0.insert(alias.value.clone());
             }
         }
         Continue(())
@@ -193,7 +268,8 @@ fn check_groups(select: &Select, order: &[&Expr]) -> ControlFlow<String> {
     let reads = Reads::of(select, order, &keys);
     let is_grouped = !keys.is_empty() || select.having.is_some() || reads.has_aggregate;
     // A table's other columns follow from its primary key.
-    let has_primary_key = keys.iter().any(|key| column_name(key).as_deref() == Some("oid"));
+    let has = |name| keys.iter().any(|key| column_name(key) == Some(name));
+    let has_primary_key = has("oid") || has("attrelid") && has("attnum");
     match reads.loose {
         Some(name) if is_grouped && !has_primary_key => Break(format!("{name} is not grouped")),
         _ => Continue(()),
@@ -203,12 +279,9 @@ fn check_groups(select: &Select, order: &[&Expr]) -> ControlFlow<String> {
 impl Visitor for Checker<'_> {
     type Break = String;
 
-    /// SQLite ignores the case of a name, in quotes too.
     fn pre_visit_expr(&mut self, value: &Expr) -> ControlFlow<String> {
         let Some(name) = column_name(value) else { return Continue(()) };
-        let is_unknown = HIDDEN.contains(&name.as_str()) || name != name.to_lowercase();
-        let has_twin = self.aliases.iter().any(|alias| *alias != name && alias.eq_ignore_ascii_case(&name));
-        refuse_if(has_twin || is_unknown && !self.aliases.contains(&name), &format!("the name \"{name}\""))
+        refuse_if(HIDDEN.contains(&name) && !self.aliases.contains(name), &format!("the name \"{name}\""))
     }
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<String> {
@@ -241,19 +314,12 @@ impl Visitor for Checker<'_> {
     }
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<String> {
-        let joins = || select.from.iter().flat_map(|from| &from.joins);
         let mut names = HashSet::new();
-        for table in select.from.iter().map(|from| &from.relation).chain(joins().map(|join| &join.relation)) {
-            let name = match table {
-                TableFactor::Table { alias: Some(alias), .. }
-                | TableFactor::Derived { alias: Some(alias), .. } => alias.name.value.to_lowercase(),
-                TableFactor::Table { name, .. } => last_part(name),
-                TableFactor::Derived { .. } => return Break("a subquery with no alias".to_owned()),
-                _ => continue,
-            };
-            refuse_if(!names.insert(name), "two tables of one name")?;
+        for table in tables_of(select) {
+            refuse_if(matches!(table, TableFactor::Derived { alias: None, .. }), "a subquery with no alias")?;
+            refuse_if(name_of(table).is_some_and(|name| !names.insert(name)), "two tables of one name")?;
         }
-        for join in joins() {
+        for join in select.from.iter().flat_map(|from| &from.joins) {
             use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
             let (Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on)
             | FullOuter(on)) = &join.join_operator

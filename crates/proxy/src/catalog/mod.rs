@@ -24,7 +24,7 @@ use crate::settings::Settings;
 use crate::text::Text;
 use crate::values;
 use crate::views::View;
-use translate::{Translation, translate};
+use translate::{Translation, translate, with_capitals};
 use types::{Type as ValueType, Types};
 
 /// The PostgreSQL whose catalog this is a part of.
@@ -99,6 +99,7 @@ fn answer_here(
     settings: &Settings,
 ) -> Option<Result<Rows, Error>> {
     let unsupported = |error: String| {
+        let error = with_capitals(&error);
         Error::new(NOT_SUPPORTED, format!("this query of the catalog is not supported: {error}"))
     };
     let is_own =
@@ -110,7 +111,10 @@ fn answer_here(
         Translation::Unsupported(what) => Err(unsupported(what)),
         Translation::NoRows(names) => Ok(Rows {
             suppression: None,
-            columns: names.into_iter().map(|name| Heading { name, kind: Kind::Text }).collect(),
+            columns: names
+                .iter()
+                .map(|name| Heading { name: with_capitals(name), kind: Kind::Text })
+                .collect(),
             rows: Vec::new(),
         }),
     })
@@ -235,7 +239,7 @@ fn select(
     database.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
     let mut statement = database.prepare(sql)?;
     let typed = |(number, name): (usize, &str)| {
-        (name.to_owned(), first.get(number).copied().unwrap_or_else(|| types.of_column(name)))
+        (with_capitals(name), first.get(number).copied().unwrap_or_else(|| types.of_column(name)))
     };
     let columns: Vec<(String, ValueType)> = statement.column_names().enumerate().map(typed).collect();
     let name = |sql: &str, oid: i64| database.query_row(sql, [oid], |row| row.get(0)).map(Datum::Text);

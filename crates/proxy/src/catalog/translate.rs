@@ -10,6 +10,7 @@ use sqlparser::ast::{
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Token, Tokenizer};
 
 use super::types::{Type, Types, arguments_of};
 use super::{casts, clauses, is_catalog_function};
@@ -28,6 +29,9 @@ const ALWAYS_EMPTY: [&str; 11] = [
     "pg_statistic_ext",
     "pg_trigger",
 ];
+
+/// SQLite ignores the case of a name, in quotes too. So a capital is given to it as this and the small letter.
+const CAPITAL: char = '\u{1}';
 
 /// The types of the arguments of each function that has only one list of them, or a few. `Null` stands for any.
 const SIGNATURES: [(&[&str], &[&[Type]]); 13] = {
@@ -61,7 +65,7 @@ pub enum Translation {
 /// `None` unless `sql` is a query that reads the catalog, or calls one of its functions and reads nothing.
 /// `is_own` tells the names of the network's tables and the researcher's views.
 pub fn translate(sql: &str, is_own: impl Fn(&str) -> bool) -> Option<Translation> {
-    let mut statements = Parser::parse_sql(&PostgreSqlDialect {}, sql).ok()?;
+    let mut statements = parse(sql)?;
     let [statement @ Statement::Query(_)] = &mut statements[..] else { return None };
     let (mut reads_tables, mut reads_catalog, mut ctes) = (false, false, CteNames::default());
     _ = Visit::visit(&*statement, &mut ctes);
@@ -111,6 +115,29 @@ pub fn translate(sql: &str, is_own: impl Fn(&str) -> bool) -> Option<Translation
     }
     _ = VisitMut::visit(query, &mut Spelling);
     Some(Translation::Sqlite(query.to_string(), columns, types))
+}
+
+/// With no capital in any name.
+fn parse(sql: &str) -> Option<Vec<Statement>> {
+    let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().ok()?;
+    for token in &mut tokens {
+        let Token::Word(word) = &mut token.token else { continue };
+        let is_marked = |it: char| word.quote_style.is_some() && (it.is_ascii_uppercase() || it == CAPITAL);
+        let spelled =
+            |it: char| is_marked(it).then_some(CAPITAL).into_iter().chain([it.to_ascii_lowercase()]);
+        word.value = word.value.chars().flat_map(spelled).collect();
+    }
+    Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens).parse_statements().ok()
+}
+
+/// A name of the translation, or a message that quotes one, as the query has it.
+pub fn with_capitals(text: &str) -> String {
+    let mut letters = text.chars();
+    let next = || match letters.next()? {
+        CAPITAL => letters.next().map(|it| it.to_ascii_uppercase()),
+        other => Some(other),
+    };
+    std::iter::from_fn(next).collect()
 }
 
 /// PostgreSQL reads a quoted constant at once, and SQLite would only if a row reached its cast.
@@ -246,7 +273,7 @@ impl ToSqlite<'_> {
             ("min" | "max", Some(Type::Boolean))
             | ("sum" | "array_agg", Some(Type::Literal | Type::Null)) => None,
             // Its first argument is a tree, and only this column has one.
-            ("pg_get_expr", _) if !values.first()?.to_string().ends_with("adbin") => None,
+            ("pg_get_expr", _) if clauses::column_name(values.first()?) != Some("adbin") => None,
             ("json_build_object", _) => Some(()),
             ("coalesce", _) => self.unify(values),
             ("nullif", _) if values.len() == 2 => self.unify(values),
@@ -467,7 +494,7 @@ fn columns_if_empty(body: &SetExpr, order: &[&Expr]) -> Option<Vec<String>> {
     }
 }
 
-fn quoted_text(value: &Expr) -> Option<&str> {
+pub fn quoted_text(value: &Expr) -> Option<&str> {
     match value {
         Expr::Nested(inner) => quoted_text(inner),
         Expr::Value(ValueWithSpan {

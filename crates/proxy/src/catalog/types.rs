@@ -10,7 +10,7 @@ use sqlparser::ast::{
 };
 
 use super::casts::INTEGERS;
-use super::translate::last_part;
+use super::translate::{last_part, quoted_text};
 use super::{CONSTANT_FUNCTIONS, TABLES};
 
 /// How many subqueries a type is followed through. Beyond that it is unknown.
@@ -120,8 +120,17 @@ impl Types {
             SetExpr::Select(select) => select.projection.iter().map_while(of_item).collect(),
             SetExpr::Query(query) => self.of_columns(&query.body),
             SetExpr::SetOperation { left, right, .. } => {
-                let pairs = self.of_columns(left).into_iter().zip(self.of_columns(right));
-                pairs.map(|(left, right)| Type::common([left, right])).collect()
+                let common = |(number, (one, other))| match Type::common([one, other]) {
+                    Type::Unknown if can_stand_for(one, right, number) => one,
+                    Type::Unknown if can_stand_for(other, left, number) => other,
+                    ty => ty,
+                };
+                self.of_columns(left)
+                    .into_iter()
+                    .zip(self.of_columns(right))
+                    .enumerate()
+                    .map(common)
+                    .collect()
             }
             _ => Vec::new(),
         }
@@ -249,6 +258,16 @@ pub fn arguments_of(call: &Function) -> impl Iterator<Item = Option<&Expr>> {
 
 pub fn is_count(value: &Expr) -> bool {
     matches!(value, Expr::Value(constant) if constant.to_string().parse::<u16>().is_ok())
+}
+
+/// Whether that column of `body` is a constant which means the same as a `ty`.
+fn can_stand_for(ty: Type, body: &SetExpr, column: usize) -> bool {
+    let item = body.as_select().and_then(|select| select.projection.get(column));
+    let Some(SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else {
+        return false;
+    };
+    ty == Type::Oid && is_count(expr)
+        || ty == Type::Letter && quoted_text(expr).is_some_and(|it| it.len() <= 1)
 }
 
 struct Aliases<'a> {

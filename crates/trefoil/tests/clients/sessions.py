@@ -378,6 +378,42 @@ def empty_totals():
         assert_same(sql, may_refuse=True)
 
 
+def outer_totals():
+    for value in ["count(e.enumlabel)", "count(enumlabel)", "count(enumlabel) FROM pg_namespace WHERE oid = 11"]:
+        sql = f"SELECT (SELECT {value}) FROM pg_enum e"
+        assert len(answer(judge, sql)) == 1, sql
+        assert_same(sql, may_refuse=True)
+    for value in ["count(*)", "array_agg(attname)", "string_agg(a.attname, ',' ORDER BY k.n)"]:
+        keys = "unnest(indkey) WITH ORDINALITY k (id, n) JOIN pg_attribute a ON attnum = id"
+        assert_same(f"SELECT (SELECT {value} FROM {keys}) FROM pg_index WHERE indrelid = 't'::regclass")
+
+
+def capitals():
+    columns = "FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 0"
+    for sql in [
+        f'SELECT attisdropped AS "ATTNUM", count(*) {columns} GROUP BY "ATTNUM"',
+        f'SELECT attnum AS "ATTNAME" {columns} ORDER BY attname',
+        f'SELECT attname AS "ATTNAME", ATTNUM AS Number, 1 AS "\x01A\x01b" {columns} ORDER BY "ATTNAME"',
+        f'SELECT "A", a, * FROM (SELECT attname AS "A", attnum AS a {columns}) "X" ORDER BY "X".a',
+        'SELECT indrelid AS Owner, indkey AS "Key" FROM pg_index WHERE false',
+    ]:
+        compare(sql)
+
+
+def everyday():
+    columns = "FROM pg_attribute a WHERE attrelid = 't'::regclass AND attnum > 0"
+    for sql in [
+        f"SELECT lower(a.attname), count(*) {columns} GROUP BY lower(attname) ORDER BY 1",
+        f"SELECT attname, count(*) {columns} GROUP BY attrelid, attnum ORDER BY 1",
+        f"SELECT attidentity, atttypid {columns} UNION SELECT 'a', 0 ORDER BY 2",
+        'SELECT pg_get_expr("d"."adbin", d.adrelid), PG_GET_EXPR(D.ADBIN, D.ADRELID) FROM pg_attrdef d',
+        "SET TIME ZONE 'Europe/Berlin'",
+    ]:
+        assert answer(judge, sql) is not None, sql
+        assert_same(sql)
+    assert_same("SELECT id AS age FROM (SELECT id, date::timestamp AS at FROM t) t WHERE at >= $1 AND at <= $1", "2020-02-03")
+
+
 def floats():
     for value in ["0.0001", "0.00001234", "-1e-20", "999999999999999", "1e15", "-1234567890123456789", "0", "NULL"]:
         assert_same(f"SELECT id * {value}::float8 FROM t ORDER BY id")
