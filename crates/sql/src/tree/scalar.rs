@@ -207,6 +207,8 @@ pub enum Function {
     HasMinus,
     /// The first argument. Where the second is true it raises no error, and is NULL instead. Only the policy makes it.
     Quiet,
+    /// The same as [`Function::Float`], for a `real`.
+    Real,
 }
 
 /// An operation of which PostgreSQL rounds the result to a scale that it chooses row by row.
@@ -360,10 +362,12 @@ impl Scalar {
             Scalar::Call(Function::Scale(_) | Function::ScaleOf | Function::RowScale | Function::Tag, _) => {
                 Type::Integer
             }
-            Scalar::Call(Function::Float | Function::Numeric(Numeric::OfFloat), of) => match of[0].ty() {
-                Type::Integer => Type::Integer,
-                _ => Type::Double,
-            },
+            Scalar::Call(Function::Float | Function::Real | Function::Numeric(Numeric::OfFloat), of) => {
+                match of[0].ty() {
+                    Type::Integer => Type::Integer,
+                    _ => Type::Double,
+                }
+            }
             Scalar::Call(Function::Numeric(_) | Function::Mean | Function::Tagged | Function::Sqrt, _) => {
                 Type::Double
             }
