@@ -15,4 +15,4 @@ time, and which days the schema's `CHECK`s let it meet (`sql/src/convert/zones.r
 
 **Cost.** The third kind is still refused on dates with no `CHECK`, or where one reaches back to a skipped midnight: 1893 in Berlin, 1979 in Rome, 2018 in São Paulo.
 PostgreSQL's answer there depends on rows that the proxy cannot see. An answer that is refused has been charged. On a machine without that database,
-all three kinds are refused in every zone that has a name.
+all three kinds are refused in every zone that has a name, so the image and `scripts/test` install it. Slim files serve as well as fat ones.

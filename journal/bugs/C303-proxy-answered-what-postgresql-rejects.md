@@ -11,6 +11,7 @@ The places of a parameter that PostgreSQL reaches before it has a type must agre
 
 **Still open.** About 40 of those queries are answered, with what they plainly mean: `==`, and some arguments of the functions that are always NULL here. A query that starts from a catalog which is always
 empty, such as `pg_index`, gets no rows and no check: drivers write those with arrays and functions that the translation lacks, so it cannot tell them from wrong ones.
+Its columns are all described as texts, and a `*` as one column. A list of those catalogs' columns would catch a wrong name, but no wrong type or function.
 As in W200, a `smallint` counts as an `integer` among a parameter's places.
 
 **Test.** `an_ill_typed_query_of_the_catalog_is_refused` and `a_parameter_that_postgresql_cannot_type_is_refused` in `trefoil/tests/postgres.rs`, against PostgreSQL.

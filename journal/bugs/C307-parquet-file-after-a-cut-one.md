@@ -5,6 +5,6 @@
 **Cause.** C202 looked for the last four bytes of one file beside the first four of the next.
 
 **Fix.** Whatever comes before the last file leaves as many bytes over, between what its footer names and the footer itself. A file is refused if another begins that far in, or between its pages and there.
-A sound file leaves few bytes over or none, so its values are not searched, which also ends C270.
+A sound file leaves few bytes over or none, so few of its values are searched, which also ends C270. [C330](C330-parquet-file-among-the-pages-of-a-cut-one.md) closes a gap in this.
 
 **Test.** `parquet_files_that_were_put_end_to_end_are_refused` in `client/src/files/tests.rs`, with the first file cut at every byte.
