@@ -18,6 +18,8 @@ use super::{Problem, Sink, spelled, whole_file};
 pub(super) const MAGIC: &[u8] = b"PAR1";
 /// Comes before each of the numbers with which a page's header begins.
 const THRIFT_INTEGER: u8 = 0x15;
+/// The first of them, as it is written.
+const DICTIONARY_PAGE: u8 = 4;
 
 /// Gives the value in a row that is not NULL.
 type Values<'a> = Box<dyn Fn(usize) -> Datum + 'a>;
@@ -96,12 +98,14 @@ fn check_one_file(mut file: &File, metadata: &ParquetMetaData) -> io::Result<()>
     let left_over = footer.saturating_sub(named_end as u64);
     // Some writers leave a few bytes that they do not name, so the last file may begin sooner, even among the pages.
     file.seek(SeekFrom::Start(magic_bytes))?;
+    let has_dictionary = chunks().any(|it| it.dictionary_page_offset() == Some(magic_bytes as i64));
     let mut latest = 0_u64;
     for (place, byte) in (magic_bytes..).zip(BufReader::new(file).take(left_over + magic_bytes).bytes()) {
         latest = latest << 8 | u64::from(byte?);
         let [magic @ .., field, page_type, next_field, _] = latest.to_be_bytes();
-        // There a value may look like its first bytes, but is not followed by a page's header.
-        let has_page = matches!([field, page_type, next_field], [THRIFT_INTEGER, ..=6, THRIFT_INTEGER]);
+        // There a value may look like its first bytes, but is not followed by the header of its first page.
+        let has_page =
+            [field, next_field] == [THRIFT_INTEGER; 2] && (page_type == DICTIONARY_PAGE || !has_dictionary);
         if magic == MAGIC && (has_page || place - 7 >= pages_end as u64) {
             return Err(io::Error::other("it is several Parquet files end to end; give each by itself"));
         }
