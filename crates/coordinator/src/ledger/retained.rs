@@ -50,6 +50,8 @@ const MAX_FETCHED: usize = 64;
 const CLOCK_SLACK_S: u64 = 60;
 /// A hold stays on record for so long after its end, in case it was only the clock that had jumped.
 const REMEMBERED_S: u64 = 3650 * DAY_S;
+/// The latest stamp that a request may have. Each change must be able to raise the stamp, or it would not be stored.
+const MAX_STAMP: u64 = 1 << 62;
 
 /// One party's holds, and how recent they are.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -97,6 +99,8 @@ impl From<OldHoldings> for Holdings {
             researcher,
             until_s,
         };
+        let stamps =
+            stamps.into_iter().map(|(researcher, stamp)| (researcher, stamp.min(MAX_STAMP))).collect();
         Self { leases: leases.into_iter().map(lease).collect(), stamps, ..Self::default() }
     }
 }
@@ -154,6 +158,19 @@ impl Holdings {
         self.leases.retain(|lease| name_of(lease) != name);
         let granted = self.granted.remove(&name).unwrap_or(0);
         self.advance(researcher, stamp.max(granted));
+    }
+
+    /// Of each researcher's expired leases, keeps the `most` that ended last: no more can have been in force before a jump
+    /// of the clock. A lease goes only with a new stamp, or the merging of copies would bring it back.
+    fn forget_expired(&mut self, before: &Holdings, most: usize) {
+        let has_changed = |researcher| self.stamp(researcher) > before.stamp(researcher);
+        let mut expired = Vec::from_iter(
+            self.leases.iter().filter(|it| it.until_s <= now_s() && has_changed(&it.researcher)),
+        );
+        expired.sort_by_key(|lease| (&lease.researcher, Reverse(lease.until_s)));
+        let of_each = expired.chunk_by(|one, other| one.researcher == other.researcher);
+        let surplus = BTreeSet::from_iter(of_each.flat_map(|it| it.iter().skip(most)).map(|it| name_of(it)));
+        self.leases.retain(|lease| !surplus.contains(&name_of(lease)));
     }
 
     /// Judges each lease by its last change, of one researcher's `changes` in order, if this party has missed that.
@@ -367,6 +384,7 @@ impl Ledger {
     /// Whether a change is this researcher's, and signed with a key that still counts.
     fn counts(&self, signed: &SignedLeaseChange, researcher: &str) -> bool {
         signed.change.researcher == researcher
+            && signed.change.stamp <= MAX_STAMP
             && !self.endpoint().revocations().is_revoked(self.party, &signed.key)
             && signed.holds(self.endpoint().network())
     }
@@ -470,6 +488,9 @@ impl Ledger {
             return Err(Failure::Refused(why.into()));
         }
         let LeaseChange { snapshot, days, stamp, .. } = signed.change;
+        if stamp > MAX_STAMP {
+            return Err(Failure::Refused("the request's time is impossibly late".into()));
+        }
         match days {
             Some(days) => self.keep(researcher, snapshot, days, stamp, &self.parts.retention).await?,
             None => self.release(researcher, snapshot, stamp).await?,
@@ -526,7 +547,7 @@ impl Ledger {
     ) -> Result<(), Failure> {
         self.await_caught_up().await?;
         self.change_leases(|own| {
-            own.undo(researcher, number, keep, stamp);
+            own.undo(researcher, number, keep, stamp.min(MAX_STAMP));
             Ok(())
         })
         .await
@@ -666,6 +687,7 @@ impl Ledger {
         let before = self.holdings_at(now_s().saturating_sub(REMEMBERED_S));
         let mut own = before.clone();
         change(&mut own)?;
+        own.forget_expired(&before, self.parts.retention.snapshots_each);
         let names = BTreeSet::from_iter(own.leases.iter().map(name_of));
         own.granted.retain(|name, _| names.contains(name));
         own.track_keeps(&before);

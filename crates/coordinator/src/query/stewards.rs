@@ -107,12 +107,13 @@ impl WithdrawnStudies {
         offered.truncate(PARTIES * MAX_LEARNED);
         offered.sort_by_key(|it| it.party != endpoint.party());
         for it in offered {
-            let is_known = self.studies.get(&it.withdrawal.study).is_some();
+            let known = self.studies.get(&it.withdrawal.study);
             if it.party == endpoint.party() {
-                if !is_known && it.holds(endpoint) {
+                if known.is_none() && it.holds(endpoint) {
                     self.add(it.withdrawal).await?;
                 }
-            } else if is_known {
+            } else if known.is_some_and(|known| encode(&it.withdrawal).len() <= encode(&known).len()) {
+                // A padded one could make this party's answer too long for the third to hear.
                 let kept = self.countersigned.get(&it.name());
                 if !kept.as_ref().is_some_and(|kept| kept.value.holds(endpoint)) && it.holds(endpoint) {
                     self.countersigned.put(&it.name(), Versioned::after(kept.as_ref(), it)).await?;

@@ -316,6 +316,40 @@ async fn but_that_party_can_withdraw_no_study_in_another_s_name() {
     assert!(studies().await.iter().all(|it| ["true", &ada.approvals[0].terms.study].contains(&&it[..])));
 }
 
+#[tokio::test]
+async fn nor_can_it_have_another_keep_a_padded_withdrawal() {
+    let (cluster, ada) = start().await;
+    let (cheat, steward) = (cluster.ledger(2), cluster.keys.steward().unwrap());
+    let catalog_of = async |party| {
+        trefoil_store::catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap()
+    };
+    let mut records = Vec::new();
+    // The second comes after the first, and shows when that has been judged.
+    for (study, bytes) in [(&ada.approvals[0].terms.study[..], 1 << 20), ("plain", 64)] {
+        let real = Withdrawal::new(study.into(), &steward.key);
+        RetentionClient::new(&steward).unwrap().withdraw_study(real).await.unwrap();
+        let padded = trefoil_store::encode(&(study, 0_u8, vec![0_u8; bytes]));
+        let signature = cheat.signing_key().sign("trefoil countersigned withdrawal", &padded);
+        let padded: Withdrawal = trefoil_store::decode(&padded).unwrap();
+        records.push(trefoil_store::encode(&(1_u64, 2_usize, padded, signature)));
+    }
+    for party in [2, 0] {
+        cluster.kill_node(party, "coordinator");
+    }
+    for (number, record) in records.iter().enumerate() {
+        let key = format!("countersigned-study/{number}");
+        assert!(catalog_of(2).await.swap(&[], &[(&key, Some(record))]).await.unwrap());
+    }
+    for party in [2, 0] {
+        cluster.start_node(party, "coordinator");
+    }
+    cluster.await_first_coordinators();
+    let catalog = catalog_of(0).await;
+    eventually(async || catalog.get("countersigned-study/2/plain").await.unwrap().is_some()).await;
+    let kept = catalog.list("countersigned-study/").await.unwrap();
+    assert!(kept.iter().all(|(_, record)| record.len() < 1000), "two such can outgrow its answer to party 1");
+}
+
 async fn withdrawals_at(steward: &Profile, party: Party) -> Vec<Withdrawal> {
     let client = rpc::Client::<_, RetentionReply>::coordinator(
         &Endpoint::client(steward).unwrap(),

@@ -43,6 +43,20 @@ pub(super) fn lose_records(cluster: &Cluster, party: Party) {
     cluster.await_ready();
 }
 
+/// Returns once the party has heard both others about ada.
+async fn go_back(cluster: &Cluster, party: Party, backup: &Holdings) {
+    cluster.kill_party(party);
+    for lost in ["catalog", "store/records"] {
+        fs::remove_dir_all(cluster.path(party, lost)).unwrap();
+    }
+    let catalog =
+        trefoil_store::catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap();
+    assert!(catalog.swap(&[], &[(KEY, Some(&trefoil_store::encode(backup)))]).await.unwrap());
+    cluster.start_party(party);
+    cluster.await_ready();
+    eventually(async || cluster.ledger(party).retained.fetched.lock().contains_key("ada")).await;
+}
+
 #[tokio::test]
 async fn the_undoing_of_one_keep_ends_no_hold_that_another_was_granted_at_one_party_first() {
     for (is_first_earlier, cheat_undoes) in [(true, false), (false, true)] {
@@ -144,14 +158,90 @@ async fn a_release_is_proved_after_many_later_ones_even_by_a_party_that_has_been
     // Party 2 claims the hold, and shows no release. Party 0 goes back to a backup.
     let cheat = cluster.ledger(2);
     cheat.keep("ada", 1, 30, u64::MAX, &Retention::default()).await.unwrap();
-    cluster.kill_party(0);
-    for lost in ["catalog", "store/records"] {
-        fs::remove_dir_all(cluster.path(0, lost)).unwrap();
+    go_back(&cluster, 0, &backup).await;
+    assert_eq!(cluster.ledger(0).leases(), [], "the hold is back at two parties");
+}
+
+#[tokio::test]
+async fn no_stamp_is_so_late_that_no_release_could_follow_it() {
+    let (cluster, ada, _) = start().await;
+    // By a thief of her key, who also hands it to a party that passes it on.
+    let last = LeaseChange { researcher: "ada".into(), snapshot: 9, days: None, stamp: u64::MAX }.sign(&ada);
+    cluster.ledger(2).remember(last.clone()).await.unwrap();
+    for party in 0..PARTIES {
+        _ = cluster.ledger(party).change_lease("ada", last.clone()).await;
+        cluster.ledger(party).undo_keep("ada", 9, 0, u64::MAX).await.unwrap();
     }
-    let catalog = trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
-    assert!(catalog.swap(&[], &[(KEY, Some(&trefoil_store::encode(&backup)))]).await.unwrap());
-    cluster.start_party(0);
-    cluster.await_ready();
+    let client = RetentionClient::new(&ada).unwrap();
+    client.keep(1, 30, "ada").await.unwrap();
+    hear_the_others(&cluster.ledger(0)).await;
+    client.release(1).await.unwrap();
+    assert_eq!(client.leases().await.unwrap(), [], "the release was confirmed");
+    assert_eq!(client.lone_leases().await.unwrap(), []);
+
+    let old: OldHoldings = (vec![], [("ada".into(), u64::MAX)].into());
+    assert!(Holdings::from(old).stamp("ada") < u64::MAX);
+}
+
+#[tokio::test]
+async fn holds_that_have_run_out_do_not_pile_up() {
+    let (cluster, ada, now) = start().await;
+    let ledger = cluster.ledger(0);
+    let ended = |researcher: &str, snapshot| Lease {
+        snapshot,
+        ..ledger.lease_on(1, researcher, now_s() - DAY_S + snapshot).unwrap()
+    };
+    let many = Vec::from_iter((2..20_000).map(|snapshot| ended("ada", snapshot)).chain([ended("bob", 2)]));
+    ledger.retained.own.put("", Holdings { leases: many, ..Holdings::default() }).await.unwrap();
+    ask(&ledger, &ada, 1, Some(30), now).await;
+    let own = ledger.retained.own.get("").unwrap();
+    assert!(trefoil_store::encode(&own).len() < 10_000, "etcd takes no value of over 1.5 MiB");
+    let names = Vec::from_iter(own.leases.iter().map(|lease| (lease.snapshot, &lease.researcher[..])));
+    assert_eq!(names, [(1, "ada"), (2, "bob"), (19_998, "ada"), (19_999, "ada")]);
+}
+
+/// See journal/bugs/L342.
+#[tokio::test]
+#[should_panic(expected = "no honest party keeps the snapshot")]
+async fn known_issue_a_hold_that_one_party_denies_is_lost_with_the_records_of_both_others_in_turn() {
+    let (cluster, ada, _) = start().await;
+    RetentionClient::new(&ada).unwrap().keep(1, 30, "ada").await.unwrap();
+    deny(&cluster).await;
+    for party in [1, 0] {
+        lose_records(&cluster, party);
+        eventually(async || cluster.ledger(party).retained.fetched.lock().contains_key("ada")).await;
+    }
+    let is_saved = |party| !cluster.ledger(party).timelines_held_anywhere().is_empty();
+    assert!(is_saved(0) && is_saved(1), "no honest party keeps the snapshot");
+}
+
+/// Ada has released her hold from a clock that is behind, so the signature looks older than the hold. Party 2 still claims it.
+async fn release_unprovably() -> (Cluster, Holdings) {
+    let (cluster, ada, now) = start().await;
+    for party in 0..PARTIES {
+        ask(&cluster.ledger(party), &ada, 1, Some(30), now).await;
+    }
+    let (backup, cheat) = (cluster.ledger(0).holdings(), cluster.ledger(2));
+    cheat.keep("ada", 1, 30, u64::MAX, &Retention::default()).await.unwrap();
+    for party in [0, 1] {
+        ask(&cluster.ledger(party), &ada, 1, None, now - 1).await;
+    }
+    (cluster, backup)
+}
+
+#[tokio::test]
+async fn a_signed_keep_brings_no_hold_back_that_the_third_party_has_seen_end() {
+    let (cluster, _) = release_unprovably().await;
+    lose_records(&cluster, 0);
     eventually(async || cluster.ledger(0).retained.fetched.lock().contains_key("ada")).await;
+    assert_eq!(cluster.ledger(0).leases(), []);
+}
+
+/// See journal/bugs/L342.
+#[tokio::test]
+#[should_panic(expected = "the hold is back at two parties")]
+async fn known_issue_a_release_that_no_signature_proves_is_undone_by_a_backup_and_one_party_s_claim() {
+    let (cluster, backup) = release_unprovably().await;
+    go_back(&cluster, 0, &backup).await;
     assert_eq!(cluster.ledger(0).leases(), [], "the hold is back at two parties");
 }
