@@ -4,7 +4,7 @@
 
 - Party 2 says that a confirmed hold has ended. Party 1 loses its records, and does not take the hold back from party 0. `snapshots list` names it as one party's, and `keep N` renews it.
   If party 0 loses its records before that, no honest party keeps the snapshot, and the next upload ends it (P41).
-- A hold is released with a signature that proves nothing: it is from a clock that is behind, or its key has been revoked since. Party 0 goes back to a backup, and party 2 claims the hold. It is then listed and read again, until it is
+- A hold is released with a signature that proves nothing: it is from a clock that is behind an earlier request of that researcher's, or its key has been revoked since. Party 0 goes back to a backup, and party 2 claims the hold. It is then listed and read again, until it is
   released once more (P42).
 
 Release `8b0ad91` promised P41 and P42 against accidents, with one catalog lost at a time. Its threat model said nothing of holds that are lost, and it behaved no better.
@@ -13,7 +13,7 @@ Release `8b0ad91` promised P41 and P42 against accidents, with one catalog lost 
 
 **Attempts.**
 
-- *Believe the signature.* Then one party brings a released hold back at any party that is rebuilt, and `a_signed_keep_brings_no_hold_back_that_the_third_party_has_seen_end` fails.
+- *Believe the signature.* Tried: it mends the first case. But then one party brings a released hold back at any party that is rebuilt, and `a_signed_keep_brings_no_hold_back_that_the_third_party_has_seen_end` fails.
 - *Believe an ending only with a signed release.* Not built. It does no better in the second case, and a corrupt party need only not answer, as an honest one may fail to.
 - *Save the files of a disputed hold, without serving it.* Not built. It would mend the first case if only records are lost, and needs a second kind of hold, with its own record, endings and room. If party 1 loses its whole store, no fix is possible:
   party 2 then has the only copy of one share.

@@ -176,8 +176,7 @@ async fn no_stamp_is_so_late_that_no_release_could_follow_it() {
     client.keep(1, 30, "ada").await.unwrap();
     hear_the_others(&cluster.ledger(0)).await;
     client.release(1).await.unwrap();
-    assert_eq!(client.leases().await.unwrap(), [], "the release was confirmed");
-    assert_eq!(client.lone_leases().await.unwrap(), []);
+    assert_eq!([0, 1].map(|party| cluster.ledger(party).leases()), [[], []], "the release was confirmed");
 
     let old: OldHoldings = (vec![], [("ada".into(), u64::MAX)].into());
     assert!(Holdings::from(old).stamp("ada") < u64::MAX);
