@@ -25,13 +25,14 @@ fn sealed(key: &str, value: &[u8]) -> Vec<u8> {
 fn opened<'a>(key: &str, stored: &'a [u8]) -> &'a [u8] {
     let Some(length) = stored.len().checked_sub(SUM_BYTES + MARK.len()) else { return stored };
     let (value, end) = stored.split_at(length);
-    // The sum is tried first, since the mark itself may be what is damaged.
-    if end.starts_with(&checksum(key, value)) {
-        value
-    } else if end.ends_with(&MARK) {
-        &[]
-    } else {
-        stored
+    let (sum, mark) = end.split_at(SUM_BYTES);
+    // The mark itself may be damaged. Such a cell must be written again, before more damage makes it look like an old one.
+    let is_marked =
+        mark.iter().zip(MARK).filter(|(found, wanted)| **found == *wanted).count() > MARK.len() / 2;
+    match (sum == checksum(key, value), is_marked) {
+        (true, _) if mark == MARK => value,
+        (false, false) => stored,
+        _ => &[],
     }
 }
 
@@ -78,5 +79,25 @@ impl<C: Catalog> Catalog for Checked<C> {
 
     async fn compact(&self) -> Result<(), StoreError> {
         self.0.compact().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_whose_mark_is_damaged_too_does_not_pass_for_an_old_one() {
+        let sound = sealed("key", b"value");
+        for in_mark in sound.len() - MARK.len()..sound.len() {
+            for other in (0..sound.len()).filter(|&other| other != in_mark) {
+                let mut cell = sound.clone();
+                cell[in_mark] ^= 1;
+                cell[other] ^= 1;
+                assert_eq!(opened("key", &cell), b"", "bytes {other} and {in_mark}");
+            }
+        }
+        let old = b"an old cell that ends with a checksum";
+        assert_eq!(opened("key", old), old);
     }
 }
