@@ -10,3 +10,5 @@ It is no refusal, since the harm also takes a server that stores a body shorter 
 **Test.** `a_server_that_ignores_checksums_is_noticed` in `store/src/hedging.rs`. `s3_is_a_store` shows that SeaweedFS is not named for it.
 
 **Cost.** One small write at each start.
+
+No promise is broken: P80 is that a coordinator checks what it can of its store, and that `status` shows it.
