@@ -39,6 +39,33 @@ pub struct Report {
     pub gaps: Vec<String>,
     /// What an auditor should know, though no query is missing for it: a log that was restored, or cannot be read.
     pub notes: Vec<String>,
+    /// What the findings are about.
+    #[serde(skip)]
+    faults: BTreeSet<Digest>,
+    /// The acknowledged faults that are still there.
+    #[serde(skip)]
+    standing: BTreeSet<Digest>,
+}
+
+/// One thing that is wrong, told so exactly that acknowledging it excuses nothing else.
+#[derive(Serialize)]
+enum Fault {
+    /// Between these two records of a party's chain.
+    Break(Party, Position, Position),
+    /// The chain no longer has this record.
+    Rewritten(Party, Position),
+    /// The party's log lacks this query.
+    Omitted(Party, Digest),
+    /// All logs lack it.
+    Lost(Digest),
+    /// The party's account of this query lacks its signature.
+    Forged(Party, Digest, Option<Output>),
+}
+
+impl Fault {
+    fn digest(&self) -> Digest {
+        Digest::of("trefoil audit fault", self)
+    }
 }
 
 /// What an audit has seen.
@@ -48,6 +75,9 @@ pub struct Seen {
     pub heads: [Position; PARTIES],
     /// The queries that were answered. They outlast a chain that is lost and restored.
     pub answered: BTreeSet<Digest>,
+    /// The faults that the auditor has looked into. They are noted from then on, and are no findings.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub acknowledged: BTreeSet<Digest>,
 }
 
 /// One query, by all three parties' accounts.
@@ -197,9 +227,7 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
             }
         };
         let records: Vec<Record> = log.pages.iter().flatten().filter_map(|bytes| decode(bytes)).collect();
-        for gap in report.check_chain(party, &records) {
-            report.add_gap(gap, incomplete(party));
-        }
+        report.check_chain(party, &records, log.incomplete);
         for entry in entries_of(&records[..log.settled.min(records.len())]) {
             if entry.ending.as_ref().is_some_and(Ending::has_result) && entry.restored_from.is_empty() {
                 witnesses.entry(entry.question.identity()).or_insert(party);
@@ -211,27 +239,36 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
     for (identity, entries) in by_query(entries) {
         report.check_signatures(&entries);
         let has_it = |party| entries.iter().any(|it| it.0 == party && it.1.question.identity() == identity);
-        let silent = (0..PARTIES).filter(|&party| logs[party].is_ok() && !has_it(party));
-        let silent = silent.min_by_key(|&party| incomplete(party).is_some());
+        let holders = (0..PARTIES).filter(|&party| has_it(party)).count();
+        let mut silent = Vec::from_iter((0..PARTIES).filter(|&party| logs[party].is_ok() && !has_it(party)));
+        // The party that is named is the one with the least excuse.
+        silent.sort_by_key(|&it| {
+            (report.is_acknowledged(&Fault::Omitted(it, identity)), incomplete(it).is_some())
+        });
         let query = AuditedQuery::new(identity, entries, silence.clone());
-        omissions.extend(
-            witnesses
-                .get(&identity)
-                .zip(silent)
-                .map(|(&witness, silent)| (omission(&query, witness, silent), silent)),
-        );
+        if let Some(&witness) = witnesses.get(&identity) {
+            let faults = Vec::from_iter(silent.iter().map(|&party| Fault::Omitted(party, identity)));
+            omissions
+                .extend(silent.first().map(|&it| (omission(&query, witness, it), faults, incomplete(it))));
+            report.seen.answered.extend((holders > 1).then_some(identity));
+        }
         report.notes.extend(skew(&query));
         queries.insert(identity, query);
     }
-    omissions.into_iter().for_each(|(omission, silent)| report.add_gap(omission, incomplete(silent)));
-    let lost = earlier.answered.iter().filter(|identity| !queries.contains_key(identity)).count();
-    if lost > 0 {
-        // One party that has read both other logs would have them, if any had.
-        let excuses = (0..PARTIES).filter(|&party| logs[party].is_ok()).map(incomplete);
-        let excuse = excuses.reduce(|one, other| other.and(one)).flatten();
-        report.add_gap(format!("{lost} answered queries that an earlier audit saw are in no log"), excuse);
+    omissions.into_iter().for_each(|(omission, faults, excuse)| report.add(omission, &faults, excuse));
+    let lost = earlier.answered.iter().filter(|it| !queries.contains_key(it)).map(|&it| Fault::Lost(it));
+    let (old, new): (Vec<_>, _) = lost.partition(|fault| report.is_acknowledged(fault));
+    // One party that has read both other logs would have them, if any had.
+    let excuses = (0..PARTIES).filter(|&party| logs[party].is_ok()).map(incomplete);
+    let excuse = excuses.reduce(|one, other| other.and(one)).flatten();
+    for lost in [old, new].iter().filter(|lost| !lost.is_empty()) {
+        let text = format!("{} answered queries that an earlier audit saw are in no log", lost.len());
+        report.add(text, lost, excuse);
     }
-    report.seen.answered.extend(witnesses.into_keys());
+    // A fault that was mended, and comes back, is a new one.
+    if report.gaps.is_empty() && logs.iter().all(Result::is_ok) {
+        report.seen.acknowledged = report.standing.clone();
+    }
     report.queries = queries.into_values().collect();
     report.queries.sort_by_key(|query| query.time_s);
     report
@@ -269,33 +306,45 @@ fn entries_of(records: &[Record]) -> Vec<Entry> {
 }
 
 impl Report {
+    /// Names these findings, and no others.
+    pub fn alarm(&self) -> Digest {
+        Digest::of("trefoil audit alarm", &self.faults)
+    }
+
+    /// Makes notes of the findings, in this report and in those that begin from what it has seen.
+    pub fn acknowledge(&mut self) {
+        self.seen.acknowledged.append(&mut self.faults);
+        self.notes.extend(self.findings.drain(..).map(acknowledged));
+    }
+
     /// Checks that the chain is unbroken, and extends what was seen before. A party that lost part of it says so by
     /// restoring queries afterwards. It gains nothing by pretending to: no answered query may be missing either way.
-    /// Returns the gaps after which it has restored nothing.
-    fn check_chain(&mut self, party: Party, records: &[Record]) -> Vec<String> {
-        let mut gaps = Vec::new();
-        let mut add_gap = |gap: String, is_restored: bool| match is_restored {
-            true => self.notes.push(format!("{gap}; it has restored queries from the other parties since")),
-            false => gaps.push(gap),
+    fn check_chain(&mut self, party: Party, records: &[Record], incomplete: Option<Incomplete>) {
+        let (known, mut head, gaps) = (self.seen.heads[party], Position::default(), self.gaps.len());
+        let mut add = |text: String, fault: Fault, is_restored: bool| match is_restored {
+            true => self.notes.push(format!("{text}; it has restored queries from the other parties since")),
+            false => self.add(text, &[fault], incomplete.map(|why| (party, why))),
         };
-        let (known, mut head) = (self.seen.heads[party], Position::default());
         let last_restored =
             records.iter().rposition(|record| matches!(record.event, Event::Restored(_) | Event::Copied(..)));
         let mut extends_known = known == head;
         for (place, record) in records.iter().enumerate() {
             if record.previous != head {
+                let text = format!("party {party}'s chain is broken after record {}", head.number);
                 let is_restored = last_restored.is_some_and(|last| last >= place);
-                add_gap(format!("party {party}'s chain is broken after record {}", head.number), is_restored);
+                add(text, Fault::Break(party, head, record.previous), is_restored);
             }
             head = record.position();
             extends_known |= head == known;
         }
         if !extends_known {
-            let gap = format!("party {party}'s first {} records are not what they were", known.number);
-            add_gap(gap, last_restored.is_some());
+            let text = format!("party {party}'s first {} records are not what they were", known.number);
+            add(text, Fault::Rewritten(party, known), last_restored.is_some());
         }
-        self.seen.heads[party] = head;
-        gaps
+        // A gap that is excused for now is looked for again.
+        if self.gaps.len() == gaps {
+            self.seen.heads[party] = head;
+        }
     }
 
     /// Checks that the researcher has signed what the parties say of one query.
@@ -307,18 +356,37 @@ impl Report {
                 |output| !signed.contains(&output) && (!signed.is_empty() || entry.evidence.proof.is_some());
             if !entry.question.is_genuine() || entry.output.as_ref().is_some_and(is_forged) {
                 let time_s = entry.time_s;
-                self.findings
-                    .push(format!("party {party}'s query of time {time_s} lacks the researcher's signature"));
+                let text = format!("party {party}'s query of time {time_s} lacks the researcher's signature");
+                self.add(
+                    text,
+                    &[Fault::Forged(*party, entry.question.identity(), entry.output.clone())],
+                    None,
+                );
             }
         }
     }
 
-    fn add_gap(&mut self, gap: String, excuse: Option<(Party, Incomplete)>) {
+    fn is_acknowledged(&self, fault: &Fault) -> bool {
+        self.seen.acknowledged.contains(&fault.digest())
+    }
+
+    fn add(&mut self, text: String, faults: &[Fault], excuse: Option<(Party, Incomplete)>) {
+        let (old, new): (Vec<_>, _) =
+            faults.iter().map(Fault::digest).partition(|fault| self.seen.acknowledged.contains(fault));
+        self.standing.extend(old);
         match excuse {
-            Some((party, why)) => self.gaps.push(format!("{gap}; party {party} says that {why}")),
-            None => self.findings.push(gap),
+            _ if new.is_empty() => self.notes.push(acknowledged(text)),
+            Some((party, why)) => self.gaps.push(format!("{text}; party {party} says that {why}")),
+            None => {
+                self.findings.push(text);
+                self.faults.extend(new);
+            }
         }
     }
+}
+
+fn acknowledged(finding: String) -> String {
+    format!("{finding}; that has been acknowledged")
 }
 
 fn signed_output(Entry { question, output, evidence, .. }: &Entry) -> Option<&Output> {
@@ -465,16 +533,68 @@ mod tests {
         assert!(report.findings[0].contains("lacks the researcher's signature"));
     }
 
-    /// See journal/bugs/B302.
+    /// What an auditor's file has once these findings are acknowledged.
+    fn acknowledge(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Seen {
+        let mut report = compare(logs, earlier);
+        assert!(!report.findings.is_empty());
+        assert_eq!(compare(logs, earlier).alarm(), report.alarm());
+        report.acknowledge();
+        let Report { findings, gaps, seen, .. } = compare(logs, &report.seen);
+        assert!(findings.is_empty() && gaps.is_empty(), "the alarm stands: {findings:?}");
+        seen
+    }
+
     #[test]
-    #[should_panic(expected = "the alarm stands")]
-    fn known_issue_a_break_in_the_chains_with_nothing_to_copy_is_an_alarm_for_good() {
+    fn a_break_in_the_chains_with_nothing_to_copy_is_an_alarm_until_it_is_acknowledged() {
         let key = PrivateKey::generate();
-        let log = log_of(&[asked(&key, "SELECT 1"), asked(&key, "SELECT 2")]);
-        let audit = |earlier: &Seen| compare(&[(); PARTIES].map(|()| whole(log[2..].to_vec())), earlier);
-        let first = audit(&Seen::default());
-        assert_eq!(first.findings.len(), PARTIES);
-        assert!(audit(&first.seen).findings.is_empty(), "the alarm stands");
+        let log = log_of(&["SELECT 1", "SELECT 2", "SELECT 3"].map(|sql| asked(&key, sql)));
+        let from = |first: usize| [(); PARTIES].map(|()| whole(log[first..].to_vec()));
+        let before = compare(&from(0), &Seen::default()).seen;
+        let first = compare(&from(2), &before);
+        assert_eq!(first.findings.len(), PARTIES + 1);
+        let seen = acknowledge(&from(2), &before);
+        assert_eq!(compare(&from(2), &seen).notes.len(), PARTIES + 1);
+
+        // A break that grows is another, and so is one that was mended and comes back.
+        let grown = compare(&from(4), &seen);
+        assert_eq!(grown.findings.len(), PARTIES + 1);
+        assert_ne!(compare(&from(4), &before).alarm(), first.alarm());
+        assert_eq!(compare(&from(2), &compare(&from(0), &seen).seen).findings, first.findings);
+
+        // A party that is away takes no acknowledgment with it.
+        let mut logs = from(2);
+        logs[0] = Err(Failure::Unavailable("down".into()));
+        assert_eq!(compare(&from(2), &compare(&logs, &seen).seen).findings, [""; 0]);
+    }
+
+    #[test]
+    fn any_finding_can_be_acknowledged_and_excuses_no_other() {
+        let key = PrivateKey::generate();
+        let questions = ["SELECT 1", "SELECT 2", "SELECT 3"].map(|sql| asked(&key, sql));
+        let log = |count: usize| whole(log_of(&questions[..count]));
+        let seen = acknowledge(&[log(2), log(1), log(2)], &Seen::default());
+        let forgetful = Seen { heads: Default::default(), ..seen.clone() };
+        assert!(compare(&[log(2), log(1), log(1)], &forgetful).findings[0].contains("party 2's log lacks"));
+        assert_eq!(compare(&[log(3), log(1), log(3)], &seen).findings.len(), 1);
+        acknowledge(&[log(0), log(0), log(0)], &seen);
+
+        let mut forged = questions.clone();
+        forged.iter_mut().for_each(|question| question.request.sql += " FROM visits");
+        let logs = |count: usize| [whole(log_of(&forged[..count])), log(0), log(0)];
+        let seen = acknowledge(&logs(1), &Seen::default());
+        assert_eq!(compare(&logs(2), &seen).findings.len(), 2);
+    }
+
+    #[test]
+    fn what_is_seen_beside_an_excused_gap_forgets_nothing_and_takes_no_one_party_s_word() {
+        let key = PrivateKey::generate();
+        let questions = ["SELECT 1", "SELECT 2", "SELECT 3"].map(|sql| asked(&key, sql));
+        let log = |count: usize| whole(log_of(&questions[..count]));
+        let excused = |count| log(count).map(|log| Log { incomplete: Some(Incomplete::Restoring), ..log });
+        let before = compare(&[log(1), log(1), log(1)], &Seen::default()).seen;
+        let Report { seen, findings, .. } = compare(&[excused(0), excused(2), log(3)], &before);
+        assert_eq!((seen.heads.map(|head| head.number), seen.answered.len()), ([2, 4, 6], 2));
+        assert_eq!(findings, [""; 0]);
     }
 
     #[test]

@@ -18,6 +18,9 @@ pub struct Arguments {
     /// Remembers what this audit saw, so that the next one notices any rewriting or loss
     #[arg(long, value_name = "FILE")]
     heads: Option<PathBuf>,
+    /// Ends the alarm with this name, once you have looked into it. Its findings are shown as notes from then on
+    #[arg(long, value_name = "ALARM", requires = "heads")]
+    acknowledge: Option<String>,
     #[command(flatten)]
     filter: Filter,
     /// As JSON
@@ -61,6 +64,9 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let earlier = arguments.heads.as_deref().filter(|path| path.exists());
     let earlier: Seen = earlier.map(files::read_toml).transpose()?.unwrap_or_default();
     let mut report = audit(&arguments.profile.load()?, &earlier).await?;
+    if arguments.acknowledge == Some(report.alarm().to_string()) {
+        report.acknowledge();
+    }
     report.queries.retain(|query| arguments.filter.shows(query));
     let text = if arguments.json {
         serde_json::to_string_pretty(&report).expect("a report has a JSON form") + "\n"
@@ -71,13 +77,20 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     report.notes.iter().for_each(|note| eprintln!("Note: {}", printable(note)));
     if !report.findings.is_empty() {
         report.gaps.iter().for_each(|gap| eprintln!("Note: {}", printable(gap)));
-        return Err(Failure::new(Exit::Tampered, printable(&report.findings.join("\n"))));
+        let (findings, alarm) = (printable(&report.findings.join("\n")), report.alarm());
+        let remedy = format!(
+            "Once you know the cause of all that, end the alarm with --heads FILE --acknowledge {alarm}"
+        );
+        return Err(Failure::new(Exit::Tampered, format!("{findings}\n{remedy}")));
     }
+    // Also beside a gap, which one party can claim for ever.
+    arguments.heads.map_or(Ok(()), |path| files::write_toml(&path, &report.seen))?;
     if !report.gaps.is_empty() {
         return Err(Failure::new(Exit::Unavailable, printable(&report.gaps.join("\n"))));
     }
-    eprintln!("The logs that were read agree on every query that was answered.");
-    arguments.heads.map_or(Ok(()), |path| files::write_toml(&path, &report.seen))
+    let but = if report.seen.acknowledged.is_empty() { "" } else { ", but for what has been acknowledged" };
+    eprintln!("The logs that were read agree on every query that was answered{but}.");
+    Ok(())
 }
 
 /// Two lines about a query, and then its whole text, indented so that it cannot pass for such lines.

@@ -273,6 +273,21 @@ fn holds_tickets_and_the_audit_log_outlast_all_three_catalogs() {
 }
 
 #[test]
+fn a_withdrawn_study_outlasts_all_three_catalogs() {
+    let (mut site, _) = aged();
+    let most = add_steward(&mut site);
+    approve(&site, "ended");
+    site.ok(most);
+    offline(&mut site, "mkdir older; cp -a catalog-? older");
+    site.ok("steward withdraw --profile sam ended");
+    for script in ["rm -r catalog-?; mv older/* .", "rm -r catalog-?"] {
+        offline(&mut site, script);
+        site.expect(most, 2, "withdrawn the study ended");
+    }
+    assert_recovered(&site, NIGHTS + 1);
+}
+
+#[test]
 fn a_catalog_is_restored_under_a_running_coordinator() {
     let (site, _) = aged();
     let restore =
@@ -428,6 +443,38 @@ fn a_page_of_the_audit_log_is_lost_under_a_running_coordinator() {
     await_audit(&site, 0, "it has restored queries");
 }
 
+/// The party cannot compare its log, and says so for as long as that lasts. A corrupt one could say the same.
+#[test]
+fn a_gap_in_one_audit_log_does_not_keep_the_auditor_from_remembering_the_others() {
+    let (mut site, _) = aged();
+    let links = [0, 1]
+        .map(|party| Link::between(&site, "coordinator-2", &format!("127.0.0.1:{}", site.ports[party])));
+    links.iter().for_each(|link| link.set(Quality::Silent));
+    offline(&mut site, "rm -r catalog-2 store-2/audit");
+    await_audit(&site, 3, "party 2's log lacks");
+    offline(&mut site, "rm -r catalog-[01] store-[01]/audit");
+    links.iter().for_each(|link| link.set(Quality::Sound));
+    site.expect("audit --profile eve --heads heads", 4, "are not what they were");
+}
+
+#[test]
+fn all_three_have_lost_a_page_of_the_audit_log() {
+    let (mut site, _) = aged();
+    fill_a_page_of_the_audit_logs(&site);
+    offline(&mut site, "rm -r store-?/audit/0*");
+    let audit = "audit --profile eve --heads heads";
+    let alarm = || site.expect(audit, 4, "").split("--acknowledge ").nth(1).unwrap().trim().to_owned();
+    site.expect(&format!("{audit} --acknowledge {}", "0".repeat(64)), 4, "");
+    // Each party's break is an alarm once that party has found nothing to copy.
+    eventually(|| {
+        let now = once(&site, audit);
+        now.code == Some(4) && !now.stderr.contains("says that") && !now.stderr.contains("cannot be read")
+    });
+    site.ok(&format!("{audit} --acknowledge {}", alarm()));
+    assert_recovered(&site, NIGHTS + 1);
+    await_audit(&site, 0, "that has been acknowledged");
+}
+
 #[test]
 fn a_party_has_lost_everything_but_a_backup_of_its_keys() {
     let (mut site, _) = aged();
@@ -447,6 +494,20 @@ fn all_disks_are_old_until_two_parties_restore_newer_backups() {
     site.expect("batches --profile 1", 4, "no longer has snapshot");
     offline(&mut site, "rm -r store-[12] catalog-[12]; mv newer/*-[12] .");
     assert_recovered(&site, NIGHTS + 1);
+}
+
+#[test]
+fn all_disks_are_old_and_the_batches_are_uploaded_again() {
+    let (mut site, _) = aged();
+    offline(&mut site, &format!("mkdir older; cp -a {DISKS} older"));
+    _ = ["one", "two"].map(|batch| upload(&site, batch));
+    offline(&mut site, &format!("rm -r {DISKS}; mv older/* ."));
+    assert_batches(&site, NIGHTS);
+    for batch in ["two", "one"] {
+        site.expect("batches --profile 1", 4, "no longer has snapshot");
+        upload(&site, batch);
+    }
+    assert_recovered(&site, NIGHTS + 3);
 }
 
 #[test]
@@ -476,6 +537,20 @@ fn both_holders_have_lost_a_timeline_and_a_kept_snapshot() {
     offline(&mut site, "cp -a backup/timelines store-0");
     site.expect(&kept, 0, &format!("n\n{}\n", 3 * NIGHTS));
     assert_recovered(&site, NIGHTS + 2);
+}
+
+#[test]
+fn a_kept_snapshot_that_is_lost_is_released() {
+    let (mut site, _) = aged();
+    site.ok("snapshots keep --profile ada");
+    upload(&site, "later");
+    offline(&mut site, "rm -r store-[01]/timelines");
+    let words = format!("snapshot {NIGHTS}. Only a backup");
+    await_status(&site, None, &words);
+    site.ok(&format!("snapshots release --profile ada {NIGHTS}"));
+    assert_recovered(&site, NIGHTS + 2);
+    eventually(|| !site.ok("status --profile eve").contains(&words));
+    assert!(!site.ok("snapshots list --profile ada").contains("lost"));
 }
 
 #[test]
@@ -880,23 +955,30 @@ fn the_keys_of_clients_are_stolen() {
     assert_recovered(&site, NIGHTS + 1);
 }
 
+fn put_steward_in_force(site: &mut Site) {
+    site.agree("--min-cell 2 --steward sam.application");
+    start_all(site);
+    ["sam", "1", "ada", "eve"].iter().for_each(|name| site.certify(name, [9; 3]));
+}
+
+/// Returns a query that needs the steward's approval.
+fn add_steward(site: &mut Site) -> &'static str {
+    site.ok("enrol apply --steward sam --key sam.key --out sam.application");
+    site.write("sam.role", "--steward sam");
+    put_steward_in_force(site);
+    site.write("most.sql", "SELECT MAX(n) AS most FROM (SELECT COUNT(*) AS n FROM visits GROUP BY person) t");
+    "query --profile ada --format csv --file most.sql"
+}
+
+fn approve(site: &Site, study: &str) {
+    site.ok(&format!("steward approve --profile sam --study {study} --researcher ada --out {study}"));
+    site.ok(&format!("approvals add --profile ada {study}"));
+}
+
 #[test]
 fn a_stewards_key_is_stolen() {
     let (mut site, _) = aged();
-    let put_steward_in_force = |site: &mut Site| {
-        site.agree("--min-cell 2 --steward sam.application");
-        start_all(site);
-        ["sam", "1", "ada", "eve"].iter().for_each(|name| site.certify(name, [9; 3]));
-    };
-    let approve = |site: &Site, study: &str| {
-        site.ok(&format!("steward approve --profile sam --study {study} --researcher ada --out {study}"));
-        site.ok(&format!("approvals add --profile ada {study}"));
-    };
-    site.ok("enrol apply --steward sam --key sam.key --out sam.application");
-    site.write("sam.role", "--steward sam");
-    put_steward_in_force(&mut site);
-    site.write("most.sql", "SELECT MAX(n) AS most FROM (SELECT COUNT(*) AS n FROM visits GROUP BY person) t");
-    let most = "query --profile ada --format csv --file most.sql";
+    let most = add_steward(&mut site);
 
     let ticket = site.ok("query --profile ada --for-release --file most.sql");
     let fetch = format!("fetch --profile ada --format csv {}", ticket.lines().next().unwrap());

@@ -45,6 +45,12 @@ impl Repairing {
         turns.insert(id, Arc::downgrade(&turn));
         turn
     }
+
+    /// As [`Self::turn`], unless the object is being looked at already.
+    fn first_turn(&self, id: ObjectId) -> Option<Arc<tokio::sync::Mutex<()>>> {
+        let is_taken = self.turns.lock().get(&id).is_some_and(|turn| turn.strong_count() > 0);
+        (!is_taken).then(|| self.turn(id))
+    }
 }
 
 /// How a look at one object ended.
@@ -143,9 +149,16 @@ impl Ledger {
             Err(StoreError::Damaged(_)) => {
                 // The third party believes in the loss of a timeline only if both holders have found it.
                 let is_known = self.lost.lock().contains(&id);
-                if matches!(id.folder, Folder::Timelines { .. }) && !is_known && self.is_needed(&id) {
+                if matches!(id.folder, Folder::Timelines { .. })
+                    && !is_known
+                    && self.is_needed(&id)
+                    && let Some(turn) = self.repairing.first_turn(id)
+                {
                     let ledger = self.clone();
-                    tokio::spawn(async move { ledger.examine(id).await });
+                    tokio::spawn(async move {
+                        _ = ledger.examine(id).await;
+                        drop(turn);
+                    });
                 }
                 Ok(None)
             }
@@ -294,5 +307,27 @@ impl Ledger {
         self.intake.datasets().iter().any(lists)
             || self.retained_timelines().iter().any(lists)
             || self.log.history().datasets_in(id.folder, in_use).any(lists)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::tests::cluster::Cluster;
+
+    #[tokio::test]
+    async fn a_party_that_keeps_asking_for_a_missing_object_piles_up_no_repairs() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "base", &[1]).await.unwrap();
+        let (id, [own, asker]) = (cluster.newest(0).await.manifest.datasets[0].object(0, 0), holders_of(0));
+        let ledger = cluster.ledger(own);
+        // As while the asker puts off its own answer to the first repair.
+        let turn = ledger.repairing.turn(id);
+        let _stalled = turn.lock().await;
+        cluster.shares(own).retain(id.folder, &BTreeSet::new()).await.unwrap();
+        for _ in 0..100 {
+            assert_eq!(ledger.lend(asker, id, 0).await, Ok(None));
+        }
+        assert!(Arc::strong_count(&turn) < 10, "{} repairs wait", Arc::strong_count(&turn));
     }
 }

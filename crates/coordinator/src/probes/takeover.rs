@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use trefoil_node::meter::PROBE_PERIOD;
 use trefoil_store::decode;
 use trefoil_wire::{PARTIES, Party};
 
@@ -20,6 +21,8 @@ const SLOW_SLACK: Duration = Duration::from_millis(100);
 const SLOW_PATIENCE_FACTOR: u32 = 3;
 /// A takeover has cured the fault if all is well for so many periods: a link that works one way shows only later.
 const CURED_AFTER_PERIODS: u32 = 16;
+/// Slowness is cured once the new coordinator has outlasted its standby's patience so many times.
+const SLOWNESS_CURED_AFTER: u32 = 4;
 const MAX_LOST_WORKERS: usize = 4;
 
 /// The mean delay to each thing that a coordinator depends on, or `None` where it gets no answer.
@@ -61,6 +64,8 @@ pub struct Report {
     vain_takeovers: u32,
     /// For how many periods in a row it has reached everything.
     sound_periods: u32,
+    /// How many takeovers from a slow coordinator have followed each other closely. It may be slow for being in charge.
+    slow_takeovers: u32,
 }
 
 impl Report {
@@ -73,6 +78,18 @@ impl Report {
         if self.sound_periods > CURED_AFTER_PERIODS {
             self.vain_takeovers = 0;
         }
+        if PROBE_PERIOD * self.sound_periods > SLOWNESS_CURED_AFTER * self.patience(Advantage::Faster) {
+            self.slow_takeovers = 0;
+        }
+    }
+
+    /// For how long a standby must have this advantage.
+    fn patience(&self, advantage: Advantage) -> Duration {
+        let (factor, doublings) = match advantage {
+            Advantage::Faster => (SLOW_PATIENCE_FACTOR, self.vain_takeovers.max(self.slow_takeovers)),
+            _ => (1, self.vain_takeovers),
+        };
+        FIRST_PATIENCE * (factor << doublings.min(MAX_DOUBLINGS))
     }
 }
 
@@ -106,11 +123,11 @@ impl Challenger {
             if reaches_lost_worker { Advantage::Reaches } else { own.advantage_over(&holder.reach) };
         let is_better = advantage > holder.reach.advantage_over(own);
         self.better_since = is_better.then(|| self.better_since.unwrap_or(now));
-        let factor = if advantage == Advantage::Faster { SLOW_PATIENCE_FACTOR } else { 1 };
-        let patience = FIRST_PATIENCE * (factor << holder.vain_takeovers.min(MAX_DOUBLINGS));
-        let is_due = self.better_since.is_some_and(|since| now - since >= patience);
+        let is_due = self.better_since.is_some_and(|since| now - since >= holder.patience(advantage));
         let vain_takeovers = if is_due { holder.vain_takeovers.saturating_add(1) } else { 0 };
-        self.report = Report { vain_takeovers, sound_periods: 0, ..holder.clone() };
+        let slow_takeovers =
+            holder.slow_takeovers.saturating_add((is_due && advantage == Advantage::Faster).into());
+        self.report = Report { vain_takeovers, slow_takeovers, sound_periods: 0, ..holder.clone() };
         is_due
     }
 }
@@ -141,6 +158,33 @@ mod tests {
         assert_eq!(takeover([0, 10, 1], [0, 10, 1], 0), None);
         assert_eq!(takeover([0, 10, 1], [10, 10, 0], 0), None);
         assert_eq!(takeover([60, 60, 50], [10, 10, 1], 0), None);
+    }
+
+    /// Its own work makes it slow, or another party answers it late on purpose.
+    #[test]
+    fn takeovers_become_rare_if_whoever_is_in_charge_is_slow() {
+        let (mut holder, mut challenger, mut takeovers) = (Report::default(), Challenger::default(), 0);
+        let (start, periods) =
+            (Instant::now(), Duration::from_secs(3600).div_duration_f64(PROBE_PERIOD) as u32);
+        for now in (0..periods).map(|period| start + period * PROBE_PERIOD) {
+            holder.update(reach([400, 10, 1]), &[], 0);
+            if challenger.weigh(&holder, &reach([10, 10, 1]), false, now) {
+                (holder, takeovers) = (std::mem::take(&mut challenger).report, takeovers + 1);
+            }
+        }
+        assert!(takeovers < 20, "{takeovers} in an hour");
+
+        // A dead link does not wait for that, and nor does a slow one after a long calm.
+        let is_due_after = |holder: &Report, s| {
+            let mut challenger = Challenger::default();
+            [0, s]
+                .map(|s| challenger.weigh(holder, &reach([10, 10, 1]), false, start + Duration::from_secs(s)))
+                [1]
+        };
+        (0..=CURED_AFTER_PERIODS).for_each(|_| holder.update(reach([10, 10, 1]), &[], 0));
+        assert!(is_due_after(&Report { reach: reach([0, 10, 1]), ..holder.clone() }, 1));
+        (0..periods).for_each(|_| holder.update(reach([400, 10, 1]), &[], 0));
+        assert!(is_due_after(&holder, 3));
     }
 
     #[test]
