@@ -284,6 +284,7 @@ fn a_withdrawn_study_outlasts_all_three_catalogs() {
         offline(&mut site, script);
         site.expect(most, 2, "withdrawn the study ended");
     }
+    site.ok("approvals remove --profile ada ended");
     assert_recovered(&site, NIGHTS + 1);
 }
 
@@ -451,6 +452,9 @@ fn a_gap_in_one_audit_log_does_not_keep_the_auditor_from_remembering_the_others(
         .map(|party| Link::between(&site, "coordinator-2", &format!("127.0.0.1:{}", site.ports[party])));
     links.iter().for_each(|link| link.set(Quality::Silent));
     offline(&mut site, "rm -r catalog-2 store-2/audit");
+    await_audit(&site, 3, "party 2's log lacks");
+    // An audit may have ended well before party 2 had started.
+    shell(&site, "rm -f heads");
     await_audit(&site, 3, "party 2's log lacks");
     offline(&mut site, "rm -r catalog-[01] store-[01]/audit");
     links.iter().for_each(|link| link.set(Quality::Sound));
