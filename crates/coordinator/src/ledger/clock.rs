@@ -13,7 +13,7 @@ use super::parties::Request;
 use super::{Ledger, POLL};
 use crate::audit::now_s;
 
-const MAX_SKEW_S: u64 = 300;
+pub(super) const MAX_SKEW_S: u64 = 300;
 
 impl Ledger {
     pub(super) fn clock_s(&self) -> u64 {
@@ -30,6 +30,23 @@ impl Ledger {
         let mut times = [self.clock_s(), one?, other?];
         times.sort_unstable();
         Ok(times[1])
+    }
+
+    /// By how much this party's clock is ahead of both others, if it is clearly so. It takes the word of both: one alone,
+    /// with the third out of reach, can only keep the answer waiting for a while.
+    pub(super) async fn clock_lead_s(self: &Arc<Self>) -> u64 {
+        let began = Instant::now();
+        while began.elapsed() < MAX_OUTAGE {
+            let own_s = self.clock_s();
+            let clocks = join_all(self.peers().map(|peer| self.ask::<u64>(peer, &Request::Clock))).await;
+            let lead_s = clocks.iter().flatten().map(|&clock_s| own_s.saturating_sub(clock_s)).min();
+            match lead_s {
+                Some(lead_s) if lead_s <= MAX_SKEW_S => break,
+                Some(lead_s) if clocks.iter().all(Result::is_ok) => return lead_s,
+                _ => sleep(POLL).await,
+            }
+        }
+        0
     }
 
     /// Returns once it is this late by this party's clock and by another's. So one wrong clock does not bring that on. Nor

@@ -26,7 +26,7 @@ use super::running::Running;
 use super::{Ledger, POLL, blocking};
 
 /// A batch's sizes take a few bytes for each table.
-const MAX_SIZES_BYTES: usize = 64 << 10;
+pub(super) const MAX_SIZES_BYTES: usize = 64 << 10;
 const RECEIPTS_PER_PAGE: usize = 1000;
 /// An uploader that has begun an object, and has sent no byte for this long, is paused or cut off.
 const MAX_SILENCE: Duration = Duration::from_secs(10);

@@ -7,7 +7,8 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use trefoil_ingest::{BATCHES_IN_LAST_JOB, Merge, Origin, Source};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
 use trefoil_schema::Extent;
@@ -31,6 +32,7 @@ pub(crate) struct MergeCommand {
     pub(crate) anew: bool,
     pub(super) nonce: u64,
     /// In all but the merge's first job: the label of the job before, and the commitments to its part.
+    #[serde(deserialize_with = "bounded_part")]
     pub(super) after: Option<(Digest, AllCommitments)>,
 }
 
@@ -73,6 +75,40 @@ pub(super) type JobName = (Folder, Digest);
 pub(crate) type OwnCommitments = Vec<Vec<[Commitment; 2]>>;
 /// Likewise, to all three shares.
 pub(crate) type AllCommitments = Vec<Vec<[Commitment; 3]>>;
+
+/// No batch describes more.
+const MAX_TIMELINES: usize = super::hospital::MAX_SIZES_BYTES;
+
+/// Decodes another party's commitments. A timeline without chunks takes 24 times the room that it took on its way.
+pub(super) fn bounded_commitments<'de, D: Deserializer<'de>>(input: D) -> Result<AllCommitments, D::Error> {
+    struct Timelines;
+    impl<'de> Visitor<'de> for Timelines {
+        type Value = AllCommitments;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(f, "at most {MAX_TIMELINES} timelines")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<Self::Value, A::Error> {
+            let mut timelines = Vec::new();
+            while let Some(chunks) = input.next_element()? {
+                if timelines.len() == MAX_TIMELINES {
+                    return Err(A::Error::invalid_length(MAX_TIMELINES + 1, &self));
+                }
+                timelines.push(chunks);
+            }
+            Ok(timelines)
+        }
+    }
+    input.deserialize_seq(Timelines)
+}
+
+fn bounded_part<'de, D: Deserializer<'de>>(input: D) -> Result<Option<(Digest, AllCommitments)>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(transparent)]
+    struct Bounded(#[serde(deserialize_with = "bounded_commitments")] AllCommitments);
+    Ok(Option::deserialize(input)?.map(|(label, Bounded(commitments))| (label, commitments)))
+}
 
 /// A merge that has ended here: a snapshot that lacks only its time, and the commitments to the third shares.
 pub(super) struct Draft {

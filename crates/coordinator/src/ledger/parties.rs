@@ -10,11 +10,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trefoil_store::commit::{PROPOSER, Question};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Commitment, Digest, ObjectId, SchemaId, decode, encode};
+use trefoil_store::{Digest, ObjectId, SchemaId, decode, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, rpc};
 
 use super::check::CheckCommand;
-use super::merge::MergeCommand;
+use super::merge::{AllCommitments, MergeCommand, bounded_commitments};
 use super::retained::Known;
 use super::test_query::TestCommand;
 use super::{Ledger, POLL, RETRY_PAUSE};
@@ -44,7 +44,12 @@ pub(crate) enum Request {
     /// From the proposer: merge, and give the commitments.
     Merge { order: MergeCommand, round: u64 },
     /// From the proposer: sign the snapshot of that merge, with these commitments and this time.
-    Sign { order: MergeCommand, commitments: Vec<Vec<[Commitment; 3]>>, time_s: u64 },
+    Sign {
+        order: MergeCommand,
+        #[serde(deserialize_with = "bounded_commitments")]
+        commitments: AllCommitments,
+        time_s: u64,
+    },
     /// From the proposer: which of these pending changes have not passed here?
     NotPassed(Vec<Digest>),
     /// From the proposer: has what that merge made been lost here?

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use trefoil_node::Timers;
 use trefoil_protocol::query::{MAX_OUTAGE, Refusal};
 use trefoil_store::upload::Failure;
 use trefoil_store::{History, Manifest, Position};
 
+use super::clock::MAX_SKEW_S;
 use super::{Ledger, seconds};
 use crate::audit::now_s;
 
@@ -122,18 +122,23 @@ impl Ledger {
 
     /// Returns once a query on this snapshot has put off the erasure of a withdrawn batch for long enough. A corrupt
     /// scheduler can keep it from ever ending. The time runs from the withdrawal, so a takeover does not begin it again.
-    pub(crate) fn await_erasure_due(&self, number: u64) -> impl Future<Output = ()> + use<> {
-        let (mut history, timers) = (self.log.subscribe(), self.parts.timers);
+    pub(crate) fn await_erasure_due(self: &Arc<Self>, number: u64) -> impl Future<Output = ()> + use<> {
+        let (mut history, ledger) = (self.log.subscribe(), self.clone());
         async move {
             _ = history.wait_for(|history| history.withdrawn_from(number).is_some()).await;
-            let left = time_to_erasure(&history.borrow(), number, timers);
-            tokio::time::sleep(left.unwrap_or_default()).await;
+            tokio::time::sleep(ledger.time_to_erasure(number).await.unwrap_or_default()).await;
         }
     }
 
-    /// Whether [`Ledger::await_erasure_due`] has nothing to wait for.
-    pub(crate) fn is_erasure_due(&self, number: u64) -> bool {
-        time_to_erasure(&self.log.history(), number, self.parts.timers).is_some_and(|left| left.is_zero())
+    /// For how much longer a query may read the snapshot with this number, if a batch of it is withdrawn. One clock that
+    /// is ahead does not shorten that.
+    pub(crate) async fn time_to_erasure(self: &Arc<Self>, number: u64) -> Option<Duration> {
+        let withdrawn_s = self.log.history().first_withdrawal_from(number)?.1.time_s;
+        let (began, passed_s) = (Instant::now(), self.clock_s().saturating_sub(withdrawn_s));
+        // If hardly any time has passed, as in most cases, nobody has to be asked.
+        let lead_s = if passed_s > MAX_SKEW_S { self.clock_lead_s().await } else { 0 };
+        let passed = Duration::from_secs(passed_s.saturating_sub(lead_s)).saturating_add(began.elapsed());
+        Some((seconds(self.parts.timers.erasure_s) * OWN_QUERIES_FACTOR).saturating_sub(passed))
     }
 
     /// The oldest snapshot that a query at this party reads, or can still come to read. Those that are retained do not
@@ -175,11 +180,4 @@ impl Ledger {
         };
         Pinned { position, manifest, _pin: self.pins.pin(position.number, None) }
     }
-}
-
-/// For how much longer a query may read the snapshot with this number, if a batch of it is withdrawn.
-fn time_to_erasure(history: &History, number: u64, timers: Timers) -> Option<Duration> {
-    let (_, withdrawal) = history.first_withdrawal_from(number)?;
-    let passed = Duration::from_secs(now_s().saturating_sub(withdrawal.time_s));
-    Some((seconds(timers.erasure_s) * OWN_QUERIES_FACTOR).saturating_sub(passed))
 }

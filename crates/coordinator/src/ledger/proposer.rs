@@ -11,7 +11,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, SchemaId, decode, encode};
+use trefoil_store::{Change, Digest, SchemaId, decode, encode};
 use trefoil_wire::{PARTIES, Signature, random_bytes};
 
 use super::check::CheckCommand;
@@ -43,6 +43,8 @@ const WITHDRAWALS_PER_MERGE: usize = 1024;
 const TRIES: u32 = 4;
 /// After a change of the schema has been given up, the next try waits this long, and lets uploads go first.
 const SCHEMA_RETRY_PAUSE: Duration = Duration::from_secs(10);
+/// A merge anew waits this long at most for the changes that are being checked.
+const LONGEST_WAIT_FOR_CHECKS: Duration = Duration::from_secs(10);
 
 /// How the tries at one order have ended, if not in failure.
 enum Ending {
@@ -95,12 +97,15 @@ impl Ledger {
     /// Makes one snapshot after another, for as long as hospitals or the network file ask for any.
     pub(super) async fn propose_snapshots(self: &Arc<Self>) -> Infallible {
         let (mut interrupted, mut schema_failed_at) = (self.interrupted_order().await, None);
-        let mut spoiled = 0;
+        let (mut spoiled, mut head_since) = (0, (self.next_number(), Instant::now()));
         loop {
             self.remerge_if_in_blocks();
+            if head_since.0 != self.next_number() {
+                head_since = (self.next_number(), Instant::now());
+            }
             let order = match interrupted.take() {
                 Some(order) => order,
-                None => self.next_order(schema_failed_at).await,
+                None => self.next_order(schema_failed_at, head_since.1).await,
             };
             let (began, is_empty) = (Instant::now(), order.is_empty(&self.newest_known().manifest));
             let ending = self.persevere("a merge", || self.try_order(&order, is_empty)).await;
@@ -183,7 +188,11 @@ impl Ledger {
 
     /// Waits for the next merge to be due. A change of the schema gets a merge of its own, so that no upload fails
     /// with it.
-    async fn next_order(self: &Arc<Self>, schema_failed_at: Option<Instant>) -> MergeCommand {
+    async fn next_order(
+        self: &Arc<Self>,
+        schema_failed_at: Option<Instant>,
+        head_since: Instant,
+    ) -> MergeCommand {
         let (parent, stored_schema, targets) = loop {
             let Pinned { position, manifest, .. } = self.newest_known();
             match self.targets_after(&manifest).await {
@@ -204,27 +213,40 @@ impl Ledger {
             biased;
             () = self.empty_entries.await_due(parent.number + 1) => (Vec::new(), stored_schema, false),
             () = self.remerges.await_request() => (Vec::new(), targets.unchanged.id, true),
-            schema = self.await_agreement_on(next_version, schema_failed_at) => (Vec::new(), schema, false),
+            schema = self.await_agreement_on(next_version, schema_failed_at, head_since) => (Vec::new(), schema, false),
             pending_changes = gathered => {
                 let is_resent = |it| matches!(self.intake.look_up(it), Some((PendingChange::Resend { .. }, _)));
                 let schema = if pending_changes.iter().any(is_resent) { stored_schema } else { targets.unchanged.id };
                 (pending_changes, schema, false)
             }
         };
-        let pending_changes = if anew { self.ready_withdrawals().await } else { pending_changes };
+        let pending_changes = if anew { self.taken_along().await } else { pending_changes };
         MergeCommand { parent, pending_changes, schema, anew, nonce: random_number(), after: None }
     }
 
-    /// They merge anew too, so they go with a merge anew, and do not wait for it only to repeat it.
-    async fn ready_withdrawals(self: &Arc<Self>) -> Vec<Digest> {
+    /// The uploads and withdrawals that go with a merge anew, so that no number of those can keep them waiting.
+    async fn taken_along(self: &Arc<Self>) -> Vec<Digest> {
+        let deadline = Instant::now() + LONGEST_WAIT_FOR_CHECKS;
+        while is_checking(&self.intake.subscribe().borrow()) && Instant::now() < deadline {
+            sleep(POLL / 10).await;
+        }
         let mut ready = admitted(&self.intake.subscribe().borrow());
-        ready.retain(|(.., pending)| pending.batch().is_none());
-        self.mergeable(ready)
-            .await
-            .into_iter()
-            .map(|(_, digest, _)| digest)
-            .take(WITHDRAWALS_PER_MERGE)
-            .collect()
+        ready.retain(|(.., pending)| !matches!(pending, PendingChange::Resend { .. }));
+        for_one_entry(self.mergeable(ready).await).into_iter().map(|(_, digest)| digest).collect()
+    }
+
+    /// Whether hospitals wait, and the newest entry has done nothing for any.
+    async fn is_hospitals_turn(self: &Arc<Self>) -> bool {
+        let is_idle = {
+            let history = self.log.history();
+            history.snapshot(history.head().number).is_some_and(|it| it.change == Change::default())
+        };
+        let (ready, is_checking) = {
+            let pending_changes = self.intake.subscribe();
+            let pending_changes = pending_changes.borrow();
+            (admitted(&pending_changes), is_checking(&pending_changes))
+        };
+        is_idle && (is_checking || !self.mergeable(ready).await.is_empty())
     }
 
     /// Waits until both other parties' network files ask for the `next` version too, which may be never.
@@ -232,6 +254,7 @@ impl Ledger {
         self: &Arc<Self>,
         next: Option<SchemaId>,
         failed_at: Option<Instant>,
+        head_since: Instant,
     ) -> SchemaId {
         let Some(next) = next else { return std::future::pending().await };
         loop {
@@ -239,7 +262,8 @@ impl Ledger {
             let is_ready = !admitted(&self.intake.subscribe().borrow()).is_empty();
             let pause = SCHEMA_RETRY_PAUSE + if is_ready { LONGEST_GATHERING } else { Duration::ZERO };
             let is_due = failed_at.is_none_or(|at| at.elapsed() > pause);
-            if is_due {
+            let gives_way = head_since.elapsed() < LONGEST_GATHERING && self.is_hospitals_turn().await;
+            if is_due && !gives_way {
                 let asking = self.peers().map(|peer| self.ask(peer, &Request::WantedSchema));
                 if join_all(asking).await.iter().all(|wanted| *wanted == Ok(Some(next))) {
                     tracing::info!("all three parties ask for {next}, so the data is brought to it");
@@ -264,20 +288,12 @@ impl Ledger {
             let admitted = self.mergeable(admitted).await;
             let ready_rows: usize = admitted.iter().map(|(.., pending)| pending.rows()).sum();
             let longest_wait = GATHERING_PER_ROW.mul_f64(ready_rows as f64).max(LONGEST_GATHERING);
-            let (mut by_name, mut bytes) = (BTreeMap::new(), 0);
-            for (since, digest, pending) in admitted {
-                let most =
-                    if pending.batch().is_some() { PENDING_CHANGES_PER_MERGE } else { WITHDRAWALS_PER_MERGE };
-                if by_name.len() < most && (pending.batch().is_none() || bytes < BATCH_BYTES_PER_MERGE) {
-                    bytes += encode(&pending).len();
-                    by_name.entry(pending.name().clone()).or_insert((since, digest));
-                }
-            }
-            let waits = by_name.values().map(|(since, _)| since.elapsed());
+            let chosen = for_one_entry(admitted);
+            let waits = chosen.iter().map(|(since, _)| since.elapsed());
             let lull_left = waits.clone().min().and_then(|newest| lull.checked_sub(newest));
             let is_complete = !more_to_come && lull_left.is_none();
             if waits.max().is_some_and(|waited| is_complete || waited > longest_wait) {
-                break by_name.into_values().map(|(_, digest)| digest).collect();
+                break chosen.into_iter().map(|(_, digest)| digest).collect();
             }
             let _ = timeout(lull_left.unwrap_or(POLL).min(POLL), pending_changes.changed()).await;
         }
@@ -371,7 +387,15 @@ impl Ledger {
             Failure::Refused(why) => Failure::Unavailable(why),
             other => other,
         };
-        order.pending_changes.iter().for_each(|pending| self.intake.fail(pending, failure.clone()));
+        for digest in &order.pending_changes {
+            // An upload's own merge reads no other raw batch, so it may well succeed.
+            let has_own_merge = order.anew
+                && matches!(failure, Failure::Unavailable(_))
+                && matches!(self.intake.look_up(digest), Some((PendingChange::Add(_), _)));
+            if !has_own_merge {
+                self.intake.fail(digest, failure.clone());
+            }
+        }
         self.call_off(order).await;
     }
 
@@ -413,6 +437,25 @@ fn admitted(pending_changes: &PendingChanges) -> Vec<(Instant, Digest, PendingCh
     let mut admitted: Vec<_> = admitted.collect();
     admitted.sort_by_key(|(since, ..)| *since);
     admitted
+}
+
+/// As many of them as one entry takes, and one for each name.
+fn for_one_entry(admitted: Vec<(Instant, Digest, PendingChange)>) -> Vec<(Instant, Digest)> {
+    let (mut by_name, mut bytes) = (BTreeMap::new(), 0);
+    for (since, digest, pending) in admitted {
+        let most = if pending.batch().is_some() { PENDING_CHANGES_PER_MERGE } else { WITHDRAWALS_PER_MERGE };
+        if by_name.len() < most && (pending.batch().is_none() || bytes < BATCH_BYTES_PER_MERGE) {
+            bytes += encode(&pending).len();
+            by_name.entry(pending.name().clone()).or_insert((since, digest));
+        }
+    }
+    by_name.into_values().collect()
+}
+
+/// Whether a hospital waits for a change that has arrived here, and has yet to pass at all three parties.
+fn is_checking(pending_changes: &PendingChanges) -> bool {
+    let mut waiting = pending_changes.waiting.values();
+    waiting.any(|it| matches!(it.stage, Stage::Arrived | Stage::Passed) && it.touched.elapsed() < SILENCE)
 }
 
 fn is_more_to_come(pending_changes: &PendingChanges) -> bool {

@@ -1,7 +1,7 @@
 //! Making the timelines anew from the raw batches: when an operator asks, when both copies of a part are lost, or when
 //! an earlier release has stored them in blocks.
 //!
-//! It changes no row, so the proposer alone decides on it, and the other parties do it on its word. But
+//! By itself it changes no row, so the proposer alone decides on it, and the other parties do it on its word. But
 //! each adds an entry to the log for good, so after a long run of entries that no hospital has asked for they slow down,
 //! unless they have more than that word: an auditor's own request, or a loss that an honest party has seen.
 

@@ -285,3 +285,17 @@ async fn one_party_cannot_stop_the_time_while_the_third_is_out_of_reach() {
     ledger.await_time(time_s).await;
     assert!(began.elapsed() > trefoil_protocol::query::MAX_OUTAGE);
 }
+
+#[tokio::test]
+async fn one_clock_that_is_days_ahead_ends_no_query_on_a_withdrawn_batch() {
+    let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers::DEFAULT).await;
+    let (ledger, number) = (cluster.ledger(1), with_it.parent.number + 1);
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    let set_ahead =
+        |party| cluster.ledger(party).clock_error_s.store(1 << 20, std::sync::atomic::Ordering::Relaxed);
+    set_ahead(1);
+    let left = ledger.time_to_erasure(number).await.unwrap();
+    assert!(left > Duration::from_secs(23 * 3600), "{left:?}");
+    set_ahead(2);
+    ledger.await_erasure_due(number).await;
+}

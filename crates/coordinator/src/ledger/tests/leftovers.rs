@@ -286,3 +286,40 @@ async fn a_withdrawal_does_not_wait_for_a_merge_anew_and_then_repeat_it() {
     assert_eq!(cluster.log(0).await.len(), 3);
     cluster.assert_holds(&[1]).await;
 }
+
+#[tokio::test]
+async fn a_merge_anew_takes_along_the_uploads_and_withdrawals_that_wait() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "kept", &[1]).await.unwrap();
+    cluster.upload(2, "taken", &[2]).await.unwrap();
+    let changes = async {
+        tokio::join!(
+            cluster.upload(3, "night", &[3]),
+            cluster.upload(4, "twice", &[4]),
+            cluster.upload(4, "twice", &[4]),
+            withdraw(&cluster.hospitals[&2], "taken"),
+        )
+    };
+    let (remerged, (first, second, again, withdrawn)) = remerge_while_waiting(&cluster, 3, changes).await;
+    assert_eq!(remerged, Ok(3));
+    for receipt in [first, second, again, withdrawn] {
+        receipt.unwrap();
+    }
+    assert_eq!(cluster.log(0).await.len(), 3, "the merge anew went first, and alone");
+    cluster.assert_holds(&[1, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn it_waits_for_a_withdrawal_that_a_party_has_forgotten() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "kept", &[1]).await.unwrap();
+    cluster.upload(2, "taken", &[2]).await.unwrap();
+    let (ledger, name) = (cluster.ledger(0), cluster.newest(0).await.change.added[0].name.clone());
+    // Only the proposer knows of it, and its hospital has yet to ask the others again.
+    ledger.intake.enter(PendingChange::Withdraw(name), Stage::Passed).unwrap();
+    _ = ledger.clone().remerge(2).await;
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    eventually(async || matches!(ledger.clone().remerge(2).await, Ok(Some(_)))).await;
+    assert_eq!(cluster.log(0).await.len(), 3, "the merge anew went first, and alone");
+    cluster.assert_holds(&[1]).await;
+}

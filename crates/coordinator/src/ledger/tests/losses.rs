@@ -222,3 +222,13 @@ async fn a_list_that_waits_for_a_silent_holder_ends() {
     let _slow = ledger.custodian.lock().await;
     assert!(matches!(list().await, Err(Failure::Unavailable(_))));
 }
+
+#[tokio::test]
+async fn an_upload_does_not_fail_with_a_merge_anew_that_took_it_along() {
+    let cluster = Cluster::start();
+    spoil(&cluster, &upload_raw(&cluster, 1, 1).await.manifest.datasets[0].object(0, 1));
+    let (remerged, uploaded) = remerge_while_waiting(&cluster, 1, cluster.upload(2, "night", &[2])).await;
+    assert!(remerged.is_err());
+    uploaded.unwrap();
+    cluster.assert_holds(&[1, 2]).await;
+}

@@ -28,13 +28,41 @@ use trefoil_store::{
 };
 use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
 
-use super::intake::PendingChange;
+use super::intake::{PendingChange, Stage};
 use super::merge::{MergeCommand, OwnCommitments};
 use super::parties::Request;
 use crate::audit::now_s;
 use crate::testing::eventually;
 
 const LONG: Duration = Duration::from_secs(60);
+
+/// Asks for a merge anew once `changes` to so many batches are ready, and wait for a hospital that is still preparing.
+async fn remerge_while_waiting<T>(
+    cluster: &Cluster,
+    batches: usize,
+    changes: impl Future<Output = T>,
+) -> (Result<u64, Failure>, T) {
+    let (ledger, after) = (cluster.ledger(0), cluster.newest(0).await.position().number);
+    ledger.intake.announce(u64::MAX, true);
+    let remerge = async {
+        eventually(async || {
+            ledger.intake.announce(u64::MAX, true);
+            let pending = ledger.intake.subscribe();
+            let pending = pending.borrow();
+            let ready = pending.waiting.values().filter(|it| {
+                matches!(it.stage, Stage::Admitted(_)) && !it.pending.is_settled_in(&ledger.log.history())
+            });
+            std::collections::BTreeSet::from_iter(ready.map(|it| it.pending.name())).len() == batches
+        })
+        .await;
+        loop {
+            if let Some(ending) = ledger.clone().remerge(after).await.transpose() {
+                return ending;
+            }
+        }
+    };
+    tokio::join!(remerge, changes)
+}
 
 #[tokio::test]
 async fn a_name_is_added_once_and_replaced_timelines_go() {

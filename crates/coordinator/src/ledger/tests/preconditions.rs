@@ -11,7 +11,6 @@ use trefoil_store::Position;
 
 use super::*;
 use crate::ledger::custody::{Custodian, Cut};
-use crate::ledger::intake::Stage;
 use crate::ledger::merge::AllCommitments;
 use crate::ledger::proposer::assemble;
 use crate::ledger::resolve;
@@ -385,4 +384,20 @@ async fn so_do_the_pages_of_the_audit_log() {
     assert!(audit.receiver.recv::<u64>().now_or_never().is_none());
     drop((lending, storage));
     assert_eq!(audit.receiver.recv::<u64>().await.unwrap(), 0);
+}
+
+#[test]
+fn another_party_s_request_does_not_swell_as_it_is_decoded() {
+    let (parent, schema) = (Position::default(), decode(&[0; 32]).unwrap());
+    let order = MergeCommand { parent, pending_changes: vec![], schema, anew: true, nonce: 0, after: None };
+    // An empty list takes one byte on its way, and 24 in memory.
+    for (timelines, is_taken) in [(1000, true), (1 << 20, false)] {
+        let commitments = vec![Vec::new(); timelines];
+        for request in [
+            Request::Merge { order: order.followed_up(commitments.clone()), round: 0 },
+            Request::Sign { order: order.clone(), commitments, time_s: 0 },
+        ] {
+            assert_eq!(decode::<Request>(&trefoil_store::encode(&request)).is_some(), is_taken);
+        }
+    }
 }

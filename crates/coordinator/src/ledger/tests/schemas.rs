@@ -268,3 +268,26 @@ async fn no_party_starts_over_with_a_batch_or_after_one() {
     cluster.upload(1, "first", &[1]).await.unwrap();
     assert!(targets().await.next_version().is_none());
 }
+
+#[tokio::test]
+async fn a_withdrawal_that_has_waited_for_a_merge_anew_goes_before_a_change_of_the_schema() {
+    let mut cluster = Cluster::start();
+    cluster.upload(1, "kept", &[10]).await.unwrap();
+    cluster.upload(2, "taken", &[20]).await.unwrap();
+    cluster.kill_node(1, "worker");
+    _ = cluster.ledger(0).remerge(2).await;
+    let is_merging = |name: &(Folder, Digest)| name.0 > Folder::Timelines { snapshot: 3, nonce: 0 };
+    eventually(async || cluster.ledger(0).merges.any(is_merging)).await;
+    restart_with(&mut cluster, &[0, 1, 2], &wider());
+    cluster.await_first_coordinators();
+    let resume = async {
+        eventually(async || !cluster.ledger(0).intake.withdrawals().is_empty()).await;
+        cluster.start_node(1, "worker");
+    };
+    tokio::join!(resume, eventually(async || withdraw(&cluster.hospitals[&2], "taken").await.is_ok()));
+    eventually(async || cluster.newest(0).await.manifest.schema == second_version(&cluster)).await;
+    let log = cluster.log(0).await;
+    let withdrawal = log.iter().find(|it| !it.change.withdrawn.is_empty()).unwrap();
+    assert!(withdrawal.manifest.schema == cluster.first_schema, "the schema went first");
+    assert_sum(&cluster, 10).await;
+}

@@ -303,6 +303,7 @@ impl Queries {
         let (admission, trail) = query.admission().zip(query.trail()).ok_or_else(not_running)?;
         // It is never charged or recorded again.
         trail.await_written().await?;
+        let left = self.ledger.time_to_erasure(admission.snapshot.number).await;
         let _turn = detached.changing.lock().await;
         if detached.look(researcher, ticket).is_ok() {
             return Ok(());
@@ -313,7 +314,7 @@ impl Queries {
                 "you have {own} detached queries, which is the most; `trefoil discard` makes room"
             )));
         }
-        if self.ledger.is_erasure_due(admission.snapshot.number) {
+        if left.is_some_and(|left| left.is_zero()) {
             // Or one ticket after another could put it off for ever.
             return Err(Failure::Unavailable(Refusal::SnapshotGone(admission.snapshot.number).to_string()));
         }
