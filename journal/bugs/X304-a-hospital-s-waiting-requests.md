@@ -6,5 +6,4 @@
 - **Fix.** A request that is larger than any uploader sends is refused before it waits. A hospital's connection has four calls in progress.
 - **Test.** `a_hospital_s_swollen_request_is_not_kept_while_the_party_catches_up`.
 - **Cost.** None. A hospital can still make a coordinator hold about 1 GiB of parts, and decode a few requests of some hundred MiB at a time: the same attack now peaks at 1.3 GiB.
-- **Not a bug.** Another party's request also grows as it is decoded: one of 60 MiB took 1.5 GiB. So a corrupt party may exhaust a coordinator's memory. That stops the service, which it can do by
-  staying away ([security.md](../../docs/security.md)). The end of a coordinator loses nothing, and an erasure goes on after it.
+- **Another party's** requests grew too: [X330](X330-another-party-s-request-swelled.md).

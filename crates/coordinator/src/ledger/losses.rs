@@ -93,6 +93,25 @@ impl Ledger {
         !lost.is_empty() && objects.any(|(_, id)| lost.contains(&id))
     }
 
+    /// Likewise, after another look: a backup may have been put in its place.
+    pub(super) async fn has_still_lost(self: &Arc<Self>, datasets: &[Dataset]) -> bool {
+        let objects = datasets.iter().flat_map(|it| it.objects_of_party(self.party)).map(|(_, id)| id);
+        let lost: Vec<ObjectId> = objects.filter(|id| self.lost.lock().contains(id)).collect();
+        for id in lost {
+            if matches!(self.examine(id).await, Ok(Condition::Lost)) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Returns once a share of these is found to be lost. Damage shows only when a worker reads it.
+    pub(super) async fn await_loss_in(self: &Arc<Self>, datasets: Vec<Dataset>) {
+        while !(self.has_lost(&datasets) && self.has_still_lost(&datasets).await) {
+            sleep(POLL).await;
+        }
+    }
+
     /// A withdrawal merges all other batches anew. So it waits while any is lost that is not being withdrawn too.
     pub(super) fn check_withdrawable(&self) -> Result<(), Failure> {
         let in_the_way = &self.lost_batches() - &self.intake.withdrawals();

@@ -248,8 +248,9 @@ impl Ledger {
         let ((sources, rest), target) = (sources.split(), schema.clone());
         let remainder = rest.map(|sources| Remainder { merge: order.first_label(), sources });
         let datasets = sources.datasets();
-        if !self.restore(&datasets).await? {
-            return Err(Failure::Unavailable("some shares that the merge reads are lost".into()));
+        let lost = || Failure::Unavailable("some shares that the merge reads are lost".into());
+        if !self.restore(&datasets).await? || self.has_still_lost(&datasets).await {
+            return Err(lost());
         }
         drop(self.claim(order.folder()).await?);
         let merge = blocking(move || sources.merge_into(&target)).await?;
@@ -268,7 +269,11 @@ impl Ledger {
             Vec::new()
         } else {
             self.ration_drafts(&order, remainder.as_ref().map(|rest| rest.sources.batches.len())).await?;
-            commitments_in(self.parts.jobs.run(job).await?)
+            let loss = self.await_loss_in(job.datasets.clone());
+            tokio::select! {
+                outcome = self.parts.jobs.run(job) => commitments_in(outcome?),
+                () = loss => return Err(lost()),
+            }
         };
         let manifest = Manifest::new(schema.id, merge.sizes, timelines);
         let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };

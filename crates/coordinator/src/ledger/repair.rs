@@ -141,9 +141,9 @@ impl Ledger {
                 Ok(Some(part))
             }
             Err(StoreError::Damaged(_)) => {
-                // The third party believes in the loss of a timeline only if both holders have found it.
+                // The third party believes in a loss only if both holders have found it.
                 let is_known = self.lost.lock().contains(&id);
-                if matches!(id.folder, Folder::Timelines { .. }) && !is_known && self.is_needed(&id) {
+                if !is_known && self.is_needed(&id) {
                     let ledger = self.clone();
                     tokio::spawn(async move { ledger.examine(id).await });
                 }

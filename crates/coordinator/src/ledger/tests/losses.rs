@@ -228,7 +228,8 @@ async fn an_upload_does_not_fail_with_a_merge_anew_that_took_it_along() {
     let cluster = Cluster::start();
     spoil(&cluster, &upload_raw(&cluster, 1, 1).await.manifest.datasets[0].object(0, 1));
     let (remerged, uploaded) = remerge_while_waiting(&cluster, 1, cluster.upload(2, "night", &[2])).await;
-    assert!(remerged.is_err());
+    // And not only when its job has stood still for long enough, four times over.
+    assert!(remerged.is_err_and(|failure| failure.to_string().contains("are lost")));
     uploaded.unwrap();
     cluster.assert_holds(&[1, 2]).await;
 }
