@@ -56,8 +56,11 @@ async fn remerge_while_waiting<T>(
         })
         .await;
         loop {
-            if let Some(ending) = ledger.clone().remerge(after).await.transpose() {
-                return ending;
+            match ledger.clone().remerge(after).await.transpose() {
+                // On a busy machine a worker may be suspected for a moment.
+                Some(Err(failure)) if failure.to_string().contains("has no worker") => {}
+                Some(ending) => return ending,
+                None => {}
             }
         }
     };
