@@ -8,5 +8,5 @@
 - **Test.** `a_merge_anew_takes_along_the_uploads_and_withdrawals_that_wait`, `it_waits_for_a_withdrawal_that_a_party_has_forgotten`, `an_upload_does_not_fail_with_a_merge_anew_that_took_it_along`
   and `a_withdrawal_that_has_waited_for_a_merge_anew_goes_before_a_change_of_the_schema`.
 - **Cost.** `remerge` can begin 10 s later, and a change of the schema can wait for one more merge. A change of the schema still goes before a waiting upload once.
-- **The other long waits** in those runs, and in seeds 93007, 93010 and 93011, were read in the nodes' logs. They were merges on workers that had too little of a processor, a coordinator that took 54 s to fill an empty etcd from a slow store, and
-  merges that began again after each fault. A merge of several jobs begins with its first part after a coordinator's restart. In none was a node found waiting for a timer.
+- **The other long waits** in those runs, and in seeds 93007, 93010 and 93011, were read in the nodes' logs. They fit merges on workers that had too little of a processor, a coordinator that took 54 s to fill an empty etcd from a slow store, and
+  merges that began again after each fault. A merge of several jobs begins with its first part after a coordinator's restart. In none was a node found waiting for a timer, but [X331](X331-a-merge-waited-for-a-share-that-was-lost.md) is such a wait.
