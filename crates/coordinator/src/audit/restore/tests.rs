@@ -1,6 +1,7 @@
 use trefoil_node::dev::DevNetwork;
 use trefoil_protocol::audit::{Ending, Evidence, MAX_CLOCK_ERROR_S, Output, Proof, Question};
 use trefoil_protocol::query::{Reading, Request};
+use trefoil_protocol::retention::SignedTicket;
 use trefoil_store::Position;
 use trefoil_wire::{Policy, Profile};
 
@@ -22,8 +23,10 @@ fn confirmed(profile: &Profile, researcher: &str) -> Entry {
     let (key, signature, snapshot) = (profile.key.public(), request.sign(&profile.key), Position::default());
     let question = Question { researcher: researcher.into(), key, request, signature, snapshot };
     let output = Output { study: None, bits: 9 };
-    let evidence =
-        Evidence { proof: Some(Proof::new(profile, &question, Some(&output), [5; 3])), released_by: None };
+    let evidence = Evidence {
+        proof: Some(Proof::new(profile, &question, Some(&output), [5; 3])),
+        ..Evidence::default()
+    };
     Entry { question, time_s: 5, output: Some(output), ending: None, restored_from: Vec::new(), evidence }
 }
 
@@ -84,6 +87,67 @@ fn a_second_witness_corrects_the_first_once_and_a_lost_ending_comes_back() {
         let second = copies(&keys, &own, &accounts);
         assert_eq!((second[0].time_s, &second[0].ending), (5, &Some(Ending::Answered)));
         assert!(copies(&keys, &[own, second].concat(), &accounts).is_empty());
+    }
+}
+
+/// The same query, when it has come this far.
+fn reaching(entry: &Entry, ending: Ending, steward: Option<&str>) -> Entry {
+    let evidence = Evidence { released_by: steward.map(str::to_owned), ..entry.evidence.clone() };
+    Entry { ending: Some(ending), evidence, ..entry.clone() }
+}
+
+#[test]
+fn what_became_of_a_result_later_is_copied_once_and_only_as_far_as_both_others_say() {
+    let keys = network();
+    let asked = confirmed(&ada(&keys), "ada");
+    let [abandoned, stored, answered] =
+        [Ending::Abandoned, Ending::Stored, Ending::Answered].map(|ending| reaching(&asked, ending, None));
+    let [released, fetched] = [Ending::Stored, Ending::Answered].map(|it| reaching(&asked, it, Some("sam")));
+    let unended_copy = Entry { restored_from: vec![1, 2], ..asked.clone() };
+    for (own, one, other, wanted) in [
+        (&stored, &fetched, &fetched, Some(&fetched)),
+        (&answered, &fetched, &fetched, Some(&fetched)),
+        (&abandoned, &answered, &answered, Some(&answered)),
+        (&unended_copy, &answered, &answered, Some(&answered)),
+        (&stored, &fetched, &released, Some(&released)),
+        (&stored, &answered, &fetched, Some(&answered)),
+        (&stored, &fetched, &stored, None),
+        (&stored, &answered, &released, None),
+        (&stored, &stored, &stored, None),
+    ] {
+        let (own, accounts) = (vec![own.clone()], [(1, one.clone()), (2, other.clone())]);
+        let copied = copies(&keys, &own, &accounts);
+        let end_of = |entry: &Entry| (entry.ending.clone(), entry.evidence.released_by.clone());
+        assert_eq!(Vec::from_iter(copied.iter().map(end_of)), Vec::from_iter(wanted.map(end_of)));
+        assert!(copies(&keys, &[own, copied].concat(), &accounts).is_empty());
+    }
+}
+
+#[tokio::test]
+async fn one_party_s_word_on_a_fetch_is_taken_only_with_the_researcher_s_request_for_it() {
+    let keys = network();
+    let endpoint = keys.coordinator(0, 0, std::path::Path::new("")).unwrap().endpoint().unwrap();
+    let (profile, stranger) = (ada(&keys), ada(&network()));
+    let stored = reaching(&confirmed(&profile, "ada"), Ending::Stored, None);
+    let (ticket, another) = (stored.question.request.ticket(), "00000000000f".parse().unwrap());
+    for (signer, purpose, ticket, is_taken) in [
+        (&profile, TicketUse::Fetch, ticket, true),
+        (&profile, TicketUse::Fetch, another, false),
+        (&profile, TicketUse::Discard, ticket, false),
+        (&stranger, TicketUse::Fetch, ticket, false),
+    ] {
+        let mut fetched = reaching(&stored, Ending::Answered, None);
+        fetched.evidence.fetch = Some(SignedTicket::new(signer, purpose, ticket).into());
+        let mut own = vec![stored.clone()];
+        for _ in 0..2 {
+            let mut missing = Missing::default();
+            own.iter().for_each(|entry| missing.note_own(entry, true));
+            missing.note(2, fetched.clone());
+            let missing = missing.without_false_fetches(endpoint.clone()).await.unwrap();
+            own.extend(missing.into_copies(|entry| is_proved(entry, &endpoint), NOW_S));
+        }
+        assert_eq!(own.len(), 1 + usize::from(is_taken));
+        assert!(own[1..].iter().all(|copy| copy.restored_from == [2] && copy.evidence.fetch.is_some()));
     }
 }
 
