@@ -31,9 +31,14 @@ impl<T> Witnesses<T> {
     }
 
     /// Notes that some patients are behind `column`, or with none behind the whole row.
-    fn add(&mut self, mut found: Patient, column: Option<ColumnId>) {
-        found.bears_on = column.map(|id| ColumnSet::from([id]));
-        match self.patients.iter_mut().find(|known| known.column == found.column) {
+    fn add(&mut self, found: Patient, column: Option<ColumnId>) {
+        self.add_behind(found, column.map(|id| ColumnSet::from([id])));
+    }
+
+    fn add_behind(&mut self, mut found: Patient, columns: Option<ColumnSet>) {
+        found.bears_on = columns;
+        let is_same = |known: &&mut Patient| (known.column, known.picks) == (found.column, found.picks);
+        match self.patients.iter_mut().find(is_same) {
             Some(known) => known.bears_on = known.bears_on.take().zip(found.bears_on).map(|(a, b)| &a | &b),
             None => self.patients.push(found),
         }
@@ -59,8 +64,12 @@ impl Guard<'_> {
         let (keys, not_null) = (ColumnSet::from_iter(keys.iter().copied()), input.not_null(self.schema));
         let mut found = Witnesses::new();
         for mut patient in std::mem::take(&mut rows.patients) {
+            // Whoever bears only on some keys splits the rows that are there anyway, as the matches of an outer join do.
+            let split = patient.bears_on.as_ref().map(|own| &(own & &keys) | &[self.multiplicity].into());
             if let Some(key) = patient.told_by(&keys, &not_null) {
-                (patient.column, patient.or_else, patient.bears_on) = (key, Vec::new(), None);
+                let told = aggregates.iter().map(|(id, _)| *id).chain([key]);
+                patient.bears_on = split.map(|split| split.into_iter().chain(told).collect());
+                (patient.column, patient.or_else) = (key, Vec::new());
                 patient.copies.retain(|copy| keys.contains(copy));
                 rows.patients.push(patient);
                 continue;
@@ -68,11 +77,13 @@ impl Guard<'_> {
             for (column, condition) in self.conditions(&patient, &keys, aggregates) {
                 let pool = self.pool(input, &patient, &condition);
                 let behind = self.summed_up(&mut found, &patient, condition, Named::Distinct, |it| it);
-                found.add(Patient { chosen_by: Some(keys.clone()), pool, ..behind }, column);
+                let behind = Patient { chosen_by: Some(keys.clone()), pool, picks: patient.picks, ..behind };
+                found.add_behind(behind, column.map(|id| [id].into()).or_else(|| split.clone()));
             }
         }
         aggregates.extend(found.folds);
         rows.patients.extend(found.patients);
+        rows.patients.sort_by_key(|it| it.bears_on.is_some() || it.picks);
         (node.extend(found.counts), rows)
     }
 
@@ -92,7 +103,8 @@ impl Guard<'_> {
                 .conjuncts()
                 .iter()
                 .all(|term| term.as_equality_with(&theirs).is_some() || term.columns().is_disjoint(&theirs));
-        for patient in &others {
+        // A test does not tell how often a match is there.
+        for patient in others.iter().filter(|it| test.is_none() || it.bears_on_any(&on.columns())) {
             for (id, condition) in self.conditions(patient, &on.columns(), aggregates) {
                 let pool = self.pool(right, patient, &condition);
                 // A count of distinct patients would make the join list all its pairs.
@@ -126,11 +138,35 @@ impl Guard<'_> {
     /// Rows that are kept or dropped by what they have `read`. Those that are kept may have nobody else behind them, as
     /// after `NOT EXISTS`, so the answer rests on those behind all the rows of the `input`.
     pub(crate) fn filter_by(&mut self, input: &Rel, rows: &mut Rows, read: &ColumnSet) {
+        self.rest_on_all(input, rows, read);
+        rows.choose_by(read);
+    }
+
+    /// The same, where the first rows are kept in an order that has `read` something. See [`Patient::picks`].
+    pub(crate) fn pick_by(&mut self, input: &Rel, rows: &mut Rows, read: &ColumnSet) {
+        self.rest_on_all(input, rows, read);
+        let picking = rows.patients.iter().filter(|it| it.bears_on.is_some() && it.bears_on_any(read));
+        let picking = Vec::from_iter(picking.map(|it| Patient { bears_on: None, picks: true, ..it.clone() }));
+        rows.patients.extend(picking);
+    }
+
+    /// Whether a condition keeps just the first rows of each partition of a window.
+    pub(crate) fn keeps_firsts(&self, term: &Scalar) -> bool {
+        let Scalar::Compare(comparison, a, b) = term else { return false };
+        let is_rank = |value: &Scalar| value.as_column().is_some_and(|id| self.ranks.contains(&id));
+        match comparison {
+            Comparison::Eq => is_rank(a) && b.as_number() == Some(1),
+            Comparison::Lt | Comparison::Le => is_rank(a) && b.columns().is_empty(),
+            Comparison::Gt | Comparison::Ge => is_rank(b) && a.columns().is_empty(),
+            _ => false,
+        }
+    }
+
+    fn rest_on_all(&mut self, input: &Rel, rows: &Rows, read: &ColumnSet) {
         for patient in rows.patients.iter().filter(|it| it.bears_on.is_some() && it.bears_on_any(read)) {
             let (counted, support) = self.all_of(input.clone(), patient);
             self.rest_answer_on(&counted, support);
         }
-        rows.choose_by(read);
     }
 
     /// One row, and its support: those whom `patient` stands for in all the `rows`.
@@ -191,6 +227,7 @@ impl Guard<'_> {
             }
         }
         functions.iter().for_each(|(id, _)| rows.derive(*id, &decided_by));
+        self.ranks.extend(functions.iter().filter(|(_, it)| it.scalars().is_empty()).map(|(id, _)| *id));
         functions.extend(found.folds);
         rows.patients.extend(found.patients);
         (node.extend(found.counts), rows)

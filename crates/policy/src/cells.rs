@@ -16,6 +16,7 @@ use trefoil_sql::{
 use crate::borrowed::copying;
 use crate::counting::{aggregates_of, columns_read_by};
 use crate::members::{Members, Recount};
+use crate::subqueries::fed_by;
 use crate::{Guard, Place, coalesce, pass_through};
 
 /// The supports of a relation of cells. Each is one of its columns.
@@ -118,19 +119,44 @@ impl Guard<'_> {
             }
             Rel::Filter { .. } => cells.choose_by(cells.supports_of(&node.columns_read())),
             Rel::Sort { limit: Some(_), .. } | Rel::Sort { offset: 1.., .. } => {
-                cells.choose_by(&cells.row | &cells.supports_of(&node.columns_read()));
-                let supports = cells.row.clone();
-                node = self.rest_on_page(node, &mut cells, &supports, place);
+                node = self.page_of_cells(node, &mut cells, place);
             }
-            Rel::Window { .. } => return self.window_of_cells(node, cells, place),
-            Rel::Aggregate { .. } => return self.aggregate_of_cells(node, Cells::default(), &cells),
+            Rel::Window { .. } => {
+                let made = node.columns_made();
+                (node, cells) = self.window_of_cells(node, cells, place);
+                // Other rows can mask a window. If it decides which rows there are, they would take large ones away.
+                let deciding = made.into_iter().filter(|&id| fed_by(&self.query, [id].into()).is_none());
+                if self.disclosure.suppresses {
+                    self.check_condition(&node, &cells.row, &cells.supports_of(&deciding.collect()));
+                }
+            }
+            Rel::Aggregate { .. } => return self.aggregate_of_cells(node, Cells::default(), &cells, place),
             Rel::Join { kind, .. } if kind.keeps_right_columns() => {
                 return self.join_of_cells(node, inputs.remove(0), cells, place);
             }
-            Rel::Join { .. } => return self.aggregate_of_cells(node, inputs.remove(0), &cells),
+            Rel::Join { .. } => return self.aggregate_of_cells(node, inputs.remove(0), &cells, place),
             _ => {}
         }
         (node, cells)
+    }
+
+    /// An inner LIMIT. Where it has one row, that is a value like a scalar subquery's, and is masked if it is small.
+    fn page_of_cells(&mut self, sort: Rel, cells: &mut Cells, place: Place) -> Rel {
+        let is_checked = self.disclosure.suppresses && !sort.is_unique_on(&ColumnSet::new());
+        let read = cells.supports_of(&sort.columns_read());
+        if is_checked {
+            self.check_condition(sort.inputs()[0], &cells.row, &read);
+        }
+        cells.choose_by(&cells.row | &read);
+        let supports = cells.row.clone();
+        let page = self.rest_on_page(sort, cells, &supports, place);
+        // In self-service one small row takes all the others with it. A page with no rows must look the same.
+        if is_checked && self.is_self_service && !supports.is_empty() {
+            let (shown, filter) = (self.ids.fresh(Type::Integer), !self.any_is_small(&cells.row));
+            let counted = page.clone().aggregate(Vec::new(), vec![(shown, Aggregate { filter, ..Aggregate::count_rows() })]);
+            self.withhold_if_any(&counted, Scalar::from(shown).compare(Comparison::Eq, Scalar::integer(0)));
+        }
+        page
     }
 
     /// Which rows a LIMIT keeps depends on how many come before them. So each rests on the `supports` of all, up to the
@@ -215,8 +241,8 @@ impl Guard<'_> {
     /// The supports of an aggregate of many rows, from one of theirs.
     fn combined(&self, rows: &Cells, support: ColumnId, of: &Aggregate) -> Vec<Aggregate> {
         // The least of some counts is one of them, and likely the small one.
-        let is_counted =
-            of.argument.as_column().is_some_and(|id| rows.columns.get(&id).is_some_and(|it| !it.is_empty()));
+        let argument = of.argument.as_column().filter(|id| !self.split_keys.contains(id));
+        let is_counted = argument.is_some_and(|id| rows.columns.get(&id).is_some_and(|it| !it.is_empty()));
         let function = if self.is_self_service || of.function == AggregateFunction::Min && is_counted {
             AggregateFunction::Min
         } else if rows.additive.contains(&support) {
@@ -239,7 +265,7 @@ impl Guard<'_> {
     }
 
     /// An aggregate of `rows`; or a join that adds such aggregates to `cells`.
-    fn aggregate_of_cells(&mut self, node: Rel, mut cells: Cells, rows: &Cells) -> (Rel, Cells) {
+    fn aggregate_of_cells(&mut self, node: Rel, mut cells: Cells, rows: &Cells, place: Place) -> (Rel, Cells) {
         let (mut node, test) = as_group_join(node, self.ids);
         let grouped_by = match &node {
             Rel::Aggregate { keys, .. } => keys.iter().copied().collect(),
@@ -261,24 +287,30 @@ impl Guard<'_> {
             }
             cells.columns.insert(id, own);
         }
-        let (mut needed, mut of_groups) = (ColumnSet::new(), ColumnSet::new());
+        let (mut needed, mut of_groups) = (ColumnSet::new(), Vec::new());
         if !is_join && !grouped_by.is_empty() {
             needed = &(&rows.row - &rows.repeating) | &rows.supports_of(&grouped_by);
         }
         for &support in &needed {
+            let splits = !rows.row.contains(&support) || rows.repeating.contains(&support);
+            let borne = rows.columns.iter().filter(|(_, own)| own.contains(&support)).map(|(id, _)| *id);
+            let borne = splits.then(|| ColumnSet::from_iter(borne));
             for combined in self.combined(rows, support, &Aggregate::count_rows()) {
-                of_groups.insert(self.add_combined(&mut node, &mut counted, &mut recounts, rows, combined));
+                let id = self.add_combined(&mut node, &mut counted, &mut recounts, rows, combined);
+                of_groups.push((id, borne.clone()));
             }
         }
         // Elsewhere all the rows have the same supports, so a large row makes its group large.
         let can_differ = rows.is_mixed || !rows.supports_of(&grouped_by).is_empty();
         let best = (can_differ && !needed.is_empty()).then(|| self.best_row(&mut node, &needed));
         let node = self.recounted(node, recounts, &mut cells);
-        for id in of_groups {
-            let support = best.map_or(id, |best| self.unless_shown(&mut supports, &mut cells, id, best));
-            cells.row.insert(support);
+        for (id, _) in &mut of_groups {
+            *id = best.map_or(*id, |best| self.unless_shown(&mut supports, &mut cells, *id, best));
+            cells.row.insert(*id);
         }
-        self.tested(node.extend(counted).extend(supports), cells, test)
+        let node = node.extend(counted).extend(supports);
+        self.note_splits(&node, &mut cells, &grouped_by, of_groups, place);
+        self.tested(node, cells, test)
     }
 
     /// Adds to some `groups` whether any of their rows could be shown with these `supports`, and the support of the best.

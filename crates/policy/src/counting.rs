@@ -50,8 +50,12 @@ pub(crate) struct Counted<'a> {
 impl Guard<'_> {
     /// An aggregate of rows, or a join that sums up the rows on its right.
     pub(crate) fn counted(&mut self, node: Rel, mut inputs: Vec<Known>, place: Place) -> (Rel, Cells) {
-        let Some(Known::Rows(rows)) = inputs.pop() else { unreachable!("its last input is rows") };
+        let Some(Known::Rows(mut rows)) = inputs.pop() else { unreachable!("its last input is rows") };
         let (mut node, test) = as_group_join(node, self.ids);
+        // A test does not tell how often a match is there.
+        if let (Some(_), Rel::Join { on, .. }) = (&test, &node) {
+            rows.patients.retain(|it| it.bears_on_any(&on.columns()));
+        }
         let source = node.inputs().pop().expect("it has an input");
         let counted = |patient| Counted {
             patient: Some(patient),
@@ -94,9 +98,12 @@ impl Guard<'_> {
             cells.columns.insert(*id, supports);
         }
         // The keys of a group tell about its patients too.
-        for &who in everyone.iter().filter(|who| !keys.is_empty() && who.bears_on_any(&chosen_by)) {
-            let count = self.count(&mut counts, who, Scalar::TRUE);
-            cells.row.insert(self.with_members(&mut counts, who, count, Scalar::TRUE));
+        let telling = everyone.iter().filter(|who| !keys.is_empty() && who.bears_on_any(&chosen_by));
+        let (telling, mut splitting) = (Vec::from_iter(telling.copied()), Vec::new());
+        for (at, &who) in telling.iter().enumerate() {
+            let support = self.support_of_group(&mut counts, &telling, at);
+            cells.row.insert(support);
+            splitting.push((support, who.patient.and_then(|it| it.bears_on.clone())));
         }
         keys.iter().for_each(|&key| self.lineage.share(key));
 
@@ -110,6 +117,7 @@ impl Guard<'_> {
             (cells.additive, cells.members) = (take(&mut counts.additive), take(&mut counts.members));
         }
         let mut node = counts.put_in(node);
+        self.note_splits(&node, &mut cells, &chosen_by, splitting, place);
         if self.is_self_service && !keys.is_empty() {
             node = self.check_other_groups(node, &mut cells);
         }
@@ -120,6 +128,32 @@ impl Guard<'_> {
             node = self.check_filters(&rows, node, &mut cells);
         }
         self.tested(node, cells, test)
+    }
+
+    /// The support of a group from one of those who are `telling` that it is there. A few of the others take no group
+    /// away that has enough of the first in rows with nobody else.
+    fn support_of_group(&mut self, counts: &mut Counts, telling: &[Counted<'_>], at: usize) -> ColumnId {
+        let (who, mut count) = (telling[at], self.count(counts, telling[at], Scalar::TRUE));
+        let Some(patient) = who.patient.filter(|_| at > 0 && self.disclosure.suppresses) else {
+            return self.with_members(counts, who, count, Scalar::TRUE);
+        };
+        let others = || telling[1..].iter().filter_map(|who| who.patient);
+        if self.disclosure.shows_zeros && others().all(|it| !counts.is_never_null(&it.column.into())) {
+            let is_nobody = |it: &Patient| {
+                coalesce(it.number(), Scalar::integer(0)).compare(Comparison::Eq, Scalar::integer(0))
+            };
+            let alone = self.count(counts, telling[0], Scalar::all(others().map(is_nobody)));
+            let is_few = self.is_small(unless_zero(count.clone()));
+            let is_spared = Scalar::all([is_few, alone.compare(Comparison::Ge, self.least_cell())]);
+            count = is_spared.choose(self.least_cell(), count);
+        }
+        let support = self.with_members(counts, who, count, Scalar::TRUE);
+        if !patient.picks {
+            return support;
+        }
+        let support = self.unknown_if_small(support);
+        let support = support.inline(&counts.supports);
+        self.find_or_add(&mut counts.supports, support, Type::Integer)
     }
 
     fn supports(

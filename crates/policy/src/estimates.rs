@@ -92,6 +92,12 @@ impl Guard<'_> {
         }
     }
 
+    /// A `support` that is unknown where it is small.
+    pub(crate) fn unknown_if_small(&mut self, support: ColumnId) -> Scalar {
+        self.has_estimates = true;
+        self.is_small(support.into()).choose(Scalar::integer(UNKNOWN), support.into())
+    }
+
     /// Whether a row with these `supports` is left out, or a cell masked. It is NULL if that turns on one that is unknown.
     pub(crate) fn is_hidden(&self, supports: &ColumnSet) -> Scalar {
         Scalar::any(supports.iter().map(|&support| {
@@ -109,7 +115,7 @@ impl Guard<'_> {
         count.clone().is_null().choose(Scalar::null(Type::Integer), self.capped(count))
     }
 
-    fn least_cell(&self) -> Scalar {
+    pub(crate) fn least_cell(&self) -> Scalar {
         Scalar::integer(self.disclosure.min_cell.into())
     }
 }

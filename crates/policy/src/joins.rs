@@ -109,7 +109,7 @@ impl Guard<'_> {
 
     /// Withholds the answer if a condition has `read` a small cell in one of the `kept` rows of an outer join, whose `own`
     /// supports are large. That row can neither be shown nor left out. Whether it has a match plays no part.
-    fn check_condition(&mut self, kept: &Rel, own: &ColumnSet, read: &ColumnSet) {
+    pub(crate) fn check_condition(&mut self, kept: &Rel, own: &ColumnSet, read: &ColumnSet) {
         if !read.is_subset(own) {
             self.withhold_if_any(
                 kept,
@@ -124,12 +124,17 @@ impl Guard<'_> {
         let joins = Vec::from_iter(self.unchecked.extract_if(.., |it| !it.repeating.is_disjoint(repeating)));
         for Matches { mut join, supports, is_once, repeating } in joins {
             let either = self.either_side(&mut join, supports.each_ref(), is_once);
-            let is_few = |&support: &ColumnId| match self.disclosure.shows_zeros {
-                true => self.is_small(support.into()),
-                false => self.is_small(coalesce(support.into(), Scalar::integer(0))),
-            };
+            let is_few = |&support: &ColumnId| self.is_few(support.into());
             let is_large = !self.is_small(self.at_most(either.into()));
             self.withhold_if_any(&join, Scalar::all([Scalar::any(repeating.iter().map(is_few)), is_large]));
+        }
+    }
+
+    /// Whether a `support` is small; or missing, if none must look like a few.
+    pub(crate) fn is_few(&self, support: Scalar) -> Scalar {
+        match self.disclosure.shows_zeros {
+            true => self.is_small(support),
+            false => self.is_small(coalesce(support, Scalar::integer(0))),
         }
     }
 

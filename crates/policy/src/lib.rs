@@ -27,6 +27,7 @@ mod members;
 mod rows;
 mod scales;
 mod self_service;
+mod splits;
 mod subqueries;
 pub mod template;
 
@@ -47,6 +48,7 @@ use joins::Matches;
 use lineage::Lineage;
 use rows::Rows;
 use scales::Scales;
+use splits::Split;
 use subqueries::Overall;
 
 /// What the policy demands of one query.
@@ -151,6 +153,10 @@ impl Disclosure {
                  matches before a window, a LIMIT, a union or a join. Bring the matches down to one for each row"
             ),
         };
+        let why = format!(
+            "{why}. Or a small cell would take large rows with it, through a subquery, a window or an inner LIMIT that \
+             decides which rows there are or their order: use wider groups there, or leave that step out"
+        );
         format!(
             "withheld by the disclosure policy: {why}. Or else an outer join's condition reads a small cell of a row that \
              it keeps: join on that row's keys"
@@ -246,6 +252,11 @@ struct Guard<'a> {
     small_filters: Vec<(Rel, ColumnId)>,
     /// The outer joins whose matches have not been checked yet.
     unchecked: Vec<Matches>,
+    /// Likewise the groupings (see `splits`), and the keys that split any.
+    splits: Vec<Split>,
+    split_keys: ColumnSet,
+    /// The ranks and the numbers that windows have given to rows.
+    ranks: ColumnSet,
     /// Whether a window, a limit or a test for matches will read the cells at hand beside other rows.
     is_compared: bool,
     distinct_rows: Vec<DistinctRows>,
@@ -286,6 +297,9 @@ impl<'a> Guard<'a> {
             overall: Vec::new(),
             small_filters: Vec::new(),
             unchecked: Vec::new(),
+            splits: Vec::new(),
+            split_keys: ColumnSet::new(),
+            ranks: ColumnSet::new(),
             is_compared: false,
             distinct_rows: Vec::new(),
             merged_keys: BTreeMap::new(),
@@ -316,6 +330,7 @@ impl<'a> Guard<'a> {
             for input in &known {
                 if let Known::Cells(cells) = input {
                     self.check_matches(&cells.repeating);
+                    self.check_splits(&cells.repeating);
                 }
             }
         }

@@ -40,6 +40,9 @@ pub(crate) struct Patient {
     pub pool: Option<Rc<Rel>>,
     /// The only columns that tell about this patient. With `None`, the row does by being there.
     pub bears_on: Option<ColumnSet>,
+    /// Whether this patient only had a say in which rows came first. A group that has few of them may be there whatever
+    /// they say, so it can neither be shown nor left out.
+    pub picks: bool,
 }
 
 impl Patient {
@@ -52,6 +55,7 @@ impl Patient {
             chosen_by: None,
             pool: None,
             bears_on: None,
+            picks: false,
         }
     }
 
@@ -70,7 +74,7 @@ impl Patient {
     }
 
     /// How many patients this is in a row.
-    fn number(&self) -> Scalar {
+    pub fn number(&self) -> Scalar {
         let is_named = (!Scalar::from(self.column).is_null()).cast(Type::Integer);
         self.among.map_or(is_named, Scalar::from)
     }
@@ -148,9 +152,17 @@ impl Guard<'_> {
             Rel::Join { .. } => return self.joined(node, next(), next()),
             Rel::UnionAll { .. } => self.united(&mut node, inputs, &behind),
             Rel::Project { columns, .. } => self.projected(next(), columns),
+            Rel::Filter { input, predicate } => {
+                let mut rows = next();
+                let (firsts, others): (Vec<_>, Vec<_>) =
+                    predicate.conjuncts().iter().partition(|term| self.keeps_firsts(term));
+                self.filter_by(input, &mut rows, &others.into_iter().flat_map(Scalar::columns).collect());
+                self.pick_by(input, &mut rows, &firsts.into_iter().flat_map(Scalar::columns).collect());
+                rows
+            }
             _ => {
                 let mut rows = next();
-                self.filter_by(node.inputs()[0], &mut rows, &node.columns_read());
+                self.pick_by(node.inputs()[0], &mut rows, &node.columns_read());
                 rows
             }
         };
@@ -390,10 +402,10 @@ impl Guard<'_> {
             }
             for sources in ways {
                 let columns = Vec::from_iter(sources.iter().map(|it| it.map(|it| it.column)));
-                if counted.insert((columns, bears_on.clone())) {
+                if counted.insert((columns, bears_on.clone(), other.picks)) {
                     let united = self.united_patient(union, &sources, other.column.ty());
                     let (bears_on, copies) = (bears_on.clone(), ColumnSet::from([united.column]));
-                    patients.push(Patient { bears_on, copies, ..united });
+                    patients.push(Patient { bears_on, copies, picks: other.picks, ..united });
                 }
             }
         }

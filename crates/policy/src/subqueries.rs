@@ -57,7 +57,7 @@ impl Guard<'_> {
         // The one row of an aggregate is there whatever it has read. A row of a public table need not be.
         let (mut rels, was_public) = (Vec::new(), cells.is_public());
         for Overall { rel, supports } in overall {
-            rels.push(rel);
+            let (mut deciding, has_rows) = (Vec::new(), was_public || !cells.row.is_empty());
             for (support, columns) in supports {
                 let fed = columns
                     .and_then(|columns| fed_by(&rows, columns))
@@ -67,11 +67,19 @@ impl Guard<'_> {
                         .into_iter()
                         .for_each(|id| _ = cells.columns.entry(id).or_default().insert(support));
                 } else {
+                    // One that is unknown fails the query by itself.
+                    let is_few = self.is_few(self.at_most(support.into()));
+                    deciding.extend((has_rows && self.disclosure.suppresses).then_some(is_few));
                     let all = cells.columns.values_mut().chain([&mut cells.row]);
                     all.filter(|own| !own.is_empty()).for_each(|own| _ = own.insert(support));
                     cells.row.extend(was_public.then_some(support));
                 }
             }
+            // Every row would go, however large.
+            if !deciding.is_empty() {
+                self.withhold_if_any(&rel, Scalar::any(deciding));
+            }
+            rels.push(rel);
         }
         let beside = |left: Rel, right| left.join(JoinKind::Inner, right, Scalar::TRUE);
         rels.into_iter().reduce(beside).into_iter().fold(rows, beside)

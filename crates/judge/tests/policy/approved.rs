@@ -176,11 +176,16 @@ fn the_guard_of_a_subquery_hides_nothing() {
 #[test]
 fn a_small_subquery_masks_only_what_it_feeds() {
     let both = "(SELECT MAX(zip3) FILTER (WHERE VICTIM) AS own, MIN(zip3) AS least FROM patients) AS s";
+    network().loses_no_row(&[
+        &format!("SELECT sex, COUNT(*), MAX(zip3 + own) FROM patients, {both} GROUP BY 1 ORDER BY 3"),
+        &format!("SELECT zip3 = own, COUNT(*) FROM patients, {both} GROUP BY 1"),
+        &format!("SELECT sex, COUNT(*) FROM patients, {both} GROUP BY 1 HAVING MAX(zip3 + own) > 0"),
+    ]);
+    // Nor does it tell that no row would have passed.
+    let none = format!("SELECT sex, COUNT(*) FROM patients, {both} GROUP BY 1 HAVING MAX(zip3 + own) < 0");
+    network().declines("would take large rows", &[&format!("{SUPPRESS} {none}")]);
     network().shows(&[
         (&format!("SELECT sex, COUNT(*), MAX(zip3 + own), MAX(zip3 + least) FROM patients, {both} GROUP BY 1 ORDER BY 1"), "F 29 ? 460; M 11 ? 461"),
-        (&format!("SELECT sex, COUNT(*), MAX(zip3 + own) FROM patients, {both} GROUP BY 1 ORDER BY 3"), ""),
-        (&format!("SELECT zip3 = own, COUNT(*) FROM patients, {both} GROUP BY 1"), ""),
-        (&format!("SELECT sex, COUNT(*) FROM patients, {both} GROUP BY 1 HAVING MAX(zip3 + own) > 0"), ""),
         (&format!("SELECT COUNT(*), SUM(x) FROM (SELECT MAX(own - zip3) AS x FROM patients, {both} GROUP BY patient_id) AS t"), "40 ?"),
     ]);
 }
@@ -335,8 +340,8 @@ fn a_small_subquery_masks_no_other_input_of_a_union() {
     let all = "UNION ALL SELECT 'all', COUNT(*) FROM patients ORDER BY 1";
     network().shows(&[
         (&format!("SELECT sex, MAX(zip3 + {own}) FROM patients GROUP BY 1 {all}"), "F ?; M ?; all 40"),
-        (&format!("SELECT sex, COUNT(*) FROM patients WHERE zip3 < {own} GROUP BY 1 {all}"), "all 40"),
     ]);
+    network().loses_no_row(&[&format!("SELECT sex, COUNT(*) FROM patients WHERE zip3 < {own} GROUP BY 1 {all}")]);
 }
 
 #[test]

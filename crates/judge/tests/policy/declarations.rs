@@ -70,18 +70,15 @@ fn the_rows_of_a_public_table_rest_on_the_subqueries_that_they_read() {
     network.shows(&[
         (&format!("SELECT name, {own} FROM clinics UNION ALL {all} ORDER BY 1"), "all 30; north ?; south ?"),
         (&format!("{all} UNION ALL SELECT name, {own} FROM clinics ORDER BY 1"), "all 30; north ?; south ?"),
-        (&format!("SELECT name, 1 {chosen} UNION ALL {all}"), "all 30"),
-        (&format!("SELECT name {chosen} UNION ALL SELECT 'none'"), "none"),
-        (
-            &format!(
-                "SELECT name, MAX(n) FROM (SELECT name, 1 AS n {chosen} UNION ALL {all}) AS t GROUP BY 1"
-            ),
-            "all 30",
-        ),
         (
             &format!("SELECT name, (SELECT MAX(zip3) FROM visits) FROM clinics UNION ALL {all} ORDER BY 1"),
             "all 30; north 500; south 500",
         ),
+    ]);
+    network.loses_no_row(&[
+        &format!("SELECT name, 1 {chosen} UNION ALL {all}"),
+        &format!("SELECT name {chosen} UNION ALL SELECT 'none'"),
+        &format!("SELECT name, MAX(n) FROM (SELECT name, 1 AS n {chosen} UNION ALL {all}) AS t GROUP BY 1"),
     ]);
 }
 

@@ -7,6 +7,7 @@ mod declarations;
 mod estimates;
 mod generated;
 mod guards;
+mod large_rows;
 mod outer_joins;
 mod padded;
 mod scales;
@@ -118,6 +119,13 @@ impl Network {
                 Err(error) => assert!(error.contains("refused by the disclosure policy"), "{sql}: {error}"),
             }
         }
+    }
+
+    /// Asserts that each query fails with suppression, since a small cell would take large rows with it.
+    #[track_caller]
+    fn loses_no_row(&self, queries: &[&str]) {
+        self.declines("the disclosure policy", queries);
+        queries.iter().for_each(|sql| self.declines("would take large rows", &[&format!("{SUPPRESS} {sql}")]));
     }
 
     #[track_caller]
@@ -379,16 +387,6 @@ fn a_small_row_does_not_empty_a_page_silently() {
     // One that has no rows must look the same.
     let pages = ["", "WHERE birth_year = 1901"].map(|filter| format!("{SUPPRESS} {} LIMIT 9", join(filter)));
     network.declines(EMPTY_PAGE, &[&pages[0], &pages[1]]);
-}
-
-/// See journal/bugs/W309.
-#[test]
-#[should_panic(expected = "the men are missing")]
-fn known_issue_a_few_matches_take_a_large_group_out_of_distinct_rows() {
-    let sql = "SELECT sex, COUNT(*) FROM (SELECT DISTINCT p.patient_id, p.sex, v.zip3 FROM patients p
-               LEFT JOIN (SELECT * FROM patients WHERE VICTIM) AS v ON v.sex = p.sex) AS t GROUP BY 1";
-    let outcome = Network::new(Disclosure::approved(11)).ask(&format!("{SUPPRESS} {sql}"));
-    assert!(outcome.as_ref().map_or(true, |rows| rows.len() == 2), "the men are missing: {outcome:?}");
 }
 
 #[test]

@@ -1,0 +1,160 @@
+//! A row that is there whatever a few patients' data are is shown, or the query fails. And it shows nothing of those data.
+
+use trefoil_judge::Choices;
+
+use super::generated::{one_of, seeds};
+use super::*;
+
+/// Rows `(id, sex, y, x)` for both sexes, in which only `x`, and how often a row is there, can come from those in `few`.
+const SOURCES: [&str; 12] = [
+    "SELECT p.patient_id, p.sex, p.hospital_id, x FROM patients p LEFT JOIN few v ON v.sex = p.sex",
+    "SELECT p.patient_id, p.sex, p.hospital_id, x FROM patients p LEFT JOIN few v ON v.birth_year = p.birth_year AND v.sex = p.sex",
+    "SELECT p.patient_id, p.sex, p.hospital_id, v.patient_id FROM patients p LEFT JOIN few v ON v.sex = p.sex",
+    "SELECT p.patient_id, p.sex, p.hospital_id, x FROM few v FULL JOIN patients p ON v.sex = p.sex",
+    "SELECT p.patient_id, p.sex, p.hospital_id, x FROM patients p LEFT JOIN few USING (patient_id)",
+    "SELECT patient_id, sex, hospital_id, (SELECT MAX(x) FROM few v WHERE v.sex = p.sex) FROM patients p",
+    "SELECT patient_id, sex, hospital_id, (SELECT MAX(x) FROM few) FROM patients",
+    "SELECT patient_id, sex, hospital_id, MAX(CASE WHEN WHO THEN VALUE END) OVER (PARTITION BY sex) FROM patients",
+    "SELECT patient_id, sex, hospital_id, x FROM patients LEFT JOIN (SELECT sex, MAX(x) AS x FROM few GROUP BY 1) AS v USING (sex)",
+    "SELECT n, sex, 1, x FROM both_sexes LEFT JOIN (SELECT sex, SUM(x) AS x FROM few GROUP BY 1) AS v USING (sex)",
+    "SELECT n, sex, 1, x FROM both_sexes LEFT JOIN (SELECT sex, race, SUM(x) AS x FROM few GROUP BY 1, 2) AS v USING (sex)",
+    "SELECT COUNT(*), sex, 1, SUM(VALUE) FILTER (WHERE WHO) FROM patients GROUP BY 2",
+];
+/// Ways to make more such rows from those in `T`.
+const STEPS: [&str; 16] = [
+    "SELECT DISTINCT id, sex, y, x FROM T",
+    "SELECT DISTINCT 0, sex, y, x FROM T",
+    "SELECT id, sex, MAX(y), x FROM T GROUP BY id, sex, x",
+    "SELECT id, sex, y, MAX(x) FROM T GROUP BY 1, 2, 3",
+    "SELECT COUNT(*), sex, y, MAX(x) FROM T GROUP BY 2, 3",
+    "SELECT DISTINCT ON (id) * FROM T",
+    "SELECT DISTINCT ON (id, sex) * FROM T ORDER BY id, sex, x",
+    "SELECT id, sex, y, x FROM (SELECT *, RANK() OVER (PARTITION BY id ORDER BY x) AS r FROM T) AS s WHERE r <= 2",
+    "SELECT id, sex, y, MAX(x) OVER (PARTITION BY sex) FROM T",
+    "SELECT * FROM T ORDER BY id LIMIT 999",
+    "SELECT * FROM T ORDER BY x LIMIT 999",
+    "SELECT * FROM T UNION SELECT * FROM T",
+    "SELECT * FROM T UNION ALL SELECT id, sex, y, 0 FROM T",
+    "SELECT id, sex, y, x FROM T JOIN both_sexes USING (sex)",
+    "SELECT id, sex, y, x FROM T LEFT JOIN (VALUES (231), (232)) AS s (g) ON g = x",
+    "SELECT * FROM T WHERE sex IN (SELECT sex FROM T)",
+];
+const ENDINGS: [&str; 5] = [
+    "SELECT sex, COUNT(*) FROM T GROUP BY 1",
+    "SELECT sex, MAX(y) FROM T GROUP BY 1",
+    "SELECT sex, SUM(x) FROM T GROUP BY 1",
+    "SELECT DISTINCT sex, 1 FROM T",
+    "SELECT sex, COUNT(DISTINCT (id, x)) FROM T GROUP BY 1",
+];
+
+fn query(choices: &mut Choices) -> String {
+    let mut sql = format!(
+        "WITH few AS (SELECT *, VALUE AS x FROM patients WHERE WHO), both_sexes AS (SELECT sex, COUNT(*) AS n FROM patients GROUP BY 1),
+         t0 (id, sex, y, x) AS ({})",
+        one_of(choices, &SOURCES)
+    );
+    let steps = 1 + choices.below(2);
+    for step in 0..steps {
+        let rows = one_of(choices, &STEPS).replace("FROM T", &format!("FROM t{step}"));
+        sql += &format!(", t{} (id, sex, y, x) AS ({rows})", step + 1);
+    }
+    let ending = one_of(choices, &ENDINGS).replace("FROM T", &format!("FROM t{steps}"));
+    // Either way, just one of the men is among them.
+    format!("{sql} {ending} ORDER BY 1").replace("WHO", one_of(choices, &[VICTIM, "(birth_year = 1900 OR sex = 'F')"]))
+}
+
+fn shows_both_sexes_or_fails(disclosure: Disclosure, least_answered: u64) {
+    let (mut network, mut answered, mut wrong) = (Network::new(disclosure), 0, Vec::new());
+    for seed in seeds(40) {
+        let seed = seed + std::env::var("FROM").map_or(0, |it| it.parse::<u64>().unwrap()); // TEMP
+        let sql = query(&mut Choices::random(seed));
+        let [sql, other] = ["zip3", "(zip3 + 7 * (birth_year = 1900)::integer)"].map(|it| sql.replace("VALUE ", &format!("{it} ")).replace("VALUE)", &format!("{it})")));
+        let rows = match network.ask(&format!("{SUPPRESS} {sql}")) {
+            Ok(rows) => rows,
+            Err(error) if error.contains("by the disclosure policy") => continue,
+            Err(error) => {
+                wrong.push(format!("seed {seed}: {error}: {sql}"));
+                continue;
+            }
+        };
+        let whole = network.postgres.run(&sql).unwrap().unwrap().rows;
+        let is_right = |(got, wanted): (&Vec<Option<String>>, &Vec<_>)| got == wanted || got[0] == wanted[0] && got[1].is_none();
+        if rows.len() != whole.len() || !rows.iter().zip(&whole).all(is_right) {
+            wrong.push(format!("seed {seed}: {rows:?} for {whole:?}: {sql}"));
+        } else if rows[1][1].is_some() && network.ask(&format!("{SUPPRESS} {other}")).is_ok_and(|it| it.last().is_some_and(|men| men[1].is_some() && men[1] != whole[1][1])) {
+            wrong.push(format!("seed {seed}: one man's value shows: {sql}"));
+        }
+        answered += 1;
+    }
+    assert!(wrong.is_empty(), "{}\n{} of {answered} are wrong", wrong.join("\n"), wrong.len());
+    assert!(100 * answered >= least_answered * seeds(40).end, "only {answered} were answered");
+}
+
+#[test]
+fn a_study_leaves_no_large_row_out_silently() {
+    shows_both_sexes_or_fails(Disclosure::approved(11), 40);
+}
+
+#[test]
+fn nor_does_one_that_hides_zeros() {
+    shows_both_sexes_or_fails(Disclosure { shows_zeros: false, ..Disclosure::approved(11) }, 30);
+}
+
+#[test]
+fn nor_does_self_service() {
+    shows_both_sexes_or_fails(Disclosure::self_service(11), 3);
+}
+
+const MATCHED: &str = "patients p LEFT JOIN (SELECT * FROM patients WHERE VICTIM) AS v ON v.sex = p.sex";
+
+fn by_sex(rows: &str) -> String {
+    format!("SELECT sex, COUNT(*) FROM ({rows}) AS t GROUP BY 1 ORDER BY 1")
+}
+
+#[test]
+fn a_few_matches_take_no_large_group_out_of_distinct_rows() {
+    let cells = "SELECT sex, SUM(zip3) FILTER (WHERE VICTIM) FROM patients GROUP BY sex, race";
+    let network = Network::new(Disclosure::approved(11));
+    network.shows(&[
+        (&by_sex(&format!("SELECT DISTINCT p.patient_id, p.sex, v.zip3 FROM {MATCHED}")), "F 29; M ?"),
+        (&by_sex(&format!("SELECT DISTINCT p.patient_id, p.sex, v.patient_id AS other FROM {MATCHED}")), "F 29; M ?"),
+        (&by_sex(&format!("SELECT DISTINCT p.sex, v.zip3 FROM {MATCHED}")), "F 1; M ?"),
+        (&by_sex(&format!("SELECT DISTINCT * FROM ({cells}) AS c")), "F 1; M ?"),
+        // The victim's own key stays out.
+        (&format!("SELECT zip3, COUNT(*) FROM (SELECT DISTINCT p.patient_id, v.zip3 FROM {MATCHED}) AS t GROUP BY 1"), "? 29"),
+        (&format!("SELECT zip3, COUNT(*) FROM (SELECT DISTINCT p.sex, v.zip3 FROM {MATCHED}) AS t GROUP BY 1"), "? 1"),
+        (&format!("SELECT MAX(zip3) FROM (SELECT DISTINCT p.sex, v.zip3 FROM {MATCHED}) AS t"), "?"),
+    ]);
+    network.loses_no_row(&[&by_sex(&format!("SELECT DISTINCT ON (p.patient_id) p.sex FROM {MATCHED}"))]);
+    let many = MATCHED.replace("VICTIM", "VICTIM OR sex = 'F'");
+    let firsts = by_sex(&format!("SELECT DISTINCT ON (p.patient_id) p.sex FROM {many}"));
+    network.declines("cannot tell", &[&format!("{SUPPRESS} {firsts}")]);
+}
+
+#[test]
+fn nor_a_group_that_is_large_without_them() {
+    // One of the women matches the victim, and all the men match one another.
+    let rows = "SELECT p.sex FROM patients p LEFT JOIN patients v ON v.patient_id = p.patient_id % 39 AND v.sex = 'M'
+                WHERE COALESCE(v.zip3, 231) > 0";
+    Network::new(Disclosure::approved(11)).shows(&[(&by_sex(rows), "F ?; M 11")]);
+}
+
+#[test]
+fn nor_do_they_fail_a_test_for_matches() {
+    let sexes = format!("WHERE sex IN (SELECT p.sex FROM {MATCHED})");
+    Network::new(Disclosure::approved(11)).shows(&[
+        (&by_sex(&format!("SELECT sex FROM patients {sexes}")), "F 29; M 11"),
+        (&format!("SELECT * FROM ({}) AS c {sexes} ORDER BY 1", by_sex("SELECT * FROM patients")), "F 29; M 11"),
+    ]);
+}
+
+#[test]
+fn in_self_service_a_small_row_does_not_empty_an_answer_through_a_window_or_an_inner_limit() {
+    let years = "SELECT birth_year, COUNT(*) AS n, RANK() OVER (ORDER BY COUNT(*) DESC) AS r FROM patients GROUP BY 1";
+    let page = "SELECT birth_year, COUNT(*) FROM patients GROUP BY 1 ORDER BY 1";
+    Network::new(Disclosure::self_service(11)).loses_no_row(&[
+        &format!("{years} ORDER BY r"),
+        &format!("SELECT birth_year, n FROM ({years}) AS t WHERE r <= 2"),
+        &format!("SELECT * FROM ({page} LIMIT 3) AS t ORDER BY 2"),
+    ]);
+}
