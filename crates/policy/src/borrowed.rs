@@ -117,6 +117,7 @@ impl Guard<'_> {
                 let behind = Patient {
                     chosen_by,
                     pool,
+                    picks: patient.picks,
                     ..self.summed_up(&mut found, patient, condition, named, |it| it)
                 };
                 id.into_iter().for_each(|id| found.add(behind.clone(), Some(id)));
@@ -281,8 +282,11 @@ impl Guard<'_> {
             filter: condition.clone(),
             ..Aggregate::new(function, id.into())
         };
-        let witness = as_fold(of(AggregateFunction::Min, patient.column));
-        let witness = self.find_or_add(&mut found.folds, witness, patient.column.ty());
+        let mut first = |name: ColumnId| {
+            self.find_or_add(&mut found.folds, as_fold(of(AggregateFunction::Min, name)), name.ty())
+        };
+        let (witness, or_else) =
+            (first(patient.column), patient.or_else.iter().copied().map(first).collect());
         let rows = of(AggregateFunction::Count, patient.column);
         let (count, are_all) = match named {
             Named::Distinct => (Aggregate { distinct: true, ..rows.clone() }, true),
@@ -306,6 +310,7 @@ impl Guard<'_> {
         };
         Patient {
             among: Some(self.find_or_add(&mut found.counts, among, Type::Integer)),
+            or_else,
             ..Patient::new(witness)
         }
     }

@@ -140,9 +140,11 @@ impl Guard<'_> {
         (node, cells)
     }
 
-    /// An inner LIMIT. Where it has one row, that is a value like a scalar subquery's, and is masked if it is small.
+    /// An inner LIMIT. Where it takes just the first row, that is a value like a scalar subquery's, and is masked if it is small.
     fn page_of_cells(&mut self, sort: Rel, cells: &mut Cells, place: Place) -> Rel {
-        let is_checked = self.disclosure.suppresses && !sort.is_unique_on(&ColumnSet::new());
+        let has_several =
+            matches!(sort, Rel::Sort { offset: 1.., .. }) || !sort.is_unique_on(&ColumnSet::new());
+        let is_checked = self.disclosure.suppresses && has_several;
         let read = cells.supports_of(&sort.columns_read());
         if is_checked {
             self.check_condition(sort.inputs()[0], &cells.row, &read);
@@ -153,7 +155,9 @@ impl Guard<'_> {
         // In self-service one small row takes all the others with it. A page with no rows must look the same.
         if is_checked && self.is_self_service && !supports.is_empty() {
             let (shown, filter) = (self.ids.fresh(Type::Integer), !self.any_is_small(&cells.row));
-            let counted = page.clone().aggregate(Vec::new(), vec![(shown, Aggregate { filter, ..Aggregate::count_rows() })]);
+            let counted = page
+                .clone()
+                .aggregate(Vec::new(), vec![(shown, Aggregate { filter, ..Aggregate::count_rows() })]);
             self.withhold_if_any(&counted, Scalar::from(shown).compare(Comparison::Eq, Scalar::integer(0)));
         }
         page
@@ -265,7 +269,13 @@ impl Guard<'_> {
     }
 
     /// An aggregate of `rows`; or a join that adds such aggregates to `cells`.
-    fn aggregate_of_cells(&mut self, node: Rel, mut cells: Cells, rows: &Cells, place: Place) -> (Rel, Cells) {
+    fn aggregate_of_cells(
+        &mut self,
+        node: Rel,
+        mut cells: Cells,
+        rows: &Cells,
+        place: Place,
+    ) -> (Rel, Cells) {
         let (mut node, test) = as_group_join(node, self.ids);
         let grouped_by = match &node {
             Rel::Aggregate { keys, .. } => keys.iter().copied().collect(),
@@ -274,13 +284,21 @@ impl Guard<'_> {
         };
         let is_join = matches!(node, Rel::Join { .. });
         let (mut counted, mut recounts, mut supports) = (Vec::new(), Vec::new(), Vec::new());
-        for (id, aggregate) in aggregates_of(&mut node).clone() {
+        let (asked, mut tests) = (aggregates_of(&mut node).clone(), Vec::new());
+        // One match that could be shown decides a test, whatever small ones there are besides.
+        let of_match = &rows.row | &rows.supports_of(&grouped_by);
+        let best_match =
+            (test.is_some() && !of_match.is_empty()).then(|| self.best_row(&mut node, &of_match));
+        for (id, aggregate) in asked {
             let read = &grouped_by | &columns_read_by(&aggregate);
             let mut own = cells.supports_of(&read);
             for support in &rows.row | &rows.supports_of(&read) {
                 for combined in self.combined(rows, support, &aggregate) {
                     let combined = self.add_combined(&mut node, &mut counted, &mut recounts, rows, combined);
-                    let combined = self.or_nobody(&mut supports, combined);
+                    let mut combined = self.or_nobody(&mut supports, combined);
+                    if let Some(best) = best_match {
+                        combined = self.unless_shown(&mut tests, &mut cells, combined, best);
+                    }
                     cells.additive.extend((!is_join && rows.additive.contains(&support)).then_some(combined));
                     own.insert(combined);
                 }
@@ -301,14 +319,14 @@ impl Guard<'_> {
             }
         }
         // Elsewhere all the rows have the same supports, so a large row makes its group large.
-        let can_differ = rows.is_mixed || !rows.supports_of(&grouped_by).is_empty();
+        let can_differ = rows.is_mixed || needed.len() > 1 || !rows.supports_of(&grouped_by).is_empty();
         let best = (can_differ && !needed.is_empty()).then(|| self.best_row(&mut node, &needed));
         let node = self.recounted(node, recounts, &mut cells);
         for (id, _) in &mut of_groups {
             *id = best.map_or(*id, |best| self.unless_shown(&mut supports, &mut cells, *id, best));
             cells.row.insert(*id);
         }
-        let node = node.extend(counted).extend(supports);
+        let node = node.extend(counted).extend(supports).extend(tests);
         self.note_splits(&node, &mut cells, &grouped_by, of_groups, place);
         self.tested(node, cells, test)
     }

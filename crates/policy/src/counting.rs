@@ -139,10 +139,7 @@ impl Guard<'_> {
         };
         let others = || telling[1..].iter().filter_map(|who| who.patient);
         if self.disclosure.shows_zeros && others().all(|it| !counts.is_never_null(&it.column.into())) {
-            let is_nobody = |it: &Patient| {
-                coalesce(it.number(), Scalar::integer(0)).compare(Comparison::Eq, Scalar::integer(0))
-            };
-            let alone = self.count(counts, telling[0], Scalar::all(others().map(is_nobody)));
+            let alone = self.count(counts, telling[0], Scalar::all(others().map(Patient::is_nobody)));
             let is_few = self.is_small(unless_zero(count.clone()));
             let is_spared = Scalar::all([is_few, alone.compare(Comparison::Ge, self.least_cell())]);
             count = is_spared.choose(self.least_cell(), count);

@@ -13,7 +13,7 @@ use crate::cells::{Cells, weakest};
 use crate::counting::columns_read_by;
 use crate::joins::equal_keys;
 use crate::lineage::is_declared;
-use crate::{Guard, Known, Place, coalesce, pass_through};
+use crate::{Guard, Known, Place, coalesce, pass_through, unless_zero};
 
 /// What is known about a relation whose rows are not aggregates.
 #[derive(Clone, Default)]
@@ -74,9 +74,15 @@ impl Patient {
     }
 
     /// How many patients this is in a row.
-    pub fn number(&self) -> Scalar {
+    fn number(&self) -> Scalar {
         let is_named = (!Scalar::from(self.column).is_null()).cast(Type::Integer);
         self.among.map_or(is_named, Scalar::from)
+    }
+
+    /// Whether this is nobody in a row.
+    pub fn is_nobody(&self) -> Scalar {
+        let none = |among: ColumnId| unless_zero(among.into()).is_null();
+        Scalar::all(self.among.map(none).into_iter().chain([Scalar::from(self.column).is_null()]))
     }
 
     pub fn bears_on_any(&self, columns: &ColumnSet) -> bool {

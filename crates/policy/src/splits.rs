@@ -5,7 +5,7 @@
 
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Rel, Scalar, Type};
 
-use crate::cells::Cells;
+use crate::cells::{Cells, weakest};
 use crate::{Guard, Place};
 
 /// Some `groups` that have been split, and the `keys` that they would have otherwise.
@@ -45,17 +45,22 @@ impl Guard<'_> {
         }
     }
 
-    /// Withholds the answer if some of the `repeating` supports have split a large group into none but small ones.
+    /// Withholds the answer if a group that may be large has been split, and one of the `repeating` supports is large in no part.
     /// The grouping itself is checked, as a join is in [`Guard::check_matches`].
     pub(crate) fn check_splits(&mut self, repeating: &ColumnSet) {
         let splits = Vec::from_iter(self.splits.extract_if(.., |it| !it.repeating.is_disjoint(repeating)));
         for Split { groups, keys, row, repeating } in splits {
-            let [is_large, is_shown] = [&row - &repeating, row].map(|supports| {
-                let any = Aggregate::new(AggregateFunction::Max, !self.any_is_small(&supports));
-                (self.ids.fresh(Type::Boolean), any)
-            });
-            let is_lost = Scalar::all([is_large.0.into(), !Scalar::from(is_shown.0)]);
-            self.withhold_if_any(&groups.aggregate(keys.into_iter().collect(), vec![is_large, is_shown]), is_lost);
+            let mut folds = Vec::new();
+            let mut fold = |guard: &mut Self, it| guard.find_or_add(&mut folds, it, Type::Integer).into();
+            let all = self.all_behind(weakest(&(&row - &repeating)), None, Scalar::TRUE);
+            let all = fold(self, all);
+            let mut are_few = Vec::new();
+            for support in repeating {
+                let most = fold(self, Aggregate::new(AggregateFunction::Max, support.into()));
+                are_few.push(self.is_few(most));
+            }
+            let is_lost = Scalar::all([!self.is_small(all), Scalar::any(are_few)]);
+            self.withhold_if_any(&groups.aggregate(keys.into_iter().collect(), folds), is_lost);
         }
     }
 }

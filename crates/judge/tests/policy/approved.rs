@@ -338,10 +338,12 @@ fn a_small_cell_that_is_united_with_rows_leaves_its_large_row_in() {
 fn a_small_subquery_masks_no_other_input_of_a_union() {
     let own = "(SELECT MAX(zip3) FROM patients WHERE VICTIM)";
     let all = "UNION ALL SELECT 'all', COUNT(*) FROM patients ORDER BY 1";
-    network().shows(&[
-        (&format!("SELECT sex, MAX(zip3 + {own}) FROM patients GROUP BY 1 {all}"), "F ?; M ?; all 40"),
-    ]);
-    network().loses_no_row(&[&format!("SELECT sex, COUNT(*) FROM patients WHERE zip3 < {own} GROUP BY 1 {all}")]);
+    network().shows(&[(
+        &format!("SELECT sex, MAX(zip3 + {own}) FROM patients GROUP BY 1 {all}"),
+        "F ?; M ?; all 40",
+    )]);
+    network()
+        .loses_no_row(&[&format!("SELECT sex, COUNT(*) FROM patients WHERE zip3 < {own} GROUP BY 1 {all}")]);
 }
 
 #[test]

@@ -11,14 +11,14 @@ const SOURCES: [&str; 12] = [
     "SELECT p.patient_id, p.sex, p.hospital_id, x FROM patients p LEFT JOIN few v ON v.birth_year = p.birth_year AND v.sex = p.sex",
     "SELECT p.patient_id, p.sex, p.hospital_id, v.patient_id FROM patients p LEFT JOIN few v ON v.sex = p.sex",
     "SELECT p.patient_id, p.sex, p.hospital_id, x FROM few v FULL JOIN patients p ON v.sex = p.sex",
-    "SELECT p.patient_id, p.sex, p.hospital_id, x FROM patients p LEFT JOIN few USING (patient_id)",
+    "SELECT p.patient_id, p.sex, p.hospital_id, x FROM patients p LEFT JOIN few v ON v.zip3 = p.zip3 AND v.sex = p.sex",
     "SELECT patient_id, sex, hospital_id, (SELECT MAX(x) FROM few v WHERE v.sex = p.sex) FROM patients p",
     "SELECT patient_id, sex, hospital_id, (SELECT MAX(x) FROM few) FROM patients",
-    "SELECT patient_id, sex, hospital_id, MAX(CASE WHEN WHO THEN VALUE END) OVER (PARTITION BY sex) FROM patients",
+    "SELECT patient_id, sex, hospital_id, MAX(CASE WHEN WHO THEN AMOUNT END) OVER (PARTITION BY sex) FROM patients",
     "SELECT patient_id, sex, hospital_id, x FROM patients LEFT JOIN (SELECT sex, MAX(x) AS x FROM few GROUP BY 1) AS v USING (sex)",
     "SELECT n, sex, 1, x FROM both_sexes LEFT JOIN (SELECT sex, SUM(x) AS x FROM few GROUP BY 1) AS v USING (sex)",
     "SELECT n, sex, 1, x FROM both_sexes LEFT JOIN (SELECT sex, race, SUM(x) AS x FROM few GROUP BY 1, 2) AS v USING (sex)",
-    "SELECT COUNT(*), sex, 1, SUM(VALUE) FILTER (WHERE WHO) FROM patients GROUP BY 2",
+    "SELECT COUNT(*), sex, 1, SUM(AMOUNT) FILTER (WHERE WHO) FROM patients GROUP BY 2",
 ];
 /// Ways to make more such rows from those in `T`.
 const STEPS: [&str; 16] = [
@@ -36,7 +36,7 @@ const STEPS: [&str; 16] = [
     "SELECT * FROM T UNION SELECT * FROM T",
     "SELECT * FROM T UNION ALL SELECT id, sex, y, 0 FROM T",
     "SELECT id, sex, y, x FROM T JOIN both_sexes USING (sex)",
-    "SELECT id, sex, y, x FROM T LEFT JOIN (VALUES (231), (232)) AS s (g) ON g = x",
+    "SELECT id, sex, y, x FROM T LEFT JOIN (VALUES (229), (232)) AS s (g) ON g = x",
     "SELECT * FROM T WHERE sex IN (SELECT sex FROM T)",
 ];
 const ENDINGS: [&str; 5] = [
@@ -49,7 +49,7 @@ const ENDINGS: [&str; 5] = [
 
 fn query(choices: &mut Choices) -> String {
     let mut sql = format!(
-        "WITH few AS (SELECT *, VALUE AS x FROM patients WHERE WHO), both_sexes AS (SELECT sex, COUNT(*) AS n FROM patients GROUP BY 1),
+        "WITH few AS (SELECT *, AMOUNT AS x FROM patients WHERE WHO), both_sexes AS (SELECT sex, COUNT(*) AS n FROM patients GROUP BY 1),
          t0 (id, sex, y, x) AS ({})",
         one_of(choices, &SOURCES)
     );
@@ -60,7 +60,8 @@ fn query(choices: &mut Choices) -> String {
     }
     let ending = one_of(choices, &ENDINGS).replace("FROM T", &format!("FROM t{steps}"));
     // Either way, just one of the men is among them.
-    format!("{sql} {ending} ORDER BY 1").replace("WHO", one_of(choices, &[VICTIM, "(birth_year = 1900 OR sex = 'F')"]))
+    format!("{sql} {ending} ORDER BY 1")
+        .replace("WHO", one_of(choices, &[VICTIM, "(birth_year = 1900 OR sex = 'F')"]))
 }
 
 fn shows_both_sexes_or_fails(disclosure: Disclosure, least_answered: u64) {
@@ -68,7 +69,8 @@ fn shows_both_sexes_or_fails(disclosure: Disclosure, least_answered: u64) {
     for seed in seeds(40) {
         let seed = seed + std::env::var("FROM").map_or(0, |it| it.parse::<u64>().unwrap()); // TEMP
         let sql = query(&mut Choices::random(seed));
-        let [sql, other] = ["zip3", "(zip3 + 7 * (birth_year = 1900)::integer)"].map(|it| sql.replace("VALUE ", &format!("{it} ")).replace("VALUE)", &format!("{it})")));
+        let [sql, other] =
+            [2, 9].map(|less| sql.replace("AMOUNT", &format!("(zip3 - {less} * ({VICTIM})::integer)")));
         let rows = match network.ask(&format!("{SUPPRESS} {sql}")) {
             Ok(rows) => rows,
             Err(error) if error.contains("by the disclosure policy") => continue,
@@ -78,10 +80,16 @@ fn shows_both_sexes_or_fails(disclosure: Disclosure, least_answered: u64) {
             }
         };
         let whole = network.postgres.run(&sql).unwrap().unwrap().rows;
-        let is_right = |(got, wanted): (&Vec<Option<String>>, &Vec<_>)| got == wanted || got[0] == wanted[0] && got[1].is_none();
+        let is_right = |(got, wanted): (&Vec<Option<String>>, &Vec<_>)| {
+            got == wanted || got[0] == wanted[0] && got[1].is_none()
+        };
         if rows.len() != whole.len() || !rows.iter().zip(&whole).all(is_right) {
             wrong.push(format!("seed {seed}: {rows:?} for {whole:?}: {sql}"));
-        } else if rows[1][1].is_some() && network.ask(&format!("{SUPPRESS} {other}")).is_ok_and(|it| it.last().is_some_and(|men| men[1].is_some() && men[1] != whole[1][1])) {
+        } else if rows[1][1].is_some()
+            && network
+                .ask(&format!("{SUPPRESS} {other}"))
+                .is_ok_and(|it| it.last().is_some_and(|men| men[1].is_some() && men[1] != whole[1][1]))
+        {
             wrong.push(format!("seed {seed}: one man's value shows: {sql}"));
         }
         answered += 1;
@@ -120,11 +128,20 @@ fn a_few_matches_take_no_large_group_out_of_distinct_rows() {
         (&by_sex(&format!("SELECT DISTINCT p.patient_id, p.sex, v.patient_id AS other FROM {MATCHED}")), "F 29; M ?"),
         (&by_sex(&format!("SELECT DISTINCT p.sex, v.zip3 FROM {MATCHED}")), "F 1; M ?"),
         (&by_sex(&format!("SELECT DISTINCT * FROM ({cells}) AS c")), "F 1; M ?"),
+        (
+            &by_sex("SELECT DISTINCT p.patient_id, p.sex FROM (SELECT * FROM patients WHERE VICTIM) AS v FULL JOIN patients p ON v.sex = p.sex"),
+            "F 29; M 11",
+        ),
         // The victim's own key stays out.
         (&format!("SELECT zip3, COUNT(*) FROM (SELECT DISTINCT p.patient_id, v.zip3 FROM {MATCHED}) AS t GROUP BY 1"), "? 29"),
         (&format!("SELECT zip3, COUNT(*) FROM (SELECT DISTINCT p.sex, v.zip3 FROM {MATCHED}) AS t GROUP BY 1"), "? 1"),
         (&format!("SELECT MAX(zip3) FROM (SELECT DISTINCT p.sex, v.zip3 FROM {MATCHED}) AS t"), "?"),
     ]);
+    let split = "SELECT DISTINCT p.sex, v.zip3 FROM patients p LEFT JOIN patients v ON v.VICTIM AND v.birth_year = p.birth_year";
+    network.declines(
+        "cannot tell",
+        &[&format!("{SUPPRESS} {}", by_sex(&format!("{split} ORDER BY 1 LIMIT 9")))],
+    );
     network.loses_no_row(&[&by_sex(&format!("SELECT DISTINCT ON (p.patient_id) p.sex FROM {MATCHED}"))]);
     let many = MATCHED.replace("VICTIM", "VICTIM OR sex = 'F'");
     let firsts = by_sex(&format!("SELECT DISTINCT ON (p.patient_id) p.sex FROM {many}"));
@@ -144,7 +161,10 @@ fn nor_do_they_fail_a_test_for_matches() {
     let sexes = format!("WHERE sex IN (SELECT p.sex FROM {MATCHED})");
     Network::new(Disclosure::approved(11)).shows(&[
         (&by_sex(&format!("SELECT sex FROM patients {sexes}")), "F 29; M 11"),
-        (&format!("SELECT * FROM ({}) AS c {sexes} ORDER BY 1", by_sex("SELECT * FROM patients")), "F 29; M 11"),
+        (
+            &format!("SELECT * FROM ({}) AS c {sexes} ORDER BY 1", by_sex("SELECT * FROM patients")),
+            "F 29; M 11",
+        ),
     ]);
 }
 
@@ -157,4 +177,16 @@ fn in_self_service_a_small_row_does_not_empty_an_answer_through_a_window_or_an_i
         &format!("SELECT birth_year, n FROM ({years}) AS t WHERE r <= 2"),
         &format!("SELECT * FROM ({page} LIMIT 3) AS t ORDER BY 2"),
     ]);
+}
+
+#[test]
+fn a_small_match_takes_no_row_away_that_has_a_large_one() {
+    let years = "(SELECT race, birth_year FROM patients GROUP BY 1, 2 HAVING COUNT(*) > 0) AS y";
+    let races = "SELECT race, COUNT(*) FROM patients GROUP BY 1";
+    for network in both_researchers() {
+        network.shows(&[
+            (&format!("{races} HAVING race IN (SELECT race FROM {years})"), "white 40"),
+            (&format!("{races} HAVING race IN (SELECT race FROM {years} WHERE birth_year < 1950)"), ""),
+        ]);
+    }
 }

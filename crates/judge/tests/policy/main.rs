@@ -125,7 +125,9 @@ impl Network {
     #[track_caller]
     fn loses_no_row(&self, queries: &[&str]) {
         self.declines("the disclosure policy", queries);
-        queries.iter().for_each(|sql| self.declines("would take large rows", &[&format!("{SUPPRESS} {sql}")]));
+        queries
+            .iter()
+            .for_each(|sql| self.declines("would take large rows", &[&format!("{SUPPRESS} {sql}")]));
     }
 
     #[track_caller]
