@@ -5,7 +5,7 @@
 
 **Cause.** No support travels with such values in rows, so every row of the answer rested on a count of all their patients.
 
-**Fix.** Where that count would take the rows, it fails the query, as a table's filter does since [W240](W240-filter-empties-the-answer.md) (`with_overall_supports` in `policy/src/subqueries.rs`).
+**Fix.** Where that count would take the rows, it fails the query, as a table's filter does since [W240](W240-a-filter-emptied-the-answer.md) (`with_overall_supports` in `policy/src/subqueries.rs`).
 It is taken on a copy, so nothing later has a say. Where zeros are hidden, none fails like a few. The one row of an aggregate is masked, as before.
 
 **Test.** `a_few_matches_take_no_large_group_out_of_distinct_rows` and the generator in `judge/tests/policy/large_rows.rs`.

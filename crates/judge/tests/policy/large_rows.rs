@@ -67,7 +67,6 @@ fn query(choices: &mut Choices) -> String {
 fn shows_both_sexes_or_fails(disclosure: Disclosure, least_answered: u64) {
     let (mut network, mut answered, mut wrong) = (Network::new(disclosure), 0, Vec::new());
     for seed in seeds(40) {
-        let seed = seed + std::env::var("FROM").map_or(0, |it| it.parse::<u64>().unwrap()); // TEMP
         let sql = query(&mut Choices::random(seed));
         let [sql, other] =
             [2, 9].map(|less| sql.replace("AMOUNT", &format!("(zip3 - {less} * ({VICTIM})::integer)")));
