@@ -1,7 +1,7 @@
 # S302. The masks of a window, or a rank, showed one patient's value
 
 **How it showed.** In self-service, unite a list with one patient's group, and partition a window by the key: it was masked at just that patient's. Under a study that hides zeros, a rank skipped a place there.
-Before [W240](W240-filter-empties-the-answer.md), that patient could not be picked by a table's filter.
+Before [W240](W240-a-filter-emptied-the-answer.md), that patient could not be picked by a table's filter.
 
 **Cause.** A window rested on the rows of its own partition, and under a study a rank on none.
 
