@@ -204,17 +204,20 @@ fn commonest(from: &str) -> String {
 #[test]
 fn a_join_that_adds_denominators_spreads_no_small_row_to_other_partitions() {
     let by_sex = "(SELECT sex, COUNT(*) AS m FROM patients GROUP BY 1) AS b";
-    Network::new(Disclosure::self_service(11)).shows(&[
-        (&commonest(&format!("{BY_KIND} AS a")), "F 3"),
-        (&commonest(&format!("{BY_KIND} AS a JOIN {by_sex} USING (sex)")), "F 3"),
-        (&commonest(&format!("{by_sex} JOIN {BY_KIND} AS a USING (sex)")), "F 3"),
-        (
-            &commonest(&format!(
-                "{BY_KIND} AS a JOIN (SELECT COUNT(*) AS m FROM patients) AS b ON n < 9 * m"
-            )),
-            "F 3",
-        ),
-    ]);
+    let network = Network::new(Disclosure::self_service(11));
+    for from in [
+        format!("{BY_KIND} AS a"),
+        format!("{BY_KIND} AS a JOIN {by_sex} USING (sex)"),
+        format!("{by_sex} JOIN {BY_KIND} AS a USING (sex)"),
+        format!("{BY_KIND} AS a JOIN (SELECT COUNT(*) AS m FROM patients) AS b ON n < 9 * m"),
+    ] {
+        let ranks = format!(
+            "SELECT sex, dx_group, RANK() OVER (PARTITION BY sex ORDER BY n DESC) FROM {from} ORDER BY 1, 2"
+        );
+        network.shows(&[(&ranks, "F 3 1; F 4 2; M 3 ?; M 4 ?")]);
+        // The men's commonest is large too.
+        network.declines("would take large rows", &[&format!("{SUPPRESS} {}", commonest(&from))]);
+    }
 }
 
 #[test]
