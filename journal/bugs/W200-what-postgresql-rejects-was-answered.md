@@ -20,6 +20,7 @@ is typed. And `1 / 0`, `LN(0)` and their like fail at planning (`sql/src/failing
   `2024 - year` fail, so self-service must either refuse that ([S10](S10-one-row-raised-an-error.md)) or answer it.
 - *Slips of syntax,* such as `SELECT n year`, `x!=-1` or `public.abs(x)`. The parser takes more than PostgreSQL's, in places that only PostgreSQL's own grammar would list.
 - A type error in an unused CTE that reads an outer column, which DataFusion drops; and a constant that fails only once the circuit has worked it out, such as `1 / LN(1.0)`, if no row reaches it.
+- A row's error in the key of a window that nothing uses; `xmin` beside both a stored table and a column of that name; and `'5.7' IN (x, 1, 2)`, which PostgreSQL reads as an integer for the two constants.
 
 The proxy now refuses ill-typed queries of the catalog and parameters whose places PostgreSQL calls inconsistent, but for the few that [C303](C303-proxy-answered-what-postgresql-rejects.md) lists.
 

@@ -126,6 +126,37 @@ fn known_issue_some_queries_that_postgresql_rejects_are_answered() {
     assert!(answered.is_empty(), "{} of {} are answered: {answered:#?}", answered.len(), rejected.len());
 }
 
+/// See journal/bugs/W394.
+#[test]
+fn postgresql_ignores_the_order_of_a_grouping_key_that_it_takes_for_constant() {
+    let mut database = with_one_row();
+    let groups = "SELECT 'a' AS k FROM t GROUP BY ROLLUP (k)";
+    let (direct, nested) =
+        (format!("{groups} ORDER BY k DESC"), format!("SELECT * FROM ({groups}) g ORDER BY k DESC"));
+    let sorted = database.judged(&nested).unwrap();
+    assert_eq!(sorted, [[None], [Some("a".to_owned())]]);
+    assert_eq!(database.query(&direct).unwrap().rows, sorted);
+    assert!(database.postgres.run(&direct).unwrap().unwrap().difference(&sorted, true).is_some());
+}
+
+/// See journal/bugs/W393.
+#[test]
+#[should_panic(expected = "4 of 4 are refused")]
+fn known_issue_some_constants_are_errors_where_postgresql_answers() {
+    let mut database = with_one_row();
+    let answered = [
+        "SELECT CASE WHEN false THEN 2147483647 + 1 ELSE 1 END",
+        "SELECT 1 / CASE WHEN n > 0 THEN 0 ELSE 0 END FROM t WHERE n < 0",
+        "SELECT k + '70000' FROM (SELECT 1::smallint AS k) a JOIN (SELECT 1 AS k) b USING (k)",
+        "SELECT a::date FROM (SELECT NULL AS a UNION ALL SELECT NULL) u",
+    ];
+    for sql in answered {
+        assert!(database.postgres.run(sql).unwrap().is_ok(), "PostgreSQL rejects {sql}");
+    }
+    let refused = Vec::from_iter(answered.iter().filter(|sql| database.query(sql).is_err()));
+    assert!(refused.is_empty(), "{} of {} are refused: {refused:#?}", refused.len(), answered.len());
+}
+
 macro_rules! files {
     ($($name:ident),*) => {$(
         #[test]

@@ -364,6 +364,23 @@ pub(super) fn bare(expr: &Expr) -> &Expr {
     if let Expr::Nested(inner) = expr { bare(inner) } else { expr }
 }
 
+/// Whether a bound expression is only literals, their casts and arithmetic, which PostgreSQL works out while it plans.
+pub(super) fn is_plain_constant(expr: &Expr) -> bool {
+    let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else {
+        return matches!(expr, Expr::Value(_));
+    };
+    let mut arguments = list.args.iter().map(function::plain_argument);
+    match name.to_string().trim_matches('"') {
+        "+" | "-" | "*" | "/" | "%" | "negate" | "same" | "of width" => {
+            arguments.all(|argument| argument.is_some_and(is_plain_constant))
+        }
+        name if name == "date" || name.starts_with("as ") => {
+            arguments.all(|argument| matches!(argument, Some(Expr::Value(_))))
+        }
+        _ => false,
+    }
+}
+
 /// The members of `(a, b)`, or a lone value.
 fn row(expr: Expr) -> Vec<Expr> {
     if let Expr::Tuple(members) = expr { members } else { vec![expr] }

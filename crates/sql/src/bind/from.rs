@@ -124,6 +124,9 @@ impl Binder<'_> {
                 }
                 let (own, span) = (self.simple_name(name)?, name.span());
                 let (bound, columns) = self.stored_or_common(&own, name.0.len() == 1, span)?;
+                if alias.is_none() && self.ctes.iter().all(|cte| cte.bound != bound) {
+                    self.scope().unaliased.push(own.clone());
+                }
                 *name = ObjectName::from(vec![quoted(&bound, span)]);
                 self.bring_in(alias, own, columns)
             }

@@ -381,6 +381,11 @@ impl Binder<'_> {
         for key in distinct_on.iter_mut().chain(order.iter_mut().map(|key| &mut key.expr)) {
             *key = self.sort_key(key, &items)?;
         }
+        // PostgreSQL's window would read the group's key, if the two are one constant to it.
+        if self.scope().groups_by_constant && self.scope().has_window_by_constant {
+            return self
+                .refuse("a constant key in both grouping sets and a window", select.select_token.0.span);
+        }
         // The keys may come in any order, but DataFusion wants that of ORDER BY.
         distinct_on.sort_by_key(|key| order.iter().position(|sorted| sorted.expr == *key));
         let mut unused = self.scopes.pop().expect("it was pushed above").keys_of_unused_windows();
@@ -428,17 +433,24 @@ impl Binder<'_> {
         for key in keys.iter_mut() {
             match key {
                 Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
-                    members.extend(sets.iter_mut().flatten())
+                    members.extend(sets.iter_mut().flatten().map(|key| (key, true)))
                 }
-                _ => members.push(key),
+                _ => members.push((key, false)),
             }
         }
-        let found = members.iter_mut().map(|key| self.noting_levels(|this| this.group_key(key)));
-        let found = found.collect::<Result<Vec<_>>>()?;
+        let mut bound = Vec::new();
+        for (key, is_in_set) in members {
+            let (place, read) = self.noting_levels(|this| this.group_key(key))?;
+            // A formula reads a key like `CONCAT('a', 'b')`, which PostgreSQL works out late, but not one like `1 + 1`.
+            if is_in_set && read.is_empty() && !expr::is_plain_constant(key) {
+                return Err(SqlError::unsupported("a function of constants as a key of grouping sets")
+                    .help("write its value"));
+            }
+            self.scope().groups_by_constant |= is_in_set && read.is_empty();
+            bound.push((key, place, read.is_empty()));
+        }
         if has_sets {
-            let keys =
-                members.into_iter().zip(found).map(|(key, (place, read))| (key, place, read.is_empty()));
-            self.tell_equal_outputs_apart(keys)?;
+            self.tell_equal_outputs_apart(bound.into_iter())?;
         }
         let weight = self.weight - before;
         keys.iter_mut().try_for_each(|key| self.list_grouping_sets(key, weight))?;

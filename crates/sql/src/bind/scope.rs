@@ -10,6 +10,11 @@ pub(super) struct Scope {
     pub(super) items: Vec<Item>,
     pub(super) windows: Vec<window::NamedWindow>,
     pub(super) has_stored_table: bool,
+    /// The stored tables that have no alias.
+    pub(super) unaliased: Vec<String>,
+    /// Whether a constant is a key of a grouping set, and whether one is a key of a window.
+    pub(super) groups_by_constant: bool,
+    pub(super) has_window_by_constant: bool,
 }
 
 /// A column of a FROM clause.
@@ -95,6 +100,12 @@ impl Binder<'_> {
         self.scopes.last_mut().expect("a SELECT is being read")
     }
 
+    /// Whether the innermost table of this name is not the stored one. With a schema, PostgreSQL would look past it.
+    fn is_alias(&self, name: &str) -> bool {
+        let scope = self.scopes.iter().rfind(|scope| scope.has_table(name));
+        scope.is_some_and(|scope| !scope.unaliased.iter().any(|table| table == name))
+    }
+
     /// The column that `name` or `table.name` means, in the innermost query that has it.
     pub(super) fn column(&mut self, parts: &[Ident]) -> Result<Expr> {
         let span = Span::union_iter(parts.iter().map(|part| part.span));
@@ -107,11 +118,7 @@ impl Binder<'_> {
             }
             [name] => (None, fold(name)),
             [table, name] => (Some(fold(table)), fold(name)),
-            // With its schema, PostgreSQL would look past an alias of the same name.
-            [schema, table, name]
-                if fold(schema) == "public"
-                    && self.scopes.iter().filter(|scope| scope.has_table(&fold(table))).count() <= 1 =>
-            {
+            [schema, table, name] if fold(schema) == "public" && !self.is_alias(&fold(table)) => {
                 (Some(fold(table)), fold(name))
             }
             _ => return self.refuse("a name with this database or schema", span),
@@ -172,7 +179,11 @@ impl Binder<'_> {
         if opt_ilike.is_some() || opt_exclude.is_some() || opt_except.is_some() || changes {
             return self.refuse(format!("*{options}"), span);
         }
+        let has_schema = table.is_some_and(|table| table.0.len() > 1);
         let table = table.map(|table| self.simple_name(table)).transpose()?;
+        if has_schema && table.as_deref().is_some_and(|table| self.is_alias(table)) {
+            return self.refuse("a name with this database or schema", span);
+        }
         let level = self.scopes.len() - 1;
         let columns = self.scope().columns.iter().filter(|column| column.is_in(table.as_deref()));
         let items: Vec<_> = columns

@@ -44,6 +44,10 @@ impl Binder<'_> {
         };
         self.check_order(&order_by)?;
         self.exprs(partition_by.iter_mut().chain(order_by.iter_mut().map(|key| &mut key.expr)))?;
+        let mut keys = partition_by.iter().chain(order_by.iter().map(|key| &key.expr));
+        if let Some(scope) = self.scopes.last_mut() {
+            scope.has_window_by_constant |= keys.any(expr::is_plain_constant);
+        }
         if let Some(name) = window_name {
             let WindowSpec { window_name: _, partition_by: partition, order_by: order, window_frame: frame } =
                 self.named_window(&name)?;

@@ -6,6 +6,10 @@ use datafusion_common::{Column, ScalarValue, Span};
 use super::typed::{MAX_SCALE, UNTYPED_NULL, compare, exactly, unify};
 use super::*;
 
+/// The casts that take a text only if it is a literal, or is always NULL.
+const CASTS_OF_NO_TEXT: [&str; 7] =
+    ["as boolean", "as double", "as numeric", "as real", "as timestamp", "date", "interval"];
+
 /// The most nodes in one expression, some of whose operands have been copied.
 const MAX_SIZE: usize = 200_000;
 
@@ -41,7 +45,12 @@ impl Converter<'_> {
                 ("case of", [operand, arguments @ ..]) => {
                     self.expr(operand, input).and_then(|operand| self.case(Some(operand), arguments, input))
                 }
-                (name, arguments) => self.exprs(arguments, input).and_then(|arguments| {
+                (name, arguments) => self.exprs(arguments, input).and_then(|mut arguments| {
+                    if CASTS_OF_NO_TEXT.contains(&name)
+                        && arguments.first().is_some_and(|it| self.is_null_text(it))
+                    {
+                        arguments[0] = literal(&ScalarValue::Null)?;
+                    }
                     self.zone_use.note_call(expr, &arguments, self.text);
                     calls::call(name, arguments)
                 }),
@@ -178,6 +187,13 @@ impl Converter<'_> {
             self.widened.insert(number.constant()?);
         }
         Ok(compare(Comparison::Eq, kept, other)?.into())
+    }
+
+    /// Whether it is a text that is always NULL, as a bare NULL is once it has left its `SELECT`.
+    fn is_null_text(&self, value: &Typed) -> bool {
+        let listed = value.scalar.as_column().and_then(|id| self.texts.get(&id));
+        listed.is_some_and(|texts| texts.iter().all(|text| *text == Constant::Null))
+            || value.scalar.ty() == Type::Text && simplify(value.scalar.clone()) == Scalar::null(Type::Text)
     }
 
     /// A pattern must be constant. One that is made from a public column becomes a choice among constants.

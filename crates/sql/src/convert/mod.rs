@@ -79,7 +79,7 @@ struct Converter<'a> {
     outer: Vec<Row>,
     /// What holds whenever the expression in hand is evaluated, since it is in a branch of a CASE or the like.
     guards: Vec<Scalar>,
-    /// The values of each public column of text.
+    /// The values of each public column of text, and of each that is always NULL.
     texts: BTreeMap<ColumnId, BTreeSet<Constant>>,
     /// The keys of grouping sets that can be computed from other keys, in terms of those; and the negation of each
     /// that is a Boolean.
@@ -282,6 +282,9 @@ impl<'a> Converter<'a> {
                 let known = more.iter().find(|(_, scalar)| *scalar == value.scalar).map(|(id, _)| *id);
                 let id = known.unwrap_or_else(|| self.ids.fresh(value.scalar.ty()));
                 let scalar = std::mem::replace(&mut value.scalar, id.into());
+                if scalar == Scalar::null(Type::Text) {
+                    self.texts.insert(id, [Constant::Null].into());
+                }
                 more.extend(known.is_none().then_some((id, scalar)));
             }
         }
