@@ -4,6 +4,6 @@
 `DISTINCT` there also drops the NULL.
 
 **Cause.** PostgreSQL's planner drops a sort key that equals a constant, and forgets that a grouping set makes it NULL. Its rows are then not in the order that the query asks for.
-With the groups in a subquery and the `ORDER BY` outside, its answer for the literal is ours. We keep the order that was asked for.
+With the groups in a subquery and the `ORDER BY` outside, its answer for the literal is ours. The judge's generator writes it so. We keep the order that was asked for.
 
 **Test.** `postgresql_ignores_the_order_of_a_grouping_key_that_it_takes_for_constant`, in `judge/tests/behaviour.rs`.

@@ -22,6 +22,7 @@ mod window;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ops::ControlFlow;
 
 use datafusion_sql::sqlparser::ast::*;
 use datafusion_sql::sqlparser::tokenizer::Span;
@@ -381,11 +382,8 @@ impl Binder<'_> {
         for key in distinct_on.iter_mut().chain(order.iter_mut().map(|key| &mut key.expr)) {
             *key = self.sort_key(key, &items)?;
         }
-        // PostgreSQL's window would read the group's key, if the two are one constant to it.
-        if self.scope().groups_by_constant && self.scope().has_window_by_constant {
-            return self
-                .refuse("a constant key in both grouping sets and a window", select.select_token.0.span);
-        }
+        let formulas = items.iter().map(|item| &item.expr).chain(&select.having).chain(&select.qualify);
+        self.check_constant_keys(formulas.chain(&*distinct_on).chain(order.iter().map(|key| &key.expr)))?;
         // The keys may come in any order, but DataFusion wants that of ORDER BY.
         distinct_on.sort_by_key(|key| order.iter().position(|sorted| sorted.expr == *key));
         let mut unused = self.scopes.pop().expect("it was pushed above").keys_of_unused_windows();
@@ -441,12 +439,9 @@ impl Binder<'_> {
         let mut bound = Vec::new();
         for (key, is_in_set) in members {
             let (place, read) = self.noting_levels(|this| this.group_key(key))?;
-            // A formula reads a key like `CONCAT('a', 'b')`, which PostgreSQL works out late, but not one like `1 + 1`.
-            if is_in_set && read.is_empty() && !expr::is_plain_constant(key) {
-                return Err(SqlError::unsupported("a function of constants as a key of grouping sets")
-                    .help("write its value"));
+            if is_in_set && read.is_empty() {
+                self.scope().constant_keys.push(key.clone());
             }
-            self.scope().groups_by_constant |= is_in_set && read.is_empty();
             bound.push((key, place, read.is_empty()));
         }
         if has_sets {
@@ -532,6 +527,29 @@ impl Binder<'_> {
                     return Err(SqlError::unsupported("grouping sets by two equal outputs, the later first"));
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Here only its own output reads a constant key of a grouping set. In PostgreSQL a window's key does too, and so
+    /// does any of these `formulas` if the constant is worked out late, as `CONCAT('a', 'b')` is.
+    fn check_constant_keys<'e>(&mut self, formulas: impl Iterator<Item = &'e Expr>) -> Result<()> {
+        let Scope { constant_keys, has_window_by_constant, .. } = self.scope();
+        if *has_window_by_constant && !constant_keys.is_empty() {
+            return Err(SqlError::unsupported("a constant key in both grouping sets and a window"));
+        }
+        constant_keys.retain(|key| !expr::is_plain_constant(key));
+        let is_own_output =
+            |it: &Expr| matches!(it, Expr::Function(call) if call.name.to_string() == "\"copy\"");
+        let reads_key = |formula: &Expr| {
+            let stop = |part: &Expr| {
+                if constant_keys.contains(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            };
+            visit_expressions(formula, stop).is_break()
+        };
+        if !constant_keys.is_empty() && formulas.filter(|it| !is_own_output(it)).any(reads_key) {
+            let what = "a formula of a key of grouping sets that is a function of constants";
+            return Err(SqlError::unsupported(what).help("write the key's value"));
         }
         Ok(())
     }

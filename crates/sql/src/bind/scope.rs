@@ -12,8 +12,8 @@ pub(super) struct Scope {
     pub(super) has_stored_table: bool,
     /// The stored tables that have no alias.
     pub(super) unaliased: Vec<String>,
-    /// Whether a constant is a key of a grouping set, and whether one is a key of a window.
-    pub(super) groups_by_constant: bool,
+    /// The keys of grouping sets that read no column.
+    pub(super) constant_keys: Vec<Expr>,
     pub(super) has_window_by_constant: bool,
 }
 
