@@ -4,7 +4,7 @@
 
 **Cause.** A constant was made a key of its own only if it was also selected by itself.
 
-**Fix.** It always is. A key that names a column and yet is constant is refused (`sql/src/convert/grouping.rs`).
+**Fix.** It always is. A key that names a column and yet is constant may be read by its own output alone (`sql/src/convert/grouping.rs`).
 
 **Test.** `judge/tests/behaviour/misread.slt`, against PostgreSQL.
 

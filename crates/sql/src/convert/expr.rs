@@ -82,6 +82,23 @@ impl Converter<'_> {
         }
     }
 
+    /// As [`Self::exprs`], but one output may be a constant key of grouping sets, which nothing else may read.
+    pub(super) fn outputs(&mut self, exprs: &[Expr], input: &mut Input) -> Result<Vec<Typed>> {
+        let mut shown = BTreeSet::new();
+        let output = |expr: &Expr| {
+            let named = if let Expr::Alias(alias) = expr { &*alias.expr } else { expr };
+            if let Expr::Column(column) = named
+                && let Ok(value) = lookup([&input.row], column)
+                && self.derived_keys.contains(&value.scalar)
+                && value.scalar.as_column().is_some_and(|id| shown.insert(id))
+            {
+                return Ok(value);
+            }
+            self.expr(expr, input)
+        };
+        exprs.iter().map(output).collect()
+    }
+
     pub(super) fn exprs(&mut self, exprs: &[Expr], input: &mut Input) -> Result<Vec<Typed>> {
         exprs.iter().map(|expr| self.expr(expr, input)).collect()
     }

@@ -84,9 +84,11 @@ impl Converter<'_> {
         let is_constant = |place: usize| definitions[place].columns().is_empty();
         let originals = || (0..keys.len()).filter(|&it| !is_copy(keys[it]));
         for place in originals().filter(|&place| !matches!(keys[place], Expr::Column(_))) {
-            // It names a column and yet is constant. PostgreSQL may see that too, and then reads no key for it.
+            // It names a column and yet is constant. PostgreSQL may see that too, and then reads no key for it
+            // but in its own output.
             if is_constant(place) {
-                return Err(respelled_key());
+                self.derived_keys.insert(outputs[place].scalar.as_column().ok_or_else(respelled_key)?.into());
+                continue;
             }
             let others = originals().filter(|&other| other != place && !is_constant(other));
             let others = others.map(|other| (&definitions[other], &outputs[other].scalar)).collect();

@@ -82,7 +82,7 @@ struct Converter<'a> {
     /// The values of each public column of text, and of each that is always NULL.
     texts: BTreeMap<ColumnId, BTreeSet<Constant>>,
     /// The keys of grouping sets that can be computed from other keys, in terms of those; and the negation of each
-    /// that is a Boolean.
+    /// that is a Boolean. One that is constant stands here as its own column.
     derived_keys: BTreeSet<Scalar>,
     /// The columns that windows have left their rows in the order of, and those that an `ORDER BY` has.
     implied_order: ColumnSet,
@@ -253,7 +253,7 @@ impl<'a> Converter<'a> {
     }
 
     fn project(&mut self, mut input: Input, exprs: &[Expr]) -> Result<Output> {
-        let mut values = self.exprs(exprs, &mut input)?;
+        let mut values = self.outputs(exprs, &mut input)?;
         // Columns that are not selected stay, unnamed. Pruning removes them.
         self.materialize_with_days(&mut input.rel, &mut values);
         Ok(Output { rel: input.rel, values, order: input.order })
