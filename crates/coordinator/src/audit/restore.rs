@@ -2,7 +2,8 @@
 //!
 //! One party may make things up. So a query is copied if both others give the same account of what it gave out, or if
 //! one has the researcher's [`Proof`] of that, or this party's own [countersignature](countersigning). Each copy names
-//! its witnesses.
+//! its witnesses. It is copied again if its result has come further by both others' account, or one has the
+//! researcher's request to fetch it.
 //!
 //! An old disk looks like any other, so the whole logs are compared whenever a coordinator takes charge, and daily.
 
@@ -11,6 +12,7 @@ mod countersigning;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::ops::{BitAnd, BitOr};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -19,6 +21,7 @@ use parking_lot::Mutex;
 use trefoil_protocol::audit::{
     Countersigned, Ending, Entry, Event, Incomplete, Page, Proof, Record, RemoteLog, Summary,
 };
+use trefoil_protocol::retention::TicketUse;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, decode};
 use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey, Role};
@@ -156,6 +159,7 @@ async fn restore(
     }
     countersigned.iter().for_each(|it| missing.note_countersigned(endpoint.party(), it));
     let (judge, hearsay) = (endpoint.clone(), missing.hearsay(endpoint.party()));
+    let missing = missing.without_false_fetches(endpoint.clone()).await?;
     let entries = missing.choose(move |entry| is_proved(entry, &judge), began_s).await?;
     if !entries.is_empty() {
         tracing::warn!(queries = entries.len(), "restoring the audit log from the other parties");
@@ -210,6 +214,8 @@ fn subject_of(entry: &Entry) -> Digest {
 #[derive(Default)]
 struct Missing {
     own: BTreeMap<Digest, Own>,
+    /// How far this party has seen each result come. Even of a whole entry, the later records may have been lost.
+    reached: BTreeMap<Digest, Reach>,
     accounts: BTreeMap<Digest, BTreeMap<Party, Entry>>,
     /// What this party has once signed, and its number.
     countersigned: BTreeMap<Digest, (Party, Summary)>,
@@ -225,6 +231,47 @@ enum Own {
     Whole,
 }
 
+/// What has become of a result. A stored one is released and fetched days after its entry has an ending.
+#[derive(Clone, Copy, PartialEq)]
+struct Reach {
+    exists: bool,
+    is_released: bool,
+    has_left: bool,
+}
+
+impl Reach {
+    const FINAL: Self = Self { exists: true, is_released: true, has_left: true };
+
+    fn of(Entry { ending, evidence, .. }: &Entry) -> Self {
+        Self {
+            exists: ending.as_ref().is_some_and(Ending::has_result),
+            is_released: evidence.released_by.is_some(),
+            has_left: *ending == Some(Ending::Answered),
+        }
+    }
+
+    fn zip(self, other: Self, join: fn(bool, bool) -> bool) -> Self {
+        Self {
+            exists: join(self.exists, other.exists),
+            is_released: join(self.is_released, other.is_released),
+            has_left: join(self.has_left, other.has_left),
+        }
+    }
+
+    fn is_beyond(self, other: Self) -> bool {
+        self.zip(other, bool::bitor) != other
+    }
+
+    /// Takes out of an entry whatever goes further.
+    fn limit(self, entry: &mut Entry) {
+        entry.evidence.released_by.take_if(|_| !self.is_released);
+        if !self.has_left && entry.ending == Some(Ending::Answered) {
+            entry.ending = Some(Ending::Stored);
+        }
+        entry.ending.take_if(|ending| ending.has_result() && !self.exists);
+    }
+}
+
 impl Missing {
     fn note_own(&mut self, entry: &Entry, is_inherited: bool) {
         let own = match (entry.restored_from.len(), &entry.ending) {
@@ -232,9 +279,17 @@ impl Missing {
             (0, None) if is_inherited => Own::Unended,
             _ => Own::Whole,
         };
-        self.own.entry(subject_of(entry)).and_modify(|known| *known = own.max(*known)).or_insert(own);
+        let (subject, reach) = (subject_of(entry), Reach::of(entry));
+        self.own.entry(subject).and_modify(|known| *known = own.max(*known)).or_insert(own);
         if entry.output.is_some() {
             self.own.insert(entry.question.submission(), Own::Whole);
+            // This coordinator knows best what becomes of a query that it runs, or has seen fail.
+            let is_known = !is_inherited && entry.restored_from.is_empty() && !reach.exists;
+            let reach = if is_known { Reach::FINAL } else { reach };
+            self.reached
+                .entry(subject)
+                .and_modify(|known| *known = reach.zip(*known, bool::bitor))
+                .or_insert(reach);
         }
     }
 
@@ -250,7 +305,9 @@ impl Missing {
     fn note(&mut self, party: Party, mut entry: Entry) -> usize {
         let subject = subject_of(&entry);
         let is_hearsay = entry.restored_from.len() == 1 && entry.evidence.proof.is_none();
-        if self.own.get(&subject) == Some(&Own::Whole) || is_hearsay || !entry.question.is_genuine() {
+        let is_news = self.own.get(&subject) != Some(&Own::Whole)
+            || self.reached.get(&subject).is_some_and(|&own| Reach::of(&entry).is_beyond(own));
+        if !is_news || is_hearsay || !entry.question.is_genuine() {
             return 0;
         }
         // A query that gives nothing out has no result, and a proof that it was asked must not pass for one.
@@ -275,6 +332,21 @@ impl Missing {
             .collect()
     }
 
+    /// There may be many to check, and the coordinator must not fall silent meanwhile.
+    async fn without_false_fetches(mut self, endpoint: Endpoint) -> Result<Self, Failure> {
+        let check = move || {
+            for Entry { question, evidence, .. } in self.accounts.values_mut().flat_map(BTreeMap::values_mut)
+            {
+                evidence.fetch.take_if(|it| {
+                    it.ticket != question.request.ticket()
+                        || !it.holds(&question.researcher, TicketUse::Fetch, &endpoint)
+                });
+            }
+            self
+        };
+        tokio::task::spawn_blocking(check).await.map_err(|error| Failure::Unavailable(error.to_string()))
+    }
+
     /// A day's proofs take seconds to check, and the coordinator must not fall silent meanwhile.
     async fn choose(
         self,
@@ -296,18 +368,26 @@ impl Missing {
                 account.evidence.proof = None;
             }
             let proved = accounts.iter().position(|account| account.evidence.proof.is_some());
-            let countersigned =
-                self.countersigned.get(&subject).filter(|_| self.own.get(&subject) != Some(&Own::Unended));
-            let is_wanted = match self.own.get(&subject) {
+            let own = self.own.get(&subject);
+            let countersigned = self.countersigned.get(&subject).filter(|_| own < Some(&Own::Unended));
+            let agreed =
+                accounts.iter().map(Reach::of).fold(Reach::FINAL, |all, it| all.zip(it, bool::bitand));
+            let reached = self.reached.get(&subject);
+            let is_fetched = proved.is_some() && accounts.iter().any(|it| it.evidence.fetch.is_some());
+            let is_wanted = match own {
+                _ if is_fetched && reached.is_some_and(|it| !it.has_left) => true,
                 None => has_two || proved.is_some() || countersigned.is_some(),
                 Some(Own::LoneCopy) => has_two || countersigned.is_some(),
                 Some(Own::Unended) => has_two && have_ended,
-                Some(Own::Whole) => false,
+                Some(Own::Whole) => has_two && reached.is_some_and(|&it| agreed.is_beyond(it)),
             };
             if is_wanted {
                 let earlier_s = accounts.iter().map(|it| it.time_s).min().filter(|_| has_two).unwrap_or(0);
                 let mut copy = accounts.swap_remove(proved.unwrap_or(0));
                 accounts.into_iter().for_each(|other| combine(&mut copy, other));
+                if own == Some(&Own::Whole) && !is_fetched {
+                    agreed.limit(&mut copy);
+                }
                 if let Some((party, summary)) = countersigned {
                     if proved.is_some() {
                         second(&mut copy, summary)
@@ -350,6 +430,7 @@ fn combine(known: &mut Entry, other: Entry) {
     known.evidence.proof = proofs.into_iter().flatten().max_by_key(Proof::latest_s);
     other.ending.into_iter().for_each(|ending| ending.add_to(&mut known.ending));
     known.evidence.released_by = known.evidence.released_by.take().or(other.evidence.released_by);
+    known.evidence.fetch = known.evidence.fetch.take().or(other.evidence.fetch);
 }
 
 #[cfg(test)]

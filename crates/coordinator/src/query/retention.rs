@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
+use trefoil_protocol::retention::{RetentionReply, RetentionRequest, TicketUse};
 use trefoil_store::encode;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Channel, Role};
@@ -30,6 +30,7 @@ impl Queries {
                         Ok(encode(&(self.withdrawn.all(), self.countersigned_withdrawals())).into())
                     }
                     RetentionRequest::Standing(label) => Ok(encode(&self.detached.standing(label)).into()),
+                    RetentionRequest::Discards(names) => Ok(encode(&self.detached.discards(names)).into()),
                     _ => return,
                 },
                 _ => return,
@@ -73,12 +74,17 @@ impl Queries {
                 detached.check_progress(researcher, ticket)?;
                 encode(&detached.look(researcher, ticket)?)
             }
-            RetentionRequest::Fetch(ticket) => encode(&self.fetch(researcher, ticket).await?),
-            RetentionRequest::Discard(ticket) => encode(&detached.discard(researcher, ticket).await?),
+            RetentionRequest::Fetch(signed) => encode(&self.fetch(researcher, signed).await?),
+            RetentionRequest::Discard(signed) => {
+                let (ticket, counts) =
+                    (signed.ticket, signed.holds(researcher, TicketUse::Discard, ledger.endpoint()));
+                encode(&detached.discard(researcher, ticket, counts.then_some(Arc::from(signed))).await?)
+            }
             RetentionRequest::Waiting
             | RetentionRequest::ReleaseResult(_)
             | RetentionRequest::WithdrawStudy(_)
             | RetentionRequest::Withdrawals
+            | RetentionRequest::Discards(_)
             | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }
