@@ -84,10 +84,18 @@ impl Converter<'_> {
 
     /// As [`Self::exprs`], but one output may be a constant key of grouping sets, which nothing else may read.
     pub(super) fn outputs(&mut self, exprs: &[Expr], input: &mut Input) -> Result<Vec<Typed>> {
+        fn unwrapped(expr: &Expr) -> &Expr {
+            match expr {
+                Expr::Alias(alias) => unwrapped(&alias.expr),
+                Expr::ScalarFunction(call) if call.name() == "same" && call.args.len() == 1 => {
+                    unwrapped(&call.args[0])
+                }
+                _ => expr,
+            }
+        }
         let mut shown = BTreeSet::new();
         let output = |expr: &Expr| {
-            let named = if let Expr::Alias(alias) = expr { &*alias.expr } else { expr };
-            if let Expr::Column(column) = named
+            if let Expr::Column(column) = unwrapped(expr)
                 && let Ok(value) = lookup([&input.row], column)
                 && self.derived_keys.contains(&value.scalar)
                 && value.scalar.as_column().is_some_and(|id| shown.insert(id))
