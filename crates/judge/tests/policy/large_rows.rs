@@ -47,7 +47,7 @@ const ENDINGS: [&str; 5] = [
     "SELECT sex, COUNT(DISTINCT (id, x)) FROM T GROUP BY 1",
 ];
 
-fn query(choices: &mut Choices) -> String {
+fn query(choices: &mut Choices, endings: &[&str], few: &[&str]) -> String {
     let mut sql = format!(
         "WITH few AS (SELECT *, AMOUNT AS x FROM patients WHERE WHO), both_sexes AS (SELECT sex, COUNT(*) AS n FROM patients GROUP BY 1),
          t0 (id, sex, y, x) AS ({})",
@@ -58,16 +58,15 @@ fn query(choices: &mut Choices) -> String {
         let rows = one_of(choices, &STEPS).replace("FROM T", &format!("FROM t{step}"));
         sql += &format!(", t{} (id, sex, y, x) AS ({rows})", step + 1);
     }
-    let ending = one_of(choices, &ENDINGS).replace("FROM T", &format!("FROM t{steps}"));
-    // Either way, just one of the men is among them.
-    format!("{sql} {ending} ORDER BY 1")
-        .replace("WHO", one_of(choices, &[VICTIM, "(birth_year = 1900 OR sex = 'F')"]))
+    let ending = one_of(choices, endings).replace("FROM T", &format!("FROM t{steps}"));
+    format!("{sql} {ending} ORDER BY 1").replace("WHO", one_of(choices, few))
 }
 
 fn shows_both_sexes_or_fails(disclosure: Disclosure, least_answered: u64) {
     let (mut network, mut answered, mut wrong) = (Network::new(disclosure), 0, Vec::new());
     for seed in seeds(40) {
-        let sql = query(&mut Choices::random(seed));
+        // Either way, just one of the men is among them.
+        let sql = query(&mut Choices::random(seed), &ENDINGS, &[VICTIM, "(birth_year = 1900 OR sex = 'F')"]);
         let [sql, other] =
             [2, 9].map(|less| sql.replace("AMOUNT", &format!("(zip3 - {less} * ({VICTIM})::integer)")));
         let rows = match network.ask(&format!("{SUPPRESS} {sql}")) {
@@ -110,6 +109,21 @@ fn nor_does_one_that_hides_zeros() {
 #[test]
 fn nor_does_self_service() {
     shows_both_sexes_or_fails(Disclosure::self_service(11), 3);
+}
+
+#[test]
+fn a_row_that_stays_brings_no_key_of_one_patient_with_it() {
+    let endings = [
+        "SELECT x, COUNT(*) FROM T GROUP BY 1",
+        "SELECT DISTINCT x, sex FROM T",
+        "SELECT MIN(NULLIF(x, 0)) FROM T",
+    ];
+    let network = Network::new(Disclosure::approved(11));
+    for seed in seeds(30) {
+        let sql = query(&mut Choices::random(seed), &endings, &[VICTIM]).replace("AMOUNT", "zip3");
+        let rows = network.ask(&format!("{SUPPRESS} {sql}")).unwrap_or_default();
+        assert!(rows.iter().all(|row| row[0].as_deref() != Some("231")), "seed {seed}: {rows:?}: {sql}");
+    }
 }
 
 const MATCHED: &str = "patients p LEFT JOIN (SELECT * FROM patients WHERE VICTIM) AS v ON v.sex = p.sex";
