@@ -37,7 +37,9 @@ impl<T> Witnesses<T> {
 
     fn add_behind(&mut self, mut found: Patient, columns: Option<ColumnSet>) {
         found.bears_on = columns;
-        let is_same = |known: &&mut Patient| (known.column, known.picks) == (found.column, found.picks);
+        let is_same = |known: &&mut Patient| {
+            (known.column, known.among, known.picks) == (found.column, found.among, found.picks)
+        };
         match self.patients.iter_mut().find(is_same) {
             Some(known) => known.bears_on = known.bears_on.take().zip(found.bears_on).map(|(a, b)| &a | &b),
             None => self.patients.push(found),

@@ -407,7 +407,7 @@ impl Guard<'_> {
                 self.doubt_small();
             }
             for sources in ways {
-                let columns = Vec::from_iter(sources.iter().map(|it| it.map(|it| it.column)));
+                let columns = Vec::from_iter(sources.iter().map(|it| it.map(|it| (it.column, it.among))));
                 if counted.insert((columns, bears_on.clone(), other.picks)) {
                     let united = self.united_patient(union, &sources, other.column.ty());
                     let (bears_on, copies) = (bears_on.clone(), ColumnSet::from([united.column]));

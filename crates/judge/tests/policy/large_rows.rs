@@ -203,3 +203,12 @@ fn a_small_match_takes_no_row_away_that_has_a_large_one() {
         ]);
     }
 }
+
+#[test]
+fn a_small_cell_among_rows_stays_small_in_a_second_union() {
+    let rows = "SELECT SUM(zip3) FILTER (WHERE VICTIM) AS x FROM patients GROUP BY sex UNION ALL SELECT 0 FROM patients";
+    Network::new(Disclosure::approved(11)).shows(&[(
+        &format!("WITH t AS ({rows}) SELECT x FROM (SELECT * FROM t UNION ALL SELECT * FROM t) AS u GROUP BY 1 ORDER BY 1"),
+        "0; ?",
+    )]);
+}
