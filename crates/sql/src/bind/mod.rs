@@ -22,6 +22,7 @@ mod window;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ops::ControlFlow;
 
 use datafusion_sql::sqlparser::ast::*;
 use datafusion_sql::sqlparser::tokenizer::Span;
@@ -381,6 +382,8 @@ impl Binder<'_> {
         for key in distinct_on.iter_mut().chain(order.iter_mut().map(|key| &mut key.expr)) {
             *key = self.sort_key(key, &items)?;
         }
+        let formulas = items.iter().map(|item| &item.expr).chain(&select.having).chain(&select.qualify);
+        self.check_constant_keys(formulas.chain(&*distinct_on).chain(order.iter().map(|key| &key.expr)))?;
         // The keys may come in any order, but DataFusion wants that of ORDER BY.
         distinct_on.sort_by_key(|key| order.iter().position(|sorted| sorted.expr == *key));
         let mut unused = self.scopes.pop().expect("it was pushed above").keys_of_unused_windows();
@@ -428,17 +431,21 @@ impl Binder<'_> {
         for key in keys.iter_mut() {
             match key {
                 Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
-                    members.extend(sets.iter_mut().flatten())
+                    members.extend(sets.iter_mut().flatten().map(|key| (key, true)))
                 }
-                _ => members.push(key),
+                _ => members.push((key, false)),
             }
         }
-        let found = members.iter_mut().map(|key| self.noting_levels(|this| this.group_key(key)));
-        let found = found.collect::<Result<Vec<_>>>()?;
+        let mut bound = Vec::new();
+        for (key, is_in_set) in members {
+            let (place, read) = self.noting_levels(|this| this.group_key(key))?;
+            if is_in_set && read.is_empty() {
+                self.scope().constant_keys.push(key.clone());
+            }
+            bound.push((key, place, read.is_empty()));
+        }
         if has_sets {
-            let keys =
-                members.into_iter().zip(found).map(|(key, (place, read))| (key, place, read.is_empty()));
-            self.tell_equal_outputs_apart(keys)?;
+            self.tell_equal_outputs_apart(bound.into_iter())?;
         }
         let weight = self.weight - before;
         keys.iter_mut().try_for_each(|key| self.list_grouping_sets(key, weight))?;
@@ -520,6 +527,29 @@ impl Binder<'_> {
                     return Err(SqlError::unsupported("grouping sets by two equal outputs, the later first"));
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Here only its own output reads a constant key of a grouping set. In PostgreSQL a window's key does too, and so
+    /// does any of these `formulas` if the constant is worked out late, as `CONCAT('a', 'b')` is.
+    fn check_constant_keys<'e>(&mut self, formulas: impl Iterator<Item = &'e Expr>) -> Result<()> {
+        let Scope { constant_keys, has_window_by_constant, .. } = self.scope();
+        if *has_window_by_constant && !constant_keys.is_empty() {
+            return Err(SqlError::unsupported("a constant key in both grouping sets and a window"));
+        }
+        constant_keys.retain(|key| !expr::is_plain_constant(key));
+        let is_own_output =
+            |it: &Expr| matches!(it, Expr::Function(call) if call.name.to_string() == "\"copy\"");
+        let reads_key = |formula: &Expr| {
+            let stop = |part: &Expr| {
+                if constant_keys.contains(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            };
+            visit_expressions(formula, stop).is_break()
+        };
+        if !constant_keys.is_empty() && formulas.filter(|it| !is_own_output(it)).any(reads_key) {
+            let what = "a formula of a key of grouping sets that is a function of constants";
+            return Err(SqlError::unsupported(what).help("write the key's value"));
         }
         Ok(())
     }

@@ -6,6 +6,10 @@ use datafusion_common::{Column, ScalarValue, Span};
 use super::typed::{MAX_SCALE, UNTYPED_NULL, compare, exactly, unify};
 use super::*;
 
+/// The casts that take a text only if it is a literal, or is always NULL.
+const CASTS_OF_NO_TEXT: [&str; 7] =
+    ["as boolean", "as double", "as numeric", "as real", "as timestamp", "date", "interval"];
+
 /// The most nodes in one expression, some of whose operands have been copied.
 const MAX_SIZE: usize = 200_000;
 
@@ -41,7 +45,12 @@ impl Converter<'_> {
                 ("case of", [operand, arguments @ ..]) => {
                     self.expr(operand, input).and_then(|operand| self.case(Some(operand), arguments, input))
                 }
-                (name, arguments) => self.exprs(arguments, input).and_then(|arguments| {
+                (name, arguments) => self.exprs(arguments, input).and_then(|mut arguments| {
+                    if CASTS_OF_NO_TEXT.contains(&name)
+                        && arguments.first().is_some_and(|it| self.is_null_text(it))
+                    {
+                        arguments[0] = literal(&ScalarValue::Null)?;
+                    }
                     self.zone_use.note_call(expr, &arguments, self.text);
                     calls::call(name, arguments)
                 }),
@@ -71,6 +80,23 @@ impl Converter<'_> {
             }
             Err(error) => Err(self.locate(error, expr)),
         }
+    }
+
+    /// As [`Self::exprs`], but one output may be a constant key of grouping sets, which nothing else may read.
+    pub(super) fn outputs(&mut self, exprs: &[Expr], input: &mut Input) -> Result<Vec<Typed>> {
+        let mut shown = BTreeSet::new();
+        let output = |expr: &Expr| {
+            let named = if let Expr::Alias(alias) = expr { &*alias.expr } else { expr };
+            if let Expr::Column(column) = named
+                && let Ok(value) = lookup([&input.row], column)
+                && self.derived_keys.contains(&value.scalar)
+                && value.scalar.as_column().is_some_and(|id| shown.insert(id))
+            {
+                return Ok(value);
+            }
+            self.expr(expr, input)
+        };
+        exprs.iter().map(output).collect()
     }
 
     pub(super) fn exprs(&mut self, exprs: &[Expr], input: &mut Input) -> Result<Vec<Typed>> {
@@ -178,6 +204,13 @@ impl Converter<'_> {
             self.widened.insert(number.constant()?);
         }
         Ok(compare(Comparison::Eq, kept, other)?.into())
+    }
+
+    /// Whether it is a text that is always NULL, as a bare NULL is once it has left its `SELECT`.
+    fn is_null_text(&self, value: &Typed) -> bool {
+        let listed = value.scalar.as_column().and_then(|id| self.texts.get(&id));
+        listed.is_some_and(|texts| texts.iter().all(|text| *text == Constant::Null))
+            || value.scalar.ty() == Type::Text && simplify(value.scalar.clone()) == Scalar::null(Type::Text)
     }
 
     /// A pattern must be constant. One that is made from a public column becomes a choice among constants.
