@@ -9,5 +9,7 @@ A union did the same. Before [S302](S302-masks-show-a-small-key.md) only the men
 Where a small row does mask all partitions, and the window decides which rows there are or their order, the query fails and says so (`window_of_cells` in `policy/src/cells.rs`). The error tells what the masks would.
 
 **Test.** `a_join_that_adds_denominators_spreads_no_small_row_to_other_partitions` and `a_window_that_is_masked_in_all_partitions_empties_no_answer_silently` in `judge/tests/policy/channels.rs`.
+[W373](W373-masked-window-took-large-rows.md) changed the first. It had demanded the women's top row alone, so it pinned the silent loss of the men's, which is large too.
+It now demands that the women's ranks be shown and the men's masked, and that the filter for rank 1 fail the query.
 
 **Cost.** One more count of the cells, in such a query. After a union it fails, where before S302 it showed the partitions that have no small row.

@@ -212,3 +212,18 @@ fn a_small_cell_among_rows_stays_small_in_a_second_union() {
         "0; ?",
     )]);
 }
+
+/// See journal/bugs/W400.
+#[test]
+#[should_panic(expected = "4 answers are empty")]
+fn known_issue_a_small_subquery_beside_cells_empties_the_answer() {
+    let sexes = "SELECT sex, COUNT(*) FROM patients GROUP BY 1";
+    let first = "SELECT birth_year, COUNT(*) FILTER (WHERE zip3 = 231) FROM patients GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 1";
+    let queries = [
+        format!("{SUPPRESS} {sexes} HAVING COUNT(*) > (SELECT COUNT(*) FROM patients WHERE VICTIM)"),
+        format!("{SUPPRESS} SELECT * FROM ({first}) AS a, ({sexes}) AS b"),
+    ];
+    let answers = both_researchers().map(|network| queries.each_ref().map(|sql| network.ask(sql)));
+    let empty = answers.iter().flatten().filter(|it| it.as_ref().is_ok_and(Vec::is_empty)).count();
+    assert!(empty == 0, "{empty} answers are empty");
+}

@@ -388,6 +388,24 @@ fn known_issue_a_default_other_than_zero_leaves_a_few_out_of_a_sum() {
     assert_eq!(rows.unwrap(), [[None]], "all but one are shown");
 }
 
+/// See journal/bugs/S400.
+#[test]
+#[should_panic(expected = "3 sums of all but one are shown")]
+fn known_issue_an_optional_side_a_union_or_a_factor_leaves_a_few_out_of_a_sum() {
+    let network = Network::new(Disclosure::self_service(11));
+    let sums = [
+        "SELECT SUM(total) FROM patients LEFT JOIN
+         (SELECT patient_id, SUM(charge) AS total FROM encounters GROUP BY 1 HAVING COUNT(*) < 10) AS e USING (patient_id)",
+        "SELECT SUM(zip3) FROM (SELECT patient_id, zip3 FROM patients WHERE sex = 'M' AND NOT VICTIM
+         UNION ALL SELECT patient_id, 0 FROM patients WHERE sex = 'M'
+         UNION ALL SELECT patient_id, zip3 FROM patients WHERE sex = 'F') AS t",
+        "SELECT SUM(zip3 * LEAST(birth_year - 1900, 1)) FROM patients",
+    ];
+    let is_shown = |sql: &&str| network.ask(&format!("{SUPPRESS} {sql}")).is_ok_and(|rows| rows != [[None]]);
+    let shown = sums.into_iter().filter(is_shown).count();
+    assert!(shown == 0, "{shown} sums of all but one are shown");
+}
+
 /// The same 19 patients of 40 are in both groups.
 fn groups_that_share_patients(joins: &str) -> String {
     format!("SELECT dx_group, COUNT(*) FROM patients {joins} WHERE birth_year = 1950 GROUP BY 1 ORDER BY 1")
