@@ -40,3 +40,14 @@ expected failures.
 | the attackers of the test of floods have threads of their own; the servers of `conformance` have other ports; many tests first wait until their parties are ready | the same limits, workloads and assertions |
 | the generated tests of the policy skip a query that a filter withholds | only in the new steps. For the older ones the limit fell from a fifth to a tenth, and a large row may no longer be missing |
 | `many_batches`, `years.rs`, the traffic test, `approved.rs`, `scales.rs`, the load of the fault suite, all else | as strict, or stricter |
+
+**Compared again at `b6b2a10d`,** likewise, with each test's form at `4e350edd`. No limit, seed, timeout or count of tries had risen.
+
+| what differs | verdict |
+| --- | --- |
+| `no_query_keeps_a_withdrawn_batch_for_ever` moves two clocks on by a week | **looser, with the product:** a corrupt scheduler can now put an erasure off by eight days, not one, so that P44 holds ([X302](X302-a-withdrawal-ended-a-detached-query.md)) |
+| W200's test lost its `FULL JOIN` on an inequality, which is supported on purpose | an ordinary test now demands its rows |
+| the check of promises excuses a gap in an audit near any fault, or while no store is mounted | only if `audit` exits 3 for it (B300). It was then narrowed to faults that can cause one. Exit 4 and lasting gaps are judged as before |
+| `hides` takes "this page has no row" for an empty answer (W308) | as strict on what is shown. Another fault of such a page has the same message, and would pass |
+| `a_row_that_stays_tells_nothing_of_its_small_matches` demands one error for every threshold, where it once demanded no rows | as strict on what is told (S270), but the outcome is an error |
+| seven cases of the policy demand an error in place of missing rows; `a_default_with_more_digits...` demands a mask for its old spelling (S360); all else | as strict, or stricter |

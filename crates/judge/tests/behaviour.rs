@@ -126,6 +126,19 @@ fn known_issue_some_queries_that_postgresql_rejects_are_answered() {
     assert!(answered.is_empty(), "{} of {} are answered: {answered:#?}", answered.len(), rejected.len());
 }
 
+#[test]
+fn a_full_join_on_an_inequality_alone_has_the_rows_of_its_two_halves() {
+    let mut database = with_one_row();
+    for test in ["a.n < b.n", "a.n <= b.n"] {
+        let halves = format!(
+            "SELECT a.n AS x, b.n AS y FROM t a LEFT JOIN t b ON {test}
+             UNION ALL SELECT NULL, n FROM t b WHERE NOT EXISTS (SELECT 1 FROM t a WHERE {test}) ORDER BY 1"
+        );
+        let full = format!("SELECT a.n, b.n FROM t a FULL JOIN t b ON {test} ORDER BY 1");
+        assert_eq!(database.query(&full).unwrap().rows, database.judged(&halves).unwrap());
+    }
+}
+
 /// See journal/bugs/W394.
 #[test]
 fn postgresql_ignores_the_order_of_a_grouping_key_that_it_takes_for_constant() {
