@@ -44,3 +44,13 @@ pub async fn eventually(condition: impl AsyncFn() -> bool) {
     };
     tokio::time::timeout(Duration::from_secs(120), waiting).await.expect("it never came about");
 }
+
+/// A researcher's key whose certificates ran out yesterday. Nobody has had reason to revoke it.
+pub(crate) fn expired(keys: &trefoil_node::dev::DevNetwork, researcher: &str) -> trefoil_wire::Profile {
+    let mut profile = keys.profile(trefoil_wire::Role::Researcher(researcher.into())).unwrap();
+    let expiry = std::time::SystemTime::now() - std::time::Duration::from_secs(crate::audit::DAY_S);
+    profile.certificates = std::array::from_fn(|party| {
+        keys.authority(party).certify_until(profile.role.clone(), profile.key.public(), expiry).unwrap()
+    });
+    profile
+}

@@ -119,6 +119,33 @@ impl SignedTicket {
             && endpoint.network().certifies(&self.certificates, &role, self.key)
             && !endpoint.revocations().is_revoked(endpoint.party(), &self.key)
     }
+
+    /// Whether it counts for this query when another party shows it. No handshake has then checked the key, so it must be
+    /// the one that asked, or be in force.
+    pub fn is_for(&self, question: &Question, purpose: TicketUse, endpoint: &Endpoint, now_s: u64) -> bool {
+        let role = Role::Researcher(question.researcher.clone());
+        self.ticket == question.request.ticket()
+            && self.holds(&question.researcher, purpose, endpoint)
+            && (self.key == question.key || is_in_force(&self.certificates, &role, self.key, endpoint, now_s))
+    }
+}
+
+/// Whether two parties have certified a key until `time_s` at least, and have not revoked it.
+fn is_in_force(
+    certificates: &[String; PARTIES],
+    role: &Role,
+    key: PublicKey,
+    endpoint: &Endpoint,
+    time_s: u64,
+) -> bool {
+    let standing = std::array::from_fn(|party| {
+        if endpoint.revocations().is_revoked(party, &key) {
+            String::new()
+        } else {
+            certificates[party].clone()
+        }
+    });
+    endpoint.network().certifies_at(&standing, role, key, time_s)
 }
 
 /// A researcher's request to keep a snapshot, or to release it.
@@ -162,6 +189,13 @@ impl SignedLeaseChange {
                 &Role::Researcher(self.change.researcher.clone()),
                 self.key,
             )
+    }
+
+    /// Whether its key was in force at the time of its stamp. One that has expired then undoes nothing that came later.
+    pub fn was_in_force(&self, endpoint: &Endpoint, now_s: u64) -> bool {
+        let (role, time_s) =
+            (Role::Researcher(self.change.researcher.clone()), self.change.stamp / 1_000_000);
+        is_in_force(&self.certificates, &role, self.key, endpoint, time_s.min(now_s))
     }
 }
 

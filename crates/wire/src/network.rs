@@ -109,11 +109,22 @@ const MAX_CERTIFICATE_BYTES: usize = 2048;
 impl Network {
     /// Whether two parties, and so an honest one, have certified `key` for `role`. The certificates are a profile's.
     pub fn certifies(&self, certificates: &[String; PARTIES], role: &Role, key: PublicKey) -> bool {
+        self.certifies_at(certificates, role, key, 0)
+    }
+
+    /// Whether, besides, those two certificates had not expired by `time_s`.
+    pub fn certifies_at(
+        &self,
+        certificates: &[String; PARTIES],
+        role: &Role,
+        key: PublicKey,
+        time_s: u64,
+    ) -> bool {
         let vouches = |&party: &usize| {
             tls::certificate(&certificates[party]).is_ok_and(|certificate| {
                 Peer::claimed_by(&certificate) == Some(Peer { party, role: role.clone() })
                     && tls::key_in(&certificate) == Some(key)
-                    && tls::is_issued_by(&self.parties[party].roots(), &certificate)
+                    && tls::is_valid_at(&self.parties[party].roots(), &certificate, time_s)
             })
         };
         certificates.iter().all(|certificate| certificate.len() <= MAX_CERTIFICATE_BYTES)

@@ -37,9 +37,14 @@ fn store_of(pems: &[String]) -> Result<RootCertStore, WireError> {
 }
 
 pub(crate) fn is_issued_by(roots: &[String], certificate: &CertificateDer) -> bool {
+    is_valid_at(roots, certificate, 0)
+}
+
+/// Whether, besides, it had not expired by `time_s`.
+pub(crate) fn is_valid_at(roots: &[String], certificate: &CertificateDer, time_s: u64) -> bool {
     // Certificates here are valid from 1975, and none ends before it was made.
-    let long_ago = UnixTime::since_unix_epoch(std::time::Duration::from_secs(1_000_000_000));
-    verifier_of(roots).is_ok_and(|verifier| verifier.verify_client_cert(certificate, &[], long_ago).is_ok())
+    let time = UnixTime::since_unix_epoch(std::time::Duration::from_secs(time_s.max(1_000_000_000)));
+    verifier_of(roots).is_ok_and(|verifier| verifier.verify_client_cert(certificate, &[], time).is_ok())
 }
 
 fn verifier_of(roots: &[String]) -> Result<Arc<dyn ClientCertVerifier>, WireError> {

@@ -337,10 +337,7 @@ impl Missing {
         let check = move || {
             for Entry { question, evidence, .. } in self.accounts.values_mut().flat_map(BTreeMap::values_mut)
             {
-                evidence.fetch.take_if(|it| {
-                    it.ticket != question.request.ticket()
-                        || !it.holds(&question.researcher, TicketUse::Fetch, &endpoint)
-                });
+                evidence.fetch.take_if(|it| !it.is_for(question, TicketUse::Fetch, &endpoint, now_s()));
             }
             self
         };

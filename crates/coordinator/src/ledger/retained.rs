@@ -179,6 +179,24 @@ impl Holdings {
         }
     }
 
+    /// Gives each lease the end that was signed in the request by which it stands. One party may have understated it.
+    fn lengthen(&mut self, changes: &[SignedLeaseChange], limits: &Retention) {
+        for lease in self.leases.clone() {
+            let granted = self.granted(&lease);
+            let is_its = |it: &&LeaseChange| {
+                (it.snapshot, &it.researcher, it.stamp) == (lease.snapshot, &lease.researcher, granted)
+            };
+            let days = changes.iter().map(|it| &it.change).find(is_its).and_then(|it| it.days);
+            let since_s = granted / 1_000_000;
+            if let Some(days) = days.filter(|&days| days <= limits.snapshot_days && since_s <= now_s()) {
+                let until_s = since_s + u64::from(days) * DAY_S;
+                if until_s > lease.until_s.saturating_add(CLOCK_SLACK_S) {
+                    self.grant(Lease { until_s, ..lease }, granted);
+                }
+            }
+        }
+    }
+
     /// Where both others have a later change of some researcher's, takes what the two agree on. So neither can add
     /// or end a hold alone, and a change that has come here first is not taken back.
     ///
@@ -340,6 +358,7 @@ impl Ledger {
                     .filter(|it| it.party == self.party)
                     .for_each(|it| it.restore(own, &theirs));
                 own.drop_released(changes);
+                own.lengthen(changes, &self.parts.retention);
             }
             Ok(())
         })
@@ -375,6 +394,7 @@ impl Ledger {
         signed.change.researcher == researcher
             && !self.endpoint().revocations().is_revoked(self.party, &signed.key)
             && signed.holds(self.endpoint().network())
+            && signed.was_in_force(self.endpoint(), now_s())
     }
 
     /// What any party can prove of a researcher's leases, the oldest change first. One that fails is taken off the
@@ -833,6 +853,37 @@ mod tests {
             ask_again(&ledger).await;
             assert_eq!(ledger.leases().len(), 1);
         }
+    }
+
+    #[tokio::test]
+    async fn a_key_that_has_expired_ends_no_later_hold() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+        RetentionClient::new(&ada).unwrap().keep(1, 30, "ada").await.unwrap();
+        let (cheat, stamp) = (cluster.ledger(2), cluster.ledger(0).holdings().stamp("ada") + 1_000_000);
+        let release = LeaseChange { researcher: "ada".into(), snapshot: 1, days: None, stamp };
+        cheat.release("ada", 1, u64::MAX).await.unwrap();
+        cheat.remember(release.sign(&crate::testing::expired(&cluster.keys, "ada"))).await.unwrap();
+        for ledger in [cluster.ledger(0), cluster.ledger(1)] {
+            ask_again(&ledger).await;
+            assert_eq!(ledger.leases().len(), 1);
+        }
+    }
+
+    #[tokio::test]
+    async fn one_party_cannot_understate_a_signed_hold_to_another_that_lacks_it() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let (ada, since_s) = (cluster.keys.profile(Role::Researcher("ada".into())).unwrap(), now_s());
+        let (forgetful, stamp) = (cluster.ledger(0), since_s * 1_000_000);
+        cluster.ledger(2).keep("ada", 1, 1, u64::MAX, &Retention::default()).await.unwrap();
+        eventually(async || forgetful.retained.elsewhere.lock()[2].stamp("ada") == u64::MAX).await;
+        let keep = LeaseChange { researcher: "ada".into(), snapshot: 1, days: Some(30), stamp };
+        cluster.ledger(1).change_lease("ada", keep.sign(&ada)).await.unwrap();
+        eventually(async || !forgetful.leases().is_empty()).await;
+        ask_again(&forgetful).await;
+        eventually(async || forgetful.leases()[0].until_s >= since_s + 30 * DAY_S).await;
     }
 
     #[tokio::test]

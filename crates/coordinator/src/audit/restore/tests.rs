@@ -135,6 +135,8 @@ async fn one_party_s_word_on_a_fetch_is_taken_only_with_the_researcher_s_request
         (&profile, TicketUse::Fetch, another, false),
         (&profile, TicketUse::Discard, ticket, false),
         (&stranger, TicketUse::Fetch, ticket, false),
+        (&ada(&keys), TicketUse::Fetch, ticket, true),
+        (&crate::testing::expired(&keys, "ada"), TicketUse::Fetch, ticket, false),
     ] {
         let mut fetched = reaching(&stored, Ending::Answered, None);
         fetched.evidence.fetch = Some(SignedTicket::new(signer, purpose, ticket).into());

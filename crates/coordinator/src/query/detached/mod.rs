@@ -318,7 +318,7 @@ impl Detached {
             let (researcher, ticket) = (&record.question.researcher, record.question.request.ticket());
             let mut shown = answers.iter().flatten().filter_map(|discards| discards.get(&name));
             if let Some(signed) =
-                shown.find(|it| it.ticket == ticket && it.holds(researcher, TicketUse::Discard, endpoint))
+                shown.find(|it| it.is_for(&record.question, TicketUse::Discard, endpoint, now_s()))
             {
                 self.discard(researcher, ticket, Some(signed.clone())).await?;
             }
@@ -538,13 +538,6 @@ mod tests {
             RetentionClient::new(&ada).unwrap().fetch(ticket, drop).await.unwrap();
             tickets.push(ticket);
         }
-        let open_party = async |party| {
-            cluster.kill_node(party, "coordinator");
-            let [catalog, store] =
-                ["catalog", "store"].map(|it| cluster.path(party, it).display().to_string());
-            let term = Term::win(catalog::open(&catalog).await.unwrap(), "a", Duration::from_secs(1)).await;
-            Detached::open(term.into(), &store, Retention::default()).await.unwrap()
-        };
         let mut altered = SignedTicket::new(&ada, TicketUse::Discard, tickets[4]);
         altered.ticket = tickets[0];
         let claims = [
@@ -555,18 +548,55 @@ mod tests {
             SignedTicket::new(&ada, TicketUse::Discard, tickets[4]),
             SignedTicket::new(&ada, TicketUse::Fetch, tickets[5]),
         ];
-        let cheat = open_party(2).await;
+        let cheat = open_party(&cluster, 2).await;
         for (&ticket, claim) in tickets.iter().zip(claims) {
             cheat.discard("ada", ticket, Some(claim.into())).await.unwrap();
         }
         drop(cheat);
-        let (endpoint, honest) = (cluster.ledger(0).endpoint().clone(), open_party(0).await);
+        let (endpoint, honest) = (cluster.ledger(0).endpoint().clone(), open_party(&cluster, 0).await);
         endpoint.revocations().learn(vec![Revocation::new(cluster.keys.authority(0), thief.key.public())]);
         cluster.start_node(2, "coordinator");
         let peers = Peers::new(&endpoint);
         eventually(async || honest.learn_discards(&peers, &endpoint).await.unwrap()).await;
         let is_left = |&ticket: &Ticket| honest.look("ada", ticket).is_ok();
         assert_eq!(Vec::from_iter(tickets.iter().map(is_left)), [true, true, true, true, false, true]);
+    }
+
+    #[tokio::test]
+    async fn nor_with_a_key_that_is_no_longer_in_force() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1, 2]).await.unwrap();
+        let profile = || cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+        // Party 0 never certified this one, so only party 1 has reason to revoke it.
+        let mut mistaken = profile();
+        mistaken.certificates[0].clear();
+        let revocation = Revocation::new(cluster.keys.authority(1), mistaken.key.public());
+        let (ada, mut claims) = (profile(), Vec::new());
+        for signer in [crate::testing::expired(&cluster.keys, "ada"), mistaken, profile()] {
+            let ticket =
+                trefoil_client::query::detach(&ada, "SELECT COUNT(*) FROM visits", None).await.unwrap();
+            claims.push(Arc::new(SignedTicket::new(&signer, TicketUse::Discard, ticket)));
+        }
+        let endpoint = cluster.ledger(0).endpoint().clone();
+        let (honest, cheat) = (open_party(&cluster, 0).await, open_party(&cluster, 2).await);
+        for claim in &claims {
+            cheat.discard("ada", claim.ticket, Some(claim.clone())).await.unwrap();
+        }
+        drop(cheat);
+        endpoint.revocations().learn(vec![revocation]);
+        cluster.start_node(2, "coordinator");
+        let peers = Peers::new(&endpoint);
+        eventually(async || honest.learn_discards(&peers, &endpoint).await.unwrap()).await;
+        let left = Vec::from_iter(claims.iter().map(|claim| honest.look("ada", claim.ticket).is_ok()));
+        assert_eq!(left, [true, true, false]);
+    }
+
+    /// Takes the place of its coordinator.
+    async fn open_party(cluster: &Cluster, party: usize) -> Detached {
+        cluster.kill_node(party, "coordinator");
+        let [catalog, store] = ["catalog", "store"].map(|it| cluster.path(party, it).display().to_string());
+        let term = Term::win(catalog::open(&catalog).await.unwrap(), "a", Duration::from_secs(1)).await;
+        Detached::open(term.into(), &store, Retention::default()).await.unwrap()
     }
 
     #[test]
