@@ -10,3 +10,4 @@ comes late. Both then refused the store for good, and the winner was told that i
 **Test.** `a_mark_that_the_loser_of_such_a_race_has_left_is_named_and_can_be_taken_away` in `store/tests/log_copies.rs`.
 
 **Cost.** None. No party can bring this about from outside: it takes write access to the store.
+No promise is broken: two parties must never share a store, nothing is lost, and the way out has a test.

@@ -82,6 +82,13 @@ impl Guard<'_> {
         let (mut columns, mut supports) = (BTreeMap::new(), Vec::new());
         let is_mixed = left.is_mixed
             || !is_lookup && (right.is_mixed || kind != JoinKind::Inner || is_once != [true; 2]);
+        let mut unmixed = ColumnSet::new();
+        if is_lookup || kind == JoinKind::Inner && is_once[0] {
+            unmixed.extend(left.unmixed());
+        }
+        if kind == JoinKind::Inner && is_once[1] {
+            unmixed.extend(right.unmixed());
+        }
         let members = left.members.clone().into_iter().chain(right.members.clone()).collect();
         let sides = [(&ours, left, kind == JoinKind::Full), (&theirs, right, kind != JoinKind::Inner)];
         for ((side, cells, may_be_absent), is_once) in sides.into_iter().zip(is_once) {
@@ -100,7 +107,7 @@ impl Guard<'_> {
         for id in theirs.columns().into_iter().filter(|_| is_lookup) {
             columns.entry(id).or_default().extend(&read);
         }
-        let cells = Cells { row, repeating, columns, additive: ColumnSet::new(), members, is_mixed };
+        let cells = Cells { row, repeating, columns, additive: ColumnSet::new(), members, is_mixed, unmixed };
         for [a, b] in equal_keys(&on, &theirs.columns()).into_iter().filter(|_| kind == JoinKind::Full) {
             self.merge_keys([&a, &b], cells.supports_of(&a.iter().chain(&b).copied().collect()));
         }
@@ -109,7 +116,7 @@ impl Guard<'_> {
 
     /// Withholds the answer if a condition has `read` a small cell in one of the `kept` rows of an outer join, whose `own`
     /// supports are large. That row can neither be shown nor left out. Whether it has a match plays no part.
-    fn check_condition(&mut self, kept: &Rel, own: &ColumnSet, read: &ColumnSet) {
+    pub(crate) fn check_condition(&mut self, kept: &Rel, own: &ColumnSet, read: &ColumnSet) {
         if !read.is_subset(own) {
             self.withhold_if_any(
                 kept,
@@ -124,12 +131,17 @@ impl Guard<'_> {
         let joins = Vec::from_iter(self.unchecked.extract_if(.., |it| !it.repeating.is_disjoint(repeating)));
         for Matches { mut join, supports, is_once, repeating } in joins {
             let either = self.either_side(&mut join, supports.each_ref(), is_once);
-            let is_few = |&support: &ColumnId| match self.disclosure.shows_zeros {
-                true => self.is_small(support.into()),
-                false => self.is_small(coalesce(support.into(), Scalar::integer(0))),
-            };
+            let is_few = |&support: &ColumnId| self.is_few(support.into());
             let is_large = !self.is_small(self.at_most(either.into()));
             self.withhold_if_any(&join, Scalar::all([Scalar::any(repeating.iter().map(is_few)), is_large]));
+        }
+    }
+
+    /// Whether a `support` is small; or missing, if none must look like a few.
+    pub(crate) fn is_few(&self, support: Scalar) -> Scalar {
+        match self.disclosure.shows_zeros {
+            true => self.is_small(support),
+            false => self.is_small(coalesce(support, Scalar::integer(0))),
         }
     }
 
