@@ -1,7 +1,7 @@
 # L361. One party could understate a hold to another that had lost it
 
 **How it showed.** In an attack on L332. A hold was signed for 30 days, and a corrupt party claimed one day. The party that lacked the hold took one day for good, although the third showed it the signature.
-Since L332, the third would have taken that end too, after going back to a backup from before a renewal.
+By the code, since L332 the third would then take that end too, after going back to a backup from before a renewal.
 
 **Cause.** A party takes the earlier of the other two's ends, and their stamp with it. The signed request was then no longer news.
 

@@ -904,8 +904,11 @@ mod tests {
         let keep = LeaseChange { researcher: "ada".into(), snapshot: 1, days: Some(30), stamp };
         cluster.ledger(1).change_lease("ada", keep.sign(&ada)).await.unwrap();
         eventually(async || !forgetful.leases().is_empty()).await;
-        ask_again(&forgetful).await;
-        eventually(async || forgetful.leases()[0].until_s >= since_s + 30 * DAY_S).await;
+        eventually(async || {
+            ask_again(&forgetful).await;
+            forgetful.leases()[0].until_s >= since_s + 30 * DAY_S
+        })
+        .await;
     }
 
     #[tokio::test]
