@@ -161,11 +161,7 @@ impl Guard<'_> {
         let page = self.rest_on_page(sort, cells, &supports, place);
         // In self-service one small row takes all the others with it. A page with no rows must look the same.
         if is_checked && self.is_self_service && !supports.is_empty() {
-            let (shown, filter) = (self.ids.fresh(Type::Integer), !self.any_is_small(&cells.row));
-            let counted = page
-                .clone()
-                .aggregate(Vec::new(), vec![(shown, Aggregate { filter, ..Aggregate::count_rows() })]);
-            self.withhold_if_any(&counted, Scalar::from(shown).compare(Comparison::Eq, Scalar::integer(0)));
+            self.withhold_unless_any(&page, !self.any_is_small(&cells.row));
         }
         page
     }

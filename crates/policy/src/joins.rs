@@ -8,6 +8,7 @@ use trefoil_sql::{
 };
 
 use crate::cells::{Cells, weakest};
+use crate::subqueries::Shared;
 use crate::{Guard, Place, coalesce};
 
 /// An outer join that can repeat rows. See [`Guard::either_side`] and [`Cells::repeating`].
@@ -90,9 +91,17 @@ impl Guard<'_> {
             unmixed.extend(right.unmixed());
         }
         let members = left.members.clone().into_iter().chain(right.members.clone()).collect();
+        let can_be_shared = self.disclosure.suppresses && !left.is_public() && !right.is_public();
         let sides = [(&ours, left, kind == JoinKind::Full), (&theirs, right, kind != JoinKind::Inner)];
         for ((side, cells, may_be_absent), is_once) in sides.into_iter().zip(is_once) {
             self.repeated.extend(cells.all().into_iter().filter(|_| !is_once));
+            if can_be_shared && side.is_unique_on(&ColumnSet::new()) {
+                let mut names = BTreeMap::from_iter(cells.all().into_iter().map(|id| (id, id)));
+                for id in cells.all().into_iter().filter(|_| may_be_absent) {
+                    names.insert(self.or_nobody(&mut supports, id), id);
+                }
+                self.shared.push(Shared { rel: (**side).clone(), supports: names });
+            }
             for id in side.columns() {
                 let mut own = cells.columns.get(&id).cloned().unwrap_or_default();
                 if may_be_absent {
@@ -154,6 +163,13 @@ impl Guard<'_> {
         let is_found = counted.materialize(is_found, self.ids);
         self.copies_ties |= rows.has_open_ties();
         self.small_filters.push((counted, is_found));
+    }
+
+    /// Withholds the answer if none of some `rows` passes a `filter`.
+    pub(crate) fn withhold_unless_any(&mut self, rows: &Rel, filter: Scalar) {
+        let (count, found) = (self.ids.fresh(Type::Integer), Aggregate { filter, ..Aggregate::count_rows() });
+        let counted = rows.clone().aggregate(Vec::new(), vec![(count, found)]);
+        self.withhold_if_any(&counted, Scalar::from(count).compare(Comparison::Eq, Scalar::integer(0)));
     }
 
     /// Adds to an outer `join` the support of its rows, from the `supports` of each side's. A row that a side keeps

@@ -49,7 +49,7 @@ use lineage::Lineage;
 use rows::Rows;
 use scales::Scales;
 use splits::Split;
-use subqueries::Overall;
+use subqueries::{Overall, Shared};
 
 /// What the policy demands of one query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -249,6 +249,7 @@ struct Guard<'a> {
     /// The whole query, without its checks.
     query: Rel,
     overall: Vec<Overall>,
+    shared: Vec<Shared>,
     /// See [`Guarded::small_filters`].
     small_filters: Vec<(Rel, ColumnId)>,
     /// The outer joins whose matches have not been checked yet.
@@ -296,6 +297,7 @@ impl<'a> Guard<'a> {
             scales: Scales::default(),
             query: Rel::one_row(),
             overall: Vec::new(),
+            shared: Vec::new(),
             small_filters: Vec::new(),
             unchecked: Vec::new(),
             splits: Vec::new(),
@@ -344,6 +346,7 @@ impl<'a> Guard<'a> {
         } else if self.stays_cells(&node, &known) {
             let inputs = Vec::from_iter(known.into_iter().map(Known::into_cells));
             let (node, cells) = self.of_cells(self.without_small_errors(node, &inputs), inputs, place);
+            self.check_shared(&cells);
             (node, Known::Cells(cells))
         } else {
             let (node, rows) = self.of_rows(node, known);

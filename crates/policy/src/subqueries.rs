@@ -15,7 +15,29 @@ pub(crate) struct Overall {
     supports: Vec<(ColumnId, Option<ColumnSet>)>,
 }
 
+/// Cells of at most one row, which a join has put beside other cells.
+pub(crate) struct Shared {
+    pub rel: Rel,
+    /// Its supports that have not been checked yet: each as it is named after the join, and in `rel`.
+    pub supports: BTreeMap<ColumnId, ColumnId>,
+}
+
 impl Guard<'_> {
+    /// Withholds the answer if a small [`Shared`] row decides which `cells` there are, and so would take them all.
+    /// That row alone decides the error. One that is missing fails too, since its small cells may have filtered it out.
+    pub(crate) fn check_shared(&mut self, cells: &Cells) {
+        let (deciding, mut shared) = (&cells.row - &cells.repeating, std::mem::take(&mut self.shared));
+        for Shared { rel, supports } in &mut shared {
+            // One that is unknown fails the query by itself.
+            let own = supports.extract_if(.., |id, _| deciding.contains(id));
+            let are_small = Vec::from_iter(own.map(|(_, id)| self.is_small(self.at_most(id.into()))));
+            if !are_small.is_empty() {
+                self.withhold_unless_any(rel, !Scalar::any(are_small));
+            }
+        }
+        self.shared = shared;
+    }
+
     /// Makes every value of the answer depend on a `support` in a copy of `rel`, which has one row.
     pub(crate) fn rest_answer_on(&mut self, rel: &Rel, support: ColumnId) {
         self.rest_on_copy(rel, vec![(support, None)]);

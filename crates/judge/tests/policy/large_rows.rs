@@ -213,17 +213,57 @@ fn a_small_cell_among_rows_stays_small_in_a_second_union() {
     )]);
 }
 
+const SEXES: &str = "SELECT sex, COUNT(*) FROM patients GROUP BY 1";
+
+#[test]
+fn a_small_subquery_beside_cells_fails_the_query() {
+    let first = "SELECT birth_year, COUNT(*) FILTER (WHERE zip3 = 231) FROM patients GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 1";
+    let few = "(SELECT COUNT(*) FROM patients WHERE VICTIM)";
+    let all = "(SELECT COUNT(*) FROM patients)";
+    for network in both_researchers() {
+        network.declines(
+            "would take large rows",
+            &[
+                &format!("{SUPPRESS} {SEXES} HAVING COUNT(*) > {few}"),
+                &format!("{SUPPRESS} {SEXES} HAVING COUNT(*) < {few}"),
+                &format!("{SUPPRESS} {SEXES} ORDER BY COUNT(*) - {few}"),
+                &format!("{SUPPRESS} SELECT * FROM ({first}) AS a, ({SEXES}) AS b"),
+            ],
+        );
+        network.shows(&[
+            (&format!("{SEXES} HAVING 2 * COUNT(*) > {all}"), "F 29"),
+            (&format!("SELECT sex, COUNT(*), {few} FROM patients GROUP BY 1 ORDER BY 1"), "F 29 ?; M 11 ?"),
+        ]);
+    }
+}
+
+#[test]
+fn whatever_the_value_of_that_subquery_is() {
+    for test in ["= 231", "<> 231"] {
+        let one = format!("SELECT SUM(zip3) FROM patients WHERE VICTIM HAVING SUM(zip3) {test}");
+        Network::new(Disclosure::approved(11)).declines(
+            "would take large rows",
+            &[
+                &format!("{SUPPRESS} SELECT * FROM ({one}) AS a, ({SEXES}) AS b"),
+                &format!("{SUPPRESS} {SEXES} HAVING COUNT(*) < ({one})"),
+            ],
+        );
+    }
+}
+
 /// See journal/bugs/W400.
 #[test]
-#[should_panic(expected = "4 answers are empty")]
-fn known_issue_a_small_subquery_beside_cells_empties_the_answer() {
-    let sexes = "SELECT sex, COUNT(*) FROM patients GROUP BY 1";
-    let first = "SELECT birth_year, COUNT(*) FILTER (WHERE zip3 = 231) FROM patients GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 1";
+#[should_panic(expected = "3 answers are empty")]
+fn known_issue_a_few_groups_beside_cells_empty_the_answer() {
+    let few = "SELECT sex FROM patients WHERE VICTIM GROUP BY 1";
+    let shifted =
+        "SELECT sex, COUNT(*) - (SELECT COUNT(*) FROM patients WHERE VICTIM) FROM patients GROUP BY 1";
     let queries = [
-        format!("{SUPPRESS} {sexes} HAVING COUNT(*) > (SELECT COUNT(*) FROM patients WHERE VICTIM)"),
-        format!("{SUPPRESS} SELECT * FROM ({first}) AS a, ({sexes}) AS b"),
+        format!("{SUPPRESS} {SEXES} HAVING sex NOT IN ({few})"),
+        format!("{SUPPRESS} SELECT sex FROM patients GROUP BY 1 EXCEPT {few}"),
+        format!("{SUPPRESS} {shifted} UNION ALL {shifted} ORDER BY 2"),
     ];
-    let answers = both_researchers().map(|network| queries.each_ref().map(|sql| network.ask(sql)));
-    let empty = answers.iter().flatten().filter(|it| it.as_ref().is_ok_and(Vec::is_empty)).count();
+    let network = Network::new(Disclosure { shows_zeros: false, ..Disclosure::approved(11) });
+    let empty = queries.iter().filter(|sql| network.ask(sql).is_ok_and(|rows| rows.is_empty())).count();
     assert!(empty == 0, "{empty} answers are empty");
 }
