@@ -341,6 +341,12 @@ impl Intake {
         batches.any(|batch| batch.manifest.datasets.iter().any(|dataset| dataset.folder == folder))
     }
 
+    /// Whose each pending change is.
+    pub(super) fn hospitals(&self) -> BTreeMap<Digest, u32> {
+        let pending_changes = self.pending_changes.borrow();
+        pending_changes.waiting.iter().map(|(digest, it)| (*digest, it.pending.name().hospital)).collect()
+    }
+
     /// The batches that their hospitals want withdrawn.
     pub(super) fn withdrawals(&self) -> BTreeSet<BatchName> {
         let pending_changes = self.pending_changes.borrow();

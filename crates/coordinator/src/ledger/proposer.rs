@@ -46,11 +46,20 @@ const SCHEMA_RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// A merge anew waits this long at most for the changes that are being checked.
 const LONGEST_WAIT_FOR_CHECKS: Duration = Duration::from_secs(10);
 
+/// A hospital whose changes have had so many merges for one number called off lets the others go first. One or two may be
+/// the fault of a party.
+const MAX_CALLED_OFF: u32 = 3;
+
+/// By hospital: how many merges for the next number were called off since some party lacked a change of theirs.
+type CalledOff = BTreeMap<u32, u32>;
+
 /// How the tries at one order have ended, if not in failure.
 enum Ending {
     Committed,
     /// Something else has to come first.
     Postponed,
+    /// Changes of these hospitals were abandoned or forgotten, and are checked again.
+    Forgotten(BTreeSet<u32>),
     /// Only a new merge will do, for this reason. That counts as a try.
     Spoiled(Failure),
 }
@@ -98,14 +107,16 @@ impl Ledger {
     pub(super) async fn propose_snapshots(self: &Arc<Self>) -> Infallible {
         let (mut interrupted, mut schema_failed_at) = (self.interrupted_order().await, None);
         let (mut spoiled, mut head_since) = (0, (self.next_number(), Instant::now()));
+        let mut called_off = CalledOff::new();
         loop {
             self.remerge_if_in_blocks();
             if head_since.0 != self.next_number() {
                 head_since = (self.next_number(), Instant::now());
+                called_off.clear();
             }
             let order = match interrupted.take() {
                 Some(order) => order,
-                None => self.next_order(schema_failed_at, head_since.1).await,
+                None => self.next_order(schema_failed_at, head_since.1, &called_off).await,
             };
             let (began, is_empty) = (Instant::now(), order.is_empty(&self.newest_known().manifest));
             let ending = self.persevere("a merge", || self.try_order(&order, is_empty)).await;
@@ -120,6 +131,10 @@ impl Ledger {
                     self.announce(&order, began);
                 }
                 Ok(Ending::Postponed) => self.call_off(order).await,
+                Ok(Ending::Forgotten(hospitals)) => {
+                    hospitals.into_iter().for_each(|hospital| *called_off.entry(hospital).or_default() += 1);
+                    self.call_off(order).await;
+                }
                 Ok(Ending::Spoiled(failure)) if spoiled + 1 < TRIES => {
                     tracing::warn!(%failure, "a merge is called off, and another is begun");
                     spoiled += 1;
@@ -144,17 +159,19 @@ impl Ledger {
 
     /// One try, and after a failure a look at whether the same order is worth another.
     async fn try_order(self: &Arc<Self>, order: &MergeCommand, is_empty: bool) -> Result<Ending, Failure> {
-        let mut last_job = order.clone();
+        // What is abandoned meanwhile leaves the intake.
+        let (mut last_job, hospitals) = (order.clone(), self.intake.hospitals());
         let failure = match self.commit(&mut last_job).await {
             Err(failure @ Failure::Unavailable(_)) if !is_empty => failure,
             ending => return ending.map(|()| Ending::Committed),
         };
         let pending_changes = order.pending_changes.iter().filter_map(|digest| self.intake.look_up(digest));
         let pending_changes: Vec<_> = pending_changes.map(|(pending, _)| pending).collect();
-        if (self.remerges.is_wanted() && !order.anew)
-            || self.readmit_forgotten(order).await
-            || self.are_withdrawals_blocked(pending_changes.iter()).await
-        {
+        if self.remerges.is_wanted() && !order.anew {
+            Ok(Ending::Postponed)
+        } else if let forgotten @ [_, ..] = &self.readmit_forgotten(order).await[..] {
+            Ok(Ending::Forgotten(forgotten.iter().filter_map(|it| hospitals.get(it).copied()).collect()))
+        } else if self.are_withdrawals_blocked(pending_changes.iter()).await {
             Ok(Ending::Postponed)
         } else if self.empty_entries.is_wanted(order.parent.number + 1) {
             Ok(Ending::Spoiled(failure))
@@ -192,6 +209,7 @@ impl Ledger {
         self: &Arc<Self>,
         schema_failed_at: Option<Instant>,
         head_since: Instant,
+        called_off: &CalledOff,
     ) -> MergeCommand {
         let (parent, stored_schema, targets) = loop {
             let Pinned { position, manifest, .. } = self.newest_known();
@@ -207,7 +225,7 @@ impl Ledger {
                 // Time for the parties to say that they agree, or a stream of uploads could put the change off for ever.
                 sleep(POLL).await;
             }
-            self.gather().await
+            self.gather(called_off).await
         };
         let (pending_changes, schema, anew) = tokio::select! {
             biased;
@@ -220,18 +238,20 @@ impl Ledger {
                 (pending_changes, schema, false)
             }
         };
-        let pending_changes = if anew { self.taken_along().await } else { pending_changes };
+        let pending_changes = if anew { self.taken_along(called_off).await } else { pending_changes };
         MergeCommand { parent, pending_changes, schema, anew, nonce: random_number(), after: None }
     }
 
     /// The uploads and withdrawals that go with a merge anew, so that no number of those can keep them waiting.
-    async fn taken_along(self: &Arc<Self>) -> Vec<Digest> {
+    async fn taken_along(self: &Arc<Self>, called_off: &CalledOff) -> Vec<Digest> {
         let deadline = Instant::now() + LONGEST_WAIT_FOR_CHECKS;
         while is_checking(&self.intake.subscribe().borrow()) && Instant::now() < deadline {
             sleep(POLL / 10).await;
         }
         let mut ready = admitted(&self.intake.subscribe().borrow());
-        ready.retain(|(.., pending)| !matches!(pending, PendingChange::Resend { .. }));
+        ready.retain(|(.., pending)| {
+            !matches!(pending, PendingChange::Resend { .. }) && !gives_way(pending, called_off)
+        });
         for_one_entry(self.mergeable(ready).await).into_iter().map(|(_, digest)| digest).collect()
     }
 
@@ -276,7 +296,7 @@ impl Ledger {
     }
 
     /// Waits until there is something to merge, and nothing more is about to come.
-    async fn gather(self: &Arc<Self>) -> Vec<Digest> {
+    async fn gather(self: &Arc<Self>, called_off: &CalledOff) -> Vec<Digest> {
         let stored_rows = self.newest_known().manifest.rows();
         let lull = LULL_PER_ROW.mul_f64(stored_rows as f64).min(LONGEST_LULL);
         let mut pending_changes = self.intake.subscribe();
@@ -285,7 +305,7 @@ impl Ledger {
                 let pending_changes = pending_changes.borrow_and_update();
                 (admitted(&pending_changes), is_more_to_come(&pending_changes))
             };
-            let admitted = self.mergeable(admitted).await;
+            let admitted = self.mergeable_first(admitted, called_off).await;
             let ready_rows: usize = admitted.iter().map(|(.., pending)| pending.rows()).sum();
             let longest_wait = GATHERING_PER_ROW.mul_f64(ready_rows as f64).max(LONGEST_GATHERING);
             let chosen = for_one_entry(admitted);
@@ -297,6 +317,22 @@ impl Ledger {
             }
             let _ = timeout(lull_left.unwrap_or(POLL).min(POLL), pending_changes.changed()).await;
         }
+    }
+
+    /// Those that can go into the next entry, without the ones that give way if there are others.
+    async fn mergeable_first(
+        self: &Arc<Self>,
+        admitted: Vec<(Instant, Digest, PendingChange)>,
+        called_off: &CalledOff,
+    ) -> Vec<(Instant, Digest, PendingChange)> {
+        let others = Vec::from_iter(admitted.iter().filter(|it| !gives_way(&it.2, called_off)).cloned());
+        if others.len() < admitted.len() {
+            let others = self.mergeable(others).await;
+            if !others.is_empty() {
+                return others;
+            }
+        }
+        self.mergeable(admitted).await
     }
 
     /// Those of the admitted changes that can go into the next entry. The others stay pending.
@@ -358,8 +394,8 @@ impl Ledger {
     }
 
     /// A party that has lost a batch's shares, or the catalog that says it was checked, will never merge
-    /// it. Sends such pending changes back to be checked again, and says whether there were any.
-    async fn readmit_forgotten(self: &Arc<Self>, order: &MergeCommand) -> bool {
+    /// it. Sends such pending changes back to be checked again, and returns them.
+    async fn readmit_forgotten(self: &Arc<Self>, order: &MergeCommand) -> Vec<Digest> {
         let request = Request::NotPassed(order.pending_changes.clone());
         let replies = join_all((0..PARTIES).map(|party| self.ask::<Vec<Digest>>(party, &request))).await;
         let forgotten: Vec<Digest> = replies.into_iter().flatten().flatten().collect();
@@ -367,7 +403,7 @@ impl Ledger {
             tracing::warn!(%pending, "a party has forgotten a wish, so it is checked again");
             self.intake.advance(pending, |it| matches!(it, Stage::Admitted(_)), Stage::Passed);
         }
-        !forgotten.is_empty()
+        forgotten
     }
 
     /// Says which party, if any, has lost its new timeline before the signing, so that only a new merge will do.
@@ -426,6 +462,10 @@ impl Ledger {
         }
         attempt().await
     }
+}
+
+fn gives_way(pending: &PendingChange, called_off: &CalledOff) -> bool {
+    called_off.get(&pending.name().hospital).is_some_and(|&count| count >= MAX_CALLED_OFF)
 }
 
 /// The pending changes that have passed at all three parties, oldest first.

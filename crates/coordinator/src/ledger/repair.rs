@@ -95,9 +95,7 @@ impl Ledger {
             Err(StoreError::Damaged(_)) => {}
             Err(error) => return Err(error.into()),
         }
-        let holder = self.peers().into_iter().find(|&peer| self.is_held_with(peer, &id));
-        let holder =
-            holder.ok_or_else(|| Failure::Unavailable(format!("{id} is in no snapshot or batch")))?;
+        let holder = self.other_holder(&id)?;
         let Some(object) = self.borrow(holder, id).await? else {
             if !self.is_needed(&id) {
                 // The reader was late, and nothing is lost.
@@ -111,7 +109,16 @@ impl Ledger {
         Ok(Condition::Repaired)
     }
 
-    async fn borrow(self: &Arc<Self>, holder: Party, id: ObjectId) -> Result<Option<Object>, Failure> {
+    pub(super) fn other_holder(&self, id: &ObjectId) -> Result<Party, Failure> {
+        let holder = self.peers().into_iter().find(|&peer| self.is_held_with(peer, id));
+        holder.ok_or_else(|| Failure::Unavailable(format!("{id} is in no snapshot or batch")))
+    }
+
+    pub(super) async fn borrow(
+        self: &Arc<Self>,
+        holder: Party,
+        id: ObjectId,
+    ) -> Result<Option<Object>, Failure> {
         let mut bytes = Vec::new();
         while bytes.len() < id.size.object_bytes() {
             let request = Request::Fetch { object: id, offset: bytes.len() };

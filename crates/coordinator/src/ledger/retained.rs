@@ -5,7 +5,7 @@
 //! of them holds, up to this party's own limit, and a party answers for a snapshot that both others hold. One of those
 //! two is honest. A party that has missed or forgotten a change takes it from the other two, before it answers anybody.
 //! From one alone it takes only what the researcher has signed, or what it has itself [`countersigned`]. It ends a hold
-//! only on evidence of its ending ([`endings`]).
+//! only on evidence of its ending ([`endings`]). Where the other two differ, it takes neither's side ([`disputed`]).
 //!
 //! A withdrawal outranks a hold. A snapshot that has a withdrawn batch is no longer read, and is erased.
 //!
@@ -13,6 +13,7 @@
 //! any other from being read or kept by that number.
 
 mod countersigned;
+mod disputed;
 mod endings;
 
 use std::cmp::Reverse;
@@ -30,10 +31,12 @@ use trefoil_store::{Dataset, History, Merge, Mirrored, StoreError, Versioned, de
 use trefoil_wire::{PARTIES, Party, Role};
 
 use self::countersigned::CountersignedLease;
+pub(super) use self::disputed::Claims;
+use self::disputed::{Claim, CountersignedRelease};
 pub(super) use self::endings::Known;
 use self::endings::Requests;
 use super::parties::Request;
-use super::{Ledger, Pinned};
+use super::{Ledger, Pinned, RETRY_PAUSE};
 use crate::audit::{DAY_S, now_s};
 
 const KEY: &str = "kept/leases";
@@ -42,10 +45,14 @@ const OLD_KEY: &str = "kept/holds";
 const SIGNED_PREFIX: &str = "kept/signed/";
 const RELEASED_PREFIX: &str = "kept/released/";
 const COUNTERSIGNED_PREFIX: &str = "kept/countersigned/";
+const CLAIMS_KEY: &str = "kept/claims";
+const COUNTERSIGNED_RELEASES_PREFIX: &str = "kept/disputed/";
 /// How many of a researcher's signed changes are kept in one record: those of their leases, and then their latest releases.
 const MAX_SIGNED: usize = 64;
 /// For how many researchers the other parties' signed changes are fetched in one round.
 const MAX_FETCHED: usize = 64;
+/// How many rounds a request waits for those.
+const MAX_SETTLING_ROUNDS: usize = 8;
 /// How far a researcher's clock may be behind, for one party's word on their hold to be taken.
 const CLOCK_SLACK_S: u64 = 60;
 /// A hold stays on record for so long after its end, in case it was only the clock that had jumped.
@@ -87,6 +94,7 @@ pub(super) struct Proofs {
     countersigned: Vec<CountersignedLease>,
     /// Those that have ended a lease, however long ago.
     releases: Vec<SignedLeaseChange>,
+    countersigned_releases: Vec<CountersignedRelease>,
 }
 
 /// Leases with no digest, and stamps.
@@ -298,12 +306,17 @@ pub(super) struct Retained {
     released: Mirrored<Versioned<SignedLeaseChange>>,
     /// By researcher: the other parties' signatures on those of their leases that no signed change proves.
     countersigned: Mirrored<Versioned<Vec<CountersignedLease>>>,
+    /// By researcher: the other parties' signatures on releases of leases that still stand here.
+    countersigned_releases: Mirrored<Versioned<Vec<CountersignedRelease>>>,
+    claims: Mirrored<Versioned<Claims>>,
     /// For each researcher whose signed changes have lately been fetched, the other parties' stamps then.
     fetched: Mutex<BTreeMap<String, [u64; 2]>>,
     /// Held from the reading of `own` to the end of its writing.
     changing: tokio::sync::Mutex<()>,
     /// What each of the other parties last said that it holds.
     elsewhere: Mutex<[Holdings; PARTIES]>,
+    /// And what it remembers with this one.
+    claims_elsewhere: Mutex<Claims>,
 }
 
 impl Retained {
@@ -315,12 +328,27 @@ impl Retained {
         }
         let signed = Mirrored::open(term.clone(), store, SIGNED_PREFIX).await?;
         let released = Mirrored::open(term.clone(), store, RELEASED_PREFIX).await?;
-        let countersigned = Mirrored::open(term, store, COUNTERSIGNED_PREFIX).await?;
-        let (fetched, changing, elsewhere) = Default::default();
-        Ok(Self { own, signed, released, countersigned, fetched, changing, elsewhere })
+        let countersigned = Mirrored::open(term.clone(), store, COUNTERSIGNED_PREFIX).await?;
+        let countersigned_releases =
+            Mirrored::open(term.clone(), store, COUNTERSIGNED_RELEASES_PREFIX).await?;
+        let claims = Mirrored::open(term, store, CLAIMS_KEY).await?;
+        let (fetched, changing, elsewhere, claims_elsewhere) = Default::default();
+        Ok(Self {
+            own,
+            signed,
+            released,
+            countersigned,
+            countersigned_releases,
+            claims,
+            fetched,
+            changing,
+            elsewhere,
+            claims_elsewhere,
+        })
     }
 
-    pub(super) fn on_event(&self, peer: Party, holdings: Holdings) {
+    pub(super) fn on_event(&self, peer: Party, holdings: Holdings, claims: Vec<Claim>) {
+        self.claims_elsewhere.lock()[peer] = claims;
         self.elsewhere.lock()[peer] = holdings;
     }
 }
@@ -329,6 +357,12 @@ impl Ledger {
     /// This party's holds that are in force.
     pub fn leases(&self) -> Vec<Lease> {
         self.holdings().leases
+    }
+
+    /// The same, for a client: an old disk's are not shown.
+    pub async fn list_leases(&self) -> Result<Vec<Lease>, Failure> {
+        self.await_caught_up().await?;
+        Ok(self.leases())
     }
 
     pub(super) fn holdings(&self) -> Holdings {
@@ -347,11 +381,15 @@ impl Ledger {
         self.retained.own.mend().await?;
         self.retained.signed.mend().await?;
         self.retained.released.mend().await?;
+        self.retained.claims.mend().await?;
+        self.retained.countersigned_releases.mend().await?;
         self.retained.countersigned.mend().await
     }
 
     /// Makes good what this party's catalog has missed or lost, by what the others last said.
     pub(super) async fn repair_leases(self: &Arc<Self>) -> Result<(), Failure> {
+        // First, since another party can draw the rest out.
+        let remembered = self.remember_claims().await;
         let theirs = self.peers().map(|peer| self.retained.elsewhere.lock()[peer].clone());
         let stamps_of = |researcher: &str| theirs.each_ref().map(|holdings| holdings.stamp(researcher));
         let is_news = |researcher: &&String| {
@@ -369,29 +407,63 @@ impl Ledger {
         }
         self.change_leases(|own| {
             own.follow(theirs.each_ref(), |lease| self.is_countersigned(lease));
-            for (_, Proofs { changes, countersigned, .. }) in &fetched {
+            for (researcher, Proofs { changes, countersigned, countersigned_releases, .. }) in &fetched {
                 countersigned
                     .iter()
                     .filter(|it| it.party == self.party)
                     .for_each(|it| it.restore(own, &theirs));
                 own.drop_released(changes);
                 own.lengthen(changes, &self.parts.retention);
+                countersigned_releases
+                    .iter()
+                    .filter(|it| it.party == self.party)
+                    .for_each(|it| it.restore(researcher, own, &theirs));
             }
             Ok(())
         })
         .await?;
-        for (researcher, Proofs { changes, countersigned, releases }) in fetched {
-            for signed in changes {
-                self.replay(&signed.change, &theirs).await?;
-                self.remember(signed).await?;
-            }
-            self.remember_countersigned(researcher, countersigned).await?;
-            let may_be_more = self.remember_releases(&releases).await?;
-            if witnesses == self.peers() && !may_be_more {
-                self.retained.fetched.lock().insert(researcher.clone(), stamps_of(researcher));
+        let mut ending = remembered;
+        for (researcher, proofs) in fetched {
+            match self.take_proofs(researcher, proofs, &theirs).await {
+                Ok(may_be_more) if may_be_more || witnesses != self.peers() => {}
+                Ok(_) => _ = self.retained.fetched.lock().insert(researcher.clone(), stamps_of(researcher)),
+                Err(failure) => ending = Err(failure),
             }
         }
-        Ok(())
+        ending
+    }
+
+    /// Returns whether the other parties may have more.
+    async fn take_proofs(
+        self: &Arc<Self>,
+        researcher: &str,
+        Proofs { changes, countersigned, releases, countersigned_releases }: Proofs,
+        theirs: &[Holdings; 2],
+    ) -> Result<bool, Failure> {
+        self.remember_countersigned_releases(researcher, countersigned_releases).await?;
+        for signed in changes {
+            self.replay(&signed.change, theirs).await?;
+            self.remember(signed).await?;
+        }
+        self.remember_countersigned(researcher, countersigned).await?;
+        self.remember_releases(&releases).await
+    }
+
+    /// Returns once this party has acted on all that the others can prove of the holds on a snapshot.
+    async fn settle_leases_on(self: &Arc<Self>, number: u64) -> Result<(), Failure> {
+        let is_settled = || {
+            let theirs = self.peers().map(|peer| self.retained.elsewhere.lock()[peer].clone());
+            let mut leases = theirs.iter().flat_map(|it| &it.leases).filter(|it| it.snapshot == number);
+            leases.all(|Lease { researcher, .. }| self.retained.fetched.lock().contains_key(researcher))
+        };
+        for _ in 0..MAX_SETTLING_ROUNDS {
+            self.level_with_peers().await?;
+            if self.retained_numbers().contains(&number) || is_settled() {
+                return Ok(());
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        Err(Failure::Unavailable(format!("it has yet to learn whether snapshot {number} is kept")))
     }
 
     fn lease_changes(&self, researcher: &str) -> Vec<SignedLeaseChange> {
@@ -403,6 +475,7 @@ impl Ledger {
             changes: self.lease_changes(researcher),
             countersigned: self.countersigned(researcher),
             releases: self.releases_beyond(researcher, known),
+            countersigned_releases: self.countersigned_releases(researcher, known),
         }
     }
 
@@ -422,7 +495,9 @@ impl Ledger {
         proofs.changes = self.lease_changes(researcher);
         for peer in witnesses.clone() {
             let request = Request::LeaseChanges(researcher.into(), self.known_of(researcher));
-            let Ok(Proofs { changes, countersigned, mut releases }) = self.ask(peer, &request).await else {
+            let Ok(Proofs { changes, countersigned, mut releases, countersigned_releases }) =
+                self.ask(peer, &request).await
+            else {
                 witnesses.retain(|&witness| witness != peer);
                 continue;
             };
@@ -435,6 +510,10 @@ impl Ledger {
             proofs.releases.extend(releases.into_iter().filter(|signed| proofs.changes.contains(signed)));
             let countersigned = countersigned.into_iter().take(PARTIES * MAX_SIGNED);
             proofs.countersigned.extend(countersigned.filter(|it| it.holds(researcher, endpoint.network())));
+            let signed = countersigned_releases.into_iter().take(PARTIES * MAX_SIGNED);
+            proofs
+                .countersigned_releases
+                .extend(signed.filter(|it| it.holds(researcher, endpoint.network())));
         }
         proofs.changes.retain(|signed| !endpoint.revocations().is_revoked(self.party, &signed.key));
         proofs.changes.sort_by_key(|signed| signed.change.stamp);
@@ -443,7 +522,7 @@ impl Ledger {
 
     /// Makes a signed change that is later than any which this party has. A lease is granted within the usual limits, and
     /// only if another party has it and neither has seen it end.
-    async fn replay(&self, change: &LeaseChange, theirs: &[Holdings; 2]) -> Result<(), Failure> {
+    async fn replay(self: &Arc<Self>, change: &LeaseChange, theirs: &[Holdings; 2]) -> Result<(), Failure> {
         let LeaseChange { researcher, snapshot, days, stamp } = change.clone();
         let is_later = |own: &Holdings| stamp > own.stamp(&researcher);
         if !is_later(&self.holdings()) {
@@ -487,13 +566,20 @@ impl Ledger {
         Ok(())
     }
 
-    /// Whether nothing is left here of a folder of these timelines. If only some objects are missing, they can be repaired.
-    async fn has_deleted(&self, timelines: &[Dataset]) -> Result<bool, Failure> {
+    /// Whether nothing is left of a folder of these timelines, here and at another party. Otherwise it can be repaired.
+    async fn has_deleted(self: &Arc<Self>, timelines: &[Dataset]) -> Result<bool, Failure> {
         let missing: HashSet<_> = self.missing(timelines).await?.into_iter().collect();
         let objects = timelines.iter().flat_map(|timeline| timeline.objects_of_party(self.party));
         let left =
             BTreeSet::from_iter(objects.filter(|(_, id)| !missing.contains(id)).map(|(_, id)| id.folder));
-        Ok(timelines.is_empty() || missing.iter().any(|id| !left.contains(&id.folder)))
+        let gone = missing.into_iter().filter(|id| !left.contains(&id.folder));
+        // One object of each share tells a folder that was lost here from one that the parties have deleted.
+        for id in BTreeMap::from_iter(gone.map(|id| ((id.folder, id.share), id))).into_values() {
+            if self.borrow(self.other_holder(&id)?, id).await?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(timelines.is_empty())
     }
 
     /// Stores the signature for a change that is in force here.
@@ -570,7 +656,7 @@ impl Ledger {
         let lease = lease.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
         self.change_leases(|own| {
             own.note_keep(researcher, number, stamp);
-            own.clear(researcher, number, stamp);
+            own.clear(researcher, number, own.released(researcher, number).map_or(stamp, |it| it.max(stamp)));
             check_room(&own.leases, researcher, number, limits)?;
             own.leases.push(lease);
             Ok(())
@@ -598,7 +684,7 @@ impl Ledger {
     /// the third's has saved the snapshot's files, and a researcher can renew it.
     async fn can_still_be_kept(self: &Arc<Self>, number: u64, newest: &Pinned) -> Result<bool, Failure> {
         let timelines = self.timelines_of([number]);
-        let is_saved = timelines == newest.manifest.datasets || self.holders().contains_key(&number);
+        let is_saved = timelines == newest.manifest.datasets || self.saved_numbers().contains(&number);
         Ok(is_saved
             && self.why_dropped(number).is_none()
             && !self.has_deleted(&timelines).await?
@@ -622,6 +708,10 @@ impl Ledger {
         let newest = self.pin_newest().await?;
         if newest.position.number < number {
             self.level_with_peers().await?;
+        } else if number < newest.position.number
+            && (&self.saved_numbers() - &self.retained_numbers()).contains(&number)
+        {
+            self.settle_leases_on(number).await?;
         }
         if let Some(why) = self.why_dropped(number) {
             return Err(Failure::Refused(why));
@@ -637,7 +727,8 @@ impl Ledger {
             None if number >= newest.position.number || self.retained_numbers().contains(&number) => {
                 return self.pin(number).await;
             }
-            None if self.holders().contains_key(&number) => {
+            None if self.is_released_here(number) => why_released(number),
+            None if self.saved_numbers().contains(&number) => {
                 format!(
                     "snapshot {number} is not kept, but by one party; `trefoil snapshots keep {number}` renews it"
                 )
@@ -670,13 +761,34 @@ impl Ledger {
                 };
                 unreadable.extend(self.why_dropped(number).or(lost).map(|why| (number, why)));
             }
+            let released = self.holders().into_keys().filter(|&number| self.is_released_here(number));
+            unreadable.extend(released.map(|number| (number, why_released(number))));
+            let unheld = &self.claimed_numbers() - &self.holders().into_keys().collect();
+            unreadable.extend(unheld.into_iter().map(|number| {
+                (
+                    number,
+                    format!(
+                        "a hold on snapshot {number} is lost, but `trefoil snapshots keep {number}` renews it"
+                    ),
+                )
+            }));
         }
         unreadable
     }
 
-    /// The timelines of the snapshots that any party holds. None of them may be deleted.
+    /// The timelines of the snapshots that any party holds, or has held and forgotten. None of them may be deleted.
     pub(super) fn timelines_held_anywhere(&self) -> Vec<Dataset> {
-        self.timelines_of(self.holders().into_keys())
+        self.timelines_of(self.saved_numbers())
+    }
+
+    fn saved_numbers(&self) -> BTreeSet<u64> {
+        self.holders().into_keys().chain(self.claimed_numbers()).collect()
+    }
+
+    /// Whether two parties hold this snapshot, but only by leases that this one has seen released.
+    fn is_released_here(&self, number: u64) -> bool {
+        self.holders().get(&number).is_some_and(|holders| holders.len() > 1)
+            && !self.retained_numbers().contains(&number)
     }
 
     /// The timelines of the snapshots that this party answers for, and so has to keep sound.
@@ -687,15 +799,22 @@ impl Ledger {
     /// The numbers of those snapshots.
     pub(super) fn retained_numbers(&self) -> BTreeSet<u64> {
         let counts = |holders: &BTreeSet<Party>| holders.contains(&self.party) || holders.len() > 1;
-        self.holders().into_iter().filter(|(_, holders)| counts(holders)).map(|(number, _)| number).collect()
+        let own = self.holdings();
+        let holders = self.holders_by(|lease, granted| !own.has_seen_release(lease, granted));
+        holders.into_iter().filter(|(_, holders)| counts(holders)).map(|(number, _)| number).collect()
     }
 
     fn holders(&self) -> BTreeMap<u64, BTreeSet<Party>> {
+        self.holders_by(|_, _| true)
+    }
+
+    /// For each snapshot, the parties that have a lease on it which `counts`, given the stamp at which it stood there.
+    fn holders_by(&self, counts: impl Fn(&Lease, u64) -> bool) -> BTreeMap<u64, BTreeSet<Party>> {
         let mut held = self.retained.elsewhere.lock().clone();
         held[self.party] = self.holdings();
         let (mut holders, history) = (BTreeMap::<_, BTreeSet<_>>::new(), self.log.history());
-        for (party, Holdings { leases, .. }) in held.into_iter().enumerate() {
-            for lease in leases.iter().filter(|lease| is_in(&history, lease)) {
+        for (party, its) in held.into_iter().enumerate() {
+            for lease in its.leases.iter().filter(|it| is_in(&history, it) && counts(it, its.granted(it))) {
                 holders.entry(lease.snapshot).or_default().insert(party);
             }
         }
@@ -737,6 +856,12 @@ impl Ledger {
         }
         Ok(())
     }
+}
+
+fn why_released(number: u64) -> String {
+    format!(
+        "snapshot {number} is not kept: it was released, and another party has forgotten that; release it again"
+    )
 }
 
 fn why_lost(number: u64) -> String {

@@ -66,7 +66,7 @@ impl Queries {
             RetentionRequest::UndoKeep { snapshot, keep, stamp } => {
                 encode(&ledger.undo_keep(researcher, snapshot, keep, stamp).await?)
             }
-            RetentionRequest::Leases => encode(&ledger.leases()),
+            RetentionRequest::Leases => encode(&ledger.list_leases().await?),
             RetentionRequest::Unreadable => encode(&ledger.unreadable_snapshots().await),
             RetentionRequest::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
             RetentionRequest::StoredResult => encode(&detached.list(researcher)),

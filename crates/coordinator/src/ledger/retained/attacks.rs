@@ -199,23 +199,142 @@ async fn holds_that_have_run_out_do_not_pile_up() {
     assert_eq!(names, [(1, "ada"), (2, "bob"), (19_998, "ada"), (19_999, "ada")]);
 }
 
-/// See journal/bugs/L342.
-#[tokio::test]
-#[should_panic(expected = "no honest party keeps the snapshot")]
-async fn known_issue_a_hold_that_one_party_denies_is_lost_with_the_records_of_both_others_in_turn() {
+/// Ada's hold on snapshot 1 has been denied by party 2, which has the files, and lost by the other two in turn.
+async fn lose_a_denied_hold() -> (Cluster, Profile, Pinned) {
     let (cluster, ada, _) = start().await;
     RetentionClient::new(&ada).unwrap().keep(1, 30, "ada").await.unwrap();
+    cluster.upload(1, "second", &[2]).await.unwrap();
     deny(&cluster).await;
-    for party in [1, 0] {
+    let its_shares = cluster.ledger(2).pin(1).await.unwrap();
+    for party in [1, 0, 1] {
         lose_records(&cluster, party);
         eventually(async || cluster.ledger(party).retained.fetched.lock().contains_key("ada")).await;
     }
-    let is_saved = |party| !cluster.ledger(party).timelines_held_anywhere().is_empty();
-    assert!(is_saved(0) && is_saved(1), "no honest party keeps the snapshot");
+    (cluster, ada, its_shares)
+}
+
+fn is_saved(cluster: &Cluster, party: Party) -> bool {
+    !cluster.ledger(party).timelines_held_anywhere().is_empty()
+}
+
+#[tokio::test]
+async fn a_hold_that_one_party_denies_outlasts_the_records_of_both_others_in_turn() {
+    let (cluster, ada, _its_shares) = lose_a_denied_hold().await;
+    assert!(is_saved(&cluster, 0) && is_saved(&cluster, 1), "no honest party keeps the snapshot");
+    cluster.upload(1, "third", &[3]).await.unwrap();
+    let client = RetentionClient::new(&ada).unwrap();
+    assert!(client.unreadable().await.unwrap()[&1].to_string().contains("snapshots keep 1"));
+
+    // It can be renewed, as soon as the cheat does its part.
+    let (cheat, lease) = (cluster.ledger(2), cluster.ledger(0).claims()[1][0].lease.clone());
+    cheat.change_leases(|own| (own.advance("ada", 0), own.grant(lease, u64::MAX), Ok(())).2).await.unwrap();
+    client.keep(1, 30, "ada").await.unwrap();
+    let answer = trefoil_client::query::run(&ada, "SELECT SUM(person) FROM visits", Some(1), drop).await;
+    assert_eq!(answer.unwrap().rows.rows, [[trefoil_schema::Datum::Integer(1)]]);
+}
+
+#[tokio::test]
+async fn until_it_is_released_or_a_batch_of_it_is_withdrawn() {
+    for is_released in [true, false] {
+        let (cluster, ada, its_shares) = lose_a_denied_hold().await;
+        assert!(is_saved(&cluster, 0) && is_saved(&cluster, 1));
+        match is_released {
+            true => RetentionClient::new(&ada).unwrap().release(1).await.unwrap(),
+            false => drop(trefoil_client::upload::withdraw(&cluster.hospitals[&1], "first").await.unwrap()),
+        }
+        let folder = format!("store/{}", its_shares.manifest.datasets[0].folder);
+        drop(its_shares);
+        eventually(async || [0, 1].iter().all(|&party| !cluster.path(party, &folder).exists())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_claim_ends_with_its_term_or_its_undoing_and_one_party_s_are_bounded() {
+    let (cluster, _, now) = start().await;
+    let limits = Retention::default();
+    for number in 0..=limits.snapshots {
+        cluster.upload(1, &number.to_string(), &[1]).await.unwrap();
+    }
+    let ledger = cluster.ledger(1);
+    cluster.kill_node(1, "coordinator");
+    let claim = |number, name: &str, until_s| Claim {
+        lease: ledger.lease_on(number, name, until_s).unwrap(),
+        granted: now,
+        keep: now,
+    };
+    let after = async |theirs: Holdings, claims| {
+        ledger.retained.on_event(2, theirs, claims);
+        ledger.remember_claims().await.unwrap();
+        ledger.claims()
+    };
+    let (tomorrow_s, none) = (now_s() + DAY_S, Holdings::default);
+    let unfit = vec![claim(1, "ada", now_s()), claim(1, "ada", u64::MAX), claim(1, "a\nb", tomorrow_s)];
+    assert_eq!(after(none(), unfit).await, Claims::default());
+
+    assert_eq!(after(none(), vec![claim(1, "ada", tomorrow_s)]).await[2].len(), 1);
+    assert_eq!(after(none(), vec![]).await[2].len(), 1, "that the other party lacks it ends nothing");
+    let mut undone = none();
+    undone.undo("ada", 1, now, now + 1);
+    ledger.retained.on_event(0, undone.clone(), vec![]);
+    assert_eq!(after(none(), vec![]).await[2].len(), 1, "nor does the third party's word");
+    assert_eq!(after(undone, vec![]).await, Claims::default());
+
+    let names = Vec::from_iter((0..2 * MAX_SIGNED).map(|it| format!("r{it}")));
+    let flood = (1..=6).flat_map(|number| names.iter().map(move |name| claim(number, name, tomorrow_s)));
+    let [with_0, _, with_2] = after(none(), flood.collect()).await;
+    assert_eq!((with_0.len(), with_2.len()), (0, limits.snapshots * MAX_SIGNED));
+    assert!(ledger.retained_numbers().is_empty());
+}
+
+/// Party 0 has lost everything, and party 1 its records.
+#[tokio::test]
+async fn a_party_that_has_nothing_left_of_a_kept_snapshot_takes_the_hold_from_one_witness() {
+    let (cluster, ada, _) = start().await;
+    RetentionClient::new(&ada).unwrap().keep(1, 30, "ada").await.unwrap();
+    let folder = format!("store/{}", cluster.newest(0).await.manifest.datasets[0].folder);
+    cluster.upload(1, "second", &[2]).await.unwrap();
+    (0..2).for_each(|party| cluster.kill_party(party));
+    fs::remove_dir_all(cluster.path(0, &folder)).unwrap();
+    for party in [0, 1] {
+        for lost in ["catalog", "store/records"] {
+            fs::remove_dir_all(cluster.path(party, lost)).unwrap();
+        }
+    }
+    cluster.start_party(1);
+    let slow = cluster.ledger(1);
+    let _turn = slow.retained.changing.lock().await;
+    cluster.start_party(0);
+    let rebuilt = cluster.ledger(0);
+    eventually(async || match rebuilt.pin_retained(1).await {
+        Err(Failure::Refused(why)) => panic!("{why}"),
+        pinned => pinned.is_ok(),
+    })
+    .await;
+    assert!(matches!(slow.list_leases().await, Err(Failure::Unavailable(_))), "it lists an old disk's holds");
+}
+
+#[tokio::test]
+async fn nor_is_a_snapshot_refused_while_the_proof_of_its_hold_is_still_to_be_taken() {
+    let (cluster, ada, now) = start().await;
+    let ledger = cluster.ledger(1);
+    let _pins = [ledger.pin(1).await.unwrap(), cluster.ledger(2).pin(1).await.unwrap()];
+    let (_pin, lease) = (cluster.ledger(0).pin(1).await.unwrap(), ledger.lease_on(1, "ada", now_s() + DAY_S));
+    cluster.upload(1, "second", &[2]).await.unwrap();
+    cluster.kill_node(1, "coordinator");
+    let witness = cluster.ledger(2);
+    witness
+        .change_leases(|own| (own.advance("ada", now), own.grant(lease.unwrap(), now), Ok(())).2)
+        .await
+        .unwrap();
+    ask(&witness, &ada, 1, Some(30), now + 10).await;
+    // It has heard of the hold, and its question for the signature has failed.
+    ledger.retained.on_event(2, witness.holdings(), vec![]);
+    let pinned = ledger.pin_retained(1).await;
+    assert!(!matches!(pinned, Err(Failure::Refused(_))), "{:?}", pinned.err());
 }
 
 /// Ada has released her hold from a clock that is behind, so the signature looks older than the hold. Party 2 still claims it.
-async fn release_unprovably() -> (Cluster, Holdings) {
+async fn release_unprovably() -> (Cluster, Profile, Holdings) {
     let (cluster, ada, now) = start().await;
     for party in 0..PARTIES {
         ask(&cluster.ledger(party), &ada, 1, Some(30), now).await;
@@ -225,22 +344,44 @@ async fn release_unprovably() -> (Cluster, Holdings) {
     for party in [0, 1] {
         ask(&cluster.ledger(party), &ada, 1, None, now - 1).await;
     }
-    (cluster, backup)
+    (cluster, ada, backup)
 }
 
 #[tokio::test]
 async fn a_signed_keep_brings_no_hold_back_that_the_third_party_has_seen_end() {
-    let (cluster, _) = release_unprovably().await;
+    let (cluster, ..) = release_unprovably().await;
     lose_records(&cluster, 0);
     eventually(async || cluster.ledger(0).retained.fetched.lock().contains_key("ada")).await;
     assert_eq!(cluster.ledger(0).leases(), []);
+}
+
+#[tokio::test]
+async fn a_party_answers_for_no_hold_that_it_has_seen_released_even_after_it_has_lost_its_records_too() {
+    let (cluster, ada, backup) = release_unprovably().await;
+    go_back(&cluster, 0, &backup).await;
+    let client = RetentionClient::new(&ada).unwrap();
+    for is_lost in [false, true] {
+        if is_lost {
+            lose_records(&cluster, 1);
+            eventually(async || cluster.ledger(1).retained.fetched.lock().contains_key("ada")).await;
+        }
+        hear_the_others(&cluster.ledger(1)).await;
+        assert!(cluster.ledger(1).retained_numbers().is_empty(), "it is read again");
+        assert!(client.unreadable().await.unwrap()[&1].to_string().contains("it was released"));
+    }
+    // A new hold counts, even from a clock that is far behind.
+    for party in [0, 1] {
+        ask(&cluster.ledger(party), &ada, 1, Some(30), 1).await;
+    }
+    cluster.upload(1, "second", &[2]).await.unwrap();
+    cluster.ledger(1).pin_retained(1).await.unwrap();
 }
 
 /// See journal/bugs/L342.
 #[tokio::test]
 #[should_panic(expected = "the hold is back at two parties")]
 async fn known_issue_a_release_that_no_signature_proves_is_undone_by_a_backup_and_one_party_s_claim() {
-    let (cluster, backup) = release_unprovably().await;
+    let (cluster, _, backup) = release_unprovably().await;
     go_back(&cluster, 0, &backup).await;
     assert_eq!(cluster.ledger(0).leases(), [], "the hold is back at two parties");
 }

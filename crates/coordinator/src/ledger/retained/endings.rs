@@ -8,6 +8,7 @@ use trefoil_protocol::retention::{Lease, SignedLeaseChange};
 use trefoil_store::Versioned;
 use trefoil_store::upload::Failure;
 
+use super::disputed::Claim;
 use super::{Holdings, Ledger, MAX_SIGNED, name_of};
 
 /// A lease that has been asked for more often than this is not undone.
@@ -43,7 +44,7 @@ impl Holdings {
     }
 
     /// The stamp of the last release that is known to have ended such a lease here.
-    fn released(&self, researcher: &str, number: u64) -> Option<u64> {
+    pub(super) fn released(&self, researcher: &str, number: u64) -> Option<u64> {
         let stamp = |ending| if let Ending::Released(stamp) = ending { Some(stamp) } else { None };
         self.endings_of(researcher, number).filter_map(stamp).max()
     }
@@ -60,6 +61,34 @@ impl Holdings {
         let lease = self.leases.iter().find(|lease| name_of(lease) == (number, researcher.to_owned()));
         if let Some(granted) = lease.map(|lease| self.granted(lease)) {
             self.note_ending(researcher, number, Ending::Released(stamp.max(granted.saturating_add(1))));
+        }
+    }
+
+    /// Notes a release again that this party has forgotten.
+    pub(super) fn recall_release(&mut self, researcher: &str, number: u64, stamp: u64) {
+        if self.released(researcher, number) < Some(stamp) {
+            self.note_ending(researcher, number, Ending::Released(stamp));
+            self.advance(researcher, 0);
+        }
+    }
+
+    /// Whether a lease that stood at the stamp `granted` is known here to have been released.
+    pub(super) fn has_seen_release(&self, lease: &Lease, granted: u64) -> bool {
+        self.released(&lease.researcher, lease.snapshot) > Some(granted)
+    }
+
+    pub(super) fn has_seen_end(&self, Claim { lease, granted, keep }: &Claim) -> bool {
+        self.has_seen_release(lease, *granted)
+            || self.endings_of(&lease.researcher, lease.snapshot).any(|it| it == Ending::Undone(*keep))
+    }
+
+    pub(super) fn claim_to(&self, lease: &Lease) -> Claim {
+        let keeps = self.requests.get(&lease.researcher).and_then(|it| it.keeps.get(&lease.snapshot));
+        let granted = self.granted(lease);
+        Claim {
+            lease: lease.clone(),
+            granted,
+            keep: keeps.and_then(|it| it.last().copied()).unwrap_or(granted),
         }
     }
 
@@ -122,7 +151,7 @@ impl Holdings {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Known {
     /// The snapshots of their leases. Releases of these come first.
-    held: BTreeSet<u64>,
+    pub(super) held: BTreeSet<u64>,
     /// By snapshot, the stamp of the release that it keeps.
     releases: BTreeMap<u64, u64>,
 }
@@ -133,6 +162,14 @@ impl Ledger {
     fn releases_of(&self, researcher: &str) -> impl Iterator<Item = SignedLeaseChange> {
         let records = self.retained.released.starting_with(&format!("{researcher}/")).into_iter();
         records.map(|record| record.value).filter(move |signed| signed.change.researcher == researcher)
+    }
+
+    /// The stamp of the last release of such a lease whose signature is here, or 0.
+    pub(super) fn last_signed_release(&self, Lease { researcher, snapshot, .. }: &Lease) -> u64 {
+        let for_good = self.retained.released.get(&format!("{researcher}/{snapshot}")).map(|it| it.value);
+        let changes = self.lease_changes(researcher).into_iter().chain(for_good);
+        let releases = changes.filter(|it| (it.change.snapshot, it.change.days) == (*snapshot, None));
+        releases.map(|it| it.change.stamp).fold(0, u64::max)
     }
 
     pub(super) fn known_of(&self, researcher: &str) -> Known {

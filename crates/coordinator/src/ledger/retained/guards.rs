@@ -55,9 +55,10 @@ async fn a_hold_is_on_another_snapshot_if_its_digest_or_its_time_is_another() {
 #[tokio::test]
 async fn a_signed_hold_that_one_party_passes_on_is_granted_only_as_any_other_would_be() {
     let cluster = with_a_batch().await;
-    let replaced = cluster.path(1, &format!("store/{}", cluster.newest(1).await.manifest.datasets[0].folder));
+    let replaced = format!("store/{}", cluster.newest(1).await.manifest.datasets[0].folder);
     cluster.upload(1, "second", &[2]).await.unwrap();
-    eventually(async || !replaced.exists()).await;
+    let is_gone = |party| !cluster.path(party, &replaced).exists();
+    eventually(async || (0..PARTIES).all(is_gone)).await;
     let (ledger, stamp) = (halted(&cluster), now_s() * 1_000_000);
     let lease = |name: &str, number| ledger.lease_on(number, name, u64::MAX).unwrap();
     let with = |lease: Lease| Holdings {
@@ -66,7 +67,8 @@ async fn a_signed_hold_that_one_party_passes_on_is_granted_only_as_any_other_wou
         ..Holdings::default()
     };
     let replay = async |change: LeaseChange, theirs| {
-        ledger.replay(&change, &theirs).await.unwrap();
+        // Its connections have ended with its coordinator.
+        eventually(async || ledger.replay(&change, &theirs).await.is_ok()).await;
         ledger
             .leases()
             .into_iter()
@@ -159,6 +161,7 @@ async fn one_round_asks_about_only_so_many_researchers_and_again_if_a_party_was_
     ledger.retained.on_event(
         2,
         Holdings { leases: vec![], stamps: names.map(|name| (name, 1)).collect(), ..Holdings::default() },
+        vec![],
     );
     let after_a_round = async || {
         ledger.repair_leases().await.unwrap();

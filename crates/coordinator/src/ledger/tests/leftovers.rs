@@ -323,3 +323,34 @@ async fn it_waits_for_a_withdrawal_that_a_party_has_forgotten() {
     assert_eq!(cluster.log(0).await.len(), 3, "the merge anew went first, and alone");
     cluster.assert_holds(&[1]).await;
 }
+
+#[tokio::test]
+async fn a_hospital_that_keeps_abandoning_its_changes_puts_off_neither_a_merge_anew_nor_another_s_upload() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "kept", &[1]).await.unwrap();
+    cluster.upload(2, "bait", &[2]).await.unwrap();
+    let ledger = cluster.ledger(0);
+    let bait = PendingChange::Withdraw(cluster.newest(0).await.change.added[0].name.clone());
+    // Whenever a merge is called off it has another change ready, whose hour has just run out at another party.
+    let abandoning = async {
+        let mut pending = ledger.intake.subscribe();
+        for _ in 0..50 {
+            ledger.intake.enter(bait.clone(), Stage::Passed).unwrap();
+            ledger.intake.advance(&bait.digest(), |_| true, Stage::Admitted(tokio::time::Instant::now()));
+            pending.wait_for(|it| it.waiting[&bait.digest()].stage == Stage::Passed).await.unwrap();
+            // Only the merges that keep somebody waiting are counted.
+            let has_upload = || ledger.intake.arrived().iter().any(|(it, _)| it.name().name == "night");
+            eventually(async || ledger.remerges.is_wanted() || has_upload()).await;
+        }
+    };
+    let waiting = async {
+        eventually(async || matches!(ledger.clone().remerge(2).await, Ok(Some(_)))).await;
+        cluster.upload(3, "night", &[3]).await.unwrap();
+    };
+    tokio::select! {
+        biased;
+        () = abandoning => panic!("one merge after another is called off"),
+        () = waiting => {}
+    }
+    cluster.assert_holds(&[1, 2, 3]).await;
+}
