@@ -1,22 +1,29 @@
-# L342. After a loss, one party's word on a hold stands against another's (open)
+# L342. After a loss, one party's word on a hold stood against another's (no snapshot is lost or read; a listing stays open)
 
-**How it shows.** It is what [L300](L300-a-hold-ends-because-another-party-lacks-it.md) left. It takes a corrupt party, and an honest one that has lost a change from both catalog and store.
+**How it showed.** It is what [L300](L300-a-hold-ends-because-another-party-lacks-it.md) left. It takes a corrupt party, and an honest one that has lost a change from both catalog and store.
 
-- Party 2 says that a confirmed hold has ended. Party 1 loses its records, and does not take the hold back from party 0. `snapshots list` names it as one party's, and `keep N` renews it.
-  If party 0 loses its records before that, no honest party keeps the snapshot, and the next upload ends it (P41).
-- A hold is released with a signature that proves nothing: it is from a clock that is behind an earlier request of that researcher's, or its key has been revoked since. Party 0 goes back to a backup, and party 2 claims the hold. It is then listed and read again, until it is
-  released once more (P42).
+- Party 2 said that a confirmed hold had ended. Party 1 lost its records, and did not take the hold back from party 0. If party 0 then lost its records too, no honest party kept the snapshot (P41).
+- A hold was released with a signature that proves nothing: it is from a clock that is behind an earlier request of that researcher's, or its key has been revoked since. Party 0 went back to a backup, and party 2
+  claimed the hold, or went back too. It was then listed and read again (P42).
 
-Release `8b0ad91` promised P41 and P42 against accidents, with one catalog lost at a time. Its threat model said nothing of holds that are lost, and it behaved no better.
+**Cause.** The two cases look alike to the party that has lost its records: one other party has the hold and the researcher's signature on it, and the other says that it has ended. So it cannot take either side.
+Believing the signature was tried, and brought released holds back.
 
-**Cause.** The two cases look alike to the party that has lost its records: one other party has the hold and the researcher's signature on it, and the other says that it has ended. The signature shows that the hold was asked for, and not that it still stands.
+**Fix** (`coordinator/src/ledger/retained/disputed.rs`).
 
-**Attempts.**
+- Each pair of parties stores the holds that one has and the other lacks, as *claims*, and either gives them back to the other. A claim saves the files, and nothing is read on it. `snapshots list` names it, and `keep N` renews the hold.
+  It ends with its term, a withdrawal, a signed release, or an ending that one of the pair has seen. The third party has no say. It needs no signature, so it covers the holds of revoked keys too.
+- A party does not answer for a hold that it has seen released, whoever else has it, and `snapshots list` says so. The party that still has the hold keeps its signature on that, so it has its own word back after a loss.
 
-- *Believe the signature.* Tried: it mends the first case. But then one party brings a released hold back at any party that is rebuilt, and `a_signed_keep_brings_no_hold_back_that_the_third_party_has_seen_end` fails.
-- *Believe an ending only with a signed release.* Not built. It does no better in the second case, and a corrupt party need only not answer, as an honest one may fail to.
-- *Save the files of a disputed hold, without serving it.* Not built. It would mend the first case if only records are lost, and needs a second kind of hold, with its own record, endings and room. If party 1 loses its whole store, no fix is possible:
-  party 2 then has the only copy of one share.
+**Tests.** In `retained/attacks.rs`: `a_hold_that_one_party_denies_outlasts_the_records_of_both_others_in_turn` and the two after it, and
+`a_party_answers_for_no_hold_that_it_has_seen_released_even_after_it_has_lost_its_records_too`.
 
-**Tests.** `known_issue_a_hold_that_one_party_denies_is_lost_with_the_records_of_both_others_in_turn` and `known_issue_a_release_that_no_signature_proves_is_undone_by_a_backup_and_one_party_s_claim`
-in `coordinator/src/ledger/retained/attacks.rs`.
+**Cost.** Two new kinds of record, and the protocol changes. A corrupt party's word can keep `snapshots` more snapshots on another's disk than before, but none with a withdrawn batch.
+A disputed hold that is released from a slow clock keeps its files until its term ends.
+
+**What cannot be mended.**
+
+- If party 1 loses its whole store and party 2 withholds their common share, or if party 0 loses its records before party 1 has been level with both others again, nothing is left to go by.
+- In the second case party 0 keeps the hold, so it is listed, with a note, and takes room until it is released again. Party 0 is in just the state of one that has merely restarted, to which a corrupt party 1 denies
+  a true hold with a stolen key's or an old signature. If it gave way, one party could end any hold. Its own signature on the release would tell the two apart, but party 2 can keep party 1 from ever fetching that.
+  The test is `known_issue_a_release_that_no_signature_proves_is_undone_by_a_backup_and_one_party_s_claim`.

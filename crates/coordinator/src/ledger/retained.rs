@@ -407,17 +407,13 @@ impl Ledger {
         }
         self.change_leases(|own| {
             own.follow(theirs.each_ref(), |lease| self.is_countersigned(lease));
-            for (researcher, Proofs { changes, countersigned, countersigned_releases, .. }) in &fetched {
+            for (_, Proofs { changes, countersigned, .. }) in &fetched {
                 countersigned
                     .iter()
                     .filter(|it| it.party == self.party)
                     .for_each(|it| it.restore(own, &theirs));
                 own.drop_released(changes);
                 own.lengthen(changes, &self.parts.retention);
-                countersigned_releases
-                    .iter()
-                    .filter(|it| it.party == self.party)
-                    .for_each(|it| it.restore(researcher, own, &theirs));
             }
             Ok(())
         })
@@ -440,11 +436,16 @@ impl Ledger {
         Proofs { changes, countersigned, releases, countersigned_releases }: Proofs,
         theirs: &[Holdings; 2],
     ) -> Result<bool, Failure> {
-        self.remember_countersigned_releases(researcher, countersigned_releases).await?;
-        for signed in changes {
-            self.replay(&signed.change, theirs).await?;
-            self.remember(signed).await?;
-        }
+        let replaying = async {
+            for signed in changes {
+                self.replay(&signed.change, theirs).await?;
+                self.remember(signed).await?;
+            }
+            Ok::<_, Failure>(())
+        };
+        let replayed = replaying.await;
+        self.take_countersigned_releases(researcher, countersigned_releases, theirs).await?;
+        replayed?;
         self.remember_countersigned(researcher, countersigned).await?;
         self.remember_releases(&releases).await
     }

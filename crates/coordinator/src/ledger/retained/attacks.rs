@@ -43,8 +43,7 @@ pub(super) fn lose_records(cluster: &Cluster, party: Party) {
     cluster.await_ready();
 }
 
-/// Returns once the party has heard both others about ada.
-async fn go_back(cluster: &Cluster, party: Party, backup: &Holdings) {
+async fn restore_backup(cluster: &Cluster, party: Party, backup: &Holdings) {
     cluster.kill_party(party);
     for lost in ["catalog", "store/records"] {
         fs::remove_dir_all(cluster.path(party, lost)).unwrap();
@@ -53,6 +52,11 @@ async fn go_back(cluster: &Cluster, party: Party, backup: &Holdings) {
         trefoil_store::catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap();
     assert!(catalog.swap(&[], &[(KEY, Some(&trefoil_store::encode(backup)))]).await.unwrap());
     cluster.start_party(party);
+}
+
+/// Returns once the party has heard both others about ada.
+async fn go_back(cluster: &Cluster, party: Party, backup: &Holdings) {
+    restore_backup(cluster, party, backup).await;
     cluster.await_ready();
     eventually(async || cluster.ledger(party).retained.fetched.lock().contains_key("ada")).await;
 }
@@ -369,6 +373,13 @@ async fn a_party_answers_for_no_hold_that_it_has_seen_released_even_after_it_has
         assert!(cluster.ledger(1).retained_numbers().is_empty(), "it is read again");
         assert!(client.unreadable().await.unwrap()[&1].to_string().contains("it was released"));
     }
+    // Nor if it takes the hold from party 0 alone, by its signature.
+    cluster.kill_party(1);
+    restore_backup(&cluster, 2, &Holdings::default()).await;
+    go_back(&cluster, 1, &Holdings::default()).await;
+    hear_the_others(&cluster.ledger(1)).await;
+    assert!(cluster.ledger(1).retained_numbers().is_empty(), "it is read again");
+
     // A new hold counts, even from a clock that is far behind.
     for party in [0, 1] {
         ask(&cluster.ledger(party), &ada, 1, Some(30), 1).await;
@@ -384,4 +395,22 @@ async fn known_issue_a_release_that_no_signature_proves_is_undone_by_a_backup_an
     let (cluster, _, backup) = release_unprovably().await;
     go_back(&cluster, 0, &backup).await;
     assert_eq!(cluster.ledger(0).leases(), [], "the hold is back at two parties");
+}
+
+#[tokio::test]
+async fn after_the_latest_stamp_that_is_allowed_no_released_hold_is_read_though_two_parties_go_back() {
+    let (cluster, ada, _) = start().await;
+    for party in 0..PARTIES {
+        ask(&cluster.ledger(party), &ada, 9, None, MAX_STAMP).await;
+    }
+    let client = RetentionClient::new(&ada).unwrap();
+    client.keep(1, 30, "ada").await.unwrap();
+    let backup = cluster.ledger(0).holdings();
+    client.release(1).await.unwrap();
+    assert!((0..PARTIES).all(|party| cluster.ledger(party).leases().is_empty()));
+    cluster.kill_party(1);
+    restore_backup(&cluster, 0, &backup).await;
+    go_back(&cluster, 1, &backup).await;
+    hear_the_others(&cluster.ledger(2)).await;
+    assert!(cluster.ledger(2).retained_numbers().is_empty(), "it is read again");
 }

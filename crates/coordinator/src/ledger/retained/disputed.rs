@@ -38,7 +38,7 @@ pub(crate) type Claims = [Vec<Claim>; PARTIES];
 /// A party's word that a lease which stood before `stamp` was released.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct CountersignedRelease {
-    pub(super) party: Party,
+    party: Party,
     snapshot: u64,
     stamp: u64,
     signature: Signature,
@@ -51,10 +51,11 @@ impl CountersignedRelease {
         signer.is_some_and(|signer| signer.signing_key.verifies(CONTEXT, &statement, &self.signature))
     }
 
-    /// Gives its signer the note of the release back, if both others have such a lease. That ends none.
-    pub(super) fn restore(&self, researcher: &str, own: &mut Holdings, others: &[Holdings; 2]) {
+    /// Gives its signer the note of the release back, if it has such a lease or both others have. That ends none.
+    fn restore(&self, researcher: &str, own: &mut Holdings, others: &[Holdings; 2]) {
         let name = (self.snapshot, researcher.to_owned());
-        if others.iter().all(|other| other.leases.iter().any(|lease| name_of(lease) == name)) {
+        let has_it = |party: &Holdings| party.leases.iter().any(|lease| name_of(lease) == name);
+        if has_it(own) || others.iter().all(has_it) {
             own.recall_release(researcher, self.snapshot, self.stamp);
         }
     }
@@ -127,12 +128,20 @@ impl Ledger {
         known.held.iter().filter_map(sign).chain(kept).collect()
     }
 
-    /// Keeps each other party's latest, for each lease that still stands here.
-    pub(super) async fn remember_countersigned_releases(
+    /// Takes back this party's own, and keeps each other party's latest for each lease that still stands here.
+    pub(super) async fn take_countersigned_releases(
         &self,
         researcher: &str,
         offered: Vec<CountersignedRelease>,
+        theirs: &[Holdings; 2],
     ) -> Result<(), Failure> {
+        for it in offered.iter().filter(|it| it.party == self.party) {
+            self.change_leases(|own| {
+                it.restore(researcher, own, theirs);
+                Ok(())
+            })
+            .await?;
+        }
         let _turn = self.retained.changing.lock().await;
         let (own, earlier) = (self.holdings(), self.retained.countersigned_releases.get(researcher));
         let kept = earlier.as_ref().map_or(&[][..], |earlier| &earlier.value);
