@@ -223,13 +223,13 @@ async fn an_old_snapshot_can_be_kept_only_if_a_hold_has_saved_it() {
     cluster.upload(2, "second", &[2]).await.unwrap();
     assert_fails(ledger.keep("ada", 1, 1, 1, &limits).await, "is not kept");
 
-    // Party 2's word for a hold comes too late.
+    // Party 2's word for a hold comes too late for both others.
     let claim = cluster.ledger(2).newest_known();
-    let folder = cluster.path(1, &format!("store/{}", claim.manifest.datasets[0].folder));
+    let folder = format!("store/{}", claim.manifest.datasets[0].folder);
     cluster.ledger(2).keep("ada", 2, 1, 1, &limits).await.unwrap();
     cluster.upload(3, "third", &[3]).await.unwrap();
     drop(query);
-    fs::remove_dir_all(folder).unwrap();
+    [0, 1].into_iter().for_each(|party| _ = fs::remove_dir_all(cluster.path(party, &folder)));
     assert_fails(ledger.keep("ada", 2, 1, 2, &limits).await, "is not kept");
 }
 
