@@ -121,6 +121,11 @@ impl Ledger {
         let own = self.holdings();
         let sign = |&snapshot: &u64| {
             let stamp = own.released(researcher, snapshot)?;
+            let is_later =
+                |it: &Lease| name_of(it) == (snapshot, researcher.to_owned()) && own.granted(it) >= stamp;
+            if own.leases.iter().any(is_later) {
+                return None;
+            }
             let signature = self.parts.signing_key.sign(CONTEXT, &encode(&(researcher, snapshot, stamp)));
             Some(CountersignedRelease { party: self.party, snapshot, stamp, signature })
         };
