@@ -387,7 +387,12 @@ async fn a_party_answers_for_no_hold_that_it_has_seen_released_even_after_it_has
     cluster.upload(1, "second", &[2]).await.unwrap();
     cluster.ledger(1).pin_retained(1).await.unwrap();
     let known = cluster.ledger(0).known_of("ada");
-    assert!(cluster.ledger(1).countersigned_releases("ada", &known).is_empty(), "it still disputes the hold");
+    let disputed = cluster.ledger(1).countersigned_releases("ada", &known);
+    assert!(
+        disputed.is_empty(),
+        "it still disputes the hold: {:?}",
+        [0, 1, 2].map(|it| cluster.ledger(it).holdings())
+    );
 }
 
 /// See journal/bugs/L342.

@@ -64,6 +64,10 @@ impl Holdings {
         }
     }
 
+    pub(super) fn has_room_for_an_ending(&self, researcher: &str) -> bool {
+        self.requests.get(researcher).is_none_or(|it| it.endings.len() < MAX_ENDINGS)
+    }
+
     /// Notes a release again that this party has forgotten.
     pub(super) fn recall_release(&mut self, researcher: &str, number: u64, stamp: u64) {
         if self.released(researcher, number) < Some(stamp) {
