@@ -11,4 +11,5 @@ A stored NULL or zero is no condition, and masks nothing.
 **Test.** `no_earlier_condition_leaves_a_few_out_of_a_sum` in `judge/tests/policy/self_service.rs`.
 `a_default_with_more_digits_that_one_patient_needs_hides_no_mean` had made its one NULL with such a condition. It now stores that NULL, and asks that the other spelling be masked.
 
-**Cost.** One more count for such a sum or mean, which is masked if 1 to 10 of its group's patients have no term but NULL or zero. What is left is [S361](S361-a-default-leaves-out-a-few.md).
+**Cost.** One more count for such a sum or mean, which is masked if 1 to 10 of its group's patients have no term but NULL or zero.
+[S400](S400-other-ways-to-leave-out-a-few.md) has replaced `is_chosen`, which missed many spellings.

@@ -598,6 +598,25 @@ mod tests {
     }
 
     #[test]
+    fn whatever_one_party_shows_the_auditor_raises_an_alarm_or_remembers_the_other_logs() {
+        let key = PrivateKey::generate();
+        let questions = ["SELECT 1", "SELECT 2", "SELECT 3"].map(|sql| asked(&key, sql));
+        let honest = log_of(&questions);
+        let before = compare(&[(); PARTIES].map(|()| whole(honest[..2].to_vec())), &Seen::default()).seen;
+        for (kept, incomplete) in (0..64).flat_map(|kept| [(kept, None), (kept, Some(Incomplete::Restoring))])
+        {
+            let shown = honest.iter().enumerate().filter(|(at, _)| kept >> at & 1 == 1);
+            let own =
+                whole(shown.map(|(_, record)| record.clone()).collect()).map(|log| Log { incomplete, ..log });
+            let report = compare(&[own.clone(), whole(honest.clone()), whole(honest.clone())], &before);
+            if report.findings.is_empty() {
+                assert_eq!((report.seen.heads[1].number, report.seen.answered.len()), (6, 3), "{kept}");
+                assert!(!compare(&[own, whole(vec![]), whole(vec![])], &report.seen).findings.is_empty());
+            }
+        }
+    }
+
+    #[test]
     fn one_party_does_not_set_a_query_s_time() {
         let question = asked(&PrivateKey::generate(), "SELECT 1");
         let log_at = |time_s| {

@@ -9,7 +9,9 @@ use trefoil_sql::{
 };
 
 use crate::cells::{Cells, weakest};
+use crate::constants::StandIn;
 use crate::counting::{Counted, Counts};
+use crate::lineage::Gaps;
 use crate::subqueries::fed_by;
 use crate::{Guard, coalesce, unless_zero};
 
@@ -50,22 +52,31 @@ impl Guard<'_> {
             && (matches!(of.argument, Scalar::Case { .. }) || self.lineage.of(&of.argument).is_indicator)
     }
 
-    /// The support of those in a group who add nothing to an aggregate, if an earlier condition has chosen its argument.
-    pub(crate) fn passed_over(
-        &mut self,
-        counts: &mut Counts,
-        who: Counted<'_>,
-        of: &Aggregate,
-    ) -> Option<ColumnId> {
-        if of.function == AggregateFunction::Count
-            || self.chooses(of)
-            || !self.lineage.of(&of.argument).is_chosen
-        {
-            return None;
+    /// The supports of those in a group who add nothing of their own to an aggregate, and of those among them who pass its
+    /// filter. It takes no notice of why. Only a NULL that is stored may leave a few out of a sum.
+    pub(crate) fn passed_over(&mut self, counts: &mut Counts, who: Counted<'_>, of: &Aggregate) -> ColumnSet {
+        let is_count = of.function == AggregateFunction::Count;
+        let mut adding = BTreeSet::from([of.filter.clone()]);
+        match self.lineage.gaps(&of.argument) {
+            _ if who.is_counted_by(of) => return ColumnSet::new(),
+            Gaps::Nowhere | Gaps::Stored => {}
+            Gaps::Anywhere => {
+                adding.extend(self.contributions(of).conditions());
+                // Even a stored zero can have been picked to stand in for a value.
+                if !is_count && of.argument.ty().is_number() {
+                    adding.insert(Scalar::all([of.filter.clone(), StandIn::Zero.is_own(&of.argument)]));
+                }
+            }
         }
-        let inside = self.count(counts, who, self.contributions(of).present);
-        let others = self.count(counts, who, of.filter.clone()).arithmetic(Arithmetic::Subtract, inside);
-        Some(self.as_support(counts, who, self.unless_nobody(others)))
+        let mut supports = ColumnSet::new();
+        for among in BTreeSet::from([Scalar::TRUE, of.filter.clone()]) {
+            for inside in adding.iter().filter(|it| **it != among && **it != Scalar::TRUE) {
+                let [all, inside] = [&among, inside].map(|it| self.count(counts, who, it.clone()));
+                let others = self.unless_nobody(all.arithmetic(Arithmetic::Subtract, inside));
+                supports.insert(self.as_support(counts, who, others));
+            }
+        }
+        supports
     }
 
     /// The support of a complement, which is large if it is empty. After an outer join, a NULL would pass for no match.
@@ -255,12 +266,12 @@ impl Guard<'_> {
     }
 }
 
-/// Whether anything but a table's own filter can leave a patient out of some `rows`.
-pub(crate) fn has_other_conditions(rows: &Rel) -> bool {
+/// Whether anything can leave a patient out of some `rows`.
+pub(crate) fn has_conditions(rows: &Rel) -> bool {
     let mut has_any = false;
     rows.walk(&mut |node| {
         has_any |= match node {
-            Rel::Filter { input, .. } => !matches!(**input, Rel::Scan { .. }),
+            Rel::Filter { .. } => true,
             Rel::Join { kind: JoinKind::Left | JoinKind::Mark(_) | JoinKind::Group(_), .. } => false,
             _ => node.inputs().len() > 1,
         };

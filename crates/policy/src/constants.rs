@@ -27,7 +27,7 @@ impl StandIn {
     const CONSTANT: StandIn = StandIn::Constant { is_own: Scalar::FALSE, varies: false };
 
     /// Whether `value`, given that it is not NULL, is the data's own.
-    fn is_own(&self, value: &Scalar) -> Scalar {
+    pub fn is_own(&self, value: &Scalar) -> Scalar {
         match self {
             StandIn::Never => Scalar::TRUE,
             StandIn::Zero if value.ty() == Type::Boolean => value.clone(),
@@ -144,11 +144,29 @@ impl Guard<'_> {
         value.ty().is_number() && (origin.is_indicator || !is_amount)
     }
 
-    /// What can stand in for each of some alternatives. Among constants alone, the choice is the data. Then a constant
+    /// Whether some alternatives are all constants, or choices among them.
+    fn are_constants(&self, values: &[&Scalar]) -> bool {
+        values.iter().all(|value| value.columns().is_empty() || self.lineage.of(value).is_indicator)
+    }
+
+    /// What can stand in for each of some alternatives. In self-service, a choice among constants that takes the place of an
+    /// amount is a constant too.
+    fn in_each(&self, values: &[&Scalar]) -> Vec<StandIn> {
+        let has_amount = self.is_self_service && !self.are_constants(values);
+        let in_one = |value: &&Scalar| {
+            if has_amount && !value.columns().is_empty() && self.are_constants(&[value]) {
+                return StandIn::Constant { is_own: Scalar::FALSE, varies: true };
+            }
+            self.stand_in(value)
+        };
+        values.iter().map(in_one).collect()
+    }
+
+    /// As [`Self::in_each`]. Among constants alone, the choice is the data. Then a constant
     /// stands in only if it is zero, or else if it is one of the last few, the `defaults`.
     fn among(&self, values: &[&Scalar], defaults: usize) -> Vec<StandIn> {
-        let mut choices: Vec<StandIn> = values.iter().map(|value| self.stand_in(value)).collect();
-        if values.iter().all(|value| value.columns().is_empty() || self.lineage.of(value).is_indicator) {
+        let mut choices = self.in_each(values);
+        if self.are_constants(values) {
             let has_blank = values.iter().zip(&choices).any(|(value, choice)| {
                 matches!(choice, StandIn::Zero) || **value == Scalar::null(value.ty())
             });
@@ -179,7 +197,7 @@ impl Guard<'_> {
 
     /// `GREATEST(x, 1)` is the data's own only where `x` is, and wins.
     fn in_extreme(&self, extreme: &Scalar, operands: &[Scalar]) -> StandIn {
-        let choices: Vec<StandIn> = operands.iter().map(|operand| self.stand_in(operand)).collect();
+        let choices = self.in_each(&Vec::from_iter(operands));
         let wins = |(choice, operand): (&StandIn, &Scalar)| {
             Scalar::all([choice.is_own(operand), operand.clone().compare(Comparison::Eq, extreme.clone())])
         };

@@ -13,7 +13,7 @@ use trefoil_sql::{
 };
 
 use crate::cells::{Cells, as_group_join};
-use crate::complements::has_other_conditions;
+use crate::complements::has_conditions;
 use crate::constants::Contributions;
 use crate::members::{Members, Source};
 use crate::rows::Patient;
@@ -110,7 +110,7 @@ impl Guard<'_> {
 
         let inside = filtered
             .as_ref()
-            .filter(|rows| has_other_conditions(rows))
+            .filter(|rows| has_conditions(rows))
             .map(|_| self.count(&mut counts, everyone[0], Scalar::TRUE));
 
         // A row on the right of a join can be in several groups.

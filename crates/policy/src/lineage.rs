@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use trefoil_schema::{Column, Schema};
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Constant, Function, JoinKind,
-    Numeric, Rel, Scalar, Type, WindowFunction,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Constant, Function, JoinKind, Numeric,
+    Rel, Scalar, Type, WindowFunction,
 };
 
 /// What is known of a value from the way that it is computed.
@@ -19,8 +19,19 @@ pub(crate) struct Origin<'a> {
     pub is_indicator: bool,
     /// It is measured, as a charge or the days between two dates are. Its zeros do not stand for rows that are left out.
     pub is_amount: bool,
-    /// A condition can have put a NULL or a constant in its place.
-    pub is_chosen: bool,
+    pub gaps: Gaps,
+}
+
+/// In which rows a value can be missing: NULL, or a zero or a constant in place of what is stored.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Gaps {
+    /// In none.
+    Nowhere,
+    /// Where the one stored column that it is made of is NULL.
+    Stored,
+    /// In any that the query chooses. So it is with every value that [`Lineage::gaps`] does not list.
+    #[default]
+    Anywhere,
 }
 
 /// The origins of the columns that have been made so far.
@@ -39,15 +50,19 @@ impl<'a> Lineage<'a> {
                     reveals,
                     is_indicator: has_two_values(column),
                     is_amount: !has_two_values(column),
-                    is_chosen: false,
+                    gaps: if column.nullable { Gaps::Stored } else { Gaps::Nowhere },
                 }
             }),
-            Rel::Project { columns, .. } => each(columns, |value| self.of(value)),
+            Rel::Project { columns, .. } => {
+                each(columns, |value| Origin { gaps: self.gaps(value), ..self.of(value) })
+            }
             Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
                 each(aggregates, |aggregate| self.of_aggregate(aggregate))
             }
             Rel::Window { functions, .. } => each(functions, |function| match function {
-                WindowFunction::Aggregate(aggregate, _) => self.of_aggregate(aggregate),
+                WindowFunction::Aggregate(aggregate, _) => {
+                    Origin { gaps: Gaps::Anywhere, ..self.of_aggregate(aggregate) }
+                }
                 ranking if ranking.scalars().is_empty() => Origin::default(),
                 copying => self.one_of(copying.scalars()),
             }),
@@ -58,21 +73,14 @@ impl<'a> Lineage<'a> {
             Rel::Values { .. } | Rel::Filter { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
         };
         self.0.extend(made);
-        // Unless it only equates stored columns, the condition of an outer join chooses among the values of its optional side.
-        if let Rel::Join { kind, left, on, .. } = node
+        if let Rel::Join { kind, left, .. } = node
             && *kind != JoinKind::Inner
-            && !on.conjuncts().iter().all(|term| self.equates_stored(term))
         {
             let kept = if *kind == JoinKind::Full { ColumnSet::new() } else { left.columns() };
-            (&node.columns() - &kept)
-                .into_iter()
-                .for_each(|id| self.0.entry(id).or_default().is_chosen = true);
+            for optional in &node.columns() - &kept {
+                self.0.entry(optional).or_default().gaps = Gaps::Anywhere;
+            }
         }
-    }
-
-    fn equates_stored(&self, term: &Scalar) -> bool {
-        let is_stored = |value| matches!(self.of(value), Origin { copy_of: Some(_), is_chosen: false, .. });
-        matches!(term, Scalar::Compare(Comparison::Eq, a, b) if is_stored(a) && is_stored(b))
     }
 
     /// Notes that enough patients share each value of `key`, which therefore names none of them.
@@ -80,24 +88,54 @@ impl<'a> Lineage<'a> {
         self.0.entry(key).or_default().reveals = None;
     }
 
+    /// The allow-list of the values from which a query can leave nobody out.
+    pub fn gaps(&self, value: &Scalar) -> Gaps {
+        use Arithmetic::{Add, Divide, Multiply, Subtract};
+        let is_constant = |value: &Scalar| value.columns().is_empty();
+        let operands = value.arguments();
+        match (value, &operands[..]) {
+            _ if is_constant(value) => Gaps::Nowhere,
+            (Scalar::Column(id), _) => self.0.get(id).map_or(Gaps::Anywhere, |origin| origin.gaps),
+            (Scalar::Cast(_, to), [from]) if *to == Type::Double || keeps_digits(from.ty(), *to) => {
+                self.gaps(from)
+            }
+            (Scalar::Call(Function::Float | Function::Numeric(Numeric::Mean), _), [of]) => self.gaps(of),
+            (Scalar::Arithmetic(Add | Subtract | Multiply, ..), [constant, of] | [of, constant])
+                if is_constant(constant) =>
+            {
+                self.gaps(of)
+            }
+            // A quotient of whole numbers is rounded, and can be zero for a few.
+            (
+                Scalar::Arithmetic(Divide, ..) | Scalar::Call(Function::Numeric(Numeric::Quotient), _),
+                [of, constant],
+            ) if value.ty() == Type::Double && is_constant(constant) => self.gaps(of),
+            (Scalar::Call(Function::Coalesce, _), [of, constant]) if is_constant(constant) => self.gaps(of),
+            // A NULL in one term would take the other with it.
+            (Scalar::Arithmetic(Add | Subtract, ..), terms)
+                if terms.iter().all(|term| self.gaps(term) == Gaps::Nowhere) =>
+            {
+                Gaps::Nowhere
+            }
+            _ => Gaps::Anywhere,
+        }
+    }
+
     pub fn of(&self, value: &Scalar) -> Origin<'a> {
         match value {
             Scalar::Literal(..) => {
                 Origin { is_indicator: true, is_amount: value.as_number() != Some(0), ..Origin::default() }
             }
-            _ if value.ty() == Type::Boolean => {
-                Origin { is_indicator: true, is_chosen: true, ..Origin::default() }
-            }
+            _ if value.ty() == Type::Boolean => Origin { is_indicator: true, ..Origin::default() },
             Scalar::Column(id) => self.0.get(id).copied().unwrap_or_default(),
             Scalar::Cast(from, _) => self.of(from),
             Scalar::Call(
                 Function::Float | Function::Real | Function::Numeric(Numeric::OfFloat | Numeric::WholePower),
                 of,
             ) => self.of(&of[0]),
-            Scalar::Case { branches, otherwise } => Origin {
-                is_chosen: true,
-                ..self.one_of(branches.iter().map(|(_, then)| then).chain([&**otherwise]))
-            },
+            Scalar::Case { branches, otherwise } => {
+                self.one_of(branches.iter().map(|(_, then)| then).chain([&**otherwise]))
+            }
             Scalar::Call(Function::Coalesce | Function::Least | Function::Greatest, choices) => {
                 self.one_of(choices)
             }
@@ -125,7 +163,9 @@ impl<'a> Lineage<'a> {
                 ..Origin::default()
             },
         };
-        Origin { is_chosen: argument.is_chosen || aggregate.filter != Scalar::TRUE, ..origin }
+        let is_of_all =
+            matches!(aggregate.function, Sum | Avg | Min | Max) && aggregate.filter == Scalar::TRUE;
+        Origin { gaps: if is_of_all { self.gaps(&aggregate.argument) } else { Gaps::Anywhere }, ..origin }
     }
 
     fn one_of<'s>(&self, values: impl IntoIterator<Item = &'s Scalar>) -> Origin<'a> {
@@ -135,14 +175,21 @@ impl<'a> Lineage<'a> {
             reveals: a.reveals.or(b.reveals),
             is_indicator: a.is_indicator && b.is_indicator,
             is_amount: a.is_amount && b.is_amount,
-            is_chosen: a.is_chosen || b.is_chosen,
+            ..Origin::default()
         };
-        values.map(|value| self.of(value)).reduce(either).unwrap_or_default()
+        Origin {
+            gaps: Gaps::Anywhere,
+            ..values.map(|value| self.of(value)).reduce(either).unwrap_or_default()
+        }
     }
 }
 
 pub(crate) fn is_declared(column: &Column) -> bool {
     column.privacy != trefoil_schema::Privacy::Undeclared
+}
+
+fn keeps_digits(from: Type, to: Type) -> bool {
+    from.scale().zip(to.scale()).is_some_and(|(from, to)| from <= to)
 }
 
 fn has_two_values(column: &Column) -> bool {

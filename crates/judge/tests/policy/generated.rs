@@ -284,7 +284,15 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
         for wanted in &whole {
             let patients = patients_in(wanted);
             let row = rows.iter().find(|row| row[0] == wanted[0]);
-            let Some(cell) = row.and_then(|row| row[1].as_ref()) else {
+            let cell = row.and_then(|row| row[1].as_ref());
+            // All 30 patients of the hospital are in the group, and a few of them have no value, nor any other of their own.
+            let has_everybody = !sql.contains("WHERE birth_year") && !sql.contains("k + 997");
+            if !disclosure.shows_zeros && has_everybody && (20..30).contains(&patients) {
+                assert!(row.is_some() || ways == STEPS, "seed {seed}: {patients} patients are hidden: {sql}");
+                assert_eq!(cell, None, "seed {seed}: all but {} patients: {sql}", 30 - patients);
+                continue;
+            }
+            let Some(cell) = cell else {
                 // A row needs patients of its own, and `STEPS` can bring it others. A few who repeat rows bear on its cell.
                 let may_be_hidden = if row.is_some() {
                     wanted[1].is_none() || sql.contains("repeating")
@@ -364,4 +372,88 @@ fn nor_do_they_have_fewer_below_a_constant() {
         "SUM(COALESCE(NULLIF(x, 0), 10000))",
     ];
     every_shown_cell_has_eleven_patients(Disclosure::self_service(11), &[STEPS[5]], &cells);
+}
+
+/// Rows `(patient_id, x)` of all patients, in which only those who were born after `BORN` have a value of their own.
+const LEAVING_OUT: [&str; 14] = [
+    "SELECT patient_id, CASE WHEN birth_year > BORN THEN zip3 END AS x FROM patients",
+    "SELECT patient_id, zip3 * (birth_year > BORN)::integer AS x FROM patients",
+    "SELECT patient_id, zip3 * LEAST(GREATEST(birth_year - BORN, 0), 1) AS x FROM patients",
+    "SELECT patient_id, birth_year / (BORN + 1) AS x FROM patients",
+    "SELECT patient_id, NULLIF(GREATEST(birth_year, BORN), BORN) AS x FROM patients",
+    "SELECT patient_id, MAX(zip3) FILTER (WHERE birth_year > BORN) AS x FROM patients GROUP BY 1",
+    "SELECT patient_id, x FROM medications LEFT JOIN (HAVING) AS h USING (patient_id)",
+    "SELECT patient_id, x FROM (HAVING) AS h FULL JOIN medications USING (patient_id)",
+    "SELECT patient_id, dx_group AS x FROM medications
+     LEFT JOIN (SELECT * FROM encounters WHERE patient_id IN (SELECT patient_id FROM (HAVING) AS h)) AS e USING (patient_id)",
+    "SELECT patient_id, (SELECT MAX(x) FROM (HAVING) AS h WHERE h.patient_id = m.patient_id) AS x FROM medications m",
+    "HAVING UNION ALL SELECT patient_id, 0 FROM medications",
+    "HAVING UNION ALL SELECT patient_id, 1 FROM medications",
+    "HAVING UNION ALL SELECT patient_id, length_of_stay FROM encounters WHERE length_of_stay = 0",
+    "SELECT patient_id, LAG(x) OVER (PARTITION BY patient_id ORDER BY x) AS x
+     FROM (HAVING UNION ALL SELECT patient_id, MIN(zip3) FROM patients GROUP BY 1) AS u",
+];
+const HAVING: &str =
+    "SELECT patient_id, MAX(zip3) AS x FROM patients GROUP BY 1 HAVING MAX(birth_year) > BORN";
+/// Ways to pass on the rows in `T`, which give nobody a value.
+const PASSING_ON: [&str; 8] = [
+    "SELECT patient_id, FILLED AS x FROM T",
+    "SELECT patient_id, SUM(FILLED) AS x FROM T GROUP BY 1",
+    "SELECT patient_id, MAX(FILLED) AS x FROM T GROUP BY 1",
+    "SELECT patient_id, MAX(FILLED) OVER (PARTITION BY patient_id) AS x FROM T",
+    "SELECT DISTINCT patient_id, x FROM T",
+    "SELECT patient_id, x FROM T JOIN medications USING (patient_id)",
+    "SELECT patient_id, x FROM medications LEFT JOIN T USING (patient_id)",
+    "SELECT patient_id, x FROM T UNION ALL SELECT patient_id, NULL FROM patients",
+];
+const FILLED: [&str; 10] = [
+    "x",
+    "x",
+    "x::float",
+    "ABS(x)",
+    "COALESCE(x, 0)",
+    "COALESCE(x, 1)",
+    "COALESCE(x, 0) + 1",
+    "GREATEST(x, -1)",
+    "CASE WHEN x IS NULL THEN 0 ELSE x END",
+    "COALESCE(x, (patient_id IS NOT NULL)::integer)",
+];
+
+#[test]
+fn self_service_shows_no_sum_of_all_but_a_few_however_they_are_left_out() {
+    let mut network = Network::new(Disclosure::self_service(11));
+    let (mut answered, mut wrong) = (0, Vec::new());
+    for seed in seeds(70) {
+        let choices = &mut Choices::random(seed);
+        let rows = LEAVING_OUT[seed as usize % LEAVING_OUT.len()].replace("HAVING", HAVING);
+        let (mut sql, steps) = (format!("WITH t0 AS ({rows})"), choices.below(3));
+        for step in 0..steps {
+            let rows = format!("{} ", one_of(choices, &PASSING_ON)).replace(" T ", &format!(" t{step} "));
+            sql += &format!(", t{} AS ({})", step + 1, rows.replace("FILLED", one_of(choices, &FILLED)));
+        }
+        let cell = one_of(choices, &["SUM(FILLED)", "ROUND(AVG(FILLED)::numeric, 3)", "COUNT(NULLIF(x, 0))"]);
+        // A count takes a default for a value.
+        let has_default = sql.contains("COALESCE") || sql.contains("-1") || sql.contains("_id, 1");
+        let cell = if has_default && cell.starts_with("COUNT") { "SUM(FILLED)" } else { cell };
+        sql += &format!(" SELECT {} FROM t{steps}", cell.replace("FILLED", one_of(choices, &FILLED)));
+        let [few, half] = ["1900", "1950"].map(|year| format!("{SUPPRESS} {}", sql.replace("BORN", year)));
+        match network.ask(&few) {
+            Err(error) if error.contains("self-service does not allow") => continue,
+            outcome => wrong.extend(
+                (outcome != Ok(vec![vec![None]])).then(|| format!("seed {seed}: {few}: {outcome:?}")),
+            ),
+        }
+        let (rows, wanted) =
+            (network.ask(&half).unwrap(), network.postgres.run(&sql.replace("BORN", "1950")));
+        wrong.extend(
+            wanted
+                .unwrap()
+                .unwrap()
+                .difference(&rows, false)
+                .map(|how| format!("seed {seed}: {half}: {how}")),
+        );
+        answered += 1;
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+    assert!(2 * answered > seeds(70).end, "only {answered} were answered");
 }

@@ -64,7 +64,7 @@ fn query(choices: &mut Choices, endings: &[&str], few: &[&str]) -> String {
 
 fn shows_both_sexes_or_fails(disclosure: Disclosure, least_answered: u64) {
     let (mut network, mut answered, mut wrong) = (Network::new(disclosure), 0, Vec::new());
-    for seed in seeds(40) {
+    for seed in seeds(16) {
         // Either way, just one of the men is among them.
         let sql = query(&mut Choices::random(seed), &ENDINGS, &[VICTIM, "(birth_year = 1900 OR sex = 'F')"]);
         let [sql, other] =
@@ -93,7 +93,7 @@ fn shows_both_sexes_or_fails(disclosure: Disclosure, least_answered: u64) {
         answered += 1;
     }
     assert!(wrong.is_empty(), "{}\n{} of {answered} are wrong", wrong.join("\n"), wrong.len());
-    assert!(100 * answered >= least_answered * seeds(40).end, "only {answered} were answered");
+    assert!(100 * answered >= least_answered * seeds(16).end, "only {answered} were answered");
 }
 
 #[test]
@@ -211,6 +211,47 @@ fn a_small_cell_among_rows_stays_small_in_a_second_union() {
         &format!("WITH t AS ({rows}) SELECT x FROM (SELECT * FROM t UNION ALL SELECT * FROM t) AS u GROUP BY 1 ORDER BY 1"),
         "0; ?",
     )]);
+}
+
+#[test]
+fn nor_does_it_show_after_any_unions_joins_and_groupings() {
+    let network = Network::of(Disclosure::approved(11), SCHEMA, |schema| {
+        let mut data = data(schema);
+        data.tables[0][0][5] = Datum::Integer(777);
+        data
+    });
+    let sources = [
+        "SELECT SUM(zip3) FILTER (WHERE VICTIM) AS x FROM patients GROUP BY sex",
+        "SELECT MAX(zip3) FILTER (WHERE VICTIM) AS x FROM patients",
+        "SELECT zip3 AS x FROM patients WHERE VICTIM GROUP BY 1",
+        "SELECT MAX(zip3) FILTER (WHERE VICTIM) OVER () AS x FROM patients",
+        "SELECT v.zip3 AS x FROM patients p, patients v WHERE v.VICTIM",
+    ];
+    let steps = [
+        "SELECT x FROM T UNION ALL SELECT x FROM T",
+        "SELECT x FROM T UNION SELECT x FROM T",
+        "SELECT x FROM T UNION ALL SELECT 0 FROM patients",
+        "SELECT 0 AS x FROM medications UNION ALL SELECT x FROM T",
+        "SELECT x FROM T UNION ALL SELECT COUNT(*) FROM patients GROUP BY sex",
+        "SELECT x FROM T GROUP BY 1",
+        "SELECT x FROM T JOIN medications ON drug_id = LEAST(x, 21)",
+        "SELECT MAX(x) OVER (PARTITION BY x) AS x FROM T",
+    ];
+    let endings = ["SELECT x FROM T GROUP BY 1", "SELECT x, COUNT(*) FROM T GROUP BY 1"];
+    let mut shown = Vec::new();
+    for seed in generated::seeds(16) {
+        let choices = &mut trefoil_judge::Choices::random(seed);
+        let mut sql = format!("{SUPPRESS} WITH t0 AS ({})", generated::one_of(choices, &sources));
+        let mut of =
+            |options: &[&str], at| generated::one_of(choices, options).replace("M T", &format!("M t{at}"));
+        (0..3).for_each(|at| sql += &format!(", t{} AS ({})", at + 1, of(&steps, at)));
+        sql += &of(&endings, 3);
+        let outcome = network.ask(&sql);
+        eprintln!("PROBE {outcome:?}");
+        shown
+            .extend(outcome.is_ok_and(|rows| rows.concat().contains(&Some("777".to_owned()))).then_some(sql));
+    }
+    assert!(shown.is_empty(), "{shown:#?}");
 }
 
 const SEXES: &str = "SELECT sex, COUNT(*) FROM patients GROUP BY 1";

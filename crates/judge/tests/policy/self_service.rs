@@ -378,32 +378,59 @@ fn no_earlier_condition_leaves_a_few_out_of_a_sum() {
     }
 }
 
-/// See journal/bugs/S361.
 #[test]
-#[should_panic(expected = "all but one are shown")]
-fn known_issue_a_default_other_than_zero_leaves_a_few_out_of_a_sum() {
-    let rows = Network::new(Disclosure::self_service(11)).ask(&format!(
-        "{SUPPRESS} SELECT SUM(COALESCE(CASE WHEN NOT VICTIM THEN zip3 END, 1)) FROM patients"
-    ));
-    assert_eq!(rows.unwrap(), [[None]], "all but one are shown");
-}
-
-/// See journal/bugs/S400.
-#[test]
-#[should_panic(expected = "3 sums of all but one are shown")]
-fn known_issue_an_optional_side_a_union_or_a_factor_leaves_a_few_out_of_a_sum() {
-    let network = Network::new(Disclosure::self_service(11));
-    let sums = [
+fn nor_does_a_default_an_optional_side_a_union_or_a_factor() {
+    let network = network();
+    for sum in [
+        "SELECT SUM(COALESCE(CASE WHEN NOT VICTIM THEN zip3 END, 1)) FROM patients",
         "SELECT SUM(total) FROM patients LEFT JOIN
          (SELECT patient_id, SUM(charge) AS total FROM encounters GROUP BY 1 HAVING COUNT(*) < 10) AS e USING (patient_id)",
         "SELECT SUM(zip3) FROM (SELECT patient_id, zip3 FROM patients WHERE sex = 'M' AND NOT VICTIM
          UNION ALL SELECT patient_id, 0 FROM patients WHERE sex = 'M'
          UNION ALL SELECT patient_id, zip3 FROM patients WHERE sex = 'F') AS t",
         "SELECT SUM(zip3 * LEAST(birth_year - 1900, 1)) FROM patients",
-    ];
-    let is_shown = |sql: &&str| network.ask(&format!("{SUPPRESS} {sql}")).is_ok_and(|rows| rows != [[None]]);
-    let shown = sums.into_iter().filter(is_shown).count();
-    assert!(shown == 0, "{shown} sums of all but one are shown");
+        "SELECT SUM(birth_year / 1901) FROM patients",
+        "SELECT SUM((birth_year / 3801.0)::integer) FROM patients",
+        "SELECT SUM(GREATEST(birth_year, 1901)) FROM patients",
+    ] {
+        network.shows(&[(sum, "?")]);
+    }
+}
+
+/// Every patient has rows that fail the condition, and only the victim has no other.
+#[test]
+fn nor_does_a_condition_that_drops_some_rows_of_everybody() {
+    let mut network = network();
+    for cell in [
+        "SUM(charge) FILTER (WHERE KEPT) FROM encounters",
+        "COUNT(*) FILTER (WHERE KEPT) FROM encounters",
+        "SUM(CASE WHEN KEPT THEN charge ELSE 0 END) FROM encounters",
+        "SUM(charge) FROM encounters WHERE KEPT",
+        "COUNT(DISTINCT patient_id) FROM encounters WHERE KEPT",
+    ] {
+        let [few, many] = [11, 30].map(|least| {
+            format!("SELECT {cell}").replace("KEPT", &format!("dx_group = 3 AND charge > {least}"))
+        });
+        network.shows(&[(&few, "?")]);
+        network.answers(&[&many]);
+    }
+}
+
+#[test]
+fn a_stored_null_masks_no_plain_sum_but_takes_no_other_value_with_it() {
+    let mut network = Network::of(Disclosure::self_service(11), SCHEMA, |schema| {
+        let mut data = data(schema);
+        data.tables[0][0][5] = Datum::Null;
+        data.tables[0][1][5] = Datum::Integer(0);
+        data
+    });
+    network.answers(&[
+        "SELECT SUM(zip3), AVG(zip3), ROUND(STDDEV(zip3), 3), SUM(100 * zip3), ROUND(AVG(zip3 / 7.0), 3), AVG(zip3::float) FROM patients",
+        "SELECT SUM(COALESCE(zip3, 230)), AVG(2020 - birth_year), SUM(birth_year - 1900), SUM(zip3 + 1) FROM patients",
+        "SELECT sex, AVG(zip3) FROM patients JOIN encounters USING (patient_id) WHERE dx_group = 3 AND sex = 'F' GROUP BY 1",
+        "SELECT AVG(z) FROM (SELECT MAX(zip3) AS z FROM patients GROUP BY patient_id) AS t",
+    ]);
+    network.shows(&[("SELECT COUNT(*), COUNT(zip3), SUM(birth_year + zip3 - zip3) FROM patients", "40 ? ?")]);
 }
 
 /// The same 19 patients of 40 are in both groups.
