@@ -24,3 +24,4 @@ It now demands that each such cell be masked, and holds the others to the same f
 
 **Cost.** Nothing more is refused. A cell of a value that is not plain is masked, or withholds the answer, if 1 to 10 patients of its group add nothing to it:
 so `AVG(LEAST(x, 30))` if so few are over 30 in all their rows, or a mean after a left join if so few have no match.
+On 200,000 generated encounters, that masks one more cell in all the answers to the analysts' queries: a mean of ratios that are capped at 1.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use trefoil_schema::{Column, Schema};
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Constant, Function, JoinKind, Numeric,
-    Rel, Scalar, Type, WindowFunction,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Constant, DatePart, Function, JoinKind,
+    Numeric, Rel, Scalar, Type, WindowFunction,
 };
 
 /// What is known of a value from the way that it is computed.
@@ -100,6 +100,7 @@ impl<'a> Lineage<'a> {
                 self.gaps(from)
             }
             (Scalar::Call(Function::Float | Function::Numeric(Numeric::Mean), _), [of]) => self.gaps(of),
+            (Scalar::Call(Function::Extract(DatePart::Year), _), [date]) => self.gaps(date),
             (Scalar::Arithmetic(Add | Subtract | Multiply, ..), [constant, of] | [of, constant])
                 if is_constant(constant) =>
             {

@@ -247,7 +247,6 @@ fn nor_does_it_show_after_any_unions_joins_and_groupings() {
         (0..3).for_each(|at| sql += &format!(", t{} AS ({})", at + 1, of(&steps, at)));
         sql += &of(&endings, 3);
         let outcome = network.ask(&sql);
-        eprintln!("PROBE {outcome:?}");
         shown
             .extend(outcome.is_ok_and(|rows| rows.concat().contains(&Some("777".to_owned()))).then_some(sql));
     }
