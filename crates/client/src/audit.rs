@@ -97,7 +97,7 @@ pub struct AuditedQuery {
     pub studies: BTreeSet<String>,
     /// The padded size of its result: the largest that a party gives.
     pub output_bits: Option<u64>,
-    /// The stewards who are said to have released its result.
+    /// The stewards who have released its result, by two parties' word. One party's is among the report's notes.
     pub released_by: BTreeSet<String>,
     /// What each party says of it.
     pub accounts: [Account; PARTIES],
@@ -245,7 +245,14 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
         silent.sort_by_key(|&it| {
             (report.is_acknowledged(&Fault::Omitted(it, identity)), incomplete(it).is_some())
         });
-        let query = AuditedQuery::new(identity, entries, silence.clone());
+        let namers = namers_of_stewards(&entries);
+        let mut query = AuditedQuery::new(identity, entries, silence.clone());
+        for (steward, parties) in namers {
+            match Vec::from_iter(parties)[..] {
+                [party] => report.notes.push(lone_release(&query, party, &steward)),
+                _ => _ = query.released_by.insert(steward),
+            }
+        }
         if let Some(&witness) = witnesses.get(&identity) {
             let faults = Vec::from_iter(silent.iter().map(|&party| Fault::Omitted(party, identity)));
             omissions
@@ -272,6 +279,24 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
     report.queries = queries.into_values().collect();
     report.queries.sort_by_key(|query| query.time_s);
     report
+}
+
+/// For each steward who is said to have released a result, the parties that say so.
+fn namers_of_stewards(entries: &[(Party, Entry)]) -> BTreeMap<String, BTreeSet<Party>> {
+    let mut namers = BTreeMap::<_, BTreeSet<_>>::new();
+    for (party, entry) in entries {
+        entry
+            .evidence
+            .released_by
+            .iter()
+            .for_each(|it| _ = namers.entry(it.clone()).or_default().insert(*party));
+    }
+    namers
+}
+
+fn lone_release(query: &AuditedQuery, party: Party, steward: &str) -> String {
+    let (steward, time_s) = (String::from_iter(steward.chars().take(64)), query.time_s);
+    format!("party {party} alone says that {steward:?} has released the result of the query of time {time_s}")
 }
 
 /// The parties' entries of each query. A submission that met a commit was asked on several snapshots, and is one query:
@@ -410,9 +435,8 @@ impl AuditedQuery {
         Self { time_s: first_times[first_times.len() / 2], ..query }
     }
 
-    fn add(&mut self, party: Party, Entry { time_s, output, ending, restored_from, evidence, .. }: Entry) {
+    fn add(&mut self, party: Party, Entry { time_s, output, ending, restored_from, .. }: Entry) {
         self.times_s[party].insert(time_s);
-        self.released_by.extend(evidence.released_by);
         if let Some(Output { study, bits }) = output {
             self.studies.extend(study);
             self.output_bits = self.output_bits.max(Some(bits));
@@ -531,6 +555,28 @@ mod tests {
         forged[0].request.sql = "SELECT 2".into();
         let report = compare(&[excused(log_of(&forged)), full(), full()], &nothing);
         assert!(report.findings[0].contains("lacks the researcher's signature"));
+    }
+
+    #[test]
+    fn one_party_s_word_on_a_steward_is_shown_as_that() {
+        let question = asked(&PrivateKey::generate(), "SELECT 1");
+        let released_by = |steward: &str| {
+            let (identity, output) = (question.identity(), Output { study: None, bits: 1 });
+            let (mut log, mut previous) = (Vec::new(), Position::default());
+            for event in [
+                Event::Asked(question.clone().into()),
+                Event::Planned { asked: 1, output },
+                Event::Released { identity, steward: steward.into() },
+            ] {
+                let record = Record { previous, time_s: 1, event };
+                previous = record.position();
+                log.push(encode(&record));
+            }
+            whole(log)
+        };
+        let report = compare(&["sam", "sam", "innocent"].map(released_by), &Seen::default());
+        assert_eq!(report.queries[0].released_by, ["sam".to_owned()].into());
+        assert!(report.notes[0].starts_with("party 2 alone says that \"innocent\" has released"));
     }
 
     /// What an auditor's file has once these findings are acknowledged.

@@ -9,7 +9,9 @@ use tokio::time::{Instant, sleep};
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Progress};
 pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket, Waiting};
-use trefoil_protocol::retention::{LeaseChange, RetentionReply, RetentionRequest, SignedTicket, TicketUse};
+use trefoil_protocol::retention::{
+    LeaseChange, RetentionReply, RetentionRequest, SignedTicket, TicketUse, sign_release,
+};
 use trefoil_protocol::status::Status;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Role, Service, Withdrawal, rpc};
@@ -204,7 +206,8 @@ impl RetentionClient {
 
     /// For a steward: lets the researcher fetch a result that waits.
     pub async fn release_result(&self, name: String) -> Result<(), Failure> {
-        self.all::<()>(&RetentionRequest::ReleaseResult(name)).await.map(drop)
+        let signature = sign_release(&name, &self.profile);
+        self.all::<()>(&RetentionRequest::ReleaseResult(name, signature)).await.map(drop)
     }
 
     /// For a steward: ends every approval of a study.

@@ -7,7 +7,7 @@ use tokio::sync::{mpsc, oneshot};
 use trefoil_protocol::schedule::{Report, SchedulerCommand};
 use trefoil_scheduler::{SCHEDULING_PARTY, Scheduler};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
-use trefoil_wire::{Channel, PARTIES, Party, Sender, random_bytes, vital};
+use trefoil_wire::{Channel, Held, PARTIES, Party, Sender, random_bytes, vital};
 
 use crate::jobs::Jobs;
 
@@ -25,6 +25,7 @@ struct Event {
     sender: Sender,
     /// `None` when the connection has ended.
     report: Option<Report>,
+    _held: Option<Held>,
 }
 
 /// The way in for coordinators' connections.
@@ -36,11 +37,9 @@ impl SchedulerInbox {
     pub async fn serve(&self, mut channel: Channel) {
         let (party, connection) = (channel.peer.party, u64::from_le_bytes(random_bytes()));
         loop {
-            let report = channel.receiver.recv_within(SILENCE).await.ok();
-            let last = report.is_none();
-            if self.0.send(Event { party, connection, sender: channel.sender.clone(), report }).await.is_err()
-                || last
-            {
+            let (report, _held) = channel.receiver.recv_to_hold(SILENCE).await.ok().unzip();
+            let (last, sender) = (report.is_none(), channel.sender.clone());
+            if self.0.send(Event { party, connection, sender, report, _held }).await.is_err() || last {
                 return;
             }
         }
@@ -92,7 +91,7 @@ impl Service {
         }
     }
 
-    fn on_event(&mut self, Event { party, connection, sender, report }: Event) {
+    fn on_event(&mut self, Event { party, connection, sender, report, _held }: Event) {
         let current = &mut self.parties[party];
         if matches!(report, Some(Report::Hello { .. })) {
             *current = Some((connection, sender));

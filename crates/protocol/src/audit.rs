@@ -11,7 +11,7 @@ use trefoil_wire::{
 };
 
 use crate::query::Request;
-use crate::retention::SignedTicket;
+use crate::retention::{SignedTicket, is_release_signed};
 
 /// How many records an auditor gets at once.
 pub const PAGE_RECORDS: u64 = 64;
@@ -78,7 +78,7 @@ pub enum Event {
         /// How.
         ending: Ending,
     },
-    /// A steward has let a result be fetched.
+    /// As [`Event::ReleasedAndSigned`], from a release that asked for no signature.
     Released {
         /// Its [`Question::identity`].
         identity: Digest,
@@ -93,6 +93,15 @@ pub enum Event {
         identity: Digest,
         /// The researcher's request.
         request: Box<SignedTicket>,
+    },
+    /// A steward has let a result be fetched.
+    ReleasedAndSigned {
+        /// Its [`Question::identity`].
+        identity: Digest,
+        /// The steward's name.
+        steward: String,
+        /// Theirs, on its [`Question::release_name`].
+        signature: Signature,
     },
 }
 
@@ -201,6 +210,21 @@ pub struct Evidence {
     /// The request for its stored result. It has a record of its own, even in a copy.
     #[serde(skip)]
     pub fetch: Option<Box<SignedTicket>>,
+    /// The signature of that steward. Likewise.
+    #[serde(skip)]
+    pub release: Option<Signature>,
+}
+
+impl Evidence {
+    /// Whether the steward whom it names has signed the release, with a key that is listed and not revoked at `party`.
+    pub fn proves_release(&self, question: &Question, endpoint: &Endpoint, party: Party) -> bool {
+        let (Some(name), Some(signature)) = (&self.released_by, &self.release) else { return false };
+        endpoint.network().policy.rules().iter().flat_map(|rules| &rules.stewards).any(|steward| {
+            steward.name == *name
+                && !endpoint.revocations().is_revoked(party, &steward.key)
+                && is_release_signed(&question.release_name(), steward.key, signature)
+        })
+    }
 }
 
 /// Who asked what, on which snapshot.
@@ -282,7 +306,12 @@ impl Entries {
                 ending.add_to(&mut by_identity.entry(identity).or_default().ending)
             }
             Event::Released { identity, steward } => {
-                by_identity.entry(identity).or_default().evidence.released_by = Some(steward)
+                let evidence = &mut by_identity.entry(identity).or_default().evidence;
+                (evidence.released_by, evidence.release) = (Some(steward), None);
+            }
+            Event::ReleasedAndSigned { identity, steward, signature } => {
+                let evidence = &mut by_identity.entry(identity).or_default().evidence;
+                (evidence.released_by, evidence.release) = (Some(steward), Some(signature));
             }
             Event::Fetched { identity, request } => {
                 let later = by_identity.entry(identity).or_default();
@@ -320,7 +349,7 @@ impl Entries {
             && let Some(Later { ending, evidence, .. }) = self.by_identity.remove(&entry.question.identity())
         {
             entry.evidence.released_by = evidence.released_by.or(entry.evidence.released_by);
-            entry.evidence.fetch = evidence.fetch;
+            (entry.evidence.fetch, entry.evidence.release) = (evidence.fetch, evidence.release);
             ending.into_iter().for_each(|ending| ending.add_to(&mut entry.ending));
         }
         entry

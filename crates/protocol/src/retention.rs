@@ -16,6 +16,7 @@ use crate::query::{Progress, Refusal, Request};
 const TICKET_DIGITS: usize = 12;
 const LEASE_CONTEXT: &str = "trefoil change of a lease";
 const TICKET_CONTEXT: &str = "trefoil use of a ticket";
+const RELEASE_CONTEXT: &str = "trefoil release of a result";
 
 /// Names a detached query among those of its researcher. It is no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,8 +63,8 @@ pub enum RetentionRequest {
     Discard(Box<SignedTicket>),
     /// For a steward: gives every result that is [`Waiting`].
     Waiting,
-    /// For a steward: let the result with this [`Question::release_name`] be fetched.
-    ReleaseResult(String),
+    /// For a steward: let the result with this [`Question::release_name`] be fetched. See [`sign_release`].
+    ReleaseResult(String, Signature),
     /// For a steward: admit no more queries of this study.
     WithdrawStudy(Withdrawal),
     /// For a steward: gives every [`Withdrawal`]. Another party gets the parties' signatures on them too.
@@ -258,6 +259,16 @@ impl Question {
         let digest = Digest::of("trefoil release", &(&self.researcher, &self.request, self.snapshot));
         digest.0[..20].iter().map(|byte| format!("{byte:02x}")).collect()
     }
+}
+
+/// A steward's signature on a [`Question::release_name`]. With it, one party's word on who released a result is enough.
+pub fn sign_release(release_name: &str, profile: &Profile) -> Signature {
+    profile.key.sign(RELEASE_CONTEXT, release_name.as_bytes())
+}
+
+/// Whether [`sign_release`] has made this signature with this key.
+pub fn is_release_signed(release_name: &str, key: PublicKey, signature: &Signature) -> bool {
+    key.verifies(RELEASE_CONTEXT, release_name.as_bytes(), signature)
 }
 
 /// One researcher's lease on one snapshot. It is public.

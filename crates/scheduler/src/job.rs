@@ -191,6 +191,8 @@ pub struct Job {
     pub lacks_room: bool,
     /// The memory that it lacks for its next stages.
     pub upcoming_bytes: u64,
+    /// The memory for the attempts that it has only from the parties' reports.
+    pub adopted_bytes: usize,
     is_long: bool,
     /// It has become long since it began, and may have more memory than long jobs get.
     must_shrink: bool,
@@ -285,13 +287,19 @@ impl Job {
         }
     }
 
-    pub fn open_at(&mut self, party: Party, attempts: Vec<(Placement, Progress)>) {
+    /// Attempts that it does not know are adopted as far as they fit in `room_bytes`. The others' tasks are run again.
+    pub fn open_at(&mut self, party: Party, attempts: Vec<(Placement, Progress)>, mut room_bytes: usize) {
         (self.open[party], self.starving[party], self.finished) = (true, false, false);
         for attempt in self.attempts.values_mut() {
             // While a coordinator was away, no news did not mean no progress.
             (attempt.progress[party], attempt.ready_since) = (None, None);
         }
         for (placement, progress) in attempts {
+            if !self.attempts.contains_key(&placement.name) {
+                let bytes = size_of::<Attempt>() + size_of_val(&placement.inputs[..]);
+                let Some(left_bytes) = room_bytes.checked_sub(bytes) else { continue };
+                (room_bytes, self.adopted_bytes) = (left_bytes, self.adopted_bytes + bytes);
+            }
             let attempt =
                 self.attempts.entry(placement.name).or_insert_with(|| Attempt::new(placement, None));
             attempt.progress[party] = Some(progress);
@@ -300,7 +308,7 @@ impl Job {
 
     /// Returns all attempts: with one party's part gone, none is of any use.
     pub fn close_at(&mut self, party: Party) -> impl Iterator<Item = AttemptName> {
-        (self.open[party], self.storage) = (false, None);
+        (self.open[party], self.storage, self.adopted_bytes) = (false, None, 0);
         std::mem::take(&mut self.attempts).into_keys()
     }
 

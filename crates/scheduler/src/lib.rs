@@ -45,6 +45,9 @@ const SLOW_START: Duration = Duration::from_secs(10);
 /// How many stages ahead of the gates an attempt may be placed. It then meets its peers while it waits, and a
 /// stage boundary costs no flight between parties.
 const STAGES_AHEAD: u32 = 4;
+/// Bound what a corrupt party can make the scheduler remember. Each is far more than an honest one reports.
+const MAX_JOBS: usize = 1 << 14;
+const MAX_ADOPTED_BYTES: usize = 512 << 20;
 
 pub struct Scheduler {
     connected: [bool; PARTIES],
@@ -88,7 +91,10 @@ impl Scheduler {
         self.jobs.insert(id, job);
     }
 
-    pub fn report(&mut self, party: Party, report: Report, now: Time) {
+    pub fn report(&mut self, party: Party, mut report: Report, now: Time) {
+        if !self.links.has_room(party, &mut report) {
+            return;
+        }
         self.links.observe(party, &report);
         match report {
             Report::Hello { members, jobs } => {
@@ -103,8 +109,12 @@ impl Scheduler {
             Report::Store(store) => self.fleet.set_store(party, store),
             Report::Member(member) => self.fleet.update(party, member),
             Report::Gone(worker) => self.fleet.remove(party, worker),
+            Report::Opened(opened) if self.jobs.len() >= MAX_JOBS && !self.jobs.contains_key(&opened.job) => {
+            }
             Report::Opened(opened) => {
-                self.jobs.entry(opened.job).or_default().open_at(party, opened.attempts)
+                let others = self.jobs.values().take_while(|_| !opened.attempts.is_empty());
+                let room_bytes = MAX_ADOPTED_BYTES.saturating_sub(others.map(|job| job.adopted_bytes).sum());
+                self.jobs.entry(opened.job).or_default().open_at(party, opened.attempts, room_bytes)
             }
             Report::Closed(id) => {
                 if let Some(job) = self.jobs.get_mut(&id) {
@@ -303,5 +313,51 @@ impl Scheduler {
             job.add(placement.clone(), ahead);
             self.commands.push(SchedulerCommand::Place(id, placement));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_protocol::links::{ImpairedLink, Impairment, Target};
+    use trefoil_protocol::schedule::{Capacity, Member, Opened, Progress, WorkerId};
+
+    use super::*;
+
+    #[test]
+    fn a_party_s_reports_do_not_pile_up_without_bound() {
+        let (mut scheduler, now) = (Scheduler::new(0), Time::ZERO);
+        let worker = |run| WorkerId { run, socket: ([10, 0, 0, 1], 1).into() };
+        let job = |number: u64| JobId::of("a job", &number);
+        for number in 0..20_000 {
+            scheduler.report(1, Report::Opened(Opened { job: job(number), attempts: vec![] }), now);
+        }
+        assert_eq!(scheduler.jobs.len(), MAX_JOBS);
+
+        for serial in 0..40 {
+            let name = AttemptName { task: 0, serial };
+            let (workers, inputs) = ([worker(0); PARTIES], vec![name; 1 << 20]);
+            let placement = Placement { name, workers, inputs, checkpoint: false, cached: false };
+            let opened = Opened { job: job(serial % 2), attempts: vec![(placement, Progress::Placed)] };
+            scheduler.report(1, Report::Opened(opened), now);
+        }
+        (0..2).for_each(|number| scheduler.report(1, Report::Closed(job(number)), now));
+        assert_eq!(scheduler.commands(now).len(), 31);
+
+        let capacity = Capacity { cores: 1, memory_bytes: 1, link_mbit: None };
+        for id in (0..5000).map(worker) {
+            scheduler.report(
+                1,
+                Report::Member(Member { id, capacity, suspected: false, draining: false }),
+                now,
+            );
+        }
+        assert!((0..5000).filter_map(|run| scheduler.fleet.suspects(1, worker(run))).count() == 4096);
+
+        let link = ImpairedLink { to: Target::Store, impairment: Impairment::Dead };
+        let links = |run| Report::Links(worker(run), vec![link; 1 << 19]);
+        (0..2).for_each(|run| scheduler.report(1, links(run), now));
+        let mut more = links(2);
+        scheduler.links.has_room(1, &mut more);
+        assert!(matches!(more, Report::Links(_, links) if links.is_empty()));
     }
 }

@@ -11,6 +11,10 @@ use trefoil_wire::{PARTIES, Party};
 
 use crate::fleet::Fleet;
 
+/// Of one party. They bound what a corrupt one can make the scheduler remember.
+const MAX_WORKERS: usize = 4096;
+const MAX_LINKS: usize = 1 << 20;
+
 type Node = (Party, WorkerId);
 
 /// All the workers that the parties have, and what they say of their links.
@@ -24,6 +28,23 @@ pub struct Links {
 }
 
 impl Links {
+    /// Cuts a report down to what there is room for, and returns whether anything is left.
+    pub fn has_room(&self, party: Party, report: &mut Report) -> bool {
+        match report {
+            Report::Hello { members, .. } => members.truncate(MAX_WORKERS),
+            Report::Member(member) => {
+                return self.members.contains_key(&(party, member.id))
+                    || self.crew(party).count() < MAX_WORKERS;
+            }
+            Report::Links(worker, links) if !links.is_empty() => {
+                let others = self.impaired.iter().filter(|(node, _)| node.0 == party && node.1 != *worker);
+                links.truncate(MAX_LINKS.saturating_sub(others.map(|(_, links)| links.len()).sum()));
+            }
+            _ => {}
+        }
+        true
+    }
+
     pub fn observe(&mut self, party: Party, report: &Report) {
         match report {
             Report::Hello { members, .. } => {

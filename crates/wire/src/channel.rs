@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::activity::Activity;
 use crate::room::{Allowance, Room};
 use crate::shaping::{self, Shaper};
-use crate::{Peer, PublicKey, Role, WireError};
+use crate::{Held, Peer, PublicKey, Role, WireError};
 
 /// The longest message, and the most bytes that wait in either direction.
 pub(crate) const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -109,7 +109,9 @@ impl Channel {
             activity: activity.clone(),
             reader: reader.clone(),
         };
-        Self { peer, peer_key, sender, receiver: Receiver { incoming, next: None, activity, reader } }
+        let receiver =
+            Receiver { incoming, next: None, decoded: allowance.decoded.clone(), activity, reader };
+        Self { peer, peer_key, sender, receiver }
     }
 
     /// Hangs up, and tells the other end why.
@@ -286,6 +288,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 pub struct Receiver {
     incoming: mpsc::UnboundedReceiver<Arrival>,
     next: Option<Arrival>,
+    /// The room for decoded messages, if the other end is another party.
+    pub(crate) decoded: Option<Arc<Semaphore>>,
     activity: Activity,
     reader: AbortHandle,
 }
@@ -293,12 +297,12 @@ pub struct Receiver {
 impl Receiver {
     /// The next message. No message is lost if the call is cancelled.
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
-        self.recv_with(|bytes| postcard::from_bytes(bytes)).await
+        self.recv_with(|bytes, mut held| held.decode(bytes)).await
     }
 
     pub(crate) async fn recv_with<T>(
         &mut self,
-        decode: impl FnOnce(&[u8]) -> postcard::Result<T>,
+        decode: impl FnOnce(&[u8], Held) -> postcard::Result<T>,
     ) -> Result<T, WireError> {
         if self.next.is_none() {
             self.next = self.incoming.recv().await;
@@ -310,15 +314,23 @@ impl Receiver {
                 &frame.bytes,
             ))));
         }
-        Ok(decode(&frame.bytes)?)
+        Ok(decode(&frame.bytes, Held::within(self.decoded.as_ref()))?)
     }
 
     /// The next message, if it comes within `timeout`. The time in which a long one is in transit does not count.
     pub async fn recv_within<T: DeserializeOwned>(&mut self, timeout: Duration) -> Result<T, WireError> {
+        Ok(self.recv_to_hold(timeout).await?.0)
+    }
+
+    /// Like [`Self::recv_within`], for a message that may still be in memory when the next is taken.
+    pub async fn recv_to_hold<T: DeserializeOwned>(
+        &mut self,
+        timeout: Duration,
+    ) -> Result<(T, Held), WireError> {
         let (activity, began) = (self.activity.clone(), tokio::time::Instant::now());
         tokio::select! {
             biased;
-            message = self.recv() => message,
+            message = self.recv_with(|bytes, mut held| Ok((held.decode(bytes)?, held))) => message,
             () = activity.expire(began, timeout) => Err(WireError::Timeout),
         }
     }

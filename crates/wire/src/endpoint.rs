@@ -23,7 +23,8 @@ use crate::revocation::RECHECK_PERIOD;
 use crate::room::Allowance;
 use crate::shaping::{self, Shaper};
 use crate::{
-    Channel, Credential, Network, Party, Peer, Profile, PublicKey, Revocations, Role, Shaping, WireError, tls,
+    Channel, Credential, Held, Network, Party, Peer, Profile, PublicKey, Revocations, Role, Shaping,
+    WireError, tls,
 };
 
 /// Changes whenever a message or a circuit does. Ends that differ refuse each other.
@@ -198,14 +199,11 @@ impl Endpoint {
         let certificate = certificates.first().filter(|_| needs_current_root).cloned();
         let credentials = PeerCredentials { peer: peer.clone(), key: peer_key, certificate };
         self.check(&credentials)?;
-        Ok(Channel::over(
-            stream,
-            peer.clone(),
-            peer_key,
-            self.shaper.clone(),
-            self.watchdog(credentials),
-            None,
-        ))
+        let (shaper, watchdog) = (self.shaper.clone(), self.watchdog(credentials));
+        let mut channel = Channel::over(stream, peer.clone(), peer_key, shaper, watchdog, None);
+        let is_of_another_party = self.serving.as_ref().is_some_and(|(party, _)| *party != peer.party);
+        channel.receiver.decoded = is_of_another_party.then(Held::new_room);
+        Ok(channel)
     }
 
     fn check(&self, PeerCredentials { peer, key, certificate }: &PeerCredentials) -> Result<(), WireError> {

@@ -8,6 +8,7 @@
 
 mod activity;
 mod channel;
+mod decoding;
 mod endpoint;
 mod error;
 mod exchange;
@@ -36,6 +37,7 @@ mod tls;
 pub mod vital;
 
 pub use channel::{Channel, Receiver, Sender};
+pub use decoding::{Held, decode_untrusted};
 pub use endpoint::{Endpoint, Service, VERSION as PROTOCOL_VERSION};
 pub use error::WireError;
 pub use identity::{Peer, Role};

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::channel::MAX_FRAME_BYTES;
 use crate::room::Allowance;
-use crate::{Party, Peer, Role};
+use crate::{Held, Party, Peer, Role};
 
 /// The most connections that have yet to show a certificate.
 const MAX_HANDSHAKES: usize = 1024;
@@ -111,7 +111,10 @@ impl Guests {
             }
             Role::Coordinator | Role::Worker => (
                 MAX_PARTY_CONNECTIONS,
-                Allowance::new(MAX_PARTY_BYTES, MAX_PARTY_BYTES, PARTIES_TURNS, MAX_PARTY_CALLS),
+                Allowance {
+                    decoded: Some(Held::new_room()),
+                    ..Allowance::new(MAX_PARTY_BYTES, MAX_PARTY_BYTES, PARTIES_TURNS, MAX_PARTY_CALLS)
+                },
             ),
             Role::Researcher(_) => (MAX_RESEARCHER_CONNECTIONS, client(READERS_TURNS)),
             Role::Hospital(_) => (

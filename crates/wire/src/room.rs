@@ -16,6 +16,8 @@ const OWN_BYTES: usize = 64 << 10;
 pub(crate) struct Allowance {
     pub incoming: Arc<Semaphore>,
     pub outgoing: Arc<Semaphore>,
+    /// For another party's messages, once they are decoded.
+    pub decoded: Option<Arc<Semaphore>>,
     /// See [`crate::Sender::turn`].
     pub turns: Arc<Semaphore>,
     /// The most calls that each connection has in progress. Further ones wait.
@@ -30,7 +32,7 @@ impl Allowance {
     pub fn new(incoming_bytes: usize, outgoing_bytes: usize, turns: usize, max_calls: usize) -> Self {
         let [incoming, outgoing] = [incoming_bytes, outgoing_bytes]
             .map(|bytes| Arc::new(Semaphore::new(bytes + FRAME_OVERHEAD_BYTES)));
-        Self { incoming, outgoing, turns: Arc::new(Semaphore::new(turns)), max_calls }
+        Self { incoming, outgoing, decoded: None, turns: Arc::new(Semaphore::new(turns)), max_calls }
     }
 }
 

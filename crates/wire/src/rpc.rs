@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
-use crate::{Channel, Endpoint, Party, Peer, Receiver, Sender, Service, WireError};
+use crate::{Channel, Endpoint, Held, Party, Peer, Receiver, Sender, Service, WireError};
 
 /// Set in a call's number, with nothing after it: the call has failed at the node, and has no answer.
 const FAILED: u64 = 1 << 63;
@@ -24,6 +24,8 @@ const FAILED: u64 = 1 << 63;
 /// taken to be paused or cut off. They are counted, so that a pause of our own proves nothing.
 const PING_PERIOD: Duration = Duration::from_secs(1);
 const MAX_SILENT_PERIODS: u32 = 8;
+/// What a call in progress is taken to need beside its request.
+const CALL_BYTES: usize = 64 << 10;
 
 /// Answers each `Request` on `channel` with `handle`, concurrently, until the caller hangs up. Calls in progress
 /// are then dropped at their next `await`: work that must be finished has to be spawned.
@@ -48,13 +50,18 @@ pub async fn serve_in_turns<Request, Response, F>(
 {
     let Channel { sender, mut receiver, .. } = channel;
     let mut calls = JoinSet::new();
+    let decode = |bytes: &[u8], mut held: Held| {
+        held.take(CALL_BYTES)?;
+        Ok((held.decode::<(u64, Request)>(bytes)?, held))
+    };
     loop {
         tokio::select! {
-            message = receiver.recv::<(u64, Request)>(), if calls.len() < sender.max_calls => {
-                let Ok((id, request)) = message else { return };
+            message = receiver.recv_with(decode), if calls.len() < sender.max_calls => {
+                let Ok(((id, request), held)) = message else { return };
                 let (is_large, sender) = (is_large(&request), sender.clone());
                 let response = std::panic::catch_unwind(AssertUnwindSafe(|| handle(request))).ok();
                 calls.spawn(async move {
+                    let _held = held;
                     let answer = async {
                         let _turn = if is_large { Some(sender.turn().await) } else { None };
                         sender.send(&(id, response?.await)).await.ok()
@@ -201,9 +208,9 @@ impl<Response> Drop for Connection<Response> {
 
 async fn dispatch<Response: DeserializeOwned>(mut receiver: Receiver, waiting: Waiting<Response>) {
     loop {
-        let decode = |bytes: &[u8]| {
+        let decode = |bytes: &[u8], mut held: Held| {
             let (id, rest) = postcard::take_from_bytes::<u64>(bytes)?;
-            Ok((id & !FAILED, (id & FAILED == 0).then(|| postcard::from_bytes(rest)).transpose()?))
+            Ok((id & !FAILED, (id & FAILED == 0).then(|| held.decode(rest)).transpose()?))
         };
         let message = receiver.recv_with(decode).await;
         let mut waiting = waiting.lock();
@@ -298,6 +305,58 @@ mod tests {
         (0..64_u64).for_each(|id| channel.sender.post(&(id, ())));
         for _ in 0..64 {
             assert!(channel.receiver.recv::<(u64, u64)>().await.unwrap().1 < 8);
+        }
+    }
+
+    /// A list of these takes a byte for each on its way, and 4 KiB in memory.
+    type Swelling = Vec<Option<[[u64; 32]; 16]>>;
+
+    #[tokio::test]
+    async fn another_party_s_waiting_requests_share_a_bound() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
+        let server = world.node(0, Role::Coordinator);
+        let hang_unless_empty = |list: Swelling| {
+            let is_empty = list.is_empty();
+            async move {
+                if !is_empty {
+                    std::future::pending().await
+                }
+            }
+        };
+        tokio::spawn(async move {
+            server.listen(listener, move |_, channel| serve(channel, hang_unless_empty)).await
+        });
+        // Gives the connection if the calls are all in progress.
+        let park = async |party, calls: u64, len: usize| {
+            let caller = world.node(party, Role::Coordinator);
+            let mut channel = caller.connect_coordinator(0, Service::Storage).await.unwrap();
+            (1..=calls).for_each(|id| channel.sender.post(&(id, vec![None::<()>; len])));
+            channel.sender.post(&(0_u64, Swelling::new()));
+            channel.receiver.recv::<(u64, ())>().await.ok().map(|_| channel)
+        };
+        for (calls, len, most) in [(100, 256, 4), (1000, 1, 7)] {
+            let mut parked = Vec::new();
+            while parked.len() < most {
+                // Until the earlier ones have been dropped.
+                parked.extend(park(1, calls, len).await);
+            }
+            assert!(park(1, calls, len).await.is_none());
+            assert!(park(2, calls, len).await.is_some());
+        }
+    }
+
+    #[tokio::test]
+    async fn another_party_s_answer_does_not_swell_without_bound() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
+        let server = world.node(0, Role::Coordinator);
+        let answer = async |len: usize| vec![None::<()>; len];
+        tokio::spawn(async move { server.listen(listener, move |_, channel| serve(channel, answer)).await });
+        let client =
+            Client::<usize, Swelling>::coordinator(&world.node(1, Role::Coordinator), 0, Service::Audit);
+        for (len, fits) in [(140_000, false), (1000, true)] {
+            assert_eq!(client.call(&len, Duration::from_secs(60)).await.is_ok(), fits);
         }
     }
 

@@ -218,7 +218,11 @@ impl Audit {
     fn add_copy(&self, state: &mut State, room: Room, mut entry: Entry) {
         state.count(Begun { number: state.head.number + 1, time_s: now_s() }, &entry, room);
         let (identity, fetch) = (entry.question.identity(), entry.evidence.fetch.take());
+        let release = entry.evidence.released_by.clone().zip(entry.evidence.release.take());
         self.append(state, entry.into());
+        if let Some((steward, signature)) = release {
+            self.append(state, Event::ReleasedAndSigned { identity, steward, signature });
+        }
         if let Some(request) = fetch {
             self.append(state, Event::Fetched { identity, request });
         }

@@ -3,7 +3,7 @@
 //! One party may make things up. So a query is copied if both others give the same account of what it gave out, or if
 //! one has the researcher's [`Proof`] of that, or this party's own [countersignature](countersigning). Each copy names
 //! its witnesses. It is copied again if its result has come further by both others' account, or one has the
-//! researcher's request to fetch it.
+//! researcher's request to fetch it. A steward is named only if both others name them, or one has their signature.
 //!
 //! An old disk looks like any other, so the whole logs are compared whenever a coordinator takes charge, and daily.
 
@@ -159,7 +159,7 @@ async fn restore(
     }
     countersigned.iter().for_each(|it| missing.note_countersigned(endpoint.party(), it));
     let (judge, hearsay) = (endpoint.clone(), missing.hearsay(endpoint.party()));
-    let missing = missing.without_false_fetches(endpoint.clone()).await?;
+    let missing = missing.without_false_signatures(endpoint.clone()).await?;
     let entries = missing.choose(move |entry| is_proved(entry, &judge), began_s).await?;
     if !entries.is_empty() {
         tracing::warn!(queries = entries.len(), "restoring the audit log from the other parties");
@@ -333,11 +333,14 @@ impl Missing {
     }
 
     /// There may be many to check, and the coordinator must not fall silent meanwhile.
-    async fn without_false_fetches(mut self, endpoint: Endpoint) -> Result<Self, Failure> {
+    async fn without_false_signatures(mut self, endpoint: Endpoint) -> Result<Self, Failure> {
         let check = move || {
             for Entry { question, evidence, .. } in self.accounts.values_mut().flat_map(BTreeMap::values_mut)
             {
                 evidence.fetch.take_if(|it| !it.is_for(question, TicketUse::Fetch, &endpoint, now_s()));
+                if !evidence.proves_release(question, &endpoint, endpoint.party()) {
+                    evidence.release = None;
+                }
             }
             self
         };
@@ -364,6 +367,7 @@ impl Missing {
             for account in accounts.iter_mut().filter(|account| !is_proved(account)) {
                 account.evidence.proof = None;
             }
+            settle_steward(&mut accounts);
             let proved = accounts.iter().position(|account| account.evidence.proof.is_some());
             let own = self.own.get(&subject);
             let countersigned = self.countersigned.get(&subject).filter(|_| own < Some(&Own::Unended));
@@ -406,6 +410,19 @@ impl Missing {
     }
 }
 
+/// Leaves in the accounts only the name of a steward who has signed, or whom both witnesses name.
+fn settle_steward(accounts: &mut [Entry]) {
+    let signed = accounts.iter().find(|it| it.evidence.release.is_some());
+    let agreed = match &*accounts {
+        [one, other] if one.evidence.released_by == other.evidence.released_by => Some(one),
+        _ => None,
+    };
+    let release = signed.or(agreed).map(|it| (it.evidence.released_by.clone(), it.evidence.release.clone()));
+    for Entry { evidence, .. } in accounts.iter_mut().filter(|it| it.evidence.released_by.is_some()) {
+        (evidence.released_by, evidence.release) = release.clone().unwrap_or_default();
+    }
+}
+
 /// Puts this party's own word in the place of its witness's. Only a result that was stored can have got further since.
 fn restore_own(copy: &mut Entry, Summary { snapshot, time_s, ending, .. }: &Summary) {
     (copy.question.snapshot, copy.time_s) = (*snapshot, *time_s);
@@ -426,7 +443,10 @@ fn combine(known: &mut Entry, other: Entry) {
     let proofs = [known.evidence.proof.take(), other.evidence.proof];
     known.evidence.proof = proofs.into_iter().flatten().max_by_key(Proof::latest_s);
     other.ending.into_iter().for_each(|ending| ending.add_to(&mut known.ending));
-    known.evidence.released_by = known.evidence.released_by.take().or(other.evidence.released_by);
+    if known.evidence.released_by.is_none() || other.evidence.release.is_some() {
+        (known.evidence.released_by, known.evidence.release) =
+            (other.evidence.released_by, other.evidence.release);
+    }
     known.evidence.fetch = known.evidence.fetch.take().or(other.evidence.fetch);
 }
 

@@ -15,7 +15,7 @@ use super::parties::Request;
 use super::{Ledger, blocking};
 
 /// The proposer's word to check a batch.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct CheckCommand {
     pub(super) pending: Digest,
     pub(super) nonce: u64,
@@ -59,7 +59,8 @@ impl Ledger {
         round: u64,
     ) -> Result<Option<BitShares>, Failure> {
         let Some((_, batch)) = self.batch_to_check(&order).await? else { return Ok(None) };
-        self.checks.poll(order.label(), round, self.clone().check(order, batch)).await
+        self.checks.check_room(&order, |other| other.pending == order.pending)?;
+        self.checks.poll(order, round, self.clone().check(order, batch)).await
     }
 
     pub(super) async fn poll_verdict(
@@ -68,7 +69,8 @@ impl Ledger {
         round: u64,
     ) -> Result<Option<()>, Failure> {
         let Some((pending, batch)) = self.batch_to_check(&order).await? else { return Ok(None) };
-        self.verdicts.poll(order.label(), round, self.clone().judge(order, round, pending, batch)).await
+        self.verdicts.check_room(&order, |other| other.pending == order.pending)?;
+        self.verdicts.poll(order, round, self.clone().judge(order, round, pending, batch)).await
     }
 
     /// After a restart the batch is unknown here, until its hospital asks again.

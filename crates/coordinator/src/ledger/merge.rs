@@ -207,6 +207,7 @@ impl Ledger {
         order: MergeCommand,
         round: u64,
     ) -> Result<Option<OwnCommitments>, Failure> {
+        self.merges.check_room(&order.job_name(), |_| true)?;
         let draft = self.merges.poll(order.job_name(), round, self.clone().merge(order)).await?;
         Ok(draft.map(|draft| draft.own.clone()))
     }

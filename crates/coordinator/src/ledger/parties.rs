@@ -10,8 +10,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trefoil_store::commit::{PROPOSER, Question};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, ObjectId, SchemaId, decode, encode};
-use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, rpc};
+use trefoil_store::{Digest, ObjectId, SchemaId, encode};
+use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, decode_untrusted, rpc};
 
 use super::check::CheckCommand;
 use super::merge::{AllCommitments, MergeCommand, bounded_commitments};
@@ -86,7 +86,7 @@ impl Request {
 type Reply = Result<Bytes, Failure>;
 
 pub(super) fn decoded<T: DeserializeOwned>(reply: Reply) -> Result<T, Failure> {
-    decode(&reply?).ok_or_else(|| Failure::Unavailable("it sent a malformed reply".into()))
+    decode_untrusted(&reply?).map_err(|_| Failure::Unavailable("it sent a malformed reply".into()))
 }
 
 pub(super) struct Parties {

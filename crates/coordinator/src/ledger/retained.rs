@@ -197,16 +197,27 @@ impl Holdings {
     }
 
     /// Gives each lease the end that was signed in the request by which it stands. One party may have understated it.
-    fn lengthen(&mut self, changes: &[SignedLeaseChange], limits: &Retention) {
+    ///
+    /// A lease stands at a later stamp than its request's if that came twice, or after another. The last request is then
+    /// taken for it, if this party has missed that, and as far as one of the `others` bears it out.
+    fn lengthen(&mut self, changes: &[SignedLeaseChange], others: &[Holdings; 2], limits: &Retention) {
         for lease in self.leases.clone() {
             let granted = self.granted(&lease);
             let is_its = |it: &&LeaseChange| {
-                (it.snapshot, &it.researcher, it.stamp) == (lease.snapshot, &lease.researcher, granted)
+                (it.snapshot, &it.researcher) == (lease.snapshot, &lease.researcher) && it.stamp <= granted
             };
-            let days = changes.iter().map(|it| &it.change).find(is_its).and_then(|it| it.days);
-            let since_s = granted / 1_000_000;
+            let Some(&LeaseChange { days, stamp, .. }) = changes.iter().map(|it| &it.change).rfind(is_its)
+            else {
+                continue;
+            };
+            let since_s = stamp / 1_000_000;
             if let Some(days) = days.filter(|&days| days <= limits.snapshot_days && since_s <= now_s()) {
-                let until_s = since_s + u64::from(days) * DAY_S;
+                let mut until_s = since_s + u64::from(days) * DAY_S;
+                if stamp < granted {
+                    let claims = others.iter().filter_map(|other| other.find(&lease)).map(|it| it.until_s);
+                    until_s =
+                        until_s.min(claims.max().filter(|_| !self.was_asked(&lease, stamp)).unwrap_or(0));
+                }
                 if until_s > lease.until_s.saturating_add(CLOCK_SLACK_S) {
                     self.grant(Lease { until_s, ..lease }, granted);
                 }
@@ -375,7 +386,7 @@ impl Ledger {
                     .filter(|it| it.party == self.party)
                     .for_each(|it| it.restore(own, &theirs));
                 own.drop_released(changes);
-                own.lengthen(changes, &self.parts.retention);
+                own.lengthen(changes, &theirs, &self.parts.retention);
             }
             Ok(())
         })
@@ -895,6 +906,15 @@ mod tests {
 
     #[tokio::test]
     async fn one_party_cannot_understate_a_signed_hold_to_another_that_lacks_it() {
+        understate_a_hold(1).await;
+    }
+
+    #[tokio::test]
+    async fn nor_if_the_request_came_twice() {
+        understate_a_hold(2).await;
+    }
+
+    async fn understate_a_hold(requests: u64) {
         let cluster = Cluster::start();
         cluster.upload(1, "first", &[1]).await.unwrap();
         let (ada, since_s) = (cluster.keys.profile(Role::Researcher("ada".into())).unwrap(), now_s());
@@ -902,7 +922,12 @@ mod tests {
         cluster.ledger(2).keep("ada", 1, 1, u64::MAX, &Retention::default()).await.unwrap();
         eventually(async || forgetful.retained.elsewhere.lock()[2].stamp("ada") == u64::MAX).await;
         let keep = LeaseChange { researcher: "ada".into(), snapshot: 1, days: Some(30), stamp };
-        cluster.ledger(1).change_lease("ada", keep.sign(&ada)).await.unwrap();
+        // It hears of the hold only after the last request.
+        let turn = forgetful.retained.changing.lock().await;
+        for _ in 0..requests {
+            cluster.ledger(1).change_lease("ada", keep.clone().sign(&ada)).await.unwrap();
+        }
+        drop(turn);
         eventually(async || !forgetful.leases().is_empty()).await;
         eventually(async || {
             ask_again(&forgetful).await;
@@ -991,6 +1016,32 @@ mod tests {
             for [one, other] in [[honest.clone(), at(9, 9, 1)], [at(9, 9, 1), honest]] {
                 assert_eq!(followed(at(3, 3, 300), one, other).leases[0].until_s, wanted_s);
             }
+        }
+    }
+
+    #[test]
+    fn an_earlier_stamp_lengthens_only_a_hold_whose_request_was_missed_and_that_another_party_has_so_long() {
+        let network = Cluster::stopped(crate::ledger::tests::cluster::SCHEMA, trefoil_wire::Policy::Open);
+        let ada = network.keys.profile(Role::Researcher("ada".into())).unwrap();
+        let keep =
+            |days, stamp| LeaseChange { researcher: "ada".into(), snapshot: 2, days, stamp }.sign(&ada);
+        let until = |until_s| {
+            let mut it = holdings(6, &[2]);
+            it.leases[0].until_s = until_s;
+            it
+        };
+        let mut shortened_from_a_slow_clock = until(9);
+        shortened_from_a_slow_clock.note_keep("ada", 2, 5);
+        for (mut own, changes, claim_s, wanted_s) in [
+            (until(9), vec![keep(Some(30), 5)], 30 * DAY_S, 30 * DAY_S),
+            (until(9), vec![keep(Some(30), 5)], u64::MAX, 30 * DAY_S),
+            (until(9), vec![keep(Some(30), 5)], 9, 9),
+            (until(9), vec![keep(Some(30), 4), keep(Some(1), 5)], u64::MAX, DAY_S),
+            (until(9), vec![keep(Some(30), 4), keep(None, 5)], u64::MAX, 9),
+            (shortened_from_a_slow_clock, vec![keep(Some(30), 5)], u64::MAX, 9),
+        ] {
+            own.lengthen(&changes, &[until(9), until(claim_s)], &Retention::default());
+            assert_eq!(own.leases[0].until_s, wanted_s);
         }
     }
 

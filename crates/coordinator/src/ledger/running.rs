@@ -16,6 +16,10 @@ use super::POLL;
 /// Work that nobody has asked about for this long is stopped. It covers a restart of the asker.
 const NEGLECT: Duration = Duration::from_secs(60);
 
+/// Bound what a corrupt party can set going: the tries at one thing that are under way, and all that is remembered.
+const MAX_TRIES_AT_ONCE: usize = 8;
+const MAX_SLOTS: usize = 8192;
+
 type Ending<T> = Option<Result<T, Failure>>;
 
 struct Slot<T> {
@@ -66,6 +70,17 @@ impl<T: Clone + Send + Sync + 'static, Name: Eq + Hash> Running<T, Name> {
             Ok(Ok(ending)) => ending.clone().transpose(),
             Ok(Err(_)) => Err(Failure::Unavailable("the work was stopped".into())),
             Err(_) => Ok(None),
+        }
+    }
+
+    /// Refuses new work while there is too much, or too much that `is_alike` is under way.
+    pub(super) fn check_room(&self, name: &Name, is_alike: impl Fn(&Name) -> bool) -> Result<(), Failure> {
+        let slots = self.0.lock();
+        let tries = slots.iter().filter(|(other, slot)| is_alike(other) && !slot.task.is_finished());
+        if slots.contains_key(name) || slots.len() < MAX_SLOTS && tries.count() < MAX_TRIES_AT_ONCE {
+            Ok(())
+        } else {
+            Err(Failure::Unavailable("too many tries at a check or a merge are under way".into()))
         }
     }
 

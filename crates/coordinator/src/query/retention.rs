@@ -18,9 +18,11 @@ impl Queries {
     pub async fn serve_retention(self: &Arc<Self>, channel: Channel) {
         let Channel { sender, mut receiver, peer, peer_key, .. } = channel;
         // One at a time and to its end: a hang-up cuts no write short, and no pile of results fills the memory.
-        while let Ok((call, request)) = receiver.recv_within::<(u64, RetentionRequest)>(SUBMIT_TIMEOUT).await
+        while let Ok(((call, request), _held)) =
+            receiver.recv_to_hold::<(u64, RetentionRequest)>(SUBMIT_TIMEOUT).await
         {
-            let is_large = matches!(request, RetentionRequest::Fetch(_));
+            let is_large = matches!(request, RetentionRequest::Fetch(_) | RetentionRequest::Discards(_))
+                || matches!(request, RetentionRequest::Withdrawals) && peer.role == Role::Coordinator;
             let _turn = if is_large { Some(sender.turn().await) } else { None };
             let reply = match &peer.role {
                 Role::Researcher(researcher) => self.run_retention_request(researcher, request).await,
@@ -81,7 +83,7 @@ impl Queries {
                 encode(&detached.discard(researcher, ticket, counts.then_some(Arc::from(signed))).await?)
             }
             RetentionRequest::Waiting
-            | RetentionRequest::ReleaseResult(_)
+            | RetentionRequest::ReleaseResult(..)
             | RetentionRequest::WithdrawStudy(_)
             | RetentionRequest::Withdrawals
             | RetentionRequest::Discards(_)

@@ -16,9 +16,10 @@ use trefoil_protocol::approval::Basis;
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Merge, Mirrored, StoreError, Versioned, decode, encode};
+use trefoil_store::{Merge, Mirrored, StoreError, Versioned, encode};
 use trefoil_wire::{
-    Endpoint, PARTIES, Party, Policy, PublicKey, Service, Signature, Steward, Withdrawal, rpc,
+    Endpoint, PARTIES, Party, Policy, PublicKey, Service, Signature, Steward, Withdrawal, decode_untrusted,
+    rpc,
 };
 
 use super::Queries;
@@ -178,7 +179,9 @@ impl Queries {
         }
         let encoded = match request {
             RetentionRequest::Waiting => encode(&self.detached.waiting()),
-            RetentionRequest::ReleaseResult(name) => encode(&self.release(&name, steward, key).await?),
+            RetentionRequest::ReleaseResult(name, signature) => {
+                encode(&self.release(&name, steward, key, signature).await?)
+            }
             RetentionRequest::WithdrawStudy(withdrawal) if self.is_signed(&withdrawal) => {
                 encode(&self.withdrawn.add(withdrawal).await?)
             }
@@ -224,7 +227,8 @@ impl Queries {
     ) -> Option<()> {
         let client = rpc::Client::<_, RetentionReply>::coordinator(endpoint, party, Service::Keep);
         let reply = client.call(&RetentionRequest::Withdrawals, ASK_TIMEOUT).await.ok()?.ok()?;
-        let (withdrawals, countersigned) = decode::<(Vec<Withdrawal>, Vec<Countersigned>)>(&reply)?;
+        let (withdrawals, countersigned) =
+            decode_untrusted::<(Vec<Withdrawal>, Vec<Countersigned>)>(&reply).ok()?;
         let news = withdrawals.into_iter().filter(|it| self.withdrawn.check(Some(&it.study)).is_ok());
         let (mut learned, rest): (Vec<_>, Vec<_>) = news.take(MAX_LEARNED).partition(|it| self.is_signed(it));
         {
@@ -249,6 +253,8 @@ impl Queries {
 #[cfg(test)]
 mod tests {
     use trefoil_store::catalog;
+
+    use trefoil_store::decode;
 
     use super::*;
     use crate::ledger::tests::cluster::{Cluster, SCHEMA};

@@ -1,7 +1,7 @@
 use trefoil_node::dev::DevNetwork;
 use trefoil_protocol::audit::{Ending, Evidence, MAX_CLOCK_ERROR_S, Output, Proof, Question};
 use trefoil_protocol::query::{Reading, Request};
-use trefoil_protocol::retention::SignedTicket;
+use trefoil_protocol::retention::{SignedTicket, sign_release};
 use trefoil_store::Position;
 use trefoil_wire::{Policy, Profile};
 
@@ -145,11 +145,55 @@ async fn one_party_s_word_on_a_fetch_is_taken_only_with_the_researcher_s_request
             let mut missing = Missing::default();
             own.iter().for_each(|entry| missing.note_own(entry, true));
             missing.note(2, fetched.clone());
-            let missing = missing.without_false_fetches(endpoint.clone()).await.unwrap();
+            let missing = missing.without_false_signatures(endpoint.clone()).await.unwrap();
             own.extend(missing.into_copies(|entry| is_proved(entry, &endpoint), NOW_S));
         }
         assert_eq!(own.len(), 1 + usize::from(is_taken));
         assert!(own[1..].iter().all(|copy| copy.restored_from == [2] && copy.evidence.fetch.is_some()));
+    }
+}
+
+#[tokio::test]
+async fn a_steward_is_named_only_with_their_signature_or_by_both_witnesses() {
+    let keys = DevNetwork::generate("CREATE TABLE t (a INT)".into(), 1, Policy::guarded(11), 1).unwrap();
+    let endpoint = keys.coordinator(0, 0, std::path::Path::new("")).unwrap().endpoint().unwrap();
+    let (profile, steward) = (ada(&keys), keys.steward().unwrap());
+    let stored = reaching(&confirmed(&profile, "ada"), Ending::Stored, None);
+    let fetched = |name: Option<&str>, release| {
+        let mut entry = reaching(&stored, Ending::Answered, name);
+        let fetch = SignedTicket::new(&profile, TicketUse::Fetch, stored.question.request.ticket());
+        (entry.evidence.fetch, entry.evidence.release) = (Some(fetch.into()), release);
+        entry
+    };
+    let by = |signer| Some(sign_release(&stored.question.release_name(), signer));
+    let (signed, unsigned) = (fetched(Some("steward"), by(&steward)), fetched(Some("steward"), None));
+    let lies = [
+        fetched(Some("innocent"), None),
+        fetched(Some("innocent"), by(&steward)),
+        fetched(Some("steward"), by(&profile)),
+        fetched(Some("steward"), Some(sign_release("another result", &steward))),
+    ];
+    let mut cases = vec![(vec![&signed], true), (vec![&unsigned, &unsigned], true)];
+    let (silent, innocent) = (fetched(None, None), &lies[0]);
+    cases.extend([(vec![innocent, &unsigned], false), (vec![&silent, &signed], true)]);
+    for lie in &lies {
+        cases.extend([(vec![lie], false), (vec![lie, &silent], false)]);
+        cases.extend([(vec![lie, &signed], true), (vec![&signed, lie], true)]);
+    }
+    for (accounts, is_named) in cases {
+        for mut own in [vec![], vec![stored.clone()]] {
+            let before = own.len();
+            for _ in 0..2 {
+                let mut missing = Missing::default();
+                own.iter().for_each(|entry| missing.note_own(entry, true));
+                (1..).zip(&accounts).for_each(|(party, &entry)| _ = missing.note(party, entry.clone()));
+                let missing = missing.without_false_signatures(endpoint.clone()).await.unwrap();
+                own.extend(missing.into_copies(|entry| is_proved(entry, &endpoint), NOW_S));
+            }
+            let [Entry { evidence, question, .. }] = &own[before..] else { panic!("{own:?}") };
+            assert_eq!(evidence.released_by.as_deref(), is_named.then_some("steward"));
+            assert_eq!(evidence.proves_release(question, &endpoint, 0), evidence.release.is_some());
+        }
     }
 }
 

@@ -73,6 +73,12 @@ impl Holdings {
         keeps.entry(number).and_modify(|stamps| _ = stamps.insert(stamp));
     }
 
+    /// Whether this party has itself granted the lease to the request with this stamp.
+    pub(super) fn was_asked(&self, lease: &Lease, stamp: u64) -> bool {
+        let keeps = self.requests.get(&lease.researcher).and_then(|it| it.keeps.get(&lease.snapshot));
+        keeps.is_some_and(|stamps| stamps.contains(&stamp))
+    }
+
     /// Takes back the request with the stamp `keep`, and the lease if it was granted to no other.
     pub(super) fn undo(&mut self, researcher: &str, number: u64, keep: u64, stamp: u64) {
         self.note_ending(researcher, number, Ending::Undone(keep));

@@ -10,6 +10,7 @@ use trefoil_protocol::query::Refusal;
 use trefoil_store::Position;
 
 use super::*;
+use crate::ledger::check::CheckCommand;
 use crate::ledger::custody::{Custodian, Cut};
 use crate::ledger::merge::AllCommitments;
 use crate::ledger::proposer::assemble;
@@ -399,5 +400,31 @@ fn another_party_s_request_does_not_swell_as_it_is_decoded() {
         ] {
             assert_eq!(decode::<Request>(&trefoil_store::encode(&request)).is_some(), is_taken);
         }
+    }
+}
+
+#[tokio::test]
+async fn another_party_cannot_set_checks_or_merges_going_without_bound() {
+    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    let (honest, order) = (cluster.ledger(1), order_for(&cluster, vec![]).await);
+    cluster.kill_node(2, "worker");
+    let flood = async {
+        let arrived = || honest.intake.subscribe().borrow().waiting.keys().next().copied();
+        eventually(async || arrived().is_some()).await;
+        let pending = arrived().unwrap();
+        eventually(async || honest.intake.await_arrival(&pending).await.is_some()).await;
+        let requests: [&dyn Fn(u64) -> Request; _] = [
+            &|nonce| Request::Check { order: CheckCommand { pending, nonce }, round: 0 },
+            &|nonce| Request::Judge { order: CheckCommand { pending, nonce }, round: 0 },
+            &|nonce| Request::Merge { order: MergeCommand { nonce, ..order.clone() }, round: 0 },
+        ];
+        for request in requests {
+            let answers = (0..12).map(|nonce| honest.clone().answer(0, request(nonce)));
+            assert_fails(futures::future::join_all(answers).await.remove(11), "too many tries");
+        }
+    };
+    tokio::select! {
+        () = flood => {}
+        ended = cluster.upload(1, "second", &[2]) => panic!("{:?}", ended.err()),
     }
 }

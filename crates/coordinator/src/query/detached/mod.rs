@@ -17,11 +17,13 @@ use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{Event, Question};
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Refusal};
-use trefoil_protocol::retention::{SignedTicket, Stage, Standing, StoredResult, Ticket, TicketUse, Waiting};
+use trefoil_protocol::retention::{
+    SignedTicket, Stage, Standing, StoredResult, Ticket, TicketUse, Waiting, is_release_signed,
+};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Files, Merge, Mirrored, StoreError, decode};
-use trefoil_wire::{Endpoint, PublicKey};
+use trefoil_wire::{Endpoint, PublicKey, Signature};
 
 use self::run::{Peers, Running};
 use super::Queries;
@@ -414,15 +416,26 @@ impl Queries {
     }
 
     /// Lets a result be fetched.
-    pub async fn release(&self, release_name: &str, steward: &str, key: PublicKey) -> Result<(), Failure> {
+    pub async fn release(
+        &self,
+        release_name: &str,
+        steward: &str,
+        key: PublicKey,
+        signature: Signature,
+    ) -> Result<(), Failure> {
         let found =
             self.detached.records().find(|(_, record)| record.question.release_name() == release_name);
         let (name, record) =
             found.ok_or_else(|| Failure::Refused(format!("no result has the name {release_name}")))?;
+        if !is_release_signed(release_name, key, &signature) {
+            return Err(Failure::Refused("the request lacks the steward's signature".into()));
+        }
         let released_by = Some(with_key(steward, key));
         if record.released_by != released_by {
             let identity = record.question.identity();
-            self.audit.record(Event::Released { identity, steward: steward.to_owned() }).await?;
+            self.audit
+                .record(Event::ReleasedAndSigned { identity, steward: steward.to_owned(), signature })
+                .await?;
             let release = |slot: &mut Slot| slot.edit(|record| record.released_by = released_by);
             self.detached.update(&name, record.label, release).await?;
             tracing::info!(

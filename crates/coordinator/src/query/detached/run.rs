@@ -19,8 +19,8 @@ use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, MAX_OUTAGE, Progress, Refusal};
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest, Standing};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, decode, encode};
-use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
+use trefoil_store::{Digest, encode};
+use trefoil_wire::{Endpoint, PARTIES, Service, decode_untrusted, rpc};
 
 use super::{Discards, Record, Slot, file_of};
 use crate::jobs::View;
@@ -105,7 +105,7 @@ impl Peers {
     async fn call<T: DeserializeOwned>(&self, request: RetentionRequest) -> [Option<T>; 2] {
         let (one, other) =
             join(self.0[0].call(&request, ASK_TIMEOUT), self.0[1].call(&request, ASK_TIMEOUT)).await;
-        [one, other].map(|reply| decode(&reply.ok()?.ok()?))
+        [one, other].map(|reply| decode_untrusted(&reply.ok()?.ok()?).ok())
     }
 }
 
