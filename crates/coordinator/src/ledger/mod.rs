@@ -174,6 +174,10 @@ impl Ledger {
 
     /// Does the work that nobody asks for, until it is dropped.
     pub async fn run(self: &Arc<Self>) -> Infallible {
+        futures::future::join(self.erase_overdue(), self.catch_up_and_work()).await.1
+    }
+
+    async fn catch_up_and_work(self: &Arc<Self>) -> Infallible {
         tokio::select! {
             () = self.catch_up() => {}
             never = self.keep_erasing() => match never {},

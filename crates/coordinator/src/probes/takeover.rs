@@ -187,6 +187,26 @@ mod tests {
         assert!(is_due_after(&holder, 3));
     }
 
+    /// Each fault is cured by its takeover, and cannot be told from a real one. So nothing may rest on a coordinator's lasting.
+    #[test]
+    fn a_party_that_times_its_faults_can_still_cause_a_takeover_every_few_seconds() {
+        let (mut holder, mut challenger, mut takeovers) = (Report::default(), Challenger::default(), 0);
+        let (start, mut in_charge_for) = (Instant::now(), 0);
+        for now in (0..240).map(|period| start + period * PROBE_PERIOD) {
+            in_charge_for += 1;
+            holder.update(
+                reach([if in_charge_for > CURED_AFTER_PERIODS + 1 { 0 } else { 10 }, 10, 1]),
+                &[],
+                0,
+            );
+            if challenger.weigh(&holder, &reach([10, 10, 1]), false, now) {
+                (holder, in_charge_for, takeovers) =
+                    (std::mem::take(&mut challenger).report, 0, takeovers + 1);
+            }
+        }
+        assert_eq!(takeovers, 10);
+    }
+
     #[test]
     fn takeovers_that_cure_nothing_become_rare() {
         assert_eq!(takeover([0, 10, 1], [10, 10, 1], 3), Some(8));

@@ -132,6 +132,25 @@ async fn nor_by_staying_away_after_an_honest_party_s_restart() {
 }
 
 #[tokio::test]
+async fn nor_by_having_coordinators_take_over_before_their_wait_is_over() {
+    let (cluster, with_it) =
+        start_with_a_batch_to_withdraw(Timers { erasure_s: 600, ..Timers::DEFAULT }).await;
+    let _query = cluster.ledger(0).newest_known();
+    // That has gone on for an hour.
+    for party in 0..PARTIES {
+        cluster.ledger(party).clock_error_s.store(-3600, std::sync::atomic::Ordering::Relaxed);
+    }
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    cluster.kill_party(2);
+    cluster.kill_node(0, "coordinator");
+    assert!(has_any_of(&cluster, 0, &with_it));
+    cluster.start_node(0, "coordinator");
+    eventually(async || !has_any_of(&cluster, 0, &with_it)).await;
+    cluster.start_party(2);
+    cluster.assert_holds(&[1]).await;
+}
+
+#[tokio::test]
 async fn nor_by_drawing_out_a_repair_that_began_before_the_withdrawal() {
     let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 2, ..Timers::DEFAULT }).await;
     let (ledger, cheat) = (cluster.ledger(1), cluster.ledger(2));
