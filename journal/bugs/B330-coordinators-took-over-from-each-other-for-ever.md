@@ -6,7 +6,7 @@ That was so for the links to parties and to the store, and since [B301](B301-no-
 **Cause.** Takeovers that cure nothing double the standby's patience. But one counted as a cure once everything had been reached for four seconds, however slowly, and that is sooner than a standby takes over for slowness.
 
 **Fix.** Takeovers for slowness have a count of their own, which ends only once a coordinator has outlasted its standby's patience four times (`coordinator/src/probes/takeover.rs`). They become as rare as one in six minutes; the same nodes took over after 5, 14, 29, 56 and 107 s.
-A dead link waits no longer than it did.
+A dead link waits no longer than it did. A party that times its faults can still cause takeovers ([L620](L620-takeovers-put-an-erasure-off.md)).
 
 **Test.** `takeovers_become_rare_if_whoever_is_in_charge_is_slow`, in that file.
 

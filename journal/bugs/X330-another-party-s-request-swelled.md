@@ -4,5 +4,4 @@
 - **Cause.** The commitments in an order are a list for each timeline. An empty list takes one byte on its way, and 24 in memory.
 - **Fix.** Decoding fails at more timelines than a batch can describe.
 - **Test.** `another_party_s_request_does_not_swell_as_it_is_decoded`.
-- **Cost.** None. This bounds one request to the ledger, and not the sum: a corrupt party can still take gigabytes with many messages, or with a long answer such as a page of the log.
-  That is weakness 4 of [security.md](../../docs/security.md). It can stop the service by staying away, the end of a coordinator loses nothing, and an erasure goes on after it.
+- **Cost.** None. This bounds one request to the ledger. The sum is [X620](X620-another-party-s-messages-piled-up.md).

@@ -405,11 +405,19 @@ fn another_party_s_request_does_not_swell_as_it_is_decoded() {
 
 #[tokio::test]
 async fn another_party_cannot_set_checks_or_merges_going_without_bound() {
-    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    let (cluster, first) = start_with_a_batch(Timers::DEFAULT).await;
     let (honest, order) = (cluster.ledger(1), order_for(&cluster, vec![]).await);
     cluster.kill_node(2, "worker");
     let flood = async {
-        let arrived = || honest.intake.subscribe().borrow().waiting.keys().next().copied();
+        let arrived = || {
+            let pending = Vec::from_iter(
+                honest.intake.subscribe().borrow().waiting.values().map(|it| it.pending.clone()),
+            );
+            pending
+                .iter()
+                .find(|it| it.batch().is_some_and(|batch| batch.name != first.name))
+                .map(|it| it.digest())
+        };
         eventually(async || arrived().is_some()).await;
         let pending = arrived().unwrap();
         eventually(async || honest.intake.await_arrival(&pending).await.is_some()).await;
