@@ -125,6 +125,10 @@ impl Channel {
     }
 }
 
+pub(crate) fn encoded_len(message: &impl Serialize) -> postcard::Result<usize> {
+    postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default())
+}
+
 fn max_frame_bytes(from: &Role) -> usize {
     match from {
         Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) => MAX_RESEARCHER_FRAME_BYTES,
@@ -149,7 +153,7 @@ impl Sender {
     /// Queues a message, waiting for room if much is queued already.
     pub async fn send<T: Serialize>(&self, message: &T) -> Result<(), WireError> {
         // It is encoded only then, or each that waits would hold a copy.
-        let len = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default())?;
+        let len = encoded_len(message)?;
         let room = self.room.take(len).await?;
         self.queue(postcard::to_extend(message, Vec::with_capacity(len))?, room)
     }

@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
+use crate::channel::encoded_len;
 use crate::{Channel, Endpoint, Held, Party, Peer, Receiver, Sender, Service, WireError};
 
 /// Set in a call's number, with nothing after it: the call has failed at the node, and has no answer.
@@ -57,14 +58,18 @@ pub async fn serve_in_turns<Request, Response, F>(
     loop {
         tokio::select! {
             message = receiver.recv_with(decode), if calls.len() < sender.max_calls => {
-                let Ok(((id, request), held)) = message else { return };
+                let Ok(((id, request), mut held)) = message else { return };
                 let (is_large, sender) = (is_large(&request), sender.clone());
                 let response = std::panic::catch_unwind(AssertUnwindSafe(|| handle(request))).ok();
                 calls.spawn(async move {
-                    let _held = held;
                     let answer = async {
                         let _turn = if is_large { Some(sender.turn().await) } else { None };
-                        sender.send(&(id, response?.await)).await.ok()
+                        let answer = (id, response?.await);
+                        // It waits for as long as the caller does not read.
+                        if !is_large {
+                            held.take::<postcard::Error>(encoded_len(&answer).ok()?).ok()?;
+                        }
+                        sender.send(&answer).await.ok()
                     };
                     // The caller of a handler that panicked, or whose answer is too long, must not wait for ever.
                     match AssertUnwindSafe(answer).catch_unwind().await {
@@ -343,6 +348,27 @@ mod tests {
             }
             assert!(park(1, calls, len).await.is_none());
             assert!(park(2, calls, len).await.is_some());
+        }
+    }
+
+    #[tokio::test]
+    async fn the_answers_to_another_party_take_the_same_room() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
+        let (server, answer) = (world.node(0, Role::Coordinator), bytes::Bytes::from(vec![0; 1 << 20]));
+        let serve_with_little_room = move |_, mut channel: Channel| {
+            let answer = answer.clone();
+            channel.receiver.decoded = Some(Arc::new(tokio::sync::Semaphore::new(1 << 20)));
+            serve(channel, move |len: usize| std::future::ready(answer.slice(..len)))
+        };
+        tokio::spawn(async move { server.listen(listener, serve_with_little_room).await });
+        let client = Client::<usize, bytes::Bytes>::coordinator(
+            &world.node(1, Role::Coordinator),
+            0,
+            Service::Storage,
+        );
+        for (len, fits) in [(1 << 20, false), (1 << 18, true)] {
+            assert_eq!(client.call(&len, Duration::from_secs(60)).await.is_ok(), fits);
         }
     }
 
