@@ -29,6 +29,8 @@ impl Queries {
             term.catalog().get(KEY).await?.and_then(|it| decode(&it)).unwrap_or_default();
         let mut positions = self.audit.interrupted();
         positions.extend(self.inherited.lock().values());
+        // Or a party that stays away, or causes takeovers, could make these pins last for ever.
+        positions.retain(|position| !self.ledger.is_erasure_overdue(position.number));
         let pins: Vec<_> =
             positions.into_iter().filter_map(|position| self.ledger.pin_again(position)).collect();
         let ledger = Arc::downgrade(&self.ledger);

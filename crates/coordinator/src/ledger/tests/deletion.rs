@@ -133,17 +133,32 @@ async fn nor_by_staying_away_after_an_honest_party_s_restart() {
 
 #[tokio::test]
 async fn nor_by_having_coordinators_take_over_before_their_wait_is_over() {
+    erase_after_a_takeover(3600, false).await;
+}
+
+#[tokio::test]
+async fn nor_beyond_its_limit_by_a_query_that_each_of_them_inherits() {
+    erase_after_a_takeover(600 * 24 * 60 + 3600, true).await;
+}
+
+/// Takeovers have gone on for `age_s` since a withdrawal.
+async fn erase_after_a_takeover(age_s: i64, has_query: bool) {
     let (cluster, with_it) =
         start_with_a_batch_to_withdraw(Timers { erasure_s: 600, ..Timers::DEFAULT }).await;
-    let _query = cluster.ledger(0).newest_known();
-    // That has gone on for an hour.
+    let query = cluster.ledger(0).newest_known();
     for party in 0..PARTIES {
-        cluster.ledger(party).clock_error_s.store(-3600, std::sync::atomic::Ordering::Relaxed);
+        cluster.ledger(party).clock_error_s.store(-age_s, std::sync::atomic::Ordering::Relaxed);
     }
     withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
     cluster.kill_party(2);
     cluster.kill_node(0, "coordinator");
     assert!(has_any_of(&cluster, 0, &with_it));
+    if has_query {
+        let catalog =
+            trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+        let record = trefoil_store::encode(&vec![(Digest::default(), query.position)]);
+        assert!(catalog.swap(&[], &[("resumable", Some(&record))]).await.unwrap());
+    }
     cluster.start_node(0, "coordinator");
     eventually(async || !has_any_of(&cluster, 0, &with_it)).await;
     cluster.start_party(2);
