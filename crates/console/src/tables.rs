@@ -49,7 +49,7 @@ fn column(column: &Column) -> Value {
     json!({
         "name": column.name,
         "sql": quoted(&column.name),
-        "type": column.ty.to_string().to_lowercase(),
+        "type": column.ty.to_string().replace("VARCHAR", if column.is_padded { "CHAR" } else { "VARCHAR" }).to_lowercase(),
         "kind": kind,
         "isNullable": column.nullable,
         "isIdentifier": column.likely_identifies(),
@@ -58,4 +58,17 @@ fn column(column: &Column) -> Value {
         "range": range,
         "values": values,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_char_is_not_listed_as_a_varchar() {
+        let schema = Schema::parse("CREATE TABLE t (a CHAR(3), b VARCHAR(3))", 1).unwrap();
+        let types: Vec<Value> =
+            schema.tables[0].columns.iter().map(|it| column(it)["type"].clone()).collect();
+        assert_eq!(types, ["char(3)", "varchar(3)"]);
+    }
 }

@@ -51,6 +51,9 @@ fn psql_python_r_and_jdbc() {
     assert_eq!(proxy.psql("\\dt").succeeds(), "public|visits|table|trefoil\n");
     let columns = proxy.psql("\\d visits").succeeds();
     assert!(columns.contains("day|date||not null|") && columns.contains("cost|numeric(6,2)|||"), "{columns}");
+    for command in ["\\df", "\\df+", "\\da", "\\dx", "\\dX", "\\dRp"] {
+        assert_eq!(proxy.psql(command).succeeds(), "");
+    }
     assert_eq!(proxy.psql("SELECT SUM(cost) FROM visits").succeeds(), "109.75\n");
     assert!(proxy.psql("EXPLAIN SELECT SUM(cost) FROM visits").succeeds().contains("Each party sends"));
     assert!(proxy.psql("SELECT wards FROM visits").stderr.contains("LINE 1: SELECT wards"));
@@ -287,9 +290,26 @@ fn an_ill_typed_query_of_the_catalog_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "an ill-typed query was answered")]
-fn known_issue_a_query_of_an_empty_catalog_is_not_checked() {
-    as_in_postgresql("unchecked", false);
+fn a_query_of_an_empty_catalog_is_checked() {
+    as_in_postgresql("empty_catalogs", false);
+}
+
+#[test]
+fn a_hidden_total_of_an_empty_catalog_does_not_lose_its_row() {
+    as_in_postgresql("hidden_totals", false);
+}
+
+#[test]
+fn a_name_in_a_query_of_the_catalog_has_postgresqls_scope() {
+    as_in_postgresql("catalog_scopes", false);
+}
+
+#[test]
+fn the_shell_does_not_list_a_char_as_a_varchar() {
+    let network = Network::with_schema("CREATE TABLE t (a CHAR(3), b VARCHAR(4));", &["--hospitals", "1"]);
+    let script = std::fs::File::open(network.write("script.sql", "\\d t")).unwrap();
+    let columns = Ended::of(network.client("shell", "researcher").stdin(script)).succeeds();
+    assert!(columns.contains(" CHAR(3)") && columns.contains(" VARCHAR(4)"), "{columns}");
 }
 
 #[test]

@@ -20,6 +20,10 @@ pub(super) const MAGIC: &[u8] = b"PAR1";
 const THRIFT_INTEGER: u8 = 0x15;
 /// The first of them, as it is written.
 const DICTIONARY_PAGE: u8 = 4;
+/// These come before other fields of the metadata.
+const THRIFT_OFFSET: u8 = 0x26;
+const THRIFT_LIST: u8 = 0x19;
+const THRIFT_STRUCTURE: u8 = 0x1c;
 
 /// Gives the value in a row that is not NULL.
 type Values<'a> = Box<dyn Fn(usize) -> Datum + 'a>;
@@ -110,7 +114,23 @@ fn check_one_file(mut file: &File, metadata: &ParquetMetaData) -> io::Result<()>
             return Err(io::Error::other("it is several Parquet files end to end; give each by itself"));
         }
     }
+    // Bytes that were lost or added in the last page would shift its values, and no later page would show it.
+    let mut after = Vec::new();
+    file.seek(SeekFrom::Start(named_end as u64))?;
+    file.take(left_over.min(16)).read_to_end(&mut after)?;
+    let is_in_place = footer == named_end as u64 || begins_as_metadata(&after);
+    if !is_in_place && metadata.file_metadata().num_rows() > 0 {
+        return Err(io::Error::other("its footer is not where its pages end; it has lost or gained bytes"));
+    }
     Ok(())
+}
+
+/// Whether these can be the first bytes that a writer has left unnamed: a copy of a column's metadata, or a Bloom filter.
+/// Each begins with a number, and then a list or a structure.
+fn begins_as_metadata(bytes: &[u8]) -> bool {
+    let [THRIFT_INTEGER | THRIFT_OFFSET, number @ ..] = bytes else { return false };
+    let next_field = number.iter().skip_while(|&&byte| byte >= 0x80).nth(1);
+    matches!(next_field, Some(&(THRIFT_LIST | THRIFT_STRUCTURE)))
 }
 
 /// Refuses a column whose values would be read without the zone or the unit that they have.

@@ -237,11 +237,36 @@ fn parquet_files_that_were_put_end_to_end_are_refused() {
     }
 }
 
-/// Arrow 14 leaves about so many before the footer.
+#[test]
+fn a_parquet_file_that_has_lost_or_gained_bytes_is_refused() {
+    let ids = || -> ArrayRef { Arc::new(arrow_array::Int64Array::from(vec![1, 2, 3])) };
+    let batch = RecordBatch::try_from_iter([("id", ids()), ("n", ids())]).unwrap();
+    let plain =
+        ::parquet::file::properties::WriterProperties::builder().set_dictionary_enabled(false).build();
+    let mut writer = ::parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), Some(plain)).unwrap();
+    writer.write(&batch).unwrap();
+    let file = writer.into_inner().unwrap();
+    let rows = [1, 2, 3].map(|id| [Datum::Integer(id), Datum::Integer(id)]);
+    let rows = rows.each_ref().map(|row| &row[..]);
+    for sound in [with_unnamed_bytes(&file), file] {
+        Upload::new("wide", &sound).assert_holds(2, &rows);
+        for (at, bytes) in (8..sound.len() - 8).flat_map(|at| [(at, 1), (at, 8)]) {
+            for rest in [at - bytes, at + bytes] {
+                let upload = Upload::new("wide", &[&sound[..at], &sound[rest..]].concat());
+                if upload.problems().is_empty() {
+                    println!("byte {rest} is at {at}");
+                    upload.assert_holds(2, &rows);
+                }
+            }
+        }
+    }
+}
+
+/// Arrow 14 leaves about so many before the footer, which begin so.
 fn with_unnamed_bytes(file: &[u8]) -> Vec<u8> {
     let footer_bytes = u32::from_le_bytes(*file[file.len() - 8..].first_chunk().unwrap()) as usize;
     let (pages, footer) = file.split_at(file.len() - 8 - footer_bytes);
-    [pages, &[0; 83], footer].concat()
+    [pages, b"\x26\xc0\x06\x1c", &[0; 79], footer].concat()
 }
 
 #[test]

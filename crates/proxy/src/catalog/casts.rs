@@ -39,15 +39,6 @@ pub fn failure(why: String) -> rusqlite::Error {
     rusqlite::Error::UserFunctionError(why.into())
 }
 
-/// Whether `function` is a cast to a Boolean or an integer, and fails on this text.
-pub fn rejects(function: &str, text: &str) -> bool {
-    let value = Value::Text(text.to_owned());
-    match INTEGERS.iter().find(|(name, _)| *name == function) {
-        Some((_, range)) => integer(&value).is_none_or(|number| !range.contains(&number)),
-        None => function == "as_boolean" && boolean(&value).is_none(),
-    }
-}
-
 pub fn add_functions(database: &Connection) -> rusqlite::Result<()> {
     for (name, range) in INTEGERS {
         add(database, name, move |value| integer(value).filter(|it| range.contains(it)).map(Value::Integer))?;
@@ -95,7 +86,7 @@ pub fn add_functions(database: &Connection) -> rusqlite::Result<()> {
 }
 
 /// An aggregate that gives its one value or NULL, and fails with these words if it has more rows than this.
-struct AtMost(usize, &'static str);
+pub struct AtMost(pub usize, pub &'static str);
 
 impl Aggregate<Vec<Value>, Value> for AtMost {
     fn init(&self, _: &mut Context<'_>) -> rusqlite::Result<Vec<Value>> {

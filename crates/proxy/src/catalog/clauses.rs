@@ -1,6 +1,7 @@
 //! The rules for names and clauses that PostgreSQL has and SQLite lacks. `translate` has those for values.
 
 use std::collections::HashSet;
+use std::iter::repeat;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use sqlparser::ast::{
@@ -8,9 +9,9 @@ use sqlparser::ast::{
     Select, SelectItem, TableFactor, Value, Visit, Visitor, visit_expressions, visit_expressions_mut,
 };
 
-use super::TABLES;
 use super::translate::last_part;
 use super::types::{Type, Types, is_count};
+use super::{TABLES, empty};
 
 /// PostgreSQL's aggregates have one of these names, or end with `_agg`, or begin as one that ends with `_`.
 const AGGREGATES: [&str; 21] = [
@@ -105,7 +106,7 @@ fn are_same(one: &Expr, other: &Expr) -> bool {
     }
 }
 
-fn value_of(item: &SelectItem) -> Option<&Expr> {
+pub fn value_of(item: &SelectItem) -> Option<&Expr> {
     match item {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
         _ => None,
@@ -125,16 +126,15 @@ fn selected<'a>(select: &'a Select, key: &Expr) -> Option<&'a Expr> {
 struct Reads<'a> {
     keys: &'a [&'a Expr],
     has_aggregate: bool,
-    /// A column that is in no key and no aggregate.
-    loose: Option<String>,
+    /// The columns that are in no key and no aggregate.
+    loose: Vec<Expr>,
     /// How deep the visit is within a key, an aggregate or a subquery.
     depth: usize,
 }
 
 impl<'a> Reads<'a> {
     fn of(select: &Select, order: &[&Expr], keys: &'a [&'a Expr]) -> Reads<'a> {
-        let has_star = select.projection.iter().any(|item| value_of(item).is_none());
-        let mut reads = Reads { keys, has_aggregate: false, loose: has_star.then(|| "*".into()), depth: 0 };
+        let mut reads = Reads { keys, has_aggregate: false, loose: Vec::new(), depth: 0 };
         let order = order.iter().copied().filter(|key| selected(select, key).is_none());
         for value in select.projection.iter().filter_map(value_of).chain(&select.having).chain(order) {
             _ = value.visit(&mut reads);
@@ -151,8 +151,8 @@ impl Visitor for Reads<'_> {
             self.depth += 1;
         } else if matches!(value, Expr::Function(call) if call.over.is_none() && is_aggregate(call)) {
             (self.has_aggregate, self.depth) = (true, 1);
-        } else if let Some(name) = column_name(value) {
-            self.loose = Some(name.to_owned());
+        } else if column_name(value).is_some() {
+            self.loose.push(value.clone());
         }
         Continue(())
     }
@@ -187,12 +187,7 @@ impl Visitor for OwnAggregate {
         let mut names = HashSet::new();
         for table in tables_of(select) {
             names.extend(name_of(table).map(|name| name + "."));
-            if let TableFactor::Table { name, .. } = table {
-                let start = format!(".{} (", last_part(name));
-                let columns =
-                    TABLES.split(';').filter_map(|definition| Some(definition.split_once(&start)?.1));
-                names.extend(columns.flat_map(str::split_whitespace).map(str::to_owned));
-            }
+            names.extend(columns_of(table).into_iter().map(str::to_owned));
         }
         self.scopes.push(names);
         Continue(())
@@ -224,6 +219,24 @@ impl Visitor for OwnAggregate {
 
 fn tables_of(select: &Select) -> impl Iterator<Item = &TableFactor> {
     select.from.iter().flat_map(|from| from.joins.iter().map(|join| &join.relation).chain([&from.relation]))
+}
+
+/// With the other words of their definitions. None, unless it is a catalog.
+fn columns_of(table: &TableFactor) -> Vec<&'static str> {
+    let TableFactor::Table { name, .. } = table else { return Vec::new() };
+    let start = format!(".{} (", last_part(name));
+    let definitions = TABLES.split(';').chain(empty::TABLES.split(';'));
+    definitions.filter_map(|it| Some(it.split_once(&start)?.1)).flat_map(str::split_whitespace).collect()
+}
+
+/// Whether `column` names this table, or none.
+fn may_be_of(table: &TableFactor, column: &Expr) -> bool {
+    let Expr::CompoundIdentifier(parts) = column else { return true };
+    name_of(table).is_some_and(|name| name == parts[parts.len() - 2].value)
+}
+
+fn has(table: &TableFactor, column: &Expr) -> bool {
+    may_be_of(table, column) && column_name(column).is_some_and(|name| columns_of(table).contains(&name))
 }
 
 /// The name by which the query knows it.
@@ -268,12 +281,39 @@ fn check_groups(select: &Select, order: &[&Expr]) -> ControlFlow<String> {
     let reads = Reads::of(select, order, &keys);
     let is_grouped = !keys.is_empty() || select.having.is_some() || reads.has_aggregate;
     // A table's other columns follow from its primary key.
-    let has = |name| keys.iter().any(|key| column_name(key) == Some(name));
-    let has_primary_key = has("oid") || has("attrelid") && has("attnum");
-    match reads.loose {
-        Some(name) if is_grouped && !has_primary_key => Break(format!("{name} is not grouped")),
+    let follows = |column: &&Expr| {
+        tables_of(select).filter(|table| has(table, column)).any(|table| {
+            let is_key = |name| keys.iter().any(|key| column_name(key) == Some(name) && has(table, key));
+            is_key("oid") || is_key("attrelid") && is_key("attnum")
+        })
+    };
+    refuse_if(
+        is_grouped && select.projection.iter().any(|item| value_of(item).is_none()),
+        "* is not grouped",
+    )?;
+    match reads.loose.iter().find(|column| !follows(column)) {
+        Some(column) if is_grouped => Break(format!("{column} is not grouped")),
         _ => Continue(()),
     }
+}
+
+/// SQLite lets any clause see the aliases of the answer's columns, and a join's condition all of the tables.
+fn check_scope<'a>(
+    select: &Select,
+    value: &Expr,
+    in_scope: impl Iterator<Item = &'a TableFactor>,
+) -> ControlFlow<String> {
+    let in_scope: Vec<&TableFactor> = in_scope.collect();
+    let mut reads = Reads { keys: &[], has_aggregate: false, loose: Vec::new(), depth: 0 };
+    _ = value.visit(&mut reads);
+    reads.loose.iter().try_for_each(|column| {
+        let may_have = |table: &&TableFactor| {
+            has(table, column) || columns_of(table).is_empty() && may_be_of(table, column)
+        };
+        let is_elsewhere =
+            selected(select, column).is_some() || tables_of(select).any(|table| has(table, column));
+        refuse_if(is_elsewhere && !in_scope.iter().any(may_have), &format!("{column} in that place"))
+    })
 }
 
 impl Visitor for Checker<'_> {
@@ -310,6 +350,9 @@ impl Visitor for Checker<'_> {
         };
         let is_distinct = select.distinct == Some(Distinct::Distinct);
         refuse_if(is_distinct && !order.iter().all(is_selected), "sorting DISTINCT rows by another value")?;
+        for key in order.iter().filter(|key| selected(select, key).is_none()) {
+            check_scope(select, key, tables_of(select))?;
+        }
         check_groups(select, &order)
     }
 
@@ -319,7 +362,12 @@ impl Visitor for Checker<'_> {
             refuse_if(matches!(table, TableFactor::Derived { alias: None, .. }), "a subquery with no alias")?;
             refuse_if(name_of(table).is_some_and(|name| !names.insert(name)), "two tables of one name")?;
         }
-        for join in select.from.iter().flat_map(|from| &from.joins) {
+        for test in select.selection.iter().chain(&select.having) {
+            check_scope(select, test, tables_of(select))?;
+        }
+        for (from, (place, join)) in
+            select.from.iter().flat_map(|from| repeat(from).zip(from.joins.iter().enumerate()))
+        {
             use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
             let (Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on)
             | FullOuter(on)) = &join.join_operator
@@ -331,6 +379,13 @@ impl Visitor for Checker<'_> {
                 other => *other != JoinConstraint::None,
             };
             refuse_if(!is_condition, "a join with no Boolean condition")?;
+            if let JoinConstraint::On(test) = on {
+                check_scope(
+                    select,
+                    test,
+                    from.joins[..=place].iter().map(|it| &it.relation).chain([&from.relation]),
+                )?;
+            }
         }
         check_groups(select, &[])
     }

@@ -4,6 +4,7 @@
 
 mod casts;
 mod clauses;
+mod empty;
 mod translate;
 mod types;
 
@@ -25,7 +26,7 @@ use crate::text::Text;
 use crate::values;
 use crate::views::View;
 use translate::{Translation, translate, with_capitals};
-use types::{Type as ValueType, Types};
+use types::Type as ValueType;
 
 /// The PostgreSQL whose catalog this is a part of.
 pub const SERVER_VERSION: &str = "15.0";
@@ -104,24 +105,20 @@ fn answer_here(
     };
     let is_own =
         |name: &str| schema.all_tables().any(|it| it.name == name) || views.iter().any(|it| it.name == name);
-    Some(match translate(sql, is_own)? {
-        Translation::Sqlite(sql, first, types) => build(schema, views, settings)
-            .and_then(|mut it| select(&mut it, &sql, &first, &types))
-            .map_err(|error| unsupported(error.to_string())),
-        Translation::Unsupported(what) => Err(unsupported(what)),
-        Translation::NoRows(names) => Ok(Rows {
-            suppression: None,
-            columns: names
-                .iter()
-                .map(|name| Heading { name: with_capitals(name), kind: Kind::Text })
-                .collect(),
-            rows: Vec::new(),
-        }),
-    })
+    let answer = translate(sql, is_own)?.and_then(|query| {
+        let rows = build(schema, views, settings, query.is_empty).and_then(|mut it| select(&mut it, &query));
+        rows.map_err(|error| error.to_string())
+    });
+    Some(answer.map_err(unsupported))
 }
 
 /// It is made for each question, since another connection may have changed the views.
-fn build(schema: &Schema, views: &[View], settings: &Settings) -> rusqlite::Result<Connection> {
+fn build(
+    schema: &Schema,
+    views: &[View],
+    settings: &Settings,
+    is_empty: bool,
+) -> rusqlite::Result<Connection> {
     let tables = schema.all_tables().map(|table| {
         let columns = table.columns.iter().map(|it| (&it.name, type_and_modifier(it), !it.nullable));
         (&table.name, "r", columns.collect::<Vec<_>>())
@@ -147,6 +144,9 @@ fn build(schema: &Schema, views: &[View], settings: &Settings) -> rusqlite::Resu
     }
     add_functions(&database, settings.clone())?;
     casts::add_functions(&database)?;
+    if is_empty {
+        empty::declare(&database)?;
+    }
     // SQLite would take an unknown name in double quotes for a text.
     database.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
     database.execute_batch(include_str!("derived.sql"))?;
@@ -228,15 +228,11 @@ fn add_functions(database: &Connection, settings: Settings) -> rusqlite::Result<
     })
 }
 
-/// The `first` columns have these types, and the others those of their names.
-fn select(
-    database: &mut Connection,
-    sql: &str,
-    first: &[ValueType],
-    types: &Types,
-) -> rusqlite::Result<Rows> {
+fn select(database: &mut Connection, query: &Translation) -> rusqlite::Result<Rows> {
+    let Translation { sql, first, types, constants, is_empty } = query;
     database.progress_handler(MAX_STEPS, Some(|| true))?;
     database.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
+    constants.iter().try_for_each(|it| database.query_row(&format!("SELECT {it}"), [], |_| Ok(())))?;
     let mut statement = database.prepare(sql)?;
     let typed = |(number, name): (usize, &str)| {
         (with_capitals(name), first.get(number).copied().unwrap_or_else(|| types.of_column(name)))
@@ -252,9 +248,12 @@ fn select(
         (Value::Text(text), ValueType::Text | ValueType::Letter) => Ok(Datum::Text(text)),
         _ => Err(casts::failure(format!("the type of the column {column} is unknown"))),
     };
-    let rows =
-        statement.query_map([], |row| (0..).zip(&columns).map(|(at, it)| datum(row.get(at)?, it)).collect());
-    let rows = rows?.collect::<Result<_, _>>()?;
+    let rows = statement
+        .query_map([], |row| (0..).zip(&columns).map(|(at, it)| datum(row.get(at)?, it)).collect())?;
+    let rows: Vec<_> = rows.collect::<Result<_, _>>()?;
+    if *is_empty && !rows.is_empty() {
+        return Err(casts::failure("such a total of an empty catalog".to_owned()));
+    }
     let heading = |(name, ty)| {
         let kind = match ty {
             ValueType::Boolean => Kind::Boolean,

@@ -33,13 +33,17 @@ INSERT INTO pg_type (oid, typname, sql_name) VALUES
 
 -- Clients join these, and find nothing.
 CREATE TABLE pg_catalog.pg_am (oid OID, amname TEXT);
-CREATE TABLE pg_catalog.pg_attrdef (adrelid OID, adnum INTEGER, adbin TEXT);
+CREATE TABLE pg_catalog.pg_attrdef (adrelid OID, adnum INTEGER, adbin TREE);
 CREATE TABLE pg_catalog.pg_collation (oid OID, collname TEXT, collnamespace OID);
 CREATE TABLE pg_catalog.pg_constraint (
-    oid OID, conname TEXT, contype CHAR, conrelid OID, confrelid OID, contypid OID
+    oid OID, conname TEXT, connamespace OID, contype CHAR, condeferrable BOOLEAN, condeferred BOOLEAN,
+    convalidated BOOLEAN, conrelid OID, contypid OID, conindid OID, conparentid OID, confrelid OID,
+    confupdtype CHAR, confdeltype CHAR, confmatchtype CHAR, conislocal BOOLEAN, coninhcount INTEGER,
+    connoinherit BOOLEAN, conkey INTEGERS, confkey INTEGERS, conpfeqop OIDS, conppeqop OIDS, conffeqop OIDS,
+    confdelsetcols INTEGERS, conexclop OIDS, conbin TREE
 );
-CREATE TABLE pg_catalog.pg_enum (enumtypid OID, enumlabel TEXT, enumsortorder INTEGER);
-CREATE TABLE pg_catalog.pg_inherits (inhrelid OID, inhparent OID, inhseqno INTEGER);
+CREATE TABLE pg_catalog.pg_enum (oid OID, enumtypid OID, enumsortorder INTEGER, enumlabel TEXT);
+CREATE TABLE pg_catalog.pg_inherits (inhrelid OID, inhparent OID, inhseqno INTEGER, inhdetachpending BOOLEAN);
 CREATE TABLE pg_catalog.pg_sequence (
     seqrelid OID, seqstart INTEGER, seqincrement INTEGER, seqmin INTEGER, seqmax INTEGER, seqcache INTEGER,
     seqcycle BOOLEAN

@@ -3,32 +3,17 @@
 use std::ops::ControlFlow;
 
 use sqlparser::ast::{
-    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, Join, JoinOperator, ObjectName, OrderByExpr, OrderBySort, Query, Select,
-    SelectItem, SetExpr, SetOperator, Statement, TableFactor, TableWithJoins, Value, ValueWithSpan, Visit,
-    VisitMut, Visitor, VisitorMut, visit_expressions, visit_relations,
+    AccessExpr, BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
+    FunctionArguments, Ident, ObjectName, OrderByExpr, OrderBySort, Query, Select, SelectItem, SetExpr,
+    SetOperator, Statement, Value, ValueWithSpan, Visit, VisitMut, Visitor, VisitorMut, visit_expressions,
+    visit_relations,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
-use super::types::{Type, Types, arguments_of};
-use super::{casts, clauses, is_catalog_function};
-
-/// Catalogs of things that Trefoil does not have. Queries that start from one are often the most exotic.
-const ALWAYS_EMPTY: [&str; 11] = [
-    "pg_constraint",
-    "pg_enum",
-    "pg_extension",
-    "pg_index",
-    "pg_inherits",
-    "pg_opclass",
-    "pg_policy",
-    "pg_proc",
-    "pg_publication",
-    "pg_statistic_ext",
-    "pg_trigger",
-];
+use super::types::{JSON, TREE, Type, Types, is_count};
+use super::{TABLES, casts, clauses, empty, is_catalog_function};
 
 /// SQLite ignores the case of a name, in quotes too. So a capital is given to it as this and the small letter.
 const CAPITAL: char = '\u{1}';
@@ -49,36 +34,37 @@ const SIGNATURES: [(&[&str], &[&[Type]]); 13] = {
         (&["obj_description"], &[&[Oid], &[Oid, Text]]),
         (&["pg_get_constraintdef"], &[&[Oid], &[Oid, Boolean]]),
         (&["pg_get_indexdef"], &[&[Oid], &[Oid, Integer, Boolean]]),
-        (&["pg_get_expr"], &[&[Text, Oid], &[Text, Oid, Boolean]]),
+        (&["pg_get_expr"], &[&[TREE, Oid], &[TREE, Oid, Boolean]]),
     ]
 };
 
-pub enum Translation {
-    /// With the types of its columns up to the first `*`, and those that tell the others by their names.
-    Sqlite(String, Vec<Type>, Types),
-    /// With what SQLite would not compute as PostgreSQL does.
-    Unsupported(String),
-    /// With the names of the columns.
-    NoRows(Vec<String>),
+pub struct Translation {
+    pub sql: String,
+    /// The types of its columns up to the first `*`.
+    pub first: Vec<Type>,
+    /// These tell the others by their names.
+    pub types: Types,
+    /// Its casts of constants. If one fails, so does the query.
+    pub constants: Vec<String>,
+    /// It is known to have no rows, and may call functions that compute nothing.
+    pub is_empty: bool,
 }
 
 /// `None` unless `sql` is a query that reads the catalog, or calls one of its functions and reads nothing.
 /// `is_own` tells the names of the network's tables and the researcher's views.
-pub fn translate(sql: &str, is_own: impl Fn(&str) -> bool) -> Option<Translation> {
+/// An error has what SQLite would not compute as PostgreSQL does.
+pub fn translate(sql: &str, is_own: impl Fn(&str) -> bool) -> Option<Result<Translation, String>> {
     let mut statements = parse(sql)?;
     let [statement @ Statement::Query(_)] = &mut statements[..] else { return None };
     let (mut reads_tables, mut reads_catalog, mut ctes) = (false, false, CteNames::default());
     _ = Visit::visit(&*statement, &mut ctes);
     let is_cte = |name: &str| ctes.0.iter().any(|cte| cte == name);
-    let (is_own, mut stranger) = (|name: &str| is_own(name) || is_cte(name), None);
+    let is_own = |name: &str| is_own(name) || is_cte(name);
+    let spelled = |name: &ObjectName| name.to_string().to_lowercase().replace('"', "");
+    let is_catalog =
+        |name: &str| name.starts_with("pg_") && !is_own(name) || name.starts_with("information_schema.");
     _ = visit_relations(&*statement, |name| {
-        let name = name.to_string().to_lowercase().replace('"', "");
-        let is_catalog = name.starts_with("pg_") && !is_own(&name) || name.starts_with("information_schema.");
-        (reads_tables, reads_catalog) = (true, reads_catalog || is_catalog);
-        // SQLite would take a plain `columns` for the catalog's.
-        if !is_catalog && !is_cte(&name) && !stranger.as_ref().is_some_and(|it: &String| is_own(it)) {
-            stranger = Some(name);
-        }
+        (reads_tables, reads_catalog) = (true, reads_catalog || is_catalog(&spelled(name)));
         ControlFlow::<()>::Continue(())
     });
     let calls_catalog = visit_expressions(&*statement, |expression| match expression {
@@ -89,37 +75,54 @@ pub fn translate(sql: &str, is_own: impl Fn(&str) -> bool) -> Option<Translation
         return None;
     }
     let Statement::Query(query) = statement else { return None };
-    if let Some(name) = stranger.as_ref().filter(|name| is_own(name)) {
-        return Some(Translation::Unsupported(format!("reading {name} beside it")));
-    }
-    let hides_catalog = ALWAYS_EMPTY.iter().any(|name| is_own(name));
-    if let Some(names) = columns_if_empty(&query.body, &clauses::order_of(query)).filter(|_| !hides_catalog) {
-        return Some(Translation::NoRows(names));
-    }
-    if let Some(name) = stranger {
-        return Some(Translation::Unsupported(format!("reading {name} beside it")));
-    }
+    let hides_catalog = empty::ALWAYS_EMPTY.iter().any(|name| is_own(name));
+    let is_empty = !hides_catalog && empty::has_no_rows(&query.body, &clauses::order_of(query));
+    // SQLite would take a plain `columns` for the catalog's.
+    let check_table = |name: &ObjectName| match spelled(name) {
+        name if is_catalog(&name) || is_cte(&name) => ControlFlow::Continue(()),
+        name => ControlFlow::Break(format!("reading {name} beside it")),
+    };
+    Some(match translate_query(query, is_empty, check_table) {
+        ControlFlow::Continue(translation) => Ok(translation),
+        ControlFlow::Break(what) => Err(what),
+    })
+}
+
+fn translate_query(
+    query: &mut Query,
+    is_empty: bool,
+    check_table: impl Fn(&ObjectName) -> ControlFlow<String>,
+) -> ControlFlow<String, Translation> {
     if let SetExpr::Select(select) = &mut *query.body {
         select.projection.iter_mut().for_each(name_column);
     }
+    if is_empty {
+        empty::simplify(query)?;
+    }
+    visit_relations(&*query, check_table)?;
     let types = Types::of(query);
-    let columns = types.of_columns(&query.body);
-    if let ControlFlow::Break(what) = clauses::check(query, &types) {
-        return Some(Translation::Unsupported(what));
-    }
-    if let ControlFlow::Break(what) = VisitMut::visit(query, &mut ToSqlite(&types)) {
-        return Some(Translation::Unsupported(what));
-    }
-    if let ControlFlow::Break(why) = visit_expressions(&*query, check_constant) {
-        return Some(Translation::Unsupported(why));
-    }
+    let (first, mut constants) = (types.of_columns(&query.body), Vec::new());
+    clauses::check(query, &types)?;
+    VisitMut::visit(query, &mut ToSqlite(&types, is_empty))?;
+    visit_expressions(&*query, |expression| {
+        if is_constant_cast(expression) {
+            let mut cast = expression.clone();
+            _ = VisitMut::visit(&mut cast, &mut Spelling);
+            constants.push(cast.to_string());
+        }
+        ControlFlow::<String>::Continue(())
+    })?;
     _ = VisitMut::visit(query, &mut Spelling);
-    Some(Translation::Sqlite(query.to_string(), columns, types))
+    ControlFlow::Continue(Translation { sql: query.to_string(), first, types, constants, is_empty })
 }
 
 /// With no capital in any name.
 fn parse(sql: &str) -> Option<Vec<Statement>> {
     let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().ok()?;
+    // The parser would read it as `=`.
+    if tokens.iter().any(|token| token.token == Token::DoubleEq) {
+        return None;
+    }
     for token in &mut tokens {
         let Token::Word(word) = &mut token.token else { continue };
         let is_marked = |it: char| word.quote_style.is_some() && (it.is_ascii_uppercase() || it == CAPITAL);
@@ -140,16 +143,23 @@ pub fn with_capitals(text: &str) -> String {
     std::iter::from_fn(next).collect()
 }
 
-/// PostgreSQL reads a quoted constant at once, and SQLite would only if a row reached its cast.
-fn check_constant(expression: &Expr) -> ControlFlow<String> {
-    let Expr::Function(call) = expression else { return ControlFlow::Continue(()) };
-    let name = last_part(&call.name);
-    match arguments_of(call).next().flatten().and_then(quoted_text) {
-        Some(text) if casts::rejects(&name, text) => {
-            ControlFlow::Break(format!("'{text}' is not a valid {}", name.trim_start_matches("as_")))
-        }
-        _ => ControlFlow::Continue(()),
-    }
+/// PostgreSQL computes a cast of constants at once, and SQLite would only if a row reached it.
+fn is_constant_cast(expression: &Expr) -> bool {
+    let is_cast =
+        |part: &Expr| matches!(part, Expr::Function(call) if last_part(&call.name).starts_with("as_"));
+    // Drivers name catalogs, which have no number here, where no row reaches.
+    let is_catalog = |text: &str| {
+        let start = format!("pg_catalog.{} (", text.trim_start_matches("pg_catalog."));
+        [TABLES, empty::TABLES].iter().any(|sql| sql.contains(&start))
+    };
+    let is_constant = |part: &Expr| match part {
+        Expr::Value(_) => !quoted_text(part).is_some_and(is_catalog),
+        Expr::Nested(_) | Expr::UnaryOp { .. } | Expr::BinaryOp { .. } => true,
+        _ => is_cast(part),
+    };
+    let check =
+        |part: &Expr| if is_constant(part) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) };
+    is_cast(expression) && visit_expressions(expression, check).is_continue()
 }
 
 /// A call has the name of its function, and a cast that of its operand. `ORDER BY` prefers those to a table's columns.
@@ -159,8 +169,20 @@ fn name_column(item: &mut SelectItem) {
             Expr::Cast { expr, .. } | Expr::Nested(expr) => name(expr),
             Expr::Identifier(name) => Some(name.clone()),
             Expr::CompoundIdentifier(parts) => parts.last().cloned(),
+            Expr::CompoundFieldAccess { root, access_chain } => {
+                let mut fields = access_chain
+                    .iter()
+                    .filter_map(|it| if let AccessExpr::Dot(field) = it { Some(field) } else { None });
+                name(fields.next_back().unwrap_or(root))
+            }
             Expr::Function(call) => Some(Ident::with_quote('"', last_part(&call.name))),
-            Expr::BinaryOp { .. } | Expr::UnaryOp { .. } => Some(Ident::with_quote('"', "?column?")),
+            Expr::Subquery(query) => match query.body.as_select()?.projection.first()? {
+                SelectItem::ExprWithAlias { alias, .. } => Some(alias.clone()),
+                item => name(clauses::value_of(item)?),
+            },
+            Expr::BinaryOp { .. } | Expr::UnaryOp { .. } | Expr::Value(_) => {
+                Some(Ident::with_quote('"', "?column?"))
+            }
             _ => None,
         }
     }
@@ -185,7 +207,8 @@ impl Visitor for CteNames {
     }
 }
 
-struct ToSqlite<'a>(&'a Types);
+/// With whether the query has no rows.
+struct ToSqlite<'a>(&'a Types, bool);
 
 impl ToSqlite<'_> {
     /// Gives quoted constants the type of the values that they stand with. `None` if those have no one type.
@@ -214,6 +237,8 @@ impl ToSqlite<'_> {
                 (Type::Literal, Type::Integer) => *value = call(widest, value),
                 // PostgreSQL would take a negative one for a large one.
                 (Type::Literal | Type::Integer, Type::Oid) => *value = call("as_oid", value),
+                (Type::Array(_), Type::Array(Type::Unknown)) => {}
+                (own, Type::Array(_) | Type::Record(_)) => (own == ty).then_some(())?,
                 (Type::Literal | Type::Null, _) => {}
                 (own, _) if own.compared() == ty => {}
                 _ => return None,
@@ -248,7 +273,7 @@ impl ToSqlite<'_> {
             (Type::Literal | Type::Null | Type::Text, _) => true,
             (Type::Boolean, _) => is_any_of(&["int", "int4", "integer"]),
             (Type::Integer, Type::Boolean) => self.0.widest([value]) == "as_integer",
-            (Type::Letter, _) | (_, Type::Boolean) => false,
+            (Type::Letter | Type::Array(_) | Type::Record(_), _) | (_, Type::Boolean) => false,
             (_, Type::Integer) => is_any_of(&["int", "int4", "integer", "int8", "bigint"]),
             (Type::Regclass, Type::Regtype) | (Type::Regtype, Type::Regclass) => false,
             _ => true,
@@ -272,8 +297,9 @@ impl ToSqlite<'_> {
             ("count", None) if is_star => Some(()),
             ("min" | "max", Some(Type::Boolean))
             | ("sum" | "array_agg", Some(Type::Literal | Type::Null)) => None,
-            // Its first argument is a tree, and only this column has one.
-            ("pg_get_expr", _) if clauses::column_name(values.first()?) != Some("adbin") => None,
+            ("count", Some(JSON)) | ("array_agg" | "form_array", Some(TREE)) => None,
+            ("obj_description", _) if values.iter().any(|it| self.0.of_value(it) == Type::Letter) => None,
+            ("generate_series", _) if !is_count(values.first()?) => None,
             ("json_build_object", _) => Some(()),
             ("coalesce", _) => self.unify(values),
             ("nullif", _) if values.len() == 2 => self.unify(values),
@@ -283,10 +309,18 @@ impl ToSqlite<'_> {
                 Some(())
             }),
             _ => {
-                let (_, lists) = SIGNATURES.iter().find(|(names, _)| names.contains(&name.as_str()))?;
+                let lists = match empty::signature(&name) {
+                    Some((types, _)) if self.1 => &[types],
+                    _ => SIGNATURES.iter().find(|(names, _)| names.contains(&name.as_str()))?.1,
+                };
                 let types = lists.iter().find(|types| types.len() == values.len())?;
+                let is_too_wide = |ty: Type, value: &Expr| {
+                    ty == Type::Integer && types.len() > 1 && self.0.widest([value]) == "as_bigint"
+                };
                 let mut typed = types.iter().zip(values).filter(|(ty, _)| **ty != Type::Null);
-                typed.try_for_each(|(&ty, value)| self.require(ty, [value]))
+                typed.try_for_each(
+                    |(&ty, value)| if is_too_wide(ty, value) { None } else { self.require(ty, [value]) },
+                )
             }
         }
     }
@@ -323,7 +357,8 @@ impl ToSqlite<'_> {
             Expr::BinaryOp { left, op: StringConcat, right } => {
                 let types = [self.0.of_value(left), self.0.of_value(right)];
                 let is_text = |ty: &Type| matches!(ty, Type::Text | Type::Literal | Type::Null);
-                if types.contains(&Type::Letter) || !types.iter().any(is_text) {
+                let is_odd = |ty: &Type| *ty == Type::Letter || ty.compared() == Type::Unknown;
+                if types.iter().any(is_odd) || !types.iter().any(is_text) {
                     return None;
                 }
                 (**left, **right) = (self.cast(left, ty)?, self.cast(right, ty)?);
@@ -358,7 +393,12 @@ impl ToSqlite<'_> {
                     Some(operand) => self.unify(tests.chain([&mut **operand]))?,
                     None => self.require(Type::Boolean, tests)?,
                 }
-                self.unify(conditions.iter_mut().map(|it| &mut it.result).chain(else_result.as_deref_mut()))
+                let mut results =
+                    conditions.iter_mut().map(|it| &mut it.result).chain(else_result.as_deref_mut());
+                if ty == JSON {
+                    return results.all(|it| self.0.of_value(it) != Type::Literal).then_some(());
+                }
+                self.unify(results)
             }
             Expr::Function(call) => self.coerce_call(call),
             _ => Some(()),
@@ -370,9 +410,18 @@ impl VisitorMut for ToSqlite<'_> {
     type Break = String;
 
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<String> {
+        let is_untyped = |value: &Expr| matches!(self.0.of_value(value), Type::Literal | Type::Null);
+        let is_text = |value: &Expr| is_untyped(value) || self.0.of_value(value).compared() == Type::Text;
         let is_misplaced = match &*expression {
             Expr::Collate { expr, .. } => {
                 !matches!(self.0.of_value(expr), Type::Text | Type::Literal | Type::Null)
+            }
+            // Constants with no type are texts in an array, or as the column of a subquery.
+            Expr::AnyOp { left, right, .. } => {
+                matches!(&**right, Expr::Array(array) if array.elem.iter().all(is_untyped)) && !is_text(left)
+            }
+            Expr::InSubquery { expr, subquery, .. } => {
+                self.0.of_columns(&subquery.body) == [Type::Null] && !is_text(expr)
             }
             Expr::Function(call) => {
                 call.name.0.len() > 1 && call.name.0[0].to_string().to_lowercase() != "pg_catalog"
@@ -411,7 +460,10 @@ impl VisitorMut for ToSqlite<'_> {
             return ControlFlow::Break("a list of columns after a CTE's name".to_owned());
         }
         let is_set_operation = matches!(*query.body, SetExpr::SetOperation { .. });
-        if is_set_operation && self.0.of_columns(&query.body).contains(&Type::Unknown) {
+        let is_unknown = |ty: &Type| ty.compared() == Type::Unknown;
+        if is_set_operation
+            && (self.0.of_columns(&query.body).iter().any(is_unknown) || self.1 && has_star(&query.body))
+        {
             return ControlFlow::Break("a set operation on different types".to_owned());
         }
         if intersects_first(&query.body) {
@@ -421,6 +473,9 @@ impl VisitorMut for ToSqlite<'_> {
     }
 
     fn post_visit_order_by_expr(&mut self, key: &mut OrderByExpr) -> ControlFlow<String> {
+        if self.0.of_value(&key.expr) == JSON {
+            return ControlFlow::Break(key.to_string());
+        }
         key.options.nulls_first.get_or_insert(key.options.sort == Some(OrderBySort::Desc));
         ControlFlow::Continue(())
     }
@@ -454,46 +509,6 @@ pub fn last_part(name: &ObjectName) -> String {
     name.0.last().and_then(|part| part.as_ident()).map(|part| part.value.to_lowercase()).unwrap_or_default()
 }
 
-/// The names of the columns of `body`, if it has no rows. It is sorted by the `order`.
-fn columns_if_empty(body: &SetExpr, order: &[&Expr]) -> Option<Vec<String>> {
-    let is_empty = |table: &TableFactor| match table {
-        TableFactor::Table { name, .. } => ALWAYS_EMPTY.contains(&last_part(name).as_str()),
-        TableFactor::Derived { subquery, .. } => {
-            columns_if_empty(&subquery.body, &clauses::order_of(subquery)).is_some()
-        }
-        _ => false,
-    };
-    let joins_nothing = |join: &Join| {
-        matches!(join.join_operator, JoinOperator::Join(_) | JoinOperator::Inner(_))
-            && is_empty(&join.relation)
-    };
-    let keeps_right_side = |join: &Join| {
-        matches!(
-            join.join_operator,
-            JoinOperator::Right(_) | JoinOperator::RightOuter(_) | JoinOperator::FullOuter(_)
-        )
-    };
-    let has_no_rows = |from: &TableWithJoins| {
-        (is_empty(&from.relation) || from.joins.iter().any(joins_nothing))
-            && !from.joins.iter().any(keeps_right_side)
-    };
-    let name = |item: &SelectItem| match item {
-        SelectItem::ExprWithAlias { alias, .. } => alias.value.clone(),
-        other => other.to_string().rsplit('.').next().unwrap_or_default().to_owned(),
-    };
-    match body {
-        SetExpr::Select(select)
-            if select.from.iter().any(has_no_rows) && !clauses::has_total(select, order) =>
-        {
-            Some(select.projection.iter().map(name).collect())
-        }
-        SetExpr::SetOperation { left, right, .. } => {
-            columns_if_empty(right, &[]).and(columns_if_empty(left, &[]))
-        }
-        _ => None,
-    }
-}
-
 pub fn quoted_text(value: &Expr) -> Option<&str> {
     match value {
         Expr::Nested(inner) => quoted_text(inner),
@@ -510,8 +525,12 @@ fn text(text: &str) -> Expr {
 }
 
 /// A call of one of the functions that `add_functions` has made.
-fn call(name: &str, argument: &Expr) -> Expr {
-    let args = vec![FunctionArg::Unnamed(argument.clone().into())];
+pub fn call(name: &str, argument: &Expr) -> Expr {
+    call_of(name, &[argument])
+}
+
+pub fn call_of(name: &str, arguments: &[&Expr]) -> Expr {
+    let args = arguments.iter().map(|&argument| FunctionArg::Unnamed(argument.clone().into())).collect();
     Expr::Function(Function {
         name: vec![Ident::new(name)].into(),
         uses_odbc_syntax: false,
@@ -562,6 +581,16 @@ fn integer_cast(ty: &DataType) -> &'static str {
 /// These types cut a text to one character.
 fn is_character(ty: &DataType) -> bool {
     ["char", "\"char\""].contains(&ty.to_string().to_lowercase().trim_start_matches("pg_catalog."))
+}
+
+/// The types of the columns from there on are not compared.
+fn has_star(body: &SetExpr) -> bool {
+    match body {
+        SetExpr::SetOperation { left, right, .. } => has_star(left) || has_star(right),
+        _ => body
+            .as_select()
+            .is_some_and(|it| it.projection.iter().any(|item| clauses::value_of(item).is_none())),
+    }
 }
 
 /// SQLite takes all set operations from left to right.

@@ -10,13 +10,28 @@ use sqlparser::ast::{
 };
 
 use super::casts::INTEGERS;
+use super::clauses::column_name;
 use super::translate::{last_part, quoted_text};
-use super::{CONSTANT_FUNCTIONS, TABLES};
+use super::{CONSTANT_FUNCTIONS, TABLES, empty};
 
 /// How many subqueries a type is followed through. Beyond that it is unknown.
 const MAX_DEPTH: usize = 4;
 /// The catalog's columns of 16 bits.
-const SMALLINTS: [&str; 4] = ["adnum", "attlen", "attnum", "relchecks"];
+const SMALLINTS: [&str; 10] = [
+    "adnum",
+    "attlen",
+    "attnum",
+    "indnatts",
+    "indnkeyatts",
+    "pronargdefaults",
+    "pronargs",
+    "relchecks",
+    "tgnargs",
+    "tgtype",
+];
+/// A stored expression.
+pub const TREE: Type = Type::Record(&Type::Text);
+pub const JSON: Type = Type::Record(&Type::Unknown);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Type {
@@ -31,6 +46,10 @@ pub enum Type {
     Regclass,
     /// A number that is shown as a type's name.
     Regtype,
+    /// Of elements of this type, which may be unknown. No value here is one, or a record.
+    Array(&'static Type),
+    /// Of fields of this type.
+    Record(&'static Type),
     /// A quoted constant, which takes the type of its place.
     Literal,
     Null,
@@ -70,6 +89,7 @@ impl Type {
         match self {
             Type::Regclass | Type::Regtype => Type::Oid,
             Type::Letter => Type::Text,
+            Type::Array(_) | Type::Record(_) => Type::Unknown,
             _ => self,
         }
     }
@@ -87,13 +107,22 @@ pub struct Types(HashMap<String, Type>, HashSet<String>);
 impl Types {
     /// For the catalog's columns, and those of the subqueries of `query`.
     pub fn of(query: &Query) -> Types {
-        let words: Vec<&str> = TABLES.split([' ', '\n', ',', '(', ')']).collect();
+        let words = [TABLES, empty::TABLES]
+            .iter()
+            .flat_map(|sql| sql.split([' ', '\n', ',', '(', ')', ';']))
+            .collect::<Vec<_>>();
         let column = |pair: &[&str]| match pair[1] {
             "BOOLEAN" => Some((pair[0].to_owned(), Type::Boolean)),
             "INTEGER" => Some((pair[0].to_owned(), Type::Integer)),
             "OID" => Some((pair[0].to_owned(), Type::Oid)),
             "CHAR" => Some((pair[0].to_owned(), Type::Letter)),
             "TEXT" => Some((pair[0].to_owned(), Type::Text)),
+            "TREE" => Some((pair[0].to_owned(), TREE)),
+            "INTEGERS" => Some((pair[0].to_owned(), Type::Array(&Type::Integer))),
+            "OIDS" => Some((pair[0].to_owned(), Type::Array(&Type::Oid))),
+            "CHARS" => Some((pair[0].to_owned(), Type::Array(&Type::Letter))),
+            "TEXTS" => Some((pair[0].to_owned(), Type::Array(&Type::Text))),
+            "ACLS" => Some((pair[0].to_owned(), Type::Array(&Type::Unknown))),
             _ => None,
         };
         let catalog = Types(words.windows(2).filter_map(column).collect(), HashSet::new());
@@ -241,8 +270,17 @@ impl Types {
             name if name.ends_with("_is_visible") => Type::Boolean,
             name if CONSTANT_FUNCTIONS.iter().any(|known| known.0 == name) => Type::Text,
             // These fail unless they are NULL.
-            "array_agg" | "json_build_object" => Type::Null,
-            _ => Type::Unknown,
+            "array_agg" => Type::Array(&Type::Unknown),
+            "json_build_object" => JSON,
+            name => match empty::signature(name) {
+                Some((_, Type::Unknown)) => {
+                    match arguments_of(call).next().flatten().map(|it| self.of_value(it)) {
+                        Some(Type::Array(element)) => *element,
+                        _ => Type::Unknown,
+                    }
+                }
+                known => known.map_or(Type::Unknown, |(_, ty)| ty),
+            },
         }
     }
 }
@@ -283,7 +321,9 @@ impl Visitor for Aliases<'_> {
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
         let is_inner = self.outermost.is_none_or(|outermost| !std::ptr::eq(outermost, select));
         for item in select.projection.iter().filter(|_| is_inner) {
-            if let SelectItem::ExprWithAlias { expr, alias } = item {
+            if let SelectItem::ExprWithAlias { expr, alias } = item
+                && column_name(expr) != Some(&alias.value)
+            {
                 let ty = self.known.of_value(expr).resolved();
                 let found = self.found.0.entry(alias.value.to_lowercase()).or_insert(ty);
                 *found = match (*found, ty) {

@@ -149,7 +149,7 @@ fn describe(column: &Column) -> Vec<String> {
     };
     vec![
         column.name.clone(),
-        column.ty.to_string(),
+        column.ty.to_string().replace("VARCHAR", if column.is_padded { "CHAR" } else { "VARCHAR" }),
         if column.nullable { "yes" } else { "no" }.into(),
         values,
     ]

@@ -27,6 +27,12 @@ public class Analysis {
             ResultSet columns = connection.getMetaData().getColumns(null, "public", "visits", "cost");
             columns.next();
             expect(columns.getString("TYPE_NAME") + " " + columns.getInt("DECIMAL_DIGITS"), "numeric 2");
+            DatabaseMetaData about = connection.getMetaData();
+            for (ResultSet none : new ResultSet[] {
+                about.getPrimaryKeys(null, "public", "visits"), about.getIndexInfo(null, "public", "visits", true, false),
+                about.getBestRowIdentifier(null, "public", "visits", 0, true), about.getProcedures(null, "public", "%"),
+                about.getFunctions(null, "public", "%"), about.getFunctionColumns(null, "public", "%", "%"),
+            }) expect("" + none.next(), "false");
         }
     }
 

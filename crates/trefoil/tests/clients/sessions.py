@@ -346,8 +346,48 @@ def ill_typed():
         assert_same(sql)
 
 
-def unchecked():
-    assert answer(proxy, "SELECT nothing FROM pg_index") is None, "an ill-typed query was answered"
+def assert_rejected(*statements):
+    for sql in statements:
+        assert answer(judge, sql) is None, sql
+        assert_same(sql)
+
+
+def empty_catalogs():
+    index = "FROM pg_index WHERE indrelid = 't'::regclass"
+    values = [
+        "nothing", "conname", "nothing(1)", "indrelid + 1", "indkey + 1", "indrelid[1]", "indkey[true]", "indkey || 'a'",
+        "true = ANY (indkey)", "unnest(indrelid)", "(indkey).x", "indpred::int", "pg_get_expr(indkey, 0)", "ARRAY(SELECT 1, 2)",
+        "indnatts == 1", "indrelid = 5000000000", "2147483647 + 1", "'nothing'::regclass", "indrelid = ANY (ARRAY['1'])",
+        "indrelid IN (SELECT NULL)", "form_array(1)", "_pg_expandarray(indkey)",
+    ]
+    clauses = ["AND unnest(indkey) = 1", "AND indnatts", "ORDER BY 2", "GROUP BY indkey", "UNION SELECT conname FROM pg_constraint"]
+    assert_rejected(*(f"SELECT {value} {index}" for value in values), *(f"SELECT indrelid {index} {clause}" for clause in clauses))
+    compare(f"SELECT * {index}")
+    compare(f"SELECT indkey[0], unnest(indclass), 1 = ANY (indkey), (information_schema._pg_expandarray(indkey)).n {index}")
+    assert [column.type_code for column in proxy.execute(f"SELECT indisunique, indnatts {index}").description] == [16, 20]
+
+
+def hidden_totals():
+    for sql in [
+        "SELECT (SELECT count(oid) FROM pg_attribute LIMIT 1) FROM pg_enum",
+        "SELECT (SELECT max((SELECT e.oid FROM pg_namespace n WHERE n.oid = 11)) FROM pg_namespace n WHERE oid = 11) FROM pg_enum e",
+        "SELECT row_number() OVER w FROM pg_enum WINDOW w AS (ORDER BY count(*))",
+    ]:
+        assert len(answer(judge, sql)) == 1, sql
+        assert_same(sql, may_refuse=True)
+
+
+def catalog_scopes():
+    assert_rejected(
+        "SELECT attname FROM pg_class c JOIN pg_attribute ON attrelid = c.oid GROUP BY c.oid",
+        "SELECT b.attname FROM pg_attribute a, pg_attribute b GROUP BY a.attrelid, a.attnum",
+        "SELECT attname FROM (SELECT attname, attrelid AS oid FROM pg_attribute) x GROUP BY oid",
+        "SELECT relname AS name FROM pg_class WHERE name IS NULL",
+        "SELECT relname AS name FROM pg_class ORDER BY name IS NULL",
+        "SELECT 1 FROM pg_class a, pg_type b JOIN pg_namespace c ON a.oid = c.oid",
+    )
+    inner = "SELECT attrelid AS oid FROM pg_attribute WHERE oid = 11 AND attrelid = 't'::regclass AND attnum = 1"
+    assert_same(f"SELECT EXISTS ({inner}) FROM pg_namespace WHERE nspname = 'pg_catalog'", may_refuse=True)
 
 
 def catalog_comparisons():
