@@ -1,6 +1,6 @@
 # C581. A total of an empty catalog could still lose its row
 
-**How it showed.** `SELECT (SELECT COUNT(oid) FROM pg_attribute LIMIT 1) FROM pg_enum` had no row, and has one in PostgreSQL. So it was with a count in a `WINDOW` clause, or one of a nested subquery.
+**How it showed.** `SELECT ROW_NUMBER() OVER w FROM pg_enum WINDOW w AS (ORDER BY COUNT(*))` had no row, and has one in PostgreSQL. So it was with an aggregate of a nested subquery, or of an outer `oid`.
 
 **Cause.** C305 and C332 tell a total by its look, and a query that seemed to be none was not run.
 

@@ -300,6 +300,11 @@ fn a_hidden_total_of_an_empty_catalog_does_not_lose_its_row() {
 }
 
 #[test]
+fn an_oid_is_not_the_number_of_a_row() {
+    as_in_postgresql("outer_oid", false);
+}
+
+#[test]
 fn a_name_in_a_query_of_the_catalog_has_postgresqls_scope() {
     as_in_postgresql("catalog_scopes", false);
 }

@@ -1,7 +1,8 @@
-INSERT INTO pg_tables SELECT 'public', relname, 'trefoil' FROM pg_class WHERE relkind = 'r';
-INSERT INTO pg_views SELECT 'public', relname, 'trefoil' FROM pg_class WHERE relkind = 'v';
-INSERT INTO information_schema.tables SELECT 'trefoil', 'public', relname, iif(relkind = 'v', 'VIEW', 'BASE TABLE') FROM pg_class;
-INSERT INTO information_schema.columns
+-- A view may have the name of a later table.
+INSERT OR IGNORE INTO pg_tables SELECT 'public', relname, 'trefoil' FROM pg_class WHERE relkind = 'r';
+INSERT OR IGNORE INTO pg_views SELECT 'public', relname, 'trefoil' FROM pg_class WHERE relkind = 'v';
+INSERT OR IGNORE INTO information_schema.tables SELECT 'trefoil', 'public', relname, iif(relkind = 'v', 'VIEW', 'BASE TABLE') FROM pg_class;
+INSERT OR IGNORE INTO information_schema.columns
 SELECT 'trefoil', 'public', relname, attname, attnum, iif(attnotnull, 'NO', 'YES'), sql_name, typname, NULL
 FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_type t ON t.oid = atttypid;
 UPDATE pg_attribute

@@ -8,8 +8,9 @@ CREATE TABLE pg_catalog.pg_index (
     indnullsnotdistinct BOOLEAN, indisprimary BOOLEAN, indisexclusion BOOLEAN, indimmediate BOOLEAN,
     indisclustered BOOLEAN, indisvalid BOOLEAN, indcheckxmin BOOLEAN, indisready BOOLEAN, indislive BOOLEAN,
     indisreplident BOOLEAN, indkey INTEGERS, indcollation OIDS, indclass OIDS, indoption INTEGERS, indexprs TREE,
-    indpred TREE
-);
+    indpred TREE,
+    PRIMARY KEY (indexrelid)
+) WITHOUT ROWID;
 CREATE TABLE pg_catalog.pg_language (
     oid OID, lanname TEXT, lanowner OID, lanispl BOOLEAN, lanpltrusted BOOLEAN, lanplcallfoid OID, laninline OID,
     lanvalidator OID, lanacl ACLS

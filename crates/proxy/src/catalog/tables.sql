@@ -1,4 +1,5 @@
 -- As much of PostgreSQL's catalog as clients read to list tables and columns.
+-- A table with no `oid` has no ROWID either, since SQLite would take the one for the other.
 ATTACH ':memory:' AS pg_catalog;
 ATTACH ':memory:' AS information_schema;
 
@@ -17,8 +18,9 @@ CREATE TABLE pg_catalog.pg_class (
 CREATE TABLE pg_catalog.pg_attribute (
     attrelid OID, attnum INTEGER, attname TEXT, atttypid OID, atttypmod INTEGER, attnotnull BOOLEAN,
     attlen INTEGER DEFAULT -1, attcollation OID DEFAULT 0, attidentity CHAR DEFAULT '',
-    attgenerated CHAR DEFAULT '', attisdropped BOOLEAN DEFAULT 0, atthasdef BOOLEAN DEFAULT 0
-);
+    attgenerated CHAR DEFAULT '', attisdropped BOOLEAN DEFAULT 0, atthasdef BOOLEAN DEFAULT 0,
+    PRIMARY KEY (attrelid, attnum)
+) WITHOUT ROWID;
 
 CREATE TABLE pg_catalog.pg_type (
     oid OID, typname TEXT, sql_name TEXT, typnamespace OID DEFAULT 11, typtype CHAR DEFAULT 'b',
@@ -33,7 +35,10 @@ INSERT INTO pg_type (oid, typname, sql_name) VALUES
 
 -- Clients join these, and find nothing.
 CREATE TABLE pg_catalog.pg_am (oid OID, amname TEXT);
-CREATE TABLE pg_catalog.pg_attrdef (adrelid OID, adnum INTEGER, adbin TREE);
+CREATE TABLE pg_catalog.pg_attrdef (
+    adrelid OID, adnum INTEGER, adbin TREE,
+    PRIMARY KEY (adrelid, adnum)
+) WITHOUT ROWID;
 CREATE TABLE pg_catalog.pg_collation (oid OID, collname TEXT, collnamespace OID);
 CREATE TABLE pg_catalog.pg_constraint (
     oid OID, conname TEXT, connamespace OID, contype CHAR, condeferrable BOOLEAN, condeferred BOOLEAN,
@@ -43,18 +48,35 @@ CREATE TABLE pg_catalog.pg_constraint (
     confdelsetcols INTEGERS, conexclop OIDS, conbin TREE
 );
 CREATE TABLE pg_catalog.pg_enum (oid OID, enumtypid OID, enumsortorder INTEGER, enumlabel TEXT);
-CREATE TABLE pg_catalog.pg_inherits (inhrelid OID, inhparent OID, inhseqno INTEGER, inhdetachpending BOOLEAN);
+CREATE TABLE pg_catalog.pg_inherits (
+    inhrelid OID, inhparent OID, inhseqno INTEGER, inhdetachpending BOOLEAN,
+    PRIMARY KEY (inhrelid, inhseqno)
+) WITHOUT ROWID;
 CREATE TABLE pg_catalog.pg_sequence (
     seqrelid OID, seqstart INTEGER, seqincrement INTEGER, seqmin INTEGER, seqmax INTEGER, seqcache INTEGER,
-    seqcycle BOOLEAN
-);
+    seqcycle BOOLEAN,
+    PRIMARY KEY (seqrelid)
+) WITHOUT ROWID;
 CREATE TABLE pg_catalog.pg_tablespace (oid OID, spcname TEXT);
-CREATE TABLE pg_catalog.pg_description (objoid OID, classoid OID, objsubid INTEGER, description TEXT);
+CREATE TABLE pg_catalog.pg_description (
+    objoid OID, classoid OID, objsubid INTEGER, description TEXT,
+    PRIMARY KEY (objoid, classoid, objsubid)
+) WITHOUT ROWID;
 
-CREATE TABLE pg_catalog.pg_tables (schemaname TEXT, tablename TEXT, tableowner TEXT);
-CREATE TABLE pg_catalog.pg_views (schemaname TEXT, viewname TEXT, viewowner TEXT);
-CREATE TABLE information_schema.tables (table_catalog TEXT, table_schema TEXT, table_name TEXT, table_type TEXT);
+CREATE TABLE pg_catalog.pg_tables (
+    schemaname TEXT, tablename TEXT, tableowner TEXT,
+    PRIMARY KEY (tablename)
+) WITHOUT ROWID;
+CREATE TABLE pg_catalog.pg_views (
+    schemaname TEXT, viewname TEXT, viewowner TEXT,
+    PRIMARY KEY (viewname)
+) WITHOUT ROWID;
+CREATE TABLE information_schema.tables (
+    table_catalog TEXT, table_schema TEXT, table_name TEXT, table_type TEXT,
+    PRIMARY KEY (table_name, table_type)
+) WITHOUT ROWID;
 CREATE TABLE information_schema.columns (
     table_catalog TEXT, table_schema TEXT, table_name TEXT, column_name TEXT, ordinal_position INTEGER,
-    is_nullable TEXT, data_type TEXT, udt_name TEXT, column_default TEXT
-);
+    is_nullable TEXT, data_type TEXT, udt_name TEXT, column_default TEXT,
+    PRIMARY KEY (table_name, ordinal_position, column_name)
+) WITHOUT ROWID;

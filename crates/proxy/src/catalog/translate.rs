@@ -100,7 +100,7 @@ fn translate_query(
         empty::simplify(query)?;
     }
     visit_relations(&*query, check_table)?;
-    let types = Types::of(query);
+    let types = Types::of(query, is_empty);
     let (first, mut constants) = (types.of_columns(&query.body), Vec::new());
     clauses::check(query, &types)?;
     VisitMut::visit(query, &mut ToSqlite(&types, is_empty))?;

@@ -106,7 +106,7 @@ pub struct Types(HashMap<String, Type>, HashSet<String>);
 
 impl Types {
     /// For the catalog's columns, and those of the subqueries of `query`.
-    pub fn of(query: &Query) -> Types {
+    pub fn of(query: &Query, is_empty: bool) -> Types {
         let words = [TABLES, empty::TABLES]
             .iter()
             .flat_map(|sql| sql.split([' ', '\n', ',', '(', ')', ';']))
@@ -127,7 +127,8 @@ impl Types {
         };
         let catalog = Types(words.windows(2).filter_map(column).collect(), HashSet::new());
         (0..MAX_DEPTH).fold(catalog.clone(), |known, _| {
-            let mut aliases = Aliases { outermost: query.body.as_select(), known, found: catalog.clone() };
+            let mut aliases =
+                Aliases { outermost: query.body.as_select(), is_empty, known, found: catalog.clone() };
             _ = query.visit(&mut aliases);
             aliases.found
         })
@@ -311,6 +312,7 @@ fn can_stand_for(ty: Type, body: &SetExpr, column: usize) -> bool {
 struct Aliases<'a> {
     /// No expression sees its aliases.
     outermost: Option<&'a Select>,
+    is_empty: bool,
     known: Types,
     found: Types,
 }
@@ -329,6 +331,8 @@ impl Visitor for Aliases<'_> {
                 *found = match (*found, ty) {
                     // What is allowed of a letter is allowed of a text, and means the same.
                     (Type::Letter, Type::Text) | (Type::Text, Type::Letter) => Type::Letter,
+                    // So it is with an `oid` and an integer, if there is no value that could be negative.
+                    (Type::Oid, Type::Integer) | (Type::Integer, Type::Oid) if self.is_empty => Type::Oid,
                     (known, ty) => Type::common([known, ty]),
                 };
                 self.found.1.insert(alias.value.to_lowercase());

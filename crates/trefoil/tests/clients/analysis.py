@@ -33,6 +33,7 @@ with psycopg.connect(autocommit=True) as connection:
 engine = sqlalchemy.create_engine("postgresql+psycopg://")
 assert sqlalchemy.inspect(engine).get_table_names() == ["visits"]
 visits = sqlalchemy.Table("visits", sqlalchemy.MetaData(), autoload_with=engine)
+assert sqlalchemy.inspect(engine).get_indexes("visits") == []
 types = [(str(column.type), column.nullable) for column in visits.columns]
 assert types == [("INTEGER", False), ("SMALLINT", False), ("DATE", False), ("VARCHAR(3)", True), ("NUMERIC(6, 2)", True)], types
 dear = sqlalchemy.select(sqlalchemy.func.count().label("n")).where(visits.c.cost > 1, visits.c.ward.in_(["a", "icu"]))

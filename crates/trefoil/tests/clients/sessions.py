@@ -377,6 +377,11 @@ def hidden_totals():
         assert_same(sql, may_refuse=True)
 
 
+def outer_oid():
+    assert_same("SELECT (SELECT count(*) FROM pg_attribute WHERE attrelid = oid AND attnum > 0) FROM pg_class WHERE relname = 't'")
+    assert_rejected(*(f"SELECT oid FROM {name}" for name in ["pg_attribute", "pg_tables", "pg_index", "information_schema.columns"]))
+
+
 def catalog_scopes():
     assert_rejected(
         "SELECT attname FROM pg_class c JOIN pg_attribute ON attrelid = c.oid GROUP BY c.oid",
