@@ -22,7 +22,7 @@ is typed. And `1 / 0`, `LN(0)` and their like fail at planning (`sql/src/failing
 - A type error in an unused CTE that reads an outer column, which DataFusion drops; and a constant that fails only once the circuit has worked it out, such as `1 / LN(1.0)`, if no row reaches it.
 - A row's error in the key of a window that nothing uses; `xmin` beside both a stored table and a column of that name; and `'5.7' IN (x, 1, 2)`, which PostgreSQL reads as an integer for the two constants.
 
-The proxy now refuses ill-typed queries of the catalog and parameters whose places PostgreSQL calls inconsistent, but for the few that [C303](C303-proxy-answered-what-postgresql-rejects.md) lists.
+The proxy now refuses ill-typed queries of the catalog and parameters whose places PostgreSQL calls inconsistent ([C303](C303-proxy-answered-what-postgresql-rejects.md)).
 
 **Test.** `judge/tests/behaviour/rejected.slt`, against PostgreSQL.
 

@@ -10,7 +10,7 @@ use sqlparser::ast::{
 };
 
 use super::translate::last_part;
-use super::types::{Type, Types, is_count};
+use super::types::{JSON, Type, Types, is_count};
 use super::{TABLES, empty};
 
 /// PostgreSQL's aggregates have one of these names, or end with `_agg`, or begin as one that ends with `_`.
@@ -304,15 +304,20 @@ fn check_scope<'a>(
     in_scope: impl Iterator<Item = &'a TableFactor>,
 ) -> ControlFlow<String> {
     let in_scope: Vec<&TableFactor> = in_scope.collect();
-    let mut reads = Reads { keys: &[], has_aggregate: false, loose: Vec::new(), depth: 0 };
-    _ = value.visit(&mut reads);
-    reads.loose.iter().try_for_each(|column| {
-        let may_have = |table: &&TableFactor| {
+    let columns_in = |value: &Expr| {
+        let mut reads = Reads { keys: &[], has_aggregate: false, loose: Vec::new(), depth: 0 };
+        _ = value.visit(&mut reads);
+        reads.loose
+    };
+    columns_in(value).iter().try_for_each(|column| {
+        let is_same = |other: &Expr| column_name(other) == column_name(column);
+        let is_alias = selected(select, column).is_some_and(|value| !columns_in(value).iter().any(is_same));
+        let may_have = |table: &TableFactor| {
             has(table, column) || columns_of(table).is_empty() && may_be_of(table, column)
         };
-        let is_elsewhere =
-            selected(select, column).is_some() || tables_of(select).any(|table| has(table, column));
-        refuse_if(is_elsewhere && !in_scope.iter().any(may_have), &format!("{column} in that place"))
+        let is_outside = tables_of(select).any(|table| may_have(table) && !in_scope.contains(&table));
+        let is_inside = in_scope.iter().any(|table| has(table, column));
+        refuse_if((is_alias || is_outside) && !is_inside, &format!("{column} in that place"))
     })
 }
 
@@ -362,6 +367,9 @@ impl Visitor for Checker<'_> {
             refuse_if(matches!(table, TableFactor::Derived { alias: None, .. }), "a subquery with no alias")?;
             refuse_if(name_of(table).is_some_and(|name| !names.insert(name)), "two tables of one name")?;
         }
+        let compared = select.projection.iter().filter_map(value_of).filter(|_| select.distinct.is_some());
+        let keys = keys_of(select).iter().map(|key| selected(select, key).unwrap_or(key));
+        refuse_if(compared.chain(keys).any(|value| self.types.of_value(value) == JSON), "comparing JSON")?;
         for test in select.selection.iter().chain(&select.having) {
             check_scope(select, test, tables_of(select))?;
         }

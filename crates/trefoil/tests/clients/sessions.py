@@ -358,7 +358,7 @@ def empty_catalogs():
         "nothing", "conname", "nothing(1)", "indrelid + 1", "indkey + 1", "indrelid[1]", "indkey[true]", "indkey || 'a'",
         "true = ANY (indkey)", "unnest(indrelid)", "(indkey).x", "indpred::int", "pg_get_expr(indkey, 0)", "ARRAY(SELECT 1, 2)",
         "indnatts == 1", "indrelid = 5000000000", "2147483647 + 1", "'nothing'::regclass", "indrelid = ANY (ARRAY['1'])",
-        "indrelid IN (SELECT NULL)", "form_array(1)", "_pg_expandarray(indkey)",
+        "indrelid IN (SELECT NULL)", "form_array(1)", "_pg_expandarray(indkey)", "DISTINCT json_build_object()",
     ]
     clauses = ["AND unnest(indkey) = 1", "AND indnatts", "ORDER BY 2", "GROUP BY indkey", "UNION SELECT conname FROM pg_constraint"]
     assert_rejected(*(f"SELECT {value} {index}" for value in values), *(f"SELECT indrelid {index} {clause}" for clause in clauses))
@@ -390,6 +390,8 @@ def catalog_scopes():
         "SELECT relname AS name FROM pg_class WHERE name IS NULL",
         "SELECT relname AS name FROM pg_class ORDER BY name IS NULL",
         "SELECT 1 FROM pg_class a, pg_type b JOIN pg_namespace c ON a.oid = c.oid",
+        "SELECT 1 FROM (SELECT 1 AS n) a, pg_type b JOIN pg_namespace c ON n = 1",
+        "SELECT n AS m FROM (SELECT 1 AS n FROM pg_class) a WHERE m IS NULL",
     )
     inner = "SELECT attrelid AS oid FROM pg_attribute WHERE oid = 11 AND attrelid = 't'::regclass AND attnum = 1"
     assert_same(f"SELECT EXISTS ({inner}) FROM pg_namespace WHERE nspname = 'pg_catalog'", may_refuse=True)
