@@ -363,7 +363,7 @@ def empty_catalogs():
     clauses = ["AND unnest(indkey) = 1", "AND indnatts", "ORDER BY 2", "GROUP BY indkey", "UNION SELECT conname FROM pg_constraint"]
     assert_rejected(*(f"SELECT {value} {index}" for value in values), *(f"SELECT indrelid {index} {clause}" for clause in clauses))
     compare(f"SELECT * {index}")
-    compare(f"SELECT indkey[0], unnest(indclass), 1 = ANY (indkey), (information_schema._pg_expandarray(indkey)).n {index}")
+    compare(f"SELECT indkey[0], unnest(indclass), 1 = ANY (indkey) AS found, (information_schema._pg_expandarray(indkey)).n {index}")
     assert [column.type_code for column in proxy.execute(f"SELECT indisunique, indnatts {index}").description] == [16, 20]
 
 
