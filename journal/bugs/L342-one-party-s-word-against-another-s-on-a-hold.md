@@ -1,4 +1,4 @@
-# L342. After a loss, one party's word on a hold stood against another's (no snapshot is lost or read; a listing stays open)
+# L342. After a loss, one party's word on a hold stood against another's (a listing stays open)
 
 **How it showed.** It is what [L300](L300-a-hold-ends-because-another-party-lacks-it.md) left. It takes a corrupt party, and an honest one that has lost a change from both catalog and store.
 
@@ -21,9 +21,12 @@ Believing the signature was tried, and brought released holds back.
 **Cost.** Two new kinds of record, and the protocol changes. A corrupt party's word can keep `snapshots` more snapshots on another's disk than before, but none with a withdrawn batch.
 A disputed hold that is released from a slow clock keeps its files until its term ends.
 
-**What cannot be mended.**
+**What is left.**
 
 - If party 1 loses its whole store and party 2 withholds their common share, or if party 0 loses its records before party 1 has been level with both others again, nothing is left to go by.
 - In the second case party 0 keeps the hold, so it is listed, with a note, and takes room until it is released again. Party 0 is in just the state of one that has merely restarted, to which a corrupt party 1 denies
-  a true hold with a stolen key's or an old signature. If it gave way, one party could end any hold. Its own signature on the release would tell the two apart, but party 2 can keep party 1 from ever fetching that.
+  a true hold with a stolen key's or an old signature. If it gave way, one party could end any hold. So it cannot be mended while a release takes one round and is stamped by the researcher's clock alone.
+  Two changes of the protocol could mend it, and neither was built. A client that first asks the parties for their stamps would have no slow clock. And party 0's own signature on the release tells the two states apart:
+  party 2 can keep party 1 from fetching it, but not the client from carrying it there before the release is confirmed. It would have to name the hold by its requests, or a replay could end a later one
+  ([L722](L722-the-parties-count-a-slow-clock-s-stamps-apart.md)).
   The test is `known_issue_a_release_that_no_signature_proves_is_undone_by_a_backup_and_one_party_s_claim`.

@@ -51,3 +51,12 @@ expected failures.
 | `hides` takes "this page has no row" for an empty answer (W308) | as strict on what is shown. Another fault of such a page has the same message, and would pass |
 | `a_row_that_stays_tells_nothing_of_its_small_matches` demands one error for every threshold, where it once demanded no rows | as strict on what is told (S270), but the outcome is an error |
 | seven cases of the policy demand an error in place of missing rows; `a_default_with_more_digits...` demands a mask for its old spelling (S360); all else | as strict, or stricter |
+
+**Compared at `8390dd78`:** the tests that the fixes of L342 and K400 changed, by somebody who wrote neither, with their form at `8675dc67`.
+
+| what differs | verdict |
+| --- | --- |
+| L342's first `known_issue_` test is an ordinary one | stricter: the same assertion, after one more loss, and then a renewal and a query |
+| `an_old_snapshot_can_be_kept_only_if_a_hold_has_saved_it` and `a_signed_hold_that_one_party_passes_on...` need the timeline gone at other parties too | needed: one that only this party lacks is now fetched again, which K400's first test demands. The refusals are the same |
+| the second of those repeats a replay that fails | needed: a replay now asks another party. It must still succeed, with the same outcome |
+| `show_from_party_0` and `one_round_asks_about_only_so_many_researchers...` pass empty claims | as strict |

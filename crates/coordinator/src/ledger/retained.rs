@@ -419,10 +419,10 @@ impl Ledger {
         self.change_leases(|own| {
             own.follow(theirs.each_ref(), |lease| self.is_countersigned(lease));
             for (_, Proofs { changes, countersigned, .. }) in &fetched {
-                countersigned
-                    .iter()
-                    .filter(|it| it.party == self.party)
-                    .for_each(|it| it.restore(own, &theirs));
+                for it in countersigned.iter().filter(|it| it.party == self.party) {
+                    it.restore(own, &theirs);
+                    it.lengthen(own, changes, &theirs);
+                }
                 own.drop_released(changes);
                 own.lengthen(changes, &theirs, &self.parts.retention);
             }
@@ -766,6 +766,10 @@ impl Ledger {
     pub async fn unreadable_snapshots(self: &Arc<Self>) -> Vec<(u64, String)> {
         let mut unreadable = Vec::new();
         if self.is_caught_up() {
+            // What the others last said may be from just before a release.
+            if self.saved_numbers() != self.retained_numbers() {
+                _ = self.fetch_log().await;
+            }
             for number in BTreeSet::from_iter(self.leases().iter().map(|lease| lease.snapshot)) {
                 let lost = match self.is_lost_for_good(number).await {
                     Ok(is_lost) => is_lost.then(|| why_lost(number)),
@@ -872,7 +876,7 @@ impl Ledger {
 
 fn why_released(number: u64) -> String {
     format!(
-        "snapshot {number} is not kept: it was released, and another party has forgotten that; release it again"
+        "snapshot {number} is not kept: it was released, and another party has forgotten that; release it or keep it again"
     )
 }
 

@@ -421,3 +421,70 @@ async fn after_the_latest_stamp_that_is_allowed_no_released_hold_is_read_though_
     hear_the_others(&cluster.ledger(2)).await;
     assert!(cluster.ledger(2).retained_numbers().is_empty(), "it is read again");
 }
+
+#[tokio::test]
+async fn one_party_s_claims_and_endings_do_not_multiply_the_collector_s_work() {
+    let (cluster, _, now) = start().await;
+    let ledger = cluster.ledger(1);
+    cluster.kill_node(1, "coordinator");
+    let mut theirs = Holdings::default();
+    let requests = (BTreeMap::<u64, ()>::new(), vec![(1_u64, Ok::<u64, u64>(0)); 2_000_000]);
+    theirs.requests.insert("ada".into(), decode(&trefoil_store::encode(&requests)).unwrap());
+    let claim = Claim { lease: ledger.lease_on(1, "ada", now_s() + DAY_S).unwrap(), granted: now, keep: now };
+    ledger.retained.on_event(2, theirs, vec![claim; 200_000]);
+    // Each sweep begins with this, so no erasure comes before its end.
+    let sweep = std::thread::spawn(move || ledger.timelines_held_anywhere());
+    eventually(async || sweep.is_finished()).await;
+}
+
+#[tokio::test]
+async fn no_party_is_said_to_have_forgotten_a_release_that_all_have_just_made() {
+    let (cluster, ada, _) = start().await;
+    let client = RetentionClient::new(&ada).unwrap();
+    for _ in 0..3 {
+        client.keep(1, 30, "ada").await.unwrap();
+        hear_the_others(&cluster.ledger(0)).await;
+        client.release(1).await.unwrap();
+        assert_eq!(client.unreadable().await.unwrap(), BTreeMap::new());
+    }
+}
+
+/// See journal/bugs/L722.
+#[tokio::test]
+#[should_panic(expected = "a confirmed hold is refused")]
+async fn known_issue_a_hold_from_a_slow_clock_passes_for_released_after_repeated_requests_and_a_backup() {
+    let (cluster, ada, now) = start().await;
+    for party in [0, 2].into_iter().chain([1; 20]) {
+        ask(&cluster.ledger(party), &ada, 1, Some(30), now).await;
+    }
+    // The other two do not follow a party that is ahead alone.
+    let all = async |days, stamp| {
+        let (ledgers, ada) = ([1, 0, 2].map(|party| cluster.ledger(party)), &ada);
+        futures::future::join_all(ledgers.iter().map(|it| ask(it, ada, 1, days, stamp))).await
+    };
+    all(None, now - 20).await;
+    let backup = cluster.ledger(1).holdings();
+    all(Some(30), now - 10).await;
+    go_back(&cluster, 1, &backup).await;
+    hear_the_others(&cluster.ledger(1)).await;
+    assert!(!cluster.ledger(1).retained_numbers().is_empty(), "a confirmed hold is refused");
+}
+
+/// See journal/bugs/L722.
+#[tokio::test]
+#[should_panic(expected = "it is read again")]
+async fn known_issue_a_release_from_a_slow_clock_is_not_seen_to_end_a_hold_whose_request_was_repeated() {
+    let (cluster, ada, now) = start().await;
+    for party in [1, 2].into_iter().chain([0; 20]) {
+        ask(&cluster.ledger(party), &ada, 1, Some(30), now).await;
+    }
+    let backup = cluster.ledger(0).holdings();
+    for party in [1, 0] {
+        ask(&cluster.ledger(party), &ada, 1, None, now - 1).await;
+    }
+    hear_the_others(&cluster.ledger(1)).await;
+    cluster.ledger(2).keep("ada", 1, 30, u64::MAX, &Retention::default()).await.unwrap();
+    go_back(&cluster, 0, &backup).await;
+    hear_the_others(&cluster.ledger(1)).await;
+    assert!(cluster.ledger(1).retained_numbers().is_empty(), "it is read again");
+}

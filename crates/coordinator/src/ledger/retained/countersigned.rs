@@ -3,7 +3,7 @@
 //! alter it.
 
 use serde::{Deserialize, Serialize};
-use trefoil_protocol::retention::Lease;
+use trefoil_protocol::retention::{Lease, SignedLeaseChange};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Versioned, encode};
 use trefoil_wire::{Network, Party, Signature};
@@ -38,6 +38,24 @@ impl CountersignedLease {
             // Not as far as `granted`, since other leases of that stamp may be still to come.
             own.advance(&lease.researcher, 0);
             own.grant(lease.clone(), *granted);
+        }
+    }
+
+    /// Gives its signer the whole term back, as far as one of the `others` bears it out. The other may have understated
+    /// it. A request that has come here, or one of the signed `changes`, may have been for fewer days, and stands.
+    pub(super) fn lengthen(&self, own: &mut Holdings, changes: &[SignedLeaseChange], others: &[Holdings; 2]) {
+        let is_on_the_same = |it: &&Lease| (it.digest, it.made_s) == (self.lease.digest, self.lease.made_s);
+        let Some(lease) = own.find(&self.lease).filter(is_on_the_same).cloned() else { return };
+        let is_renewal = |it: &SignedLeaseChange| {
+            it.change.snapshot == lease.snapshot && it.change.days.is_some() && it.change.stamp > self.granted
+        };
+        if lease.until_s < self.lease.until_s
+            && !own.was_ever_asked(&lease)
+            && !changes.iter().any(is_renewal)
+        {
+            let claims = others.iter().filter_map(|other| other.find(&lease)).map(|it| it.until_s);
+            let (until_s, granted) = (claims.fold(lease.until_s, u64::max), own.granted(&lease));
+            own.grant(Lease { until_s: until_s.min(self.lease.until_s), ..lease }, granted);
         }
     }
 }
@@ -230,6 +248,31 @@ mod tests {
         cluster.ledger(1).release("ada", 9, later).await.unwrap();
         attacks::hear_the_others(&cluster.ledger(0)).await;
         assert_eq!(adas(&cluster, 0).len(), 2);
+    }
+
+    #[tokio::test]
+    async fn nor_cut_short_by_a_cheat_while_the_others_lose_it_in_turn() {
+        let cluster = upgraded().await;
+        await_signatures(&cluster, 0, 2).await;
+        let (leases, cheat) = (adas(&cluster, 0), cluster.ledger(2));
+        let _turn = cheat.retained.changing.lock().await;
+        let mut holdings = cheat.holdings();
+        holdings.advance("ada", 0);
+        holdings.leases.iter_mut().for_each(|lease| lease.until_s = now_s() + 600);
+        cheat.retained.own.put("", holdings).await.unwrap();
+        cheat
+            .retained
+            .countersigned
+            .put("ada", Versioned::after(cheat.retained.countersigned.get("ada").as_ref(), vec![]))
+            .await
+            .unwrap();
+        for (party, witness) in [(1, 0), (0, 1)] {
+            let kept = || cluster.ledger(witness).countersigned("ada");
+            eventually(async || kept().iter().filter(|it| it.party == party).count() == 2).await;
+            attacks::lose_records(&cluster, party);
+            eventually(async || cluster.ledger(party).retained.fetched.lock().contains_key("ada")).await;
+        }
+        assert_eq!([adas(&cluster, 0), adas(&cluster, 1)], [&leases[..]; 2]);
     }
 
     #[tokio::test]

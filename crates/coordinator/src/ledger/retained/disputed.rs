@@ -53,8 +53,8 @@ impl CountersignedRelease {
 
     /// Gives its signer the note of the release back, if some party has such a lease. That ends none.
     fn restore(&self, researcher: &str, own: &mut Holdings, others: &[Holdings; 2]) {
-        let name = (self.snapshot, researcher.to_owned());
-        let has_it = |party: &Holdings| party.leases.iter().any(|lease| name_of(lease) == name);
+        let is_it = |lease: &Lease| lease.snapshot == self.snapshot && lease.researcher == researcher;
+        let has_it = |party: &Holdings| party.leases.iter().any(is_it);
         // On one party's word only if there is room, or it could push out any note with old ones.
         let witnesses = others.iter().filter(|other| has_it(other)).count();
         if has_it(own) || witnesses > usize::from(!own.has_room_for_an_ending(researcher)) {

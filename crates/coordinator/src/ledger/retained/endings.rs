@@ -40,6 +40,8 @@ impl Holdings {
 
     fn endings_of(&self, researcher: &str, number: u64) -> impl Iterator<Item = Ending> {
         let endings = self.requests.get(researcher).into_iter().flat_map(|requests| &requests.endings);
+        // Another party's may be any number, and are read once for each of its claims.
+        let endings = endings.take(MAX_ENDINGS);
         endings.filter(move |(snapshot, _)| *snapshot == number).map(|(_, ending)| *ending)
     }
 
@@ -110,6 +112,12 @@ impl Holdings {
     pub(super) fn was_asked(&self, lease: &Lease, stamp: u64) -> bool {
         let keeps = self.requests.get(&lease.researcher).and_then(|it| it.keeps.get(&lease.snapshot));
         keeps.is_some_and(|stamps| stamps.contains(&stamp))
+    }
+
+    /// Whether this party has granted the lease to any request that it remembers.
+    pub(super) fn was_ever_asked(&self, lease: &Lease) -> bool {
+        let keeps = self.requests.get(&lease.researcher).and_then(|it| it.keeps.get(&lease.snapshot));
+        keeps.is_some_and(|stamps| !stamps.is_empty())
     }
 
     /// Takes back the request with the stamp `keep`, and the lease if it was granted to no other.
