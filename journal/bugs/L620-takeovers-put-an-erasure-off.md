@@ -13,4 +13,4 @@ A party that is below its word still deletes nothing.
 
 **Tests.** `nor_by_having_coordinators_take_over_before_their_wait_is_over` and `nor_beyond_its_limit_by_a_query_that_each_of_them_inherits` in `ledger/tests/deletion.rs`. `a_party_that_times_its_faults_can_still_cause_a_takeover_every_few_seconds` in `probes/takeover.rs` shows the premise.
 
-**Cost.** A start after any withdrawal lists the store's timelines once more. A coordinator that starts with a clock that is ahead waits so much less; if it is a day ahead, an interrupted query on a withdrawn batch may end with an error. A proposer that also dates the withdrawal ahead, by five minutes at most, gains that much from its takeovers.
+**Cost.** A start after any withdrawal lists the store's timelines once more. A coordinator that starts with a clock that is ahead waits so much less, but ends no query by that alone ([L680](L680-one-clock-ended-an-inherited-query.md)). A proposer that also dates the withdrawal ahead, by five minutes at most, gains that much from its takeovers.

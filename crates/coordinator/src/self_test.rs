@@ -15,7 +15,7 @@ use crate::ledger::Ledger;
 use crate::probes::withheld;
 
 /// A test is not made again sooner than this, however many ask.
-const MIN_PERIOD: Duration = Duration::from_millis(250);
+pub(crate) const MIN_PERIOD: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct SelfTests {

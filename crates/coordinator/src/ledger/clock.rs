@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_store::commit::PROPOSER;
@@ -68,6 +68,14 @@ impl Ledger {
             }
             sleep(POLL).await;
         }
+    }
+
+    /// Whether it is later than this by this party's clock, unless both others deny it. One alone cannot delay the answer.
+    pub(super) async fn has_passed(self: &Arc<Self>, time_s: u64) -> bool {
+        let denial = |peer| async move {
+            self.ask::<u64>(peer, &Request::Clock).await.ok().filter(|&clock_s| clock_s <= time_s).ok_or(())
+        };
+        self.clock_s() > time_s && try_join_all(self.peers().map(denial)).await.is_err()
     }
 
     /// For a follower: fails unless this is the time by its own clock, or by the other follower's.

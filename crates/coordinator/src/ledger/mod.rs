@@ -100,6 +100,8 @@ pub struct Ledger {
     merges: Running<Arc<merge::Draft>, merge::JobName>,
     custodian: custody::Custodian,
     empty_entries: empty_entry::EmptyEntries,
+    /// By the party that asks.
+    test_paces: [test_query::Pace; PARTIES],
     /// The reading of the newest timelines, before the ones that they replace are deleted.
     inspections: Running<()>,
     /// The objects of which neither holder had a sound copy when this party last looked.
@@ -148,6 +150,7 @@ impl Ledger {
             custodian: custody::Custodian::open(parts.term.clone(), store, &parts.shares.folders().await?)
                 .await?,
             empty_entries: Default::default(),
+            test_paces: Default::default(),
             inspections: Running::default(),
             lost: Default::default(),
             caught_up: watch::Sender::new(false),

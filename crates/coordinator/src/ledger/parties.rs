@@ -113,7 +113,7 @@ impl Ledger {
                 Request::Log(question) => reply(self.standing(question).await),
                 Request::Fetch { object, offset } => reply(self.lend(asker, object, offset).await),
                 Request::Check { order, round } => reply(self.poll_check(order, round).await),
-                Request::TestQuery(command) => reply(self.run_test_query(command).await),
+                Request::TestQuery(command) => reply(self.run_test_query(asker, command).await),
                 Request::SchemaRecord(id) => reply(self.parts.schemas.record(id).await),
                 Request::Remerge(snapshot) => reply(self.clone().remerge(snapshot).await),
                 Request::NewestHeld => reply(self.poll_newest_held().await),

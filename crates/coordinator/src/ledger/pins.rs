@@ -141,11 +141,12 @@ impl Ledger {
         Some((seconds(self.parts.timers.erasure_s) * OWN_QUERIES_FACTOR).saturating_sub(passed))
     }
 
-    /// Whether that time is over, by this party's clock alone. It is for a start, at which no other party need answer.
-    pub(crate) fn is_erasure_overdue(&self, number: u64) -> bool {
+    /// Whether that time is over. It is for a start, at which no other party need answer.
+    pub(crate) async fn is_erasure_overdue(self: &Arc<Self>, number: u64) -> bool {
         let longest = seconds(self.parts.timers.erasure_s) * OWN_QUERIES_FACTOR;
         let withdrawn_s = self.log.history().first_withdrawal_from(number).map(|(_, entry)| entry.time_s);
-        withdrawn_s.is_some_and(|time_s| self.clock_s().saturating_sub(time_s) > longest.as_secs())
+        let Some(withdrawn_s) = withdrawn_s else { return false };
+        self.has_passed(withdrawn_s.saturating_add(longest.as_secs())).await
     }
 
     /// The oldest snapshot that a query at this party reads, or can still come to read. Those that are retained do not

@@ -6,21 +6,36 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Dataset, Digest, StoreError};
-use trefoil_wire::{PARTIES, random_bytes};
+use trefoil_wire::{PARTIES, Party, random_bytes};
 
 use super::parties::{CALL_TIMEOUT, Request};
 use super::{Ledger, Pinned};
+use crate::self_test::MIN_PERIOD;
 
 /// Any party's word to run the query.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct TestCommand {
     pub(super) snapshot: u64,
     pub(super) nonce: u64,
+}
+
+/// Keeps one party's tests to the pace of an honest one's.
+#[derive(Default)]
+pub(super) struct Pace(tokio::sync::Mutex<Option<Instant>>);
+
+impl Pace {
+    async fn await_turn(&self) {
+        let mut next = self.0.lock().await;
+        let due = *next.get_or_insert_with(Instant::now);
+        sleep_until(due).await;
+        // One that was late on its way does not hold up the next.
+        *next = Some((due + MIN_PERIOD).max(Instant::now()));
+    }
 }
 
 impl Ledger {
@@ -44,7 +59,12 @@ impl Ledger {
         self.parts.shares.test_writing("self-test").await
     }
 
-    pub(super) async fn run_test_query(self: &Arc<Self>, command: TestCommand) -> Result<(), Failure> {
+    pub(super) async fn run_test_query(
+        self: &Arc<Self>,
+        asker: Party,
+        command: TestCommand,
+    ) -> Result<(), Failure> {
+        self.test_paces[asker].await_turn().await;
         // The asker's log may be one entry behind. No older snapshot is sure to be stored.
         if command.snapshot.saturating_add(1) < self.pin_newest().await?.position.number {
             return Err(unavailable("that snapshot has been replaced"));

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_store::catalog::Term;
 use trefoil_store::{Digest, Position, StoreError, decode, encode};
@@ -30,9 +31,11 @@ impl Queries {
         let mut positions = self.audit.interrupted();
         positions.extend(self.inherited.lock().values());
         // Or a party that stays away, or causes takeovers, could make these pins last for ever.
-        positions.retain(|position| !self.ledger.is_erasure_overdue(position.number));
-        let pins: Vec<_> =
-            positions.into_iter().filter_map(|position| self.ledger.pin_again(position)).collect();
+        let pin_unless_overdue = |position: Position| async move {
+            let pinned = self.ledger.pin_again(position)?;
+            (!self.ledger.is_erasure_overdue(position.number).await).then_some(pinned)
+        };
+        let pins = join_all(positions.into_iter().map(pin_unless_overdue)).await;
         let ledger = Arc::downgrade(&self.ledger);
         tokio::spawn(async move {
             while ledger.upgrade().is_some_and(|ledger| !ledger.is_caught_up()) {

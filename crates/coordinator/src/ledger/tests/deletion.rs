@@ -154,15 +154,61 @@ async fn erase_after_a_takeover(age_s: i64, has_query: bool) {
     cluster.kill_node(0, "coordinator");
     assert!(has_any_of(&cluster, 0, &with_it));
     if has_query {
-        let catalog =
-            trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
-        let record = trefoil_store::encode(&vec![(Digest::default(), query.position)]);
-        assert!(catalog.swap(&[], &[("resumable", Some(&record))]).await.unwrap());
+        // That time takes a second clock.
+        cluster.ledger(1).clock_error_s.store(0, std::sync::atomic::Ordering::Relaxed);
+        leave_a_query(&cluster, query.position).await;
     }
     cluster.start_node(0, "coordinator");
     eventually(async || !has_any_of(&cluster, 0, &with_it)).await;
     cluster.start_party(2);
     cluster.assert_holds(&[1]).await;
+}
+
+/// Leaves party 0's next coordinator the record of a long query.
+async fn leave_a_query(cluster: &Cluster, snapshot: trefoil_store::Position) {
+    let catalog = trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+    let record = trefoil_store::encode(&vec![(Digest::default(), snapshot)]);
+    assert!(catalog.swap(&[], &[("resumable", Some(&record))]).await.unwrap());
+}
+
+#[tokio::test]
+async fn one_clock_that_is_days_ahead_does_not_end_an_inherited_query_s_day() {
+    let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers::DEFAULT).await;
+    let (ledger, number) = (cluster.ledger(1), with_it.parent.number + 1);
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    for (party, is_overdue) in [(1, false), (2, true)] {
+        cluster.ledger(party).clock_error_s.store(1 << 20, std::sync::atomic::Ordering::Relaxed);
+        assert_eq!(ledger.is_erasure_overdue(number).await, is_overdue);
+    }
+}
+
+/// See journal/bugs/L680.
+#[tokio::test]
+async fn an_erasure_at_a_start_loses_no_other_row_even_if_the_new_timelines_are_lost() {
+    let cluster = Cluster::start_with_timers(Timers { erasure_s: 600, ..Timers::DEFAULT });
+    cluster.upload(1, "kept", &[1]).await.unwrap();
+    let (before, _held) = (cluster.newest(0).await, [0, 1, 2].map(|it| cluster.ledger(it).newest_known()));
+    for party in 0..PARTIES {
+        cluster.ledger(party).keep("ada", 1, 1, 1, &Default::default()).await.unwrap();
+    }
+    cluster.upload(2, "taken", &[2]).await.unwrap();
+    let (with_it, _queries) =
+        (cluster.newest(0).await, [0, 1, 2].map(|it| cluster.ledger(it).newest_known()));
+    for party in 0..PARTIES {
+        cluster.ledger(party).clock_error_s.store(-3600, std::sync::atomic::Ordering::Relaxed);
+    }
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    let new = cluster.newest(0).await.manifest.datasets[0].folder;
+    (0..PARTIES).for_each(|party| cluster.kill_party(party));
+    for party in 0..PARTIES {
+        fs::remove_dir_all(in_store(&cluster, party, new)).unwrap();
+        assert!(has_any_of(&cluster, party, &with_it));
+        cluster.start_party(party);
+        eventually(async || !has_any_of(&cluster, party, &with_it)).await;
+    }
+    eventually(async || cluster.upload(3, "night", &[3]).await.is_ok()).await;
+    cluster.assert_holds(&[1, 3]).await;
+    assert!(cluster.first_column(0, &before.manifest.datasets[0]).await == [1]);
 }
 
 #[tokio::test]

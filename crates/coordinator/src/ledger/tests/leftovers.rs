@@ -40,7 +40,7 @@ async fn a_query_on_a_snapshot_from_before_a_batch_does_not_put_off_its_erasure(
 async fn a_self_test_ends_by_the_clock_of_the_party_whose_snapshot_it_pins() {
     let cluster = Cluster::start();
     cluster.upload(1, "base", &[1]).await.unwrap();
-    let ended = cluster.ledger(1).run_test_query(TestCommand { snapshot: 1, nonce: 0 }).await;
+    let ended = cluster.ledger(1).run_test_query(1, TestCommand { snapshot: 1, nonce: 0 }).await;
     assert!(
         ended.as_ref().is_err_and(|failure| failure.to_string().contains("not ended in time")),
         "{ended:?}"

@@ -436,3 +436,15 @@ async fn another_party_cannot_set_checks_or_merges_going_without_bound() {
         ended = cluster.upload(1, "second", &[2]) => panic!("{:?}", ended.err()),
     }
 }
+
+#[tokio::test]
+async fn another_party_has_no_more_self_tests_run_than_an_honest_one() {
+    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    cluster.upload(1, "second", &[2]).await.unwrap();
+    let (honest, began) = (cluster.ledger(1), tokio::time::Instant::now());
+    // That snapshot is too old, so each is over as soon as it has had its turn.
+    let test = |nonce| Request::TestQuery(crate::ledger::test_query::TestCommand { snapshot: 0, nonce });
+    let flood = futures::future::join_all((0..22).map(|nonce| honest.clone().answer(2, test(nonce))));
+    flood.await.into_iter().for_each(|answer| assert_fails(answer, "has been replaced"));
+    assert!(began.elapsed() >= Duration::from_secs(5));
+}
