@@ -107,6 +107,8 @@ pub struct Circuit {
     known: FxHashMap<Definition, Wire>,
     /// Products that are stored beside their factors. The lesser factor comes first.
     products: FxHashMap<[Wire; 2], Wire>,
+    /// The first chunk of each public node that has been worked out.
+    public_planes: FxHashMap<usize, Plane>,
     label: Label,
     /// For each label under which rows were sorted or merged, the most rows.
     sorted_rows: BTreeMap<Label, usize>,
@@ -129,6 +131,7 @@ impl Circuit {
             nodes: Vec::new(),
             known: FxHashMap::default(),
             products: FxHashMap::default(),
+            public_planes: FxHashMap::default(),
             label: Label::default(),
             sorted_rows: BTreeMap::new(),
             notes: Vec::new(),
@@ -295,12 +298,11 @@ impl Circuit {
     }
 
     /// The bits of a public wire, in one chunk of `len` rows; `None` if it is secret.
-    /// `known` remembers the nodes worked out so far, for the next call on the same chunk.
-    fn public_plane(&self, wire: Wire, len: usize, known: &mut FxHashMap<usize, Plane>) -> Option<Plane> {
+    fn public_plane(&mut self, wire: Wire, len: usize) -> Option<Plane> {
         if let Some(bit) = wire.as_constant() {
             return Some(Plane::filled(len, bit));
         }
-        let mut pending = vec![wire.node()];
+        let (known, mut pending) = (&mut self.public_planes, vec![wire.node()]);
         while let Some(&node) = pending.last() {
             let Definition { op, operands, shape } = &self.nodes[node].definition;
             if let Some(operand) = operands.iter().find(|operand| !known.contains_key(&operand.node())) {
@@ -321,9 +323,8 @@ impl Circuit {
     }
 
     /// The first chunk, of `len` rows, of each wire; `None` unless all of them are public.
-    pub fn public_planes(&self, wires: &[Wire], len: usize) -> Option<Vec<Plane>> {
-        let mut known = FxHashMap::default();
-        wires.iter().map(|&wire| self.public_plane(wire, len, &mut known)).collect()
+    pub fn public_planes(&mut self, wires: &[Wire], len: usize) -> Option<Vec<Plane>> {
+        wires.iter().map(|&wire| self.public_plane(wire, len)).collect()
     }
 
     /// The earliest round in which the wire can be ready.

@@ -111,7 +111,7 @@ fn needed_columns(table: &Table, shown: &BTreeSet<ColumnId>, keys: &[SortKey]) -
 
 /// The shown columns that are public, if they tell every row from every other, as the keys of small
 /// groups do. A row's place then says nothing that the row itself does not.
-fn telling_columns(c: &Circuit, table: &Table, shown: &BTreeSet<ColumnId>) -> Option<BTreeSet<ColumnId>> {
+fn telling_columns(c: &mut Circuit, table: &Table, shown: &BTreeSet<ColumnId>) -> Option<BTreeSet<ColumnId>> {
     let rows = table.shape.rows();
     let (mut public, mut planes) = (BTreeSet::new(), Vec::new());
     for id in shown.iter().filter(|_| table.shape.chunks == 1) {

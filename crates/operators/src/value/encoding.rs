@@ -75,7 +75,7 @@ pub(crate) fn numbers_of(planes: &[Plane], rows: impl Iterator<Item = usize>) ->
 impl Value {
     /// The value in each of the `rows` rows of one chunk, if it is public and not a double.
     /// What stands for no constant, in a row that does not count, is given as NULL.
-    pub(crate) fn constants(&self, c: &Circuit, rows: usize) -> Option<Vec<Constant>> {
+    pub(crate) fn constants(&self, c: &mut Circuit, rows: usize) -> Option<Vec<Constant>> {
         let mut planes = c
             .public_planes(&self.without_derived_columns().wires(), rows)
             .filter(|_| self.ty != Type::Double)?;
