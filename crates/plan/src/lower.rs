@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use trefoil_gates::{Circuit, Tally, Wire};
-use trefoil_operators::{Faults, Table};
+use trefoil_operators::{Faults, Table, share_tables};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
 
@@ -34,19 +34,9 @@ pub(crate) struct Lowering<'a> {
     pub first_obstacle: Option<Obstacle>,
     /// The rows of each shared relation that has been lowered. Its faults are among `faults`.
     pub shared: BTreeMap<usize, Table>,
-    /// The grand totals that have been lowered, by their columns. Each plan by scans that reads one asks for it, though
-    /// that plan may then fail.
-    totals: BTreeMap<Vec<ColumnId>, Total>,
     orders: Orders,
     /// Whether the joins are in the form that sorting wants.
     is_rewritten: bool,
-}
-
-/// An aggregate with no keys, its row, and the faults of all that it reads.
-struct Total {
-    rel: Rel,
-    table: Table,
-    faults: Faults,
 }
 
 /// A circuit in which alternatives are costed, and the part of it that the query's own circuit will have too.
@@ -81,7 +71,6 @@ impl<'a> Lowering<'a> {
             obstacle: None,
             first_obstacle: None,
             shared: BTreeMap::new(),
-            totals: BTreeMap::new(),
             orders,
             is_rewritten,
         }
@@ -96,6 +85,7 @@ impl<'a> Lowering<'a> {
             .take()
             .unwrap_or_else(|| Box::new(Scratch { lowering: empty(), tally: Tally::default() }));
         scratch.lowering.ids = self.ids.clone();
+        share_tables(&mut self.circuit, &mut scratch.lowering.circuit);
         scratch
     }
 
@@ -103,31 +93,16 @@ impl<'a> Lowering<'a> {
     pub fn lower(&mut self, rel: &Rel, needed: &ColumnSet) -> Result<Table, NeedsRewriting> {
         match rel {
             Rel::Shared { source, columns } => self.lower_shared(source, columns),
-            // The faults of a shared relation may have been raised elsewhere, so they cannot be kept with a total.
-            Rel::Aggregate { keys, .. } if keys.is_empty() && !rel.has_shared() => self.lower_total(rel),
-            Rel::Aggregate { .. } => self.lower_aggregate(rel, needed).map(|(table, _)| table),
+            // The disclosure policy tells the faults of rows from those of their totals.
+            Rel::Aggregate { .. } => {
+                let earlier = std::mem::take(&mut self.faults);
+                let table = self.lower_operator(rel, needed);
+                let own = std::mem::replace(&mut self.faults, earlier);
+                self.faults.add_of_aggregate(own);
+                table
+            }
             _ => self.lower_operator(rel, needed),
         }
-    }
-
-    fn lower_total(&mut self, rel: &Rel) -> Result<Table, NeedsRewriting> {
-        let columns = rel.columns_made();
-        if let Some(total) = self.totals.get(&columns).filter(|total| total.rel == *rel) {
-            self.faults.add_of_aggregate(total.faults.clone());
-            return Ok(total.table.clone());
-        }
-        let (table, faults) = self.lower_aggregate(rel, &rel.columns())?;
-        self.totals.insert(columns, Total { rel: rel.clone(), table: table.clone(), faults });
-        Ok(table)
-    }
-
-    /// Also returns the aggregate's faults. The disclosure policy tells those of rows from those of their totals.
-    fn lower_aggregate(&mut self, rel: &Rel, needed: &ColumnSet) -> Result<(Table, Faults), NeedsRewriting> {
-        let earlier = std::mem::take(&mut self.faults);
-        let table = self.lower_operator(rel, needed);
-        let own = std::mem::replace(&mut self.faults, earlier);
-        self.faults.add_of_aggregate(own.clone());
-        Ok((table?, own))
     }
 
     fn lower_operator(&mut self, rel: &Rel, needed: &ColumnSet) -> Result<Table, NeedsRewriting> {

@@ -166,31 +166,21 @@ impl Guard<'_> {
     }
 
     fn rest_on_all(&mut self, input: &Rel, rows: &Rows, read: &ColumnSet) {
-        let deciding = rows.patients.iter().filter(|it| it.bears_on.is_some() && it.bears_on_any(read));
-        let deciding = Vec::from_iter(deciding);
-        if !deciding.is_empty() {
-            let (counted, supports) = self.all_of_each(input.clone(), &deciding);
-            self.rest_answer_on(&counted, supports);
+        for patient in rows.patients.iter().filter(|it| it.bears_on.is_some() && it.bears_on_any(read)) {
+            let (counted, support) = self.all_of(input.clone(), patient);
+            self.rest_answer_on(&counted, support);
         }
     }
 
     /// One row, and its support: those whom `patient` stands for in all the `rows`.
     pub(crate) fn all_of(&mut self, rows: Rel, patient: &Patient) -> (Rel, ColumnId) {
-        let (counted, supports) = self.all_of_each(rows, &[patient]);
-        (counted, supports[0])
-    }
-
-    /// The same for several `patients`, from one copy of the `rows`.
-    fn all_of_each(&mut self, rows: Rel, patients: &[&Patient]) -> (Rel, Vec<ColumnId>) {
-        let (mut found, mut supports) = (Witnesses::new(), Vec::new());
-        for patient in patients {
-            let all = self.summed_up(&mut found, patient, Scalar::TRUE, Named::Distinct, |it| it);
-            let count = Scalar::from(all.among.expect("they have been counted"));
-            supports.push(if self.disclosure.shows_zeros { unless_zero(count) } else { count });
-        }
+        let mut found = Witnesses::new();
+        let all = self.summed_up(&mut found, patient, Scalar::TRUE, Named::Distinct, |it| it);
+        let count = Scalar::from(all.among.expect("they have been counted"));
         let mut counted = rows.aggregate(Vec::new(), found.folds).extend(found.counts);
-        let supports = supports.into_iter().map(|it| counted.materialize(it, self.ids)).collect();
-        (counted, supports)
+        let support = if self.disclosure.shows_zeros { unless_zero(count) } else { count };
+        let support = counted.materialize(support, self.ids);
+        (counted, support)
     }
 
     /// A window takes values from the other patients of its partition. A rank takes none.

@@ -38,9 +38,9 @@ impl Guard<'_> {
         self.shared = shared;
     }
 
-    /// Makes every value of the answer depend on some `supports` in a copy of `rel`, which has one row.
-    pub(crate) fn rest_answer_on(&mut self, rel: &Rel, supports: Vec<ColumnId>) {
-        self.rest_on_copy(rel, supports.into_iter().map(|support| (support, None)).collect());
+    /// Makes every value of the answer depend on a `support` in a copy of `rel`, which has one row.
+    pub(crate) fn rest_answer_on(&mut self, rel: &Rel, support: ColumnId) {
+        self.rest_on_copy(rel, vec![(support, None)]);
     }
 
     fn rest_on_copy(&mut self, rel: &Rel, supports: Vec<(ColumnId, Option<ColumnSet>)>) {

@@ -39,10 +39,3 @@ SELECT e.hospital_id, COUNT(DISTINCT m.patient_id), COUNT(DISTINCT m.patient_id)
        COUNT(DISTINCT m.patient_id) FILTER (WHERE FALSE), COUNT(DISTINCT e.patient_id) FILTER (WHERE m.days_supply > 20), COUNT(DISTINCT e.patient_id)
 FROM encounters e LEFT JOIN medications m USING (encounter_id) GROUP BY 1;
 SELECT COUNT(DISTINCT charge) FILTER (WHERE dx_group < 5), COUNT(DISTINCT charge) FILTER (WHERE dx_group >= 3) FROM encounters;
--- DISTINCT aggregates of several columns, which are sorted apart.
-SELECT enc_type, dx_group IS NULL, COUNT(DISTINCT dx_code), SUM(DISTINCT charge), AVG(DISTINCT provider_id) FILTER (WHERE dx_group < 5),
-       MEDIAN(length_of_stay), COUNT(*)
-FROM encounters WHERE hospital_id < 18 GROUP BY 1, 2;
-SELECT NULLIF(hospital_id, 2), COUNT(DISTINCT dx_code), COUNT(DISTINCT encounter_id) FILTER (WHERE 10 / NULLIF(length_of_stay, 0) > 1)
-FROM encounters GROUP BY 1;
-SELECT COUNT(DISTINCT dx_code), SUM(DISTINCT charge) FROM encounters WHERE hospital_id = 17;

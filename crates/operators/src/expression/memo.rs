@@ -3,6 +3,8 @@
 //! A circuit makes equal gates once, but finding that out takes nearly as long as making them. A logarithm has
 //! hundreds of thousands, and a query, its scales and the policy's counts can ask for the same one dozens of times.
 
+use std::sync::{Arc, Mutex};
+
 use trefoil_gates::Circuit;
 use trefoil_sql::Function;
 
@@ -25,8 +27,13 @@ impl<T> Default for Calls<T> {
 }
 
 /// The circuit on public wires in which tables of logarithms and powers are made.
-#[derive(Default)]
-pub(super) struct Clear(pub Circuit);
+#[derive(Clone, Default)]
+pub(super) struct Clear(pub Arc<Mutex<Circuit>>);
+
+/// Lets `other` use the tables of logarithms and powers that `c` makes, and the other way round.
+pub fn share_tables(c: &mut Circuit, other: &mut Circuit) {
+    *other.notes::<Clear>() = c.notes::<Clear>().clone();
+}
 
 impl Evaluator<'_> {
     /// What `work` makes of `operands`, and its faults. It must depend on nothing else but `key`.

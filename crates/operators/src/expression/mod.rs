@@ -18,6 +18,7 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::{Arithmetic, ColumnId, Comparison, Function, Numeric, Scalar, Type};
 
+pub use self::memo::share_tables;
 use crate::Value;
 use crate::number::Ratio;
 pub(crate) use sets::restrictions;

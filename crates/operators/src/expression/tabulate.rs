@@ -78,8 +78,9 @@ impl Evaluator<'_> {
             return None;
         }
         let grouping = Grouping::new(self.c, operands)?;
-        let clear = if has_powers { &mut self.c.notes::<Clear>().0 } else { &mut Circuit::new() };
-        let Tabulation { results, faults } = tabulate(clear, &grouping, work)?;
+        let Clear(clear) = if has_powers { self.c.notes::<Clear>().clone() } else { Clear::default() };
+        let Tabulation { results, faults } =
+            tabulate(&mut clear.lock().expect("no circuit is used after a panic"), &grouping, work)?;
         let has_text = ty == Type::Text || operands[0].ty() == Type::Text;
         if !has_text && results.chunk_by(|a, b| a == b).count() > MAX_RUNS {
             return None;

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word;
 use trefoil_operators::segments::Op;
-use trefoil_operators::{Grouping, Table, Value};
-use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Scalar, Type};
+use trefoil_operators::{Grouping, Value};
+use trefoil_sql::{Aggregate, ColumnId, Type};
 
 use super::keys::ascending;
 use super::{General, Side};
@@ -34,39 +34,6 @@ impl General<'_> {
             }
         }
         aggregates
-    }
-
-    /// The groups, if several columns have DISTINCT aggregates, and the groups are few enough to be counted side by side.
-    /// Each column is then sorted by itself, and the others need not move along.
-    pub(super) fn count_distincts_apart(
-        &mut self,
-        input: &Side<'_>,
-        keys: &[ColumnId],
-        aggregates: &[(ColumnId, Aggregate)],
-    ) -> Option<Table> {
-        let mut parts = BTreeMap::<_, Vec<_>>::new();
-        for (id, aggregate) in aggregates {
-            let column = aggregate.argument.as_column().filter(|_| aggregate.distinct);
-            parts.entry(column).or_default().push((*id, aggregate.clone()));
-        }
-        let rest = parts.remove(&None).unwrap_or_default();
-        if parts.len() < 2 {
-            return None;
-        }
-        let mut groups = self.count_groups(&input.table, keys, &rest)?;
-        for part in parts.values() {
-            let mut own = input.clone();
-            let read: ColumnSet =
-                part.iter().flat_map(|(_, it)| it.scalars()).flat_map(Scalar::columns).collect();
-            own.table.columns.retain(|id, _| keys.contains(id) || read.contains(id));
-            let own = self.aggregate(own, keys, part);
-            // The keys that were counted are public. With the same wires, each row is the same group in both.
-            if own.shape != groups.shape || keys.iter().any(|key| own.columns[key] != groups.columns[key]) {
-                return None;
-            }
-            groups.columns.extend(part.iter().map(|(id, _)| (*id, own.columns[id].clone())));
-        }
-        Some(groups)
     }
 
     /// The same aggregates, with no DISTINCT on a column that has it under several filters. `None` if there is no such

@@ -31,9 +31,6 @@ impl General<'_> {
         {
             return table;
         }
-        if let Some(table) = self.count_distincts_apart(&input, keys, aggregates) {
-            return table;
-        }
         if let Some(aggregates) = self.without_shared_distincts(&mut input, keys, aggregates) {
             return self.aggregate(input, keys, &aggregates);
         }
