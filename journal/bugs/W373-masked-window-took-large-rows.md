@@ -10,4 +10,5 @@ for whatever reason, as the last one does since [W308](W308-small-row-emptied-a-
 
 **Test.** `in_self_service_a_small_row_does_not_empty_an_answer_through_a_window_or_an_inner_limit` and the generator in `judge/tests/policy/large_rows.rs`.
 
-**Cost.** The cells are computed once more. A top few of each partition now fails in self-service if any partition has both large rows and a small one; the rank can be shown and masked instead. An inner page that really is empty fails too.
+**Cost.** The cells are computed once more. A top few of each partition now fails in self-service if any partition has both large rows and a small one; the rank can be shown and masked instead.
+A rank by the number of patients, from the top, is spared: no small row comes before a large one there (`in_self_service_the_largest_groups_can_be_picked_beside_small_ones`). In any other order, a rank would tell where a small row comes. An inner page that really is empty fails too.

@@ -70,7 +70,9 @@ impl Guard<'_> {
             ));
         };
         // A row's place in the order would tell what is masked in it.
-        cells.row.extend(cells.supports_of(&sorted_by));
+        let read = cells.supports_of(&sorted_by);
+        self.check_deciding(&rows, &cells, &read);
+        cells.row.extend(read);
         self.check_shared(&cells);
         let paged_by = if is_paged { &sorted_by | &implied } else { ColumnSet::new() };
         self.mask_before_errors(&mut rows, &cells, &paged_by);

@@ -133,7 +133,7 @@ impl Guard<'_> {
         match test.kind {
             JoinKind::Mark(mark) => rows.derive(mark, &matches),
             JoinKind::Anti => self.filter_by(&node, &mut rows, &matches),
-            _ => rows.choose_by(&matches),
+            _ => self.keep_by(&node, &mut rows, &matches),
         }
         (test.applied(node), rows)
     }
@@ -142,10 +142,29 @@ impl Guard<'_> {
     /// after `NOT EXISTS`, so the answer rests on those behind all the rows of the `input`.
     pub(crate) fn filter_by(&mut self, input: &Rel, rows: &mut Rows, read: &ColumnSet) {
         self.rest_on_all(input, rows, read);
+        self.keep_by(input, rows, read);
+    }
+
+    /// Notes that the patients behind what is `read` decide which of the `input`'s rows stay.
+    fn keep_by(&mut self, input: &Rel, rows: &mut Rows, read: &ColumnSet) {
+        let own = rows.patients.iter().find(|it| it.bears_on.is_none()).cloned();
+        for patient in rows.patients.iter_mut().filter(|it| it.bears_on.is_some() && it.bears_on_any(read)) {
+            self.let_pick(patient, input, own.as_ref());
+        }
         rows.choose_by(read);
     }
 
-    /// The same, where the first rows are kept in an order that has `read` something. See [`Patient::picks`].
+    /// Notes that `patient` [picks](Patient::picks) among some `rows`, which are those of an `own` patient.
+    pub(crate) fn let_pick(&mut self, patient: &mut Patient, rows: &Rel, own: Option<&Patient>) {
+        patient.picks |= self.can_lose_rows;
+        // An error that needed the rows to stay would tell a few from none.
+        if let Some(own) = own.filter(|_| self.can_lose_rows && !self.disclosure.shows_zeros) {
+            let (counted, support) = self.all_of(rows.clone().filter(self.is_few(patient.number())), own);
+            self.withhold_if_any(&counted, !self.is_few(self.at_most(support.into())));
+        }
+    }
+
+    /// As [`Guard::filter_by`], where the first rows are kept in an order that has `read` something. See [`Patient::picks`].
     pub(crate) fn pick_by(&mut self, input: &Rel, rows: &mut Rows, read: &ColumnSet) {
         self.rest_on_all(input, rows, read);
         let picking = rows.patients.iter().filter(|it| it.bears_on.is_some() && it.bears_on_any(read));

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use trefoil_sql::{
     Aggregate, AggregateFunction, Bound, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, Function,
-    JoinKind, Rel, Scalar, Type, WindowFunction,
+    JoinKind, Rel, Scalar, SortKey, Type, WindowFunction,
 };
 
 use crate::borrowed::copying;
@@ -28,6 +28,8 @@ pub(crate) struct Cells {
     pub repeating: ColumnSet,
     /// What each other column rests on besides.
     pub columns: BTreeMap<ColumnId, ColumnSet>,
+    /// The supports that count a row's own patients. No other may leave a large row out: see [`Guard::check_deciding`].
+    pub own: ColumnSet,
     /// The supports that count no patient in two rows.
     pub additive: ColumnSet,
     /// Whom the supports count, where that is known.
@@ -47,6 +49,11 @@ impl Cells {
     fn choose_by(&mut self, supports: ColumnSet) {
         self.repeating = &self.repeating - &supports;
         self.row.extend(supports);
+    }
+
+    /// Those of some `supports` that can be small for want of other patients than a large row's own.
+    pub fn of_others(&self, supports: &ColumnSet) -> ColumnSet {
+        supports - &(&(&self.row | &self.own) - &self.repeating)
     }
 
     /// The supports that no union or join has put beside the keys of other rows.
@@ -117,6 +124,10 @@ impl Guard<'_> {
             return (node, cells);
         }
         let mut cells = inputs.pop().unwrap_or_default();
+        // Such a row would take those beside it along.
+        if self.is_repeated && matches!(node, Rel::Filter { .. } | Rel::Sort { .. }) {
+            cells.own.clear();
+        }
         match &node {
             Rel::Project { columns, .. } => {
                 cells.columns =
@@ -124,7 +135,11 @@ impl Guard<'_> {
                 let needed = cells.all().into_iter().chain(cells.members.values().flat_map(Members::keys));
                 needed.for_each(|column| pass_through(&mut node, column));
             }
-            Rel::Filter { .. } => cells.choose_by(cells.supports_of(&node.columns_read())),
+            Rel::Filter { input, .. } => {
+                let read = cells.supports_of(&node.columns_read());
+                self.check_deciding(input, &cells, &read);
+                cells.choose_by(read);
+            }
             Rel::Sort { limit: Some(_), .. } | Rel::Sort { offset: 1.., .. } => {
                 node = self.page_of_cells(node, &mut cells, place);
             }
@@ -134,7 +149,9 @@ impl Guard<'_> {
                 // Other rows can mask a window. If it decides which rows there are, they would take large ones away.
                 let deciding = made.into_iter().filter(|&id| fed_by(&self.query, [id].into()).is_none());
                 if self.disclosure.suppresses {
-                    self.check_condition(&node, &cells.row, &cells.supports_of(&deciding.collect()));
+                    let deciding = cells.supports_of(&deciding.collect());
+                    self.check_condition(&node, &cells.row, &deciding);
+                    cells.own.extend(deciding);
                 }
             }
             Rel::Aggregate { .. } => return self.aggregate_of_cells(node, Cells::default(), &cells, place),
@@ -147,6 +164,17 @@ impl Guard<'_> {
         (node, cells)
     }
 
+    /// Withholds the answer if the `deciding` supports would leave out one of some `rows` for want of other patients
+    /// than its own. That is checked before they decide its presence or its place, so the error tells what masks would.
+    pub(crate) fn check_deciding(&mut self, rows: &Rel, cells: &Cells, deciding: &ColumnSet) {
+        let others = cells.of_others(deciding);
+        if self.can_lose_rows && !others.is_empty() {
+            let own = &(&cells.row - &cells.repeating) | &(deciding - &others);
+            let is_small = Scalar::any(own.iter().map(|&id| self.is_small(self.at_most(id.into()))));
+            self.withhold_if_any(rows, Scalar::all([self.any_is_small(&others), !is_small]));
+        }
+    }
+
     /// An inner LIMIT. Where it takes just the first row, that is a value like a scalar subquery's, and is masked if it is small.
     fn page_of_cells(&mut self, sort: Rel, cells: &mut Cells, place: Place) -> Rel {
         let has_several =
@@ -155,11 +183,17 @@ impl Guard<'_> {
         let read = cells.supports_of(&sort.columns_read());
         if is_checked {
             self.check_condition(sort.inputs()[0], &cells.row, &read);
+        } else {
+            self.check_deciding(sort.inputs()[0], cells, &read);
         }
         cells.choose_by(&cells.row | &read);
         let supports = cells.row.clone();
         let page = self.rest_on_page(sort, cells, &supports, place);
-        // In self-service one small row takes all the others with it. A page with no rows must look the same.
+        // In self-service one small row takes all the others with it.
+        if self.is_self_service {
+            self.paged.extend(&cells.row);
+        }
+        // A page with no rows must look the same.
         if is_checked && self.is_self_service && !supports.is_empty() {
             self.withhold_unless_any(&page, !self.any_is_small(&cells.row));
         }
@@ -198,7 +232,13 @@ impl Guard<'_> {
         self.repeated.extend(&supports);
         match test.kind {
             JoinKind::Mark(mark) => _ = cells.columns.insert(mark, supports),
-            _ => cells.choose_by(supports),
+            _ => {
+                // A row that is kept for want of matches has none to hide, if a zero is shown.
+                let is_exact = test.kind == JoinKind::Anti && self.disclosure.shows_zeros;
+                let deciding = if is_exact { &supports & &cells.all() } else { supports.clone() };
+                self.check_deciding(&node, &cells, &deciding);
+                cells.choose_by(supports);
+            }
         }
         (test.applied(node), cells)
     }
@@ -223,9 +263,12 @@ impl Guard<'_> {
         let row = united(inputs.iter().map(|cells| cells.row.clone()).collect());
         let mut cells = Cells { row, is_mixed: true, ..Cells::default() };
         for (id, sources) in columns {
-            let each =
-                inputs.iter().zip(sources).map(|(cells, id)| cells.supports_of(&ColumnSet::from([id])));
-            cells.columns.insert(id, united(each.collect()));
+            let each = inputs.iter().zip(sources).map(|(cells, id)| cells.supports_of(&[id].into()));
+            let each = Vec::from_iter(each);
+            let is_own = inputs.iter().zip(&each).all(|(cells, it)| cells.of_others(it).is_empty());
+            let supports = united(each);
+            cells.own.extend(supports.iter().filter(|_| is_own));
+            cells.columns.insert(id, supports);
         }
         cells
     }
@@ -292,6 +335,16 @@ impl Guard<'_> {
         let of_match = &rows.row | &rows.supports_of(&grouped_by);
         let best_match =
             (test.is_some() && !of_match.is_empty()).then(|| self.best_row(&mut node, &of_match));
+        // If the rows are all large or all small, a missing match is no small one.
+        let is_checked = self.can_lose_rows
+            && test.as_ref().is_some_and(|test| test.kind == JoinKind::Semi)
+            && !of_match.is_empty()
+            && of_match.is_subset(&self.paged)
+            && cells.supports_of(&grouped_by).is_subset(&cells.row);
+        if is_checked {
+            self.withhold_unless_any(node.inputs()[1], !self.any_is_small(&of_match));
+        }
+        let is_public = cells.is_public() && test.is_none();
         for (id, aggregate) in asked {
             let read = &grouped_by | &columns_read_by(&aggregate);
             let mut own = cells.supports_of(&read);
@@ -303,6 +356,8 @@ impl Guard<'_> {
                         combined = self.unless_shown(&mut tests, &mut cells, combined, best);
                     }
                     cells.additive.extend((!is_join && rows.additive.contains(&support)).then_some(combined));
+                    let is_own = is_public && rows.of_others(&[support].into()).is_empty();
+                    cells.own.extend((is_own || is_checked).then_some(combined));
                     own.insert(combined);
                 }
             }
@@ -311,6 +366,10 @@ impl Guard<'_> {
         let (mut needed, mut of_groups) = (ColumnSet::new(), Vec::new());
         if !is_join && !grouped_by.is_empty() {
             needed = &(&rows.row - &rows.repeating) | &rows.supports_of(&grouped_by);
+            // A further aggregate may have no need of those keys (see `splits`).
+            if place < Place::Aggregated {
+                self.check_deciding(node.inputs()[0], rows, &(&needed - &rows.own));
+            }
         }
         for &support in &needed {
             let splits = !rows.row.contains(&support) || rows.repeating.contains(&support);
@@ -429,6 +488,19 @@ impl Guard<'_> {
             // Where a zero is shown, a rank among other rows tells no more about a small one than a count for each would.
             if self.is_self_service || rows.is_mixed && !self.disclosure.shows_zeros {
                 for support in &(&rows.row | &own) | &rows.supports_of(&read) {
+                    // By the number of patients, from the top, no small row comes before a large one.
+                    let is_count =
+                        |key: &SortKey| key.descending && self.counts.get(&support) == Some(&key.column);
+                    let is_last =
+                        !rows.is_mixed && rows.row.contains(&support) && order.first().is_some_and(is_count);
+                    if is_last
+                        && matches!(
+                            function,
+                            WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank
+                        )
+                    {
+                        continue;
+                    }
                     let least = WindowFunction::Aggregate(
                         Aggregate::new(AggregateFunction::Min, support.into()),
                         Frame::WHOLE,

@@ -13,7 +13,7 @@ use crate::constants::StandIn;
 use crate::counting::{Counted, Counts};
 use crate::lineage::Gaps;
 use crate::subqueries::fed_by;
-use crate::{Guard, coalesce, unless_zero};
+use crate::{Guard, Outside, coalesce, unless_zero};
 
 impl Guard<'_> {
     /// The support of those in a group whom an aggregate leaves out, if it can leave out any.
@@ -184,8 +184,8 @@ impl Guard<'_> {
                 );
             }
         });
-        // To plan harder joins twice can pass the planner's budget. There the sum must do, though groups can share patients.
-        if groups.is_unique_on(&ColumnSet::new()) || !matches!(joins[..], [] | [true]) {
+        let may_copy = self.outside == Outside::Counted || matches!(joins[..], [] | [true]);
+        if groups.is_unique_on(&ColumnSet::new()) || !may_copy {
             let (total, sum) =
                 (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Sum, inside));
             let functions = vec![(total, WindowFunction::Aggregate(sum, Frame::WHOLE))];

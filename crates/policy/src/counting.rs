@@ -82,9 +82,11 @@ impl Guard<'_> {
             Rel::Join { on, .. } => on.columns(),
             _ => keys.iter().copied().collect(),
         };
+        let (is_public, mut borrowed) = (cells.is_public() && test.is_none(), ColumnSet::new());
         for (id, aggregate) in &asked {
             let (mut supports, read) = (of_left.clone(), &chosen_by | &self.read_by(aggregate));
             for &who in everyone.iter().filter(|who| who.bears_on_any(&read)) {
+                let before = supports.clone();
                 supports.extend(self.supports_of_digits(&mut counts, who, *id, aggregate));
                 // A scale is never read without the aggregate that it rounds.
                 if aggregate.is_scale() {
@@ -95,8 +97,14 @@ impl Guard<'_> {
                     supports.extend(self.complement(&mut counts, who, *id, aggregate));
                     supports.extend(self.passed_over(&mut counts, who, aggregate));
                 }
+                if who.patient.is_some_and(|it| it.bears_on.is_some()) {
+                    borrowed.extend(supports.difference(&before));
+                }
             }
             cells.columns.insert(*id, supports);
+        }
+        if is_public {
+            cells.own = &cells.all() - &borrowed;
         }
         // The keys of a group tell about its patients too.
         let telling = everyone.iter().filter(|who| !keys.is_empty() && who.bears_on_any(&chosen_by));
@@ -104,6 +112,7 @@ impl Guard<'_> {
         for (at, &who) in telling.iter().enumerate() {
             let support = self.support_of_group(&mut counts, &telling, at);
             cells.row.insert(support);
+            cells.own.insert(support);
             splitting.push((support, who.patient.and_then(|it| it.bears_on.clone())));
         }
         keys.iter().for_each(|&key| self.lineage.share(key));
@@ -204,11 +213,13 @@ impl Guard<'_> {
         who: Counted<'_>,
         mut count: Scalar,
     ) -> ColumnId {
+        let column = count.as_column();
         if !counts.is_shown {
             count = self.capped(count);
         }
         let support = if self.disclosure.shows_zeros { unless_zero(count) } else { count };
         let id = self.find_or_add(&mut counts.supports, support, Type::Integer);
+        self.counts.extend(column.map(|column| (id, column)));
         counts.additive.extend(who.is_unique.then_some(id));
         id
     }

@@ -44,6 +44,19 @@ impl Guard<'_> {
                 self.check_condition(&theirs, &right.row, &read[1]);
             }
         }
+        // A row's own small cell leaves out just that row, unless the join repeats it beside other cells.
+        let is_alone = [is_once[0] || is_lookup || right.is_public(), is_once[1] || left.is_public()];
+        for (side, (rows, cells)) in [(&ours, &left), (&theirs, &right)].into_iter().enumerate() {
+            if kind == JoinKind::Inner {
+                let mut cells = cells.clone();
+                cells.own.retain(|_| is_alone[side]);
+                self.check_deciding(rows, &cells, &read[side]);
+            }
+        }
+        let keeps_own = [
+            is_alone[0] && kind != JoinKind::Full || right.is_public(),
+            is_alone[1] && kind == JoinKind::Inner || left.is_public(),
+        ];
         // A cell that the condition reads counts as its row's keys do. If it left out just the rows that it matches, the
         // gap would show its value. A lookup's condition decides only what is added.
         let [read, theirs_read] = read;
@@ -93,7 +106,14 @@ impl Guard<'_> {
         let members = left.members.clone().into_iter().chain(right.members.clone()).collect();
         let can_be_shared = self.disclosure.suppresses && !left.is_public() && !right.is_public();
         let sides = [(&ours, left, kind == JoinKind::Full), (&theirs, right, kind != JoinKind::Inner)];
-        for ((side, cells, may_be_absent), is_once) in sides.into_iter().zip(is_once) {
+        let mut own = ColumnSet::new();
+        for (((side, cells, may_be_absent), is_once), keeps_own) in
+            sides.into_iter().zip(is_once).zip(keeps_own)
+        {
+            let all = cells.all();
+            for id in (&all - &cells.of_others(&all)).into_iter().filter(|_| keeps_own) {
+                own.insert(if may_be_absent { self.or_nobody(&mut supports, id) } else { id });
+            }
             self.repeated.extend(cells.all().into_iter().filter(|_| !is_once));
             if can_be_shared && side.is_unique_on(&ColumnSet::new()) {
                 let mut names = BTreeMap::from_iter(cells.all().into_iter().map(|id| (id, id)));
@@ -116,7 +136,8 @@ impl Guard<'_> {
         for id in theirs.columns().into_iter().filter(|_| is_lookup) {
             columns.entry(id).or_default().extend(&read);
         }
-        let cells = Cells { row, repeating, columns, additive: ColumnSet::new(), members, is_mixed, unmixed };
+        let additive = ColumnSet::new();
+        let cells = Cells { row, repeating, columns, own, additive, members, is_mixed, unmixed };
         for [a, b] in equal_keys(&on, &theirs.columns()).into_iter().filter(|_| kind == JoinKind::Full) {
             self.merge_keys([&a, &b], cells.supports_of(&a.iter().chain(&b).copied().collect()));
         }

@@ -72,6 +72,15 @@ pub enum Clearance {
     Approved,
 }
 
+/// How self-service finds the patients outside all the groups of several joins, or of one on more than equalities.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outside {
+    /// Exactly, on a copy of the joins, which has to be planned too.
+    Counted,
+    /// From the sum of the groups' patients, though groups can share some.
+    Summed,
+}
+
 impl Disclosure {
     /// The defaults for a researcher without an approval.
     pub fn self_service(min_cell: u32) -> Disclosure {
@@ -90,6 +99,7 @@ impl Disclosure {
         rel: Rel,
         fields: &[Field],
         implied_order: &ColumnSet,
+        outside: Outside,
         schema: &Schema,
         ids: &mut ColumnIds,
     ) -> Result<Guarded> {
@@ -105,19 +115,20 @@ impl Disclosure {
             self_service::check(&rel, schema, self.suppresses)?;
         }
         let with_ties = (!is_self_service && rel.has_open_ties()).then(|| rel.clone());
-        let mut guard = Guard::new(self, schema, ids);
+        let mut guard = Guard::new(self, outside, schema, ids);
         let guarded = guard.answer(rel, fields, implied_order)?;
         // A copy that counts patients must choose among peers as its original does. Self-service has no open ties.
         let Some(rel) = with_ties.filter(|_| guard.copies_ties) else { return Ok(guarded) };
         let rel = break_ties(rel, &fields.iter().map(|field| field.column).collect(), Ties::All, ids);
-        Guard::new(self, schema, ids).answer(rel, fields, implied_order)
+        Guard::new(self, outside, schema, ids).answer(rel, fields, implied_order)
     }
 
     /// Refuses a query on a snapshot of `schema`, unless the `stricter` declarations of the same tables allow it and
     /// ask for the same checks. They cannot add any, since only some parties may have them yet.
     pub fn check_stricter(self, query: Statement, schema: &Schema, stricter: &Schema) -> Result<()> {
         let guarded = |schema| {
-            self.guard(query.rel.clone(), &query.fields, &query.implied_order, schema, &mut query.ids.clone())
+            let (rel, mut ids) = (query.rel.clone(), query.ids.clone());
+            self.guard(rel, &query.fields, &query.implied_order, Outside::Counted, schema, &mut ids)
         };
         if guarded(stricter)? == guarded(schema)? {
             return Ok(());
@@ -154,8 +165,9 @@ impl Disclosure {
             ),
         };
         let why = format!(
-            "{why}. Or a small cell would take large rows with it, through a subquery, a window or an inner LIMIT that \
-             decides which rows there are or their order: use wider groups there, or leave that step out"
+            "{why}. Or a small cell would take large rows with it, through a subquery, an outer join, a window, an inner \
+             LIMIT or the other groups, that decides which rows there are or their order: use wider groups there, or leave \
+             that step out. Where zeros are hidden, a large row with no match does that too: write a JOIN for IN"
         );
         format!(
             "withheld by the disclosure policy: {why}. Or else an outer join's condition reads a small cell of a row that \
@@ -242,6 +254,7 @@ enum Place {
 struct Guard<'a> {
     disclosure: Disclosure,
     is_self_service: bool,
+    outside: Outside,
     schema: &'a Schema,
     ids: &'a mut ColumnIds,
     lineage: Lineage<'a>,
@@ -257,10 +270,18 @@ struct Guard<'a> {
     /// Likewise the groupings (see `splits`), and the keys that split any.
     splits: Vec<Split>,
     split_keys: ColumnSet,
+    /// For a support that is one of the query's own counts of patients, that count.
+    counts: BTreeMap<ColumnId, ColumnId>,
     /// The ranks and the numbers that windows have given to rows.
     ranks: ColumnSet,
     /// Whether a window, a limit or a test for matches will read the cells at hand beside other rows.
     is_compared: bool,
+    /// Whether suppression could leave a row out of the answer for the relation at hand, and not just mask a value.
+    can_lose_rows: bool,
+    /// Whether an inner join will put each row at hand beside several others.
+    is_repeated: bool,
+    /// The supports of a page whose rows are all large, or all small.
+    paged: ColumnSet,
     distinct_rows: Vec<DistinctRows>,
     /// The columns of each key of a full join, and the supports or the patients that they need only when read apart.
     merged_keys: BTreeMap<Vec<ColumnId>, ColumnSet>,
@@ -286,10 +307,16 @@ struct Guard<'a> {
 }
 
 impl<'a> Guard<'a> {
-    fn new(disclosure: Disclosure, schema: &'a Schema, ids: &'a mut ColumnIds) -> Guard<'a> {
+    fn new(
+        disclosure: Disclosure,
+        outside: Outside,
+        schema: &'a Schema,
+        ids: &'a mut ColumnIds,
+    ) -> Guard<'a> {
         Guard {
             disclosure,
             is_self_service: disclosure.clearance == Clearance::SelfService,
+            outside,
             schema,
             multiplicity: ids.fresh(Type::Integer),
             ids,
@@ -302,8 +329,12 @@ impl<'a> Guard<'a> {
             unchecked: Vec::new(),
             splits: Vec::new(),
             split_keys: ColumnSet::new(),
+            counts: BTreeMap::new(),
             ranks: ColumnSet::new(),
             is_compared: false,
+            can_lose_rows: disclosure.suppresses,
+            is_repeated: false,
+            paged: ColumnSet::new(),
             distinct_rows: Vec::new(),
             merged_keys: BTreeMap::new(),
             stand_ins: BTreeMap::new(),
@@ -377,9 +408,24 @@ impl<'a> Guard<'a> {
         let (mut known, mut overall) = (Vec::new(), Vec::new());
         let was_compared = self.is_compared;
         self.is_compared |= place == Place::Inside && rel.inputs().len() > 1;
+        // The input whose rows only make values.
+        let summed_up = match &rel {
+            Rel::Aggregate { keys, .. } if keys.is_empty() => Some(0),
+            Rel::Join { kind, .. } if *kind == JoinKind::Single || !kind.keeps_right_columns() => Some(1),
+            _ => None,
+        };
+        let repeats = match &rel {
+            Rel::Join { kind: JoinKind::Inner, left, right, on } => {
+                vec![!right.matches_once(on), !left.matches_once(on)]
+            }
+            _ => Vec::new(),
+        };
         let mut node = rel.map_inputs(&mut |input| {
-            let first = self.overall.len();
+            let (first, outside) = (self.overall.len(), (self.can_lose_rows, self.is_repeated));
+            self.can_lose_rows &= summed_up != Some(known.len());
+            self.is_repeated |= repeats.get(known.len()) == Some(&true);
             let (input, of_input) = self.relation(input, below);
+            (self.can_lose_rows, self.is_repeated) = outside;
             known.push(of_input);
             overall.push(self.overall.split_off(first));
             input

@@ -40,8 +40,8 @@ pub(crate) struct Patient {
     pub pool: Option<Rc<Rel>>,
     /// The only columns that tell about this patient. With `None`, the row does by being there.
     pub bears_on: Option<ColumnSet>,
-    /// Whether this patient only had a say in which rows came first. A group that has few of them may be there whatever
-    /// they say, so it can neither be shown nor left out.
+    /// Whether this patient only had a say in which rows came first, or passed a filter. A group that has few of them may
+    /// be there whatever they say, so it can neither be shown nor left out.
     pub picks: bool,
 }
 
@@ -74,7 +74,7 @@ impl Patient {
     }
 
     /// How many patients this is in a row.
-    fn number(&self) -> Scalar {
+    pub fn number(&self) -> Scalar {
         let is_named = (!Scalar::from(self.column).is_null()).cast(Type::Integer);
         self.among.map_or(is_named, Scalar::from)
     }
@@ -316,8 +316,36 @@ impl Guard<'_> {
             let told = &columns | &repeats;
             others.iter_mut().for_each(|other| _ = other.bears_on.get_or_insert_with(|| told.clone()));
         }
+        if kind == JoinKind::Inner && self.can_lose_rows {
+            self.join_groups(&node, [&mut left.patients, &mut others]);
+            // A group's first count must be of its own patients.
+            if left.patients.first().is_some_and(|it| it.picks) {
+                std::mem::swap(&mut left.patients, &mut others);
+            }
+        }
         left.patients.extend(others);
         (node, left)
+    }
+
+    /// An inner `join` to groups of other patients is a filter, as the subquery is that it can come from.
+    fn join_groups(&mut self, join: &Rel, [left, right]: [&mut Vec<Patient>; 2]) {
+        let Rel::Join { left: ours, right: theirs, on, .. } = join else { unreachable!("it is a join") };
+        let own =
+            |side: &[Patient]| side.iter().find(|it| it.bears_on.is_none() && it.among.is_none()).cloned();
+        let (own, groups, kept, matches) = match (own(left), own(right)) {
+            (Some(own), None) => (own, right, ours, theirs),
+            (None, Some(own)) => (own, left, theirs, ours),
+            _ => return,
+        };
+        let all = (**kept).clone().join(JoinKind::Left, (**matches).clone(), on.clone());
+        // A row whose key is a value of a small group is left out, as that group would be.
+        let equated = equal_keys(on, &theirs.columns()).into_iter().flatten().flatten().collect();
+        let (values, mut keys) = (&matches.columns() - &equated, Vec::new());
+        for patient in groups.iter_mut().filter(|it| it.bears_on.is_none() && !it.picks) {
+            keys.push(Patient { bears_on: Some(values.clone()), ..patient.clone() });
+            self.let_pick(patient, &all, Some(&own));
+        }
+        groups.extend(keys);
     }
 
     /// Adds to a full join those for whom its rows are there: the patients of either of its `sides`.

@@ -264,10 +264,15 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
     let seeds = seeds(if ways == JOINING_STEPS { 60 } else { 100 });
     for seed in seeds.clone() {
         let [sql, counting] = query_of_cells(&mut Choices::random(seed), ways, cells);
+        let patients_in = |row: &Vec<Option<String>>| row[2].as_ref().unwrap().parse::<u32>().unwrap();
+        let is_small = |row: &Vec<_>| (1..11).contains(&patients_in(row));
         let rows = match network.ask(&format!("{SUPPRESS} {sql}")) {
             Err(error) if error.contains("self-service does not allow") => continue,
             Err(error) if error.contains("cannot tell whether a row has") => {
-                untold += 1;
+                // A few who filter the rows of many must fail the query: the alternative is to lose a large row.
+                let is_due = ["sex IN (", "AS g ON"].iter().any(|filter| sql.contains(filter))
+                    && network.postgres.run(&counting).unwrap().unwrap().rows.iter().any(is_small);
+                untold += u64::from(!is_due);
                 continue;
             }
             // A window's order must not leave large rows out.
@@ -279,8 +284,7 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
             outcome => outcome.unwrap_or_else(|error| panic!("seed {seed}: {sql}: {error}")),
         };
         let whole = network.postgres.run(&counting).unwrap().unwrap().rows;
-        let patients_in = |row: &Vec<Option<String>>| row[2].as_ref().unwrap().parse::<u32>().unwrap();
-        let has_small_group = whole.iter().any(|row| (1..11).contains(&patients_in(row)));
+        let has_small_group = whole.iter().any(is_small);
         for wanted in &whole {
             let patients = patients_in(wanted);
             let row = rows.iter().find(|row| row[0] == wanted[0]);
@@ -322,7 +326,7 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
         }
     }
     assert!(4 * shown > hidden && 4 * hidden > shown, "{shown} cells were shown, and {hidden} were not");
-    assert!(10 * untold < seeds.end, "{untold} answers were withheld");
+    assert!(12 * untold < seeds.end, "{untold} answers were withheld");
 }
 
 #[test]

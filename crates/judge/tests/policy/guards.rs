@@ -27,13 +27,14 @@ fn a_small_cell_that_a_join_s_condition_reads_shows_in_no_row_and_no_key() {
 fn nor_does_a_small_cell_show_through_a_later_filter_or_join() {
     let kinds =
         "(SELECT sex, dx_group FROM patients JOIN encounters USING (patient_id) WHERE VICTIM GROUP BY 1, 2)";
-    Network::new(Disclosure::approved(11)).shows(&[
-        (
-            &format!(
-                "SELECT sex FROM {BY_SEX} AS a LEFT JOIN {kinds} AS b USING (sex) WHERE COALESCE(dx_group, 99) = 99 GROUP BY 1"
-            ),
-            "F",
-        ),
+    let network = Network::new(Disclosure::approved(11));
+    // The victim has the one kind, and not the other.
+    for kind in [99, 98] {
+        network.declines("would take large rows", &[&format!(
+            "{SUPPRESS} SELECT sex FROM {BY_SEX} AS a LEFT JOIN {kinds} AS b USING (sex) WHERE COALESCE(dx_group, {kind}) = {kind} GROUP BY 1"
+        )]);
+    }
+    network.shows(&[
         (
             &format!(
                 "SELECT c.sex, COALESCE(a.sex, b.sex) FROM {BY_SEX} AS c

@@ -197,10 +197,10 @@ fn a_small_match_takes_no_row_away_that_has_a_large_one() {
     let years = "(SELECT race, birth_year FROM patients GROUP BY 1, 2 HAVING COUNT(*) > 0) AS y";
     let races = "SELECT race, COUNT(*) FROM patients GROUP BY 1";
     for network in both_researchers() {
-        network.shows(&[
-            (&format!("{races} HAVING race IN (SELECT race FROM {years})"), "white 40"),
-            (&format!("{races} HAVING race IN (SELECT race FROM {years} WHERE birth_year < 1950)"), ""),
-        ]);
+        network.shows(&[(&format!("{races} HAVING race IN (SELECT race FROM {years})"), "white 40")]);
+        network.loses_no_row(&[&format!(
+            "{races} HAVING race IN (SELECT race FROM {years} WHERE birth_year < 1950)"
+        )]);
     }
 }
 
@@ -268,6 +268,7 @@ fn a_small_subquery_beside_cells_fails_the_query() {
                 &format!("{SUPPRESS} {SEXES} HAVING COUNT(*) < {few}"),
                 &format!("{SUPPRESS} {SEXES} ORDER BY COUNT(*) - {few}"),
                 &format!("{SUPPRESS} SELECT * FROM ({first}) AS a, ({SEXES}) AS b"),
+                &format!("{SUPPRESS} SELECT * FROM (SELECT birth_year FROM patients GROUP BY 1 ORDER BY 1 LIMIT 1) AS a, ({SEXES}) AS b"),
             ],
         );
         network.shows(&[
@@ -291,19 +292,145 @@ fn whatever_the_value_of_that_subquery_is() {
     }
 }
 
-/// See journal/bugs/W400.
+/// Cells `(sex, n, x)` for both sexes, in which `x` alone comes from those in `few`.
+const BORROWING: [&str; 7] = [
+    "SELECT sex, n, (SELECT SUM(x) FROM few) FROM both_sexes",
+    "SELECT sex, n, x FROM both_sexes, (SELECT SUM(x) AS x FROM few) AS v",
+    "SELECT sex, n, x FROM both_sexes LEFT JOIN (SELECT sex, SUM(x) AS x FROM few GROUP BY 1) AS v USING (sex)",
+    "SELECT sex, n, x FROM (SELECT sex, SUM(x) AS x FROM few GROUP BY 1) AS v FULL JOIN both_sexes USING (sex)",
+    "SELECT sex, n, x FROM both_sexes LEFT JOIN (SELECT sex, race, SUM(x) AS x FROM few GROUP BY 1, 2) AS v USING (sex)",
+    "SELECT sex, n, x FROM both_sexes, (SELECT race, SUM(AMOUNT) FILTER (WHERE WHO) AS x FROM patients GROUP BY 1) AS v",
+    "SELECT sex, n, (SELECT SUM(x) FROM few v WHERE v.sex = b.sex) FROM both_sexes b",
+];
+/// Ways to pass on the cells in `T`.
+const PASSING: [&str; 7] = [
+    "SELECT * FROM T",
+    "SELECT * FROM T UNION ALL SELECT sex, n, n FROM both_sexes",
+    "SELECT sex, n, SUM(x) FROM T GROUP BY 1, 2",
+    "SELECT DISTINCT * FROM T",
+    "SELECT sex, n, SUM(x) OVER () FROM T",
+    "SELECT * FROM T ORDER BY sex LIMIT 9",
+    "SELECT sex, b.n, x FROM T JOIN both_sexes b USING (sex)",
+];
+/// Ways in which `x`, or those in `few`, decide which rows there are or their order.
+const DECIDING: [&str; 16] = [
+    "SELECT sex FROM T ORDER BY x",
+    "SELECT sex FROM T WHERE COALESCE(x, 999) > 225",
+    "SELECT sex FROM T WHERE x IS NULL OR x > 225",
+    "SELECT sex FROM T GROUP BY sex, x",
+    "SELECT sex FROM T GROUP BY 1 HAVING COALESCE(SUM(x), 999) > 225",
+    "SELECT sex FROM T JOIN (VALUES (225)) AS s (g) ON g < COALESCE(x, 999)",
+    "SELECT sex FROM T WHERE sex NOT IN (SELECT sex FROM T WHERE x < 225)",
+    "SELECT sex FROM both_sexes WHERE EXISTS (SELECT 1 FROM T WHERE x > 225)",
+    "SELECT sex FROM both_sexes WHERE sex IN (SELECT sex FROM few GROUP BY 1 HAVING SUM(x) > 225)",
+    "SELECT sex FROM both_sexes EXCEPT ALL SELECT sex FROM few GROUP BY 1",
+    "SELECT sex FROM patients EXCEPT SELECT sex FROM few",
+    "SELECT sex FROM patients WHERE race IN (SELECT race FROM few WHERE x > 225) GROUP BY 1",
+    "SELECT sex FROM patients p WHERE 225 < (SELECT MAX(x) FROM few v WHERE v.sex = p.sex) GROUP BY 1",
+    "SELECT p.sex FROM patients p LEFT JOIN few v ON v.sex = p.sex WHERE COALESCE(x, 999) > 225 GROUP BY 1",
+    "SELECT sex FROM (SELECT * FROM T ORDER BY x, sex LIMIT 1) AS s",
+    "SELECT sex FROM (SELECT *, RANK() OVER (ORDER BY x) AS r FROM T) AS s WHERE r < 9",
+];
+
+/// Every row of these answers has 11 patients of its own.
+fn others_take_no_row(disclosure: Disclosure) {
+    let (mut network, mut answered, mut wrong) = (Network::new(disclosure), 0, Vec::new());
+    for seed in seeds(48) {
+        let choices = &mut Choices::random(seed);
+        let sql = format!(
+            "WITH few AS (SELECT *, AMOUNT AS x FROM patients WHERE WHO), both_sexes AS (SELECT sex, COUNT(*) AS n FROM patients GROUP BY 1),
+             t0 (sex, n, x) AS ({}), t1 (sex, n, x) AS ({}) {}",
+            one_of(choices, &BORROWING),
+            one_of(choices, &PASSING).replace("FROM T", "FROM t0"),
+            DECIDING[seed as usize % DECIDING.len()].replace("FROM T", "FROM t1")
+        );
+        let few = one_of(choices, &[VICTIM, "(birth_year = 1900 OR sex = 'F')", "sex = 'F'", "zip3 > 0"]);
+        let sql = sql.replace("WHO", few).replace("AMOUNT", "zip3");
+        match network.ask(&format!("{SUPPRESS} {sql}")) {
+            Ok(rows) => {
+                let difference = network.postgres.run(&sql).unwrap().unwrap().difference(&rows, false);
+                wrong.extend(difference.map(|it| format!("seed {seed}: {it}: {sql}")));
+                answered += 1;
+            }
+            Err(error) => assert!(error.contains("by the disclosure policy"), "seed {seed}: {error}: {sql}"),
+        }
+    }
+    assert!(wrong.is_empty(), "{}\n{} of {answered} are wrong", wrong.join("\n"), wrong.len());
+    assert!(10 * answered >= seeds(48).end, "only {answered} were answered");
+}
+
 #[test]
-#[should_panic(expected = "3 answers are empty")]
-fn known_issue_a_few_groups_beside_cells_empty_the_answer() {
-    let few = "SELECT sex FROM patients WHERE VICTIM GROUP BY 1";
-    let shifted =
-        "SELECT sex, COUNT(*) - (SELECT COUNT(*) FROM patients WHERE VICTIM) FROM patients GROUP BY 1";
-    let queries = [
-        format!("{SUPPRESS} {SEXES} HAVING sex NOT IN ({few})"),
-        format!("{SUPPRESS} SELECT sex FROM patients GROUP BY 1 EXCEPT {few}"),
-        format!("{SUPPRESS} {shifted} UNION ALL {shifted} ORDER BY 2"),
-    ];
+fn other_patients_take_no_large_row_out_under_a_study() {
+    others_take_no_row(Disclosure::approved(11));
+}
+
+#[test]
+fn nor_do_they_where_zeros_are_hidden() {
+    others_take_no_row(Disclosure { shows_zeros: false, ..Disclosure::approved(11) });
+}
+
+#[test]
+fn nor_do_they_in_self_service() {
+    others_take_no_row(Disclosure::self_service(11));
+}
+
+#[test]
+fn a_few_groups_beside_cells_fail_the_query_as_none_do() {
+    let shifted = "SELECT sex, COUNT(*) - (SELECT COUNT(*) FROM FEW) FROM patients GROUP BY 1";
     let network = Network::new(Disclosure { shows_zeros: false, ..Disclosure::approved(11) });
-    let empty = queries.iter().filter(|sql| network.ask(sql).is_ok_and(|rows| rows.is_empty())).count();
-    assert!(empty == 0, "{empty} answers are empty");
+    for sql in [
+        &format!("{SEXES} HAVING sex NOT IN (SELECT sex FROM FEW GROUP BY 1)"),
+        "SELECT sex FROM patients GROUP BY 1 EXCEPT SELECT sex FROM FEW GROUP BY 1",
+        &format!("{shifted} UNION ALL {shifted} ORDER BY 2"),
+        "SELECT sex, COUNT(*) FROM patients WHERE race IN (SELECT race FROM FEW) GROUP BY 1",
+        "SELECT sex, COUNT(*) FROM patients p WHERE 0 < (SELECT MAX(zip3) FROM FEW AND sex = p.sex) GROUP BY 1",
+    ] {
+        let [few, none] = [VICTIM, "birth_year = 1901"]
+            .map(|who| format!("{SUPPRESS} {}", sql.replace("FEW", &format!("patients WHERE {who}"))));
+        network.declines("would take large rows", &[&few, &none]);
+    }
+}
+
+#[test]
+fn in_self_service_small_other_groups_do_not_take_the_large_one() {
+    let zips = "SELECT zip3, COUNT(*) FROM patients GROUP BY 1";
+    let network = Network::new(Disclosure::self_service(11));
+    network.loses_no_row(&[
+        &format!("{zips} ORDER BY 2"),
+        &format!("{zips} HAVING COUNT(*) > 29"),
+        &format!("{zips} HAVING COUNT(*) > 30"),
+    ]);
+    network.shows(&[
+        (&format!("{zips} ORDER BY 1"), "230 ?"),
+        // These are left out for their own cells.
+        (
+            "SELECT g, n FROM (VALUES (1900), (1950), (1)) AS v (g)
+             LEFT JOIN (SELECT birth_year, COUNT(*) AS n FROM patients GROUP BY 1) AS y ON birth_year = g ORDER BY 2",
+            "1950 19",
+        ),
+    ]);
+}
+
+#[test]
+fn in_self_service_the_largest_groups_can_be_picked_beside_small_ones() {
+    let ranked = |order: &str| {
+        format!("SELECT birth_year, RANK() OVER (ORDER BY {order}) AS r FROM patients GROUP BY 1")
+    };
+    let (largest, years) = (ranked("COUNT(DISTINCT patient_id) DESC"), "FROM patients GROUP BY 1");
+    Network::new(Disclosure::self_service(11)).shows(&[
+        (&format!("{largest} ORDER BY r"), "1951 1; 1950 2"),
+        (&format!("SELECT * FROM ({largest}) AS t WHERE r = 1"), "1951 1"),
+        (&format!("SELECT * FROM (SELECT birth_year {years} ORDER BY COUNT(*) DESC LIMIT 2) AS t ORDER BY 1"), "1950; 1951"),
+        (
+            &format!("SELECT birth_year {years} HAVING birth_year IN (SELECT birth_year {years} ORDER BY COUNT(*) DESC LIMIT 1)"),
+            "1951",
+        ),
+        // These would tell where the small row comes.
+        (&format!("{} ORDER BY 1", ranked("COUNT(DISTINCT patient_id)")), "1950 ?; 1951 ?"),
+        (&format!("{} ORDER BY 1", ranked("AVG(zip3) DESC, COUNT(DISTINCT patient_id) DESC")), "1950 ?; 1951 ?"),
+        (
+            "SELECT dx_group, RANK() OVER (ORDER BY COUNT(*) DESC) FROM encounters GROUP BY 1 ORDER BY 1",
+            "3 ?; 4 ?",
+        ),
+    ]);
 }

@@ -443,6 +443,11 @@ fn groups_that_share_patients(joins: &str) -> String {
 fn the_patients_of_all_groups_are_counted_once_each() {
     let joins = "JOIN encounters USING (patient_id)";
     Network::new(Disclosure::self_service(11)).shows(&[
+        (&groups_that_share_patients(&format!("{joins} JOIN medications USING (patient_id)")), "3 38; 4 19"),
+        (
+            &groups_that_share_patients("p JOIN encounters e ON e.patient_id = p.patient_id AND charge < zip3"),
+            "3 38; 4 19",
+        ),
         (&groups_that_share_patients(joins), "3 38; 4 19"),
         (
             "SELECT sex, dx_group, COUNT(*) FROM (SELECT patient_id, sex, VICTIM AS is_own FROM patients GROUP BY 1, 2, 3
@@ -452,12 +457,16 @@ fn the_patients_of_all_groups_are_counted_once_each() {
     ]);
 }
 
-/// See journal/bugs/W352.
+/// See journal/bugs/W352. At the size of the other tests, a copy of these joins can be planned.
 #[test]
-#[should_panic(expected = "large cells are masked")]
+#[should_panic(expected = "the groups' patients are added up")]
 fn known_issue_groups_that_share_patients_can_pass_for_all_but_a_few() {
-    let sql =
-        groups_that_share_patients("JOIN encounters USING (patient_id) JOIN medications USING (patient_id)");
-    let rows = Network::new(Disclosure::self_service(11)).ask(&format!("{SUPPRESS} {sql}"));
-    assert!(rows.unwrap().iter().flatten().all(Option::is_some), "large cells are masked");
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
+    let sql = format!("{SUPPRESS} {}", include_str!("../../../../workload/more/three_tables.sql"));
+    let plan = trefoil_plan::compile(&schema, &sizes, &sql, &options).unwrap();
+    // One window is for the patients of the other groups. A second takes the sum for those in all the groups.
+    let windows = plan.operators.iter().filter(|it| it.description == "window functions").count();
+    assert!(windows == 1, "the groups' patients are added up");
 }
