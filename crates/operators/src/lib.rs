@@ -18,6 +18,7 @@ mod table;
 mod value;
 
 pub use aggregate::{Fold, Grouping, Part, Partial, aggregate_small, stored_indexes};
+pub use expression::error_of_constant;
 pub use faults::Faults;
 pub use moves::Copies;
 pub use number::{Number, Sum};

@@ -23,8 +23,6 @@ mod ties;
 mod tokens;
 mod tree;
 
-use std::collections::BTreeSet;
-
 use datafusion_sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser, tokenizer};
 use trefoil_schema::Schema;
 
@@ -53,6 +51,8 @@ pub struct Statement {
     pub ids: ColumnIds,
     /// How PostgreSQL's answer may depend on the session's time zone.
     pub zone_use: ZoneUse,
+    /// Constants that only a circuit can work out. If one fails, so does the query, though no row reach it.
+    pub constants: Vec<Scalar>,
 }
 
 /// One column of a query's answer.
@@ -95,42 +95,52 @@ pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
 }
 
 fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
-    let Statement { rel, fields, implied_order, mut ids, zone_use } = typed_tree(schema, text)?;
+    let Statement { rel, fields, implied_order, mut ids, zone_use, .. } = typed_tree(schema, text)?;
     let wanted = fields.iter().map(|field| field.column).collect();
-    let is_written = failing_constants::error(&rel).is_some();
+    let written = failing_constants::list(&rel);
     let rel = break_ties(rel, &wanted, Ties::OfCopies, &mut ids);
     let rel = rel.map_shared(&mut |shared, outputs| normalize(shared, outputs, schema, &mut ids));
     let rel = normalize(rel, &wanted, schema, &mut ids);
     // The normal form has dropped what nothing reads, but has made more constants than PostgreSQL sees.
-    if is_written && let Some(error) = failing_constants::error(&rel) {
-        return Err(error);
+    let constants = Vec::from_iter(&written & &failing_constants::list(&rel));
+    if let Some(error) = constants.iter().find_map(failing_constants::error) {
+        return Err(SqlError::new(error));
     }
-    Ok(Statement { rel, fields, implied_order, ids, zone_use })
+    Ok(Statement { rel, fields, implied_order, ids, zone_use, constants })
 }
 
 /// The binder knows no types. So where USING turns out to merge a column with one of a wider type, the query is bound
-/// again, and the merged column is then given that type.
+/// again, and the merged column is then given that type. A later merge may depend on it, and so waits for its own turn.
 fn typed_tree(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
-    let mut widened = BTreeSet::new();
+    let mut merges = bind::Merges::new();
     loop {
-        let (mut query, known) = (syntax_tree(text)?, widened.len());
-        let bound = bind::bind(&mut query, schema, text, &widened)?;
+        let (tokens, mut wanted) = (tokens::read(text)?, bind::Merges::new());
+        let words = tokens::words(&tokens);
+        let mut query = query_of(tokens, text)?;
+        let bound = bind::bind(&mut query, schema, text, &tokens::after_as(&words), &merges)?;
+        tokens::check_slips(&words, text)?;
         let plan = catalog::plan(query, schema).map_err(|error| SqlError::from_planner(&error, text))?;
-        let converted = convert::convert(&plan, bound, schema, text, &mut widened);
-        if widened.len() == known {
-            return converted;
-        }
+        let converted = convert::convert(&plan, bound, schema, text, &mut wanted);
+        match wanted.into_iter().find(|(number, _)| !merges.contains_key(number)) {
+            Some((number, change)) => merges.insert(number, change),
+            None => return converted,
+        };
     }
 }
 
 fn syntax_tree(text: &str) -> Result<ast::Query, SqlError> {
+    query_of(tokens::read(text)?, text)
+}
+
+fn query_of(tokens: Vec<tokenizer::TokenWithSpan>, text: &str) -> Result<ast::Query, SqlError> {
     let dialect = PostgreSqlDialect {};
-    let tokens = tokenizer::Tokenizer::new(&dialect, text).tokenize_with_location();
-    let tokens = tokens.map_err(|error| SqlError::from_parser(error.into(), text))?;
-    let tokens = tokens::prepared(tokens, text)?;
     let mut parser = Parser::new(&dialect).with_recursion_limit(MAX_DEPTH).with_tokens_with_locations(tokens);
     let first = parser.peek_token().span;
     let statements = parser.parse_statements().map_err(|error| SqlError::from_parser(error, text))?;
+    // The parser stops at an `END`, and would leave the rest unread.
+    if parser.peek_token().token != tokenizer::Token::EOF {
+        return Err(SqlError::new("syntax error: this END closes no CASE").at(parser.peek_token().span, text));
+    }
     match <[ast::Statement; 1]>::try_from(statements) {
         Ok([ast::Statement::Query(query)]) => Ok(*query),
         Ok(_) => Err(SqlError::unsupported("a statement other than SELECT").at(first, text)),

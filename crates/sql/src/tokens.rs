@@ -1,7 +1,10 @@
 //! What is checked or mended before the parser reads a text.
 
+use std::collections::BTreeSet;
+
+use datafusion_sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion_sql::sqlparser::keywords::Keyword;
-use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion_sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
 
 use crate::SqlError;
 
@@ -9,6 +12,12 @@ use crate::SqlError;
 const MAX_TOKENS: usize = 100_000;
 /// The parser reads the argument of `POSITION` twice, so each level doubles its work.
 const MAX_NESTED_POSITIONS: usize = 6;
+
+/// The words that `NOT NULL` can follow.
+const BEFORE_NOT: [Keyword; 16] = {
+    use Keyword::*;
+    [ALL, AND, BY, CASE, DISTINCT, ELSE, FROM, HAVING, IS, NOT, ON, OR, SELECT, THEN, WHEN, WHERE]
+};
 
 /// What a parenthesis belongs to.
 #[derive(PartialEq)]
@@ -18,8 +27,10 @@ enum Opened {
     Other,
 }
 
-/// The `tokens` of `text`, in a form that the parser reads as PostgreSQL would, and in a bounded time.
-pub(crate) fn prepared(tokens: Vec<TokenWithSpan>, text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
+/// The tokens of `text`, in a form that the parser reads as PostgreSQL would, and in a bounded time.
+pub(crate) fn read(text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
+    let tokens = tokens.map_err(|error| SqlError::from_parser(error.into(), text))?;
     let (mut prepared, mut open) = (Vec::<TokenWithSpan>::new(), Vec::new());
     let (mut count, mut positions, mut earlier) = (0, 0, [Keyword::NoKeyword; 2]);
     for token in tokens {
@@ -52,11 +63,30 @@ pub(crate) fn prepared(tokens: Vec<TokenWithSpan>, text: &str) -> Result<Vec<Tok
             Token::Word(word) if word.value.is_empty() => {
                 return Err(SqlError::new("a name cannot be empty").at(token.span, text));
             }
+            // The parser would forget it, and take a second limit.
+            Token::Word(word) if word.keyword == Keyword::ALL && earlier[1] == Keyword::LIMIT => {
+                prepared.push(like(Token::make_keyword("NULL")));
+                earlier = [Keyword::LIMIT, Keyword::NULL];
+                continue;
+            }
             Token::Word(word) => keyword = word.keyword,
             Token::Number(digits, _) if digits.contains('_') => {
                 return Err(SqlError::new("a number runs into a name here").at(token.span, text));
             }
             Token::DoubleEq => return Err(SqlError::unsupported("==").help("write =").at(token.span, text)),
+            // PostgreSQL reads `!=-` as one operator.
+            Token::Plus | Token::Minus
+                if prepared.last().is_some_and(|last| matches!(last.token, Token::Neq | Token::Caret)) =>
+            {
+                let error = SqlError::new("a sign runs into the operator before it");
+                return Err(error.help("put a space between them").at(token.span, text));
+            }
+            // And the tokenizer reads `>-` as one.
+            Token::CustomBinaryOperator(symbol) if let Some(parts) = comparison_and_sign(symbol) => {
+                prepared.extend(parts.map(like));
+                (count, earlier) = (count + 2, [Keyword::NoKeyword; 2]);
+                continue;
+            }
             Token::LParen => open.push(match earlier {
                 [_, Keyword::POSITION] => {
                     positions += 1;
@@ -84,4 +114,67 @@ pub(crate) fn prepared(tokens: Vec<TokenWithSpan>, text: &str) -> Result<Vec<Tok
         prepared.push(token);
     }
     Ok(prepared)
+}
+
+fn comparison_and_sign(symbol: &str) -> Option<[Token; 2]> {
+    let signs = [("-", Token::Minus), ("+", Token::Plus)];
+    let (rest, sign) = signs.into_iter().find_map(|(end, sign)| Some((symbol.strip_suffix(end)?, sign)))?;
+    let comparisons =
+        [("<", Token::Lt), ("<=", Token::LtEq), ("<>", Token::Neq), (">", Token::Gt), (">=", Token::GtEq)];
+    comparisons.into_iter().find(|(spelling, _)| *spelling == rest).map(|(_, comparison)| [comparison, sign])
+}
+
+/// The `tokens` that are no white space, without the keywords of those that can only be names.
+pub(crate) fn words(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
+    let mut words =
+        Vec::from_iter(tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_))).cloned());
+    for place in 1..words.len() {
+        let is_name = words[place - 1].token == Token::Period || keyword(&words[place - 1]) == Keyword::AS;
+        if let (Token::Word(word), true) = (&mut words[place].token, is_name) {
+            word.keyword = Keyword::NoKeyword;
+        }
+    }
+    words
+}
+
+fn keyword(token: &TokenWithSpan) -> Keyword {
+    if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword }
+}
+
+/// The places of the `words` that follow `AS`. The parser does not say whether an output's alias does.
+pub(crate) fn after_as(words: &[TokenWithSpan]) -> BTreeSet<Span> {
+    words.windows(2).filter(|pair| keyword(&pair[0]) == Keyword::AS).map(|pair| pair[1].span).collect()
+}
+
+/// Rejects the slips among the `words` of a query that the parser passes over, and that leave no trace in its tree.
+pub(crate) fn check_slips(words: &[TokenWithSpan], text: &str) -> Result<(), SqlError> {
+    use Keyword::*;
+    for (place, word) in words.iter().enumerate().skip(1) {
+        let (before, after) = (&words[place - 1], &words[place + 1..]);
+        let next = |ahead: usize| after.get(ahead).map_or(NoKeyword, keyword);
+        let is_slip = match (keyword(word), &word.token) {
+            (FILTER, _) => before.token == Token::RParen && next(1) != WHERE,
+            (WITH, _) => {
+                !matches!(before.token, Token::LParen | Token::SemiColon)
+                    && !matches!(next(0), TIME | TIES | ORDINALITY)
+            }
+            (FETCH, _) => {
+                let unit = after.iter().position(|it| matches!(keyword(it), ROW | ROWS | ONLY));
+                !matches!(next(0), FIRST | NEXT)
+                    || !unit.is_some_and(|unit| matches!(next(unit + 1), ONLY | WITH))
+            }
+            (NOT, Token::Word(_)) if next(0) == NULL => match before.token {
+                Token::Word(_) => !BEFORE_NOT.contains(&keyword(before)),
+                _ => matches!(before.token, Token::RParen | Token::Number(..) | Token::SingleQuotedString(_)),
+            },
+            (_, Token::LParen) if matches!(after, [star, close, ..] if star.token == Token::Mul && close.token == Token::RParen) => {
+                !matches!(&before.token, Token::Word(name) if name.value.eq_ignore_ascii_case("count"))
+            }
+            _ => false,
+        };
+        if is_slip {
+            return Err(SqlError::new(format!("syntax error at or after {}", word.token)).at(word.span, text));
+        }
+    }
+    Ok(())
 }

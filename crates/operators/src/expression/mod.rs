@@ -26,6 +26,19 @@ use text::Text;
 /// Messages of faults, each with the rows that raise it.
 pub(crate) type Raised = Vec<(&'static str, Wire)>;
 
+/// The error of an expression that reads no column, if PostgreSQL raises it too. It has room for larger and longer numbers.
+pub fn error_of_constant(constant: &Scalar) -> Option<&'static str> {
+    let (_, raised) = Evaluator::run(&mut Circuit::new(), &BTreeMap::new(), constant);
+    let (first, _) = raised.into_iter().find(|&(_, rows)| rows == Wire::ONE)?;
+    let our_limits = [
+        "a number is out of range",
+        "value out of range",
+        "a logarithm or a power has",
+        "a text is too long",
+    ];
+    (!our_limits.iter().any(|limit| first.starts_with(limit))).then_some(first)
+}
+
 /// The evaluation of one expression.
 pub(crate) struct Evaluator<'a> {
     c: &'a mut Circuit,

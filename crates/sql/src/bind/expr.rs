@@ -88,7 +88,7 @@ impl Binder<'_> {
             _ if let Some(literal) = signed_literal(&expr) => Ok(literal),
             Expr::Nested(inner) => self.expr(*inner),
             Expr::Function(function) => {
-                match synonyms::standard(&self.simple_name(&function.name)?, function) {
+                match synonyms::standard(&self.function_name(&function.name)?, function) {
                     Expr::Function(function) => self.function(function),
                     other => self.expr(other),
                 }
@@ -117,12 +117,21 @@ impl Binder<'_> {
                 self.cast(*expr, data_type)
             }
             Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: false }) => {
+                if constants::quoted_text(&value.value).is_none() {
+                    return self.reject("syntax error: a value after its type needs quotes", value.span);
+                }
                 self.cast(Expr::Value(value), data_type)
             }
             Expr::Interval(interval) if constants::has_foreign_unit(&interval) => {
                 Err(SqlError::unsupported("this unit after an interval's text")
                     .help("put the unit inside the quotes")
                     .at(interval.value.span(), self.text))
+            }
+            Expr::Interval(Interval { value, leading_field: None, .. }) if !matches!(&*value, Expr::Value(it) if constants::quoted_text(&it.value).is_some()) => {
+                self.reject(
+                    "syntax error: INTERVAL takes a quoted text, or a number and its unit",
+                    value.span(),
+                )
             }
             Expr::Interval(Interval {
                 value,
@@ -333,7 +342,9 @@ impl Binder<'_> {
                 ("as text", Some(number(length)))
             }
             Text | Varchar(None) | CharacterVarying(None) => ("as text", None),
-            Custom(name, modifiers) if modifiers.is_empty() && self.simple_name(name)? == "bpchar" => {
+            Custom(name, modifiers)
+                if modifiers.is_empty() && self.simple_name(name, "pg_catalog")? == "bpchar" =>
+            {
                 ("as bpchar", None)
             }
             Bool | Boolean => ("as boolean", None),

@@ -12,6 +12,10 @@ impl Binder<'_> {
     pub(super) fn joined_tables(&mut self, tables: &mut TableWithJoins) -> Result<()> {
         let (TableWithJoins { relation, joins }, start) = (tables, self.scope().columns.len());
         self.table(relation)?;
+        if let (TableFactor::Table { name, .. }, true) = (&*relation, joins.is_empty()) {
+            let name = self.simple_name(name, "public")?;
+            self.scope().shows_system_columns |= self.ctes.iter().all(|cte| cte.bound != name);
+        }
         for ast::Join { relation, global, join_operator } in joins {
             let middle = self.scope().columns.len();
             self.table(relation)?;
@@ -36,7 +40,7 @@ impl Binder<'_> {
                 }
                 JoinConstraint::None => return self.reject("this join needs ON or USING", span),
                 JoinConstraint::Using(names) => {
-                    names.iter().map(|name| self.simple_name(name)).collect::<Result<_>>()?
+                    names.iter().map(|name| self.unreserved_name(name, "")).collect::<Result<_>>()?
                 }
                 JoinConstraint::Natural => {
                     let (left, right) = self.scope().columns[start..].split_at(middle - start);
@@ -63,10 +67,8 @@ impl Binder<'_> {
         let sides = if is_inner { [true, false] } else { sides };
         let (mut merged, mut equalities) = (Vec::new(), vec![Expr::value(Value::Boolean(true))]);
         for name in names {
-            self.merges += 2;
-            let (exchange, is_exchanged) =
-                (number(self.merges + 1), self.widened.contains(&(self.merges + 1)));
-            let (id, is_widened) = (number(self.merges), self.widened.contains(&self.merges));
+            self.merged += 1;
+            let (id, change) = (number(self.merged), self.merges.get(&self.merged).copied());
             let (left, right) = self.scope().columns[starts[0]..].split_at_mut(starts[1] - starts[0]);
             let [Some(left), Some(right)] = [left, right].map(|side| {
                 let mut named = side.iter_mut().filter(|column| !column.merged && column.name == name);
@@ -76,17 +78,22 @@ impl Binder<'_> {
             };
             (left.merged, right.merged) = (true, true);
             equalities.push(match sides {
-                [true, false] if is_inner => call("using", [left.expr(span), right.expr(span), id, exchange]),
+                [true, false] if is_inner => {
+                    call("using", [left.expr(span), right.expr(span), id.clone(), id])
+                }
                 [true, false] => call("using", [left.expr(span), right.expr(span), id]),
                 [false, true] => call("using", [right.expr(span), left.expr(span), id]),
                 _ => call("=", [left.expr(span), right.expr(span)]),
             });
             let (mut sources, mut widened_by) = (Vec::new(), Vec::new());
-            let (sides, is_widened) = if is_exchanged { ([false, true], false) } else { (sides, is_widened) };
+            let sides = if change == Some(Merge::TakesOther) { [false, true] } else { sides };
+            widened_by.extend((change == Some(Merge::AsInteger)).then(|| number(0)));
             for (column, is_kept) in [left, right].into_iter().zip(sides) {
-                if is_kept || is_widened {
-                    if is_kept { &mut sources } else { &mut widened_by }.extend(column.sources.clone());
+                if is_kept {
+                    sources.extend(column.sources.clone());
                     widened_by.extend(column.widened_by.clone());
+                } else if change == Some(Merge::AsCommonType) {
+                    widened_by.push(column.expr(span));
                 }
             }
             merged.push(Visible { table: None, name, sources, widened_by, merged: false });
@@ -122,7 +129,7 @@ impl Binder<'_> {
                     let rows = self.table_function(name, arguments)?;
                     return self.listed("generate_series", rows, alias.take()).map(|listed| *table = listed);
                 }
-                let (own, span) = (self.simple_name(name)?, name.span());
+                let (own, span) = (self.unreserved_name(name, "public")?, name.span());
                 let (bound, columns) = self.stored_or_common(&own, name.0.len() == 1, span)?;
                 if alias.is_none() && self.ctes.iter().all(|cte| cte.bound != bound) {
                     self.scope().unaliased.push(own.clone());
@@ -159,7 +166,7 @@ impl Binder<'_> {
 
     fn table_function(&self, name: &ObjectName, arguments: &TableFunctionArgs) -> Result<Box<Query>> {
         let TableFunctionArgs { args, settings } = arguments;
-        if self.simple_name(name)? != "generate_series" || settings.is_some() {
+        if self.function_name(name)? != "generate_series" || settings.is_some() {
             return self.refuse("a table function", name.span());
         }
         let refusal =

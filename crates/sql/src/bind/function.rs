@@ -4,9 +4,12 @@ use super::scope::suggest;
 use super::*;
 use crate::catalog::{AGGREGATES, SCALARS, WINDOWS};
 
+/// What looks like a function, but is part of PostgreSQL's grammar.
+pub(super) const IN_GRAMMAR: [&str; 5] = ["coalesce", "greatest", "grouping", "least", "nullif"];
+
 impl Binder<'_> {
     pub(super) fn function(&mut self, mut function: Function) -> Result<Expr> {
-        let (name, span) = (self.simple_name(&function.name)?, function.name.span());
+        let (name, span) = (self.simple_name(&function.name, "pg_catalog")?, function.name.span());
         self.check_clauses(&name, &function)?;
         let FunctionArguments::List(list) = &mut function.args else {
             return self.refuse(format!("this call of {name}"), span);
@@ -81,7 +84,9 @@ impl Binder<'_> {
         };
         let is_aggregate = AGGREGATES.contains(&name) && name != "grouping";
         let has_star = matches!(args, FunctionArguments::List(list) if list.args.iter().any(|it| plain_argument(it).is_none()));
+        let has_all = matches!(args, FunctionArguments::List(list) if list.duplicate_treatment == Some(DuplicateTreatment::All));
         let clauses = [
+            (has_all && (has_star || IN_GRAMMAR.contains(&name)), "ALL here"),
             (*uses_odbc_syntax, "ODBC's spelling of a call"),
             (ordered || *parameters != FunctionArguments::None, "a clause among a function's arguments"),
             (*null_treatment == Some(NullTreatment::IgnoreNulls), "IGNORE NULLS"),

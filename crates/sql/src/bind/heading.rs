@@ -24,7 +24,7 @@ impl Binder<'_> {
         Ok(match expr {
             Expr::Identifier(name) => Heading::Own(fold(name)),
             Expr::CompoundIdentifier(parts) => parts.last().map_or(UNNAMED, |name| Heading::Own(fold(name))),
-            Expr::Function(function) => Heading::Own(self.simple_name(&function.name)?),
+            Expr::Function(function) => Heading::Own(self.simple_name(&function.name, "pg_catalog")?),
             Expr::Nested(inner) => self.find_heading(inner)?,
             Expr::Cast { expr, data_type, kind: _, format: _ } => {
                 or(self.find_heading(expr)?, type_name(data_type))

@@ -15,17 +15,18 @@ mod expr;
 mod from;
 mod function;
 mod heading;
+mod keywords;
 mod scope;
 mod series;
 mod synonyms;
 mod window;
 
 use std::cmp::Ordering;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use datafusion_sql::sqlparser::ast::*;
-use datafusion_sql::sqlparser::tokenizer::Span;
+use datafusion_sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser, tokenizer::Span};
 use trefoil_schema::Schema;
 
 use crate::{MAX_DEPTH, SqlError};
@@ -56,20 +57,36 @@ pub(crate) struct BoundQuery {
     pub headings: Vec<String>,
 }
 
-/// Respells `query`. The columns that USING merges are numbered, and those that are `widened` take the common type.
+/// How a column that USING merges gets the common type, where the one that it would keep is narrower.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Merge {
+    /// An inner join keeps the other column.
+    TakesOther,
+    /// It reads only the column that it keeps, so a query can group by that.
+    AsInteger,
+    AsCommonType,
+}
+
+/// Those columns, numbered in the order in which they are bound.
+pub(crate) type Merges = BTreeMap<usize, Merge>;
+
+/// Respells `query`, with the changes to its `merges` that are known so far.
 pub(crate) fn bind(
     query: &mut Query,
     schema: &Schema,
     text: &str,
-    widened: &BTreeSet<usize>,
+    after_as: &BTreeSet<Span>,
+    merges: &Merges,
 ) -> Result<BoundQuery> {
     let (scopes, ctes, levels_read) = Default::default();
     let mut binder = Binder {
         schema,
         text,
-        widened,
-        merges: 0,
+        after_as,
+        merges,
+        merged: 0,
         levels_read,
+        spellings: Spellings::new(),
         scopes,
         ctes,
         shared_uses: 0,
@@ -82,11 +99,15 @@ pub(crate) fn bind(
 struct Binder<'a> {
     schema: &'a Schema,
     text: &'a str,
-    widened: &'a BTreeSet<usize>,
+    /// The places of the words that follow `AS`.
+    after_as: &'a BTreeSet<Span>,
+    merges: &'a Merges,
     /// How many columns USING has merged so far.
-    merges: usize,
+    merged: usize,
     /// The places in `scopes` of the columns that the expression in hand has read so far.
     levels_read: BTreeSet<usize>,
+    /// How it has named the columns that USING merges.
+    spellings: Spellings,
     /// One for each enclosing SELECT, the innermost last.
     scopes: Vec<Scope>,
     ctes: Vec<CommonTable>,
@@ -113,7 +134,11 @@ struct Item {
     expr: Expr,
     weight: usize,
     levels_read: BTreeSet<usize>,
+    spellings: Spellings,
 }
+
+/// Names of columns, each with the table that it was qualified by.
+type Spellings = BTreeSet<(String, Option<String>)>;
 
 impl Binder<'_> {
     fn refuse<T>(&self, what: impl std::fmt::Display, span: Span) -> Result<T> {
@@ -177,6 +202,7 @@ impl Binder<'_> {
         self.refuse_any(&clauses, &**body)?;
         let mut page = self.page(limit_clause.take(), fetch.take(), body)?;
         if let SetExpr::Query(inner) = &mut **body {
+            self.refuse_any(&[(with.is_some() && begins_with_ctes(inner), "a second WITH")], &*inner.body)?;
             self.move_inside(order_by.take(), std::mem::take(&mut page), inner)?;
         }
         let [limit, offset] = page;
@@ -202,11 +228,8 @@ impl Binder<'_> {
         };
         self.check_order(order)?;
         let names = self.body(body, order)?;
-        // DataFusion would drop a CTE that is not materialized, and nothing would check its types.
-        let ctes = with.iter_mut().flat_map(|with| &mut with.cte_tables).zip(self.ctes.drain(outer_ctes..));
-        for (cte, _) in ctes.filter(|(_, bound)| !bound.is_used) {
-            cte.materialized = Some(CteAsMaterialized::Materialized);
-        }
+        let unused = self.ctes.drain(outer_ctes..).filter(|cte| !cte.is_used);
+        mention(body, unused.map(|cte| unused_table(&cte.bound)).collect());
         Ok(names)
     }
 
@@ -400,7 +423,7 @@ impl Binder<'_> {
     fn item(&mut self, item: SelectItem) -> Result<Vec<Item>> {
         let (name, expr) = match item {
             SelectItem::UnnamedExpr(expr) => (self.heading(&expr)?, expr),
-            SelectItem::ExprWithAlias { expr, alias } => (self.alias(&alias)?, expr),
+            SelectItem::ExprWithAlias { expr, alias } => (self.label(&alias, &expr)?, expr),
             SelectItem::Wildcard(options) => return self.star(None, &options),
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options) => {
                 return self.star(Some(&table), &options);
@@ -408,8 +431,10 @@ impl Binder<'_> {
             other => return self.refuse("this kind of column", other.span()),
         };
         let before = self.weight;
+        let earlier = std::mem::take(&mut self.spellings);
         let (expr, levels_read) = self.noting_levels(|this| this.expr(expr))?;
-        Ok(vec![Item { name, expr, weight: self.weight - before, levels_read }])
+        let spellings = std::mem::replace(&mut self.spellings, earlier);
+        Ok(vec![Item { name, expr, weight: self.weight - before, levels_read, spellings }])
     }
 
     fn group_by(&mut self, group_by: &mut GroupByExpr) -> Result<()> {
@@ -436,7 +461,7 @@ impl Binder<'_> {
                 _ => members.push((key, false)),
             }
         }
-        let mut bound = Vec::new();
+        let (mut bound, earlier) = (Vec::new(), std::mem::take(&mut self.spellings));
         for (key, is_in_set) in members {
             let (place, read) = self.noting_levels(|this| this.group_key(key))?;
             if is_in_set && read.is_empty() {
@@ -444,7 +469,13 @@ impl Binder<'_> {
             }
             bound.push((key, place, read.is_empty()));
         }
+        let spellings = Vec::from_iter(std::mem::replace(&mut self.spellings, earlier));
         if has_sets {
+            // PostgreSQL may take them for one key or for two, by details of their types that we do not keep.
+            if let Some(pair) = spellings.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+                let what = format!("{}, which USING merges, under two names in grouping sets", pair[0].0);
+                return Err(SqlError::unsupported(what).help("write the condition with ON"));
+            }
             self.tell_equal_outputs_apart(bound.into_iter())?;
         }
         let weight = self.weight - before;
@@ -600,6 +631,7 @@ impl Binder<'_> {
 
     fn copy(&mut self, item: &Item) -> Result<Expr> {
         self.levels_read.extend(&item.levels_read);
+        self.spellings.extend(item.spellings.iter().cloned());
         self.add_weight(item.weight).map(|()| item.expr.clone())
     }
 }
@@ -608,6 +640,35 @@ impl Item {
     fn entry(&self) -> (&String, Option<&Expr>) {
         (&self.name, Some(&self.expr))
     }
+}
+
+/// A condition that is always true, and has the types of a CTE checked. DataFusion would drop one that nothing names.
+fn unused_table(name: &str) -> Expr {
+    let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(&format!("SELECT 1 FROM \"{name}\""));
+    let subquery = parser.and_then(|mut parser| parser.parse_query()).expect("the name is the binder's own");
+    call("unused", [Expr::Exists { subquery, negated: false }])
+}
+
+/// Adds `conditions` that are always true to the first operand of a bound `body`.
+fn mention(body: &mut SetExpr, conditions: Vec<Expr>) {
+    match body {
+        _ if conditions.is_empty() => {}
+        SetExpr::Select(select) => {
+            select.selection = Some(call("and", select.selection.take().into_iter().chain(conditions)));
+        }
+        SetExpr::Values(values) => {
+            if let Some(cell) = values.rows.iter_mut().flat_map(|row| row.iter_mut()).next() {
+                *cell = call("same", [cell.clone()].into_iter().chain(conditions));
+            }
+        }
+        SetExpr::Query(query) => mention(&mut query.body, conditions),
+        SetExpr::SetOperation { left, .. } => mention(left, conditions),
+        _ => unreachable!("no other kind of query is bound"),
+    }
+}
+
+fn begins_with_ctes(query: &Query) -> bool {
+    query.with.is_some() || matches!(&*query.body, SetExpr::Query(inner) if begins_with_ctes(inner))
 }
 
 fn output_name(place: usize) -> Ident {

@@ -10,6 +10,8 @@ pub(super) struct Scope {
     pub(super) items: Vec<Item>,
     pub(super) windows: Vec<window::NamedWindow>,
     pub(super) has_stored_table: bool,
+    /// Whether one stands in no `JOIN`, which would hide its system columns.
+    pub(super) shows_system_columns: bool,
     /// The stored tables that have no alias.
     pub(super) unaliased: Vec<String>,
     /// The keys of grouping sets that read no column.
@@ -25,8 +27,8 @@ pub(super) struct Visible {
     pub(super) name: String,
     /// The qualified columns that DataFusion knows; the value is the first of them that is not NULL.
     pub(super) sources: Vec<[String; 2]>,
-    /// Columns whose values it does not take, though it has the type that they have in common with it.
-    pub(super) widened_by: Vec<[String; 2]>,
+    /// Values that it does not take, though it has the type that they have in common with it.
+    pub(super) widened_by: Vec<Expr>,
     /// Whether USING has merged it, so that it can only be named with its table.
     pub(super) merged: bool,
 }
@@ -56,8 +58,13 @@ impl Visible {
         };
         match self.widened_by.as_slice() {
             [] => value,
-            others => call("widened", [value].into_iter().chain(others.iter().map(source))),
+            others => call("widened", [value].into_iter().chain(others.iter().cloned())),
         }
+    }
+
+    /// Its name and its table, if USING has a part in it.
+    fn spelling(&self) -> Option<(String, Option<String>)> {
+        (self.merged || self.table.is_none()).then(|| (self.name.clone(), self.table.clone()))
     }
 
     fn is_in(&self, table: Option<&str>) -> bool {
@@ -106,6 +113,11 @@ impl Binder<'_> {
         scope.is_some_and(|scope| !scope.unaliased.iter().any(|table| table == name))
     }
 
+    /// Whether the schema has a column of this name.
+    fn is_stored(&self, name: &str) -> bool {
+        self.schema.all_tables().any(|table| table.columns.iter().any(|column| column.name == name))
+    }
+
     /// The column that `name` or `table.name` means, in the innermost query that has it.
     pub(super) fn column(&mut self, parts: &[Ident]) -> Result<Expr> {
         let span = Span::union_iter(parts.iter().map(|part| part.span));
@@ -123,12 +135,24 @@ impl Binder<'_> {
             }
             _ => return self.refuse("a name with this database or schema", span),
         };
+        self.check_name(&parts[0])?;
+        self.alias(&parts[parts.len() - 1])?;
         let mut known = Vec::new();
         for (level, scope) in self.scopes.iter().enumerate().rev() {
             let visible = scope.columns.iter().filter(|column| column.is_in(table.as_deref()));
             match visible.clone().filter(|column| column.name == name).collect::<Vec<_>>()[..] {
+                [_] if table.is_none()
+                    && scope.shows_system_columns
+                    && scope.has_system_column(&name)
+                    && !self.is_stored(&name) =>
+                {
+                    let error =
+                        SqlError::new(format!("{name} is also a system column of every stored table"));
+                    return Err(error.help(format!("write it as table.{name}")).at(span, self.text));
+                }
                 [column] => {
                     self.levels_read.insert(level);
+                    self.spellings.extend(column.spelling());
                     return Ok(column.expr(span));
                 }
                 [] if table.is_none() && scope.has_system_column(&name) => {
@@ -180,7 +204,7 @@ impl Binder<'_> {
             return self.refuse(format!("*{options}"), span);
         }
         let has_schema = table.is_some_and(|table| table.0.len() > 1);
-        let table = table.map(|table| self.simple_name(table)).transpose()?;
+        let table = table.map(|table| self.unreserved_name(table, "public")).transpose()?;
         if has_schema && table.as_deref().is_some_and(|table| self.is_alias(table)) {
             return self.refuse("a name with this database or schema", span);
         }
@@ -192,20 +216,36 @@ impl Binder<'_> {
                 expr: c.expr(span),
                 weight: 1,
                 levels_read: [level].into(),
+                spellings: c.spelling().into_iter().collect(),
             })
             .collect();
         self.add_weight(items.len())?;
         if items.is_empty() { self.reject("no table here goes with this *", span) } else { Ok(items) }
     }
 
-    /// The name of a table or a function, which may be in one of PostgreSQL's default schemas.
-    pub(super) fn simple_name(&self, name: &ObjectName) -> Result<String> {
-        let parts: Option<Vec<String>> = name.0.iter().map(|part| part.as_ident().map(fold)).collect();
-        match parts.unwrap_or_default().as_slice() {
-            [only] => Ok(only.clone()),
-            [schema, last] if ["public", "pg_catalog"].contains(&schema.as_str()) => Ok(last.clone()),
+    /// The name of something that is in this `schema`, which may be left out.
+    pub(super) fn simple_name(&self, name: &ObjectName, schema: &str) -> Result<String> {
+        let parts: Option<Vec<&Ident>> = name.0.iter().map(|part| part.as_ident()).collect();
+        match parts.unwrap_or_default()[..] {
+            [only] => self.alias(only),
+            [first, last] if self.alias(first)? == schema => self.alias(last),
             _ => self.reject(format!("there is no {name}"), name.span()),
         }
+    }
+
+    /// The same, for a table or a column.
+    pub(super) fn unreserved_name(&self, name: &ObjectName, schema: &str) -> Result<String> {
+        name.0.iter().take(1).filter_map(|part| part.as_ident()).try_for_each(|it| self.check_name(it))?;
+        self.simple_name(name, schema)
+    }
+
+    /// The same, for a function. Those that are part of the grammar have neither a schema nor quotes.
+    pub(super) fn function_name(&self, name: &ObjectName) -> Result<String> {
+        let own = self.simple_name(name, "pg_catalog")?;
+        if function::IN_GRAMMAR.contains(&own.as_str()) && !name.to_string().eq_ignore_ascii_case(&own) {
+            return self.reject(format!("there is no function {name}"), name.span());
+        }
+        Ok(own)
     }
 
     /// The name that an alias gives. The parser takes a text for one, though it may be the next line of another text.
@@ -220,9 +260,9 @@ impl Binder<'_> {
 
     pub(super) fn check_alias(&self, alias: &TableAlias) -> Result<()> {
         let TableAlias { explicit: _, name, columns, at } = alias;
-        self.alias(name)?;
+        self.alias(name).and_then(|_| self.check_name(name))?;
         for TableAliasColumnDef { name, data_type } in columns {
-            self.alias(name)?;
+            self.alias(name).and_then(|_| self.check_name(name))?;
             self.refuse_any(&[(data_type.is_some(), "a type in an alias")], alias)?;
         }
         self.refuse_any(&[(at.is_some(), "AT in an alias")], alias)

@@ -42,7 +42,7 @@ impl Binder<'_> {
             _ => return Ok(()),
         };
         let Expr::Function(function) = item else { return Ok(()) };
-        let name = self.simple_name(&function.name)?;
+        let name = self.simple_name(&function.name, "pg_catalog")?;
         if ["unnest", "generate_series"].contains(&name.as_str())
             && synonyms::is_bare(function)
             && let Ok(query) = crate::syntax_tree(&format!("SELECT 1 FROM {item} \"{HIDDEN}\""))

@@ -24,6 +24,7 @@ impl Scope {
 impl Binder<'_> {
     pub(super) fn define_window(&mut self, definition: NamedWindowDefinition) -> Result<()> {
         let (NamedWindowDefinition(name, window), before) = (definition, self.weight);
+        self.check_name(&name)?;
         if self.scope().windows.iter().any(|other| other.name == fold(&name)) {
             return self.reject(format!("the window {name} is defined twice"), name.span);
         }
@@ -63,6 +64,7 @@ impl Binder<'_> {
     }
 
     fn named_window(&mut self, name: &Ident) -> Result<WindowSpec> {
+        self.check_name(name)?;
         let mut windows = self.scopes.last_mut().into_iter().flat_map(|scope| &mut scope.windows);
         let Some(named) = windows.find(|window| window.name == fold(name)) else {
             return self.reject(format!("there is no window {name} here"), name.span);

@@ -11,11 +11,12 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         terms.into_iter().map(|term| term.expect(Type::Boolean)).collect::<Result<Vec<_>>>()
     };
     let scalar = match name {
-        // The other arguments are only for DataFusion to see.
-        "same" | "copy" => return Ok(arguments.swap_remove(0)),
-        "of width" => {
-            return exactly(arguments).and_then(|[value, width]| of_width(value, width.constant()?));
+        // PostgreSQL computes these keys for each row, though no window function reads them.
+        "same" if arguments[1..].iter().any(|key| key.scalar.can_fail_unguarded()) => {
+            return Err(SqlError::unsupported("an unused window with a key that can fail"));
         }
+        // The other arguments are only for DataFusion to see.
+        "same" | "copy" | "of width" => return Ok(arguments.swap_remove(0)),
         "and" => Scalar::all(conditions(arguments)?),
         "or" => Scalar::any(conditions(arguments)?),
         "not" => !Scalar::all(conditions(arguments)?),
@@ -53,15 +54,6 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         }
     };
     Ok(scalar.into())
-}
-
-/// The result of a cast to a `numeric` of so many digits, or with 0 to a `varchar`. A constant must fit.
-fn of_width(value: Typed, digits: u32) -> Result<Typed> {
-    let limit = match value.kind {
-        Kind::Number(_) => 10_i128.checked_pow(digits).map(|limit| 1 - limit..limit),
-        _ => None,
-    };
-    limit.map_or(Ok(()), |limit| numbers::check_constant(&value.scalar, limit)).map(|()| value)
 }
 
 /// Of the functions that could take a quoted literal, PostgreSQL prefers the one for `double precision`.
@@ -137,6 +129,18 @@ fn in_list(arguments: Vec<Typed>) -> Result<Scalar> {
     if (rounds_some || cuts_some || retypes_some) && any(|it| !it.scalar.columns().is_empty()) {
         return Err(SqlError::unsupported("a list of columns and other values of such different types")
             .help("cast them to one type, or join the comparisons with OR"));
+    }
+    // A quoted literal must be valid for each of those comparisons.
+    if tested.kind == Kind::Literal || any(|it| it.kind == Kind::Literal) {
+        let (constants, columns): (Vec<_>, Vec<_>) =
+            list.iter().cloned().partition(|it| it.scalar.columns().is_empty());
+        if !columns.is_empty() {
+            for mut group in columns.into_iter().map(|column| vec![column]).chain([constants]) {
+                group.insert(0, tested.clone());
+                padded::admit_constants(&mut group);
+                unify(group)?;
+            }
+        }
     }
     equals_any(arguments)
 }

@@ -25,6 +25,9 @@ impl Converter<'_> {
             Expr::OuterReferenceColumn(_, column) => lookup(self.outer.iter().rev(), column),
             Expr::Literal(value, _) => literal(value),
             Expr::ScalarFunction(call) => match (call.name(), call.args.as_slice()) {
+                ("unused", [Expr::Exists(cte)]) => {
+                    self.check_unused(&cte.subquery.subquery).map(|()| Scalar::TRUE.into())
+                }
                 (name, [Expr::Exists(body), _digest, operands @ ..]) => {
                     self.subquery(name, &body.subquery.subquery, operands, input, false)
                 }
@@ -45,14 +48,23 @@ impl Converter<'_> {
                 ("case of", [operand, arguments @ ..]) => {
                     self.expr(operand, input).and_then(|operand| self.case(Some(operand), arguments, input))
                 }
-                (name, arguments) => self.exprs(arguments, input).and_then(|mut arguments| {
+                (name, arguments) => self.arguments(name, arguments, input).and_then(|mut arguments| {
                     if CASTS_OF_NO_TEXT.contains(&name)
                         && arguments.first().is_some_and(|it| self.is_null_text(it))
                     {
                         arguments[0] = literal(&ScalarValue::Null)?;
                     }
                     self.zone_use.note_call(expr, &arguments, self.text);
-                    calls::call(name, arguments)
+                    let is_text = |it: &Typed| !it.is_untyped() && it.scalar.ty() == Type::Text;
+                    let reads_text =
+                        CASTS_OF_NO_TEXT.contains(&name) && arguments.first().is_some_and(is_text);
+                    let value = calls::call(name, arguments).map_err(|error| match reads_text {
+                        true if error.message.ends_with("but found text") => {
+                            SqlError::unsupported("this cast of a text that is no quoted literal")
+                        }
+                        _ => error,
+                    })?;
+                    self.check_constant(call, &value).map(|()| value)
                 }),
             },
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) => {
@@ -111,6 +123,23 @@ impl Converter<'_> {
         exprs.iter().map(|expr| self.expr(expr, input)).collect()
     }
 
+    /// The arguments of a call. Those of `AND`, `OR` and `COALESCE` are dead once a constant has decided.
+    fn arguments(&mut self, name: &str, exprs: &[Expr], input: &mut Input) -> Result<Vec<Typed>> {
+        let (was_dead, mut values) = (self.is_dead, Vec::new());
+        for expr in exprs {
+            let value = self.expr(expr, input)?;
+            let constant = || overflow::folded(expr, &value.scalar);
+            self.is_dead |= match name {
+                "and" | "or" => constant() == Some(Constant::Number((name == "or").into())),
+                "coalesce" => constant().is_some_and(|constant| constant != Constant::Null),
+                _ => false,
+            };
+            values.push(value);
+        }
+        self.is_dead = was_dead;
+        Ok(values)
+    }
+
     /// An expression of which it only matters whether it is true.
     pub(super) fn condition(&mut self, expr: &Expr, input: &mut Input) -> Result<Scalar> {
         let value = match expr {
@@ -131,23 +160,28 @@ impl Converter<'_> {
     fn case(&mut self, operand: Option<Typed>, arguments: &[Expr], input: &mut Input) -> Result<Typed> {
         let (outer_guards, mut conditions, mut values) = (self.guards.len(), Vec::new(), Vec::new());
         // An untyped operand is a text, whatever it is compared with.
-        let operand = operand.map(Typed::settled);
+        let (operand, was_dead) = (operand.map(Typed::settled), self.is_dead);
         for branch in arguments.chunks(2) {
             let [when, then] = branch else {
                 values.push(self.expr(&branch[0], input)?);
                 break;
             };
-            let when = match &operand {
+            let test = match &operand {
                 Some(operand) => compare(Comparison::Eq, operand.clone(), self.expr(when, input)?)?,
                 None => self.condition(when, input)?,
             };
+            let holds = overflow::folded(when, &test).map(|constant| constant == Constant::Number(1));
+            let (when, is_passed) = (test, self.is_dead);
             self.guards.push(when.clone());
+            self.is_dead = is_passed || holds == Some(false);
             values.push(self.expr(then, input)?);
+            self.is_dead = is_passed || holds == Some(true);
             self.guards.pop();
             self.guards.push(when.clone().choose(Scalar::FALSE, Scalar::TRUE));
             conditions.push(when);
         }
         self.guards.truncate(outer_guards);
+        self.is_dead = was_dead;
         let (mut values, kind) = unify(values)?;
         let otherwise = Box::new(values.pop().expect("a respelled CASE has an ELSE"));
         Ok(Typed {
@@ -185,37 +219,37 @@ impl Converter<'_> {
         calls::call(name, values)
     }
 
-    /// The condition on a pair of columns that USING merges. Notes whether the one that is kept lacks their common type.
+    /// The condition on a pair of columns that USING merges. Notes what is to change if the one that is kept lacks their common type.
     ///
-    /// An inner join has a second number, which is noted if the other column is to be kept. PostgreSQL keeps one that needs no
-    /// cast, and of two `numeric`s that depends on whether they have a declared precision.
+    /// An inner join has a fourth argument. PostgreSQL then keeps a column that needs no cast, and of two `numeric`s that depends
+    /// on whether they have a declared precision.
     fn using(&mut self, mut arguments: Vec<Typed>) -> Result<Typed> {
-        let exchange = arguments.split_off(3).pop();
+        let is_inner = arguments.split_off(3).pop().is_some();
         let [kept, other, number] = exactly(arguments)?;
-        if let (Some(exchange), Kind::Number(ours), Kind::Number(theirs)) = (exchange, kept.kind, other.kind)
+        if let (true, Kind::Number(NumberType::Numeric), Kind::Number(theirs)) =
+            (is_inner, kept.kind, other.kind)
             && !theirs.is_integer()
             && !theirs.is_float()
             && (theirs == NumberType::VaryingNumeric || kept.scalar.ty().scale() != other.scalar.ty().scale())
         {
-            if ours.is_integer() {
-                self.widened.insert(exchange.constant()?);
-            } else if ours == NumberType::Numeric {
-                return Err(SqlError::unsupported("USING of numerics with different digits")
-                    .help("write the condition with ON"));
-            }
+            return Err(SqlError::unsupported("USING of numerics with different digits")
+                .help("write the condition with ON"));
         }
         let (_, kind) = unify(vec![kept.clone(), other.clone()])?;
         self.zone_use.note_merge(kind);
-        // An `integer` computes as a `smallint` does, and PostgreSQL lets the query group by either column.
-        let is_alike = kind == Kind::Number(NumberType::Integer);
-        if (Typed { kind, ..other.clone() }).type_name() != kept.type_name() && !is_alike {
-            self.widened.insert(number.constant()?);
+        if (Typed { kind, ..other.clone() }).type_name() != kept.type_name() {
+            let change = match kind {
+                _ if is_inner => Merge::TakesOther,
+                Kind::Number(NumberType::Integer) => Merge::AsInteger,
+                _ => Merge::AsCommonType,
+            };
+            self.merges.insert(number.constant()?, change);
         }
         Ok(compare(Comparison::Eq, kept, other)?.into())
     }
 
     /// Whether it is a text that is always NULL, as a bare NULL is once it has left its `SELECT`.
-    fn is_null_text(&self, value: &Typed) -> bool {
+    pub(super) fn is_null_text(&self, value: &Typed) -> bool {
         let listed = value.scalar.as_column().and_then(|id| self.texts.get(&id));
         listed.is_some_and(|texts| texts.iter().all(|text| *text == Constant::Null))
             || value.scalar.ty() == Type::Text && simplify(value.scalar.clone()) == Scalar::null(Type::Text)

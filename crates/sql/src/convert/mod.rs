@@ -7,6 +7,7 @@ mod grouping;
 mod intervals;
 mod null_constants;
 mod numbers;
+mod overflow;
 mod padded;
 mod real;
 mod scales;
@@ -26,8 +27,8 @@ use datafusion_common::DFSchemaRef;
 use datafusion_expr::{self as df, Expr, FetchType, JoinType, LogicalPlan, SkipType};
 use trefoil_schema::{self as schema, Datum, Schema};
 
-use crate::bind::BoundQuery;
-use crate::decorrelate::{apply, limit_each};
+use crate::bind::{BoundQuery, Merge, Merges};
+use crate::decorrelate::{apply, limit_each, only_for};
 use crate::*;
 use grouping::Formula;
 use numbers::{Number, NumberType};
@@ -40,15 +41,15 @@ type Result<T> = std::result::Result<T, SqlError>;
 
 /// The tree for `plan`, which was made of the query that is `bound`. It is not yet in normal form.
 ///
-/// The numbers of the merged columns that need a wider type are added to `widened`.
+/// The merged columns that need a wider type are added to `merges`.
 pub(crate) fn convert(
     plan: &LogicalPlan,
     bound: BoundQuery,
     schema: &Schema,
     text: &str,
-    widened: &mut BTreeSet<usize>,
+    merges: &mut Merges,
 ) -> Result<Statement> {
-    let mut converter = Converter::new(schema, text, widened);
+    let mut converter = Converter::new(schema, text, merges);
     let Input { mut rel, row, order } = converter.plan(plan)?;
     converter.last_error.take().map_or(Ok(()), Err)?;
     let mut fields = Vec::new();
@@ -67,18 +68,21 @@ pub(crate) fn convert(
     }
     let rel = scales::provide(rel, &ColumnSet::new(), &mut converter.ids).0;
     let implied_order = &converter.implied_order - &converter.asked_order;
-    Ok(Statement { rel, fields, implied_order, ids: converter.ids, zone_use: converter.zone_use.finish() })
+    let zone_use = converter.zone_use.finish();
+    Ok(Statement { rel, fields, implied_order, ids: converter.ids, zone_use, constants: Vec::new() })
 }
 
 struct Converter<'a> {
     schema: &'a Schema,
     text: &'a str,
-    widened: &'a mut BTreeSet<usize>,
+    merges: &'a mut Merges,
     ids: ColumnIds,
     /// The rows of the enclosing queries, the innermost last.
     outer: Vec<Row>,
     /// What holds whenever the expression in hand is evaluated, since it is in a branch of a CASE or the like.
     guards: Vec<Scalar>,
+    /// Whether PostgreSQL drops the expression in hand once it has typed it, as it does after `WHEN false`.
+    is_dead: bool,
     /// The values of each public column of text, and of each that is always NULL.
     texts: BTreeMap<ColumnId, BTreeSet<Constant>>,
     /// The keys of grouping sets that can be computed from other keys, in terms of those; and the negation of each
@@ -120,14 +124,15 @@ struct Row {
 }
 
 impl<'a> Converter<'a> {
-    fn new(schema: &'a Schema, text: &'a str, widened: &'a mut BTreeSet<usize>) -> Converter<'a> {
+    fn new(schema: &'a Schema, text: &'a str, merges: &'a mut Merges) -> Converter<'a> {
         Converter {
             schema,
             text,
-            widened,
+            merges,
             ids: ColumnIds::default(),
             outer: Vec::new(),
             guards: Vec::new(),
+            is_dead: false,
             texts: BTreeMap::new(),
             derived_keys: BTreeSet::new(),
             implied_order: ColumnSet::new(),
@@ -147,9 +152,7 @@ impl<'a> Converter<'a> {
             LogicalPlan::Values(values) => self.values(&values.values)?.into(),
             LogicalPlan::MaterializedCte(df::MaterializedCtePlan::Cte(with)) => {
                 self.shared_plans.insert(with.id.as_u64(), with.cte.clone());
-                let output = self.plan(&with.continuation)?.into();
-                self.check_if_unused(with.id.as_u64())?;
-                output
+                self.plan(&with.continuation)?.into()
             }
             LogicalPlan::MaterializedCte(df::MaterializedCtePlan::Scan(scan)) => {
                 self.shared(scan.id.as_u64())?
@@ -353,14 +356,19 @@ impl<'a> Converter<'a> {
     fn filter(&mut self, mut input: Input, predicate: &Expr) -> Result<Input> {
         let (nested, plain): (Vec<_>, Vec<_>) =
             expr::conjuncts(predicate).into_iter().partition(|x| expr::has_subquery(x));
-        for term in plain.into_iter().chain(nested) {
-            let term = self.condition(term, &mut input)?;
-            if self.is_derived_condition(&term) {
-                return Err(grouping::respelled_key());
-            }
+        let plain: Vec<_> = plain.into_iter().map(|x| self.term(x, &mut input)).collect::<Result<_>>()?;
+        let rows = only_for(input.rel, Scalar::all(plain.clone()), &mut self.ids);
+        input.rel = plain.into_iter().fold(rows, Rel::filter);
+        for term in nested {
+            let term = self.term(term, &mut input)?;
             input.rel = input.rel.filter(term);
         }
         Ok(input)
+    }
+
+    fn term(&mut self, term: &Expr, input: &mut Input) -> Result<Scalar> {
+        let term = self.condition(term, input)?;
+        if self.is_derived_condition(&term) { Err(grouping::respelled_key()) } else { Ok(term) }
     }
 
     fn join(&mut self, join: &df::Join) -> Result<Input> {

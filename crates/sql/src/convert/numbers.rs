@@ -105,7 +105,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Number> {
         let left = left.like(&right)?;
         let right = right.like(&left)?;
         left.check_typed()?;
-        return binary(name, left.number()?, right.number()?)?.checked();
+        return binary(name, left.number()?, right.number()?);
     }
     let [mut value] = exactly(arguments)?;
     if name == "as double" {
@@ -115,7 +115,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Number> {
         "as smallint" => NumberType::SmallInt,
         "as integer" => NumberType::Integer,
         "as bigint" => NumberType::BigInt,
-        _ => return unary(name, value.number()?)?.checked(),
+        _ => return unary(name, value.number()?),
     };
     let scalar = match (value.kind, value.scalar.ty()) {
         (_, Type::Boolean) if ty == NumberType::Integer => value.scalar.cast(Type::Integer),
@@ -125,18 +125,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Number> {
         }
         _ => whole(value.number()?.nearest_integer()),
     };
-    Number { scalar, ty }.checked()
-}
-
-/// Refuses a result, if it is a constant whose units are not in the `range` of its type.
-pub(super) fn check_constant(value: &Scalar, range: std::ops::Range<i128>) -> Result<()> {
-    let units = value.columns().is_empty().then(|| simplify(value.clone()).as_number()).flatten();
-    match units {
-        Some(units) if !range.contains(&units) => {
-            Err(SqlError::new("this constant is out of range for its type"))
-        }
-        _ => Ok(()),
-    }
+    Ok(Number { scalar, ty })
 }
 
 /// Refuses a float as an operand of what PostgreSQL has only for exact numbers.
@@ -261,11 +250,6 @@ impl Number {
             scalar = scales::with_scale(scalar.cast(exact_type), scale);
         }
         Ok(Number { scalar, ty })
-    }
-
-    /// Refuses a constant that its integer type cannot hold.
-    fn checked(self) -> Result<Number> {
-        self.ty.range().map_or(Ok(()), |range| check_constant(&self.scalar, range)).map(|()| self)
     }
 
     fn is_positive_constant(&self) -> bool {

@@ -90,6 +90,9 @@ impl Converter<'_> {
         let (mut columns, mut values) = (Vec::new(), Vec::new());
         for (sources, kind) in sources {
             let column = self.ids.fresh(sources[0].ty());
+            if sources.iter().all(|&source| self.is_null_text(&Scalar::from(source).into())) {
+                self.texts.insert(column, [Constant::Null].into());
+            }
             columns.push((column, sources));
             values.push(column_of(column, kind));
         }

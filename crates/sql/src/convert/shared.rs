@@ -19,17 +19,15 @@ pub(super) struct Converted {
 }
 
 impl Converter<'_> {
-    /// Checks the types of the CTE with this `id`, if no use of it has. It may hold what we cannot compute.
-    pub(super) fn check_if_unused(&mut self, id: u64) -> Result<()> {
-        if self.shared.contains_key(&id) {
-            return Ok(());
-        }
-        let (mut widened, shared_plans) = (BTreeSet::new(), self.shared_plans.clone());
-        let mut apart = Converter::new(self.schema, self.text, &mut widened);
+    /// Checks the types of a CTE that nothing uses. It may hold what we cannot compute.
+    pub(super) fn check_unused(&self, cte: &LogicalPlan) -> Result<()> {
+        let (mut merges, shared_plans) = (Merges::new(), self.shared_plans.clone());
+        let mut apart = Converter::new(self.schema, self.text, &mut merges);
         (apart.outer, apart.ids, apart.shared_plans) = (self.outer.clone(), self.ids.clone(), shared_plans);
-        match apart.plan(&self.shared_plans[&id]) {
+        apart.is_dead = true;
+        match apart.plan(cte) {
             // Its types are not yet right where USING has to widen one.
-            Err(error) if !error.is_our_limit() && widened.is_subset(self.widened) => Err(error),
+            Err(error) if !error.is_our_limit() && merges.is_empty() => Err(error),
             _ => Ok(()),
         }
     }
@@ -38,9 +36,9 @@ impl Converter<'_> {
     pub(super) fn shared(&mut self, id: u64) -> Result<Output> {
         if !self.shared.contains_key(&id) {
             let plan = self.shared_plans[&id].clone();
-            let guards = std::mem::take(&mut self.guards);
+            let context = (std::mem::take(&mut self.guards), std::mem::take(&mut self.is_dead));
             let Input { rel, mut row, order } = self.plan(&plan)?;
-            self.guards = guards;
+            (self.guards, self.is_dead) = context;
             let varies = |value: &&mut Typed| value.kind == Kind::Number(NumberType::VaryingNumeric);
             let varying: Vec<&mut Typed> = row.values.iter_mut().filter(varies).collect();
             let wanted = varying.iter().flat_map(|value| value.scalar.columns()).collect();

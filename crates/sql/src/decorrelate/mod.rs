@@ -131,6 +131,42 @@ pub(crate) fn only_where(
     })
 }
 
+/// `rel`, of which only the rows that pass `condition` are kept. Its subqueries that read no outer column raise no
+/// error if there are no such rows.
+pub(crate) fn only_for(rel: Rel, condition: Scalar, ids: &mut ColumnIds) -> Rel {
+    // Where its guard empties a subquery, whatever reads it meets another value, and must not fail on that.
+    let is_blind = matches!(&rel, Rel::Join { on, .. } if *on == Scalar::TRUE);
+    if rel.can_fail_itself() && !is_blind || !can_fail(&rel) {
+        return rel;
+    }
+    let about = |rows: &Rel| {
+        let columns = rows.columns();
+        Scalar::all(
+            condition.conjuncts().iter().filter(|it| it.reads_only(&columns) && !it.can_fail()).cloned(),
+        )
+    };
+    match rel {
+        Rel::Project { input, columns } if condition.inlines_cheaply(&columns) => {
+            only_for(*input, condition.inline(&columns), ids).project(columns)
+        }
+        Rel::Filter { input, predicate } => only_for(*input, condition, ids).filter(predicate),
+        Rel::Join { kind: kind @ (JoinKind::Single | JoinKind::Mark(_)), left, mut right, on } => {
+            let guard = about(&left);
+            let is_uncorrelated = on.reads_only(&left.columns()) && right.free_columns().is_empty();
+            if is_uncorrelated && guard != Scalar::TRUE && is_harmless_guard(&guard, &left) {
+                let asking = source_of(&left, &guard.columns()).clone().filter(guard.clone());
+                *right = only_where(right.take(), &Scalar::TRUE, &asking, false, ids);
+            }
+            only_for(*left, guard, ids).join(kind, *right, on)
+        }
+        Rel::Join { kind: JoinKind::Inner, left, right, on } => {
+            let (ours, theirs) = (about(&left), about(&right));
+            only_for(*left, ours, ids).join(JoinKind::Inner, only_for(*right, theirs, ids), on)
+        }
+        other => other,
+    }
+}
+
 /// Whether a subquery can test `guard` on a copy of the `enclosing` rows at no risk. Rows that can fail may do so in the copy
 /// alone, and may have guards of their own, so that each would double the query.
 pub(crate) fn is_harmless_guard(guard: &Scalar, enclosing: &Rel) -> bool {

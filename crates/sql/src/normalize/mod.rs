@@ -19,6 +19,7 @@ mod simplify;
 pub(crate) use late_errors::without_failures;
 pub(crate) use prune::prune;
 pub use simplify::simplify;
+pub(crate) use simplify::step;
 
 use trefoil_schema::Schema;
 

@@ -32,7 +32,7 @@ fn is_null_literal(scalar: &Scalar) -> bool {
 }
 
 /// Simplifies a node whose operands are simple already.
-fn step(node: Scalar) -> Scalar {
+pub(crate) fn step(node: Scalar) -> Scalar {
     if matches!(node, Scalar::Column(_) | Scalar::Literal(..)) {
         return node;
     }
