@@ -115,9 +115,9 @@ fn known_issue_some_queries_that_postgresql_rejects_are_answered() {
     let mut database = with_one_row();
     let rejected = [
         "SELECT n * n FROM t",
-        "SELECT n year FROM t",
-        "SELECT (WITH unused AS (SELECT n + true) SELECT 1) FROM t",
-        "SELECT 1 / LN(1.0) FROM t WHERE n < 0",
+        "SELECT n::numeric(9, +1) FROM t",
+        "SELECT NULL + 1 / 0",
+        "SELECT 1 / k FROM (SELECT 0 AS k, n FROM t) u WHERE n < 0",
     ];
     for sql in rejected {
         assert!(database.postgres.run(sql).unwrap().is_err(), "PostgreSQL answers {sql}");
@@ -154,14 +154,12 @@ fn postgresql_ignores_the_order_of_a_grouping_key_that_it_takes_for_constant() {
 
 /// See journal/bugs/W393.
 #[test]
-#[should_panic(expected = "4 of 4 are refused")]
+#[should_panic(expected = "2 of 2 are refused")]
 fn known_issue_some_constants_are_errors_where_postgresql_answers() {
     let mut database = with_one_row();
     let answered = [
-        "SELECT CASE WHEN false THEN 2147483647 + 1 ELSE 1 END",
-        "SELECT 1 / CASE WHEN n > 0 THEN 0 ELSE 0 END FROM t WHERE n < 0",
-        "SELECT k + '70000' FROM (SELECT 1::smallint AS k) a JOIN (SELECT 1 AS k) b USING (k)",
-        "SELECT a::date FROM (SELECT NULL AS a UNION ALL SELECT NULL) u",
+        "SELECT 1 FROM (SELECT 2147483647 + 1) u",
+        "SELECT 1 FROM t WHERE n < 0 AND n > 1 / CASE WHEN n > 0 THEN 0 ELSE 0 END",
     ];
     for sql in answered {
         assert!(database.postgres.run(sql).unwrap().is_ok(), "PostgreSQL rejects {sql}");
@@ -184,5 +182,5 @@ macro_rules! files {
 
 files!(
     corners, front_end, functions, order, types, aggregates, dates, errors, joins, misread, names, numbers,
-    public, real, rejected, rules, sets, subqueries, text, windows
+    public, real, rejected, rules, sets, slips, unreached, subqueries, text, windows
 );

@@ -210,12 +210,20 @@ fn postgresqls_plan_decides_whether_a_row_without_a_match_raises_its_error() {
     }
 }
 
+#[test]
+fn nor_does_a_subquery_whose_rows_an_enclosing_query_drops() {
+    let file = "
+        SELECT n FROM (SELECT birth_year, (SELECT SUM(100 / length_of_stay) FROM encounters) AS n FROM patients) p
+        WHERE birth_year = 2020;
+        SELECT (SELECT 100 / MIN(length_of_stay) FROM encounters) FROM patients WHERE birth_year = 2020;\n";
+    for_each_method(&mut with_one_zero(), |oracle| assert_all_right(oracle, file));
+}
+
 /// See journal/bugs/W74.
 #[test]
 #[should_panic(expected = "Refused(\"division by zero\")")]
 fn known_issue_a_subquery_whose_rows_are_dropped_later_raises_its_error() {
-    let sql = "SELECT n FROM (SELECT birth_year, (SELECT SUM(100 / length_of_stay) FROM encounters) AS n FROM patients) p
-               WHERE birth_year = 2020";
+    let sql = "SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM patients LIMIT 0";
     assert_all_right(&mut with_one_zero(), sql);
 }
 

@@ -60,6 +60,13 @@ pub(super) fn signed_literal(expr: &Expr) -> Option<Expr> {
     Some(Expr::Value(Value::Number(i64::try_from(value).ok()?.to_string(), false).with_span(span)))
 }
 
+pub(super) fn is_signed_number(expr: &Expr) -> bool {
+    match bare(expr) {
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => is_signed_number(expr),
+        other => matches!(other, Expr::Value(ValueWithSpan { value: Value::Number(..), span: _ })),
+    }
+}
+
 impl Binder<'_> {
     pub(super) fn expr(&mut self, expr: Expr) -> Result<Expr> {
         self.nested(|this| this.node(expr))

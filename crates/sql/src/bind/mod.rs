@@ -51,6 +51,10 @@ const BYTES_PER_WEIGHT: usize = 64;
 /// Each grouping set reads the input once more.
 const MAX_GROUPING_SETS: usize = 64;
 
+/// The calls that PostgreSQL may work out only while it runs, though their operands be constant.
+pub(crate) const LATE_CALLS: [&str; 8] =
+    ["||", "age", "as text", "concat", "date_trunc", "joined interval", "to_char", "to_date"];
+
 /// What is known of a query once it is bound.
 pub(crate) struct BoundQuery {
     /// The headings of its columns.
@@ -572,11 +576,11 @@ impl Binder<'_> {
         constant_keys.retain(|key| !expr::is_plain_constant(key));
         let is_own_output =
             |it: &Expr| matches!(it, Expr::Function(call) if call.name.to_string() == "\"copy\"");
+        // PostgreSQL compares them with their operands worked out, so such a key has many spellings.
+        let is_late = |it: &Expr| matches!(it, Expr::Function(call) if LATE_CALLS.contains(&call.name.to_string().trim_matches('"')));
+        let has_late_key = constant_keys.iter().any(|key| has_part(key, is_late));
         let reads_key = |formula: &Expr| {
-            let stop = |part: &Expr| {
-                if constant_keys.contains(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-            };
-            visit_expressions(formula, stop).is_break()
+            has_part(formula, |part| constant_keys.contains(part) || has_late_key && is_late(part))
         };
         if !constant_keys.is_empty() && formulas.filter(|it| !is_own_output(it)).any(reads_key) {
             let what = "a formula of a key of grouping sets that is a function of constants";
@@ -616,6 +620,7 @@ impl Binder<'_> {
             Expr::Value(ValueWithSpan { value: Value::Null | Value::Boolean(_), span }) => {
                 self.reject("this constant names no column", *span)
             }
+            _ if expr::is_signed_number(key) => self.reject("this constant names no column", key.span()),
             Expr::Identifier(ident) => {
                 let name = fold(ident);
                 let mut named = outputs.enumerate().filter(|(_, (other, _))| **other == name);
@@ -665,6 +670,14 @@ fn mention(body: &mut SetExpr, conditions: Vec<Expr>) {
         SetExpr::SetOperation { left, .. } => mention(left, conditions),
         _ => unreachable!("no other kind of query is bound"),
     }
+}
+
+fn has_part(expr: &Expr, test: impl Fn(&Expr) -> bool) -> bool {
+    visit_expressions(
+        expr,
+        |part| if test(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) },
+    )
+    .is_break()
 }
 
 fn begins_with_ctes(query: &Query) -> bool {

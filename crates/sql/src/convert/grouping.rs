@@ -1,9 +1,11 @@
 //! GROUP BY, and the aggregate functions.
 
+use datafusion_common::tree_node::TreeNode;
 use datafusion_expr::GroupingSet;
 
 use super::typed::exactly;
 use super::*;
+use crate::bind::LATE_CALLS;
 
 /// A call of an aggregate function, as an expression of the tree's aggregates.
 pub(super) struct Formula {
@@ -87,6 +89,11 @@ impl Converter<'_> {
             // It names a column and yet is constant. PostgreSQL may see that too, and then reads no key for it
             // but in its own output.
             if is_constant(place) {
+                let is_late =
+                    |it: &Expr| matches!(it, Expr::ScalarFunction(call) if LATE_CALLS.contains(&call.name()));
+                if keys[place].exists(|part| Ok(is_late(part))).unwrap_or(true) {
+                    return Err(respelled_key());
+                }
                 self.derived_keys.insert(outputs[place].scalar.as_column().ok_or_else(respelled_key)?.into());
                 continue;
             }

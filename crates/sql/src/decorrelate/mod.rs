@@ -104,31 +104,45 @@ pub(crate) fn only_where(
         let is_wanted = !is_join && !has_a_row && subquery.free_columns().is_empty() && is_harmless(rows);
         is_wanted.then_some((rows, &Scalar::TRUE))
     };
+    // It is the same for all rows, and is computed if any of them asks for it.
+    let mut if_asked = |input: Rel| {
+        let Some((rows, guard)) = asking.filter(|_| ids.check_budget().is_ok()) else { return input };
+        // The count keeps the mark of a guard, though no column of the rows be read.
+        let count = ids.fresh(Type::Integer);
+        let counted =
+            rows.clone().filter(guard.clone()).aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]);
+        let any = counted.filter(Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0)));
+        input.join(JoinKind::Semi, any.duplicate_as(true, ids).0, Scalar::TRUE)
+    };
     subquery.rewrite(&mut |node| {
         if !node.can_fail_itself() {
             return node;
         }
         let (is_correlated, mut is_first) = (!node.free_columns().is_empty(), true);
+        let is_spared = *guard == Scalar::TRUE && fails_only_with_rows(&node);
         node.map_inputs(&mut |input| match std::mem::take(&mut is_first) {
             true if is_correlated => input.filter(guard.clone()),
-            // A total that may have no row is no longer a constant to a scan.
+            // A total that may have no row is no longer a constant to a scan. So it keeps its row, and loses what it adds up.
+            true if is_spared && !input.can_fail_itself() => input.map_inputs(&mut if_asked),
             true if *guard == Scalar::TRUE && input.is_unique_on(&ColumnSet::new()) => input,
-            // It is the same for all rows, and is computed if any of them asks for it.
-            true if let Some((rows, guard)) = asking
-                && ids.check_budget().is_ok() =>
-            {
-                // The count keeps the mark of a guard, though no column of the rows be read.
-                let count = ids.fresh(Type::Integer);
-                let counted = rows
-                    .clone()
-                    .filter(guard.clone())
-                    .aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]);
-                let any = counted.filter(Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0)));
-                input.join(JoinKind::Semi, any.duplicate_as(true, ids).0, Scalar::TRUE)
-            }
+            true => if_asked(input),
             _ => input,
         })
     })
+}
+
+/// Whether `node` is a formula of totals that fails for some rows, but not for none. A total divided by a count never does.
+fn fails_only_with_rows(node: &Rel) -> bool {
+    let Rel::Project { input, columns } = node else { return false };
+    let Rel::Aggregate { keys, aggregates, .. } = &**input else { return false };
+    let can_fail_with = |value: &dyn Fn(ColumnId, bool) -> Scalar| {
+        let is_count = |it: &Aggregate| it.function == AggregateFunction::Count;
+        let totals = Vec::from_iter(aggregates.iter().map(|(id, it)| (*id, value(*id, is_count(it)))));
+        columns.iter().any(|(_, formula)| simplify(formula.clone().inline(&totals)).can_fail_unguarded())
+    };
+    keys.is_empty()
+        && can_fail_with(&|id, is_count| if is_count { Scalar::integer(1) } else { id.into() })
+        && !can_fail_with(&|id, is_count| if is_count { Scalar::integer(0) } else { Scalar::null(id.ty()) })
 }
 
 /// `rel`, of which only the rows that pass `condition` are kept. Its subqueries that read no outer column raise no
