@@ -10,6 +10,10 @@
 A bare NULL follows the rules of a quoted literal, and is a text once it has left its `SELECT`. `smallint` is a type of its own. Arithmetic on constants must fit its type. A CTE or a window that nothing uses
 is typed. And `1 / 0`, `LN(0)` and their like fail at planning (`sql/src/failing_constants.rs`). Of 6,178 new probes of types and syntax, that left 18 for 153.
 
+Then 240,000 queries were tried that are a few words away from a valid one. Now rejected: a reserved word for a name, a keyword for an alias with no `AS` (`sql/src/bind/keywords.rs`),
+a name in the wrong schema, `x!=-1`, `INT 1`, and half a `FILTER` or `FETCH` (`sql/src/tokens.rs`); see also [W560](W560-end-cut-a-query-short.md). Every unused CTE is typed, also one that reads an outer column.
+A constant such as `1 / LN(1.0)` is worked out by a circuit while planning. A quoted literal in a list must suit each column. An unused window with a key that can fail, and an ambiguous `xmin`, are refused.
+
 **No bug.** DuckDB's spellings, which `workload/` needs, and a `FULL JOIN` on any condition. docs/sql.md has listed both as supported since before `8b0ad91`.
 
 **Still open.** Each gets the answer that it plainly means.
@@ -18,15 +22,15 @@ is typed. And `1 / 0`, `LN(0)` and their like fail at planning (`sql/src/failing
   Known to the planner and the policy as a term that can fail, it left 23 of the analysts' 26 queries in self-service: `2024 - birth_year < 18` was refused. Known only to the circuit, where the public ranges
   drop most checks, it left 25: `ABS(a - b) <= 30` lost its scan. Ranges in the front end might save those, and were not tried. They could not help on an `INTEGER` with no `CHECK`. There one row can make
   `2024 - year` fail, so self-service must either refuse that ([S10](S10-one-row-raised-an-error.md)) or answer it.
-- *Slips of syntax,* such as `SELECT n year`, `x!=-1` or `public.abs(x)`. The parser takes more than PostgreSQL's, in places that only PostgreSQL's own grammar would list.
-- A type error in an unused CTE that reads an outer column, which DataFusion drops; and a constant that fails only once the circuit has worked it out, such as `1 / LN(1.0)`, if no row reaches it.
-- A row's error in the key of a window that nothing uses; `xmin` beside both a stored table and a column of that name; and `'5.7' IN (x, 1, 2)`, which PostgreSQL reads as an integer for the two constants.
+- *A few slips of syntax* that leave no trace in the parser's tree: `NUMERIC(9, +1)`, `INTERVAL DAY '2 days'`, `a IS DISTINCT FROM b NOTNULL`. Only PostgreSQL's own grammar would find all.
+- *A failing constant that no row reaches,* if simplifying drops it (`NULL + 1 / 0`), if it is made from a subquery's column (`1 / k`, of `SELECT 0 AS k`), or if a quotient or the like decides whether it is worked out.
+  A constant counts only if both the written tree and the normal form have it. The first alone has outputs that PostgreSQL drops; the second alone makes `1 / 0` of `1 / n ... WHERE n = 0`.
 
 The proxy now refuses ill-typed queries of the catalog and parameters whose places PostgreSQL calls inconsistent, but for the few that [C303](C303-proxy-answered-what-postgresql-rejects.md) lists.
 
-**Test.** `judge/tests/behaviour/rejected.slt`, against PostgreSQL.
+**Test.** `judge/tests/behaviour/rejected.slt`, `slips.slt` and `unreached.slt`, against PostgreSQL.
 
 **Test of the rest.** `known_issue_some_queries_that_postgresql_rejects_are_answered`, in `judge/tests/behaviour.rs`.
 
 **Cost.** Those errors. `day - ROW_NUMBER() OVER (...)` and `MAKE_DATE(EXTRACT(YEAR FROM day), 1, 1)` now need a cast to `int`, as in PostgreSQL. So does a bare `NULL` in a subquery that is then
-used as a number or a date. A constant that overflows is an error even where PostgreSQL never works it out, and so is what we take for an error of types in an unused CTE.
+used as a number or a date. A column named by a reserved word needs double quotes. What we take for an error of types in an unused CTE is one; see also [W393](W393-constants-that-are-errors.md).

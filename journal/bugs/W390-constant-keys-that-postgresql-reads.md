@@ -6,7 +6,7 @@ And `COUNT(*) OVER (PARTITION BY 1 + 1) ... GROUP BY ROLLUP (1 + 1)` had one par
 **Cause.** Nothing read a key that names no column. In PostgreSQL a formula does read one that is not worked out while planning, such as a call of a stable function. A window's key reads any.
 
 **Fix.** A formula of such a key is refused unless the key is literals, their casts and arithmetic. So is a window with a constant key beside any (`check_constant_keys`).
-The key is found by its spelling, so a formula that adds a needless cast inside it is not seen.
+For other spellings of the key, see [W561](W561-a-constant-key-in-another-spelling.md).
 
 **Test.** `judge/tests/behaviour/misread.slt`, against PostgreSQL.
 

@@ -8,4 +8,4 @@
 
 **Test.** `judge/tests/behaviour/misread.slt`, against PostgreSQL.
 
-**Cost.** None. For a NULL that is not known to be one, see [W393](W393-constants-that-are-errors.md).
+**Cost.** None. A NULL that is not known to be one, such as its `MIN`, is refused as any text column is.

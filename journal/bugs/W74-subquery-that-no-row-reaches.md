@@ -7,19 +7,20 @@ The result is an error, never another answer.
 
 **Fix.** As W73 did under a `CASE`, an operator that can fail gets its rows only if some row of the enclosing `SELECT` reaches it: one that passes its joins and its `WHERE`, the terms before it in
 an `AND` or an `OR`, and an aggregate's `FILTER`. The planner also moved a condition that can fail below that guard, and no longer does.
+The `WHERE` of an enclosing query adds a guard too, through projections and inner joins (`only_for`). A formula of totals, as in `(SELECT 100 / MIN(x) ...)`, keeps its row, and its totals get no rows.
 
-**Test.** `a_subquery_that_no_row_reaches_raises_no_error`, in `judge/tests/planner.rs`; `no_row_decides_whether_a_subquery_fails`, in `judge/tests/policy/self_service.rs`.
+**Test.** `a_subquery_that_no_row_reaches_raises_no_error` and `nor_does_a_subquery_whose_rows_an_enclosing_query_drops`, in `judge/tests/planner.rs`; `no_row_decides_whether_a_subquery_fails`, in `judge/tests/policy/self_service.rs`.
 
-**Cost.** The enclosing rows are counted once more for each operator of such a subquery that can fail. No plan of `workload/` changes.
+**Cost.** The enclosing rows are counted once more for each operator of such a subquery that can fail. For `charge > (SELECT SUM(charge) / SUM(length_of_stay) ...)` that is 7 gates a row in 1,082.
 Under an `OR` or a `FILTER`, as under a `CASE`, a quotient of totals can make a scan into a join (see below).
 
 **Still open.** The error is still raised, though PostgreSQL answers,
 
-- if the rows that reach the subquery are dropped later, by a `LIMIT` or by a query around its `SELECT`. Those conditions move inward only in the normal form, after the copies of a relation have been made
-  to break ties alike; a guard that was copied then could choose other rows than the query does, and change an answer;
+- if the rows that reach the subquery are dropped later by a `LIMIT`, by a join, or by a `WHERE` beyond a grouping, a window, a union, an outer join or a value that can fail. A guard that was copied
+  from the normal form, where conditions have moved inward, could break ties otherwise than the query does, and change an answer;
 - if it is inside a correlated subquery, or the rows are dropped only by a condition that can fail or has a subquery. A guard would then make a scan into a join of pairs, raise errors of its own, or double
   the query with each subquery. For the same reasons an `AND`, an `OR` or a `FILTER` guards nothing if its own rows can fail ([W270](W270-guards-broke-queries.md));
-- if what fails is a formula of its totals, as in `(SELECT 100 / MIN(x) ...)`, and no `CASE`, `COALESCE`, `AND`, `OR` or `FILTER` stands before it. With a guard, a count of
+- if what fails is a formula of its totals that could fail without rows too, as `(SELECT 100 / COUNT(*) ...)` does, and no `CASE`, `COALESCE`, `AND`, `OR` or `FILTER` stands before it. With a guard on the total's own row, a count of
   `charge > (SELECT SUM(charge) / COUNT(*) ...)` was no longer a scan, and cost 14,626 gates a row for 1,059;
 - in self-service, which takes the guards out of a subquery that reads no outer column. One patient's row would otherwise decide between an error and an answer.
   In a correlated subquery of cells a small cell can still decide that, as it can in any computing with cells (docs/policy.md, "What it does not stop").

@@ -139,7 +139,9 @@ fn query_of(tokens: Vec<tokenizer::TokenWithSpan>, text: &str) -> Result<ast::Qu
     let statements = parser.parse_statements().map_err(|error| SqlError::from_parser(error, text))?;
     // The parser stops at an `END`, and would leave the rest unread.
     if parser.peek_token().token != tokenizer::Token::EOF {
-        return Err(SqlError::new("syntax error: this END closes no CASE").at(parser.peek_token().span, text));
+        return Err(SqlError::unsupported("an END that closes no CASE")
+            .help("put AS before an alias")
+            .at(parser.peek_token().span, text));
     }
     match <[ast::Statement; 1]>::try_from(statements) {
         Ok([ast::Statement::Query(query)]) => Ok(*query),

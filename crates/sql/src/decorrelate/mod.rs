@@ -114,12 +114,16 @@ pub(crate) fn only_where(
         let any = counted.filter(Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0)));
         input.join(JoinKind::Semi, any.duplicate_as(true, ids).0, Scalar::TRUE)
     };
+    let may_empty_totals = *guard == Scalar::TRUE && !fails_without_rows(&subquery);
     subquery.rewrite(&mut |node| {
         if !node.can_fail_itself() {
             return node;
         }
         let (is_correlated, mut is_first) = (!node.free_columns().is_empty(), true);
-        let is_spared = *guard == Scalar::TRUE && fails_only_with_rows(&node);
+        // A total divided by a count never fails.
+        let some = |id: ColumnId, is_count| if is_count { Scalar::integer(1) } else { id.into() };
+        let is_formula = matches!(&node, Rel::Project { input, .. } if matches!(&**input, Rel::Aggregate { keys, .. } if keys.is_empty()));
+        let is_spared = may_empty_totals && is_formula && fails_with(&node, some);
         node.map_inputs(&mut |input| match std::mem::take(&mut is_first) {
             true if is_correlated => input.filter(guard.clone()),
             // A total that may have no row is no longer a constant to a scan. So it keeps its row, and loses what it adds up.
@@ -131,18 +135,30 @@ pub(crate) fn only_where(
     })
 }
 
-/// Whether `node` is a formula of totals that fails for some rows, but not for none. A total divided by a count never does.
-fn fails_only_with_rows(node: &Rel) -> bool {
-    let Rel::Project { input, columns } = node else { return false };
-    let Rel::Aggregate { keys, aggregates, .. } = &**input else { return false };
-    let can_fail_with = |value: &dyn Fn(ColumnId, bool) -> Scalar| {
-        let is_count = |it: &Aggregate| it.function == AggregateFunction::Count;
-        let totals = Vec::from_iter(aggregates.iter().map(|(id, it)| (*id, value(*id, is_count(it)))));
-        columns.iter().any(|(_, formula)| simplify(formula.clone().inline(&totals)).can_fail_unguarded())
-    };
-    keys.is_empty()
-        && can_fail_with(&|id, is_count| if is_count { Scalar::integer(1) } else { id.into() })
-        && !can_fail_with(&|id, is_count| if is_count { Scalar::integer(0) } else { Scalar::null(id.ty()) })
+/// Whether `node` can fail where the totals that it reads are as `total` says. If it reads anything else, any of its errors counts.
+fn fails_with(node: &Rel, total: impl Fn(ColumnId, bool) -> Scalar) -> bool {
+    let Rel::Project { input, columns } = node else { return node.can_fail_itself() };
+    let Rel::Aggregate { aggregates, .. } = &**input else { return node.can_fail_itself() };
+    let is_count = |it: &Aggregate| it.function == AggregateFunction::Count;
+    let (totals, mut fails) =
+        (Vec::from_iter(aggregates.iter().map(|(id, it)| (*id, total(*id, is_count(it))))), false);
+    for (_, formula) in columns.iter().filter(|(_, formula)| formula.can_fail_unguarded()) {
+        formula.walk(&mut |part| {
+            fails |= part.can_fail_itself() && simplify(part.clone().inline(&totals)).can_fail()
+        });
+    }
+    fails
+}
+
+/// Whether a guard could make `rel` fail, as it would `100 / COUNT(*)`.
+fn fails_without_rows(rel: &Rel) -> bool {
+    let empty = |id: ColumnId, is_count| if is_count { Scalar::integer(0) } else { Scalar::null(id.ty()) };
+    let mut has_total = false;
+    if rel.can_fail_itself() {
+        let is_total = |it: &Rel| matches!(it, Rel::Aggregate { keys, .. } if keys.is_empty());
+        rel.inputs().into_iter().for_each(|input| input.walk(&mut |it| has_total |= is_total(it)));
+    }
+    has_total && fails_with(rel, empty) || rel.inputs().into_iter().any(fails_without_rows)
 }
 
 /// `rel`, of which only the rows that pass `condition` are kept. Its subqueries that read no outer column raise no
@@ -150,28 +166,34 @@ fn fails_only_with_rows(node: &Rel) -> bool {
 pub(crate) fn only_for(rel: Rel, condition: Scalar, ids: &mut ColumnIds) -> Rel {
     // Where its guard empties a subquery, whatever reads it meets another value, and must not fail on that.
     let is_blind = matches!(&rel, Rel::Join { on, .. } if *on == Scalar::TRUE);
-    if rel.can_fail_itself() && !is_blind || !can_fail(&rel) {
+    if condition == Scalar::TRUE
+        || condition.can_fail()
+        || rel.can_fail_itself() && !is_blind
+        || !can_fail(&rel)
+    {
         return rel;
     }
     let about = |rows: &Rel| {
         let columns = rows.columns();
-        Scalar::all(
-            condition.conjuncts().iter().filter(|it| it.reads_only(&columns) && !it.can_fail()).cloned(),
-        )
+        Scalar::all(condition.conjuncts().iter().filter(|it| it.reads_only(&columns)).cloned())
     };
     match rel {
         Rel::Project { input, columns } if condition.inlines_cheaply(&columns) => {
             only_for(*input, condition.inline(&columns), ids).project(columns)
         }
-        Rel::Filter { input, predicate } => only_for(*input, condition, ids).filter(predicate),
-        Rel::Join { kind: kind @ (JoinKind::Single | JoinKind::Mark(_)), left, mut right, on } => {
-            let guard = about(&left);
+        Rel::Filter { input, predicate } => {
+            only_for(*input, Scalar::all([predicate.clone(), condition]), ids).filter(predicate)
+        }
+        // PostgreSQL may test a condition on the subquery before any other.
+        Rel::Join { kind: kind @ (JoinKind::Single | JoinKind::Mark(_)), left, mut right, on }
+            if about(&left) == condition =>
+        {
             let is_uncorrelated = on.reads_only(&left.columns()) && right.free_columns().is_empty();
-            if is_uncorrelated && guard != Scalar::TRUE && is_harmless_guard(&guard, &left) {
-                let asking = source_of(&left, &guard.columns()).clone().filter(guard.clone());
+            if is_uncorrelated && is_harmless_guard(&condition, &left) && !fails_without_rows(&right) {
+                let asking = source_of(&left, &condition.columns()).clone().filter(condition.clone());
                 *right = only_where(right.take(), &Scalar::TRUE, &asking, false, ids);
             }
-            only_for(*left, guard, ids).join(kind, *right, on)
+            only_for(*left, condition, ids).join(kind, *right, on)
         }
         Rel::Join { kind: JoinKind::Inner, left, right, on } => {
             let (ours, theirs) = (about(&left), about(&right));
