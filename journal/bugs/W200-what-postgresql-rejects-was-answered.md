@@ -10,7 +10,7 @@
 A bare NULL follows the rules of a quoted literal, and is a text once it has left its `SELECT`. `smallint` is a type of its own. Arithmetic on constants must fit its type. A CTE or a window that nothing uses
 is typed. And `1 / 0`, `LN(0)` and their like fail at planning (`sql/src/failing_constants.rs`). Of 6,178 new probes of types and syntax, that left 18 for 153.
 
-Then 240,000 queries were tried that are a few words away from a valid one. Now rejected: a reserved word for a name, a keyword for an alias with no `AS` (`sql/src/bind/keywords.rs`),
+Then some 200,000 queries were tried that are a few words away from a valid one. Now rejected: a reserved word for a name, a keyword for an alias with no `AS` (`sql/src/bind/keywords.rs`),
 a name in the wrong schema, `x!=-1`, `INT 1`, and half a `FILTER` or `FETCH` (`sql/src/tokens.rs`); see also [W560](W560-end-cut-a-query-short.md). Every unused CTE is typed, also one that reads an outer column.
 A constant such as `1 / LN(1.0)` is worked out by a circuit while planning. A quoted literal in a list must suit each column. An unused window with a key that can fail, and an ambiguous `xmin`, are refused.
 

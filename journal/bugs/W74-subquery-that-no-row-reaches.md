@@ -22,6 +22,8 @@ Under an `OR` or a `FILTER`, as under a `CASE`, a quotient of totals can make a 
   the query with each subquery. For the same reasons an `AND`, an `OR` or a `FILTER` guards nothing if its own rows can fail ([W270](W270-guards-broke-queries.md));
 - if what fails is a formula of its totals that could fail without rows too, as `(SELECT 100 / COUNT(*) ...)` does, and no `CASE`, `COALESCE`, `AND`, `OR` or `FILTER` stands before it. With a guard on the total's own row, a count of
   `charge > (SELECT SUM(charge) / COUNT(*) ...)` was no longer a scan, and cost 14,626 gates a row for 1,059;
+- if a guard has left it without rows, and what reads it fails on that, as in `WHERE id = 9 AND 10 / (SELECT COUNT(100 / id) ...) > 0`. At first the guards of totals and of an enclosing `WHERE` spread this to
+  some of 900 generated queries. They are now left out where they would (`fails_without_rows`);
 - in self-service, which takes the guards out of a subquery that reads no outer column. One patient's row would otherwise decide between an error and an answer.
   In a correlated subquery of cells a small cell can still decide that, as it can in any computing with cells (docs/policy.md, "What it does not stop").
 

@@ -153,12 +153,15 @@ fn fails_with(node: &Rel, total: impl Fn(ColumnId, bool) -> Scalar) -> bool {
 /// Whether a guard could make `rel` fail, as it would `100 / COUNT(*)`.
 fn fails_without_rows(rel: &Rel) -> bool {
     let empty = |id: ColumnId, is_count| if is_count { Scalar::integer(0) } else { Scalar::null(id.ty()) };
-    let mut has_total = false;
-    if rel.can_fail_itself() {
-        let is_total = |it: &Rel| matches!(it, Rel::Aggregate { keys, .. } if keys.is_empty());
-        rel.inputs().into_iter().for_each(|input| input.walk(&mut |it| has_total |= is_total(it)));
-    }
-    has_total && fails_with(rel, empty) || rel.inputs().into_iter().any(fails_without_rows)
+    rel.can_fail_itself() && rel.inputs().into_iter().any(has_total) && fails_with(rel, empty)
+        || rel.inputs().into_iter().any(fails_without_rows)
+}
+
+/// Whether an aggregate in `rel` makes a row even of none. That of a guard is not seen.
+fn has_total(rel: &Rel) -> bool {
+    let own_inputs = if rel.is_guard() { 1 } else { usize::MAX };
+    matches!(rel, Rel::Aggregate { keys, .. } if keys.is_empty())
+        || rel.inputs().into_iter().take(own_inputs).any(has_total)
 }
 
 /// `rel`, of which only the rows that pass `condition` are kept. Its subqueries that read no outer column raise no
