@@ -23,6 +23,7 @@ A constant such as `1 / LN(1.0)` is worked out by a circuit while planning. A qu
   drop most checks, it left 25: `ABS(a - b) <= 30` lost its scan. Ranges in the front end might save those, and were not tried. They could not help on an `INTEGER` with no `CHECK`. There one row can make
   `2024 - year` fail, so self-service must either refuse that ([S10](S10-one-row-raised-an-error.md)) or answer it.
 - *A few slips of syntax* that leave no trace in the parser's tree: `NUMERIC(9, +1)`, `INTERVAL DAY '2 days'`, `a IS DISTINCT FROM b NOTNULL`. Only PostgreSQL's own grammar would find all.
+  A second `WITH`, as in `WITH a AS (...) (WITH b AS (...) ...)`, was rejected and is taken again: the proxy writes its views so.
 - *A failing constant that no row reaches,* if simplifying drops it (`NULL + 1 / 0`), if it is made from a subquery's column (`1 / k`, of `SELECT 0 AS k`), or if a quotient or the like decides whether it is worked out.
   A constant counts only if both the written tree and the normal form have it. The first alone has outputs that PostgreSQL drops; the second alone makes `1 / 0` of `1 / n ... WHERE n = 0`.
 

@@ -206,7 +206,6 @@ impl Binder<'_> {
         self.refuse_any(&clauses, &**body)?;
         let mut page = self.page(limit_clause.take(), fetch.take(), body)?;
         if let SetExpr::Query(inner) = &mut **body {
-            self.refuse_any(&[(with.is_some() && begins_with_ctes(inner), "a second WITH")], &*inner.body)?;
             self.move_inside(order_by.take(), std::mem::take(&mut page), inner)?;
         }
         let [limit, offset] = page;
@@ -678,10 +677,6 @@ fn has_part(expr: &Expr, test: impl Fn(&Expr) -> bool) -> bool {
         |part| if test(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) },
     )
     .is_break()
-}
-
-fn begins_with_ctes(query: &Query) -> bool {
-    query.with.is_some() || matches!(&*query.body, SetExpr::Query(inner) if begins_with_ctes(inner))
 }
 
 fn output_name(place: usize) -> Ident {
