@@ -17,7 +17,7 @@ In self-service, `ORDER BY COUNT(*)` lost the one large group if the others had 
 **What is left out, as [the policy](../../docs/policy.md#small-cells) has always said.** A row whose own small cell is in `HAVING` or `ORDER BY`; a row whose key is a few patients' value;
 a row of an inner join, of cells or of two tables' rows, whose group is small on either side; and small matches of an outer join.
 
-**Test.** In `judge/tests/policy/large_rows.rs`: the generator `others_take_no_row`, of whose answers 10 of 42, 17 of 41 and 6 of 13 lacked rows before; `a_few_groups_beside_cells_fail_the_query_as_none_do`;
+**Test.** In `judge/tests/policy/large_rows.rs`: the generator `others_take_no_row`, of whose answers 10 of 42, 17 of 41 and 6 of 13 lacked rows before, on its first 48 seeds; `a_few_groups_beside_cells_fail_the_query_as_none_do`;
 `in_self_service_small_other_groups_do_not_take_the_large_one`; `a_small_subquery_beside_cells_fails_the_query`; and `whatever_the_value_of_that_subquery_is`.
 
 Two older cases, in `guards.rs` and `large_rows.rs`, expected a large row to be missing, and now expect the error. The generator in `generated.rs` let such rows be missing too, and limits the errors.

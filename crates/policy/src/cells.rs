@@ -348,6 +348,8 @@ impl Guard<'_> {
         for (id, aggregate) in asked {
             let read = &grouped_by | &columns_read_by(&aggregate);
             let mut own = cells.supports_of(&read);
+            // Where it reads others' values, even its own patients add nothing for want of those.
+            let is_own = is_public && rows.of_others(&(&rows.row | &rows.supports_of(&read))).is_empty();
             for support in &rows.row | &rows.supports_of(&read) {
                 for combined in self.combined(rows, support, &aggregate) {
                     let combined = self.add_combined(&mut node, &mut counted, &mut recounts, rows, combined);
@@ -356,7 +358,6 @@ impl Guard<'_> {
                         combined = self.unless_shown(&mut tests, &mut cells, combined, best);
                     }
                     cells.additive.extend((!is_join && rows.additive.contains(&support)).then_some(combined));
-                    let is_own = is_public && rows.of_others(&[support].into()).is_empty();
                     cells.own.extend((is_own || is_checked).then_some(combined));
                     own.insert(combined);
                 }

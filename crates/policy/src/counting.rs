@@ -86,7 +86,6 @@ impl Guard<'_> {
         for (id, aggregate) in &asked {
             let (mut supports, read) = (of_left.clone(), &chosen_by | &self.read_by(aggregate));
             for &who in everyone.iter().filter(|who| who.bears_on_any(&read)) {
-                let before = supports.clone();
                 supports.extend(self.supports_of_digits(&mut counts, who, *id, aggregate));
                 // A scale is never read without the aggregate that it rounds.
                 if aggregate.is_scale() {
@@ -98,7 +97,7 @@ impl Guard<'_> {
                     supports.extend(self.passed_over(&mut counts, who, aggregate));
                 }
                 if who.patient.is_some_and(|it| it.bears_on.is_some()) {
-                    borrowed.extend(supports.difference(&before));
+                    borrowed.extend(&supports);
                 }
             }
             cells.columns.insert(*id, supports);

@@ -335,7 +335,7 @@ const DECIDING: [&str; 16] = [
 /// Every row of these answers has 11 patients of its own.
 fn others_take_no_row(disclosure: Disclosure) {
     let (mut network, mut answered, mut wrong) = (Network::new(disclosure), 0, Vec::new());
-    for seed in seeds(48) {
+    for seed in seeds(54) {
         let choices = &mut Choices::random(seed);
         let sql = format!(
             "WITH few AS (SELECT *, AMOUNT AS x FROM patients WHERE WHO), both_sexes AS (SELECT sex, COUNT(*) AS n FROM patients GROUP BY 1),
@@ -356,7 +356,7 @@ fn others_take_no_row(disclosure: Disclosure) {
         }
     }
     assert!(wrong.is_empty(), "{}\n{} of {answered} are wrong", wrong.join("\n"), wrong.len());
-    assert!(10 * answered >= seeds(48).end, "only {answered} were answered");
+    assert!(10 * answered >= seeds(54).end, "only {answered} were answered");
 }
 
 #[test]
