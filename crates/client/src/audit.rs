@@ -213,7 +213,7 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
     let mut report = Report { seen: earlier.clone(), ..Report::default() };
     let silence = logs.each_ref().map(|log| if log.is_ok() { Account::Missing } else { Account::Unknown });
     let incomplete = |party: Party| Some((party, logs[party].as_ref().ok()?.incomplete?));
-    let mut entries = Vec::new();
+    let (mut entries, mut releases) = (Vec::new(), BTreeMap::<Digest, Namers>::new());
     // For each query that must be in every log, a party that has had its result.
     let mut witnesses = BTreeMap::<Digest, Party>::new();
     for (party, log) in logs.iter().enumerate() {
@@ -234,6 +234,14 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
             }
         }
         entries.extend(entries_of(&records).into_iter().map(|entry| (party, entry)));
+        // An entry names only the first steward. Once that one is unlisted, another has to release the result again.
+        for Record { event, .. } in records {
+            if let Event::Released { identity, steward }
+            | Event::ReleasedAndSigned { identity, steward, .. } = event
+            {
+                releases.entry(identity).or_default().entry(steward).or_default().insert(party);
+            }
+        }
     }
     let (mut queries, mut omissions) = (BTreeMap::new(), Vec::new());
     for (identity, entries) in by_query(entries) {
@@ -245,7 +253,7 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
         silent.sort_by_key(|&it| {
             (report.is_acknowledged(&Fault::Omitted(it, identity)), incomplete(it).is_some())
         });
-        let namers = namers_of_stewards(&entries);
+        let namers = namers_of_stewards(&entries, releases.remove(&identity).unwrap_or_default());
         let mut query = AuditedQuery::new(identity, entries, silence.clone());
         for (steward, parties) in namers {
             match Vec::from_iter(parties)[..] {
@@ -282,8 +290,10 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
 }
 
 /// For each steward who is said to have released a result, the parties that say so.
-fn namers_of_stewards(entries: &[(Party, Entry)]) -> BTreeMap<String, BTreeSet<Party>> {
-    let mut namers = BTreeMap::<_, BTreeSet<_>>::new();
+type Namers = BTreeMap<String, BTreeSet<Party>>;
+
+/// Adds those of a query's entries, which may be copies.
+fn namers_of_stewards(entries: &[(Party, Entry)], mut namers: Namers) -> Namers {
     for (party, entry) in entries {
         entry
             .evidence
@@ -577,6 +587,26 @@ mod tests {
         let report = compare(&["sam", "sam", "innocent"].map(released_by), &Seen::default());
         assert_eq!(report.queries[0].released_by, ["sam".to_owned()].into());
         assert!(report.notes[0].starts_with("party 2 alone says that \"innocent\" has released"));
+    }
+
+    #[test]
+    fn a_result_that_was_released_again_names_both_stewards() {
+        let question = asked(&PrivateKey::generate(), "SELECT 1");
+        let released =
+            |steward: &str| Event::Released { identity: question.identity(), steward: steward.into() };
+        let (mut log, mut previous) = (Vec::new(), Position::default());
+        for event in [
+            Event::Asked(question.clone().into()),
+            Event::Planned { asked: 1, output: Output { study: None, bits: 1 } },
+            released("first"),
+            released("second"),
+        ] {
+            let record = Record { previous, time_s: 1, event };
+            previous = record.position();
+            log.push(encode(&record));
+        }
+        let report = compare(&[(); PARTIES].map(|()| whole(log.clone())), &Seen::default());
+        assert!(report.queries[0].released_by.iter().eq(["first", "second"]));
     }
 
     /// What an auditor's file has once these findings are acknowledged.
