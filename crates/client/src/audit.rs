@@ -586,6 +586,21 @@ mod tests {
     }
 
     #[test]
+    fn an_acknowledgment_outlasts_an_excused_gap_and_is_not_counted_with_a_new_loss() {
+        let key = PrivateKey::generate();
+        let questions = ["SELECT 1", "SELECT 2"].map(|sql| asked(&key, sql));
+        let log = |count: usize| whole(log_of(&questions[..count]));
+        let answered = |count| questions[..count].iter().map(Question::identity).collect();
+        let empty = [log(0), log(0), log(0)];
+        let seen = acknowledge(&empty, &Seen { answered: answered(1), ..Seen::default() });
+        let findings = compare(&empty, &Seen { answered: answered(2), ..seen.clone() }).findings;
+        assert_eq!(findings, ["1 answered queries that an earlier audit saw are in no log"]);
+
+        let excused = log(1).map(|log| Log { incomplete: Some(Incomplete::Restoring), ..log });
+        assert_eq!(compare(&[excused, log(2), log(2)], &seen).seen.acknowledged, seen.acknowledged);
+    }
+
+    #[test]
     fn what_is_seen_beside_an_excused_gap_forgets_nothing_and_takes_no_one_party_s_word() {
         let key = PrivateKey::generate();
         let questions = ["SELECT 1", "SELECT 2", "SELECT 3"].map(|sql| asked(&key, sql));

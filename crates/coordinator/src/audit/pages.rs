@@ -271,3 +271,34 @@ mod tests {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trefoil_protocol::audit::{Ending, Event};
+
+    use super::*;
+
+    fn after(previous: Position, time_s: u64) -> Placed {
+        let record = Record { previous, time_s, event: Event::Ended { asked: 0, ending: Ending::Answered } };
+        (record.position(), encode(&record))
+    }
+
+    #[tokio::test]
+    async fn a_damaged_record_is_read_from_the_store_s_copy_that_the_chain_goes_through() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [catalog, store] = folders.each_ref().map(|folder| folder.path().to_str().unwrap());
+        let catalog = trefoil_store::catalog::open(catalog).await.unwrap();
+        let term = Arc::new(Term::win(catalog, "a", std::time::Duration::from_secs(1)).await);
+        let pages = Pages::open(term.clone(), store).unwrap();
+        let [first, rival] = [1, 2].map(|time_s| after(Position::default(), time_s));
+        let second = after(first.0, 3);
+        pages.append(&[first.clone(), second.clone()]).await.unwrap();
+        term.write(&[(&key_of(1), Some(&[]))]).await.unwrap();
+        let whole = [first.1.clone(), second.1.clone()];
+        assert_eq!(pages.read(0).await.unwrap(), whole);
+
+        let cells = vec![(key_of(1), vec![]), (key_of(2), second.1.clone())];
+        assert_eq!(mended(cells.clone(), &[first, rival]), whole);
+        assert_eq!(mended(cells, &[second])[0], []);
+    }
+}

@@ -108,6 +108,63 @@ async fn an_earlier_page_waits_for_no_record() {
 }
 
 #[tokio::test]
+async fn a_log_is_not_called_whole_while_a_comparison_is_due_at_either_end_of_the_reading() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    for (nonce, [before, after]) in (0..).zip([[None, Some(0)], [Some(0), None]]) {
+        audit.state.lock().restored_losses = before;
+        let _trail = audit.admit(question(&ada, nonce)).unwrap();
+        let mut page = std::pin::pin!(audit.complete_page(0));
+        assert!(page.as_mut().now_or_never().is_none());
+        audit.state.lock().restored_losses = after;
+        write(&audit).await;
+        assert_eq!(page.await.unwrap().incomplete, Some(Incomplete::Restoring));
+    }
+}
+
+#[tokio::test]
+async fn each_loss_of_a_page_calls_for_one_comparison() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    assert!(!audit.page(0).await.unwrap().is_lost(0));
+    (0..PAGE_RECORDS as u8).for_each(|nonce| drop(audit.admit(question(&ada, nonce)).unwrap()));
+    write(&audit).await;
+    audit.pages.archive_before(1).await.unwrap();
+    let [archive, away] = ["audit", "away"].map(|it| store.path().join(it));
+    for losses in [1, 2] {
+        std::fs::rename(&archive, &away).unwrap();
+        for _ in 0..2 {
+            assert!(audit.page(0).await.unwrap().is_lost(0));
+        }
+        assert_eq!(audit.state.lock().losses, losses);
+        assert!(audit.found_loss.notified().now_or_never().is_some());
+        std::fs::rename(&away, &archive).unwrap();
+        assert!(!audit.page(0).await.unwrap().is_lost(0));
+    }
+}
+
+#[test]
+fn nobody_asks_while_a_room_is_full_that_a_true_charge_may_need() {
+    let question = question(&ada(), 0);
+    for (room, is_refused) in [(Room::Charges, true), (Room::Hearsay, true), (Room::Older, false)] {
+        let mut usage = Usage::default();
+        usage.add_lone_copy(1, room, 1 << 30, DAY_S);
+        assert_eq!(usage.check_asking(&question, None, DAY_S).is_err(), is_refused);
+    }
+}
+
+#[test]
+fn yesterday_s_charge_does_not_pay_for_today() {
+    let (mut usage, question) = (Usage::default(), question(&ada(), 0));
+    usage.add(1, &question, DAY_S);
+    usage.set_output(1, &bits(1));
+    for (now_s, is_paid) in [(DAY_S, true), (2 * DAY_S, false)] {
+        usage.check_asking(&question, None, now_s).unwrap();
+        assert_eq!(usage.has_charged(question.identity(), 1), is_paid);
+    }
+}
+
+#[tokio::test]
 async fn neither_old_nor_refused_queries_take_the_room_of_a_charge() {
     let ada = ada();
     let copy = |question, time_s, output| Entry {

@@ -761,6 +761,8 @@ fn check_room(leases: &[Lease], researcher: &str, number: u64, limits: &Retentio
 #[cfg(test)]
 mod attacks;
 #[cfg(test)]
+mod ending_guards;
+#[cfg(test)]
 mod guards;
 
 #[cfg(test)]

@@ -255,6 +255,45 @@ mod tests {
     use crate::testing::eventually;
 
     #[tokio::test]
+    async fn a_party_keeps_one_sound_signature_of_each_other_and_takes_only_so_many_at_a_time() {
+        let (cluster, store) = (Cluster::stopped(SCHEMA, Policy::Open), tempfile::tempdir().unwrap());
+        let config = |party| cluster.keys.coordinator(party, 0, &cluster.path(party, "")).unwrap();
+        let open = async |catalog| {
+            let catalog = catalog::open(cluster.path(0, catalog).to_str().unwrap()).await.unwrap();
+            let term = Arc::new(Term::win(catalog, "a", Duration::from_secs(1)).await);
+            WithdrawnStudies::open(term, store.path().to_str().unwrap()).await.unwrap()
+        };
+        let [withdrawal, twin] =
+            [(); 2].map(|()| Withdrawal::new("study".into(), &trefoil_wire::PrivateKey::generate()));
+        let sign = |party, signer, withdrawal: &Withdrawal| {
+            let trefoil_node::Duty::Coordinator(own) = config(signer).duty else { unreachable!() };
+            let signature = own.signing_key.sign(CONTEXT, &encode(withdrawal));
+            Countersigned { party, withdrawal: withdrawal.clone(), signature }
+        };
+        let (studies, endpoint) = (open("first").await, config(0).endpoint().unwrap());
+        let (own, sound, forged) =
+            (sign(0, 0, &withdrawal), sign(1, 1, &withdrawal), sign(1, 2, &withdrawal));
+        let kept = |studies: &WithdrawnStudies| {
+            Vec::from_iter(studies.countersigned.all().into_values().map(|it| it.value))
+        };
+
+        let flood = [vec![forged.clone(); PARTIES * MAX_LEARNED], vec![own.clone()]].concat();
+        studies.take(flood, &endpoint).await.unwrap();
+        assert!(studies.all().is_empty());
+        let offered = vec![sound.clone(), own, sign(1, 1, &twin), sign(2, 1, &withdrawal)];
+        studies.take(offered, &endpoint).await.unwrap();
+        assert!(kept(&studies) == [sound.clone()]);
+
+        // As if party 1 had replaced its key.
+        let stale = Versioned::after(studies.countersigned.get(&forged.name()).as_ref(), forged.clone());
+        studies.countersigned.put(&forged.name(), stale).await.unwrap();
+        studies.take(vec![sound.clone()], &endpoint).await.unwrap();
+        std::fs::remove_dir_all(store.path().join("records")).unwrap();
+        studies.mend().await.unwrap();
+        assert!(kept(&open("second").await) == [sound]);
+    }
+
+    #[tokio::test]
     async fn a_withdrawal_that_no_steward_has_signed_takes_two_parties_and_the_shorter_of_their_copies() {
         let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2));
         let honest = Withdrawal::new("real".into(), &trefoil_wire::PrivateKey::generate());

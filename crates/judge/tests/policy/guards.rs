@@ -144,6 +144,135 @@ fn a_cell_that_may_be_large_is_not_masked_on_a_count_of_a_part_of_its_patients()
     )]);
 }
 
+const ZIPS: &str = "(SELECT zip3 FROM patients GROUP BY 1)";
+/// All the women match one another, and the men only the victim.
+const MATCHED: &str =
+    "patients p LEFT JOIN (SELECT * FROM patients WHERE VICTIM OR sex = 'F') AS v ON v.sex = p.sex";
+
+#[test]
+fn a_small_cell_raises_no_error_in_a_window_or_in_a_join_s_equality() {
+    Network::new(Disclosure::self_service(11)).shows(&[
+        (
+            &format!(
+                "SELECT sex, SUM(1 / (n - 11)) FILTER (WHERE z = 231) OVER () FROM {BY_SEX} AS a JOIN {OWN_SUMS} AS c USING (sex) ORDER BY 1"
+            ),
+            "F ?; M ?",
+        ),
+        (
+            &format!("SELECT g, z FROM (VALUES (231), (232)) AS b (g) LEFT JOIN {OWN_SUMS} AS c ON z = g AND z = 1 / (g - 231) ORDER BY 1"),
+            "231 ?; 232 ?",
+        ),
+    ]);
+}
+
+#[test]
+fn nor_as_the_second_row_of_a_subquery_whose_key_only_seems_to_be_fixed() {
+    let chosen = "(SELECT *, CASE WHEN sex = 'M' THEN zip3 ELSE 0 END AS k FROM patients) AS p";
+    let network = Network::new(Disclosure::self_service(11));
+    for rows in [
+        format!("{chosen} WHERE sex = 'M'"),
+        format!("{chosen} WHERE k = zip3"),
+        "(SELECT patient_id, zip3 AS k FROM patients WHERE zip3 = 230) AS p FULL JOIN medications USING (patient_id)".into(),
+    ] {
+        let sql = format!("{SUPPRESS} SELECT (SELECT n FROM (SELECT k, COUNT(*) AS n FROM {rows} GROUP BY 1) AS c)");
+        network.declines("a scalar subquery", &[&sql]);
+    }
+}
+
+#[test]
+fn the_masks_of_a_window_do_not_show_which_partition_has_a_small_row() {
+    let counts = |rows: &str| format!("SELECT g, COUNT(*) OVER (PARTITION BY g) FROM {rows} ORDER BY 1");
+    let list = "(VALUES (230), (231)) AS b (g)";
+    let network = Network::new(Disclosure::self_service(11));
+    network.shows(&[
+        (&counts(&format!("({ZIPS} UNION ALL VALUES (231)) AS t (g)")), "230 ?; 231 ?"),
+        (&counts(&format!("{list} JOIN {ZIPS} AS a ON zip3 <= g")), "230 ?; 231 ?"),
+        (&counts(&format!("{ZIPS} AS a JOIN {list} ON zip3 <= g")), "230 ?; 231 ?"),
+    ]);
+    let picked =
+        counts("(SELECT zip3 AS g FROM patients WHERE VICTIM GROUP BY 1 UNION ALL VALUES (230), (231)) AS t");
+    network.declines("a filter picks so few", &[&format!("{SUPPRESS} {picked}")]);
+
+    // Such a filter withholds nothing where it makes no groups of its own.
+    let beside = |rows: &str| {
+        format!("SELECT n, COUNT(*) OVER () FROM (SELECT COUNT(*) AS n FROM {rows} UNION ALL SELECT 1) AS t")
+    };
+    network.shows(&[
+        (&beside("patients WHERE VICTIM"), "1 2; ? 2"),
+        (
+            &(beside(&format!(
+                "patients p LEFT JOIN {OWN} AS v ON v.patient_id = p.patient_id GROUP BY p.sex"
+            )) + " ORDER BY 1"),
+            "1 3; 11 3; 29 3",
+        ),
+    ]);
+}
+
+#[test]
+fn a_few_are_left_out_of_a_sum_neither_by_a_computed_key_nor_before_an_inner_aggregate() {
+    Network::new(Disclosure::self_service(11)).shows(&[
+        (
+            "SELECT SUM(days_supply) FROM patients p LEFT JOIN medications m
+             ON m.patient_id = p.patient_id AND m.hospital_id = CASE WHEN birth_year > 1900 THEN p.hospital_id END",
+            "?",
+        ),
+        (
+            "SELECT SUM(x) FROM (SELECT MAX(c) AS x FROM (SELECT patient_id, CASE WHEN birth_year > 1900 THEN zip3 END AS c FROM patients) AS u
+             GROUP BY patient_id) AS t",
+            "?",
+        ),
+    ]);
+}
+
+#[test]
+fn a_few_matches_neither_choose_nor_filter_rows_unchecked() {
+    let by_sex = |rows: &str| format!("SELECT sex, COUNT(*) FROM ({rows}) AS t GROUP BY 1 ORDER BY 1");
+    let windowed = |function: &str, condition: &str| {
+        let rows = format!(
+            "SELECT p.sex, p.zip3, {function} OVER (PARTITION BY p.patient_id ORDER BY v.zip3) AS r FROM {MATCHED}"
+        );
+        by_sex(&format!("SELECT * FROM ({rows}) AS u WHERE {condition}"))
+    };
+    let few = format!("patients p LEFT JOIN {OWN} AS v ON v.sex = p.sex");
+    let network = Network::new(Disclosure::approved(11));
+    for sql in [
+        windowed("RANK()", "r = 1"),
+        by_sex(&format!("SELECT p.sex FROM {MATCHED} ORDER BY v.zip3 LIMIT 999")),
+        by_sex(&format!(
+            "(SELECT DISTINCT ON (p.patient_id) p.sex FROM {MATCHED}) UNION ALL SELECT 'F' FROM medications"
+        )),
+        by_sex(&format!("SELECT p.sex FROM {few} WHERE COALESCE(v.zip3, 0) < 231")),
+    ] {
+        network.declines("cannot tell", &[&format!("{SUPPRESS} {sql}")]);
+    }
+    // These are filters like any other, and the men are there by the victim's value alone.
+    for (function, condition) in [("RANK()", "r < zip3"), ("RANK()", "zip3 > r"), ("MAX(v.zip3)", "r < 232")]
+    {
+        network.shows(&[(&windowed(function, condition), "F 841")]);
+    }
+    let page =
+        format!("SELECT MAX(zip3) FROM (SELECT p.zip3 FROM {few} ORDER BY p.patient_id LIMIT 20) AS t");
+    network.declines("fewer than 11 patients", &[&page]);
+}
+
+#[test]
+fn a_small_cell_takes_no_row_through_an_offset_or_a_union_and_fails_no_first_row() {
+    let network = Network::new(Disclosure::approved(11));
+    let second =
+        format!("(SELECT * FROM {OWN_SUMS} AS c ORDER BY z LIMIT 1 OFFSET 1) AS t, (VALUES (1)) AS o (one)");
+    network.declines("would take large rows", &[&format!("{SUPPRESS} SELECT * FROM {second}")]);
+    network.shows(&[
+        (
+            &format!("SELECT (SELECT sex FROM {OWN_SUMS} AS c ORDER BY z LIMIT 1), COUNT(*) FROM patients"),
+            "? 40",
+        ),
+        (
+            &format!("SELECT zip3, COUNT(*) FROM ({ZIPS} UNION ALL VALUES (231)) AS t GROUP BY 1 ORDER BY 1"),
+            "230 1; 231 ?",
+        ),
+    ]);
+}
+
 #[test]
 fn the_check_of_a_condition_chooses_among_peers_as_the_query_does() {
     // No first encounter is of the victim's rare kind.

@@ -87,6 +87,11 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_cell_whose_key_is_damaged_is_not_believed() {
+        assert_eq!(opened("kex", &sealed("key", b"value")), b"");
+    }
+
+    #[test]
     fn a_cell_whose_mark_is_damaged_too_does_not_pass_for_an_old_one() {
         let sound = sealed("key", b"value");
         for in_mark in sound.len() - MARK.len()..sound.len() {

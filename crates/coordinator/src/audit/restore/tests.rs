@@ -312,6 +312,103 @@ fn a_party_countersigns_only_what_nothing_proves_and_no_single_witness_has_told_
 }
 
 #[test]
+fn only_what_this_coordinator_has_itself_seen_fail_or_still_runs_is_not_added_to() {
+    let asked = confirmed(&ada(&network()), "ada");
+    let [stored, answered] = [Ending::Stored, Ending::Answered].map(|it| reaching(&asked, it, None));
+    let copied = Entry { restored_from: vec![1, 2], ..asked.clone() };
+    for (own, is_wanted) in [(asked, false), (copied, true), (stored, true)] {
+        let mut missing = Missing::default();
+        missing.note_own(&own, false);
+        [1, 2].into_iter().for_each(|party| _ = missing.note(party, answered.clone()));
+        assert_eq!(missing.into_copies(|_| true, NOW_S).len(), usize::from(is_wanted));
+    }
+}
+
+#[test]
+fn one_party_s_word_on_a_release_does_not_pass_with_a_result_that_the_other_has_not_seen() {
+    let keys = network();
+    let asked = confirmed(&ada(&keys), "ada");
+    let [abandoned, released] =
+        [Ending::Abandoned, Ending::Stored].map(|it| reaching(&asked, it, Some("sam")));
+    let own = [reaching(&asked, Ending::Abandoned, None)];
+    let copy = copies(&keys, &own, &[(1, released), (2, abandoned)]).remove(0);
+    assert!(!copy.ending.as_ref().is_some_and(Ending::has_result));
+}
+
+#[test]
+fn a_fetch_is_copied_once_with_its_request_and_only_beside_a_proof() {
+    let keys = network();
+    let profile = ada(&keys);
+    let stored = reaching(&confirmed(&profile, "ada"), Ending::Stored, None);
+    let [mut fetched, answered] = [(); 2].map(|()| reaching(&stored, Ending::Answered, None));
+    let ticket = stored.question.request.ticket();
+    fetched.evidence.fetch = Some(SignedTicket::new(&profile, TicketUse::Fetch, ticket).into());
+    let [own, released] = [None, Some("sam")].map(|steward| reaching(&stored, Ending::Stored, steward));
+    let copy = copies(&keys, &[own], &[(1, released), (2, fetched.clone())]).remove(0);
+    assert!(copy.ending == Some(Ending::Answered) && copy.evidence.fetch.is_some());
+
+    assert!(copies(&keys, &[answered], &[(2, reaching(&fetched, Ending::Answered, Some("sam")))]).is_empty());
+    fetched.evidence.proof = None;
+    assert!(copies(&keys, &[stored], &[(2, fetched)]).is_empty());
+}
+
+#[test]
+fn a_query_is_hearsay_only_if_no_witness_has_it_at_first_hand_or_from_this_party() {
+    let entry = confirmed(&ada(&network()), "ada");
+    let is_hearsay = |sources: &[&[Party]]| {
+        let mut missing = Missing::default();
+        for (party, from) in (1..).zip(sources) {
+            missing.note(party, Entry { restored_from: from.to_vec(), ..entry.clone() });
+        }
+        !missing.hearsay(0).is_empty()
+    };
+    assert!(is_hearsay(&[&[2]]) && !is_hearsay(&[&[0]]) && !is_hearsay(&[&[2], &[]]));
+}
+
+#[test]
+fn a_witness_with_a_proof_takes_back_neither_the_time_nor_the_ending_that_this_party_has_signed() {
+    let profile = ada(&network());
+    let account = Entry { time_s: 0, ..confirmed(&profile, "ada") };
+    let summary = Summary { time_s: 5, ending: Some(Ending::Answered), ..summary_of(&account) };
+    let mut missing = Missing::default();
+    missing.note_countersigned(0, &Countersigned::new(0, &profile.key, vec![summary]));
+    missing.note(1, account);
+    let copy = missing.into_copies(|_| true, NOW_S).remove(0);
+    assert_eq!((copy.time_s, copy.ending), (5, Some(Ending::Answered)));
+}
+
+#[tokio::test]
+async fn a_query_with_a_proof_is_countersigned_briefly_once_it_has_run_and_on_no_one_party_s_word() {
+    let (keys, folder) = (network(), tempfile::tempdir().unwrap());
+    let endpoint = keys.coordinator(0, 0, folder.path()).unwrap().endpoint().unwrap();
+    let (audit, profile, mut countersigning) =
+        (open_audit(&folder).await, ada(&keys), Countersigning::default());
+    let ended = || reaching(&confirmed(&profile, "ada"), Ending::NotAnswered("x".repeat(500)), None);
+    let (mut signed, mut subjects) = (Vec::new(), Vec::new());
+    for _ in 0..2 {
+        let mut lone = Entry { restored_from: vec![2], ..ended() };
+        lone.question.request.sql = "x".repeat(1 << 20);
+        let unproved = Entry { evidence: Evidence::default(), ..lone.clone() };
+        let refused = signed_for(&profile, [5; PARTIES], Entry { output: None, ..ended() });
+        let (running, ended) = (confirmed(&profile, "ada"), ended());
+        for entry in [&lone, &unproved, &refused, &running, &ended] {
+            countersigning.note_entry(entry, false, &endpoint);
+        }
+        subjects.push(subject_of(&ended));
+        tokio::select! {
+            done = countersigning.complete(&audit, 0, &profile.key, Vec::new()) => done.unwrap(),
+            never = audit.keep_writing() => match never {},
+        }
+    }
+    for bytes in audit.page(0).await.unwrap().records {
+        let Event::Countersigned(it) = decode::<Record>(&bytes).unwrap().event else { unreachable!() };
+        signed.extend(it.summaries.iter().map(|summary| summary.subject));
+        assert!(bytes.len() < 500);
+    }
+    assert_eq!(signed, subjects);
+}
+
+#[test]
 fn the_latest_charges_are_copied_first() {
     let keys = network();
     let entry = |time_s| Entry { time_s, ..confirmed(&ada(&keys), "ada") };

@@ -6,28 +6,28 @@ use super::*;
 use crate::ledger::tests::cluster::{Cluster, SCHEMA};
 use crate::testing::eventually;
 
-async fn with_a_batch() -> Cluster {
+pub(super) async fn with_a_batch() -> Cluster {
     let cluster = Cluster::start();
     cluster.upload(1, "first", &[1]).await.unwrap();
     cluster
 }
 
 /// Party 1's ledger, which does nothing by itself any more.
-fn halted(cluster: &Cluster) -> Arc<Ledger> {
+pub(super) fn halted(cluster: &Cluster) -> Arc<Ledger> {
     let ledger = cluster.ledger(1);
     cluster.kill_node(1, "coordinator");
     ledger
 }
 
-fn profile(cluster: &Cluster, name: &str) -> Profile {
+pub(super) fn profile(cluster: &Cluster, name: &str) -> Profile {
     cluster.keys.profile(Role::Researcher(name.into())).unwrap()
 }
 
-fn release(researcher: &str, snapshot: u64, stamp: u64) -> LeaseChange {
+pub(super) fn release(researcher: &str, snapshot: u64, stamp: u64) -> LeaseChange {
     LeaseChange { researcher: researcher.into(), snapshot, days: None, stamp }
 }
 
-async fn edit(ledger: &Ledger, change: impl FnOnce(&mut Holdings)) {
+pub(super) async fn edit(ledger: &Ledger, change: impl FnOnce(&mut Holdings)) {
     ledger.change_leases(|own| (change(own), Ok(())).1).await.unwrap();
 }
 
@@ -112,7 +112,7 @@ fn an_old_release_ends_no_later_hold() {
 }
 
 /// Changes that ada has not signed with a key that counts.
-fn forgeries(cluster: &Cluster) -> Vec<SignedLeaseChange> {
+pub(super) fn forgeries(cluster: &Cluster) -> Vec<SignedLeaseChange> {
     let mut altered = release("ada", 1, 1).sign(&profile(cluster, "ada"));
     altered.change.stamp = 2;
     let stranger = profile(&Cluster::stopped(SCHEMA, Policy::Open), "ada");

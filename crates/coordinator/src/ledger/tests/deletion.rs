@@ -287,6 +287,23 @@ async fn one_party_cannot_stop_the_time_while_the_third_is_out_of_reach() {
 }
 
 #[tokio::test]
+async fn nor_can_it_call_another_s_clock_ahead_or_keep_that_one_asking() {
+    let cluster = Cluster::start();
+    let ledger = cluster.ledger(1);
+    cluster.ledger(0).clock_error_s.store(-1 << 25, std::sync::atomic::Ordering::Relaxed);
+    cluster.kill_party(2);
+    eventually(async || ledger.ask::<u64>(0, &crate::ledger::parties::Request::Clock).await.is_ok()).await;
+    let lead_s = ledger.clock_lead_s();
+    // Party 0 is heard at least once before the time runs out.
+    let hurry = async {
+        _ = ledger.median_time_s().await;
+        _ = ledger.median_time_s().await;
+        tokio::time::pause();
+    };
+    assert_eq!(tokio::join!(lead_s, hurry).0, 0);
+}
+
+#[tokio::test]
 async fn one_clock_that_is_days_ahead_ends_no_query_on_a_withdrawn_batch() {
     let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers::DEFAULT).await;
     let (ledger, number) = (cluster.ledger(1), with_it.parent.number + 1);

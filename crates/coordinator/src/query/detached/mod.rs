@@ -454,12 +454,13 @@ mod tests {
     use trefoil_client::audit::{Seen, audit};
     use trefoil_client::retention::RetentionClient;
     use trefoil_protocol::query::{Reading, Request};
+    use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
     use trefoil_schema::Datum;
     use trefoil_store::{catalog, encode};
-    use trefoil_wire::{PARTIES, Revocation, Role};
+    use trefoil_wire::{PARTIES, Policy, Revocation, Role, Service, rpc};
 
     use super::*;
-    use crate::ledger::tests::cluster::Cluster;
+    use crate::ledger::tests::cluster::{Cluster, SCHEMA};
     use crate::testing::eventually;
 
     #[tokio::test]
@@ -561,6 +562,37 @@ mod tests {
         eventually(async || honest.learn_discards(&peers, &endpoint).await.unwrap()).await;
         let is_left = |&ticket: &Ticket| honest.look("ada", ticket).is_ok();
         assert_eq!(Vec::from_iter(tickets.iter().map(is_left)), [true, true, true, true, false, true]);
+    }
+
+    #[test]
+    fn the_key_that_asked_counts_for_its_ticket_once_it_has_expired_but_not_if_it_was_never_certified() {
+        let [cluster, other] = [(); 2].map(|()| Cluster::stopped(SCHEMA, Policy::Open));
+        let endpoint = cluster.keys.coordinator(0, 0, &cluster.path(0, "")).unwrap().endpoint().unwrap();
+        for (keys, counts) in [(&cluster.keys, true), (&other.keys, false)] {
+            let ada = crate::testing::expired(keys, "ada");
+            let question = Question { key: ada.key.public(), ..record().question };
+            let signed = SignedTicket::new(&ada, TicketUse::Discard, question.request.ticket());
+            assert_eq!(signed.is_for(&question, TicketUse::Discard, &endpoint, now_s()), counts);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_party_fetches_only_on_a_request_that_it_could_show_and_keeps_no_other_as_a_proof() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1, 2]).await.unwrap();
+        let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+        let ticket = trefoil_client::query::detach(&ada, "SELECT COUNT(*) FROM visits", None).await.unwrap();
+        let client =
+            rpc::Client::<_, RetentionReply>::coordinator(&Endpoint::client(&ada).unwrap(), 1, Service::Keep);
+        let ask = async |request| client.call(&request, Duration::from_secs(60)).await.unwrap();
+        let signed_for = |purpose| Box::new(SignedTicket::new(&ada, purpose, ticket));
+        eventually(async || {
+            let refusal = ask(RetentionRequest::Fetch(signed_for(TicketUse::Discard))).await.unwrap_err();
+            refusal.to_string().contains("lacks the signature")
+        })
+        .await;
+        ask(RetentionRequest::Discard(signed_for(TicketUse::Fetch))).await.unwrap();
+        assert!(open_party(&cluster, 1).await.discards(vec![name_of("ada", ticket)]).is_empty());
     }
 
     #[tokio::test]
