@@ -270,15 +270,8 @@ mod tests {
             assert_eq!(recovered().await, (record.0, 0));
         }
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use trefoil_protocol::audit::{Ending, Event};
-
-    use super::*;
-
-    fn after(previous: Position, time_s: u64) -> Placed {
+    fn following(previous: Position, time_s: u64) -> Placed {
         let record = Record { previous, time_s, event: Event::Ended { asked: 0, ending: Ending::Answered } };
         (record.position(), encode(&record))
     }
@@ -290,8 +283,8 @@ mod tests {
         let catalog = trefoil_store::catalog::open(catalog).await.unwrap();
         let term = Arc::new(Term::win(catalog, "a", std::time::Duration::from_secs(1)).await);
         let pages = Pages::open(term.clone(), store).unwrap();
-        let [first, rival] = [1, 2].map(|time_s| after(Position::default(), time_s));
-        let second = after(first.0, 3);
+        let [first, rival] = [1, 2].map(|time_s| following(Position::default(), time_s));
+        let second = following(first.0, 3);
         pages.append(&[first.clone(), second.clone()]).await.unwrap();
         term.write(&[(&key_of(1), Some(&[]))]).await.unwrap();
         let whole = [first.1.clone(), second.1.clone()];
@@ -299,6 +292,6 @@ mod tests {
 
         let cells = vec![(key_of(1), vec![]), (key_of(2), second.1.clone())];
         assert_eq!(mended(cells.clone(), &[first, rival]), whole);
-        assert_eq!(mended(cells, &[second])[0], []);
+        assert!(mended(cells, &[second])[0].is_empty());
     }
 }

@@ -188,6 +188,7 @@ fn the_masks_of_a_window_do_not_show_which_partition_has_a_small_row() {
         (&counts(&format!("({ZIPS} UNION ALL VALUES (231)) AS t (g)")), "230 ?; 231 ?"),
         (&counts(&format!("{list} JOIN {ZIPS} AS a ON zip3 <= g")), "230 ?; 231 ?"),
         (&counts(&format!("{ZIPS} AS a JOIN {list} ON zip3 <= g")), "230 ?; 231 ?"),
+        (&counts(&format!("(SELECT 231 AS g) AS b FULL JOIN {ZIPS} AS a ON zip3 = g + 1")), "231 ?; ? ?"),
     ]);
     let picked =
         counts("(SELECT zip3 AS g FROM patients WHERE VICTIM GROUP BY 1 UNION ALL VALUES (230), (231)) AS t");
@@ -241,6 +242,7 @@ fn a_few_matches_neither_choose_nor_filter_rows_unchecked() {
         by_sex(&format!(
             "(SELECT DISTINCT ON (p.patient_id) p.sex FROM {MATCHED}) UNION ALL SELECT 'F' FROM medications"
         )),
+        by_sex(&format!("SELECT DISTINCT p.sex, v.zip3 FROM {few} UNION ALL SELECT 'U', 1")),
         by_sex(&format!("SELECT p.sex FROM {few} WHERE COALESCE(v.zip3, 0) < 231")),
     ] {
         network.declines("cannot tell", &[&format!("{SUPPRESS} {sql}")]);
@@ -260,7 +262,11 @@ fn a_small_cell_takes_no_row_through_an_offset_or_a_union_and_fails_no_first_row
     let network = Network::new(Disclosure::approved(11));
     let second =
         format!("(SELECT * FROM {OWN_SUMS} AS c ORDER BY z LIMIT 1 OFFSET 1) AS t, (VALUES (1)) AS o (one)");
-    network.declines("would take large rows", &[&format!("{SUPPRESS} SELECT * FROM {second}")]);
+    let above =
+        "SELECT sex FROM patients GROUP BY 1 HAVING COUNT(*) > (SELECT COUNT(*) FROM patients WHERE VICTIM)";
+    for sql in [format!("SELECT * FROM {second}"), format!("{above} UNION ALL SELECT 'U'")] {
+        network.declines("would take large rows", &[&format!("{SUPPRESS} {sql}")]);
+    }
     network.shows(&[
         (
             &format!("SELECT (SELECT sex FROM {OWN_SUMS} AS c ORDER BY z LIMIT 1), COUNT(*) FROM patients"),
@@ -271,6 +277,19 @@ fn a_small_cell_takes_no_row_through_an_offset_or_a_union_and_fails_no_first_row
             "230 1; 231 ?",
         ),
     ]);
+}
+
+#[test]
+fn where_zeros_are_hidden_a_filter_on_no_match_looks_like_one_on_a_few() {
+    let network = Network::new(Disclosure { shows_zeros: false, ..Disclosure::approved(11) });
+    // One of the women matches the victim, or none does.
+    let [few, none] = [39, 40].map(|modulus| {
+        network.ask(&format!(
+            "{SUPPRESS} SELECT p.sex, COUNT(*) FROM patients p LEFT JOIN patients v ON v.patient_id = p.patient_id % {modulus} AND v.sex = 'M'
+             WHERE COALESCE(v.zip3, 231) > 0 GROUP BY 1 ORDER BY 1"
+        ))
+    });
+    assert_eq!(few, none);
 }
 
 #[test]
