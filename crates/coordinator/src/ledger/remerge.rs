@@ -163,3 +163,17 @@ impl Ledger {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::ledger::tests::cluster::Cluster;
+
+    #[tokio::test]
+    async fn one_party_s_word_on_a_loss_is_no_reason_to_merge_anew() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "base", &[1]).await.unwrap();
+        let cheat = cluster.ledger(2);
+        cheat.lost.lock().insert(cheat.newest_known().manifest.datasets[0].object(0, 2));
+        assert!(!cluster.ledger(1).has_reason_to_remerge(2).await);
+    }
+}

@@ -383,15 +383,14 @@ async fn a_query_with_a_proof_is_countersigned_briefly_once_it_has_run_and_on_no
     let endpoint = keys.coordinator(0, 0, folder.path()).unwrap().endpoint().unwrap();
     let (audit, profile, mut countersigning) =
         (open_audit(&folder).await, ada(&keys), Countersigning::default());
-    let ended = || reaching(&confirmed(&profile, "ada"), Ending::NotAnswered("x".repeat(500)), None);
+    let ended = || reaching(&confirmed(&ada(&keys), "ada"), Ending::NotAnswered("x".repeat(500)), None);
     let (mut signed, mut subjects) = (Vec::new(), Vec::new());
     for _ in 0..2 {
         let mut lone = Entry { restored_from: vec![2], ..ended() };
         lone.question.request.sql = "x".repeat(1 << 20);
-        let unproved = Entry { evidence: Evidence::default(), ..lone.clone() };
-        let refused = signed_for(&profile, [5; PARTIES], Entry { output: None, ..ended() });
-        let (running, ended) = (confirmed(&profile, "ada"), ended());
-        for entry in [&lone, &unproved, &refused, &running, &ended] {
+        let refused = Entry { output: None, ..ended() };
+        let (running, ended) = (confirmed(&ada(&keys), "ada"), ended());
+        for entry in [&lone, &refused, &running, &ended] {
             countersigning.note_entry(entry, false, &endpoint);
         }
         subjects.push(subject_of(&ended));

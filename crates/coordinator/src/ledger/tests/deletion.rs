@@ -132,6 +132,15 @@ async fn nor_by_staying_away_after_an_honest_party_s_restart() {
 }
 
 #[tokio::test]
+async fn a_party_s_own_work_puts_an_erasure_off_for_the_usual_time() {
+    let (cluster, _) = start_with_a_batch_to_withdraw(Timers { erasure_s: 3600, ..Timers::DEFAULT }).await;
+    let ledger = cluster.ledger(1);
+    let pinned = ledger.pin_newest().await.unwrap();
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    assert_eq!(ledger.oldest_with_withdrawn(), pinned.position.number);
+}
+
+#[tokio::test]
 async fn nor_by_drawing_out_a_repair_that_began_before_the_withdrawal() {
     let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 2, ..Timers::DEFAULT }).await;
     let (ledger, cheat) = (cluster.ledger(1), cluster.ledger(2));

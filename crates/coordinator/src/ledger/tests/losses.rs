@@ -224,6 +224,21 @@ async fn a_list_that_waits_for_a_silent_holder_ends() {
 }
 
 #[tokio::test]
+async fn a_party_reports_only_what_its_store_lacks_now() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "base", &[1]).await.unwrap();
+    let ledger = cluster.ledger(1);
+    cluster.kill_node(1, "coordinator");
+    let timelines = ledger.newest_known().manifest.datasets;
+    let id = timelines[0].object(0, 1);
+    // A backup has been put in its place since.
+    ledger.lost.lock().insert(id);
+    assert!(!ledger.has_still_lost(&timelines).await && !ledger.lacks_newest().await.unwrap());
+    fs::remove_file(file_of(&cluster, 1, &id)).unwrap();
+    assert!(ledger.lacks_newest().await.unwrap());
+}
+
+#[tokio::test]
 async fn an_upload_does_not_fail_with_a_merge_anew_that_took_it_along() {
     let cluster = Cluster::start();
     spoil(&cluster, &upload_raw(&cluster, 1, 1).await.manifest.datasets[0].object(0, 1));
