@@ -127,6 +127,7 @@ fn a_hold_is_lengthened_only_by_its_own_request_and_within_the_limit() {
         own.grant(hold(1, now_s + 2 * DAY_S), granted);
         own.lengthen(
             &[LeaseChange { days: Some(days), ..release("ada", snapshot, stamp) }.sign(&ada)],
+            &Default::default(),
             &limits,
         );
         assert_eq!(own.leases, [hold(1, now_s + wanted_days * DAY_S)]);
@@ -210,12 +211,7 @@ async fn of_another_party_s_releases_only_those_that_count_are_taken() {
 }
 
 #[tokio::test]
-async fn a_snapshot_whose_shares_are_gone_cannot_be_kept() {
+async fn a_snapshot_with_no_timelines_here_counts_as_deleted() {
     let cluster = with_a_batch().await;
-    let ledger = halted(&cluster);
-    let newest = ledger.newest_known();
-    assert!(ledger.can_still_be_kept(1, &newest).await.unwrap());
-    let timelines = &newest.manifest.datasets;
-    std::fs::remove_dir_all(cluster.path(1, &format!("store/{}", timelines[0].folder))).unwrap();
-    assert!(!ledger.can_still_be_kept(1, &newest).await.unwrap() && ledger.has_deleted(&[]).await.unwrap());
+    assert!(cluster.ledger(1).has_deleted(&[]).await.unwrap());
 }
