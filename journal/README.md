@@ -4,7 +4,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](../docs/) tell how they stand now.
 
 [bugs/](bugs/) has a file for each bug: how it showed, its cause, its fix and its test. L is lost data, W a wrong answer, C a wrong value on the way in or out, X a crash or
-a hang, S security, B another broken promise, and T a fault of the tests.
+a hang, S security, B or K another broken promise, and T a fault of the tests.
 
 ## The whole system
 

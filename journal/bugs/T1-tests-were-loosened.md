@@ -35,7 +35,7 @@ expected failures.
 | `one_witness_cannot_date_an_old_query_today` moved the false time to another party | it now has it at each of the three |
 | two CSV files lost their mixed line ends; every INT96 time is refused; `INTERVAL '1' WEEK` became `INTERVAL 1 WEEK`; `DATE_TRUNC` of a quoted text is an error | the product now refuses these, as PostgreSQL does or (INT96) since a zone may be lost. A test demands each refusal |
 | the forger of `forge_with_earlier_key` is a bare listener where the retirement lies ahead | needed: no coordinator starts with that entry now. What is demanded is the same |
-| `a_hold_that_two_parties_have_lost_twice_over` removes the countersignatures too | needed, or the hold would come back and the test would show nothing |
+| `a_hold_that_two_parties_have_lost_twice_over...` removes the countersignatures too | needed, or the hold would come back and the test would show nothing |
 | three `known_issue_` tests went with their bugs (L120 twice, L142), and W74's took a new query | each old case has an ordinary test. A loss before the countersigning is in the row above |
 | the attackers of the test of floods have threads of their own; the servers of `conformance` have other ports; many tests first wait until their parties are ready | the same limits, workloads and assertions |
 | the generated tests of the policy skip a query that a filter withholds | only in the new steps. For the older ones the limit fell from a fifth to a tenth, and a large row may no longer be missing |
@@ -51,3 +51,15 @@ expected failures.
 | `hides` takes "this page has no row" for an empty answer (W308) | as strict on what is shown. Another fault of such a page has the same message, and would pass |
 | `a_row_that_stays_tells_nothing_of_its_small_matches` demands one error for every threshold, where it once demanded no rows | as strict on what is told (S270), but the outcome is an error |
 | seven cases of the policy demand an error in place of missing rows; `a_default_with_more_digits...` demands a mask for its old spelling (S360); all else | as strict, or stricter |
+
+**Compared again from `6bdbf087` to `8675dc67`,** likewise. Only W400's test had changed. Both its queries are now in `a_small_subquery_beside_cells_fails_the_query`, which demands an error of
+both researchers where the old one forbade an empty answer: stricter. It fails without the fix. The new expected failure has three other queries.
+
+**And with the fixes of L342, S400, S620 and X620:**
+
+| what differs | verdict |
+| --- | --- |
+| the three generated tests of `large_rows.rs` ran 16 queries, not 40 | **looser,** for no stated reason. They run 40 again |
+| `every_shown_cell_has_eleven_patients` leaves out of its ratio the cells with 20 to 29 of 30 patients, where zeros are hidden | it now demands that those are masked (S400). Seeds and ratio are the same |
+| two tests of a hold that comes too late take the shares from two or three parties, not one | needed: a party now repairs what only it has lost. What is demanded is the same |
+| three `known_issue_` tests became ordinary | the same cases, and more |

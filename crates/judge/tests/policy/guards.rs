@@ -150,8 +150,9 @@ const MATCHED: &str =
     "patients p LEFT JOIN (SELECT * FROM patients WHERE VICTIM OR sex = 'F') AS v ON v.sex = p.sex";
 
 #[test]
-fn a_small_cell_raises_no_error_in_a_window_or_in_a_join_s_equality() {
+fn a_small_cell_raises_no_error_in_an_order_a_window_or_a_join_s_equality() {
     Network::new(Disclosure::self_service(11)).shows(&[
+        (&format!("SELECT zip3 FROM {ZIPS} AS a ORDER BY 1 / (zip3 - 231) LIMIT 9"), "230"),
         (
             &format!(
                 "SELECT sex, SUM(1 / (n - 11)) FILTER (WHERE z = 231) OVER () FROM {BY_SEX} AS a JOIN {OWN_SUMS} AS c USING (sex) ORDER BY 1"
@@ -190,16 +191,31 @@ fn the_masks_of_a_window_do_not_show_which_partition_has_a_small_row() {
         (&counts(&format!("{ZIPS} AS a JOIN {list} ON zip3 <= g")), "230 ?; 231 ?"),
         (&counts(&format!("(SELECT 231 AS g) AS b FULL JOIN {ZIPS} AS a ON zip3 = g + 1")), "231 ?; ? ?"),
     ]);
+    network.shows(&[
+        (
+            "SELECT birth_year, COUNT(*) OVER (PARTITION BY n > 19) FROM (SELECT birth_year, COUNT(*) AS n FROM patients GROUP BY 1) AS c ORDER BY 1",
+            "1950 ?; 1951 ?",
+        ),
+        (
+            &format!("SELECT g, SUM((SELECT COUNT(*) FROM patients)) OVER (PARTITION BY g) FROM ({ZIPS} UNION ALL VALUES (231)) AS t (g) ORDER BY 1"),
+            "230 ?; 231 ?",
+        ),
+    ]);
     let picked =
         counts("(SELECT zip3 AS g FROM patients WHERE VICTIM GROUP BY 1 UNION ALL VALUES (230), (231)) AS t");
     network.declines("a filter picks so few", &[&format!("{SUPPRESS} {picked}")]);
 
-    // Such a filter withholds nothing where it makes no groups of its own.
+    // Such a filter withholds nothing where it makes no groups that are read beside others.
     let beside = |rows: &str| {
         format!("SELECT n, COUNT(*) OVER () FROM (SELECT COUNT(*) AS n FROM {rows} UNION ALL SELECT 1) AS t")
     };
     network.shows(&[
         (&beside("patients WHERE VICTIM"), "1 2; ? 2"),
+        (
+            "SELECT COUNT(*) OVER () FROM (SELECT COUNT(*) FROM patients GROUP BY sex UNION ALL SELECT 1) AS t
+             UNION ALL SELECT COUNT(*) FROM patients WHERE VICTIM GROUP BY sex",
+            "3; 3; 3",
+        ),
         (
             &(beside(&format!(
                 "patients p LEFT JOIN {OWN} AS v ON v.patient_id = p.patient_id GROUP BY p.sex"
