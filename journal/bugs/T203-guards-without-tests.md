@@ -30,14 +30,14 @@ The other twelve fail none, and no query was found whose answer they change:
 **Seen failing since,** each with its fix taken out: the tests of T200, of X251 (`deploy/check`), of X8 (`a_new_coordinator_plans_its_detached_queries_in_turn`: 3.1 GiB), and of L200 and L241 in `log_copies.rs`.
 
 **Between `4e350edd` and `8675dc67`,** 454 conditions were switched off in the same way: 350 chosen by reading, and each new `if` of the front end and the proxy. A first run noted which tests reach
-each, and up to about ten of those were run against it. 364 now fail a test (14 by making it hang), about a third of them a new one: in `retained/ending_guards.rs`, `audit/restore/tests.rs`, `judge/tests/policy/guards.rs` and beside the code.
+each, and up to about ten of those were run against it. 365 now fail a test (14 by making it hang), about a third of them a new one: in `retained/ending_guards.rs`, `audit/restore/tests.rs`, `judge/tests/policy/guards.rs` and beside the code.
 Without some of the policy's, a small cell showed in a window's masks or in an error, a sum left out one patient, or large rows vanished.
 
-**The other 90 failed none of the tests that were tried,** and have no test of their own. That they are needless is not shown, so they stay.
+**The other 89 failed none of the tests that were tried,** and have no test of their own. That they are needless is not shown, so they stay.
 
 | where | conditions | without one, by reading |
 | --- | --- | --- |
-| `audit`, and its client | 10: counting a day again after a clock was ahead; comparing again after a lost page or an unwritten record; the excuse of a store that is away; two shortcuts | a quota is too small, a copy comes a day later, or `audit` gives 3 for 4 or 4 for 3 |
+| `audit`, and its client | 9: counting a day again after a clock was ahead; comparing again after a lost page or an unwritten record; the excuse of a store that is away; two shortcuts | a quota is too small, a copy comes a day later, or `audit` gives 3 for 4 or 4 for 3 |
 | `proposer.rs`, `remerge.rs`, `custody.rs`, `probes` | 10: whose turn it is, which failed upload is tried alone, and when a standby takes over | somebody waits longer, or has to try again |
 | `clock.rs`, `merge.rs`, `admission.rs`, `repair.rs` | 9: how long a pin or a wrong clock puts an erasure off; ending a merge on lost shares; looking at a share that another asks for | an erasure comes late, or a query or merge fails |
 | `retained.rs`, `stewards.rs`, `mirrored.rs`, `retention.rs`, `limits.rs` | 10: bounds, shortcuts, the call for a repair, and checks that another repeats | more work or memory, or a later repair |
