@@ -45,4 +45,4 @@ Without some of the policy's, a small cell showed in a window's masks or in an e
 | the policy, and `quiet` in the operators | 23, mostly on whose patients a group of groups rests | more gates or a needless error; a few queries were tried for most, and none then showed a cell or lost a row |
 | the front end and the proxy | 25, mostly on time zones and on parameters with no type | a needless refusal, or an answer where PostgreSQL has an error |
 
-The twelve earlier ones stay too. The conditions that were added after `8675dc67` have not been taken out.
+Three more, in `keeps_firsts` and on `ranks`, lost their test to W400's fix, after which those queries are errors either way. The twelve earlier ones stay too. The conditions that were added after `8675dc67` have not been taken out.

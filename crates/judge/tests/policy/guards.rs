@@ -255,6 +255,8 @@ fn a_few_matches_neither_choose_nor_filter_rows_unchecked() {
     let network = Network::new(Disclosure::approved(11));
     for sql in [
         windowed("RANK()", "r = 1"),
+        windowed("RANK()", "r < zip3"),
+        windowed("MAX(v.zip3)", "r < 232"),
         by_sex(&format!("SELECT p.sex FROM {MATCHED} ORDER BY v.zip3 LIMIT 999")),
         by_sex(&format!(
             "(SELECT DISTINCT ON (p.patient_id) p.sex FROM {MATCHED}) UNION ALL SELECT 'F' FROM medications"
@@ -263,11 +265,6 @@ fn a_few_matches_neither_choose_nor_filter_rows_unchecked() {
         by_sex(&format!("SELECT p.sex FROM {few} WHERE COALESCE(v.zip3, 0) < 231")),
     ] {
         network.declines("cannot tell", &[&format!("{SUPPRESS} {sql}")]);
-    }
-    // These are filters like any other, and the men are there by the victim's value alone.
-    for (function, condition) in [("RANK()", "r < zip3"), ("RANK()", "zip3 > r"), ("MAX(v.zip3)", "r < 232")]
-    {
-        network.shows(&[(&windowed(function, condition), "F 841")]);
     }
     let page =
         format!("SELECT MAX(zip3) FROM (SELECT p.zip3 FROM {few} ORDER BY p.patient_id LIMIT 20) AS t");
