@@ -132,6 +132,15 @@ async fn nor_by_staying_away_after_an_honest_party_s_restart() {
 }
 
 #[tokio::test]
+async fn a_party_s_own_work_puts_an_erasure_off_for_the_usual_time() {
+    let (cluster, _) = start_with_a_batch_to_withdraw(Timers { erasure_s: 3600, ..Timers::DEFAULT }).await;
+    let ledger = cluster.ledger(1);
+    let pinned = ledger.pin_newest().await.unwrap();
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    assert_eq!(ledger.oldest_with_withdrawn(), pinned.position.number);
+}
+
+#[tokio::test]
 async fn nor_by_having_coordinators_take_over_before_their_wait_is_over() {
     erase_after_a_takeover(3600, false).await;
 }
@@ -318,6 +327,23 @@ async fn one_party_cannot_stop_the_time_while_the_third_is_out_of_reach() {
     let began = tokio::time::Instant::now();
     ledger.await_time(time_s).await;
     assert!(began.elapsed() > trefoil_protocol::query::MAX_OUTAGE);
+}
+
+#[tokio::test]
+async fn nor_can_it_call_another_s_clock_ahead_or_keep_that_one_asking() {
+    let cluster = Cluster::start();
+    let ledger = cluster.ledger(1);
+    cluster.ledger(0).clock_error_s.store(-1 << 25, std::sync::atomic::Ordering::Relaxed);
+    cluster.kill_party(2);
+    eventually(async || ledger.ask::<u64>(0, &crate::ledger::parties::Request::Clock).await.is_ok()).await;
+    let lead_s = ledger.clock_lead_s();
+    // Party 0 is heard at least once before the time runs out.
+    let hurry = async {
+        _ = ledger.median_time_s().await;
+        _ = ledger.median_time_s().await;
+        tokio::time::pause();
+    };
+    assert_eq!(tokio::join!(lead_s, hurry).0, 0);
 }
 
 #[tokio::test]
