@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use trefoil_gates::{Circuit, Tally, Wire};
-use trefoil_operators::{Faults, Table};
+use trefoil_operators::{Faults, Table, share_tables};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
 
@@ -85,6 +85,7 @@ impl<'a> Lowering<'a> {
             .take()
             .unwrap_or_else(|| Box::new(Scratch { lowering: empty(), tally: Tally::default() }));
         scratch.lowering.ids = self.ids.clone();
+        share_tables(&mut self.circuit, &mut scratch.lowering.circuit);
         scratch
     }
 

@@ -104,31 +104,106 @@ pub(crate) fn only_where(
         let is_wanted = !is_join && !has_a_row && subquery.free_columns().is_empty() && is_harmless(rows);
         is_wanted.then_some((rows, &Scalar::TRUE))
     };
+    // It is the same for all rows, and is computed if any of them asks for it.
+    let mut if_asked = |input: Rel| {
+        let Some((rows, guard)) = asking.filter(|_| ids.check_budget().is_ok()) else { return input };
+        // The count keeps the mark of a guard, though no column of the rows be read.
+        let count = ids.fresh(Type::Integer);
+        let counted =
+            rows.clone().filter(guard.clone()).aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]);
+        let any = counted.filter(Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0)));
+        input.join(JoinKind::Semi, any.duplicate_as(true, ids).0, Scalar::TRUE)
+    };
+    let may_empty_totals = *guard == Scalar::TRUE && !fails_without_rows(&subquery);
     subquery.rewrite(&mut |node| {
         if !node.can_fail_itself() {
             return node;
         }
         let (is_correlated, mut is_first) = (!node.free_columns().is_empty(), true);
+        // A total divided by a count never fails.
+        let some = |id: ColumnId, is_count| if is_count { Scalar::integer(1) } else { id.into() };
+        let is_formula = matches!(&node, Rel::Project { input, .. } if matches!(&**input, Rel::Aggregate { keys, .. } if keys.is_empty()));
+        let is_spared = may_empty_totals && is_formula && fails_with(&node, some);
         node.map_inputs(&mut |input| match std::mem::take(&mut is_first) {
             true if is_correlated => input.filter(guard.clone()),
-            // A total that may have no row is no longer a constant to a scan.
+            // A total that may have no row is no longer a constant to a scan. So it keeps its row, and loses what it adds up.
+            true if is_spared && !input.can_fail_itself() => input.map_inputs(&mut if_asked),
             true if *guard == Scalar::TRUE && input.is_unique_on(&ColumnSet::new()) => input,
-            // It is the same for all rows, and is computed if any of them asks for it.
-            true if let Some((rows, guard)) = asking
-                && ids.check_budget().is_ok() =>
-            {
-                // The count keeps the mark of a guard, though no column of the rows be read.
-                let count = ids.fresh(Type::Integer);
-                let counted = rows
-                    .clone()
-                    .filter(guard.clone())
-                    .aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]);
-                let any = counted.filter(Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0)));
-                input.join(JoinKind::Semi, any.duplicate_as(true, ids).0, Scalar::TRUE)
-            }
+            true => if_asked(input),
             _ => input,
         })
     })
+}
+
+/// Whether `node` can fail where the totals that it reads are as `total` says. If it reads anything else, any of its errors counts.
+fn fails_with(node: &Rel, total: impl Fn(ColumnId, bool) -> Scalar) -> bool {
+    let Rel::Project { input, columns } = node else { return node.can_fail_itself() };
+    let Rel::Aggregate { aggregates, .. } = &**input else { return node.can_fail_itself() };
+    let is_count = |it: &Aggregate| it.function == AggregateFunction::Count;
+    let (totals, mut fails) =
+        (Vec::from_iter(aggregates.iter().map(|(id, it)| (*id, total(*id, is_count(it))))), false);
+    for (_, formula) in columns.iter().filter(|(_, formula)| formula.can_fail_unguarded()) {
+        formula.walk(&mut |part| {
+            fails |= part.can_fail_itself() && simplify(part.clone().inline(&totals)).can_fail()
+        });
+    }
+    fails
+}
+
+/// Whether a guard could make `rel` fail, as it would `100 / COUNT(*)`.
+fn fails_without_rows(rel: &Rel) -> bool {
+    let empty = |id: ColumnId, is_count| if is_count { Scalar::integer(0) } else { Scalar::null(id.ty()) };
+    rel.can_fail_itself() && rel.inputs().into_iter().any(has_total) && fails_with(rel, empty)
+        || rel.inputs().into_iter().any(fails_without_rows)
+}
+
+/// Whether an aggregate in `rel` makes a row even of none. That of a guard is not seen.
+fn has_total(rel: &Rel) -> bool {
+    let own_inputs = if rel.is_guard() { 1 } else { usize::MAX };
+    matches!(rel, Rel::Aggregate { keys, .. } if keys.is_empty())
+        || rel.inputs().into_iter().take(own_inputs).any(has_total)
+}
+
+/// `rel`, of which only the rows that pass `condition` are kept. Its subqueries that read no outer column raise no
+/// error if there are no such rows.
+pub(crate) fn only_for(rel: Rel, condition: Scalar, ids: &mut ColumnIds) -> Rel {
+    // Where its guard empties a subquery, whatever reads it meets another value, and must not fail on that.
+    let is_blind = matches!(&rel, Rel::Join { on, .. } if *on == Scalar::TRUE);
+    if condition == Scalar::TRUE
+        || condition.can_fail()
+        || rel.can_fail_itself() && !is_blind
+        || !can_fail(&rel)
+    {
+        return rel;
+    }
+    let about = |rows: &Rel| {
+        let columns = rows.columns();
+        Scalar::all(condition.conjuncts().iter().filter(|it| it.reads_only(&columns)).cloned())
+    };
+    match rel {
+        Rel::Project { input, columns } if condition.inlines_cheaply(&columns) => {
+            only_for(*input, condition.inline(&columns), ids).project(columns)
+        }
+        Rel::Filter { input, predicate } => {
+            only_for(*input, Scalar::all([predicate.clone(), condition]), ids).filter(predicate)
+        }
+        // PostgreSQL may test a condition on the subquery before any other.
+        Rel::Join { kind: kind @ (JoinKind::Single | JoinKind::Mark(_)), left, mut right, on }
+            if about(&left) == condition =>
+        {
+            let is_uncorrelated = on.reads_only(&left.columns()) && right.free_columns().is_empty();
+            if is_uncorrelated && is_harmless_guard(&condition, &left) && !fails_without_rows(&right) {
+                let asking = source_of(&left, &condition.columns()).clone().filter(condition.clone());
+                *right = only_where(right.take(), &Scalar::TRUE, &asking, false, ids);
+            }
+            only_for(*left, condition, ids).join(kind, *right, on)
+        }
+        Rel::Join { kind: JoinKind::Inner, left, right, on } => {
+            let (ours, theirs) = (about(&left), about(&right));
+            only_for(*left, ours, ids).join(JoinKind::Inner, only_for(*right, theirs, ids), on)
+        }
+        other => other,
+    }
 }
 
 /// Whether a subquery can test `guard` on a copy of the `enclosing` rows at no risk. Rows that can fail may do so in the copy

@@ -449,6 +449,40 @@ async fn no_party_is_said_to_have_forgotten_a_release_that_all_have_just_made() 
     }
 }
 
+#[tokio::test]
+async fn a_party_s_replayed_word_on_a_release_loses_no_later_hold() {
+    for (again, is_slow) in [(20, false), (5, true)] {
+        let (cluster, ada, now) = start().await;
+        let all = async |days, stamp| {
+            for party in 0..PARTIES {
+                ask(&cluster.ledger(party), &ada, 1, days, stamp).await;
+            }
+        };
+        all(Some(30), now).await;
+        let (cheat, known) = (cluster.ledger(2), cluster.ledger(2).known_of("ada"));
+        all(None, now + 10).await;
+        let words = [0, 1].map(|party| cluster.ledger(party).countersigned_releases("ada", &known)).concat();
+        all(Some(30), now + again).await;
+
+        // Party 2 says that the hold is older than the release, and shows the others their own signatures on that.
+        let _turn = cheat.retained.changing.lock().await;
+        let (mut holdings, kept) = (cheat.holdings(), &cheat.retained.countersigned_releases);
+        holdings.advance("ada", now + 1000);
+        holdings.grant(cheat.lease_on(1, "ada", now_s() + 30 * DAY_S).unwrap(), 0);
+        cheat.retained.own.put("", holdings).await.unwrap();
+        kept.put("ada", Versioned::after(kept.get("ada").as_ref(), words)).await.unwrap();
+        for party in [1, 0] {
+            lose_records(&cluster, party);
+            eventually(async || cluster.ledger(party).retained.fetched.lock().contains_key("ada")).await;
+            hear_the_others(&cluster.ledger(party)).await;
+        }
+        let is_saved = |party| cluster.ledger(party).saved_numbers().contains(&1);
+        assert!(is_saved(0) && is_saved(1), "the hold is lost");
+        let is_read = |party| cluster.ledger(party).retained_numbers().contains(&1);
+        assert!(is_slow || is_read(0) && is_read(1), "the hold is refused");
+    }
+}
+
 /// See journal/bugs/L722.
 #[tokio::test]
 #[should_panic(expected = "a confirmed hold is refused")]
