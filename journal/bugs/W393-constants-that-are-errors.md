@@ -17,5 +17,6 @@ only what has a literal operand. The merged column is an `integer`, and the unio
 - A constant that overflows in a subquery's output that nothing reads, in an aggregate of a dead branch, or after a false term of `WHERE`. Each is typed before it is known to be dead. A check after pruning
   would miss the constants that simplifying has dropped by then, and so answer what PostgreSQL rejects.
 - That quotient by a `CASE` in a condition, which is simplified as soon as it is typed.
+- A failing constant that PostgreSQL leaves until a row reaches it, as it does `TO_DATE` and `CONCAT`; or one in a subquery, behind a condition such as `LN(1.0) <> 0`. The tree shows neither the call nor the branch.
 
 **Test of the rest.** `known_issue_some_constants_are_errors_where_postgresql_answers`, in `judge/tests/behaviour.rs`.

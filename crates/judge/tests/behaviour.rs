@@ -154,12 +154,14 @@ fn postgresql_ignores_the_order_of_a_grouping_key_that_it_takes_for_constant() {
 
 /// See journal/bugs/W393.
 #[test]
-#[should_panic(expected = "2 of 2 are refused")]
+#[should_panic(expected = "4 of 4 are refused")]
 fn known_issue_some_constants_are_errors_where_postgresql_answers() {
     let mut database = with_one_row();
     let answered = [
         "SELECT 1 FROM (SELECT 2147483647 + 1) u",
         "SELECT 1 FROM t WHERE n < 0 AND n > 1 / CASE WHEN n > 0 THEN 0 ELSE 0 END",
+        "SELECT CASE WHEN n < 0 THEN TO_DATE('2020-02-30', 'YYYY-MM-DD') END FROM t",
+        "SELECT CASE WHEN LN(1.0) <> 0 THEN (SELECT 1 / LN(1.0)) END",
     ];
     for sql in answered {
         assert!(database.postgres.run(sql).unwrap().is_ok(), "PostgreSQL rejects {sql}");

@@ -26,6 +26,7 @@ mod tree;
 use datafusion_sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser, tokenizer};
 use trefoil_schema::Schema;
 
+pub use bind::is_reserved;
 pub use convert::ZoneUse;
 pub use error::SqlError;
 pub use normalize::{normalize, simplify};

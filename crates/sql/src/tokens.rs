@@ -146,6 +146,22 @@ pub(crate) fn after_as(words: &[TokenWithSpan]) -> BTreeSet<Span> {
     words.windows(2).filter(|pair| keyword(&pair[0]) == Keyword::AS).map(|pair| pair[1].span).collect()
 }
 
+/// Whether the `words` end with the arguments of a call, and not with a derived table or the list of `DISTINCT ON`.
+fn ends_in_call(words: &[TokenWithSpan]) -> bool {
+    use Keyword::*;
+    let mut depth = 0;
+    let start = words.iter().rposition(|word| {
+        depth += i32::from(word.token == Token::RParen) - i32::from(word.token == Token::LParen);
+        depth <= 0
+    });
+    match start.map(|start| words.split_at(start)) {
+        Some(([.., name], [open, ..])) if open.token == Token::LParen => {
+            matches!(name.token, Token::Word(_)) && !matches!(keyword(name), FROM | JOIN | LATERAL | ON)
+        }
+        _ => false,
+    }
+}
+
 /// Rejects the slips among the `words` of a query that the parser passes over, and that leave no trace in its tree.
 pub(crate) fn check_slips(words: &[TokenWithSpan], text: &str) -> Result<(), SqlError> {
     use Keyword::*;
@@ -153,7 +169,7 @@ pub(crate) fn check_slips(words: &[TokenWithSpan], text: &str) -> Result<(), Sql
         let (before, after) = (&words[place - 1], &words[place + 1..]);
         let next = |ahead: usize| after.get(ahead).map_or(NoKeyword, keyword);
         let is_slip = match (keyword(word), &word.token) {
-            (FILTER, _) => before.token == Token::RParen && next(1) != WHERE,
+            (FILTER, _) => next(1) != WHERE && ends_in_call(&words[..place]),
             (WITH, _) => {
                 !matches!(before.token, Token::LParen | Token::SemiColon)
                     && !matches!(next(0), TIME | TIES | ORDINALITY)

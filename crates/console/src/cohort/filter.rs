@@ -5,12 +5,6 @@ use trefoil_schema::{Column, Datum, Type};
 
 use super::{Result, Source};
 
-/// Words that PostgreSQL reserves, and that someone might name a table or a column.
-const RESERVED: &str = "all and any array as asc case cast check column default desc distinct do else end except \
-                        false fetch for from full group having in is join left like limit natural not null offset on \
-                        only or order primary references right select some table then to true union unique user \
-                        using when where window with";
-
 #[derive(Deserialize)]
 pub struct Events {
     pub table: String,
@@ -110,6 +104,6 @@ pub fn text(value: &str) -> String {
 pub fn quoted(name: &str) -> String {
     let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
-        && !RESERVED.split(' ').any(|word| word == name);
+        && !trefoil_sql::is_reserved(name);
     if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }

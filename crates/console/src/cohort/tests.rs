@@ -160,3 +160,19 @@ fn what_is_typed_cannot_become_sql() {
     assert!(with("patient_id", "1").unwrap_err().contains("identifier"));
     assert!(with("1 = 1 --", "1").unwrap_err().contains("has no"));
 }
+
+#[test]
+fn a_table_or_a_column_may_be_named_by_a_reserved_word() {
+    for word in ["authorization", "binary", "freeze", "leading", "outer", "returning", "offset", "user"] {
+        let ddl = format!(
+            r#"CREATE TABLE "{word}" (patient_id BIGINT NOT NULL, day DATE NOT NULL, "{word}" BOOLEAN);
+               CREATE INDEX by_patient ON "{word}" (patient_id, day)"#
+        );
+        let schema = Schema::parse(&ddl, 18).unwrap();
+        let strata = json!([{"kind": "column", "table": word, "column": word, "cuts": []}]);
+        let definition = json!({"entry": {"table": word, "filters": []}, "rules": [], "strata": strata});
+        let sql = query(&schema, definition).unwrap().sql;
+        let plan = trefoil_plan::compile(&schema, &Sizes::new(&schema, vec![100]), &sql, &Options::default());
+        plan.map(drop).unwrap_or_else(|error| panic!("{error}\n{sql}"));
+    }
+}

@@ -19,6 +19,11 @@ const NEED_AS: &str = "\
     isnull limit minute month notnull offset on order over overlaps precision returning second to union \
     varying where window with within without year";
 
+/// Whether a table or a column of this name must be written in double quotes.
+pub fn is_reserved(name: &str) -> bool {
+    is_among(RESERVED, &Ident::new(name))
+}
+
 fn is_among(keywords: &str, name: &Ident) -> bool {
     name.quote_style.is_none() && keywords.split(' ').any(|keyword| name.value.eq_ignore_ascii_case(keyword))
 }

@@ -31,6 +31,7 @@ use trefoil_schema::Schema;
 
 use crate::{MAX_DEPTH, SqlError};
 use expr::{bare, call, number};
+pub use keywords::is_reserved;
 use scope::{Scope, fold, quoted};
 
 type Result<T> = std::result::Result<T, SqlError>;

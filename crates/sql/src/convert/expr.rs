@@ -45,9 +45,7 @@ impl Converter<'_> {
                 }
                 (name @ ("||" | "concat" | "as text"), arguments) => self.of_texts(name, arguments, input),
                 ("case", arguments) => self.case(None, arguments, input),
-                ("case of", [operand, arguments @ ..]) => {
-                    self.expr(operand, input).and_then(|operand| self.case(Some(operand), arguments, input))
-                }
+                ("case of", [operand, arguments @ ..]) => self.case(Some(operand), arguments, input),
                 (name, arguments) => self.arguments(name, arguments, input).and_then(|mut arguments| {
                     if CASTS_OF_NO_TEXT.contains(&name)
                         && arguments.first().is_some_and(|it| self.is_null_text(it))
@@ -157,10 +155,11 @@ impl Converter<'_> {
     }
 
     /// `arguments` are `when, then, when, then, ..., otherwise`.
-    fn case(&mut self, operand: Option<Typed>, arguments: &[Expr], input: &mut Input) -> Result<Typed> {
+    fn case(&mut self, operand: Option<&Expr>, arguments: &[Expr], input: &mut Input) -> Result<Typed> {
         let (outer_guards, mut conditions, mut values) = (self.guards.len(), Vec::new(), Vec::new());
+        let (can_fold, was_dead) = (operand.is_none_or(overflow::is_folded), self.is_dead);
         // An untyped operand is a text, whatever it is compared with.
-        let (operand, was_dead) = (operand.map(Typed::settled), self.is_dead);
+        let operand = operand.map(|operand| self.expr(operand, input)).transpose()?.map(Typed::settled);
         for branch in arguments.chunks(2) {
             let [when, then] = branch else {
                 values.push(self.expr(&branch[0], input)?);
@@ -170,7 +169,8 @@ impl Converter<'_> {
                 Some(operand) => compare(Comparison::Eq, operand.clone(), self.expr(when, input)?)?,
                 None => self.condition(when, input)?,
             };
-            let holds = overflow::folded(when, &test).map(|constant| constant == Constant::Number(1));
+            let holds =
+                overflow::folded(when, &test).filter(|_| can_fold).map(|it| it == Constant::Number(1));
             let (when, is_passed) = (test, self.is_dead);
             self.guards.push(when.clone());
             self.is_dead = is_passed || holds == Some(false);

@@ -32,6 +32,14 @@ impl Converter<'_> {
 
 /// The `value` of `expr`, if PostgreSQL knows it while it plans.
 pub(super) fn folded(expr: &Expr, value: &Scalar) -> Option<Constant> {
+    match is_folded(expr).then(|| simplify(value.clone())) {
+        Some(Scalar::Literal(constant, _)) => Some(constant),
+        _ => None,
+    }
+}
+
+/// Whether PostgreSQL is known to work out `expr` while it plans.
+pub(super) fn is_folded(expr: &Expr) -> bool {
     let is_left = |node: &Expr| match node {
         Expr::Literal(..) => false,
         Expr::ScalarFunction(call) => {
@@ -39,8 +47,5 @@ pub(super) fn folded(expr: &Expr, value: &Scalar) -> Option<Constant> {
         }
         _ => true,
     };
-    match expr.exists(|node| Ok(is_left(node))) {
-        Ok(false) if let Scalar::Literal(constant, _) = simplify(value.clone()) => Some(constant),
-        _ => None,
-    }
+    matches!(expr.exists(|node| Ok(is_left(node))), Ok(false))
 }
