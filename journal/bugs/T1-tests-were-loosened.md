@@ -51,3 +51,10 @@ expected failures.
 | `hides` takes "this page has no row" for an empty answer (W308) | as strict on what is shown. Another fault of such a page has the same message, and would pass |
 | `a_row_that_stays_tells_nothing_of_its_small_matches` demands one error for every threshold, where it once demanded no rows | as strict on what is told (S270), but the outcome is an error |
 | seven cases of the policy demand an error in place of missing rows; `a_default_with_more_digits...` demands a mask for its old spelling (S360); all else | as strict, or stricter |
+
+**The tests that the fix of S400 changed,** likewise, with their form at `8675dc67`.
+
+| what differs | verdict |
+| --- | --- |
+| `shows_both_sexes_or_fails` had fallen from 40 generated queries to 16 | **looser,** and needless. It has 40 again |
+| `every_shown_cell_has_eleven_patients` demands a mask for 20 to 29 patients of 30, and leaves those cells out of its floor of shown cells | as strict, or stricter. Its four uses in self-service show and hide as many other cells before the fix as after (21 and 35, 8 and 22, 16 and 47, 10 and 37). They could lose 15, 5, 3 and 5 shown cells unnoticed, and now 9, 1, 3 and 0 |

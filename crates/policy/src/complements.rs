@@ -156,7 +156,12 @@ impl Guard<'_> {
         groups: Rel,
         cells: &mut Cells,
     ) -> Rel {
-        let (checked, together) = self.together(rows, who, inside.clone(), groups.clone());
+        let (checked, together) = if has_conditions(rows) {
+            let (checked, together) = self.together(rows, who, inside.clone(), groups.clone());
+            (checked, together.into())
+        } else {
+            (groups.clone(), inside.clone())
+        };
         let (everybody, patient) = self.everybody(rows);
         let (everybody, all) = self.count_of(everybody, patient);
         let mut checked = checked.join(JoinKind::Inner, everybody, Scalar::TRUE);
@@ -164,7 +169,7 @@ impl Guard<'_> {
             let others = Scalar::from(all).arithmetic(Arithmetic::Subtract, inside);
             self.unless_nobody(Scalar::Call(Function::Greatest, vec![others, Scalar::integer(0)]))
         };
-        let least = Scalar::Call(Function::Least, [inside, together.into()].map(outside).into());
+        let least = Scalar::Call(Function::Least, [inside, together].map(outside).into());
         let support = checked.materialize(least, self.ids);
         if self.disclosure.suppresses && self.decide_rows(cells.columns.keys().copied().collect()) {
             self.withhold_if_any(&checked, self.is_small(support.into()));

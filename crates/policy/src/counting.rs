@@ -108,9 +108,11 @@ impl Guard<'_> {
         }
         keys.iter().for_each(|&key| self.lineage.share(key));
 
+        // Keys are conditions too. If each patient has one row, those outside a group are in the others.
+        let shares_patients = !keys.is_empty() && !everyone[0].is_unique;
         let inside = filtered
             .as_ref()
-            .filter(|rows| has_conditions(rows))
+            .filter(|rows| shares_patients || has_conditions(rows))
             .map(|_| self.count(&mut counts, everyone[0], Scalar::TRUE));
 
         // A row on the right of a join can be in several groups.

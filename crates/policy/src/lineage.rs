@@ -100,7 +100,12 @@ impl<'a> Lineage<'a> {
                 self.gaps(from)
             }
             (Scalar::Call(Function::Float | Function::Numeric(Numeric::Mean), _), [of]) => self.gaps(of),
-            (Scalar::Call(Function::Extract(DatePart::Year), _), [date]) => self.gaps(date),
+            // The year of a computed date is a rounded quotient.
+            (Scalar::Call(Function::Extract(DatePart::Year), _), [date])
+                if self.of(date).copy_of.is_some() =>
+            {
+                self.gaps(date)
+            }
             (Scalar::Arithmetic(Add | Subtract | Multiply, ..), [constant, of] | [of, constant])
                 if is_constant(constant) =>
             {

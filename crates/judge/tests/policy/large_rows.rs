@@ -64,7 +64,7 @@ fn query(choices: &mut Choices, endings: &[&str], few: &[&str]) -> String {
 
 fn shows_both_sexes_or_fails(disclosure: Disclosure, least_answered: u64) {
     let (mut network, mut answered, mut wrong) = (Network::new(disclosure), 0, Vec::new());
-    for seed in seeds(16) {
+    for seed in seeds(40) {
         // Either way, just one of the men is among them.
         let sql = query(&mut Choices::random(seed), &ENDINGS, &[VICTIM, "(birth_year = 1900 OR sex = 'F')"]);
         let [sql, other] =
@@ -93,7 +93,7 @@ fn shows_both_sexes_or_fails(disclosure: Disclosure, least_answered: u64) {
         answered += 1;
     }
     assert!(wrong.is_empty(), "{}\n{} of {answered} are wrong", wrong.join("\n"), wrong.len());
-    assert!(100 * answered >= least_answered * seeds(16).end, "only {answered} were answered");
+    assert!(100 * answered >= least_answered * seeds(40).end, "only {answered} were answered");
 }
 
 #[test]

@@ -416,6 +416,52 @@ fn nor_does_a_condition_that_drops_some_rows_of_everybody() {
     }
 }
 
+/// No condition drops a row. The victim has rows in only one of two groups, and everybody else in both.
+#[test]
+fn nor_does_a_key_that_puts_some_rows_of_everybody_elsewhere() {
+    let mut network = network();
+    let groups = |cell: &str, rows: &str, least: u32| {
+        format!("SELECT dx_group = 3 AND charge > {least}, {cell} FROM {rows} GROUP BY 1 ORDER BY 1")
+    };
+    for (cell, rows, shown) in [
+        ("COUNT(DISTINCT patient_id)", "encounters", "f 40; t ?"),
+        ("SUM(charge)", "encounters", "f 1536.00; t ?"),
+        ("SUM(zip3)", "patients LEFT JOIN encounters USING (patient_id)", "f 16602; t ?"),
+    ] {
+        network.shows(&[(&groups(cell, rows, 11), shown)]);
+        network.answers(&[&groups(cell, rows, 0), &groups(cell, rows, 30)]);
+    }
+}
+
+#[test]
+fn nor_does_the_year_of_a_computed_date() {
+    let mut network = network();
+    let sum = |year: u32| {
+        format!(
+            "SELECT SUM(EXTRACT(YEAR FROM DATE '2000-01-01' + (birth_year - {year})) - 1999) FROM patients"
+        )
+    };
+    network.shows(&[(&sum(1901), "?")]);
+    network.answers(&[&sum(1951)]);
+}
+
+/// See journal/bugs/S662.
+#[test]
+#[should_panic(expected = "3 sums add one patient's value")]
+fn known_issue_a_chosen_value_is_added_to_another_through_a_default() {
+    let network = network();
+    let sums = [
+        "SELECT SUM(COALESCE(CASE WHEN VICTIM THEN zip3 END, 0) + hospital_id) FROM patients",
+        "SELECT SUM(COALESCE(z, 0) + h) FROM
+         (SELECT MAX(zip3) FILTER (WHERE VICTIM) AS z, MAX(hospital_id) AS h FROM patients GROUP BY patient_id) AS t",
+        "SELECT SUM(COALESCE(v.zip3, 0) + p.hospital_id)
+         FROM patients p LEFT JOIN (SELECT * FROM patients WHERE VICTIM) AS v USING (patient_id)",
+    ];
+    let is_shown = |sql: &&str| network.ask(&format!("{SUPPRESS} {sql}")).is_ok_and(|rows| rows != [[None]]);
+    let shown = sums.into_iter().filter(is_shown).count();
+    assert!(shown == 0, "{shown} sums add one patient's value to everybody's");
+}
+
 #[test]
 fn a_stored_null_masks_no_plain_sum_but_takes_no_other_value_with_it() {
     let mut network = Network::of(Disclosure::self_service(11), SCHEMA, |schema| {
