@@ -30,3 +30,4 @@ Such a cell takes its row with it under `HAVING` or `ORDER BY`, as any small cel
 
 **Attacked** by somebody else, with 48 more ways to leave one patient out: see [S660](S660-a-key-leaves-out-a-few.md), [S661](S661-the-year-of-a-computed-date.md) and [S662](S662-a-chosen-value-is-added-through-a-default.md).
 What is still shown is a sum in which that patient keeps a stored zero or NULL, or another value of their own. That was so at `8b0ad91`, whose policy counts a stored zero as a contribution, and a patient as in a cell if one row is.
+Its code also showed a sum in which a few patients have only stored NULLs. Its text did not say whether they are outside the cell; now it says that they are not.
