@@ -60,13 +60,6 @@ both researchers where the old one forbade an empty answer: stricter. It fails w
 | what differs | verdict |
 | --- | --- |
 | the three generated tests of `large_rows.rs` ran 16 queries, not 40 | **looser,** for no stated reason. They run 40 again |
-| `every_shown_cell_has_eleven_patients` leaves out of its ratio the cells with 20 to 29 of 30 patients, where zeros are hidden | it now demands that those are masked (S400). Seeds and ratio are the same |
+| `every_shown_cell_has_eleven_patients` leaves out of its ratio the cells with 20 to 29 of 30 patients, where zeros are hidden | it now demands that those are masked (S400). Seeds and ratio are the same, and it is as strict, or stricter: its four uses in self-service show and hide as many other cells before the fix as after (21 and 35, 8 and 22, 16 and 47, 10 and 37). They could lose 15, 5, 3 and 5 shown cells unnoticed, and now 9, 1, 3 and 0 |
 | two tests of a hold that comes too late take the shares from two or three parties, not one | needed: a party now repairs what only it has lost. What is demanded is the same |
 | three `known_issue_` tests became ordinary | the same cases, and more |
-
-**The tests that the fix of S400 changed,** likewise, with their form at `8675dc67`.
-
-| what differs | verdict |
-| --- | --- |
-| `shows_both_sexes_or_fails` had fallen from 40 generated queries to 16 | **looser,** and needless. It has 40 again |
-| `every_shown_cell_has_eleven_patients` demands a mask for 20 to 29 patients of 30, and leaves those cells out of its floor of shown cells | as strict, or stricter. Its four uses in self-service show and hide as many other cells before the fix as after (21 and 35, 8 and 22, 16 and 47, 10 and 37). They could lose 15, 5, 3 and 5 shown cells unnoticed, and now 9, 1, 3 and 0 |
