@@ -13,5 +13,4 @@
 **Cost.** One more short message from a worker for each attempt, and a new key in the catalog. An attempt that is dropped in the middle of its
 proofs still counts, since a cheat looks the same.
 
-**A run of 50 minutes** with the disk full, at `8675dc67`, raised no alarm in 20,115 failed attempts. But an upload 25 s after there was room again got exit 3, "a merge has made no progress". It was not
-tried again before a restart, after which an upload went through. By the code, hospitals are told of a merge that was given up for 60 s, and a failing task waits up to 120 s for its next try.
+**A run of 50 minutes** with the disk full, at `8675dc67`, raised no alarm in 20,115 failed attempts. It showed [B740](B740-upload-refused-after-there-is-room.md).

@@ -23,11 +23,12 @@ const LATE_ALONE: Duration = Duration::from_secs(5);
 /// A task is tried again when it is late, and a third time if that attempt takes this many times as long again.
 const VERY_LATE_FACTOR: u32 = 3;
 /// A task that keeps failing waits this long before its third try, and twice as long before each further one. Later,
-/// each wait is about a third of all before it. So the tries that a party allows last a quarter of an hour.
+/// each wait is about a third of all before it. So the tries that a party allows a query last a quarter of an hour.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const QUICK_BACKOFFS: u32 = 5;
 const BACKOFF_GROWTH: f64 = 1.35;
-const MAX_BACKOFF: Duration = Duration::from_secs(120);
+/// For a query, and for a check or a merge. That must have another try well within the 30 s that a hospital waits for it.
+const MAX_BACKOFF: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(15)];
 /// After this many attempts a task is no longer placed early: each new attempt at any input would need another.
 const EARLY_TRIES: u32 = 3;
 const HEDGING_TRIES: u32 = 8;
@@ -138,12 +139,12 @@ struct TaskState {
 
 impl TaskState {
     /// An attempt has failed though its workers and inputs seem sound. Once may be chance.
-    fn fail_unexplained(&mut self, workers: [WorkerId; PARTIES], now: Time) {
+    fn fail_unexplained(&mut self, workers: [WorkerId; PARTIES], now: Time, max_backoff: Duration) {
         self.failures += 1;
         if let Some(steps) = self.failures.checked_sub(2) {
             let quick = steps.min(QUICK_BACKOFFS);
             let growth = BACKOFF_GROWTH.powi((steps - quick).min(32) as i32);
-            self.not_before = now + MAX_BACKOFF.min(FIRST_BACKOFF.mul_f64(growth) * (1 << quick));
+            self.not_before = now + max_backoff.min(FIRST_BACKOFF.mul_f64(growth) * (1 << quick));
             self.avoid.extend(workers);
         }
     }
@@ -489,13 +490,14 @@ impl Job {
             health = Health::Lost;
         }
 
+        let max_backoff = MAX_BACKOFF[usize::from(self.is_background())];
         let attempt = self.attempts.get_mut(&name).expect("it was just read");
         (attempt.independent, attempt.ahead, attempt.health) = (independent, ahead, health);
         let state = &mut self.tasks[name.task];
         if attempt.failed {
             attempt.health = Health::Lost;
             if health == Health::Healthy {
-                state.fail_unexplained(attempt.placement.workers, now);
+                state.fail_unexplained(attempt.placement.workers, now, max_backoff);
             }
         } else if health != Health::Healthy || ahead > 0 {
             // Its time tells nothing of its workers' speed while it waits for something else.

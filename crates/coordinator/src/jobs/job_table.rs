@@ -236,6 +236,11 @@ impl JobTable {
     }
 
     #[cfg(test)]
+    pub fn pretend_a_merge_is_given_up(&mut self, why: &str) {
+        self.given_up[1] = Some((why.to_owned(), Instant::now()));
+    }
+
+    #[cfg(test)]
     pub fn last_fault(&self, job: JobId) -> Option<String> {
         self.jobs.get(&job)?.last_fault.clone()
     }
@@ -282,20 +287,21 @@ impl JobTable {
             background_jobs: running().filter(|job| job.is_background()).count(),
             obstacles: [false, true]
                 .into_iter()
-                .filter_map(|is_background| self.obstacle(is_background))
+                .filter_map(|is_background| self.obstacle(is_background, OBSTACLE_STANDS))
                 .collect(),
             alarms: self.alarms.standing(),
             ..Status::default()
         }
     }
 
-    /// Why a query, or a background job, does not get on or has lately been given up.
-    pub fn obstacle(&self, is_background: bool) -> Option<String> {
+    /// Why a query, or a background job, does not get on or has been given up lately, and at most `max_age` ago.
+    pub fn obstacle(&self, is_background: bool, max_age: Duration) -> Option<String> {
         let mut of_kind =
             self.jobs.values().filter(|job| job.is_background() == is_background && job.is_running());
         let given_up = self.given_up[usize::from(is_background)].as_ref();
-        let given_up =
-            given_up.filter(|(_, when)| when.elapsed() < OBSTACLE_STANDS).map(|(why, _)| why.clone());
+        let given_up = given_up
+            .filter(|(_, when)| when.elapsed() < max_age.min(OBSTACLE_STANDS))
+            .map(|(why, _)| why.clone());
         of_kind.find(|job| job.stagnation.is_notable()).map(Job::obstacle).or(given_up)
     }
 

@@ -239,9 +239,14 @@ impl Jobs {
         self.job_table.lock().lacks_store
     }
 
-    /// Why a check or a merge does not get on, or has just been given up.
-    pub(crate) fn obstacle_to_uploads(&self) -> Option<String> {
-        self.job_table.lock().obstacle(true)
+    /// Why a check or a merge does not get on, or has been given up while a call has `waited`.
+    pub(crate) fn obstacle_to_uploads(&self, waited: Duration) -> Option<String> {
+        self.job_table.lock().obstacle(true, waited)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn pretend_a_merge_is_given_up(&self, why: &str) {
+        self.job_table.lock().pretend_a_merge_is_given_up(why);
     }
 
     /// Nobody waits at a terminal for this job, so it may wait out an outage.

@@ -20,6 +20,9 @@ const LIMIT: Duration = Duration::from_secs(80);
 const DEFERENCE: Duration = Duration::from_secs(3);
 /// Longer still, since another party may have attempts that hang, and can then say more.
 const IDLE_LIMIT: Duration = Duration::from_secs(100);
+/// From this try on, the pauses between a task's tries count towards [`NOTICE`]. The scheduler's may be long from the
+/// first, since it remembers the failures of a job that this party has given up and opened again.
+const RETRYING_AFTER_TRIES: u8 = 3;
 /// More tries than chance and lateness explain.
 const FAILING_AFTER_TRIES: u8 = 12;
 /// More failures of one task by this party itself than a few bad workers explain.
@@ -37,6 +40,8 @@ pub enum Stake {
 #[derive(Default)]
 pub struct Stagnation {
     length: Duration,
+    /// Like `length`, but for as long as some task is being tried again and again.
+    retrying: Duration,
     /// The tasks that have been tried very often, and have not settled since.
     failing: HashSet<TaskIndex>,
     /// Why this party has failed an attempt meanwhile, in words that any client may read.
@@ -53,6 +58,7 @@ pub struct Stagnation {
 
 #[derive(Default)]
 struct Tries {
+    count: u8,
     last_began: Duration,
     /// How many this party has failed itself, and how long they had run.
     faults: u8,
@@ -61,7 +67,8 @@ struct Tries {
 
 impl Stagnation {
     pub fn note_try(&mut self, task: TaskIndex, tries: u8) {
-        self.tries.entry(task).or_default().last_began = self.clock;
+        let entry = self.tries.entry(task).or_default();
+        (entry.count, entry.last_began) = (entry.count.saturating_add(1), self.clock);
         if tries >= FAILING_AFTER_TRIES {
             self.failing.insert(task);
         }
@@ -85,11 +92,12 @@ impl Stagnation {
     pub fn note_settled(&mut self, task: TaskIndex) {
         self.failing.remove(&task);
         self.tries.remove(&task);
-        (self.length, self.wasted, self.own_cause) = (Duration::ZERO, Duration::ZERO, None);
+        (self.wasted, self.own_cause) = (Duration::ZERO, None);
+        self.note_move();
     }
 
     pub fn note_move(&mut self) {
-        self.length = Duration::ZERO;
+        (self.length, self.retrying) = (Duration::ZERO, Duration::ZERO);
     }
 
     /// Time has passed with all three parties there. A task that keeps failing has its turn between its tries too.
@@ -97,6 +105,9 @@ impl Stagnation {
         if !self.failing.is_empty() || has_attempts {
             self.length += time;
             self.clock += time;
+        }
+        if self.tries.values().any(|tries| tries.count >= RETRYING_AFTER_TRIES) {
+            self.retrying += time;
         }
     }
 
@@ -111,7 +122,7 @@ impl Stagnation {
     }
 
     pub fn is_notable(&self) -> bool {
-        self.length.max(self.idle) >= NOTICE
+        self.length.max(self.retrying).max(self.idle) >= NOTICE
     }
 
     pub fn is_too_long(&self, stake: Stake) -> bool {
@@ -143,6 +154,20 @@ mod tests {
         assert!(stagnation.cause().contains("no turn"));
         stagnation.note_try(0, FAILING_AFTER_TRIES);
         assert!(!stagnation.cause().contains("no turn"));
+    }
+
+    #[test]
+    fn a_task_that_fails_at_long_intervals_is_noticed_until_it_gets_on() {
+        let mut stagnation = Stagnation::default();
+        for tries in 1..=RETRYING_AFTER_TRIES + 1 {
+            assert!(!stagnation.is_notable());
+            stagnation.note_try(0, tries);
+            stagnation.pass(NOTICE / 2, false);
+        }
+        assert!(stagnation.is_notable() && !stagnation.is_too_long(Stake::Seconds));
+        stagnation.note_settled(0);
+        stagnation.pass(NOTICE, false);
+        assert!(!stagnation.is_notable());
     }
 
     #[test]

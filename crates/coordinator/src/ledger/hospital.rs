@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
 use trefoil_schema::Schema;
 use trefoil_store::upload::{
     Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply, Request, SignedReceipt,
@@ -38,6 +39,8 @@ pub(super) struct UploadSession {
     sender: Sender,
     connection: u64,
     transfer: Mutex<Option<Transfer>>,
+    /// The change whose outcome this connection has last asked for, and since when.
+    awaited: Mutex<Option<(Digest, Instant)>>,
     /// The reading of raw shares before receipts, which can take longer than one request may.
     inspections: Running<BTreeSet<Folder>>,
     /// Why the last one failed. It stands while the next runs, or slow failures would keep the hospital waiting for ever.
@@ -66,6 +69,7 @@ impl UploadSession {
             sender,
             connection: CONNECTIONS.fetch_add(1, Ordering::Relaxed),
             transfer: Mutex::new(None),
+            awaited: Mutex::new(None),
             inspections: Running::default(),
             inspection_failure: Mutex::new(None),
         }
@@ -262,6 +266,12 @@ impl UploadSession {
         // So that its merge outlasts this coordinator.
         self.ledger.intake.renew(pending).await?;
         let (mut history, digest) = (self.ledger.log.subscribe(), pending.digest());
+        let since = {
+            let mut awaited = self.awaited.lock();
+            awaited.take_if(|(other, _)| *other != digest);
+            awaited.get_or_insert((digest, Instant::now())).1
+        };
+        let check_writable = || self.ledger.check_writable(since.elapsed());
         let settled = async { history.wait_for(|history| pending.is_settled_in(history)).await.map(drop) };
         tokio::select! {
             biased;
@@ -269,9 +279,9 @@ impl UploadSession {
             failure = self.ledger.intake.await_failure(&digest) => Err(failure),
             () = tokio::time::sleep(POLL) => match self.ledger.parts.jobs.status().ready {
                 true if pending.batch().is_none() => {
-                    self.ledger.check_writable().and(self.ledger.check_withdrawable()).map(|()| Reply::Noted)
+                    check_writable().and(self.ledger.check_withdrawable()).map(|()| Reply::Noted)
                 }
-                true => self.ledger.check_writable().map(|()| Reply::Noted),
+                true => check_writable().map(|()| Reply::Noted),
                 false => Err(Failure::Unavailable("some party is out of reach, or has no worker".into())),
             },
         }

@@ -36,16 +36,16 @@ impl Ledger {
         self.custodian.lacks_room.store(true, Ordering::Relaxed);
     }
 
-    /// Fails if no snapshot can be stored here at present.
-    pub(super) fn check_writable(&self) -> Result<(), Failure> {
+    /// Fails if no snapshot can be stored here at present, for a call that has `waited` so long.
+    pub(super) fn check_writable(&self, waited: Duration) -> Result<(), Failure> {
         let faults = [
             (self.parts.term.is_failing(), "its catalog takes no writes"),
             (self.parts.jobs.lacks_store(), "its store does not answer"),
             (*self.refuses_writes.borrow(), "its store refuses writes, and may be full"),
         ];
         let fault = faults.into_iter().find(|(is_present, _)| *is_present);
-        // A new upload gets a try of its own: the cause may have gone.
-        let obstacle = || self.parts.jobs.obstacle_to_uploads().filter(|_| self.backlog().1 > OBSTACLE_AFTER);
+        // A new call gets a try of its own: the cause may have gone.
+        let obstacle = || self.parts.jobs.obstacle_to_uploads(waited).filter(|_| waited > OBSTACLE_AFTER);
         let why = fault.map(|(_, why)| why.to_owned()).or_else(obstacle);
         why.map_or(Ok(()), |why| Err(Failure::Unavailable(why)))
     }

@@ -158,6 +158,19 @@ fn the_tries_of_a_task_that_keeps_failing_last_a_quarter_of_an_hour() {
 }
 
 #[test]
+fn a_merge_goes_on_soon_after_its_failures_have_ended_however_long_they_lasted() {
+    for failing_s in (60..600).step_by(77) {
+        let mut world = World::new([1; PARTIES]);
+        world.machines[1].values_mut().for_each(|machine| machine.is_broken = true);
+        let job = world.submit(&scan(1, 5), Class::Background);
+        world.run_for(Duration::from_secs(failing_s));
+        world.machines[1].values_mut().for_each(|machine| machine.is_broken = false);
+        world.run_for(Duration::from_secs(20));
+        assert!(world.jobs[&job].took.is_some(), "after {failing_s} s");
+    }
+}
+
+#[test]
 fn a_large_task_passes_a_small_worker_by() {
     let mut world = World::new([2; PARTIES]);
     let large = worker(&world, 1, 1);

@@ -436,3 +436,22 @@ async fn another_party_cannot_set_checks_or_merges_going_without_bound() {
         ended = cluster.upload(1, "second", &[2]) => panic!("{:?}", ended.err()),
     }
 }
+
+/// The withdrawal is asked of party 1 alone, so it waits for ever.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_call_is_not_failed_by_what_an_earlier_one_has_waited_for() {
+    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    let (ledger, endpoint) = (cluster.ledger(1), Endpoint::client(&cluster.hospitals[&1]).unwrap());
+    let is_told = async |client: &rpc::Client<upload::Request, Result<Reply, Failure>>| loop {
+        ledger.parts.jobs.pretend_a_merge_is_given_up("no progress");
+        match client.call(&upload::Request::Withdraw("first".into()), LONG).await {
+            Ok(Ok(_)) => return false,
+            Ok(Err(failure)) if failure.to_string().contains("no progress") => return true,
+            _ => {}
+        }
+    };
+    let [earlier, new] = [(); 2].map(|()| rpc::Client::coordinator(&endpoint, 1, Service::Storage));
+    while !is_told(&earlier).await {}
+    assert!(!is_told(&new).await);
+    assert_eq!(ledger.parts.jobs.obstacle_to_uploads(Duration::ZERO), None);
+}
