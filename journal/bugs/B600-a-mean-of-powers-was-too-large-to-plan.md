@@ -11,3 +11,6 @@ operations again. The planner's scratch circuit did all that once more.
 
 **Cost.** The planes stay in memory while the query is planned, and count as steps. Seed 930025032 at full size takes 1.2 GB to plan, and took 0.7. Its scans no longer run out of steps there,
 so it is no longer planned again by sorting, which happened to take a sixth of the gates.
+
+**Attack.** With and without the fix, 252 queries of `workload/`, the 22 of TPC-H and 40 aggregates of powers and logarithms have the same gates, rounds and stages at full size, but for two of the 40
+that were too large under a study and are now planned. None of the 33 of those that were run on real nodes had a wrong value.
