@@ -16,6 +16,8 @@ In self-service, `ORDER BY COUNT(*)` lost the one large group if the others had 
 
 **What is left out, as [the policy](../../docs/policy.md#small-cells) has always said.** A row whose own small cell is in `HAVING` or `ORDER BY`; a row whose key is a few patients' value;
 a row of an inner join, of cells or of two tables' rows, whose group is small on either side; and small matches of an outer join.
+Each is a small row by the policy of `8b0ad91`. It names the first, and leaves out a row if "its key alone would tell". The last two are made from a small group, since "each side of a join that is not on the patient is counted
+separately". That holds however many are on the other side: `patients p JOIN patients v USING (race) WHERE v.birth_year = 1900`, by `p.sex`, has no row to show if one patient was born then.
 
 **Test.** In `judge/tests/policy/large_rows.rs`: the generator `others_take_no_row`, of whose answers 10 of 42, 17 of 41 and 6 of 13 lacked rows before, on its first 48 seeds; `a_few_groups_beside_cells_fail_the_query_as_none_do`;
 `in_self_service_small_other_groups_do_not_take_the_large_one`; `a_small_subquery_beside_cells_fails_the_query`; and `whatever_the_value_of_that_subquery_is`.

@@ -149,17 +149,26 @@ impl Guard<'_> {
     fn keep_by(&mut self, input: &Rel, rows: &mut Rows, read: &ColumnSet) {
         let own = rows.patients.iter().find(|it| it.bears_on.is_none()).cloned();
         for patient in rows.patients.iter_mut().filter(|it| it.bears_on.is_some() && it.bears_on_any(read)) {
-            self.let_pick(patient, input, own.as_ref());
+            let repeats = patient.bears_on_any(&[self.multiplicity].into());
+            self.let_pick(patient, input, own.as_ref(), repeats);
         }
         rows.choose_by(read);
     }
 
     /// Notes that `patient` [picks](Patient::picks) among some `rows`, which are those of an `own` patient.
-    pub(crate) fn let_pick(&mut self, patient: &mut Patient, rows: &Rel, own: Option<&Patient>) {
+    /// If it `repeats` them, any row may have a small match beside its large ones.
+    pub(crate) fn let_pick(
+        &mut self,
+        patient: &mut Patient,
+        rows: &Rel,
+        own: Option<&Patient>,
+        repeats: bool,
+    ) {
         patient.picks |= self.can_lose_rows;
         // An error that needed the rows to stay would tell a few from none.
         if let Some(own) = own.filter(|_| self.can_lose_rows && !self.disclosure.shows_zeros) {
-            let (counted, support) = self.all_of(rows.clone().filter(self.is_few(patient.number())), own);
+            let is_few = if repeats { Scalar::TRUE } else { self.is_few(patient.number()) };
+            let (counted, support) = self.all_of(rows.clone().filter(is_few), own);
             self.withhold_if_any(&counted, !self.is_few(self.at_most(support.into())));
         }
     }

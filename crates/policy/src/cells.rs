@@ -171,7 +171,10 @@ impl Guard<'_> {
         if self.can_lose_rows && !others.is_empty() {
             let own = &(&cells.row - &cells.repeating) | &(deciding - &others);
             let is_small = Scalar::any(own.iter().map(|&id| self.is_small(self.at_most(id.into()))));
-            self.withhold_if_any(rows, Scalar::all([self.any_is_small(&others), !is_small]));
+            // A row that can have several matches may have a small one besides, and none must look like a few.
+            let may_be_few = !self.disclosure.shows_zeros && !cells.repeating.is_empty();
+            let is_few = if may_be_few { Scalar::TRUE } else { self.any_is_small(&others) };
+            self.withhold_if_any(rows, Scalar::all([is_few, !is_small]));
         }
     }
 
@@ -250,8 +253,8 @@ impl Guard<'_> {
             if each.iter().all(ColumnSet::is_empty) {
                 return ColumnSet::new();
             }
-            let (values, is_repeated) =
-                (each.iter().map(weakest).collect(), each.iter().any(|it| !it.is_disjoint(&self.repeated)));
+            let values = each.iter().map(|it| self.smallest(it)).collect();
+            let is_repeated = each.iter().any(|it| !it.is_disjoint(&self.repeated));
             let mut resting = each.iter().filter(|it| !it.is_empty());
             let is_nested =
                 resting.next().is_some_and(|it| it.is_subset(&self.nested)) && resting.next().is_none();

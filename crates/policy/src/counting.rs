@@ -109,7 +109,7 @@ impl Guard<'_> {
         let telling = everyone.iter().filter(|who| !keys.is_empty() && who.bears_on_any(&chosen_by));
         let (telling, mut splitting) = (Vec::from_iter(telling.copied()), Vec::new());
         for (at, &who) in telling.iter().enumerate() {
-            let support = self.support_of_group(&mut counts, &telling, at);
+            let support = self.support_of_group(&mut counts, &telling, at, place);
             cells.row.insert(support);
             cells.own.insert(support);
             splitting.push((support, who.patient.and_then(|it| it.bears_on.clone())));
@@ -141,7 +141,13 @@ impl Guard<'_> {
 
     /// The support of a group from one of those who are `telling` that it is there. A few of the others take no group
     /// away that has enough of the first in rows with nobody else.
-    fn support_of_group(&mut self, counts: &mut Counts, telling: &[Counted<'_>], at: usize) -> ColumnId {
+    fn support_of_group(
+        &mut self,
+        counts: &mut Counts,
+        telling: &[Counted<'_>],
+        at: usize,
+        place: Place,
+    ) -> ColumnId {
         let (who, mut count) = (telling[at], self.count(counts, telling[at], Scalar::TRUE));
         let Some(patient) = who.patient.filter(|_| at > 0 && self.disclosure.suppresses) else {
             return self.with_members(counts, who, count, Scalar::TRUE);
@@ -157,8 +163,14 @@ impl Guard<'_> {
         if !patient.picks {
             return support;
         }
-        let support = self.unknown_if_small(support);
-        let support = support.inline(&counts.supports);
+        let mut unknown = self.unknown_if_small(support);
+        // A group that has few patients of its own is small in any case, unless it becomes part of a larger one.
+        if place < Place::Aggregated {
+            let own = self.count(counts, telling[0], Scalar::TRUE);
+            let own = self.as_support(counts, telling[0], own);
+            unknown = self.is_small(self.at_most(own.into())).choose(support.into(), unknown);
+        }
+        let support = unknown.inline(&counts.supports);
         self.find_or_add(&mut counts.supports, support, Type::Integer)
     }
 

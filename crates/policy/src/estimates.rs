@@ -9,6 +9,7 @@ use trefoil_sql::{
     Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Function, Scalar, Type,
 };
 
+use crate::cells::weakest;
 use crate::rows::Patient;
 use crate::{Guard, coalesce};
 
@@ -68,6 +69,16 @@ impl Guard<'_> {
             return most;
         }
         Scalar::all([is_unknown(least), self.is_small(most.clone())]).choose(Scalar::integer(UNKNOWN), most)
+    }
+
+    /// The least of some `supports`. One that is known to be small decides, though another is unknown.
+    pub(crate) fn smallest(&self, supports: &ColumnSet) -> Scalar {
+        if !self.has_estimates || supports.len() < 2 {
+            return weakest(supports);
+        }
+        let most =
+            Scalar::Call(Function::Least, supports.iter().map(|&id| self.at_most(id.into())).collect());
+        self.is_small(most.clone()).choose(most, weakest(supports))
     }
 
     /// The most that a `count` can stand for, as far as it matters.

@@ -343,7 +343,7 @@ impl Guard<'_> {
         let (values, mut keys) = (&matches.columns() - &equated, Vec::new());
         for patient in groups.iter_mut().filter(|it| it.bears_on.is_none() && !it.picks) {
             keys.push(Patient { bears_on: Some(values.clone()), ..patient.clone() });
-            self.let_pick(patient, &all, Some(&own));
+            self.let_pick(patient, &all, Some(&own), !matches.matches_once(on));
         }
         groups.extend(keys);
     }

@@ -270,7 +270,9 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
             Err(error) if error.contains("self-service does not allow") => continue,
             Err(error) if error.contains("cannot tell whether a row has") => {
                 // A few who filter the rows of many must fail the query: the alternative is to lose a large row.
-                let is_due = ["sex IN (", "AS g ON"].iter().any(|filter| sql.contains(filter))
+                // A few values in a large group must only mask it, so the source has to pick its rows.
+                let picks_rows = sql.contains("WHERE birth_year");
+                let is_due = (sql.contains("sex IN (") || picks_rows && sql.contains("AS g ON"))
                     && network.postgres.run(&counting).unwrap().unwrap().rows.iter().any(is_small);
                 untold += u64::from(!is_due);
                 continue;

@@ -392,6 +392,51 @@ fn a_few_groups_beside_cells_fail_the_query_as_none_do() {
 }
 
 #[test]
+fn a_small_group_that_a_few_have_picked_is_left_out_of_a_rollup() {
+    for shows_zeros in [true, false] {
+        let network = Network::new(Disclosure { shows_zeros, ..Disclosure::approved(11) });
+        for who in [VICTIM, "birth_year = 1901"] {
+            let years = format!(
+                "SELECT birth_year, COUNT(*) FILTER (WHERE birth_year > 1940) AS n FROM patients WHERE birth_year IN
+                 (SELECT birth_year FROM patients WHERE birth_year > 1940 OR {who}) GROUP BY"
+            );
+            let all = "(SELECT birth_year FROM patients GROUP BY 1) AS b";
+            network.shows(&[
+                (&format!("{years} ROLLUP (birth_year) ORDER BY 1"), "1950 19; 1951 20; ? 39"),
+                (
+                    &format!("SELECT birth_year, MAX(n) FROM ({years} 1 UNION ALL {years} 1) AS t GROUP BY 1 ORDER BY 1"),
+                    "1950 19; 1951 20",
+                ),
+                (
+                    &format!("SELECT birth_year, n FROM ({years} 1) AS a FULL JOIN {all} USING (birth_year) ORDER BY 1"),
+                    "1950 19; 1951 20",
+                ),
+            ]);
+        }
+    }
+}
+
+#[test]
+fn where_zeros_are_hidden_no_error_tells_of_a_small_match_beside_a_large_one() {
+    let network = Network::new(Disclosure { shows_zeros: false, ..Disclosure::approved(11) });
+    let cells = format!("({SEXES}) AS a LEFT JOIN kinds USING (sex)");
+    for sql in [
+        &format!("SELECT DISTINCT sex, dx_group FROM {cells}"),
+        &format!("SELECT DISTINCT sex FROM {cells} WHERE COALESCE(dx_group, 0) < 50"),
+        "SELECT DISTINCT sex FROM patients LEFT JOIN kinds USING (sex) WHERE COALESCE(dx_group, 0) < 50",
+        "SELECT sex, dx_group, COUNT(*) FROM patients JOIN kinds USING (sex) GROUP BY 1, 2",
+    ] {
+        let [few, none] = [99, 98].map(|kind| {
+            network.ask(&format!(
+                "{SUPPRESS} WITH kinds AS (SELECT sex, dx_group FROM patients JOIN encounters USING (patient_id)
+                 WHERE dx_group IN (3, {kind}) GROUP BY 1, 2) {sql}"
+            ))
+        });
+        assert_eq!(few, none, "{sql}");
+    }
+}
+
+#[test]
 fn in_self_service_small_other_groups_do_not_take_the_large_one() {
     let zips = "SELECT zip3, COUNT(*) FROM patients GROUP BY 1";
     let network = Network::new(Disclosure::self_service(11));
