@@ -26,7 +26,7 @@ It now demands that each such cell be masked, and holds the others to the same f
 so `AVG(LEAST(x, 30))` if so few are over 30 in all their rows, or a mean after a left join if so few have no match.
 On 200,000 generated encounters, that masks one more cell in all the answers to the analysts' queries: a mean of ratios that are capped at 1.
 One missing or zero value is enough, if it is a patient's only one: so it is with `AVG(ROUND(charge))`, `AVG(GREATEST(stay, 1))`, and the mean of a stored column after a union or on the optional side of a join.
-Such a cell takes its row with it under `HAVING` or `ORDER BY`, as any small cell of a row's own does. Of 84 everyday queries on 300 patients, with 2% of the amounts missing and 2% zero, 13 lost cells or rows to this fix and to S540. None got another number.
+Under `HAVING` or `ORDER BY` such a cell took its row with it, and now fails the query ([W900](W900-a-few-outside-a-cell-took-its-row.md)). Of 84 everyday queries on 300 patients, with 2% of the amounts missing and 2% zero, 13 lost cells or rows to this fix and to S540. None got another number.
 
 **Attacked** by somebody else, with 48 more ways to leave one patient out: see [S660](S660-a-key-leaves-out-a-few.md), [S661](S661-the-year-of-a-computed-date.md) and [S662](S662-a-chosen-value-is-added-through-a-default.md).
 What is still shown is a sum in which that patient keeps a stored zero or NULL, or another value of their own. That was so at `8b0ad91`, whose policy counts a stored zero as a contribution, and a patient as in a cell if one row is.

@@ -82,7 +82,7 @@ impl Guard<'_> {
             Rel::Join { on, .. } => on.columns(),
             _ => keys.iter().copied().collect(),
         };
-        let (is_public, mut borrowed) = (cells.is_public() && test.is_none(), ColumnSet::new());
+        let (is_public, mut not_own) = (cells.is_public() && test.is_none(), ColumnSet::new());
         for (id, aggregate) in &asked {
             let (mut supports, read) = (of_left.clone(), &chosen_by | &self.read_by(aggregate));
             for &who in everyone.iter().filter(|who| who.bears_on_any(&read)) {
@@ -93,17 +93,20 @@ impl Guard<'_> {
                 }
                 supports.extend(self.supports(&mut counts, who, *id, aggregate));
                 if self.is_self_service {
-                    supports.extend(self.complement(&mut counts, who, *id, aggregate));
-                    supports.extend(self.passed_over(&mut counts, who, aggregate));
+                    // A few who are outside a large cell mask it, but may not take its row away.
+                    let mut outside = ColumnSet::from_iter(self.complement(&mut counts, who, *id, aggregate));
+                    outside.extend(self.passed_over(&mut counts, who, aggregate));
+                    not_own.extend(&outside - &supports);
+                    supports.extend(outside);
                 }
                 if who.patient.is_some_and(|it| it.bears_on.is_some()) {
-                    borrowed.extend(&supports);
+                    not_own.extend(&supports);
                 }
             }
             cells.columns.insert(*id, supports);
         }
         if is_public {
-            cells.own = &cells.all() - &borrowed;
+            cells.own = &cells.all() - &not_own;
         }
         // The keys of a group tell about its patients too.
         let telling = everyone.iter().filter(|who| !keys.is_empty() && who.bears_on_any(&chosen_by));

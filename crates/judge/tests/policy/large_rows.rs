@@ -457,6 +457,20 @@ fn in_self_service_small_other_groups_do_not_take_the_large_one() {
 }
 
 #[test]
+fn in_self_service_a_few_who_are_outside_a_large_cell_do_not_take_its_row() {
+    let network = Network::new(Disclosure::self_service(11));
+    for cell in ["SUM(zip3 * LEAST(birth_year - 1900, 1))", "AVG(GREATEST(birth_year, 1901))"] {
+        let halves = format!("SELECT birth_year < 1951, {cell} FROM patients GROUP BY 1");
+        network.loses_no_row(&[&format!("{halves} ORDER BY 2"), &format!("{halves} HAVING {cell} > 0")]);
+        let rows = network.ask(&format!("{SUPPRESS} {halves} ORDER BY 1")).unwrap();
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row[1].is_some())), [true, false]);
+    }
+    network.loses_no_row(&[
+        "SELECT birth_year < 1951, COUNT(*) FILTER (WHERE birth_year > 1900) FROM patients GROUP BY 1 ORDER BY 2",
+    ]);
+}
+
+#[test]
 fn in_self_service_the_largest_groups_can_be_picked_beside_small_ones() {
     let ranked = |order: &str| {
         format!("SELECT birth_year, RANK() OVER (ORDER BY {order}) AS r FROM patients GROUP BY 1")
