@@ -17,12 +17,13 @@ const TIME_ZONE: &str = "timezone";
 const ISOLATION: &[&str] = &["read committed", "read uncommitted"];
 
 /// Settings with one value: the first is shown, and the others mean the same.
-const FIXED: [(&str, &[&str]); 12] = [
+const FIXED: [(&str, &[&str]); 13] = [
     ("array_nulls", &["on", "true"]),
     // With SQL_ASCII a client asks for the bytes as they are.
     ("client_encoding", &["UTF8", "utf-8", "unicode", "sql_ascii"]),
     // The order matters only to dates that do not begin with their year, and those are refused.
     ("datestyle", &["ISO, YMD", "iso", "iso, mdy", "iso, dmy"]),
+    ("default_table_access_method", &["heap"]),
     ("default_transaction_isolation", ISOLATION),
     // With fewer, PostgreSQL rounds a float to 15 digits or less.
     ("extra_float_digits", &["1", "2", "3"]),

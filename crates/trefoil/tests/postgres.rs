@@ -51,7 +51,7 @@ fn psql_python_r_and_jdbc() {
     assert_eq!(proxy.psql("\\dt").succeeds(), "public|visits|table|trefoil\n");
     let columns = proxy.psql("\\d visits").succeeds();
     assert!(columns.contains("day|date||not null|") && columns.contains("cost|numeric(6,2)|||"), "{columns}");
-    for command in ["\\df", "\\df+", "\\da", "\\dx", "\\dX", "\\dRp"] {
+    for command in ["\\df", "\\df+", "\\dfn", "\\dft", "\\da", "\\dx", "\\dX", "\\dRp"] {
         assert_eq!(proxy.psql(command).succeeds(), "");
     }
     assert_eq!(proxy.psql("SELECT SUM(cost) FROM visits").succeeds(), "109.75\n");
@@ -307,6 +307,21 @@ fn an_oid_is_not_the_number_of_a_row() {
 #[test]
 fn a_name_in_a_query_of_the_catalog_has_postgresqls_scope() {
     as_in_postgresql("catalog_scopes", false);
+}
+
+#[test]
+fn a_name_in_a_subquery_of_the_catalog_has_postgresqls_scope() {
+    as_in_postgresql("deep_scopes", false);
+}
+
+#[test]
+fn a_total_of_an_empty_catalog_is_not_hidden_by_a_window_or_a_subquery() {
+    as_in_postgresql("totals_of_windows", false);
+}
+
+#[test]
+fn the_catalog_has_postgresqls_collations_and_array_types() {
+    as_in_postgresql("fixed_numbers", false);
 }
 
 #[test]

@@ -21,9 +21,12 @@ const THRIFT_INTEGER: u8 = 0x15;
 /// The first of them, as it is written.
 const DICTIONARY_PAGE: u8 = 4;
 /// These come before other fields of the metadata.
+const THRIFT_COUNT: u8 = 0x16;
 const THRIFT_OFFSET: u8 = 0x26;
 const THRIFT_LIST: u8 = 0x19;
 const THRIFT_STRUCTURE: u8 = 0x1c;
+/// More than the metadata of a column has.
+const METADATA_BYTES: u64 = 1 << 16;
 
 /// Gives the value in a row that is not NULL.
 type Values<'a> = Box<dyn Fn(usize) -> Datum + 'a>;
@@ -115,22 +118,87 @@ fn check_one_file(mut file: &File, metadata: &ParquetMetaData) -> io::Result<()>
         }
     }
     // Bytes that were lost or added in the last page would shift its values, and no later page would show it.
-    let mut after = Vec::new();
-    file.seek(SeekFrom::Start(named_end as u64))?;
-    file.take(left_over.min(16)).read_to_end(&mut after)?;
-    let is_in_place = footer == named_end as u64 || begins_as_metadata(&after);
-    if !is_in_place && metadata.file_metadata().num_rows() > 0 {
+    let groups = metadata.row_groups().iter().filter(|group| group.num_rows() > 0);
+    let last_group = groups.map(RowGroupMetaData::columns).max_by_key(|columns| columns.first().map(pages));
+    let Some((first, last)) = last_group.and_then(|it| it.first().zip(it.last())) else { return Ok(()) };
+    let [first, last] = [first, last].map(|column| find_copy(file, column, pages(column) as u64, footer));
+    // Older writers do not name the length of a Bloom filter.
+    let ends_with_filter = chunks().any(|it| it.bloom_filter_offset() == Some(named_end));
+    let is_in_place = match (first?, last?) {
+        (None, None) if ends_with_filter => is_bloom_filter(file, named_end as u64, left_over)?,
+        (None, None) => footer == named_end as u64,
+        // A writer ends all its columns alike.
+        (first, last) => first == last && last != Some(MetadataCopy::Shifted),
+    };
+    if !is_in_place {
         return Err(io::Error::other("its footer is not where its pages end; it has lost or gained bytes"));
     }
     Ok(())
 }
 
-/// Whether these can be the first bytes that a writer has left unnamed: a copy of a column's metadata, or a Bloom filter.
-/// Each begins with a number, and then a list or a structure.
-fn begins_as_metadata(bytes: &[u8]) -> bool {
-    let [THRIFT_INTEGER | THRIFT_OFFSET, number @ ..] = bytes else { return false };
-    let next_field = number.iter().skip_while(|&&byte| byte >= 0x80).nth(1);
-    matches!(next_field, Some(&(THRIFT_LIST | THRIFT_STRUCTURE)))
+fn bytes_between(mut file: &File, start: u64, end: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    file.seek(SeekFrom::Start(start))?;
+    file.take(end.saturating_sub(start)).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Some writers put a column's metadata after its pages too, and do not name it.
+#[derive(PartialEq, Eq)]
+enum MetadataCopy {
+    Bare,
+    /// As it is in the footer. So Arrow has it, up to version 17.
+    Wrapped,
+    /// It does not begin where the pages should end.
+    Shifted,
+}
+
+fn find_copy(
+    file: &File,
+    column: &ColumnChunkMetaData,
+    end: u64,
+    footer: u64,
+) -> io::Result<Option<MetadataCopy>> {
+    let from = end.saturating_sub(METADATA_BYTES);
+    let bytes = bytes_between(file, from, footer.min(end + METADATA_BYTES))?;
+    let counts = [column.num_values(), column.uncompressed_size(), column.compressed_size()];
+    let mut sizes = counts.map(|count| thrift_field(THRIFT_COUNT, count)).concat();
+    sizes.extend(thrift_field(THRIFT_OFFSET, column.data_page_offset()));
+    let Some(sizes_at) = bytes.windows(sizes.len()).position(|it| it == sizes) else { return Ok(None) };
+    // It begins with the type, a list of encodings, and another list.
+    let is_start = |&place: &usize| match &bytes[place..] {
+        [THRIFT_INTEGER, _, THRIFT_LIST, list, rest @ ..] => {
+            rest.get(usize::from(list >> 4)) == Some(&THRIFT_LIST)
+        }
+        _ => false,
+    };
+    let start = (0..sizes_at).rfind(is_start);
+    let wrapper = [thrift_field(THRIFT_OFFSET, column.file_offset()), vec![THRIFT_STRUCTURE]].concat();
+    Ok(Some(match start.and_then(|start| bytes.get((end - from) as usize..start)) {
+        Some(between) if between == wrapper => MetadataCopy::Wrapped,
+        Some([]) if !bytes[..(end - from) as usize].ends_with(&wrapper) => MetadataCopy::Bare,
+        _ => MetadataCopy::Shifted,
+    }))
+}
+
+/// The `number` is not negative. It is doubled, and written seven bits at a time.
+fn thrift_field(header: u8, number: i64) -> Vec<u8> {
+    let (mut bytes, mut rest) = (vec![header], (number as u64) << 1);
+    while rest >= 0x80 {
+        bytes.push(rest as u8 | 0x80);
+        rest >>= 7;
+    }
+    bytes.push(rest as u8);
+    bytes
+}
+
+/// Whether one of about so many `bytes` begins at `start`. Its header has 15 to 19, and states the number of the others.
+fn is_bloom_filter(file: &File, start: u64, bytes: u64) -> io::Result<bool> {
+    let header = bytes_between(file, start, start + 8)?;
+    let states = |rest: u64| {
+        header.starts_with(&[thrift_field(THRIFT_INTEGER, rest as i64), vec![THRIFT_STRUCTURE]].concat())
+    };
+    Ok((15..=19).filter_map(|header_bytes| bytes.checked_sub(header_bytes)).any(states))
 }
 
 /// Refuses a column whose values would be read without the zone or the unit that they have.

@@ -246,42 +246,72 @@ fn a_parquet_file_that_has_lost_or_gained_bytes_is_refused() {
     let mut writer = ::parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), Some(plain)).unwrap();
     writer.write(&batch).unwrap();
     let file = writer.into_inner().unwrap();
-    let rows = [1, 2, 3].map(|id| [Datum::Integer(id), Datum::Integer(id)]);
+    let damages = (8..file.len() - 8).flat_map(|at| [at - 8, at - 1, at + 1, at + 8].map(|rest| (at, rest)));
+    assert_whole_or_refused(&file, [1, 2, 3].map(|id| [id, id]), damages);
+    let damages =
+        (8..ARROW_17.len() - 8).flat_map(|at| [at - 8, at - 1, at + 1, at + 8].map(|rest| (at, rest)));
+    assert_whole_or_refused(ARROW_17, ARROW_17_ROWS, damages);
+}
+
+#[test]
+fn shifted_bytes_of_a_parquet_file_do_not_pass_for_its_unnamed_ones() {
+    // Its last page has its values at 143 to 167, and the copy of its metadata has 82 bytes.
+    let damages = [150, 164, 166].into_iter().flat_map(|at| (at - 100..at + 100).map(move |rest| (at, rest)));
+    assert_whole_or_refused(ARROW_17, ARROW_17_ROWS, damages);
+
+    // The last value begins as such a copy does.
+    let rows = [1, 2, 0x1c_0026].map(|id| [id, id]);
+    let ids = || -> ArrayRef { Arc::new(arrow_array::Int64Array::from_iter_values(rows.map(|row| row[0]))) };
+    let batch = RecordBatch::try_from_iter([("id", ids()), ("n", ids())]).unwrap();
+    let bare = ::parquet::file::properties::WriterProperties::builder()
+        .set_dictionary_enabled(false)
+        .set_statistics_enabled(::parquet::file::properties::EnabledStatistics::None)
+        .set_offset_index_disabled(true);
+    let mut writer =
+        ::parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), Some(bare.build())).unwrap();
+    writer.write(&batch).unwrap();
+    let file = writer.into_inner().unwrap();
+    assert_whole_or_refused(&file, rows, (8..file.len()).map(|at| (at, at - 8)));
+}
+
+/// Written by that version, which leaves a copy of each column's metadata after its pages.
+const ARROW_17: &[u8] = include_bytes!("arrow-17.parquet");
+const ARROW_17_ROWS: [[i64; 2]; 3] = [[SEAM, 1], [0, 2], [SEAM, 3]];
+const SEAM: i64 = i64::from_le_bytes(*b"PAR1PAR1");
+
+/// Each of the `damages` breaks the file off at one place, and goes on from another.
+fn assert_whole_or_refused(sound: &[u8], rows: [[i64; 2]; 3], damages: impl Iterator<Item = (usize, usize)>) {
+    let rows = rows.map(|row| row.map(Datum::Integer));
     let rows = rows.each_ref().map(|row| &row[..]);
-    for sound in [with_unnamed_bytes(&file), file] {
-        Upload::new("wide", &sound).assert_holds(2, &rows);
-        for (at, bytes) in (8..sound.len() - 8).flat_map(|at| [(at, 1), (at, 8)]) {
-            for rest in [at - bytes, at + bytes] {
-                let upload = Upload::new("wide", &[&sound[..at], &sound[rest..]].concat());
-                if upload.problems().is_empty() {
-                    println!("byte {rest} is at {at}");
-                    upload.assert_holds(2, &rows);
-                }
-            }
+    Upload::new("wide", sound).assert_holds(2, &rows);
+    for (at, rest) in damages {
+        let upload = Upload::new("wide", &[&sound[..at], &sound[rest..]].concat());
+        if upload.problems().is_empty() {
+            println!("byte {rest} is at {at}");
+            upload.assert_holds(2, &rows);
         }
     }
 }
 
-/// Arrow 14 leaves about so many before the footer, which begin so.
+/// Arrow 14 leaves about so many before the footer.
 fn with_unnamed_bytes(file: &[u8]) -> Vec<u8> {
     let footer_bytes = u32::from_le_bytes(*file[file.len() - 8..].first_chunk().unwrap()) as usize;
     let (pages, footer) = file.split_at(file.len() - 8 - footer_bytes);
-    [pages, b"\x26\xc0\x06\x1c", &[0; 79], footer].concat()
+    [pages, &[0; 83], footer].concat()
 }
 
 #[test]
 fn a_value_that_looks_like_the_seam_of_two_parquet_files_is_taken() {
-    let token = i64::from_le_bytes(*b"PAR1PAR1");
     // After a zero it looks like the end of a file with an empty footer.
-    for tokens in [vec![token], vec![0, token]] {
+    for tokens in [vec![SEAM], vec![0, SEAM]] {
         let none: ArrayRef = Arc::new(Float64Array::from(vec![None; tokens.len()]));
         let tokens = Arc::new(arrow_array::Int64Array::from(tokens));
         let upload =
             Upload::parquet_for("exact", [("token", tokens), ("charge", none.clone()), ("at", none)]);
         assert_eq!(upload.problems(), [""; 0]);
-        let file = with_unnamed_bytes(&std::fs::read(&upload.files[0].1).unwrap());
-        assert_eq!(Upload::new("exact", &file).problems(), [""; 0]);
     }
+    // It has both, among the bytes that are searched because of those that it does not name.
+    assert_eq!(Upload::new("wide", ARROW_17).problems(), [""; 0]);
 }
 
 /// In a large file, almost any four bytes are such a length.

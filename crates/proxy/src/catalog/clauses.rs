@@ -6,9 +6,10 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use sqlparser::ast::{
     Distinct, Expr, Function, GroupByExpr, JoinConstraint, JoinOperator, LimitClause, OrderByKind, Query,
-    Select, SelectItem, TableFactor, Value, Visit, Visitor, visit_expressions, visit_expressions_mut,
+    Select, SelectItem, TableFactor, Value, Visit, Visitor, visit_expressions_mut,
 };
 
+use super::scopes::{Ctes, sought};
 use super::translate::last_part;
 use super::types::{JSON, Type, Types, is_count};
 use super::{TABLES, empty};
@@ -42,9 +43,14 @@ const HIDDEN: [&str; 3] = ["rowid", "_rowid_", "sql_name"];
 
 /// Says what PostgreSQL would reject, or read otherwise.
 pub fn check(query: &Query, types: &Types) -> ControlFlow<String> {
-    let mut aliases = Aliases::default();
+    let (mut aliases, mut ctes) = (Aliases::default(), Ctes::default());
     _ = query.visit(&mut aliases);
-    query.visit(&mut Checker { types, aliases: aliases.0 })
+    _ = query.visit(&mut ctes);
+    // SQLite lets any clause see the aliases of its own answer. And a catalog here lacks some columns, and has others.
+    for column in ctes.references(query).outer {
+        refuse_if(aliases.0.contains(&sought(&column)), &format!("{column} in that place"))?;
+    }
+    query.visit(&mut Checker { types, aliases: aliases.0, ctes })
 }
 
 pub fn is_aggregate(call: &Function) -> bool {
@@ -74,7 +80,7 @@ pub fn order_of(query: &Query) -> Vec<&Expr> {
     }
 }
 
-fn keys_of(select: &Select) -> &[Expr] {
+pub fn keys_of(select: &Select) -> &[Expr] {
     if let GroupByExpr::Expressions(keys, _) = &select.group_by { keys } else { &[] }
 }
 
@@ -114,7 +120,7 @@ pub fn value_of(item: &SelectItem) -> Option<&Expr> {
 }
 
 /// The column of the answer that `key` gives the number or the alias of.
-fn selected<'a>(select: &'a Select, key: &Expr) -> Option<&'a Expr> {
+pub fn selected<'a>(select: &'a Select, key: &Expr) -> Option<&'a Expr> {
     let is_meant = |(number, item): &(usize, &SelectItem)| match (item, key) {
         (SelectItem::ExprWithAlias { alias, .. }, Expr::Identifier(name)) => alias.value == name.value,
         _ => is_count(key) && key.to_string() == number.to_string(),
@@ -128,17 +134,21 @@ struct Reads<'a> {
     has_aggregate: bool,
     /// The columns that are in no key and no aggregate.
     loose: Vec<Expr>,
+    /// Likewise.
+    subqueries: Vec<Query>,
     /// How deep the visit is within a key, an aggregate or a subquery.
     depth: usize,
 }
 
 impl<'a> Reads<'a> {
     fn of(select: &Select, order: &[&Expr], keys: &'a [&'a Expr]) -> Reads<'a> {
-        let mut reads = Reads { keys, has_aggregate: false, loose: Vec::new(), depth: 0 };
+        let mut reads =
+            Reads { keys, has_aggregate: false, loose: Vec::new(), subqueries: Vec::new(), depth: 0 };
         let order = order.iter().copied().filter(|key| selected(select, key).is_none());
         for value in select.projection.iter().filter_map(value_of).chain(&select.having).chain(order) {
             _ = value.visit(&mut reads);
         }
+        _ = select.named_window.visit(&mut reads);
         reads
     }
 }
@@ -162,7 +172,10 @@ impl Visitor for Reads<'_> {
         Continue(())
     }
 
-    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        if self.depth == 0 {
+            self.subqueries.push(query.clone());
+        }
         self.depth += 1;
         Continue(())
     }
@@ -184,12 +197,7 @@ impl Visitor for OwnAggregate {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
-        let mut names = HashSet::new();
-        for table in tables_of(select) {
-            names.extend(name_of(table).map(|name| name + "."));
-            names.extend(columns_of(table).into_iter().map(str::to_owned));
-        }
-        self.scopes.push(names);
+        self.scopes.push(Ctes::default().scope(tables_of(select)));
         Continue(())
     }
 
@@ -202,31 +210,24 @@ impl Visitor for OwnAggregate {
         if !matches!(value, Expr::Function(call) if call.over.is_none() && is_aggregate(call)) {
             return Continue(());
         }
-        let mut names = Vec::new();
-        visit_expressions(value, |part| {
-            match part {
-                Expr::Identifier(column) => names.push(column.value.clone()),
-                Expr::CompoundIdentifier(parts) => names.push(format!("{}.", parts[parts.len() - 2].value)),
-                _ => {}
-            }
-            ControlFlow::<()>::Continue(())
-        })?;
+        let names: Vec<String> = Ctes::default().references(value).free.iter().map(sought).collect();
         let owns =
             |scope: &HashSet<String>| names.is_empty() || names.iter().any(|name| scope.contains(name));
         if self.scopes.iter().any(owns) { Continue(()) } else { Break(()) }
     }
 }
 
-fn tables_of(select: &Select) -> impl Iterator<Item = &TableFactor> {
+pub fn tables_of(select: &Select) -> impl Iterator<Item = &TableFactor> {
     select.from.iter().flat_map(|from| from.joins.iter().map(|join| &join.relation).chain([&from.relation]))
 }
 
 /// With the other words of their definitions. None, unless it is a catalog.
-fn columns_of(table: &TableFactor) -> Vec<&'static str> {
+pub fn columns_of(table: &TableFactor) -> Vec<&'static str> {
     let TableFactor::Table { name, .. } = table else { return Vec::new() };
     let start = format!(".{} (", last_part(name));
     let definitions = TABLES.split(';').chain(empty::TABLES.split(';'));
-    definitions.filter_map(|it| Some(it.split_once(&start)?.1)).flat_map(str::split_whitespace).collect()
+    let words = definitions.filter_map(|it| Some(it.split_once(&start)?.1)).flat_map(str::split_whitespace);
+    words.filter(|word| !HIDDEN.contains(word)).collect()
 }
 
 /// Whether `column` names this table, or none.
@@ -240,7 +241,7 @@ fn has(table: &TableFactor, column: &Expr) -> bool {
 }
 
 /// The name by which the query knows it.
-fn name_of(table: &TableFactor) -> Option<String> {
+pub fn name_of(table: &TableFactor) -> Option<String> {
     match table {
         TableFactor::Table { alias: Some(alias), .. }
         | TableFactor::Derived { alias: Some(alias), .. }
@@ -250,6 +251,7 @@ fn name_of(table: &TableFactor) -> Option<String> {
     }
 }
 
+/// Those that are not a column's own name.
 #[derive(Default)]
 struct Aliases(HashSet<String>);
 
@@ -258,7 +260,9 @@ impl Visitor for Aliases {
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
         for item in &select.projection {
-            if let SelectItem::ExprWithAlias { alias, .. } = item {
+            if let SelectItem::ExprWithAlias { expr, alias } = item
+                && column_name(expr) != Some(&alias.value)
+            {
                 self.0.insert(alias.value.clone());
             }
         }
@@ -269,16 +273,20 @@ impl Visitor for Aliases {
 struct Checker<'a> {
     types: &'a Types,
     aliases: HashSet<String>,
+    ctes: Ctes,
 }
 
 fn refuse_if(is_wrong: bool, what: &str) -> ControlFlow<String> {
     if is_wrong { Break(what.to_owned()) } else { Continue(()) }
 }
 
-fn check_groups(select: &Select, order: &[&Expr]) -> ControlFlow<String> {
+fn check_groups(select: &Select, order: &[&Expr], ctes: &Ctes) -> ControlFlow<String> {
     let keys = keys_of(select).iter().flat_map(|key| [Some(key), selected(select, key)]);
     let keys: Vec<&Expr> = keys.flatten().collect();
-    let reads = Reads::of(select, order, &keys);
+    let (mut reads, own) = (Reads::of(select, order, &keys), ctes.scope(tables_of(select)));
+    let is_loose =
+        |column: &Expr| own.contains(&sought(column)) && !keys.iter().any(|key| are_same(key, column));
+    reads.loose.extend(ctes.references(&reads.subqueries).free.into_iter().filter(is_loose));
     let is_grouped = !keys.is_empty() || select.having.is_some() || reads.has_aggregate;
     // A table's other columns follow from its primary key.
     let follows = |column: &&Expr| {
@@ -297,28 +305,28 @@ fn check_groups(select: &Select, order: &[&Expr]) -> ControlFlow<String> {
     }
 }
 
-/// SQLite lets any clause see the aliases of the answer's columns, and a join's condition all of the tables.
+/// SQLite lets a join's condition see all of the tables.
 fn check_scope<'a>(
     select: &Select,
-    value: &Expr,
-    in_scope: impl Iterator<Item = &'a TableFactor>,
+    test: &Expr,
+    joined: impl Iterator<Item = &'a TableFactor>,
+    ctes: &Ctes,
 ) -> ControlFlow<String> {
-    let in_scope: Vec<&TableFactor> = in_scope.collect();
-    let columns_in = |value: &Expr| {
-        let mut reads = Reads { keys: &[], has_aggregate: false, loose: Vec::new(), depth: 0 };
-        _ = value.visit(&mut reads);
-        reads.loose
-    };
-    columns_in(value).iter().try_for_each(|column| {
-        let is_same = |other: &Expr| column_name(other) == column_name(column);
-        let is_alias = selected(select, column).is_some_and(|value| !columns_in(value).iter().any(is_same));
-        let may_have = |table: &TableFactor| {
-            has(table, column) || columns_of(table).is_empty() && may_be_of(table, column)
-        };
-        let is_outside = tables_of(select).any(|table| may_have(table) && !in_scope.contains(&table));
-        let is_inside = in_scope.iter().any(|table| has(table, column));
-        refuse_if((is_alias || is_outside) && !is_inside, &format!("{column} in that place"))
+    let (all, joined) = (ctes.scope(tables_of(select)), ctes.scope(joined));
+    ctes.references(test).free.iter().try_for_each(|column| {
+        let name = sought(column);
+        refuse_if(all.contains(&name) && !joined.contains(&name), &format!("{column} in that place"))
     })
+}
+
+/// Whether SQLite would take this key for an alias, and PostgreSQL for a column.
+fn is_collated_alias(select: &Select, key: &Expr) -> bool {
+    let (mut inner, mut is_collated) = (key, false);
+    while let Expr::Collate { expr, .. } | Expr::Nested(expr) = inner {
+        is_collated |= matches!(inner, Expr::Collate { .. });
+        inner = expr;
+    }
+    is_collated && selected(select, inner).is_some_and(|value| !are_same(value, inner))
 }
 
 impl Visitor for Checker<'_> {
@@ -326,7 +334,10 @@ impl Visitor for Checker<'_> {
 
     fn pre_visit_expr(&mut self, value: &Expr) -> ControlFlow<String> {
         let Some(name) = column_name(value) else { return Continue(()) };
-        refuse_if(HIDDEN.contains(&name) && !self.aliases.contains(name), &format!("the name \"{name}\""))
+        refuse_if(
+            HIDDEN.contains(&name) && !self.aliases.contains(&sought(value)),
+            &format!("the name \"{name}\""),
+        )
     }
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<String> {
@@ -355,10 +366,8 @@ impl Visitor for Checker<'_> {
         };
         let is_distinct = select.distinct == Some(Distinct::Distinct);
         refuse_if(is_distinct && !order.iter().all(is_selected), "sorting DISTINCT rows by another value")?;
-        for key in order.iter().filter(|key| selected(select, key).is_none()) {
-            check_scope(select, key, tables_of(select))?;
-        }
-        check_groups(select, &order)
+        refuse_if(order.iter().any(|key| is_collated_alias(select, key)), "COLLATE of an alias")?;
+        check_groups(select, &order, &self.ctes)
     }
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<String> {
@@ -370,9 +379,8 @@ impl Visitor for Checker<'_> {
         let compared = select.projection.iter().filter_map(value_of).filter(|_| select.distinct.is_some());
         let keys = keys_of(select).iter().map(|key| selected(select, key).unwrap_or(key));
         refuse_if(compared.chain(keys).any(|value| self.types.of_value(value) == JSON), "comparing JSON")?;
-        for test in select.selection.iter().chain(&select.having) {
-            check_scope(select, test, tables_of(select))?;
-        }
+        let has_aggregate = select.named_window.visit(&mut OwnAggregate::default()).is_break();
+        refuse_if(has_aggregate && keys_of(select).is_empty(), "a total in a named window")?;
         for (from, (place, join)) in
             select.from.iter().flat_map(|from| repeat(from).zip(from.joins.iter().enumerate()))
         {
@@ -392,9 +400,10 @@ impl Visitor for Checker<'_> {
                     select,
                     test,
                     from.joins[..=place].iter().map(|it| &it.relation).chain([&from.relation]),
+                    &self.ctes,
                 )?;
             }
         }
-        check_groups(select, &[])
+        check_groups(select, &[], &self.ctes)
     }
 }

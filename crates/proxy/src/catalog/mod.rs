@@ -5,6 +5,7 @@
 mod casts;
 mod clauses;
 mod empty;
+mod scopes;
 mod translate;
 mod types;
 

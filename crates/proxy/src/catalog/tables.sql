@@ -28,18 +28,23 @@ CREATE TABLE pg_catalog.pg_type (
     typarray OID DEFAULT 0, typelem OID DEFAULT 0, typdelim CHAR DEFAULT ',', typdefault TEXT,
     typnotnull BOOLEAN DEFAULT 0
 );
-INSERT INTO pg_type (oid, typname, sql_name) VALUES
-    (16, 'bool', 'boolean'), (20, 'int8', 'bigint'), (21, 'int2', 'smallint'), (23, 'int4', 'integer'),
-    (25, 'text', 'text'), (701, 'float8', 'double precision'), (1043, 'varchar', 'character varying'),
-    (1042, 'bpchar', 'character'), (1082, 'date', 'date'), (1114, 'timestamp', 'timestamp without time zone'), (1700, 'numeric', 'numeric');
+INSERT INTO pg_type (oid, typname, sql_name, typarray) VALUES
+    (16, 'bool', 'boolean', 1000), (20, 'int8', 'bigint', 1016), (21, 'int2', 'smallint', 1005),
+    (23, 'int4', 'integer', 1007), (25, 'text', 'text', 1009), (701, 'float8', 'double precision', 1022),
+    (1043, 'varchar', 'character varying', 1015), (1042, 'bpchar', 'character', 1014), (1082, 'date', 'date', 1182),
+    (1114, 'timestamp', 'timestamp without time zone', 1115), (1700, 'numeric', 'numeric', 1231);
+UPDATE pg_type SET typcollation = 100 WHERE oid IN (25, 1042, 1043);
+
+CREATE TABLE pg_catalog.pg_am (oid OID, amname TEXT);
+INSERT INTO pg_am VALUES (2, 'heap');
+CREATE TABLE pg_catalog.pg_collation (oid OID, collname TEXT, collnamespace OID);
+INSERT INTO pg_collation VALUES (100, 'default', 11);
 
 -- Clients join these, and find nothing.
-CREATE TABLE pg_catalog.pg_am (oid OID, amname TEXT);
 CREATE TABLE pg_catalog.pg_attrdef (
     adrelid OID, adnum INTEGER, adbin TREE,
     PRIMARY KEY (adrelid, adnum)
 ) WITHOUT ROWID;
-CREATE TABLE pg_catalog.pg_collation (oid OID, collname TEXT, collnamespace OID);
 CREATE TABLE pg_catalog.pg_constraint (
     oid OID, conname TEXT, connamespace OID, contype CHAR, condeferrable BOOLEAN, condeferred BOOLEAN,
     convalidated BOOLEAN, conrelid OID, contypid OID, conindid OID, conparentid OID, confrelid OID,

@@ -147,10 +147,10 @@ pub fn with_capitals(text: &str) -> String {
 fn is_constant_cast(expression: &Expr) -> bool {
     let is_cast =
         |part: &Expr| matches!(part, Expr::Function(call) if last_part(&call.name).starts_with("as_"));
-    // Drivers name catalogs, which have no number here, where no row reaches.
+    // Drivers name catalogs and the type of triggers, which have no number here, where no row reaches.
     let is_catalog = |text: &str| {
         let start = format!("pg_catalog.{} (", text.trim_start_matches("pg_catalog."));
-        [TABLES, empty::TABLES].iter().any(|sql| sql.contains(&start))
+        text == "pg_catalog.trigger" || [TABLES, empty::TABLES].iter().any(|sql| sql.contains(&start))
     };
     let is_constant = |part: &Expr| match part {
         Expr::Value(_) => !quoted_text(part).is_some_and(is_catalog),

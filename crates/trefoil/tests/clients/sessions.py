@@ -397,6 +397,46 @@ def catalog_scopes():
     assert_same(f"SELECT EXISTS ({inner}) FROM pg_namespace WHERE nspname = 'pg_catalog'", may_refuse=True)
 
 
+def deep_scopes():
+    columns = "FROM pg_attribute a WHERE attrelid = 't'::regclass AND attnum > 0"
+    for sql in [
+        *(f"SELECT (SELECT {name}::text FROM pg_type WHERE oid = 20) FROM (SELECT 77 AS {name}) y" for name in ["rowid", "typlen"]),
+        "SELECT (SELECT sql_name FROM pg_type WHERE oid = 20) FROM (SELECT 'a'::text AS sql_name) y",
+        f"SELECT (SELECT attnum AS x {columns} AND (SELECT x) = 2 ORDER BY attnum LIMIT 1) FROM (SELECT 2 AS x) y",
+        f"SELECT EXISTS (SELECT attnum + x AS x {columns} AND x = 2) FROM (SELECT 2 AS x) y",
+        f"SELECT (SELECT attnum AS x {columns} GROUP BY attnum HAVING max(x + attnum) = 3) FROM (SELECT 2 AS x) y",
+        f'SELECT length(attname)::text AS attname {columns} ORDER BY attname COLLATE "C"',
+        """SELECT (SELECT count(*) FROM pg_namespace a JOIN pg_type b ON (SELECT relname) = 't' AND b.oid = 20
+           JOIN pg_class c ON c.relname = 't' WHERE a.oid = 11) FROM (SELECT 'u'::text AS relname) y""",
+        f"SELECT (SELECT attname), count(*) {columns}",
+        f"SELECT count(*) {columns} GROUP BY attrelid HAVING EXISTS (SELECT 1 WHERE a.attnum = 1)",
+    ]:
+        assert_same(sql, may_refuse=True)
+    assert_same(f"SELECT k FROM (SELECT 1 AS z) w, (SELECT attnum AS k {columns}) x JOIN (SELECT 1 AS j) y ON k = j")
+    assert_same(f"WITH x AS (SELECT attnum AS k {columns}) SELECT -k AS k FROM (SELECT * FROM x) y WHERE k = 2")
+
+
+def totals_of_windows():
+    total = "FROM pg_enum WINDOW w AS (ORDER BY count(*))"
+    nested = "SELECT max((SELECT e.oid FROM pg_namespace n WHERE n.oid = 11)) FROM pg_namespace n WHERE oid = 11"
+    for sql in [
+        f"SELECT 1 {total}",
+        f"SELECT x FROM (SELECT row_number() OVER w AS x {total}) y WHERE format('%s%s', x, x) = '11'",
+        f"SELECT 1 FROM (SELECT ({nested}) AS x FROM pg_enum e) y, generate_series(1, 2) g WHERE g = 1",
+    ]:
+        assert len(answer(judge, sql)) == 1, sql
+        assert_same(sql, may_refuse=True)
+
+
+def fixed_numbers():
+    assert_same("SELECT oid, typarray, typcollation FROM pg_type WHERE oid IN (16, 20, 21, 23, 25, 701, 1042, 1043, 1082, 1114, 1700) ORDER BY 1")
+    assert_same("SELECT relam, amname FROM pg_class LEFT JOIN pg_am a ON a.oid = relam WHERE relname = 't'")
+    for db in [proxy, judge]:
+        db.execute("CREATE VIEW v AS SELECT id, id::text AS name FROM t")
+    collations = "pg_attribute LEFT JOIN pg_collation c ON c.oid = attcollation"
+    assert_same(f"SELECT attcollation, collname FROM {collations} WHERE attrelid = 'v'::regclass ORDER BY attnum")
+
+
 def catalog_comparisons():
     columns, long = "FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 0", "v" * 63
     assert_same(f"CREATE VIEW {long} AS SELECT 1")
