@@ -17,5 +17,5 @@ What the proxy shares with the planner is part of [W200](W200-what-postgresql-re
 **Test.** `a_query_of_an_empty_catalog_is_checked`, `an_ill_typed_query_of_the_catalog_is_refused` and `a_parameter_that_postgresql_cannot_type_is_refused` in `trefoil/tests/postgres.rs`, against PostgreSQL.
 
 **Cost.** Those errors. Up to eight more plans for `$1 IN (a, b)`, and one for each nested place. A catalog's `LIMIT` must be a plain count.
-A query of an empty catalog with a form that the translation lacks is refused, such as `FROM pg_index, unnest(indkey)` or psql's `\dAc`, which was told that there are no operator classes.
+A query of an empty catalog with a form that the translation lacks is refused, such as `FROM pg_index, unnest(indkey)`, `'public'::regnamespace`, a fraction, or psql's `\dAc`, which was told that there are no operator classes.
 What else psql 15, JDBC 42.5, RPostgreSQL and SQLAlchemy 1.4 to 2.1 asked with success is answered as before.

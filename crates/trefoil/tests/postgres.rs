@@ -325,6 +325,12 @@ fn the_catalog_has_postgresqls_collations_and_array_types() {
 }
 
 #[test]
+#[should_panic(expected = "an ambiguous name was answered")]
+fn known_issue_a_name_that_the_catalog_lacks_is_not_ambiguous() {
+    as_in_postgresql("ambiguous", false);
+}
+
+#[test]
 fn the_shell_does_not_list_a_char_as_a_varchar() {
     let network = Network::with_schema("CREATE TABLE t (a CHAR(3), b VARCHAR(4));", &["--hospitals", "1"]);
     let script = std::fs::File::open(network.write("script.sql", "\\d t")).unwrap();

@@ -47,8 +47,14 @@ pub fn check(query: &Query, types: &Types) -> ControlFlow<String> {
     _ = query.visit(&mut aliases);
     _ = query.visit(&mut ctes);
     // SQLite lets any clause see the aliases of its own answer. And a catalog here lacks some columns, and has others.
-    for column in ctes.references(query).outer {
-        refuse_if(aliases.0.contains(&sought(&column)), &format!("{column} in that place"))?;
+    // Only a name that is found nowhere can be taken for an alias of the outermost answer.
+    let mut inner = Aliases(HashSet::new(), query.body.as_select());
+    _ = query.visit(&mut inner);
+    let references = ctes.references(query);
+    let outer = references.outer.iter().filter(|column| inner.0.contains(&sought(column)));
+    let free = references.free.iter().filter(|column| aliases.0.contains(&sought(column)));
+    if let Some(column) = outer.chain(free).chain(&references.shadowed).next() {
+        return Break(format!("{column} in that place"));
     }
     query.visit(&mut Checker { types, aliases: aliases.0, ctes })
 }
@@ -251,14 +257,17 @@ pub fn name_of(table: &TableFactor) -> Option<String> {
     }
 }
 
-/// Those that are not a column's own name.
+/// Those that are not a column's own name, and are not of this one answer.
 #[derive(Default)]
-struct Aliases(HashSet<String>);
+struct Aliases<'a>(HashSet<String>, Option<&'a Select>);
 
-impl Visitor for Aliases {
+impl Visitor for Aliases<'_> {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        if self.1.is_some_and(|it| std::ptr::eq(it, select)) {
+            return Continue(());
+        }
         for item in &select.projection {
             if let SelectItem::ExprWithAlias { expr, alias } = item
                 && column_name(expr) != Some(&alias.value)

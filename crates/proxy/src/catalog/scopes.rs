@@ -64,9 +64,15 @@ impl Ctes {
         }
     }
 
-    /// The names of these tables, each with a point, and of the columns that they are known to have.
+    /// The names of these tables, each with a point, and of the columns that they are known to have, with that and without.
     pub fn scope<'a>(&self, tables: impl Iterator<Item = &'a TableFactor>) -> HashSet<String> {
-        tables.flat_map(|it| self.columns(it).into_iter().chain(name_of(it).map(|name| name + "."))).collect()
+        let mut names = HashSet::new();
+        for table in tables {
+            let prefix = name_of(table).unwrap_or_default() + ".";
+            names.extend(self.columns(table).into_iter().flat_map(|it| [format!("{prefix}{it}"), it]));
+            names.insert(prefix);
+        }
+        names
     }
 
     pub fn references(&self, part: &impl Visit) -> References<'_> {
@@ -76,6 +82,7 @@ impl Ctes {
             keys: Vec::new(),
             outer: Vec::new(),
             free: Vec::new(),
+            shadowed: Vec::new(),
         };
         _ = part.visit(&mut references);
         references
@@ -100,6 +107,8 @@ pub struct References<'a> {
     pub outer: Vec<Expr>,
     /// Those that are found nowhere in the part.
     pub free: Vec<Expr>,
+    /// Those that the nearest table of their name lacks here, and that SQLite would find in another.
+    pub shadowed: Vec<Expr>,
 }
 
 impl References<'_> {
@@ -147,8 +156,15 @@ impl Visitor for References<'_> {
             if self.scopes.last().is_none_or(|own| !own.contains(&name)) {
                 self.outer.push(value.clone());
             }
-            if !self.scopes.iter().any(|scope| scope.contains(&name)) {
+            let Some(nearest) = self.scopes.iter().rfind(|scope| scope.contains(&name)) else {
                 self.free.push(value.clone());
+                return Continue(());
+            };
+            let full_name = name + column_name(value).unwrap_or_default();
+            let is_elsewhere =
+                !nearest.contains(&full_name) && self.scopes.iter().any(|it| it.contains(&full_name));
+            if is_elsewhere && matches!(value, Expr::CompoundIdentifier(_)) {
+                self.shadowed.push(value.clone());
             }
         }
         Continue(())

@@ -408,12 +408,21 @@ def deep_scopes():
         f'SELECT length(attname)::text AS attname {columns} ORDER BY attname COLLATE "C"',
         """SELECT (SELECT count(*) FROM pg_namespace a JOIN pg_type b ON (SELECT relname) = 't' AND b.oid = 20
            JOIN pg_class c ON c.relname = 't' WHERE a.oid = 11) FROM (SELECT 'u'::text AS relname) y""",
+        "SELECT (SELECT y.typlen FROM pg_type y WHERE oid = 20) FROM (SELECT 77 AS typlen) y",
         f"SELECT (SELECT attname), count(*) {columns}",
         f"SELECT count(*) {columns} GROUP BY attrelid HAVING EXISTS (SELECT 1 WHERE a.attnum = 1)",
     ]:
         assert_same(sql, may_refuse=True)
     assert_same(f"SELECT k FROM (SELECT 1 AS z) w, (SELECT attnum AS k {columns}) x JOIN (SELECT 1 AS j) y ON k = j")
     assert_same(f"WITH x AS (SELECT attnum AS k {columns}) SELECT -k AS k FROM (SELECT * FROM x) y WHERE k = 2")
+
+    assert_same(f"SELECT attrelid::regclass, (SELECT relname FROM pg_class WHERE oid = attrelid) {columns} GROUP BY attrelid")
+
+
+def ambiguous():
+    sql = "SELECT typlen FROM pg_type, (SELECT 77 AS typlen) y WHERE oid = 20"
+    assert answer(judge, sql) is None
+    assert answer(proxy, sql) is None, "an ambiguous name was answered"
 
 
 def totals_of_windows():
