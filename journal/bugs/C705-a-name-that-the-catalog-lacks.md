@@ -1,10 +1,9 @@
-# C705. A name that the catalog lacks is not ambiguous (open)
+# C705. A column that the catalog lacks was taken from a subquery beside it
 
-**How it shows.** `SELECT typlen FROM pg_type, (SELECT 77 AS typlen) y` gives 77. PostgreSQL calls the name ambiguous, since its `pg_type` has that column too.
+**How it showed.** `SELECT typlen FROM pg_type, (SELECT 77 AS typlen) y` gave 77, where PostgreSQL calls the name ambiguous. A natural join of the two kept every row, where PostgreSQL keeps none.
 
-**Cause.** The proxy's catalogs have only the columns that clients read, and it does not know the names of the others.
+**Cause.** The proxy's catalogs have only the columns that clients read, and it did not know the names of the others.
 
-**Tried.** [C701](C701-names-in-subqueries-of-the-catalog.md) closes the cases in which PostgreSQL gives another value. Its rule cannot reach this one without refusing every plain name of a subquery's column beside a catalog,
-as in `FROM r JOIN pg_attribute ON attnum = n`. The fix is a list of all of PostgreSQL's columns of these catalogs, which has not been built.
+**Fix.** They are listed (`proxy/src/catalog/absent.txt`), and a column of such a name beside that catalog is refused.
 
-**Test.** `known_issue_a_name_that_the_catalog_lacks_is_not_ambiguous` in `trefoil/tests/postgres.rs`.
+**Test.** `a_column_that_the_catalog_lacks_is_not_taken_from_a_subquery_beside_it` in `trefoil/tests/postgres.rs`, against PostgreSQL.

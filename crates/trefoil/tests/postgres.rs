@@ -325,9 +325,8 @@ fn the_catalog_has_postgresqls_collations_and_array_types() {
 }
 
 #[test]
-#[should_panic(expected = "an ambiguous name was answered")]
-fn known_issue_a_name_that_the_catalog_lacks_is_not_ambiguous() {
-    as_in_postgresql("ambiguous", false);
+fn a_column_that_the_catalog_lacks_is_not_taken_from_a_subquery_beside_it() {
+    as_in_postgresql("absent_columns", false);
 }
 
 #[test]

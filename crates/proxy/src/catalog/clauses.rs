@@ -40,6 +40,7 @@ const AGGREGATES: [&str; 21] = [
 ];
 /// Columns that only SQLite's tables have.
 const HIDDEN: [&str; 3] = ["rowid", "_rowid_", "sql_name"];
+const ABSENT: &str = include_str!("absent.txt");
 
 /// Says what PostgreSQL would reject, or read otherwise.
 pub fn check(query: &Query, types: &Types) -> ControlFlow<String> {
@@ -229,9 +230,13 @@ pub fn tables_of(select: &Select) -> impl Iterator<Item = &TableFactor> {
 
 /// With the other words of their definitions. None, unless it is a catalog.
 pub fn columns_of(table: &TableFactor) -> Vec<&'static str> {
+    words_of(table, &[TABLES, empty::TABLES])
+}
+
+fn words_of(table: &TableFactor, definitions: &[&'static str]) -> Vec<&'static str> {
     let TableFactor::Table { name, .. } = table else { return Vec::new() };
     let start = format!(".{} (", last_part(name));
-    let definitions = TABLES.split(';').chain(empty::TABLES.split(';'));
+    let definitions = definitions.iter().flat_map(|it| it.split(';'));
     let words = definitions.filter_map(|it| Some(it.split_once(&start)?.1)).flat_map(str::split_whitespace);
     words.filter(|word| !HIDDEN.contains(word)).collect()
 }
@@ -384,6 +389,13 @@ impl Visitor for Checker<'_> {
         for table in tables_of(select) {
             refuse_if(matches!(table, TableFactor::Derived { alias: None, .. }), "a subquery with no alias")?;
             refuse_if(name_of(table).is_some_and(|name| !names.insert(name)), "two tables of one name")?;
+        }
+        // In PostgreSQL it would be ambiguous, or a key of a natural join.
+        let scope = self.ctes.scope(tables_of(select));
+        if let Some(name) =
+            tables_of(select).flat_map(|it| words_of(it, &[ABSENT])).find(|it| scope.contains(*it))
+        {
+            return Break(format!("the name \"{name}\" beside that catalog"));
         }
         let compared = select.projection.iter().filter_map(value_of).filter(|_| select.distinct.is_some());
         let keys = keys_of(select).iter().map(|key| selected(select, key).unwrap_or(key));

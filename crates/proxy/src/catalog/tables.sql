@@ -42,7 +42,7 @@ INSERT INTO pg_collation VALUES (100, 'default', 11);
 
 -- Clients join these, and find nothing.
 CREATE TABLE pg_catalog.pg_attrdef (
-    adrelid OID, adnum INTEGER, adbin TREE,
+    oid OID, adrelid OID, adnum INTEGER, adbin TREE,
     PRIMARY KEY (adrelid, adnum)
 ) WITHOUT ROWID;
 CREATE TABLE pg_catalog.pg_constraint (

@@ -419,10 +419,9 @@ def deep_scopes():
     assert_same(f"SELECT attrelid::regclass, (SELECT relname FROM pg_class WHERE oid = attrelid) {columns} GROUP BY attrelid")
 
 
-def ambiguous():
-    sql = "SELECT typlen FROM pg_type, (SELECT 77 AS typlen) y WHERE oid = 20"
-    assert answer(judge, sql) is None
-    assert answer(proxy, sql) is None, "an ambiguous name was answered"
+def absent_columns():
+    assert_rejected("SELECT typlen FROM pg_type, (SELECT 77 AS typlen) y", "SELECT oid FROM pg_class, pg_attrdef")
+    assert_same("SELECT typname FROM pg_type NATURAL JOIN (SELECT 77 AS typlen) y", may_refuse=True)
 
 
 def totals_of_windows():
