@@ -13,7 +13,7 @@ use crate::constants::StandIn;
 use crate::counting::{Counted, Counts};
 use crate::lineage::Gaps;
 use crate::subqueries::fed_by;
-use crate::{Guard, coalesce, unless_zero};
+use crate::{Guard, Outside, coalesce, unless_zero};
 
 impl Guard<'_> {
     /// The support of those in a group whom an aggregate leaves out, if it can leave out any.
@@ -156,7 +156,12 @@ impl Guard<'_> {
         groups: Rel,
         cells: &mut Cells,
     ) -> Rel {
-        let (checked, together) = self.together(rows, who, inside.clone(), groups.clone());
+        let (checked, together) = if has_conditions(rows) {
+            let (checked, together) = self.together(rows, who, inside.clone(), groups.clone());
+            (checked, together.into())
+        } else {
+            (groups.clone(), inside.clone())
+        };
         let (everybody, patient) = self.everybody(rows);
         let (everybody, all) = self.count_of(everybody, patient);
         let mut checked = checked.join(JoinKind::Inner, everybody, Scalar::TRUE);
@@ -164,7 +169,7 @@ impl Guard<'_> {
             let others = Scalar::from(all).arithmetic(Arithmetic::Subtract, inside);
             self.unless_nobody(Scalar::Call(Function::Greatest, vec![others, Scalar::integer(0)]))
         };
-        let least = Scalar::Call(Function::Least, [inside, together.into()].map(outside).into());
+        let least = Scalar::Call(Function::Least, [inside, together].map(outside).into());
         let support = checked.materialize(least, self.ids);
         if self.disclosure.suppresses && self.decide_rows(cells.columns.keys().copied().collect()) {
             self.withhold_if_any(&checked, self.is_small(support.into()));
@@ -184,8 +189,8 @@ impl Guard<'_> {
                 );
             }
         });
-        // To plan harder joins twice can pass the planner's budget. There the sum must do, though groups can share patients.
-        if groups.is_unique_on(&ColumnSet::new()) || !matches!(joins[..], [] | [true]) {
+        let may_copy = self.outside == Outside::Counted || matches!(joins[..], [] | [true]);
+        if groups.is_unique_on(&ColumnSet::new()) || !may_copy {
             let (total, sum) =
                 (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Sum, inside));
             let functions = vec![(total, WindowFunction::Aggregate(sum, Frame::WHOLE))];

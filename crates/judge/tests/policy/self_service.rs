@@ -416,6 +416,52 @@ fn nor_does_a_condition_that_drops_some_rows_of_everybody() {
     }
 }
 
+/// No condition drops a row. The victim has rows in only one of two groups, and everybody else in both.
+#[test]
+fn nor_does_a_key_that_puts_some_rows_of_everybody_elsewhere() {
+    let mut network = network();
+    let groups = |cell: &str, rows: &str, least: u32| {
+        format!("SELECT dx_group = 3 AND charge > {least}, {cell} FROM {rows} GROUP BY 1 ORDER BY 1")
+    };
+    for (cell, rows, shown) in [
+        ("COUNT(DISTINCT patient_id)", "encounters", "f 40; t ?"),
+        ("SUM(charge)", "encounters", "f 1536.00; t ?"),
+        ("SUM(zip3)", "patients LEFT JOIN encounters USING (patient_id)", "f 16602; t ?"),
+    ] {
+        network.shows(&[(&groups(cell, rows, 11), shown)]);
+        network.answers(&[&groups(cell, rows, 0), &groups(cell, rows, 30)]);
+    }
+}
+
+#[test]
+fn nor_does_the_year_of_a_computed_date() {
+    let mut network = network();
+    let sum = |year: u32| {
+        format!(
+            "SELECT SUM(EXTRACT(YEAR FROM DATE '2000-01-01' + (birth_year - {year})) - 1999) FROM patients"
+        )
+    };
+    network.shows(&[(&sum(1901), "?")]);
+    network.answers(&[&sum(1951)]);
+}
+
+/// See journal/bugs/S662.
+#[test]
+#[should_panic(expected = "3 sums add one patient's value")]
+fn known_issue_a_chosen_value_is_added_to_another_through_a_default() {
+    let network = network();
+    let sums = [
+        "SELECT SUM(COALESCE(CASE WHEN VICTIM THEN zip3 END, 0) + hospital_id) FROM patients",
+        "SELECT SUM(COALESCE(z, 0) + h) FROM
+         (SELECT MAX(zip3) FILTER (WHERE VICTIM) AS z, MAX(hospital_id) AS h FROM patients GROUP BY patient_id) AS t",
+        "SELECT SUM(COALESCE(v.zip3, 0) + p.hospital_id)
+         FROM patients p LEFT JOIN (SELECT * FROM patients WHERE VICTIM) AS v USING (patient_id)",
+    ];
+    let is_shown = |sql: &&str| network.ask(&format!("{SUPPRESS} {sql}")).is_ok_and(|rows| rows != [[None]]);
+    let shown = sums.into_iter().filter(is_shown).count();
+    assert!(shown == 0, "{shown} sums add one patient's value to everybody's");
+}
+
 #[test]
 fn a_stored_null_masks_no_plain_sum_but_takes_no_other_value_with_it() {
     let mut network = Network::of(Disclosure::self_service(11), SCHEMA, |schema| {
@@ -443,6 +489,11 @@ fn groups_that_share_patients(joins: &str) -> String {
 fn the_patients_of_all_groups_are_counted_once_each() {
     let joins = "JOIN encounters USING (patient_id)";
     Network::new(Disclosure::self_service(11)).shows(&[
+        (&groups_that_share_patients(&format!("{joins} JOIN medications USING (patient_id)")), "3 38; 4 19"),
+        (
+            &groups_that_share_patients("p JOIN encounters e ON e.patient_id = p.patient_id AND charge < zip3"),
+            "3 38; 4 19",
+        ),
         (&groups_that_share_patients(joins), "3 38; 4 19"),
         (
             "SELECT sex, dx_group, COUNT(*) FROM (SELECT patient_id, sex, VICTIM AS is_own FROM patients GROUP BY 1, 2, 3
@@ -452,12 +503,16 @@ fn the_patients_of_all_groups_are_counted_once_each() {
     ]);
 }
 
-/// See journal/bugs/W352.
+/// See journal/bugs/W352. At the size of the other tests, a copy of these joins can be planned.
 #[test]
-#[should_panic(expected = "large cells are masked")]
+#[should_panic(expected = "the groups' patients are added up")]
 fn known_issue_groups_that_share_patients_can_pass_for_all_but_a_few() {
-    let sql =
-        groups_that_share_patients("JOIN encounters USING (patient_id) JOIN medications USING (patient_id)");
-    let rows = Network::new(Disclosure::self_service(11)).ask(&format!("{SUPPRESS} {sql}"));
-    assert!(rows.unwrap().iter().flatten().all(Option::is_some), "large cells are masked");
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
+    let sql = format!("{SUPPRESS} {}", include_str!("../../../../workload/more/three_tables.sql"));
+    let plan = trefoil_plan::compile(&schema, &sizes, &sql, &options).unwrap();
+    // One window is for the patients of the other groups. A second takes the sum for those in all the groups.
+    let windows = plan.operators.iter().filter(|it| it.description == "window functions").count();
+    assert!(windows == 1, "the groups' patients are added up");
 }
