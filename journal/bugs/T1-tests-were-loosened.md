@@ -63,3 +63,7 @@ both researchers where the old one forbade an empty answer: stricter. It fails w
 | `every_shown_cell_has_eleven_patients` leaves out of its ratio the cells with 20 to 29 of 30 patients, where zeros are hidden | it now demands that those are masked (S400). Seeds and ratio are the same, and it is as strict, or stricter: its four uses in self-service show and hide as many other cells before the fix as after (21 and 35, 8 and 22, 16 and 47, 10 and 37). They could lose 15, 5, 3 and 5 shown cells unnoticed, and now 9, 1, 3 and 0 |
 | two tests of a hold that comes too late take the shares from two or three parties, not one | needed: a party now repairs what only it has lost. What is demanded is the same |
 | three `known_issue_` tests became ordinary | the same cases, and more |
+
+**And with the fix of C580,** the unnamed bytes in the two tests of C330 began as Arrow's do, not with zeros. That was as strict where files are put end to end, since their own message is demanded.
+But zeros still followed, where Arrow has a whole copy of the metadata, and so C580's test missed [C700](C700-shifted-bytes-passed-for-unnamed-ones.md).
+The test of files end to end has its zeros again, as before C580. The two tests that need a sound file with unnamed bytes now use one that Arrow 17 wrote, with both values that look like a seam.
