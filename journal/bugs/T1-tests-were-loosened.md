@@ -81,3 +81,7 @@ both researchers where the old one forbade an empty answer: stricter. It fails w
 | `an_old_snapshot_can_be_kept_only_if_a_hold_has_saved_it` and `a_signed_hold_that_one_party_passes_on...` need the timeline gone at other parties too | needed: one that only this party lacks is now fetched again, which K400's first test demands. The refusals are the same |
 | the second of those repeats a replay that fails | needed: a replay now asks another party. It must still succeed, with the same outcome |
 | `show_from_party_0` and `one_round_asks_about_only_so_many_researchers...` pass empty claims | as strict |
+
+**And with the fix of C580,** the unnamed bytes in the two tests of C330 began as Arrow's do, not with zeros. That was as strict where files are put end to end, since their own message is demanded.
+But zeros still followed, where Arrow has a whole copy of the metadata, and so C580's test missed [C700](C700-shifted-bytes-passed-for-unnamed-ones.md).
+The test of files end to end has its zeros again, as before C580. The two tests that need a sound file with unnamed bytes now use one that Arrow 17 wrote, with both values that look like a seam.
