@@ -41,15 +41,6 @@ expected failures.
 | the generated tests of the policy skip a query that a filter withholds | only in the new steps. For the older ones the limit fell from a fifth to a tenth, and a large row may no longer be missing |
 | `many_batches`, `years.rs`, the traffic test, `approved.rs`, `scales.rs`, the load of the fault suite, all else | as strict, or stricter |
 
-**The tests that the fixes of W400 and W352 changed** at `fe571981`, likewise.
-
-| what differs | verdict |
-| --- | --- |
-| one case each in `guards.rs` and `large_rows.rs` demands an error in place of a missing large row | stricter. The first demands it whether or not the victim has the kind |
-| W352's known issue looks at the plan for 75 million rows | its old query has an ordinary test. It now shows only that the sum is planned, and no longer a masked cell |
-| `every_shown_cell_has_eleven_patients` does not count an error where a few patients filter a group. Two of its uses have 12 errors with those, and their limit was 9 | needed: without the new checks they have 6 and 8, and the added errors are all of that kind. The limit is one lower, for the one old error that a use is spared. **Looser** in that it also excused a few values in a large group, which must only mask it. It no longer does |
-| the new case of `a_small_subquery_beside_cells_fails_the_query` | it fails with `check_shared` off |
-
 **Compared again at `b6b2a10d`,** likewise, with each test's form at `4e350edd`. No limit, seed, timeout or count of tries had risen.
 
 | what differs | verdict |
@@ -72,3 +63,12 @@ both researchers where the old one forbade an empty answer: stricter. It fails w
 | `every_shown_cell_has_eleven_patients` leaves out of its ratio the cells with 20 to 29 of 30 patients, where zeros are hidden | it now demands that those are masked (S400). Seeds and ratio are the same, and it is as strict, or stricter: its four uses in self-service show and hide as many other cells before the fix as after (21 and 35, 8 and 22, 16 and 47, 10 and 37). They could lose 15, 5, 3 and 5 shown cells unnoticed, and now 9, 1, 3 and 0 |
 | two tests of a hold that comes too late take the shares from two or three parties, not one | needed: a party now repairs what only it has lost. What is demanded is the same |
 | three `known_issue_` tests became ordinary | the same cases, and more |
+
+**The tests that the fixes of W400 and W352 changed** at `fe571981`, likewise.
+
+| what differs | verdict |
+| --- | --- |
+| one case each in `guards.rs` and `large_rows.rs` demands an error in place of a missing large row | stricter. The first demands it whether or not the victim has the kind |
+| W352's known issue looks at the plan for 75 million rows | its old query has an ordinary test. It now shows only that the sum is planned, and no longer a masked cell |
+| `every_shown_cell_has_eleven_patients` does not count an error where a few patients filter a group. Two of its uses have 12 errors with those, and their limit was 9 | needed: without the new checks they have 6 and 8, and the added errors are all of that kind. The limit is one lower, for the one old error that a use is spared. **Looser** in that it also excused a few values in a large group, which must only mask it. It no longer does |
+| the new case of `a_small_subquery_beside_cells_fails_the_query` | it fails with `check_shared` off |
