@@ -23,6 +23,7 @@ use trefoil_store::{
 use trefoil_wire::Sender;
 
 use super::intake::{PendingChange, Stage};
+use super::room::OBSTACLE_AFTER;
 use super::running::Running;
 use super::{Ledger, POLL, blocking};
 
@@ -271,6 +272,8 @@ impl UploadSession {
             awaited.take_if(|(other, _)| *other != digest);
             awaited.get_or_insert((digest, Instant::now())).1
         };
+        // Or a call whose connections keep breaking would never have waited long. A new one still has a grace.
+        let since = since.min(self.ledger.intake.note_awaited(&digest, since) + OBSTACLE_AFTER);
         let check_writable = || self.ledger.check_writable(since.elapsed());
         let settled = async { history.wait_for(|history| pending.is_settled_in(history)).await.map(drop) };
         tokio::select! {

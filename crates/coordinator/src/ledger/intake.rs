@@ -96,13 +96,15 @@ pub(super) struct Waiting {
     pub(super) touched: Instant,
     /// When this coordinator first heard of it.
     since: Instant,
+    /// When its hospital first asked for the outcome, on any connection.
+    awaited: Option<Instant>,
     /// When the catalog was last told that its hospital still asks.
     recorded: Option<Instant>,
 }
 
 impl Waiting {
     fn new(pending: PendingChange, stage: Stage) -> Self {
-        Self { pending, stage, touched: Instant::now(), since: Instant::now(), recorded: None }
+        Self { pending, stage, touched: Instant::now(), since: Instant::now(), awaited: None, recorded: None }
     }
 
     /// For what had passed under an earlier coordinator, and was last known to be asked for at `asked_s`.
@@ -214,6 +216,18 @@ impl Intake {
             false
         });
         self.look_up(digest)
+    }
+
+    /// Notes that a call has awaited a pending change `since` then, and returns when the first one began to.
+    pub(super) fn note_awaited(&self, digest: &Digest, mut since: Instant) -> Instant {
+        self.pending_changes.send_if_modified(|pending_changes| {
+            if let Some(waiting) = pending_changes.waiting.get_mut(digest) {
+                since = since.min(waiting.awaited.unwrap_or(since));
+                waiting.awaited = Some(since);
+            }
+            false
+        });
+        since
     }
 
     /// Moves a pending change to stage `to`, if it is at a stage that `from` accepts.

@@ -10,7 +10,7 @@ use trefoil_store::{Batch, Dataset};
 use super::{Ledger, POLL};
 
 const MIB: u64 = 1 << 20;
-const OBSTACLE_AFTER: Duration = Duration::from_secs(30);
+pub(super) const OBSTACLE_AFTER: Duration = Duration::from_secs(30);
 
 impl Ledger {
     /// Refuses a new batch if the store is known not to have room for it and for the timelines that it would replace.

@@ -467,3 +467,24 @@ async fn a_new_call_is_not_failed_by_what_an_earlier_one_has_waited_for() {
     assert!(!is_told(&new).await);
     assert_eq!(ledger.parts.jobs.obstacle_to_uploads(Duration::ZERO), None);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_whose_connections_keep_breaking_is_told_of_a_merge_that_is_stuck() {
+    let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
+    let (ledger, endpoint) = (cluster.ledger(1), Endpoint::client(&cluster.hospitals[&1]).unwrap());
+    let is_told = async || loop {
+        ledger.parts.jobs.pretend_a_merge_is_given_up("no progress");
+        let client = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 1, Service::Storage);
+        match client.call(&upload::Request::Withdraw("first".into()), LONG).await {
+            Ok(Ok(_)) => return false,
+            Ok(Err(failure)) if failure.to_string().contains("no progress") => return true,
+            _ => {}
+        }
+    };
+    _ = is_told().await;
+    let a_minute_ago = tokio::time::Instant::now() - Duration::from_secs(60);
+    for (pending, _) in ledger.intake.arrived() {
+        ledger.intake.note_awaited(&pending.digest(), a_minute_ago);
+    }
+    assert!(is_told().await);
+}
