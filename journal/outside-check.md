@@ -131,3 +131,16 @@ Six more runs of eight minutes were at `6bdbf087`. On `8675dc67`, which followed
 | 94016 | `--keys --short-timers --faults 'keys\|disk\|commit'` | 85 | 51 | 1,403 | none |
 
 - (p) Just after two parties had gone back to before a hold, a query on the kept snapshot exited 2, for under a second ([K400](bugs/K400-a-kept-snapshot-was-refused-while-parties-caught-up.md)).
+
+Six more were at `74f9956c`, with eight minutes of load each, at a mean load average of 317: ten times more work than cores. `suppression` held too.
+
+| seed | options | faults | answers | broken |
+| --- | --- | --- | --- | --- |
+| 95001 | `--policy guarded --short-timers --full-disks` | 32 | 1,309 | none |
+| 95002 | `--servers` | 34 | 552 | none |
+| 95003 | `--long-s 140` | 17 | 1,111 | none |
+| 95004 | `--keys --short-timers --faults 'keys\|disk\|commit'` | 40 | 1,008 | none |
+| 95005 | `--policy guarded --skew --power-cuts --no-standby --short-timers` | 34 | 1,067 | P38 |
+| 95006 | `--no-standby --hours --short-timers --bad-disks --faults 'disk\|commit\|overlap\|everybody'` | 48 | 874 | none |
+
+The breach is [X253](bugs/X253-a-study-s-join-is-slow.md). A study's join began 4 s before an outage ended, had not finished through two power cuts and four other faults, and exited 3 in the next outage, after 132 s.
