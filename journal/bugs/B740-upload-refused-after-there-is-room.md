@@ -13,3 +13,5 @@ The long waits had also been what made a party notice a job that it had opened a
 **Cost.** A merge that keeps failing is tried up to about twice as often. Each party counts the tries and the guesses at a proof as before, against the same limits.
 A call behind a merge that is stuck gets its exit 3 after 45 s, where it took 15, unless the store is known to refuse writes. The 30 s are those of one connection, but see [B820](B820-a-call-that-reconnects-waited-without-end.md).
 A change whose merge was given up for good still stands as failed for 20 s, also for a call that repeats it.
+
+**Tried again** with this fix: after 50 minutes of a full disk, an upload 25 s after there was room went through.
