@@ -1,5 +1,6 @@
 //! Reads tables and indexes from standard SQL.
 
+use std::collections::BTreeMap;
 use std::mem::take;
 
 use sqlparser::ast::{
@@ -14,7 +15,9 @@ use sqlparser::tokenizer::{Token, Tokenizer};
 
 use crate::constant::without_casts;
 use crate::reference::UniqueKey;
-use crate::{Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, TablePrivacy, Type, check, privacy};
+use crate::{
+    Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, TablePrivacy, Type, check, clauses, privacy,
+};
 
 /// Every byte of declared width is eight planes for every row, used or not.
 const LONGEST_TEXT_BYTES: u64 = 1024;
@@ -41,6 +44,8 @@ pub(crate) struct Tables {
     pub references: Vec<Reference>,
     /// What earlier releases took, and a new schema may not have. See [`crate::Schema::check_declarations`].
     pub unheeded: Vec<String>,
+    /// The tables that PostgreSQL would fill otherwise for that reason, each with the clause.
+    pub misread: BTreeMap<String, String>,
 }
 
 pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
@@ -48,7 +53,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     let statements =
         Parser::parse_sql(&PostgreSqlDialect {}, ddl).map_err(|error| SchemaError(error.to_string()))?;
     let (mut tables, mut inserts) = (Vec::<Table>::new(), Vec::new());
-    let (mut creations, mut unheeded) = (Vec::new(), Vec::new());
+    let (mut creations, mut unheeded, mut misread) = (Vec::new(), Vec::new(), BTreeMap::new());
     for statement in &statements {
         match statement {
             Statement::CreateTable(create) => {
@@ -61,10 +66,17 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
                     unheeded.push(why.clone());
                     table(&without_casts(create), hospitals).map_err(|_| SchemaError(why))
                 })?);
+                if let Err(why) = clauses::check_table(create) {
+                    let why = format!("table {name}: {why}");
+                    let tables = clauses::misread_tables(create).into_iter().map(last_name);
+                    misread.extend(tables.map(|table| (table, why.clone())));
+                    unheeded.push(why);
+                }
                 creations.push(create);
             }
             Statement::CreateIndex(create) => {
                 index(create, &mut tables).map_err(|why| SchemaError(format!("`{create}`: {why}")))?;
+                unheeded.extend(clauses::check_index(create).err().map(|why| format!("`{create}`: {why}")));
             }
             Statement::Comment { object_type: CommentObject::Column, object_name, comment, .. } => {
                 privacy::declare(object_name, comment.as_deref().unwrap_or_default(), &mut tables)
@@ -86,7 +98,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     privacy::complete(&mut tables).map_err(SchemaError)?;
     unheeded.extend(references.iter().filter_map(|reference| reference.unknown.clone()));
     unheeded.extend(privacy::declare_tables(&statements, &mut tables, &references));
-    Ok(Tables { secret: tables, references, unheeded })
+    Ok(Tables { secret: tables, references, unheeded, misread })
 }
 
 /// Refuses what would overflow the stack. Of a list in brackets, only the longest item counts.

@@ -12,6 +12,7 @@ pub mod calendar;
 mod capacity;
 mod change;
 mod check;
+mod clauses;
 mod column;
 mod constant;
 mod datum;
@@ -25,6 +26,8 @@ mod rule;
 mod secondary_index;
 mod sizes;
 mod version;
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +60,8 @@ pub struct Schema {
     pub references: Vec<Reference>,
     /// What the DDL says and this release cannot honour. See [`Schema::check_declarations`].
     unheeded: Vec<String>,
+    /// See [`Schema::why_unknown`].
+    misread: BTreeMap<String, String>,
 }
 
 /// One table of the schema.
@@ -83,9 +88,15 @@ impl Schema {
     /// Reads `CREATE TABLE`, `CREATE INDEX`, `COMMENT ON` and `INSERT` statements, for a network whose hospitals are
     /// numbered from 1 to `hospitals`.
     pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
-        let ddl::Tables { secret: mut tables, references, unheeded } = ddl::tables(ddl, hospitals)?;
+        let ddl::Tables { secret: mut tables, references, unheeded, misread } = ddl::tables(ddl, hospitals)?;
         let table_groups = layout::table_groups(&mut tables)?;
-        Ok(Schema { tables, table_groups, references, unheeded })
+        Ok(Schema { tables, table_groups, references, unheeded, misread })
+    }
+
+    /// The clause, which an earlier release took, for which this table's rows may differ from PostgreSQL's.
+    /// No query may read such a table.
+    pub fn why_unknown(&self, table: &str) -> Option<&String> {
+        self.misread.get(table).or_else(|| self.reference(table)?.unknown.as_ref())
     }
 
     /// The number of the table with exactly this name.

@@ -64,8 +64,8 @@ impl TablePrivacy {
 }
 
 impl Schema {
-    /// Refuses a schema with a comment that looks like a declaration and is none, or with a cast or a clause of an
-    /// `INSERT` that cannot be evaluated.
+    /// Refuses a schema with a comment that looks like a declaration and is none, with a cast that cannot be
+    /// evaluated, or with a clause that nothing handles.
     ///
     /// [`Schema::parse`] cannot, since a network may already be stored under such a schema. It takes the tables that the
     /// comment could mean for sensitive, a `CHECK` as the stored rows were checked, and the rows of the `INSERT`'s table

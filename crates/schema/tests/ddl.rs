@@ -226,3 +226,34 @@ fn what_an_earlier_release_took_still_loads_and_is_refused_in_a_new_schema() {
     }
     assert_eq!(parse("code > 0", "(1, 'too long') LIMIT 1"), None);
 }
+
+#[test]
+fn a_clause_that_nothing_handles_still_loads_and_is_refused_in_a_new_schema() {
+    let parse = |ddl: &str| Schema::parse(&format!("CREATE TABLE p (a INT); CREATE {ddl}"), 1).expect(ddl);
+    for (ddl, named) in [
+        ("TABLE t (a INT) INHERITS (p)", "INHERITS"),
+        ("TABLE t (a INT) PARTITION BY RANGE (a)", "PARTITION BY"),
+        ("TABLE t (a INT) AS VALUES (1)", "CREATE TABLE AS"),
+        ("TEMPORARY TABLE t (a INT) ON COMMIT DELETE ROWS", "temporary"),
+        ("TABLE t (a INT) WITH (fillfactor = 70)", "fillfactor"),
+        ("TABLE t (a INT) COLLATE = utf8_general_ci", "utf8_general_ci"),
+        ("TABLE t (a INT) WITHOUT ROWID", "PostgreSQL does not have"),
+        ("TABLE t (a INT NULL NOT NULL)", "column a: NULL with NOT NULL"),
+        ("TABLE t (a INT, CHECK (a > 0) NOT ENFORCED)", "NOT ENFORCED"),
+        ("TABLE t (a INT PRIMARY KEY NOT ENFORCED)", "NOT ENFORCED"),
+        ("TABLE t (a INT, UNIQUE (abs(a)))", "an expression"),
+        ("TABLE t (a INT, UNIQUE (a) COMMENT 'x')", "COMMENT"),
+        ("INDEX ON p (a int4_ops)", "operator class"),
+        ("INDEX ON p (a) WITH (fillfactor = 70)", "WITH"),
+    ] {
+        let error = parse(ddl).check_declarations().expect_err(ddl).to_string();
+        assert!(error.contains(named), "{ddl}: {error}");
+    }
+    for ddl in [
+        "UNLOGGED TABLE IF NOT EXISTS t (a INT CONSTRAINT k PRIMARY KEY DEFERRABLE, b INT NULL DEFAULT 1)",
+        "TABLE t (a INT REFERENCES p (a) ON DELETE CASCADE, UNIQUE NULLS NOT DISTINCT (a))",
+        "UNIQUE INDEX CONCURRENTLY IF NOT EXISTS i ON public.p USING btree (a DESC NULLS LAST) INCLUDE (a)",
+    ] {
+        assert_eq!(parse(ddl).check_declarations(), Ok(()), "{ddl}");
+    }
+}

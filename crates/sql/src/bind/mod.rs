@@ -14,6 +14,7 @@ mod constants;
 mod expr;
 mod from;
 mod function;
+mod group_by_all;
 mod heading;
 mod keywords;
 mod scope;
@@ -442,9 +443,11 @@ impl Binder<'_> {
     }
 
     fn group_by(&mut self, group_by: &mut GroupByExpr) -> Result<()> {
+        if matches!(group_by, GroupByExpr::All(modifiers) if modifiers.is_empty()) {
+            *group_by = GroupByExpr::Expressions(self.all_keys(), Vec::new());
+        }
         let keys = match group_by {
             GroupByExpr::Expressions(keys, modifiers) if modifiers.is_empty() => keys,
-            GroupByExpr::All(modifiers) if modifiers.is_empty() => return Ok(()),
             other => return self.refuse(&other, other.span()),
         };
         for key in std::mem::take(keys) {

@@ -217,7 +217,7 @@ impl<'a> Converter<'a> {
     }
 
     fn scan(&mut self, name: &str) -> Result<(Rel, Vec<Typed>)> {
-        if let Some(why) = self.schema.reference(name).and_then(|reference| reference.unknown.as_ref()) {
+        if let Some(why) = self.schema.why_unknown(name) {
             return Err(SqlError::new(format!("the rows of {name} are not known: the schema has {why}"))
                 .help("ask the network's operators to change the schema"));
         }
