@@ -111,3 +111,25 @@ fn the_rules_that_they_called_for_still_fire() {
         assert!(cost.gates <= 1500 * 75_000_000 && cost.rounds <= 1000, "{name}: {cost:?}");
     }
 }
+
+/// Each of these once had its pairs listed, or all rows sorted by a wide key.
+#[test]
+fn joins_within_a_key_keep_to_their_gates() {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    for (name, gates_per_row) in [
+        ("early_refill_same_drug", 500),
+        ("first_left_join", 400),
+        ("first_outcome_or_death", 500),
+        ("first_pair_index", 400),
+        ("mortality_exists", 1200),
+        ("next_by_row_number", 250),
+        ("same_hospital_join", 700),
+        ("visit_before_birth", 1800),
+        ("year_to_year", 400),
+    ] {
+        let sql = fs::read_to_string(format!("{FOLDER}/{name}.sql")).unwrap();
+        let cost = compile(&schema, &sizes, &sql, &Options::default()).unwrap().graph.cost();
+        assert!(cost.gates <= gates_per_row * 75_000_000, "{name}: {cost:?}");
+    }
+}

@@ -29,6 +29,11 @@ fn random_general_queries_are_answered_as_postgresql_answers_them() {
 }
 
 #[test]
+fn random_queries_of_the_rules_shapes_are_answered_as_postgresql_answers_them() {
+    check(Class::Shapes, 60, 1);
+}
+
+#[test]
 fn random_queries_on_random_schemas_are_answered_as_postgresql_answers_them() {
     let trials =
         Trials { class: Class::Schemas, seed: 0, count: 200, scale: 1, padding: None, min_cell: None };

@@ -57,7 +57,9 @@ fn patients_are_counted_by_their_number_of_rows_however_large() {
     let mut oracle = Oracle::open().unwrap();
     let mut data = Data::hostile(&oracle.schema, 0, 1);
     let row = data.tables[1][0].clone();
-    for (patient, rows) in [(9001, 511), (9002, 512), (9003, 512), (9004, 700)] {
+    for (patient, rows) in
+        [(9001, 511), (9002, 512), (9003, 512), (9004, 700), (9005, 255), (9006, 256), (9007, 256)]
+    {
         data.tables[1].extend(std::iter::repeat_n([&[Datum::Integer(patient)], &row[1..]].concat(), rows));
     }
     data.chunk_len = 256;
@@ -161,7 +163,8 @@ impl Odd {
 
     fn answer(&self, sql: &str, scans: bool) -> (Query, Vec<Vec<Datum>>) {
         let Odd { prefers_projections, prefers_sorts, .. } = *self;
-        let options = Options { scans, prefers_projections, prefers_sorts, ..Options::default() };
+        let options =
+            Options { scans, prefers_projections, prefers_sorts, prints_plans: true, ..Options::default() };
         let query = compile(&self.schema, &self.timeline.sizes, sql, &options).unwrap();
         let planes = trefoil_gates::plain::evaluate(&query.graph, |table_group, plane, chunk| {
             self.timeline.plane(table_group, plane, chunk)
@@ -308,4 +311,44 @@ fn conditions_between_rows_agree_with_the_general_operators() {
             odd.check(sql);
         }
     }
+}
+
+/// Checks a file's queries on a few sets of rows, and that each is planned as `is_expected` of its physical plans.
+fn check_plans(file: &str, seed: u64, prefers_sorts: bool, is_expected: impl Fn(&str) -> bool) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    for _ in 0..4 {
+        let odd = Odd { prefers_sorts, ..Odd::new(&mut rng) };
+        for sql in queries(file) {
+            let (query, rows) = odd.answer(sql, true);
+            assert_eq!(rows, odd.answer(sql, false).1, "{sql}");
+            let plans = query.physical_plans.join("\n");
+            assert!(is_expected(&plans), "{sql}\n{plans}\n{:#?}", Vec::from_iter(query.sorts()));
+            assert!(
+                query.operators.iter().all(|step| !step.description.contains("join, by sorting")),
+                "{sql}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_sort_of_the_projection_alone_agrees_with_the_general_operators() {
+    check_plans(include_str!("scans/small_tables.sql"), 8, true, |plans| {
+        plans.contains("sort the projection")
+    });
+}
+
+#[test]
+fn ranges_beside_equalities_agree_with_the_general_operators() {
+    check_plans(include_str!("scans/ranges_and_equalities.sql"), 9, true, |plans| !plans.is_empty());
+}
+
+#[test]
+fn periods_first_pairs_and_episodes_agree_with_the_general_operators() {
+    check_plans(include_str!("scans/periods_and_first_pairs.sql"), 10, false, |plans| !plans.is_empty());
+}
+
+#[test]
+fn joins_with_one_match_or_few_kinds_agree_with_the_general_operators() {
+    check_plans(include_str!("scans/one_match_or_few_kinds.sql"), 11, false, |plans| !plans.is_empty());
 }

@@ -41,6 +41,22 @@ impl Table {
         self.rewired(to, packed.valid, &payload, &packed.wires)
     }
 
+    /// The same table, as much shorter as its chunks allow, given that no `run` neighbouring rows have two that are valid.
+    pub fn with_one_row_of_each_run(&self, c: &mut Circuit, run: usize) -> Table {
+        let run = 1 << run.ilog2().min(self.shape.len.trailing_zeros());
+        if run == 1 {
+            return self.clone();
+        }
+        let shorter = self.map_wires(self.shape.with_len(self.shape.len / run), |wire| {
+            if wire.as_constant().is_some() {
+                return wire;
+            }
+            let own = c.and(self.valid, wire);
+            c.parity(own, run)
+        });
+        Table { valid: c.parity(self.valid, run), ..shorter }
+    }
+
     /// The same rows in the same places, cut into other chunks that hold them all.
     pub fn rechunk(&self, c: &mut Circuit, to: Shape) -> Table {
         let (payload, route) = (self.payload(), Route::append(&[self.shape], to));

@@ -1,24 +1,33 @@
 //! Counts what queries cost on Tidewater at full size, without running them.
 //!
-//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--mbit=N] [--delay-ms=N] [--guarded] workload/queries/cohort/*.sql
+//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--mbit=N] [--delay-ms=N] [--guarded] workload/queries/cohort/*.sql
 //!
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
-//! A comment such as `-- weight: 5` says how often a query is asked, which the 95th percentile takes into account.
+//! A comment such as `-- weight: 5` says how often a query is asked, which the weighted figures take into account.
+//! `--obstacles` ranks the causes of sorts by their part of the weighted mean.
 
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::path::Path;
 use std::time::Instant;
 
-use trefoil_plan::{CostModel, Disclosure, Options, compile};
+use rayon::prelude::*;
+use trefoil_plan::{CostModel, Disclosure, Options, Query, compile};
 use trefoil_schema::{Schema, Sizes};
 
 /// Patients, encounters and medications.
 const TABLE_ROWS: [usize; 3] = [6_000_000, 60_000_000, 9_000_000];
 
+/// As much as a party's planner has.
+const STACK_BYTES: usize = 256 << 20;
+
 struct Counted {
     name: String,
     weight: f64,
     gates_per_row: f64,
+    /// The cause of its dearest large sort.
+    obstacle: String,
+    lines: Vec<String>,
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -38,41 +47,39 @@ fn main() -> Result<(), Box<dyn Error>> {
     let costs = number("--mbit=")?.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s));
     let options = Options { disclosure, costs, prints_plans: has("--physical"), ..Options::default() };
 
-    println!(
-        "{:<36} {:>9} {:>12} {:>6} {:>6} {:>7}",
-        "query", "ANDs/row", "products/row", "rounds", "stages", "plan ms"
-    );
-    let mut counted = Vec::new();
-    for file in &files {
-        let name = Path::new(file).file_stem().unwrap_or_default().display().to_string();
-        let (text, started) = (std::fs::read_to_string(file)?, Instant::now());
-        let query = match compile(&schema, &sizes, &text, &options) {
-            Ok(query) => query,
-            Err(error) => {
-                println!("{name:<36} failed: {}", error.to_string().lines().next().unwrap_or_default());
-                continue;
-            }
-        };
+    let count = |(file, text): (&String, &String)| {
+        let (name, started) =
+            (Path::new(file).file_stem().unwrap_or_default().display().to_string(), Instant::now());
+        let query = compile(&schema, &sizes, text, &options).map_err(|error| {
+            format!("{name:<36} failed: {}", error.to_string().lines().next().unwrap_or_default())
+        })?;
         let (time_ms, cost) = (started.elapsed().as_secs_f64() * 1e3, query.graph.cost());
         let (gates, products, stages) =
             (per_row(cost.gates), per_row(cost.products), query.graph.stages.len());
-        println!("{name:<36} {gates:>9.1} {products:>12.1} {:>6} {stages:>6} {time_ms:>7.1}", cost.rounds);
-        for operator in query.operators.iter().filter(|_| has("--plans")) {
-            let indent = "  ".repeat(operator.depth);
-            println!(
-                "{:>46.1} {:>19} {indent}{}",
-                per_row(operator.gates),
-                operator.round,
-                operator.description
-            );
-        }
-        for sort in query.sorts().filter(|sort| has("--plans") && sort.is_large) {
-            println!("sorts, because {}", sort.cause);
-        }
-        query.physical_plans.iter().for_each(|plan| println!("{plan}\n"));
-        counted.push(Counted { name, weight: weight(&text), gates_per_row: gates });
+        let mut lines = vec![format!(
+            "{name:<36} {gates:>9.1} {products:>12.1} {:>6} {stages:>6} {time_ms:>7.1} {:>11}",
+            cost.rounds,
+            query.result.padded_rows()
+        )];
+        lines.extend(has("--plans").then(|| steps(&query)).into_iter().flatten());
+        lines.extend(query.physical_plans.iter().map(|plan| format!("{plan}\n")));
+        Ok(Counted { name, weight: weight(text), gates_per_row: gates, obstacle: obstacle(&query), lines })
+    };
+    let texts = files.iter().map(std::fs::read_to_string).collect::<Result<Vec<_>, _>>()?;
+    rayon::ThreadPoolBuilder::new().stack_size(STACK_BYTES).build_global()?;
+    let outcomes: Vec<Result<Counted, String>> =
+        files.par_iter().zip(&texts).with_max_len(1).map(count).collect();
+
+    println!("{:<36}  ANDs/row products/row rounds stages plan ms result rows", "query");
+    for outcome in &outcomes {
+        println!("{}", outcome.as_ref().map_or_else(String::clone, |query| query.lines.join("\n")));
     }
-    print_summary(counted, files.len());
+    let mut counted: Vec<Counted> = outcomes.into_iter().flatten().collect();
+    counted.sort_by(|a, b| a.gates_per_row.total_cmp(&b.gates_per_row));
+    print_summary(&counted, files.len());
+    if has("--obstacles") {
+        print_obstacles(&counted);
+    }
     Ok(())
 }
 
@@ -85,8 +92,32 @@ fn weight(text: &str) -> f64 {
     stated.and_then(|weight| weight.trim().parse().ok()).unwrap_or(1.0)
 }
 
-fn print_summary(mut counted: Vec<Counted>, asked: usize) {
-    counted.sort_by(|a, b| a.gates_per_row.total_cmp(&b.gates_per_row));
+fn steps(query: &Query) -> impl Iterator<Item = String> {
+    let steps = query.operators.iter().map(|step| {
+        format!(
+            "{:>46.1} {:>19} {}{}",
+            per_row(step.gates),
+            step.round,
+            "  ".repeat(step.depth),
+            step.description
+        )
+    });
+    steps.chain(
+        query.sorts().filter(|sort| sort.is_large).map(|sort| format!("sorts, because {}", sort.cause)),
+    )
+}
+
+fn obstacle(query: &Query) -> String {
+    let sorts = query
+        .operators
+        .iter()
+        .filter_map(|step| Some((step.gates, &step.sort.as_ref().filter(|sort| sort.is_large)?.cause)));
+    // Conditions between rows count as one, whatever they quote.
+    sorts.max().map_or("nothing is sorted".to_owned(), |(_, cause)| cause.split('`').take(1).collect())
+}
+
+/// The queries are in the order of their costs.
+fn print_summary(counted: &[Counted], asked: usize) {
     let Some(worst) = counted.last() else { return };
     let logarithms: f64 = counted.iter().map(|query| query.gates_per_row.ln()).sum();
     let mean = (logarithms / counted.len() as f64).exp();
@@ -97,8 +128,11 @@ fn print_summary(mut counted: Vec<Counted>, asked: usize) {
         asked - counted.len()
     );
 
-    let mut weight_left = 0.95 * counted.iter().map(|query| query.weight).sum::<f64>();
-    for query in &counted {
+    let weights: f64 = counted.iter().map(|query| query.weight).sum();
+    let load: f64 = counted.iter().map(|query| query.weight * query.gates_per_row).sum();
+    println!("{:<36} {:>9.1}", "weighted mean", load / weights);
+    let mut weight_left = 0.95 * weights;
+    for query in counted {
         weight_left -= query.weight;
         if weight_left <= 0.0 {
             println!("{:<36} {:>9.1} {}", "weighted p95", query.gates_per_row, query.name);
@@ -106,4 +140,20 @@ fn print_summary(mut counted: Vec<Counted>, asked: usize) {
         }
     }
     println!("{:<36} {:>9.1} {}", "worst", worst.gates_per_row, worst.name);
+}
+
+fn print_obstacles(counted: &[Counted]) {
+    let weights: f64 = counted.iter().map(|query| query.weight).sum();
+    let mut obstacles = BTreeMap::<&str, (f64, usize)>::new();
+    for query in counted {
+        let (part, queries) = obstacles.entry(&query.obstacle).or_default();
+        *part += query.weight * query.gates_per_row / weights;
+        *queries += 1;
+    }
+    let mut ranked = Vec::from_iter(obstacles);
+    ranked.sort_by(|a, b| b.1.0.total_cmp(&a.1.0));
+    println!("\npart of the mean  queries  obstacle");
+    for (obstacle, (part, queries)) in ranked {
+        println!("{part:>16.1} {queries:>8}  {obstacle}");
+    }
 }

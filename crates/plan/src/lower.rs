@@ -115,7 +115,11 @@ impl<'a> Lowering<'a> {
             match table {
                 Ok(table) => return Ok(table),
                 // The pairs would not have been needed, but for what stopped the operator that reads them.
-                Err(Obstacle::ListsPairs) => obstacle = self.obstacle.clone().or(Some(Obstacle::ListsPairs)),
+                // Grouping them by other columns is no obstacle, though, except to what reads the groups.
+                Err(Obstacle::ListsPairs) => {
+                    let outer = self.obstacle.clone().filter(|outer| *outer != Obstacle::GroupOffKey);
+                    obstacle = outer.or(Some(Obstacle::ListsPairs));
+                }
                 Err(own) => obstacle = Some(own),
             }
         }

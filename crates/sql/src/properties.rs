@@ -22,7 +22,7 @@ impl Scalar {
     }
 
     /// Whether a NULL in any operand makes this node NULL.
-    pub(crate) fn is_strict(&self) -> bool {
+    pub fn is_strict(&self) -> bool {
         !matches!(
             self,
             Scalar::And(_)

@@ -71,6 +71,35 @@ impl Generator<'_> {
         }
     }
 
+    /// The days between two extreme dates of a group, which may be known not to be negative.
+    pub(super) fn span(&mut self, date: &Value, columns: &[Value]) -> Value {
+        let [later, earlier] = [["MAX", "MAX", "MIN"], ["MIN", "MIN", "MAX"]].map(|functions| {
+            let extreme = date.with(format!("{}({})", self.choices.pick(&functions), date.sql));
+            let about = if self.choices.chance(50) { std::slice::from_ref(date) } else { columns };
+            let extreme = self.filtered(extreme, about);
+            match self.choices.chance(20) {
+                true => format!(
+                    "{}({}, {})",
+                    self.choices.pick(&["COALESCE", "LEAST"]),
+                    extreme.sql,
+                    self.literal(date)
+                ),
+                false => extreme.sql,
+            }
+        });
+        Value::new(format!("({later} - {earlier})"), Kind::Integer)
+    }
+
+    /// A group's place among those of all patients. Its `keys` break the ties.
+    pub(super) fn rank_among_groups(&mut self, keys: &[Value], columns: &[Value]) -> Value {
+        let order = format!("{}{}", self.aggregate(columns).sql, self.direction());
+        let sql = match self.choices.pick(&["NTILE(4)", "ROW_NUMBER()", "RANK()"]) {
+            "RANK()" => format!("RANK() OVER (ORDER BY {order})"),
+            function => format!("{function} OVER (ORDER BY {order}, {})", list(keys)),
+        };
+        Value::new(sql, Kind::Integer)
+    }
+
     pub(super) fn having(&mut self, columns: &[Value]) -> String {
         let value = self.aggregate(columns);
         format!("{} {} {}", value.sql, self.choices.pick(&[">=", ">", "<=", "="]), self.literal(&value))

@@ -141,6 +141,12 @@ impl Generator<'_> {
             });
             terms.push(self.date_window(&anchor.sql, &date.sql, lengths));
         }
+        if self.choices.chance(10)
+            && let [Some(ours), Some(theirs)] =
+                [left, right].map(|table| table.iter().find(|x| x.sql.ends_with(".hospital_id")))
+        {
+            terms.push(format!("{} = {}", theirs.sql, ours.sql));
+        }
         if self.choices.chance(8 + self.if_general(15)) {
             let ours = self.attribute(left);
             let theirs = right.iter().find(|theirs| (theirs.kind, theirs.pool) == (ours.kind, ours.pool));
@@ -162,7 +168,7 @@ impl Generator<'_> {
         };
         let plain = |offset| days(offset, &|count| count.to_string());
         let interval = |offset| days(offset, &|count| format!("INTERVAL '{count} days'"));
-        match self.choices.weighted(&[6, 3, 3, 2, 2, 1, 5, 2, 1, 1, 1]) {
+        match self.choices.weighted(&[6, 3, 3, 2, 2, 1, 5, 2, 1, 1, 1, 2, 1, 1]) {
             0 => format!("{d} BETWEEN {} AND {}", plain(low), plain(high)),
             1 => format!("{d} > {} AND {d} <= {}", plain(low), plain(high)),
             2 => format!("{d} - {a} BETWEEN {low} AND {high}"),
@@ -176,7 +182,13 @@ impl Generator<'_> {
                 "{d} >= {a} AND {d} < {a} + INTERVAL '{}'",
                 self.choices.pick(&["1 month", "1 year", "6 months"])
             ),
-            _ => format!("{d} BETWEEN {a} - INTERVAL '1' YEAR AND {a}"),
+            10 => format!("{d} BETWEEN {a} - INTERVAL '1' YEAR AND {a}"),
+            11 => format!("{d} - ({a} + {a_lasts}) BETWEEN {low} AND {high}"),
+            12 => format!("{d} > {a} + {a_lasts}"),
+            _ => format!(
+                "EXTRACT(YEAR FROM {d}) = EXTRACT(YEAR FROM {a}) + {}",
+                self.choices.pick(&[1, 0, -1, 2])
+            ),
         }
     }
 }

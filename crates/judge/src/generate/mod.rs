@@ -6,6 +6,7 @@
 mod aggregates;
 mod conditions;
 mod functions;
+mod shapes;
 mod sources;
 mod ties;
 mod values;
@@ -25,6 +26,8 @@ pub enum Class {
     Failing,
     /// Either kind, on random schemas with columns of every type.
     Schemas,
+    /// The shapes that the planner has rules for. A third of `ties`, `failing` and `schemas` are such too.
+    Shapes,
 }
 
 /// One query.
@@ -40,7 +43,13 @@ pub fn query(choices: &mut Choices, class: Class) -> String {
         fuel: 0,
     };
     generator.fuel = generator.choices.weighted(&[1, 4, 6, 4, 2, 1]);
-    let body = if class == Class::Ties { generator.read_twice() } else { generator.report() };
+    let has_shape = class == Class::Shapes
+        || !matches!(class, Class::Cohort | Class::General) && generator.choices.chance(33);
+    let body = match class {
+        Class::Ties => generator.read_twice(has_shape),
+        _ if has_shape => generator.shape("query"),
+        _ => generator.report(),
+    };
     let ctes: Vec<_> =
         generator.ctes.iter().map(|cte| format!("{} AS ({})", cte.name, cte.table.sql)).collect();
     if ctes.is_empty() { body } else { format!("WITH {}\n{body}", ctes.join(",\n     ")) }

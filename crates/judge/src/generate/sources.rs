@@ -242,7 +242,13 @@ impl Generator<'_> {
         if self.choices.chance(25) {
             values.push(self.value(&columns));
         }
-        let mut rest = format!("{} GROUP BY {}", block.sql, list(&values));
+        let (keys, mut rest) = (values.len(), format!("{} GROUP BY {}", block.sql, list(&values)));
+        if let Some(date) = date.as_ref().filter(|_| self.choices.chance(15)) {
+            values.push(self.span(date, &columns));
+        }
+        if self.choices.chance(self.if_general(20)) {
+            values.push(self.rank_among_groups(&values[..keys], &columns));
+        }
         if let Some(date) = date.filter(|_| self.choices.chance(75)) {
             values.push(date.with(format!("{}({})", self.choices.pick(&["MIN", "MIN", "MAX"]), date.sql)));
         }

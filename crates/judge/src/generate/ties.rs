@@ -5,8 +5,8 @@ use super::*;
 
 impl Generator<'_> {
     /// Counts the rows of such a relation, and those that one reading has and another lacks, which are none.
-    pub(super) fn read_twice(&mut self) -> String {
-        let table = self.with_open_ties();
+    pub(super) fn read_twice(&mut self, has_shape: bool) -> String {
+        let table = if has_shape { self.shape_with_open_ties() } else { self.with_open_ties() };
         let name = self.name("w");
         let shown = [self.choices.pick(&table.columns[..4]), table.columns[table.columns.len() - 1].clone()];
         let (x, y) = (&shown[0].sql, &shown[1].sql);

@@ -4,10 +4,10 @@
 //! and *target* rows receive the folds. What is known of where each sort sits saves scans.
 
 mod band;
-mod by_value;
 mod gaps;
-mod regroup;
+mod reordered;
 mod shifted;
+mod small_table;
 
 use trefoil_circuits::add::subtract;
 use trefoil_circuits::scan::{Direction, latest_elsewhere};
@@ -15,9 +15,10 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{DerivedColumn, Extent, Layout};
 
-use crate::segments::{Op, Segments};
+use crate::segments::{Kinds, Op, Segments};
 pub use band::{Band, Bounds};
-pub use by_value::ByValue;
+pub use reordered::{Matching, Reordered};
+pub use small_table::{Interleaved, SmallTable};
 
 /// The tables in whose rows something can lie, by their ranks in the timeline, counted from 1.
 /// Rank 0 is the first row of a key, whatever its table.
@@ -215,6 +216,35 @@ impl Timeline {
             total = op.combine(c, &total, &part);
         }
         Some(total)
+    }
+
+    /// As [`Timeline::fold`], over the sources of the target's kind. `None` unless the window is the key, or the day.
+    pub fn fold_of_kind(
+        &self,
+        c: &mut Circuit,
+        window: Window,
+        kinds: Kinds<'_>,
+        op: Op,
+        bits: &[Wire],
+    ) -> Option<Vec<Wire>> {
+        let Window { source, target, days } = window;
+        let (segments, is_earlier, is_later) = match days {
+            Interval::ALL => (self.keys, self.precedes(source, target), self.precedes(target, source)),
+            Interval::TODAY => (
+                self.days,
+                leads(Direction::Forward, source, target),
+                leads(Direction::Backward, source, target),
+            ),
+            _ => return None,
+        };
+        if is_earlier || is_later {
+            let direction = if is_earlier { Direction::Forward } else { Direction::Backward };
+            return Some(segments.before_of_kind(c, direction, kinds, op, bits));
+        }
+        let [earlier, later] = [Direction::Forward, Direction::Backward]
+            .map(|direction| segments.before_of_kind(c, direction, kinds, op, bits));
+        let so_far = op.combine(c, &earlier, bits);
+        Some(op.combine(c, &so_far, &later))
     }
 
     /// Whether the rows `a` of a key come before all its rows `b`, or else are its first.

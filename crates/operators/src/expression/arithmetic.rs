@@ -1,13 +1,13 @@
 //! Arithmetic and casts. Whether the result is NULL is the caller's business.
 
 use num_bigint::BigInt;
-use num_traits::{One, ToPrimitive, Zero};
+use num_traits::{One, Signed, ToPrimitive, Zero};
 use trefoil_gates::{Circuit, Wire};
-use trefoil_sql::{Arithmetic, Constant, Type};
+use trefoil_sql::{Arithmetic, Constant, Scalar, Type};
 
 use super::Evaluator;
 use crate::Value;
-use crate::number::{Number, Ratio};
+use crate::number::{Number, Ratio, power_of_ten};
 use crate::value::Set;
 
 /// Repeated squaring doubles a range's width each time. Past this it is cut, and checked instead.
@@ -23,7 +23,7 @@ impl Evaluator<'_> {
     pub(super) fn arithmetic(&mut self, operator: Arithmetic, left: &Value, right: &Value) -> Value {
         let ty = operator.result(left.ty(), right.ty());
         if ty == Type::Double {
-            let (left, right) = (left.ratio(self.c), right.ratio(self.c));
+            let (left, right) = (left.bounded_ratio(self.c), right.bounded_ratio(self.c));
             let ratio = self.on_ratios(operator, &left, &right);
             return Value::double(self.limited_ratio(ratio));
         }
@@ -34,6 +34,8 @@ impl Evaluator<'_> {
             return Value::exact(ty, a.offset(step.clone()))
                 .restricted(&Set::between(low + &step, high + step));
         }
+        let (a, b) = (left.shortened().number(self.c), right.shortened().number(self.c));
+        let ((a_low, a_high), (b_low, b_high)) = (left.extremes(&a), right.extremes(&b));
         if let Some(multiples) = few_multiples(ty, &a, &b).filter(|_| operator == Arithmetic::Multiply) {
             return multiples;
         }
@@ -43,7 +45,19 @@ impl Evaluator<'_> {
             Arithmetic::Multiply => a.times(self.c, &b),
             Arithmetic::Divide | Arithmetic::Remainder => self.divide(operator, &a, &b),
         };
-        Value::exact(ty, self.limited(number))
+        let value = Value::exact(ty, self.limited(number));
+        // A filter may have raised the operands' least values, which their ranges do not show.
+        match operator {
+            Arithmetic::Add => value.between(a_low + b_low, a_high + b_high),
+            Arithmetic::Subtract => value.between(a_low - b_high, a_high - b_low),
+            Arithmetic::Multiply if !a_low.is_negative() && !b_low.is_negative() => {
+                value.between(a_low * b_low, a_high * b_high)
+            }
+            Arithmetic::Divide if !a_low.is_negative() && b_low.is_positive() => {
+                value.between(a_low / b_high, a_high / b_low)
+            }
+            _ => value,
+        }
     }
 
     fn on_ratios(&mut self, operator: Arithmetic, left: &Ratio, right: &Ratio) -> Ratio {
@@ -70,6 +84,19 @@ impl Evaluator<'_> {
         }
         let negative = self.c.xor(negative, flips);
         quotient.negated_if(self.c, negative)
+    }
+
+    /// The integer `quotient` of two operands. From `most` on it may be any number that is no less, so a long
+    /// division needs only its last steps.
+    pub(super) fn quotient_up_to(&mut self, quotient: &Scalar, operands: &[Value; 2], most: i128) -> Value {
+        let [dividend, divisor] = operands.each_ref().map(|operand| operand.number(self.c));
+        let width = BigInt::from(most).bits() as usize;
+        let are_natural = most > 0 && !dividend.low.is_negative() && divisor.low.is_positive();
+        if !are_natural || divisor.as_constant().is_some() || dividend.high.bits() as usize <= width {
+            return self.apply(quotient, operands);
+        }
+        let null = self.c.or(operands[0].null, operands[1].null);
+        Value::exact(Type::Integer, dividend.divided_up_to(self.c, &divisor, width)).with_null(null)
     }
 
     pub(super) fn check_divisor(&mut self, divisor: &Number) {
@@ -157,7 +184,7 @@ pub(super) fn nearest_float(
     value: &Value,
     round: fn(&Ratio, &mut Circuit) -> Ratio,
 ) -> Value {
-    let exact = value.ratio(c);
+    let exact = value.bounded_ratio(c);
     let float = round(&exact, c);
     match value.ty() {
         Type::Integer if float == exact => value.clone(),
@@ -170,7 +197,11 @@ pub(super) fn nearest_float(
 pub(super) fn cast(c: &mut Circuit, value: &Value, ty: Type) -> Value {
     match ty {
         Type::Boolean => Value::boolean(!value.ratio(c).numerator.equals(c, &Number::constant(0))),
-        Type::Double => Value::double(value.ratio(c)),
-        _ => Value::exact(ty, value.ratio(c).round(c, ty.scale().unwrap_or(0))),
+        Type::Double => Value::double(value.bounded_ratio(c)),
+        _ => {
+            let (ratio, scale) = (value.bounded_ratio(c), ty.scale().unwrap_or(0));
+            let unit = power_of_ten(scale);
+            Value::exact(ty, ratio.round(c, scale)).between(&ratio.low * &unit, &ratio.high * &unit)
+        }
     }
 }

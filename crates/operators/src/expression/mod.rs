@@ -96,6 +96,15 @@ impl Evaluator<'_> {
             Scalar::Case { branches, otherwise } => self.case(branches, otherwise),
             Scalar::Call(Function::Coalesce, arguments) => self.coalesce(arguments),
             Scalar::Call(Function::Quiet, arguments) => self.quiet(&arguments[0], &arguments[1]),
+            Scalar::Call(Function::Least, arguments)
+                if let [Scalar::Arithmetic(Arithmetic::Divide, dividend, divisor), cap] = &arguments[..]
+                    && let Some(most) =
+                        cap.as_number().filter(|_| arguments.iter().all(|it| it.ty() == Type::Integer)) =>
+            {
+                let operands = [dividend, divisor].map(|operand| self.value(operand));
+                let operands = [self.quotient_up_to(&arguments[0], &operands, most), self.value(cap)];
+                self.extreme(&operands, Comparison::Lt)
+            }
             Scalar::IsNull(operand) => Value::boolean(self.value(operand).null),
             _ => {
                 let cut = digits_that_matter(scalar);
@@ -160,7 +169,10 @@ impl Evaluator<'_> {
         let (c, first) = (&mut *self.c, &operands[0]);
         match function {
             Function::Abs => arithmetic::absolute(c, first),
-            Function::Floor => Value::exact(Type::Integer, first.ratio(c).floor(c)),
+            Function::Floor => {
+                let ratio = first.bounded_ratio(c);
+                Value::exact(Type::Integer, ratio.floor(c)).between(ratio.low, ratio.high)
+            }
             Function::RoundHalfToEven => Value::exact(Type::Integer, first.ratio(c).round_half_to_even(c)),
             Function::Float => arithmetic::nearest_float(c, first, Ratio::to_float),
             Function::Real => arithmetic::nearest_float(c, first, Ratio::to_real),
@@ -322,18 +334,34 @@ impl Evaluator<'_> {
 
     /// A least number is no more than any operand that is never NULL, and a greatest no less.
     fn capped_by(&mut self, chosen: Value, comparison: Comparison, operands: [&Value; 2]) -> Value {
-        if chosen.ty() != Type::Integer || operands.iter().all(|operand| operand.null != Wire::ZERO) {
+        let certain = || operands.into_iter().filter(|operand| operand.null == Wire::ZERO);
+        if chosen.ty() == Type::Double {
+            let mut ratio = chosen.ratio(self.c);
+            for bound in certain().map(|operand| operand.ratio(self.c)) {
+                let (low, high) = if comparison == Comparison::Lt {
+                    (ratio.low.clone(), bound.high)
+                } else {
+                    (bound.low, ratio.high.clone())
+                };
+                ratio = ratio.bounded(low, high);
+            }
+            return Value::double(ratio).with_null(chosen.null);
+        }
+        if chosen.ty().scale().is_none() && chosen.ty() != Type::Date || certain().next().is_none() {
             return chosen;
         }
         let number = chosen.number(self.c);
         let (mut low, mut high) = (number.low.clone(), number.high.clone());
-        for operand in operands.into_iter().filter(|operand| operand.null == Wire::ZERO) {
+        for operand in certain() {
             let bound = operand.number(self.c);
             if comparison == Comparison::Lt { high = high.min(bound.high) } else { low = low.max(bound.low) }
         }
         let before = chosen.domain_size().map_or(number.span() + 1, Into::into);
         if low > high || &high - &low + 1 >= before {
             return chosen;
+        }
+        if chosen.ty() != Type::Integer {
+            return chosen.between(low, high);
         }
         Value::exact(Type::Integer, number.within(self.c, low, high))
     }

@@ -7,13 +7,18 @@ use num_bigint::BigInt;
 use num_integer::Integer;
 use num_traits::{One, Zero};
 use trefoil_circuits::add::{add, add_all, add_with_carry, subtract};
-use trefoil_circuits::word;
+use trefoil_circuits::{compare, word};
 use trefoil_gates::{Circuit, Shape, Wire};
 
-use super::{Number, Sum};
+use super::sum::signed_digits;
+use super::{Number, Sum, all_ones, constant_bits};
 
 /// The widest digit that is considered.
 const MAX_DIGIT_BITS: usize = 12;
+
+/// Dividing by a constant a bit at a time takes half the gates of a reciprocal, but a round for each. So only a short
+/// quotient is found that way, such as the years or the quarters in a number of days.
+const MAX_BITWISE_STEPS: usize = 72;
 
 impl Number {
     /// `floor(self / divisor)`, for a positive divisor.
@@ -21,6 +26,11 @@ impl Number {
         let divisor = divisor.into();
         let (low, high) = (self.low.div_floor(&divisor), self.high.div_floor(&divisor));
         let rest = self.offset(-&low * &divisor);
+        let twos = divisor.trailing_zeros().unwrap_or(0) as usize;
+        if twos > 0 && low < high {
+            let halved = Number::new(rest.binary(c).get(twos..).unwrap_or_default(), 0, &rest.high >> twos);
+            return halved.over(c, divisor >> twos).offset(low);
+        }
         // Multiplies by a reciprocal whose excess, over the whole range, stays below one step.
         let (shift, reciprocal) = (0..)
             .map(|shift: usize| (shift, (BigInt::one() << shift).div_ceil(&divisor)))
@@ -28,6 +38,17 @@ impl Number {
                 ((m * &divisor - (BigInt::one() << shift)) * &rest.high).bits() <= *shift as u64
             })
             .expect("a long enough reciprocal is exact");
+        let (quotient_bits, divisor_bits) = ((&high - &low).bits() as usize, divisor.bits() as usize);
+        let rows = self.bits.iter().find_map(|&bit| c.shape(bit)).map_or(0, Shape::rows);
+        let cost = |gates: usize, rounds: usize| c.costs.weigh((gates * rows) as u64, rounds as u64);
+        let (steps, copies) = (quotient_bits * divisor_bits, signed_digits(&reciprocal).len());
+        let is_short = steps <= MAX_BITWISE_STEPS && quotient_bits <= MAX_DIGIT_BITS;
+        if is_short
+            && cost(self.bits.len() + steps, steps) < cost(copies * self.bits.len(), shift + quotient_bits)
+        {
+            let (dividend, divisor) = (rest.binary(c), constant_bits(&divisor, divisor_bits));
+            return Number::new(&bitwise_division(c, &dividend, &divisor, quotient_bits).0, low, high);
+        }
         let top = &rest.high * &reciprocal;
         let product = Sum::default().plus(&rest, reciprocal).finish_within(c, BigInt::zero(), top);
         Number::new(product.bits.get(shift..).unwrap_or_default(), low, high)
@@ -61,6 +82,17 @@ impl Number {
         let (dividend, divisor) = (self.binary(c), divisor.binary(c));
         let (quotient, remainder) = long_division(c, &dividend, &divisor, (&high / &least).bits() as usize);
         (Number::new(&quotient, 0, &high / least), Number::new(&remainder, 0, high.min(most - 1)))
+    }
+
+    /// The quotient if it fits in `width` bits, and else the greatest number that does. `self` is not negative, and
+    /// `divisor` is positive.
+    pub fn divided_up_to(&self, c: &mut Circuit, divisor: &Number, width: usize) -> Number {
+        let (dividend, divisor) = (self.binary(c), divisor.binary(c));
+        let fits = compare::less(c, dividend.get(width..).unwrap_or_default(), &divisor);
+        let quotient = long_division(c, &dividend, &divisor, width).0;
+        let bits: Vec<Wire> =
+            word::resize(&quotient, width).into_iter().map(|bit| c.or(bit, !fits)).collect();
+        Number::new(&bits, 0, all_ones(width))
     }
 
     /// The quotient by a constant and the bits of the remainder, where `self` is not negative. It takes half the gates
@@ -248,6 +280,22 @@ mod tests {
     use trefoil_gates::plain::Bench;
 
     use super::*;
+
+    /// The circuit is told that rounds are free, as they nearly are for millions of rows.
+    #[test]
+    fn a_constant_divides_any_range_exactly() {
+        for (low, span, divisor) in
+            [(-700_i128, 1500, 91), (0, 4000, 365), (-50, 99, 30), (3, 1000, 12), (5, 20, 64)]
+        {
+            let (mut bench, shape) = (Bench::default(), Shape::single(1 << 17));
+            bench.circuit.costs.delay_us = 0;
+            let bits = bench.number(shape, 12, &Vec::from_iter((0..=span as u128).cycle().take(shape.len)));
+            let quotient = Number::new(&bits, low, low + span).over(&mut bench.circuit, divisor);
+            let least = i128::try_from(&quotient.low).unwrap();
+            let expected = (low..=low + span).map(|value| (value.div_euclid(divisor) - least) as u128);
+            assert_eq!(bench.run(&[(shape, quotient.bits)])[0][..=span as usize], Vec::from_iter(expected));
+        }
+    }
 
     /// Only tables of millions of rows are divided a bit at a time.
     #[test]

@@ -155,7 +155,7 @@ impl Number {
 }
 
 /// `factor` as the fewest powers of two, each with whether it is subtracted (the non-adjacent form).
-fn signed_digits(factor: &BigInt) -> Vec<(usize, bool)> {
+pub(super) fn signed_digits(factor: &BigInt) -> Vec<(usize, bool)> {
     let (mut rest, mut digits, mut place) = (factor.abs(), Vec::new(), 0);
     while !rest.is_zero() {
         if rest.bit(0) {

@@ -2,6 +2,7 @@
 //!
 //! A secret bit marks each segment's first row. Rows that do not count may lie anywhere.
 
+mod by_kind;
 mod fold;
 mod frames;
 mod kinds;
@@ -18,9 +19,10 @@ use trefoil_circuits::segment_count::count_segments;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
+pub use by_kind::Kinds;
 pub use fold::Op;
 pub(crate) use lanes::Lanes;
-pub use regroup::Regrouped;
+pub use regroup::{Boundaries, Regrouped};
 pub use values::{Reach, aggregate, one_row, total_to};
 pub use windows::Partitions;
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use trefoil_circuits::compact::prefix_sum;
+use trefoil_circuits::scan::Direction;
 use trefoil_circuits::sort::{Rows, sort_stably, unsort};
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
@@ -21,7 +22,37 @@ pub struct Regrouped {
     origins: Vec<Wire>,
 }
 
+/// Up to this width of a sort's key, one flag tells where the segments begin after it.
+const MAX_FLAGGED_BITS: usize = 7;
+
+/// What must move with the rows, so that their segments can be told apart after a sort.
+pub enum Boundaries {
+    /// Set in the first row of each segment that has the row's key.
+    Flag([Wire; 1]),
+    /// See [`Segments::numbers`].
+    Numbers(Vec<Wire>),
+}
+
+impl Boundaries {
+    /// The wires to add to the payload.
+    pub fn wires(&self) -> &[Wire] {
+        match self {
+            Boundaries::Flag(flag) => flag,
+            Boundaries::Numbers(numbers) => numbers,
+        }
+    }
+}
+
 impl Segments {
+    /// The boundaries for a sort by `key` and nothing else.
+    pub fn boundaries(self, c: &mut Circuit, key: &[Wire]) -> Boundaries {
+        let key: Vec<Wire> = key.iter().copied().filter(|bit| bit.as_constant().is_none()).collect();
+        if key.len() > MAX_FLAGGED_BITS {
+            return Boundaries::Numbers(self.numbers(c));
+        }
+        Boundaries::Flag([self.first_of_kind(c, Direction::Forward, Wire::ONE, &key, 1 << key.len())])
+    }
+
     /// A number that is the same throughout each segment, and greater in the next.
     pub fn numbers(self, c: &mut Circuit) -> Vec<Wire> {
         prefix_sum(c, self.shape, &[self.first], bits_for(self.shape.rows() as u128)).through
@@ -51,6 +82,14 @@ impl Regrouped {
     pub fn runs(&self, c: &mut Circuit, wires: &[Wire]) -> Segments {
         let moved: Vec<Wire> = wires.iter().map(|&wire| self.wire(wire)).collect();
         Segments::of_equal(c, self.shape, &moved)
+    }
+
+    /// The runs, in the new order, of rows that were in one segment and agree in `key`.
+    pub fn segments(&self, c: &mut Circuit, boundaries: &Boundaries, key: &[Wire]) -> Segments {
+        match boundaries {
+            Boundaries::Flag([flag]) => Segments::new(self.shape, self.wire(*flag)),
+            Boundaries::Numbers(numbers) => self.runs(c, &[key, numbers].concat()),
+        }
     }
 
     /// A value of the new order, in the old.

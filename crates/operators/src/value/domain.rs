@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use num_bigint::BigInt;
+use num_integer::Integer;
 use num_traits::ToPrimitive;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
@@ -73,6 +74,41 @@ impl Value {
         match (ranges.first(), ranges.last()) {
             (Some(first), Some(last)) => (&number.low + &first.0, &number.low + &last.1 - 1),
             _ => (number.low.clone(), number.low.clone()),
+        }
+    }
+
+    /// The same value, without the high bits that are clear in all the rows that count.
+    pub(crate) fn shortened(&self) -> Value {
+        let Form::Exact { number, year } = &self.form else { return self.clone() };
+        let number = Number::new(&number.bits, number.low.clone(), self.extremes(number).1);
+        Value { form: Form::Exact { number, year: year.clone() }, ..self.clone() }
+    }
+
+    /// Any number as a fraction, with the bounds that are known of it.
+    pub(crate) fn bounded_ratio(&self, c: &mut Circuit) -> Ratio {
+        let ratio = self.shortened().ratio(c);
+        let Form::Exact { number, .. } = &self.form else { return ratio };
+        let least = self.extremes(number).0.div_floor(&ratio.unit);
+        ratio.clone().bounded(least, ratio.high)
+    }
+
+    /// The same exact number, known to be NULL or at least zero in the rows that count.
+    pub fn not_negative(&self, c: &mut Circuit) -> Value {
+        let number = self.number(c);
+        let (low, high) = self.extremes(&number);
+        if low >= BigInt::ZERO {
+            return self.clone();
+        }
+        Value::exact(self.ty, number.within(c, 0, high.max(BigInt::ZERO))).with_null(self.null)
+    }
+
+    /// The same exact number, known to lie from `low` to `high` in the rows that count.
+    pub(crate) fn between(&self, low: BigInt, high: BigInt) -> Value {
+        match &self.form {
+            Form::Exact { number, .. } if low > number.low || high < number.high => {
+                self.restricted(&Set::between(low, high)).with_null(self.null).shortened()
+            }
+            _ => self.clone(),
         }
     }
 

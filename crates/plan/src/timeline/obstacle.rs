@@ -37,8 +37,10 @@ pub(crate) enum Obstacle {
     TooExpensive,
     /// A count, a sum or a value from a window of days that does not begin at the row's own.
     FarWindow,
-    /// Too many groups to count them side by side, or distinct values or percentiles in many groups.
+    /// Too many groups to list them.
     ManyGroups,
+    /// A percentile of the pairs of a join.
+    PercentileOfPairs,
     /// A range, between two rows, of a value that the timeline is not in the order of.
     WideRange,
     /// ORDER BY.
@@ -83,6 +85,7 @@ impl Obstacle {
             Obstacle::ManyGroups => {
                 "restrict the grouped columns to lists of values, group by bands, or declare narrower domains"
             }
+            Obstacle::PercentileOfPairs => "reduce the other table to one row for each key before the join",
             Obstacle::WideRange => {
                 "reduce one side to a row for each key, or bound the offset, such as the stay, with a filter"
             }
@@ -119,9 +122,8 @@ impl Display for Obstacle {
             Obstacle::FarWindow => {
                 "rows are counted, summed or read in a window of days around each of many rows"
             }
-            Obstacle::ManyGroups => {
-                "the groups, or the distinct values in them, are too many to count side by side"
-            }
+            Obstacle::ManyGroups => "the grouped columns have too many possible values to list the groups",
+            Obstacle::PercentileOfPairs => "a percentile counts each row as often as the join repeats it",
             Obstacle::WideRange => {
                 "rows are matched by a range that does not follow the indexed date closely enough"
             }

@@ -207,11 +207,15 @@ fn ranking(
             (rows.clone().arithmetic(Divide, tiles.clone()), rows.arithmetic(Remainder, tiles.clone()));
         let in_large =
             before.clone().compare(Comparison::Lt, large.clone().arithmetic(Multiply, plus(size.clone(), 1)));
-        let early = before.clone().arithmetic(Divide, plus(size.clone(), 1));
-        let late = before.arithmetic(Subtract, large).arithmetic(Divide, at_least_one(size));
+        let last_tile = Scalar::integer(tiles.as_number().expect("it is a constant") - 1);
+        let in_small = before.clone().arithmetic(Subtract, large);
         // The bounds change no value, but tell how few there are.
-        let tile = at_least_one(plus(in_large.choose(early, late), 1));
-        return Ok(Scalar::Call(Function::Least, vec![tile, tiles]));
+        let place = Scalar::Call(
+            Function::Greatest,
+            vec![in_large.clone().choose(before, in_small), Scalar::integer(0)],
+        );
+        let tile = place.arithmetic(Divide, at_least_one(in_large.choose(plus(size.clone(), 1), size)));
+        return Ok(plus(Scalar::Call(Function::Least, vec![tile, last_tile]), 1));
     }
     let [] = exactly(arguments)?;
     Ok(match name {

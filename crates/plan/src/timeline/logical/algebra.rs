@@ -8,6 +8,7 @@ use trefoil_sql::{
     AggregateFunction, Arithmetic, Comparison, Function, Scalar, Type, WindowFunction, simplify,
 };
 
+use super::duplicates::implies;
 use super::form::{Candidates, Definition, Fold, Form, Kind, Ordering, Row, Rows, Select, Window};
 use super::linear::Linear;
 use super::scalars::{
@@ -32,6 +33,8 @@ impl Form {
         let (mut parts, bare) = unguarded(condition);
         match bare {
             Scalar::And(more) => parts.extend(more),
+            Scalar::Or(ref choices) if choices.contains(&Scalar::TRUE) && !bare.can_fail() => {}
+            Scalar::Or(ref choices) if let Some(factors) = factored(choices) => parts.extend(factors),
             Scalar::Compare(Comparison::Eq, a, b) if a == b => parts.push(not_null(*a)),
             Scalar::Compare(Comparison::NotDistinct, a, b) if a == b => {}
             Scalar::IsNull(of) if is_null(&of) => {}
@@ -58,7 +61,7 @@ impl Form {
             Some(Definition::Key) => !self.is_key_nullable,
             Some(Definition::Date(_)) => !self.is_date_nullable,
             Some(Definition::Stored { is_nullable, .. }) => !is_nullable,
-            Some(_) => false,
+            Some(definition) => self.is_row_number(definition),
             None => match scalar {
                 Scalar::Literal(..) => !is_null(scalar),
                 // Whoever asks would drop the value, and its error with it.
@@ -70,6 +73,16 @@ impl Form {
                 Scalar::Call(Function::Coalesce, choices) => choices.iter().any(|x| self.is_never_null(x)),
                 _ => scalar.children().into_iter().all(|child| self.is_never_null(child)),
             },
+        }
+    }
+
+    fn is_row_number(&self, definition: &Definition) -> bool {
+        match definition {
+            Definition::Window(window) => window.function == WindowFunction::RowNumber,
+            Definition::Moved { value, .. } => {
+                self.definition_of(value).is_some_and(|it| self.is_row_number(it))
+            }
+            _ => false,
         }
     }
 
@@ -92,6 +105,9 @@ impl Form {
         if let Some((_, all)) = self.before_distinct(&select) {
             return self.exists(all);
         }
+        if let Some(terms) = self.has_dense_rank(&select) {
+            return terms;
+        }
         let (mut terms, parts) = self.factor(select, &Rows::new());
         for select in parts {
             let presence = select.only_row().and_then(|row| self.range(row).presence.clone());
@@ -101,6 +117,39 @@ impl Form {
             }
         }
         terms
+    }
+
+    /// Some row has a `DENSE_RANK` of `n`, or of at least `n`, just if there are `n` different values in its order.
+    fn has_dense_rank(&mut self, select: &Select) -> Option<Vec<Scalar>> {
+        let row = select.only_row()?;
+        let (own, mut terms): (Vec<_>, Vec<_>) =
+            select.filter.iter().cloned().partition(|term| self.reads(term, row));
+        let (test, window, least) = own.iter().find_map(|term| {
+            let Scalar::Compare(how @ (Comparison::Eq | Comparison::Ge | Comparison::Gt), rank, bound) = term
+            else {
+                return None;
+            };
+            let Definition::Window(window) = self.definition_of(rank)? else { return None };
+            let least = bound.as_number().filter(|_| bound.ty() == Type::Integer)?
+                + i128::from(*how == Comparison::Gt);
+            (window.function == WindowFunction::DenseRank && least >= 1)
+                .then(|| (term, window.clone(), least))
+        })?;
+        let is_whole = own.iter().all(|term| term == test || window.filter.contains(term));
+        if !is_whole
+            || window.row != row
+            || !window.partition.is_empty()
+            || select.filter.iter().any(Scalar::can_fail)
+        {
+            return None;
+        }
+        let values = window.order.into_iter().map(|key| key.value).collect();
+        let number = self.window(row, &window.filter, values, Vec::new(), WindowFunction::RowNumber);
+        terms.extend(self.exists(Select::of(row, window.filter.clone())));
+        let firsts = Select::of(row, window.filter).and([number.compare(Comparison::Eq, Scalar::integer(1))]);
+        let count = self.fold(firsts, Kind::Total, Scalar::integer(1));
+        terms.push(or_zero(count).compare(Comparison::Ge, Scalar::integer(least)));
+        Some(self.conjuncts(terms))
     }
 
     /// The total, the least or the greatest `argument` over `select`. A total of nothing is zero or NULL.
@@ -145,7 +194,10 @@ impl Form {
         {
             let [has_true, has_false] = [argument.clone(), simplify(!argument.clone())]
                 .map(|value| is_true(Scalar::all(self.exists(select.and([value])))));
-            let has_value = Scalar::Or(vec![has_true.clone(), has_false.clone()]);
+            let has_value = match self.is_never_null(argument) {
+                true => Scalar::all(self.exists(select.clone())),
+                false => Scalar::Or(vec![has_true.clone(), has_false.clone()]),
+            };
             return Some(guarded(vec![has_value], if kind == Kind::Max { has_true } else { !has_false }));
         }
         let Scalar::Case { branches, otherwise } = argument else { return None };
@@ -231,6 +283,15 @@ impl Form {
                 *value = days_after(value, &date).unwrap_or(value).clone();
             }
         }
+        // Likewise in the order, after the date.
+        if let Some(place) =
+            order.iter().position(|key| self.date_of(&key.value).is_some() && self.is_never_null(&key.value))
+        {
+            let date = order[place].value.clone();
+            for key in &mut order[place + 1..] {
+                key.value = days_after(&key.value, &date).unwrap_or(&key.value).clone();
+            }
+        }
         let ty = function.ty();
         self.define(
             Definition::Window(Window {
@@ -266,11 +327,23 @@ impl Form {
 
     /// `value` at the row `offset` rows later in the timeline, among the rows `row` that pass `filter`.
     pub fn neighbour(&mut self, row: Row, filter: &[Scalar], value: &Scalar, offset: i64) -> Scalar {
+        self.neighbour_within(row, filter, Vec::new(), value, offset)
+    }
+
+    /// Likewise among the rows that have the same `partition` too.
+    pub fn neighbour_within(
+        &mut self,
+        row: Row,
+        filter: &[Scalar],
+        partition: Vec<Scalar>,
+        value: &Scalar,
+        offset: i64,
+    ) -> Scalar {
         let (offset, default) = (offset * UNORDERED.step() as i64, Scalar::null(value.ty()));
         self.window(
             row,
             filter,
-            Vec::new(),
+            partition,
             Vec::new(),
             WindowFunction::Shift { argument: value.clone(), offset, default },
         )
@@ -319,7 +392,13 @@ impl Form {
     pub fn follows_from(&self, scalar: &Scalar, row: Row, known: &[&Scalar]) -> bool {
         known.contains(&scalar)
             || match scalar {
-                Scalar::Column(_) => !self.reads(scalar, row),
+                Scalar::Column(_) if !self.reads(scalar, row) => true,
+                Scalar::Column(id) => match self.definition(*id) {
+                    Definition::Fold(Fold { select, argument, .. }) => {
+                        select.filter.iter().chain([argument]).all(|part| self.follows_from(part, row, known))
+                    }
+                    _ => false,
+                },
                 _ => scalar.children().into_iter().all(|child| self.follows_from(child, row, known)),
             }
     }
@@ -340,7 +419,7 @@ impl Form {
             (&select.rows - together).into_iter().map(|row| Select::of(row, Vec::new())).collect();
         parts.extend((!together.is_empty()).then(|| Select { rows: together.clone(), filter: Vec::new() }));
         let mut outer = Vec::new();
-        for term in self.conjuncts(select.filter) {
+        for term in self.with_fixed_dates(self.conjuncts(select.filter), &select.rows) {
             let read = self.free(&term);
             let mut joined = Select::default();
             for part in parts.extract_if(.., |part| !part.rows.is_disjoint(&read)) {
@@ -362,6 +441,48 @@ impl Form {
         (outer, parts)
     }
 
+    /// If a condition says that a row's date is one of the key's own, as in a join back to an index visit, the other
+    /// `rows` are compared with that date instead. The conditions then no longer relate them to the row.
+    fn with_fixed_dates(&self, mut terms: Vec<Scalar>, rows: &Rows) -> Vec<Scalar> {
+        let fixing = |term: &Scalar| {
+            let Scalar::Compare(Comparison::Eq, a, b) = term else { return None };
+            let is_fixed = |(date, value): &(&Scalar, &Scalar)| {
+                self.date_of(date).is_some_and(|row| rows.contains(&row))
+                    && self.free(value).is_empty()
+                    && !value.can_fail()
+            };
+            [(&**a, &**b), (b, a)]
+                .into_iter()
+                .find(is_fixed)
+                .map(|(date, value)| (date.clone(), value.clone()))
+        };
+        for (date, value) in Vec::from_iter(terms.iter().filter(|_| rows.len() > 1).filter_map(fixing)) {
+            for term in
+                terms.iter_mut().filter(|term| !term.can_fail() && (&self.free(term) & rows).len() > 1)
+            {
+                *term = replaced(term.clone(), &date, &value);
+            }
+        }
+        terms
+    }
+
+    /// The extreme over the matched rows of a left join and over its unmatched one, if those are its two `values`. A key
+    /// has only one of the two, and a flag that needs a match need not ask whether there is any.
+    fn over_left_join(&self, values: &[Scalar]) -> Option<Scalar> {
+        let [(matched, flag), (unmatched, default)] =
+            <[Scalar; 2]>::try_from(values.to_vec()).ok()?.map(unguarded);
+        let [mut matched, mut unmatched] = [matched, unmatched].map(|guard| self.conjuncts(guard));
+        let is_matched =
+            matched.remove(matched.iter().position(|term| unmatched.contains(&!is_true(term.clone())))?);
+        unmatched.retain(|term| *term != !is_true(is_matched.clone()));
+        let Scalar::Case { branches, otherwise } = &flag else { return None };
+        let [(condition, _)] = &branches[..] else { return None };
+        let needs_match =
+            implies(self, &Select::default().and(self.conjuncts([condition.clone()])), &is_matched);
+        (needs_match && matched == unmatched && **otherwise == default && !flag.can_fail())
+            .then(|| guarded(matched, flag.clone()))
+    }
+
     /// One fold over all the combinations of several selects, each with its own argument.
     pub fn fold_all(&mut self, kind: Kind, ty: Type, parts: Vec<(Select, Scalar)>) -> Scalar {
         let fold = |(select, argument)| match kind {
@@ -369,8 +490,32 @@ impl Form {
             Kind::CountTo(_) => self.fold(select, Kind::Total, argument),
             _ => self.fold(select, kind, argument),
         };
-        combined(kind, ty, parts.into_iter().map(fold).collect())
+        let values: Vec<Scalar> = parts.into_iter().map(fold).collect();
+        let as_one = if matches!(kind, Kind::Min | Kind::Max) { self.over_left_join(&values) } else { None };
+        as_one.unwrap_or_else(|| combined(kind, ty, values))
     }
+}
+
+/// Conditions that are all true just where one of the `choices` is, if those have a term in common or leave nothing
+/// out: `(a AND b) OR (a AND b IS NOT TRUE)` = `a`. The two halves of a left join are such.
+fn factored(choices: &[Scalar]) -> Option<Vec<Scalar>> {
+    if choices.iter().any(Scalar::can_fail) {
+        return None;
+    }
+    if choices.iter().any(|choice| choices.contains(&!is_true(choice.clone()))) {
+        return Some(Vec::new());
+    }
+    let is_common = |term: &&Scalar| choices.iter().all(|choice| choice.conjuncts().contains(term));
+    let mut common: Vec<Scalar> = choices.first()?.conjuncts().iter().filter(is_common).cloned().collect();
+    if common.is_empty() {
+        return None;
+    }
+    let rest = |choice: &Scalar| {
+        Scalar::all(choice.conjuncts().iter().filter(|term| !common.contains(term)).cloned())
+    };
+    let rests: Vec<Scalar> = choices.iter().map(rest).collect();
+    common.extend((!rests.contains(&Scalar::TRUE)).then(|| Scalar::any(rests)));
+    Some(common)
 }
 
 /// `x`, if `value` is `date + x`.

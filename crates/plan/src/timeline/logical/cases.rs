@@ -75,6 +75,14 @@ fn cases_of(
     filter: &[Scalar],
     row: Row,
 ) -> Option<Vec<Case>> {
+    // A case may have no rows, and what fails on its values would fail all the same.
+    let mut fails_by_row = false;
+    for scalar in scalars {
+        scalar.walk(&mut |part| fails_by_row |= part.can_fail_itself() && form.reads(part, row));
+    }
+    if fails_by_row {
+        return None;
+    }
     let mut pieces = Vec::new();
     scalars.iter().try_for_each(|scalar| find_pieces(form, scalar, row, &mut pieces))?;
     let is_own = |term: &&Scalar| form.free(term) == [row].into() && !term.can_fail();

@@ -22,6 +22,9 @@ impl Names<'_> {
         Some(match definition {
             Definition::Fold(fold) => self.fold_step(fold),
             Definition::Window(window) => self.window_step(window),
+            Definition::AcrossKeys(window) => {
+                format!("{} over all values of {}", function_name(window), self.key())
+            }
             Definition::Gap { window, bits, .. } => {
                 format!("days to the neighbour in {}, up to {}", self.tables(window.row), 1_u128 << bits)
             }
@@ -101,6 +104,7 @@ impl Names<'_> {
             Definition::Tag { row, .. } | Definition::Flag(row, _) => format!("{}.flag", self.row(*row)),
             Definition::Global(number) => format!("${number}"),
             _ if depth == 0 => "...".to_owned(),
+            Definition::OfKey(value) => inner(value),
             Definition::Moved { row, value, .. } => format!("{}[{}]", self.row(*row), inner(value)),
             Definition::Fold(Fold { select, kind, argument }) => {
                 let rows: Vec<String> = select.rows.iter().map(|&row| self.row(row)).collect();
@@ -108,7 +112,7 @@ impl Names<'_> {
                 let colon = if select.filter.is_empty() { "" } else { ": " };
                 format!("{kind:?}({argument}{}{colon}{})", rows.join(", "), list(&select.filter))
             }
-            Definition::Window(window) | Definition::Gap { window, .. } => {
+            Definition::Window(window) | Definition::AcrossKeys(window) | Definition::Gap { window, .. } => {
                 let arguments =
                     window.function.scalars().into_iter().take(1).map(|value| inner(value) + " of ");
                 format!(

@@ -89,8 +89,14 @@ pub fn implies(form: &Form, select: &Select, term: &Scalar) -> bool {
         Some(Definition::Fold(Fold { select, kind: Kind::Exists, .. })) => Some(select),
         _ => None,
     };
+    let each_choice_implies = |premise: &Scalar| {
+        let is_enough =
+            |choice: &Scalar| implies(form, &Select::default().and(choice.conjuncts().to_vec()), term);
+        matches!(premise, Scalar::Or(choices) if choices.iter().all(is_enough))
+    };
     match (term, exists(term)) {
-        _ if select.filter.contains(term) => true,
+        _ if select.filter.contains(term) || select.filter.iter().any(each_choice_implies) => true,
+        _ if select.filter.iter().any(|premise| form.asks_for_more(premise, term)) => true,
         (_, Some(some)) => {
             let mut stronger = select.filter.iter().filter_map(exists);
             is_within(some, select) || stronger.any(|all| all.rows == some.rows && is_within(some, all))

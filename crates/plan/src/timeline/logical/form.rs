@@ -48,6 +48,8 @@ pub struct Range {
     pub tags: TagRange,
     /// A public bound on their number, over all keys.
     pub max_rows: usize,
+    /// In the timeline, no two of them are closer than this.
+    pub min_distance: usize,
     /// If no key can have two such rows, what is true of the keys that have one.
     pub presence: Option<Vec<Scalar>>,
     /// If they are picked by their dates, from what.
@@ -157,6 +159,8 @@ pub struct Band {
     pub is_ordered: bool,
     /// A value of the source and one of the row, neither NULL, that must differ too.
     pub differs: Option<[Scalar; 2]>,
+    /// Values of the source, each with one of the row that it must not be distinct from. They take a sort.
+    pub equal: Vec<[Scalar; 2]>,
 }
 
 /// Where a column's values come from.
@@ -188,6 +192,8 @@ pub enum Definition {
     },
     Fold(Fold),
     Window(Window),
+    /// A window function whose partitions are not within the key: they are by its `partition` alone.
+    AcrossKeys(Window),
     /// The days to the row that a LAG or LEAD sees, exact below `2^bits` and no less beyond.
     /// With no such row they are NULL, or else just as many.
     Gap {
@@ -198,6 +204,8 @@ pub enum Definition {
     AnyInBand(Box<Band>),
     /// A column of a relation of one row, by its place among the plan's parameters.
     Global(usize),
+    /// A name for a large expression that reads no row.
+    OfKey(Scalar),
 }
 
 /// What a form has to know of the timeline.
@@ -220,6 +228,8 @@ pub struct Form {
     /// The picks and the folds, by their signatures.
     picks: BTreeMap<(Fold, Vec<Row>), Row>,
     folds: BTreeMap<(Fold, Vec<Row>), ColumnId>,
+    /// The signature of each [`Kind::Exists`] that reads no row but its own.
+    existences: BTreeMap<ColumnId, Select>,
     columns: BTreeMap<Definition, ColumnId>,
     definitions: BTreeMap<ColumnId, (Definition, Rows)>,
     /// Whether the key can be NULL.
@@ -241,6 +251,7 @@ impl Form {
             signatures,
             picks,
             folds,
+            existences: BTreeMap::new(),
             columns,
             definitions,
             is_key_nullable,
@@ -273,7 +284,14 @@ impl Form {
         member: impl FnOnce(&mut Form, Row) -> Scalar,
     ) -> Row {
         let row = Row(self.ranges.len());
-        self.ranges.push(Range { member: Scalar::FALSE, tags, max_rows, presence: None, candidates: None });
+        self.ranges.push(Range {
+            member: Scalar::FALSE,
+            tags,
+            max_rows,
+            min_distance: 1,
+            presence: None,
+            candidates: None,
+        });
         self.ranges[row.0].member = member(self, row);
         row
     }
@@ -304,9 +322,9 @@ impl Form {
         pick
     }
 
-    /// Says that `row` ranges over no more than so many rows.
-    pub fn bound(&mut self, row: Row, max_rows: usize) {
-        self.ranges[row.0].max_rows = max_rows;
+    /// Says that `row` ranges over no more than so many rows, and that those lie so far apart.
+    pub fn bound(&mut self, row: Row, max_rows: usize, min_distance: usize) {
+        (self.ranges[row.0].max_rows, self.ranges[row.0].min_distance) = (max_rows, min_distance);
     }
 
     /// Says what a pick was picked from.
@@ -340,12 +358,23 @@ impl Form {
         let mut id = self.ids.fresh(ty);
         if let Definition::Fold(fold) = &definition {
             let signature = self.signature(fold);
+            let existence =
+                (fold.kind == Kind::Exists && signature.1.is_empty()).then(|| signature.0.select.clone());
             id = *self.folds.entry(signature).or_insert(id);
+            self.existences.extend(existence.map(|select| (id, select)));
         }
         let free = self.free_in_definition(&definition);
         self.columns.insert(definition.clone(), id);
         self.definitions.entry(id).or_insert((definition, free));
         id.into()
+    }
+
+    /// Whether both columns ask if a key has some rows, and `narrow` asks all of them that `wide` does.
+    pub fn asks_for_more(&self, narrow: &Scalar, wide: &Scalar) -> bool {
+        let select = |scalar: &Scalar| self.existences.get(&scalar.as_column()?);
+        select(narrow).zip(select(wide)).is_some_and(|(narrow, wide)| {
+            wide.rows.is_subset(&narrow.rows) && wide.filter.iter().all(|term| narrow.filter.contains(term))
+        })
     }
 
     fn signature(&mut self, fold: &Fold) -> (Fold, Vec<Row>) {
@@ -410,13 +439,14 @@ impl Form {
 
     fn free_in_definition(&self, definition: &Definition) -> Rows {
         match definition {
-            Definition::Key | Definition::Global(_) => Rows::new(),
+            Definition::Key | Definition::Global(_) | Definition::OfKey(_) => Rows::new(),
             Definition::Date(row)
             | Definition::Flag(row, _)
             | Definition::Stored { row, .. }
             | Definition::Tag { row, .. }
             | Definition::Moved { row, .. }
             | Definition::Window(Window { row, .. })
+            | Definition::AcrossKeys(Window { row, .. })
             | Definition::Gap { window: Window { row, .. }, .. } => Rows::from([*row]),
             Definition::AnyInBand(band) => Rows::from([band.row]),
             Definition::Fold(Fold { select, argument, .. }) => {

@@ -1,13 +1,15 @@
 //! Bringing what a query has to say about a combination of rows to one of them.
 
 use trefoil_operators::dated::TagRange;
-use trefoil_sql::{Scalar, Type};
+use trefoil_sql::{ColumnSet, Comparison, Scalar, Type};
 
 use super::algebra::{combined, unguarded_total};
+use super::duplicates::implies;
 use super::form::{Definition, Form, Kind, Row, Select};
 use super::linear::Linear;
+use super::lookup::Lookup;
 use super::parts::{Part, Parts};
-use super::scalars::{guarded, is_null, unguarded};
+use super::scalars::{guarded, is_null, or_zero, replaced, unguarded};
 
 /// What the combinations of a select bring to groups.
 #[derive(Clone, Debug)]
@@ -67,9 +69,11 @@ fn reads_pick(form: &Form, scalar: &Scalar, pick: Row) -> bool {
 /// Whether `filter` is true only of keys that have `pick`.
 fn needs_pick(form: &Form, filter: &[Scalar], pick: Row) -> bool {
     let presence = form.range(pick).presence.iter().flatten();
+    let keys = Select::default().and(filter.to_vec());
     let is_picked = |term: &Scalar| form.as_picked(term).is_some_and(|(row, _)| row == pick);
     let mut compared = filter.iter().filter_map(Linear::inequalities).flatten();
-    presence.clone().all(|term| filter.contains(term)) || compared.any(|sum| sum.terms.keys().any(is_picked))
+    presence.clone().all(|term| implies(form, &keys, term))
+        || compared.any(|sum| sum.terms.keys().any(is_picked))
 }
 
 /// A contribution, gathered at `root`: one of [`roots`].
@@ -87,6 +91,28 @@ pub fn layer(form: &mut Form, contribution: &Contribution, root: Row, parts: &Pa
         gathered.push(guarded(guard.collect(), value));
     }
     Layer { row: root, path: AccessPath::Timeline, filter, keys: keys.clone(), terms: gathered }
+}
+
+/// If a layer counts some matches and also asks whether there are any, which takes more than a plain scan: the same
+/// layer, in which the count tells.
+pub fn asking_the_counts(form: &mut Form, asking: &Layer) -> Option<Layer> {
+    let mut layer = asking.clone();
+    let columns: ColumnSet = layer.terms.iter().flat_map(Scalar::columns).collect();
+    for count in columns.into_iter().map(Scalar::from) {
+        let Some(Definition::Fold(fold)) = form.definition_of(&count).cloned() else { continue };
+        let is_count = fold.kind == Kind::Total && fold.argument == Scalar::integer(1);
+        let Some(source) = fold.select.only_row().filter(|_| is_count) else { continue };
+        if Lookup::new(form, &fold, source, layer.row).residual.is_empty() {
+            continue;
+        }
+        let exists = form.define_fold(fold.select, Kind::Exists, Scalar::TRUE);
+        // With the constant first, the test is not turned back into a search for one row.
+        let is_positive = Scalar::integer(0).compare(Comparison::Lt, or_zero(count));
+        for scalar in layer.filter.iter_mut().chain(&mut layer.terms) {
+            *scalar = replaced(scalar.clone(), &exists, &is_positive);
+        }
+    }
+    (layer.filter != asking.filter || layer.terms != asking.terms).then_some(layer)
 }
 
 /// A contribution of no rows, as said at a pick that its keys have.
@@ -151,8 +177,7 @@ pub fn dates_as_one(form: &mut Form, dates: &[(Select, Scalar)]) -> Option<(Sele
 pub fn overlay(form: &mut Form, parts: Vec<(Row, &[Scalar])>) -> Overlay {
     let ranges: Vec<_> = parts.iter().map(|(row, _)| form.range(*row).clone()).collect();
     let tag_ranges: Vec<TagRange> = ranges.iter().map(|range| range.tags).collect();
-    let is_disjoint =
-        (0..tag_ranges.len()).all(|a| tag_ranges[..a].iter().all(|b| b.is_apart_from(tag_ranges[a])));
+    let is_disjoint = (0..parts.len()).all(|a| (0..a).all(|b| are_apart(form, parts[a], parts[b])));
     let tags = tag_ranges.into_iter().reduce(TagRange::or).expect("there are parts");
     let max_rows =
         ranges.iter().map(|range| range.max_rows).sum::<usize>().min(form.range(Row::HEAD).max_rows);
@@ -165,6 +190,38 @@ pub fn overlay(form: &mut Form, parts: Vec<(Row, &[Scalar])>) -> Overlay {
         Scalar::any(is_in.clone())
     });
     Overlay { row, from: parts.iter().map(|part| part.0).collect(), is_in, is_disjoint }
+}
+
+/// Whether no row of the timeline is in both of two parts, each a variable and a filter.
+pub fn are_apart(form: &Form, a: (Row, &[Scalar]), b: (Row, &[Scalar])) -> bool {
+    form.range(a.0).tags.is_apart_from(form.range(b.0).tags) || ask_for_other_values(form, a, b)
+}
+
+/// Whether no row passes both filters, since they list different values for one stored column.
+fn ask_for_other_values(form: &Form, a: (Row, &[Scalar]), b: (Row, &[Scalar])) -> bool {
+    let [a, b] = [a, b].map(|(own, filter)| {
+        let listed = |term: &Scalar| {
+            let (column, values) = match term {
+                Scalar::InList(column, values) => (column, values.to_vec()),
+                Scalar::Compare(Comparison::Eq, column, value)
+                    if let Scalar::Literal(value, _) = &**value =>
+                {
+                    (column, vec![value.clone()])
+                }
+                _ => return None,
+            };
+            match *form.definition_of(column)? {
+                Definition::Stored { row, table, column, .. } if row == own => {
+                    Some(((table, column), values))
+                }
+                _ => None,
+            }
+        };
+        filter.iter().filter_map(listed).collect::<Vec<_>>()
+    });
+    a.iter().any(|(column, values)| {
+        b.iter().any(|(other, others)| column == other && !values.iter().any(|value| others.contains(value)))
+    })
 }
 
 /// One expression for what is `values` in the overlay's parts.
@@ -211,7 +268,7 @@ pub struct Overlay {
     pub row: Row,
     from: Vec<Row>,
     /// Whether a row is one of each part's.
-    is_in: Vec<Scalar>,
+    pub is_in: Vec<Scalar>,
     /// Whether no row is in two parts.
     pub is_disjoint: bool,
 }

@@ -105,6 +105,12 @@ impl Linear {
         Scalar::all(cancelled.terms.into_keys().map(|term| !term.is_null()).chain([bound]))
     }
 
+    /// The sum that is zero just when `condition` is true. `ABS(x) = 1` has none.
+    pub fn equation(condition: &Scalar) -> Option<Linear> {
+        let [zero, opposite] = <[Linear; 2]>::try_from(Linear::inequalities(condition)?).ok()?;
+        (opposite == zero.negated()).then_some(zero)
+    }
+
     /// Sums that are all at least zero just when `condition` is true.
     pub fn inequalities(condition: &Scalar) -> Option<Vec<Linear>> {
         let (comparison, left, right) = match condition {

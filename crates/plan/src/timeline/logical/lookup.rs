@@ -1,11 +1,11 @@
 //! A fold over one row, as seen from the row that asks for it.
 
-use trefoil_operators::dated::Interval;
-use trefoil_sql::{Comparison, Scalar};
+use trefoil_operators::dated::{Interval, TagRange};
+use trefoil_sql::{Arithmetic, Comparison, Function, Scalar, Type};
 
 use super::form::{Definition, Fold, Form, Kind, Row, Select};
 use super::linear::{Linear, difference, difference_in};
-use super::scalars::not_null;
+use super::scalars::{not_null, or_zero};
 
 /// A correlated aggregate: for each `target` row, a fold over the `source` rows of its key that match it.
 #[derive(Clone, Debug)]
@@ -81,10 +81,74 @@ impl Lookup {
         [[&**a, &**b], [b, a]].into_iter().find(is_apart).map(|sides| sides.map(Scalar::clone))
     }
 
+    /// The residual predicates that say that a value of the source is one of the target, and the others.
+    ///
+    /// Sorted by those values, the rows are a timeline with a longer key, on which the others have their usual rules.
+    pub fn equalities(&self, form: &Form) -> (Vec<Equality>, Vec<Scalar>) {
+        // A key's first row, or its one picked row, need not be so for its part of the key.
+        let is_single = |row| form.is_pick(row) || form.range(row).tags == TagRange::HEAD;
+        let (mut equalities, mut others) = (Vec::new(), Vec::new());
+        for term in &self.residual {
+            match self.equality(form, term).filter(|_| !is_single(self.source) && !is_single(self.target)) {
+                Some(equality) => equalities.push(equality),
+                None => others.push(term.clone()),
+            }
+        }
+        (equalities, others)
+    }
+
+    fn equality(&self, form: &Form, term: &Scalar) -> Option<Equality> {
+        let matches_nulls = matches!(term, Scalar::Compare(Comparison::NotDistinct, ..));
+        let how = if matches_nulls { Comparison::NotDistinct } else { Comparison::Eq };
+        let [theirs, own] = self.sides(form, how, term)?;
+        let is_plain = form.reads_only(&own, self.target) && own.ty() != Type::Double;
+        is_plain.then(|| Equality { theirs, own, term: term.clone(), matches_nulls })
+    }
+
+    /// Its total, as that over more sources less that over the `surplus`.
+    pub fn as_difference(&self, form: &mut Form, more: Select, surplus: Select) -> Scalar {
+        let [more, surplus] =
+            [more, surplus].map(|select| or_zero(form.fold(select, Kind::Total, self.argument.clone())));
+        let difference = more.arithmetic(Arithmetic::Subtract, surplus);
+        // A count is capped for the sake of its small domain, which must not reach below zero.
+        match self.kind {
+            Kind::CountTo(_) if self.argument == Scalar::integer(1) => {
+                Scalar::Call(Function::Greatest, vec![difference, Scalar::integer(0)])
+            }
+            _ => difference,
+        }
+    }
+
     /// That the source has a date, if the lookup has a window.
     pub fn source_is_dated(&self, form: &mut Form) -> Option<Scalar> {
         if self.days == Interval::ALL { None } else { form.date(self.source).map(not_null) }
     }
+}
+
+/// A predicate that says that a value of a lookup's source is one of its target.
+#[derive(Clone, Debug)]
+pub struct Equality {
+    pub theirs: Scalar,
+    pub own: Scalar,
+    pub term: Scalar,
+    matches_nulls: bool,
+}
+
+impl Equality {
+    /// What a source needs to match any target.
+    pub fn precondition(&self) -> Option<Scalar> {
+        (!self.matches_nulls).then(|| not_null(self.theirs.clone()))
+    }
+
+    /// The two values.
+    pub fn sides(&self) -> [Scalar; 2] {
+        [self.theirs.clone(), self.own.clone()]
+    }
+}
+
+/// The predicates themselves.
+pub fn terms_of(equalities: &[Equality]) -> Vec<Scalar> {
+    equalities.iter().map(|equality| equality.term.clone()).collect()
 }
 
 /// `lows <= value <= highs`, where `value` reads only a lookup's source, and the bounds do not read it.
@@ -129,11 +193,17 @@ impl ValueRange {
         })
     }
 
-    /// The same range, said of the negated value.
-    pub fn negated(&self) -> ValueRange {
-        let [lows, highs] =
-            [&self.highs, &self.lows].map(|bounds| bounds.iter().map(Linear::negated).collect());
-        ValueRange { value: self.value.negated(), lows, highs }
+    /// The conditions that no bound is NULL.
+    pub fn has_bounds(&self) -> Vec<Scalar> {
+        self.lows.iter().chain(&self.highs).flat_map(Linear::is_present).collect()
+    }
+
+    /// The greatest of the lower bounds, and the least of the upper ones. They are right where none is NULL.
+    pub fn tightest(&self) -> [Option<Scalar>; 2] {
+        [(Function::Greatest, &self.lows), (Function::Least, &self.highs)].map(|(function, bounds)| {
+            let mut bounds: Vec<Scalar> = bounds.iter().map(Linear::to_scalar).collect();
+            if bounds.len() > 1 { Some(Scalar::Call(function, bounds)) } else { bounds.pop() }
+        })
     }
 }
 

@@ -4,10 +4,12 @@
 
 pub mod algebra;
 pub mod cases;
+pub mod chronology;
 pub mod display;
 pub mod duplicates;
 pub mod failures;
 pub mod form;
+pub mod intervals;
 pub mod layers;
 pub mod linear;
 pub mod lookup;

@@ -143,6 +143,9 @@ pub fn assuming(scalar: Scalar, known: &[Scalar]) -> Scalar {
     }
     match scalar.map_children(&mut |child| assuming(child, known)) {
         Scalar::And(terms) if terms.contains(&Scalar::TRUE) => Scalar::all(terms),
+        Scalar::Or(terms) if terms.contains(&Scalar::TRUE) && !terms.iter().any(Scalar::can_fail) => {
+            Scalar::TRUE
+        }
         Scalar::Case { mut branches, .. } if branches[0].0 == Scalar::TRUE => branches.swap_remove(0).1,
         other => other,
     }

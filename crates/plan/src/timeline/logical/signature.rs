@@ -104,14 +104,15 @@ impl Signatures {
             | Definition::Flag(row, _)
             | Definition::Stored { row, .. }
             | Definition::Tag { row, .. } => *row = scope[row],
+            Definition::OfKey(value) => *value = self.scalar(form, value, scope),
             Definition::Fold(fold) => *fold = self.fold(form, fold, scope),
-            Definition::Window(window) | Definition::Gap { window, .. } => {
+            Definition::Window(window) | Definition::AcrossKeys(window) | Definition::Gap { window, .. } => {
                 *window = self.window(form, window, scope)
             }
             // Its source keeps its name, so that only copies of the very same band are one.
             Definition::AnyInBand(band) => {
                 (band.row, band.low) = (scope[&band.row], self.scalar(form, &band.low, scope));
-                if let Some([_, own]) = &mut band.differs {
+                for [_, own] in band.differs.iter_mut().chain(&mut band.equal) {
                     *own = self.scalar(form, own, scope);
                 }
             }

@@ -176,9 +176,11 @@ fn two_values(form: &mut Form, select: &Select) -> Option<Scalar> {
 fn is_count(form: &Form, scalar: &Scalar) -> bool {
     match scalar {
         Scalar::Literal(..) => is_null(scalar) || scalar.as_number() >= Some(0),
-        Scalar::Column(id) => {
-            matches!(form.definition(*id), Definition::Fold(fold) if fold.argument == Scalar::integer(1))
-        }
+        Scalar::Column(id) => match form.definition(*id) {
+            Definition::Fold(fold) => fold.argument == Scalar::integer(1),
+            Definition::Moved { value, .. } => is_count(form, value),
+            _ => false,
+        },
         Scalar::Case { branches, otherwise } => {
             branches.iter().all(|(_, then)| is_count(form, then)) && is_count(form, otherwise)
         }
@@ -221,7 +223,8 @@ fn as_gap_test(form: &Form, scalar: &Scalar) -> Option<GapTest> {
     })
 }
 
-/// A test of the nearest date that only a sort could find, as tests for a row: `Min(s.date: p) <= y` is true just
+/// A test of the nearest date, as tests for a row, if those are windows of days or only a sort could find the date:
+/// `Min(s.date: p) <= y` is true just
 /// where `Exists(s: p AND s.date <= y)` is.
 fn without_extreme(form: &mut Form, term: &Scalar, row: Row) -> Option<Vec<Scalar>> {
     let (column, fold, source) = term.columns().into_iter().find_map(|column| {
@@ -231,7 +234,8 @@ fn without_extreme(form: &mut Form, term: &Scalar, row: Row) -> Option<Vec<Scala
             matches!(fold.kind, Kind::Min | Kind::Max) && !form.reads(term, source) && source != row;
         is_wanted.then(|| (Scalar::from(column), fold.clone(), source))
     })?;
-    if term.can_fail() || Lookup::new(form, &fold, source, row).residual.is_empty() {
+    let is_window = form.date(row).is_some_and(|own| difference(term, &column, &own).is_some());
+    if term.can_fail() || !is_window && Lookup::new(form, &fold, source, row).residual.is_empty() {
         return None;
     }
     let dated = fold.select.and([not_null(fold.argument.clone())]);

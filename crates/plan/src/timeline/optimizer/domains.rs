@@ -1,12 +1,15 @@
 //! The domains of expressions, for the rules. They are those of the values in the scratch circuit.
 
-use trefoil_operators::Value;
+use std::collections::BTreeMap;
+
+use trefoil_operators::{Faults, Value};
 use trefoil_sql::{Constant, Scalar};
 
-use super::{Memo, Optimizer};
+use super::{Memo, Optimizer, RowSet};
 use crate::timeline::logical::cases::{Case, cases};
-use crate::timeline::logical::form::{Form, Row, Select};
+use crate::timeline::logical::form::{Form, Row, Window};
 use crate::timeline::logical::layers::AccessPath;
+use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::{Domain, Domains};
 use crate::timeline::rules::Context;
 use crate::timeline::{Obstacle, Planned};
@@ -54,6 +57,19 @@ impl Optimizer<'_, '_> {
         work(&mut Context { form: self.form, domains: &mut Probe { memo: self.memo, path: self.path } })
     }
 
+    /// Whether the domains of the columns keep an expression over one row from ever raising an error.
+    pub fn never_fails(&mut self, row: Row, scalar: &Scalar) -> bool {
+        let expression =
+            self.tentatively(|o| o.expression(&RowSet::all(row), scalar.clone(), BTreeMap::new()));
+        let Ok(rows) = expression.and_then(|expression| self.memo.emitter().inputs(self.path, &expression))
+        else {
+            return false;
+        };
+        let mut faults = Faults::default();
+        rows.evaluate(self.memo.circuit(), &mut faults, scalar);
+        faults.is_empty()
+    }
+
     /// See [`cases`].
     pub fn cases(&mut self, scalars: &[Scalar], filter: &[Scalar]) -> Planned<Vec<Case>> {
         self.with_context(|cx| cases(cx.form, cx.domains, scalars, filter)).ok_or(Obstacle::ListsPairs)
@@ -62,15 +78,32 @@ impl Optimizer<'_, '_> {
     /// A bound on one key's rows that pass `filter`. If no two of them are alike in some values, they are no more
     /// than those values, and a sum over them needs few bits.
     pub fn max_rows_of_key(&mut self, row: Row, filter: &[Scalar]) -> usize {
+        self.max_rows_alike(row, filter, &[])
+    }
+
+    /// Likewise for the sources that one target can match, which are alike in what they share with it.
+    pub fn max_matches(&mut self, lookup: &Lookup) -> usize {
+        let (equalities, _) = lookup.equalities(self.form);
+        let mut shared: Vec<Scalar> = equalities.into_iter().map(|equality| equality.theirs).collect();
+        if lookup.days.low.is_some() && lookup.days.low == lookup.days.high {
+            shared.extend(self.form.date(lookup.source));
+        }
+        self.max_rows_alike(lookup.source, &lookup.own, &shared)
+    }
+
+    fn max_rows_alike(&mut self, row: Row, filter: &[Scalar], shared: &[Scalar]) -> usize {
         let all_rows = self.form.range(row).max_rows;
-        let Some((window, rows)) = self.form.before_distinct(&Select::of(row, filter.to_vec())) else {
-            return all_rows;
-        };
+        let (mut filter, shared) = (filter.to_vec(), Vec::from_iter(shared));
+        filter.retain(|term| self.form.reads(term, row));
+        let is_whole =
+            |groups: &&Window| groups.row == row && groups.filter.iter().all(|term| filter.contains(term));
+        let groups = filter.iter().filter_map(|term| self.form.first_of_groups(term)).find(is_whole);
+        let Some(Window { mut partition, .. }) = groups.cloned() else { return all_rows };
+        partition.retain(|value| !self.form.follows_from(value, row, &shared));
+        filter.retain(|term| self.form.first_of_groups(term).is_none() && !term.can_fail());
         let groups = self.with_context(|cx| {
-            let mut sizes = window
-                .partition
-                .iter()
-                .map(|value| cx.domains.domain(cx.form, row, &rows.filter, value)?.size);
+            let mut sizes =
+                partition.iter().map(|value| cx.domains.domain(cx.form, row, &filter, value)?.size);
             sizes.try_fold(1, |groups: usize, size| groups.checked_mul(size?))
         });
         groups.map_or(all_rows, |groups| groups.clamp(1, all_rows.max(1)))

@@ -6,17 +6,20 @@
 use trefoil_circuits::scan::Direction;
 use trefoil_operators::dated::{self, Interval, TagRange};
 use trefoil_schema::DerivedColumn;
-use trefoil_sql::{Comparison, Scalar, Type};
+use trefoil_sql::{Scalar, Type};
 
 use super::layers::FEW_CASES;
-use super::{Optimizer, sorted, windows};
+use super::{Optimizer, periods, sorted};
 use crate::timeline::logical::form::{Band, Definition, Fold, Kind, Row, Select};
 use crate::timeline::logical::lookup::Lookup;
-use crate::timeline::logical::scalars::{is_true, not_null, replaced, rises_with};
-use crate::timeline::physical::{BandScan, NodeId, Operator, Runs, Scan};
+use crate::timeline::logical::scalars::{is_true, not_null};
+use crate::timeline::physical::{BandScan, NodeId, Operator, Periods, Scan};
 use crate::timeline::rules::enumerate_values::Case;
 use crate::timeline::rules::{self, NotApplicable, Rule, enumerate_values, nest_join};
 use crate::timeline::{Obstacle, Planned};
+
+/// With fewer values than this, a scan for each costs less than one by kind.
+const MIN_KINDS: usize = 6;
 
 /// What a rule has made of a lookup.
 struct Rewritten {
@@ -45,10 +48,13 @@ pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<Node
 }
 
 fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
-    if let Some(periods) = shared_periods(o, lookup) {
+    if let Some(periods) = periods::of(o, lookup) {
         return scan(o, lookup, Some(periods));
     }
     if !lookup.is_plain(o.form) {
+        if let Ok(node) = by_stages(o, rules::BEFORE_A_SORT, lookup, &mut Vec::new()) {
+            return Ok(node);
+        }
         return sorted::look_up(o, lookup, |o| without_residual(o, lookup));
     }
     if let Some(stored) = from_derived_columns(o, lookup) {
@@ -59,19 +65,32 @@ fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
     alternatives.insert(0, apply(o, rules::INSTEAD_OF_A_SCAN, lookup, &mut Vec::new()).into_iter().next());
     o.cheapest(alternatives, |o, alternative| match alternative {
         Some(rewritten) => plan_rewritten(o, lookup.target, rewritten),
-        None => scan(o, lookup, None),
+        None => sorted::unless_few_sources(o, lookup, |o| scan(o, lookup, None)),
     })
 }
 
-/// A lookup with residual predicates, by the cheapest rule of the first stage that gives a plan.
+/// A lookup by the cheapest rule of the first stage that gives a plan.
+pub fn by_stages(
+    o: &mut Optimizer<'_, '_>,
+    stages: &[&[&dyn Rule]],
+    lookup: &Lookup,
+    reasons: &mut Vec<&'static str>,
+) -> Planned<NodeId> {
+    let plan = |stage: &&[&dyn Rule]| {
+        let alternatives = apply(o, stage, lookup, reasons);
+        o.cheapest(alternatives, |o, rewritten| plan_rewritten(o, lookup.target, rewritten)).ok()
+    };
+    stages.iter().find_map(plan).ok_or(Obstacle::ListsPairs)
+}
+
+/// A lookup with residual predicates, by the rules, or else by going through values.
 fn without_residual(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
     let mut reasons = Vec::new();
-    for stage in rules::FOR_RESIDUALS {
-        let alternatives = apply(o, stage, lookup, &mut reasons);
-        if let Ok(node) = o.cheapest(alternatives, |o, rewritten| plan_rewritten(o, lookup.target, rewritten))
-        {
-            return Ok(node);
-        }
+    if let Ok(node) = by_stages(o, rules::FOR_RESIDUALS, lookup, &mut reasons) {
+        return Ok(node);
+    }
+    if let Some(node) = by_kind(o, lookup) {
+        return Ok(node);
     }
     let fold = lookup.to_fold(o.form);
     enumerate(o, &fold, lookup.target).map_err(|reason| {
@@ -82,6 +101,17 @@ fn without_residual(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeI
         let between: Vec<String> = between.iter().map(|term| o.names().expression(term)).collect();
         Obstacle::BetweenRows { expression: between.join(", "), reasons }
     })
+}
+
+/// A lookup whose rows must only share some values, which are too many to scan for one by one, and few enough not to sort.
+fn by_kind(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<NodeId> {
+    let (equalities, others) = lookup.equalities(o.form);
+    let is_plain = others.is_empty() && o.form.reads_only(&lookup.argument, lookup.source);
+    let is_divisible = !matches!(lookup.kind, Kind::First | Kind::Last);
+    if !is_plain || is_divisible && sorted::shared_values(o, lookup, &equalities) < MIN_KINDS {
+        return None;
+    }
+    sorted::matching_scan(o, lookup, &equalities).and_then(|scan| o.add(Operator::ScanByKind(scan))).ok()
 }
 
 /// What the `rules` make of a lookup. Those that nearly apply add their `reasons`.
@@ -136,22 +166,9 @@ fn enumerate(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Result<Node
     planned.ok_or(NotApplicable::Because("a scan for each value would cost more than a sort"))
 }
 
-/// If the only predicate is that both rows lie in one period, such as a month, those periods.
-fn shared_periods(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<Runs> {
-    let [Scalar::Compare(Comparison::Eq, a, b)] = &lookup.residual[..] else { return None };
-    let (theirs, own) = lookup.dates(o.form)?;
-    let is_period =
-        |&(a, b): &(&Scalar, &Scalar)| *rises_with(a) == theirs && replaced(a.clone(), &theirs, &own) == *b;
-    let (period, _) = [(&**a, &**b), (b, a)].into_iter().find(is_period)?;
-    if lookup.days != Interval::ALL || !o.form.reads_only(&lookup.argument, lookup.source) {
-        return None;
-    }
-    windows::periods(o, &Runs::default(), period, lookup.source).ok()?
-}
-
-/// A fold over all of a table's rows, if the merge has stored its answer or the rows that decide it.
+/// A fold over all of a table's rows, or all up to some day, if the merge has stored its answer or the rows that decide it.
 fn from_derived_columns(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<Planned<NodeId>> {
-    if !lookup.takes_all() {
+    if !lookup.own.is_empty() || lookup.days.low.is_some() {
         return None;
     }
     match (
@@ -159,7 +176,7 @@ fn from_derived_columns(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<Pl
         o.form.definition_of(&o.form.range(lookup.source).member)?,
         o.form.definition_of(&lookup.argument),
     ) {
-        (Kind::Exists, &Definition::Tag { table, .. }, _) => {
+        (Kind::Exists, &Definition::Tag { table, .. }, _) if lookup.takes_all() => {
             let plane = derived_plane(o, DerivedColumn::HasRow { table })?;
             Some(o.add(Operator::Flag(plane)))
         }
@@ -181,10 +198,10 @@ pub fn derived_plane(o: &mut Optimizer<'_, '_>, derived: DerivedColumn) -> Optio
 /// The extreme of a column is in the last row that set a record, which `plane` marks.
 fn last_record(o: &mut Optimizer<'_, '_>, lookup: &Lookup, plane: usize) -> Planned<NodeId> {
     let is_record = o.form.define(Definition::Flag(lookup.source, plane), Type::Boolean);
-    let last =
-        o.form.define_fold(Select::of(lookup.source, vec![is_record]), Kind::Last, lookup.argument.clone());
+    let records = lookup.select(o.form, lookup.days, &[is_record]);
+    let last = o.form.define_fold(records, Kind::Last, lookup.argument.clone());
     let value = o.value_at(lookup.target, &last)?;
-    if !o.form.is_never_null(&lookup.argument) {
+    if !lookup.takes_all() || !o.form.is_never_null(&lookup.argument) {
         return Ok(value);
     }
     // Then there is a record just if there is a row, which all the table's columns ask alike.
@@ -193,13 +210,13 @@ fn last_record(o: &mut Optimizer<'_, '_>, lookup: &Lookup, plane: usize) -> Plan
     o.add(Operator::NullUnless { value, present })
 }
 
-fn scan(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>) -> Planned<NodeId> {
+fn scan(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Periods>) -> Planned<NodeId> {
     let scan = scan_of(o, lookup, periods)?;
     o.add(Operator::Scan(scan))
 }
 
-/// The fold over the window of days, or else over the target's own run of `periods`.
-pub fn scan_of(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>) -> Planned<Scan> {
+/// The fold over the window of days, or else over one of the `periods`.
+pub fn scan_of(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Periods>) -> Planned<Scan> {
     let &Lookup { source, target, days, kind, .. } = lookup;
     let is_by_date = days != Interval::ALL || periods.is_some();
     let [source_is_dated, target_is_dated] =
@@ -216,7 +233,7 @@ pub fn scan_of(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>
         Some(all) if takes_nearest && is_before && !all.is_last => o.filter(all.row, &all.filter)?,
         _ => rows.valid.expect("a filter has a node"),
     };
-    let max_rows = o.max_rows_of_key(source, &own);
+    let max_rows = o.max_matches(lookup);
     let has_date = match target_is_dated {
         Some(is_dated) if o.form.is_date_nullable => Some(o.value_at(target, &is_dated)?),
         _ => None,
@@ -233,6 +250,10 @@ pub fn band(o: &mut Optimizer<'_, '_>, band: &Band) -> Planned<NodeId> {
     let differs = match &band.differs {
         Some([theirs, own]) => Some([o.value(&rows, theirs)?, o.value_at(band.row, own)?]),
         None => None,
+    };
+    let matching = match &band.equal[..] {
+        [] => None,
+        equal => Some(sorted::matching(o, [band.source, band.row], equal)?),
     };
     let [source, target] = [band.source, band.row].map(|row| o.form.range(row).tags);
     let timeline = o.memo.emitted.whole();
@@ -254,6 +275,7 @@ pub fn band(o: &mut Optimizer<'_, '_>, band: &Band) -> Planned<NodeId> {
         bounds: band.bounds,
         is_ordered: band.is_ordered,
         differs,
+        matching,
         can_match_itself: directions.len() > 1 && !source.is_apart_from(target),
         directions,
     };

@@ -37,10 +37,10 @@ impl Optimizer<'_, '_> {
         let columns = ids
             .zip(layer.keys.iter().chain(&layer.terms))
             .map(|(id, scalar)| Ok((id, o.value(&rows, scalar)?)));
-        Ok(Relation::Rows {
-            columns: columns.collect::<Planned<_>>()?,
-            valid: rows.valid.expect("a filter has a node"),
-        })
+        let (columns, valid) = (columns.collect::<Planned<_>>()?, rows.valid.expect("a filter has a node"));
+        let min_distance =
+            if layer.path == AccessPath::Timeline { self.form.range(layer.row).min_distance } else { 1 };
+        Ok(Relation::Rows { columns, valid, min_distance })
     }
 
     /// The projections that hold all the rows of a layer. At the first row of a key, those whose table the key must

@@ -3,11 +3,14 @@
 //! The search goes from the top down, and a [`Memo`] keeps the best node for each column. A value is planned only
 //! at the rows where it is wanted, which often takes one scan and not two.
 
+mod across_keys;
 mod domains;
 mod folds;
 mod layers;
 mod memo;
+mod periods;
 mod projections;
+mod ranges;
 mod sorted;
 mod windows;
 
@@ -17,6 +20,7 @@ use std::collections::btree_map::Entry;
 use trefoil_gates::Cost;
 use trefoil_sql::{ColumnId, Scalar, Type};
 
+use super::logical::chronology::forward_differences;
 use super::logical::display::Names;
 use super::logical::duplicates::without_implied;
 use super::logical::form::{Definition, Form, Row};
@@ -112,12 +116,16 @@ impl<'o, 'a> Optimizer<'o, 'a> {
 
     /// The value of an expression that reads no row but that of `rows`.
     fn value(&mut self, rows: &RowSet, scalar: &Scalar) -> Planned<NodeId> {
-        let simplest = assuming(scalar.clone(), &rows.known);
-        let simplest = self.with_context(|cx| skip_peers::in_value(cx, simplest, &rows.known));
-        let (reduced, mut inputs) = (reduce(self.form, simplest, rows.row), BTreeMap::new());
-        let reduced = self.with_context(|cx| pick_each::at_each_target(cx, reduced, rows.row, &rows.known));
-        let reduced = projections::with_imports(self, rows, reduced, &mut inputs)?;
-        let value = self.compute(rows, reduced, inputs)?;
+        let (mut simplest, mut inputs) = (scalar.clone(), BTreeMap::new());
+        for days in forward_differences(self.form, scalar, &rows.known) {
+            let (named, input) = (
+                self.form.name(rows.row, days.clone()),
+                self.value_as_written(rows, &days, BTreeMap::new())?,
+            );
+            inputs.insert(named, self.add(Operator::NotNegative(input))?);
+            simplest = replaced(simplest, &days, &named.into());
+        }
+        let value = self.value_as_written(rows, &simplest, inputs)?;
         if rows.known.is_empty() || scalar.children().is_empty() {
             return Ok(value);
         }
@@ -125,6 +133,21 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         let named = self.form.name(rows.row, scalar.clone());
         let known = rows.known.iter().map(|term| replaced(term.clone(), scalar, &named.into())).collect();
         self.compute(&RowSet { known, ..*rows }, named.into(), [(named, value)].into())
+    }
+
+    /// The same, without what is known of the whole expression. Nodes for some of its columns may be given.
+    fn value_as_written(
+        &mut self,
+        rows: &RowSet,
+        scalar: &Scalar,
+        mut inputs: BTreeMap<ColumnId, NodeId>,
+    ) -> Planned<NodeId> {
+        let simplest = assuming(scalar.clone(), &rows.known);
+        let simplest = self.with_context(|cx| skip_peers::in_value(cx, simplest, &rows.known));
+        let reduced = reduce(self.form, simplest, rows.row);
+        let reduced = self.with_context(|cx| pick_each::at_each_target(cx, reduced, rows.row, &rows.known));
+        let reduced = projections::with_imports(self, rows, reduced, &mut inputs)?;
+        self.compute(rows, reduced, inputs)
     }
 
     /// The value of an expression in all rows `row`.
@@ -186,7 +209,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         self.memo.best.insert((column, row, self.path), Err(Obstacle::TooExpensive));
         let best = match projections::is_foreign(self, column) {
             true => projections::import(self, row, |timeline, row| timeline.column(column, row)),
-            false => self.native_column(column, row),
+            false => projections::here_or_exported(self, column, row),
         };
         self.memo.depth -= 1;
         self.memo.best.insert((column, row, self.path), best.clone());
@@ -212,6 +235,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
                 self.add(Operator::Flag(self.memo.scratch.schema.table_layout(table).tag))
             }
             Definition::Flag(_, plane) => self.add(Operator::Flag(plane)),
+            Definition::OfKey(ref value) => self.value_at(row, value),
             Definition::Global(number) => self.add(Operator::Parameter(number)),
             // A condition is a filter, for which there are better rules.
             Definition::Moved { from, value: Scalar::And(ref terms), .. }
@@ -222,6 +246,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
             Definition::Moved { from, ref value, .. } => self.value_at(from, value),
             Definition::Fold(ref fold) => folds::fold(self, fold, row),
             Definition::Window(ref window) => windows::window(self, window),
+            Definition::AcrossKeys(ref window) => across_keys::window(self, window),
             Definition::Gap { ref window, bits, is_nullable } => {
                 windows::gap(self, window, bits, is_nullable)
             }

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_sql::{ColumnId, Scalar, Type};
+use trefoil_sql::{ColumnId, Scalar, Type, WindowFunction};
 
 use super::{Optimizer, RowSet};
 use crate::timeline::Planned;
@@ -53,7 +53,7 @@ fn is_native(o: &Optimizer<'_, '_>, column: ColumnId, table: usize) -> bool {
     let (form, schema, projection) = (&*o.form, o.memo.scratch.schema, o.memo.emitted.projection(table));
     let is_here = |row: Row| form.is_of(row, table) || row == Row::HEAD;
     match *form.definition(column) {
-        Definition::Key => false,
+        Definition::Key | Definition::OfKey(_) => false,
         Definition::Global(_) => true,
         Definition::Date(row) => form.is_of(row, table) && schema.tables[table].order_column.is_some(),
         Definition::Stored { table: of, column, .. } => {
@@ -64,7 +64,9 @@ fn is_native(o: &Optimizer<'_, '_>, column: ColumnId, table: usize) -> bool {
         Definition::Flag(row, plane) => is_here(row) && projection.has_plane(plane),
         Definition::Moved { from, .. } => is_here(from),
         Definition::Fold(ref fold) => fold.select.rows.iter().all(|&row| form.is_of(row, table)),
-        Definition::Window(ref window) | Definition::Gap { ref window, .. } => form.is_of(window.row, table),
+        Definition::Window(ref window)
+        | Definition::AcrossKeys(ref window)
+        | Definition::Gap { ref window, .. } => form.is_of(window.row, table),
         Definition::AnyInBand(ref band) => form.is_of(band.source, table) && form.is_of(band.row, table),
     }
 }
@@ -78,7 +80,10 @@ fn is_expensive(form: &Form, column: ColumnId) -> bool {
                 || form.free_in(filter).len() > 1
                 || filter.iter().any(|term| reads_expensive(form, term))
         }
-        Definition::Window(_) | Definition::Gap { .. } | Definition::AnyInBand(_) => true,
+        Definition::Window(_)
+        | Definition::AcrossKeys(_)
+        | Definition::Gap { .. }
+        | Definition::AnyInBand(_) => true,
         Definition::Moved { value, .. } => reads_expensive(form, value),
         _ => false,
     }
@@ -158,6 +163,21 @@ pub fn import<'a>(
     o.add(Operator::Step { description, input })
 }
 
+/// A column that the optimizer's access path can make. A window function that takes a scan for each of many classes
+/// may cost less in a projection, although its whole value has to be moved back.
+pub fn here_or_exported(o: &mut Optimizer<'_, '_>, column: ColumnId, row: Row) -> Planned<NodeId> {
+    let may_gain = o.path == AccessPath::Timeline
+        && matches!(o.form.definition(column), Definition::Window(window)
+    if !window.partition.is_empty() && window.function != WindowFunction::RowNumber);
+    let tables = o.memo.emitted.projections.iter().map(|projection| projection.table);
+    let tables = tables.filter(|&table| may_gain && is_native(o, column, table)).map(Some);
+    o.cheapest([None].into_iter().chain(tables).collect(), |o, table| {
+        let Some(table) = table else { return o.native_column(column, row) };
+        let value = o.on(AccessPath::Projection(table)).column(column, row)?;
+        moved_back(o, table, Operator::ValueFromProjection(value))
+    })
+}
+
 /// The same conditions, with one column in place of those on each table that has a projection.
 fn with_exports(o: &mut Optimizer<'_, '_>, row: Row, mut terms: Vec<Scalar>) -> Planned<Vec<Scalar>> {
     if !terms.iter().any(|term| reads_expensive(o.form, term)) {
@@ -213,7 +233,11 @@ fn export(o: &mut Optimizer<'_, '_>, row: Row, terms: Vec<Scalar>, table: usize)
         true => (projection.value_at(row, &Scalar::all(terms))?, None),
         false => (projection.filter(Row::HEAD, &terms)?, Some(tags)),
     };
-    let input = o.add(Operator::FromProjection { table, flag, targets })?;
+    moved_back(o, table, Operator::FromProjection { flag, targets })
+}
+
+fn moved_back(o: &mut Optimizer<'_, '_>, table: usize, operator: Operator) -> Planned<NodeId> {
+    let input = o.add(operator)?;
     let description = format!("move from the projection of {}", o.memo.scratch.schema.tables[table].name);
     o.add(Operator::Step { description, input })
 }

@@ -1,23 +1,26 @@
 //! Where scans in the timeline's order cost too much or cannot do it: a sort within each key, and a move back.
 
 use trefoil_gates::Checkpoint;
-use trefoil_operators::dated::TagRange;
-use trefoil_sql::{Comparison, Function, Scalar, Type};
+use trefoil_sql::Scalar;
 
-use super::{Memo, Optimizer, RowSet, folds};
-use crate::timeline::logical::form::{Fold, Form, Kind, Row};
-use crate::timeline::logical::linear::Linear;
-use crate::timeline::logical::lookup::{Lookup, ValueRange};
-use crate::timeline::logical::scalars::{guarded, not_null};
-use crate::timeline::physical::{NodeId, Operator, RangeScan, Relation, SortedScan};
-use crate::timeline::{Obstacle, Planned};
+use super::{Memo, Optimizer, folds, ranges};
+use crate::timeline::logical::form::{Kind, Row};
+use crate::timeline::logical::lookup::{Equality, Lookup};
+use crate::timeline::physical::{Matching, MatchingScan, NodeId, Operator, Relation};
+use crate::timeline::{Planned, rules};
 
 /// No sort takes fewer gates for each row, so none is planned beside scans that do.
-pub const LEAST_GATES_TO_SORT: u64 = 1500;
+pub const LEAST_GATES_TO_SORT: u64 = 1200;
 /// Likewise for a sort by the key and a value, where [`SORT_GATE_WEIGHT`] is allowed for.
 const LEAST_GATES_TO_SORT_BY_KEY: u64 = 5000;
+/// Likewise if only a projection and one row of each block are sorted.
+const LEAST_GATES_TO_SORT_A_PROJECTION: u64 = 1200;
 /// Nor does it take fewer to move a value through a sort that is there already.
 const LEAST_GATES_TO_MOVE: u64 = 50;
+/// Scans that cost less than this are not worth planning again, to share a sort.
+const LEAST_GATES_TO_SHARE: u64 = 500;
+/// A rule takes a few scans or more for each value of an equality beside it.
+const MAX_VALUES_BESIDE_A_RULE: usize = 64;
 /// A sort also moves rows in memory and proves the moves, so each of its gates takes the time of two or three others.
 const SORT_GATE_WEIGHT: u64 = 2;
 
@@ -33,10 +36,22 @@ pub struct Sorts {
 }
 
 impl Memo<'_> {
-    /// Whether the scans that avoid a sort cost more together than one sort for them all might.
-    pub fn may_share_a_sort(&self) -> bool {
-        self.sorts.avoided
-            > SORT_GATE_WEIGHT * LEAST_GATES_TO_SORT * self.emitted.whole().keys.shape.rows() as u64
+    /// Whether the scans that avoid a sort cost more together than one sort for them all might, or than a move
+    /// through a sort that `relation` has anyway.
+    pub fn may_share_a_sort(&mut self, relation: &Relation) -> bool {
+        let gates = if self.sorts.avoided > 0 && self.emitted.reads_of_sorts > 0 && self.has_a_sort(relation)
+        {
+            LEAST_GATES_TO_SHARE
+        } else {
+            SORT_GATE_WEIGHT * LEAST_GATES_TO_SORT
+        };
+        self.sorts.avoided > gates * self.emitted.whole().keys.shape.rows() as u64
+    }
+
+    /// Whether any value of the relation takes a sort within the keys.
+    fn has_a_sort(&mut self, relation: &Relation) -> bool {
+        let reads = self.emitted.reads_of_sorts;
+        self.table(relation).is_ok() && self.emitted.reads_of_sorts > reads
     }
 
     /// Forgets all choices since `start`, and takes sorts from now on.
@@ -50,12 +65,13 @@ impl Memo<'_> {
 impl Optimizer<'_, '_> {
     /// Whether a plan that sorts takes less time than one of scans, for the same relation.
     pub fn is_sort_cheaper(&mut self, by_sorting: &Relation, by_scans: &Relation) -> bool {
+        let weight = if self.memo.has_a_sort(by_scans) { 1 } else { SORT_GATE_WEIGHT };
         let costs = [by_sorting, by_scans].map(|relation| {
             let wires = self.memo.table(relation).ok()?.wires();
             let cost = self.tentatively(|o| o.memo.tally.charge(&o.memo.scratch.circuit, &wires));
             Some(self.weigh(cost))
         });
-        matches!(costs, [Some(of_sort), Some(of_scans)] if SORT_GATE_WEIGHT * of_sort < of_scans)
+        matches!(costs, [Some(of_sort), Some(of_scans)] if weight * of_sort < of_scans)
     }
 }
 
@@ -71,11 +87,13 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
         Err(obstacle) => return by_sorting(o).map_err(|_| obstacle),
     };
     let per_row = of_scans.products / o.memo.emitter().timeline(o.path).keys.shape.rows() as u64;
+    // Rules may have led to a sort of their own.
+    let weight = if o.memo.emitted.reads_a_sort(scans) { 1 } else { SORT_GATE_WEIGHT };
     let is_forced =
         o.memo.scratch.options.prefers_sorts || o.memo.sorts.are_taken && per_row >= LEAST_GATES_TO_MOVE;
     if (is_forced || per_row >= least_gates_to_sort)
         && let Ok((of_sort, sorted)) = o.costed(by_sorting)
-        && (is_forced || SORT_GATE_WEIGHT * o.weigh(of_sort) < o.weigh(of_scans))
+        && (is_forced || weight * o.weigh(of_sort) < o.weigh(of_scans))
     {
         return Ok(sorted);
     }
@@ -89,117 +107,90 @@ pub fn look_up<'o, 'a>(
     lookup: &Lookup,
     by_scans: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
 ) -> Planned<NodeId> {
-    // Once the rows are sorted, it costs little to sort by all the equalities. So no case of one of them sorts.
     let rows = [lookup.source, lookup.target];
-    let Some(equalities) = equalities(o.form, lookup).filter(|_| !o.memo.sorts.by_scans.contains(&rows))
-    else {
-        return unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT_BY_KEY, by_scans, |o| range(o, lookup));
-    };
+    if o.memo.sorts.by_scans.contains(&rows) {
+        return by_scans(o);
+    }
+    if let Some(range) = ranges::Range::in_projection(o, lookup) {
+        return unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT_A_PROJECTION, by_scans, |o| range.plan(o));
+    }
+    let (equalities, others) = lookup.equalities(o.form);
+    if equalities.is_empty() || !o.form.reads_only(&lookup.argument, lookup.source) {
+        return unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT_BY_KEY, by_scans, |o| {
+            ranges::look_up(o, lookup)
+        });
+    }
+    // Once the rows are sorted, it costs little to sort by all the equalities. So no case of one of them sorts.
     let by_scans_alone = |o: &mut Optimizer<'o, 'a>| {
         o.memo.sorts.by_scans.push(rows);
+        let known = o.memo.best.clone();
         let planned = by_scans(o);
         o.memo.sorts.by_scans.pop();
+        // What scans alone could not do may yet be done with a sort.
+        o.memo.best.retain(|column, best| best.is_ok() || known.contains_key(column));
         planned
     };
-    let by_sorting = |o: &mut Optimizer<'o, 'a>| scan(o, lookup, &equalities).or_else(|_| range(o, lookup));
+    let by_sorting = |o: &mut Optimizer<'o, 'a>| {
+        folds::by_stages(o, rules::AMONG_MATCHES, lookup, &mut Vec::new()).or_else(|_| {
+            if others.is_empty() {
+                matching_scan(o, lookup, &equalities).and_then(|scan| o.add(Operator::SortedScan(scan)))
+            } else {
+                ranges::look_up(o, lookup)
+            }
+        })
+    };
+    if !others.is_empty() && shared_values(o, lookup, &equalities) > MAX_VALUES_BESIDE_A_RULE {
+        return by_sorting(o).or_else(|_| by_scans_alone(o));
+    }
     unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, by_scans_alone, by_sorting)
 }
 
-/// A residual predicate that says that a value of the source is one of the target.
-struct Equality<'l> {
-    theirs: &'l Scalar,
-    own: &'l Scalar,
-    matches_nulls: bool,
-}
-
-/// The lookup's residual predicates, if they are all equalities and nothing else relates its rows but a window.
-fn equalities<'l>(form: &Form, lookup: &'l Lookup) -> Option<Vec<Equality<'l>>> {
-    // A key's first row, or its one picked row, need not be so for its part of the key.
-    let is_single = |row| form.is_pick(row) || form.range(row).tags == TagRange::HEAD;
-    if !form.reads_only(&lookup.argument, lookup.source)
-        || is_single(lookup.source)
-        || is_single(lookup.target)
-    {
-        return None;
-    }
-    let equality = |term: &'l Scalar| {
-        let Scalar::Compare(how @ (Comparison::Eq | Comparison::NotDistinct), a, b) = term else {
-            return None;
-        };
-        let (theirs, own) = if form.reads(a, lookup.source) { (a, b) } else { (b, a) };
-        let are_apart = form.reads_only(theirs, lookup.source) && form.reads_only(own, lookup.target);
-        let matches_nulls = *how == Comparison::NotDistinct;
-        (are_apart && !term.can_fail() && a.ty() != Type::Double).then_some(Equality {
-            theirs,
-            own,
-            matches_nulls,
-        })
+/// The number of combinations of the values that the rows must share.
+pub fn shared_values(o: &mut Optimizer<'_, '_>, lookup: &Lookup, equalities: &[Equality]) -> usize {
+    let size = |Equality { theirs, .. }: &Equality| {
+        let domain = o.with_context(|cx| cx.domains.domain(cx.form, lookup.source, &lookup.own, theirs));
+        domain.and_then(|domain| domain.size).unwrap_or(usize::MAX)
     };
-    lookup.residual.iter().map(equality).collect()
+    equalities.iter().map(size).fold(1, usize::saturating_mul)
 }
 
-/// The lookup as a scan of rows that have the values of its `equalities` in their key.
-fn scan(o: &mut Optimizer<'_, '_>, lookup: &Lookup, equalities: &[Equality<'_>]) -> Planned<NodeId> {
-    let (mut plain, mut equal) = (Lookup { residual: Vec::new(), ..lookup.clone() }, Vec::new());
-    for &Equality { theirs, own, matches_nulls } in equalities {
-        if !matches_nulls {
-            plain.own.push(not_null(theirs.clone()));
+/// A plain lookup as `by_scan` plans it. A count or a sum that has to merge the timeline with itself may sort a
+/// projection instead.
+pub fn unless_few_sources<'o, 'a>(
+    o: &mut Optimizer<'o, 'a>,
+    lookup: &Lookup,
+    by_scan: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
+) -> Planned<NodeId> {
+    let is_far = [lookup.days.low, lookup.days.high].into_iter().flatten().any(|days| days.abs() > 1);
+    match (is_far && lookup.kind != Kind::Exists).then(|| ranges::Range::in_projection(o, lookup)).flatten() {
+        Some(range) => {
+            unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT_A_PROJECTION, by_scan, |o| range.plan(o))
         }
-        equal.push([o.value_at(lookup.source, theirs)?, o.value_at(lookup.target, own)?]);
+        None => by_scan(o),
     }
-    let is_source = o.filter(lookup.source, &[])?;
-    let scan = folds::scan_of(o, &plain, None)?;
-    o.add(Operator::SortedScan(Box::new(SortedScan { equal, is_source, scan })))
 }
 
-/// A lookup whose predicates bound one value of the source. In the order of that value, it is a scan.
-fn range(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
-    if o.memo.sorts.by_scans.contains(&[lookup.source, lookup.target]) {
-        return Err(Obstacle::TooExpensive);
-    }
-    let predicates = Lookup { own: Vec::new(), ..lookup.clone() }.to_fold(o.form).select.filter;
-    let range = ValueRange::of(o.form, lookup, &predicates).ok_or(Obstacle::ListsPairs)?;
-    let is_of_value =
-        Linear::of(&lookup.argument).is_some_and(|argument| argument.terms == range.value.terms);
-    let (kind, range) = match lookup.kind {
-        _ if !o.form.reads_only(&lookup.argument, lookup.source) => return Err(Obstacle::ListsPairs),
-        Kind::Max if is_of_value && !range.highs.is_empty() => (Kind::Last, range),
-        Kind::Min if is_of_value && !range.lows.is_empty() => (Kind::Last, range.negated()),
-        Kind::First | Kind::Last => return Err(Obstacle::ListsPairs),
-        kind if range.highs.is_empty() => (kind, range.negated()),
-        kind if range.lows.is_empty() || kind == Kind::Exists => (kind, range),
-        _ => return Err(Obstacle::ListsPairs),
-    };
-    let rows = o.rows(lookup.source, &[lookup.own.clone(), range.value.is_present()].concat())?;
-    let mut tightest = |function, bounds: &[Linear]| match bounds {
-        [only] => o.value_at(lookup.target, &only.to_scalar()),
-        _ => {
-            o.value_at(lookup.target, &Scalar::Call(function, bounds.iter().map(Linear::to_scalar).collect()))
-        }
-    };
-    let high = tightest(Function::Least, &range.highs)?;
-    let low = if range.lows.is_empty() { None } else { Some(tightest(Function::Greatest, &range.lows)?) };
-    let is_apart = o.form.range(lookup.source).tags.is_apart_from(o.form.range(lookup.target).tags);
-    let scan = RangeScan {
-        kind,
-        argument: o.value(&rows, &lookup.argument)?,
-        sources: rows.valid.expect("a filter has a node"),
-        value: o.value_at(lookup.source, &range.value.to_scalar())?,
-        high,
-        low,
-        is_source: if is_apart { Some(o.filter(lookup.source, &[])?) } else { None },
-        max_rows: o.max_rows_of_key(lookup.source, &lookup.own),
-    };
-    let found = o.add(Operator::RangeScan(scan))?;
-    // A bound that is NULL admits no source.
-    let are_bounds = Scalar::all(range.lows.iter().chain(&range.highs).flat_map(Linear::is_present));
-    let Fold { select, kind: asked, argument } = lookup.to_fold(o.form);
-    let whole = o.form.define_fold(select, asked, argument);
-    let named = o.form.name(lookup.target, whole);
-    let result = if kind == Kind::Exists {
-        Scalar::all([are_bounds, named.into()])
-    } else {
-        guarded(vec![are_bounds], named.into())
-    };
-    o.compute(&RowSet::all(lookup.target), result, [(named, found)].into())
+/// A lookup whose only residual predicates are its `equalities`, as a scan of the rows that match.
+pub fn matching_scan(
+    o: &mut Optimizer<'_, '_>,
+    lookup: &Lookup,
+    equalities: &[Equality],
+) -> Planned<Box<MatchingScan>> {
+    let mut lookup = lookup.clone();
+    lookup.own.extend(equalities.iter().filter_map(Equality::precondition));
+    let equal: Vec<[Scalar; 2]> = equalities.iter().map(Equality::sides).collect();
+    let matching = matching(o, [lookup.source, lookup.target], &equal)?;
+    Ok(Box::new(MatchingScan { matching, scan: folds::scan_of(o, &lookup, None)? }))
+}
+
+/// The nodes for values that the rows `source` and `target` must share.
+pub fn matching(
+    o: &mut Optimizer<'_, '_>,
+    [source, target]: [Row; 2],
+    equal: &[[Scalar; 2]],
+) -> Planned<Matching> {
+    let sides = |[theirs, own]: &[Scalar; 2]| Ok([o.value_at(source, theirs)?, o.value_at(target, own)?]);
+    let equal = equal.iter().map(sides).collect::<Planned<_>>()?;
+    let is_apart = o.form.range(source).tags.is_apart_from(o.form.range(target).tags);
+    Ok(Matching { equal, is_source: if is_apart { Some(o.filter(source, &[])?) } else { None } })
 }

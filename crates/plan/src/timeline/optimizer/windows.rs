@@ -1,8 +1,12 @@
 //! The node for a window function. The timeline's rows are already in the order of their dates.
 
+use std::collections::BTreeSet;
+
 use trefoil_circuits::scan::Direction;
 use trefoil_schema::DerivedColumn;
-use trefoil_sql::{AggregateFunction, Bound, Comparison, DatePart, Function, Scalar, Type, WindowFunction};
+use trefoil_sql::{
+    AggregateFunction, Bound, Comparison, DatePart, Frame, FrameUnit, Function, Scalar, Type, WindowFunction,
+};
 
 use super::Optimizer;
 use super::folds::derived_plane;
@@ -10,7 +14,7 @@ use super::sorted::{LEAST_GATES_TO_SORT, unless_scans_are_cheaper};
 use crate::timeline::logical::algebra::UNORDERED;
 use crate::timeline::logical::form::{Definition, Form, Ordering, Row, Window};
 use crate::timeline::logical::linear::Linear;
-use crate::timeline::logical::scalars::rises_with;
+use crate::timeline::logical::scalars::{not_null, rises_with};
 use crate::timeline::logical::strength::{direction_of, neighbour_direction};
 use crate::timeline::physical::{Cut, NodeId, Operator, Runs, TieBreaker, WindowScan};
 use crate::timeline::rules::skip_peers;
@@ -24,16 +28,31 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
     for value in &window.partition {
         match periods(o, &partitions, value, window.row)? {
             Some(periods) => partitions = periods,
-            None if only_grows(o, value) => growing.push(value),
-            None => classes.push(o.value(&rows, value)?),
+            None if follows_date(o.form, value, window.row) => {
+                partitions = partitions.cut(changes(o, window, value)?)
+            }
+            None => match running_count(o, value) {
+                Some(count) => growing.push((value, count)),
+                None => classes.push(value),
+            },
         }
     }
-    for value in growing {
-        let previous = o.form.neighbour(window.row, &window.filter, value, -1);
-        let changes = !value.clone().compare(Comparison::NotDistinct, previous);
-        partitions =
-            partitions.cut(Cut::Flag(o.filter(window.row, &[&window.filter[..], &[changes]].concat())?));
+    // An episode of a class is a run among the rows of that class, but a sort needs its number.
+    let (mut class_cuts, mut episodes) = (Vec::new(), Vec::new());
+    for (value, count) in growing {
+        let is_of_classes = are_same(count.partition.iter(), classes.iter().copied())
+            && are_same(count.filter.iter(), window.filter.iter());
+        match rises(o, &count) {
+            Some(cut) if count.partition.is_empty() => partitions = partitions.cut(cut?),
+            Some(cut) if is_of_classes => {
+                class_cuts.push(cut?);
+                episodes.push(value);
+            }
+            _ if count.partition.is_empty() => partitions = partitions.cut(changes(o, window, value)?),
+            _ => classes.push(value),
+        }
     }
+    let classes = classes.into_iter().map(|value| o.value(&rows, value)).collect::<Planned<_>>()?;
     let (peers, direction, followed) = peers(o, &partitions, window)?;
     let (followed, rest) = window.order.split_at(followed);
     let shared: Vec<&Scalar> = window.partition.iter().chain(followed.iter().map(|key| &key.value)).collect();
@@ -52,6 +71,7 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
         rows: rows.valid.expect("a filter has a node"),
         partitions,
         classes,
+        class_cuts,
         peers,
         direction,
         tie_breakers,
@@ -62,8 +82,22 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
     if scan.classes.is_empty() && scan.tie_breakers.is_empty() {
         return o.add(Operator::Window(scan));
     }
-    let (by_scans, by_sorting) = (Operator::Window(scan.clone()), Operator::SortedWindow(scan));
-    unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, |o| o.add(by_scans), |o| o.add(by_sorting))
+    // The first row of each class takes a sort in each chunk at worst, which one of the whole table seldom beats.
+    let is_first_of_class =
+        scan.function == WindowFunction::RowNumber && scan.cap == Some(2) && scan.tie_breakers.is_empty();
+    let least_gates = if is_first_of_class { 3 * LEAST_GATES_TO_SORT } else { LEAST_GATES_TO_SORT };
+    let by_sorting = |o: &mut Optimizer<'_, '_>| {
+        let mut scan = WindowScan { class_cuts: Vec::new(), ..(*scan).clone() };
+        for value in episodes {
+            scan.classes.push(o.value(&rows, value)?);
+        }
+        o.add(Operator::SortedWindow(Box::new(scan)))
+    };
+    unless_scans_are_cheaper(o, least_gates, |o| o.add(Operator::Window(scan.clone())), by_sorting)
+}
+
+fn are_same<'s>(a: impl Iterator<Item = &'s Scalar>, b: impl Iterator<Item = &'s Scalar>) -> bool {
+    BTreeSet::from_iter(a) == BTreeSet::from_iter(b)
 }
 
 /// The same function, without tie-breakers that make no difference.
@@ -89,25 +123,65 @@ pub fn periods(o: &mut Optimizer<'_, '_>, runs: &Runs, value: &Scalar, row: Row)
     Ok(Some(runs.cut(Cut::Change(o.value_at(row, value)?))))
 }
 
-/// Whether `value` is a running count, such as the number of an episode. Equal ones lie together.
-fn only_grows(o: &mut Optimizer<'_, '_>, value: &Scalar) -> bool {
-    let Some(Definition::Window(window)) = o.form.definition_of(value).cloned() else { return false };
+/// Whether `value` only goes one way along a key, as the months since an index date do. Equal ones lie together.
+fn follows_date(form: &Form, value: &Scalar, row: Row) -> bool {
+    let inner = rises_with(value);
+    let Some((varying, _)) = Linear::of(inner).map(|sum| sum.split(|term| form.reads(term, row))) else {
+        return false;
+    };
+    match Vec::from_iter(varying.terms.keys())[..] {
+        _ if value.can_fail() => false,
+        [term] if term != inner => follows_date(form, term, row),
+        _ => form.date_of(inner) == Some(row),
+    }
+}
+
+/// The window, if `value` is a running count, such as the number of an episode. Equal ones lie together among the
+/// rows of its partition.
+fn running_count(o: &mut Optimizer<'_, '_>, value: &Scalar) -> Option<Window> {
+    let Definition::Window(window) = o.form.definition_of(value)?.clone() else { return None };
     let window = simplest(o, &window);
-    let WindowFunction::Aggregate(call, frame) = &window.function else { return false };
+    let WindowFunction::Aggregate(call, frame) = &window.function else { return None };
     // The window must meet the rows without a date at the same end as the timeline has them.
     let is_by_date = matches!(&window.order[..], [key] if is_date(o.form, &key.value) && direction_of(o.form, key).is_some());
-    if !window.partition.is_empty() || !is_by_date || frame.start != Bound::Unbounded {
-        return false;
+    if !is_by_date || frame.start != Bound::Unbounded {
+        return None;
     }
-    match call.function {
+    let only_grows = match call.function {
         AggregateFunction::Count => true,
         AggregateFunction::Sum if call.argument.ty() == Type::Integer => {
             let domain =
-                o.with_context(|cx| cx.domains.domain(cx.form, window.row, &window.filter, &call.argument));
-            domain.and_then(|domain| domain.bounds).is_some_and(|(least, _)| least >= 0)
+                o.with_context(|cx| cx.domains.domain(cx.form, window.row, &window.filter, &call.argument))?;
+            domain.bounds?.0 >= 0
         }
         _ => false,
+    };
+    only_grows.then_some(window)
+}
+
+/// Where a running count rises, if that can be told without counting: at the rows, or the days, that add to it.
+fn rises(o: &mut Optimizer<'_, '_>, count: &Window) -> Option<Planned<Cut>> {
+    let WindowFunction::Aggregate(call, Frame { unit, end: Bound::Offset(0), .. }) = &count.function else {
+        return None;
+    };
+    if call.distinct || direction_of(o.form, &count.order[0]) != Some(Direction::Forward) {
+        return None;
     }
+    let adds = match call.function {
+        AggregateFunction::Count => not_null(call.argument.clone()),
+        // A sum also changes from NULL to zero.
+        _ if call.filter != Scalar::TRUE || !o.form.is_never_null(&call.argument) => return None,
+        _ => call.argument.clone().compare(Comparison::Gt, Scalar::integer(0)),
+    };
+    let flag = o.filter(count.row, &[&count.filter[..], &[call.filter.clone(), adds]].concat());
+    Some(flag.map(if *unit == FrameUnit::Rows { Cut::Flag } else { Cut::DayWith }))
+}
+
+/// The rows of the window in which `value` is not that of the one before.
+fn changes(o: &mut Optimizer<'_, '_>, window: &Window, value: &Scalar) -> Planned<Cut> {
+    let previous = o.form.neighbour(window.row, &window.filter, value, -1);
+    let changes = !value.clone().compare(Comparison::NotDistinct, previous);
+    o.filter(window.row, &[&window.filter[..], &[changes]].concat()).map(Cut::Flag)
 }
 
 /// Whether `value` is a row's date, give or take a constant.

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use trefoil_operators::dated::Interval;
 use trefoil_schema::Schema;
 
-use super::{Cut, Expression, NodeId, Operator, Plan, Relation, Runs, Scan, WindowScan};
+use super::{
+    Cut, Expression, Matching, NodeId, Operator, Periods, Plan, RangeScan, Relation, Runs, Scan, SortedRows,
+    WindowScan,
+};
 use crate::timeline::logical::display::with_names;
 use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::layers::AccessPath;
@@ -40,7 +43,7 @@ impl Printer<'_> {
             Operator::Column { table, column, .. } => self.schema.tables[table].columns[column].name.clone(),
             Operator::Flag(plane) => self.plane(plane),
             Operator::Parameter(number) => format!("${number}"),
-            Operator::Step { input, .. } => self.name(input),
+            Operator::Step { input, .. } | Operator::NotNegative(input) => self.name(input),
             ref operator => {
                 let text = self.operator(operator);
                 let path = match node.path {
@@ -75,33 +78,59 @@ impl Printer<'_> {
             Operator::Scan(ref scan) => self.scan(scan),
             Operator::Window(ref window) => self.window(window),
             Operator::SortedWindow(ref window) => format!("sorted {}", self.window(window)),
+            Operator::AcrossKeys(ref window) => {
+                let keys = window.partition.iter().copied().chain(window.order.iter().map(|key| key.value));
+                let keys: Vec<String> = keys.map(|node| self.name(node)).collect();
+                format!("window across keys of {} by {}", self.name(window.rows), keys.join(", "))
+            }
             Operator::SortedScan(ref sorted) => {
-                let equal = sorted.equal.iter().map(|&[a, b]| format!("{} = {}", self.name(a), self.name(b)));
-                let equal = equal.collect::<Vec<_>>().join(", ");
-                format!("sorted {} where {equal}", self.scan(&sorted.scan))
+                format!("sorted {}{}", self.scan(&sorted.scan), self.matching(&sorted.matching))
+            }
+            Operator::ScanByKind(ref by_kind) => {
+                format!("{}{}", self.scan(&by_kind.scan), self.matching(&by_kind.matching))
             }
             Operator::Gap { rows, direction, bits, .. } => {
                 format!("gap to {} {direction:?} in {bits} bits", self.name(rows))
             }
-            Operator::RangeScan(ref scan) => {
-                let [argument, sources, value, high] =
-                    [scan.argument, scan.sources, scan.value, scan.high].map(|node| self.name(node));
-                let low = scan.low.map(|low| self.name(low)).unwrap_or_default();
-                format!("sort and scan {:?} {argument} of {sources} with {value} in {low}..{high}", scan.kind)
-            }
+            Operator::RangeScan(ref scan) => self.range(scan),
             Operator::Band(ref band) => {
                 let [sources, value, low] = [band.sources, band.value, band.low].map(|node| self.name(node));
                 let differs = band.differs.map(|[a, b]| format!(" and {} <> {}", self.name(a), self.name(b)));
                 let differs = differs.unwrap_or_default();
+                let matching =
+                    band.matching.as_ref().map(|matching| self.matching(matching)).unwrap_or_default();
                 format!(
-                    "band {:?} {sources} with {value} in {} from {low}{differs}",
+                    "band {:?} {sources} with {value} in {} from {low}{differs}{matching}",
                     band.directions, band.width
                 )
             }
             Operator::ToProjection(input) => format!("move {}", self.name(input)),
-            Operator::FromProjection { flag, .. } => format!("move back {}", self.name(flag)),
+            Operator::FromProjection { flag: value, .. } | Operator::ValueFromProjection(value) => {
+                format!("move back {}", self.name(value))
+            }
             _ => unreachable!("{operator:?} has no line of its own"),
         }
+    }
+
+    fn matching(&mut self, matching: &Matching) -> String {
+        let equal = matching.equal.iter().map(|&[a, b]| format!("{} = {}", self.name(a), self.name(b)));
+        let equal = equal.collect::<Vec<_>>().join(", ");
+        if equal.is_empty() { equal } else { format!(" where {equal}") }
+    }
+
+    fn range(&mut self, scan: &RangeScan) -> String {
+        let [argument, sources, value, bound] =
+            [scan.argument, scan.sources, scan.value, scan.bound].map(|node| self.name(node));
+        let limit = scan.limit.map(|limit| self.name(limit)).unwrap_or_default();
+        let (low, high) = scan.direction.ordered(limit, bound);
+        let (sorted, matching) = match &scan.sorted {
+            SortedRows::All(matching) => ("sort", self.matching(matching)),
+            SortedRows::Sources(_) | SortedRows::Targets(_) => ("sort the projection", String::new()),
+        };
+        format!(
+            "{sorted} and scan {:?} {argument} of {sources} with {value} in {low}..{high}{matching}",
+            scan.kind
+        )
     }
 
     fn expression(&mut self, expression: &Expression) -> String {
@@ -117,7 +146,10 @@ impl Printer<'_> {
             if scan.kind == Kind::Exists { String::new() } else { self.name(scan.argument) + " of " };
         let bound = |days: Option<i128>| days.map(|days| days.to_string()).unwrap_or_default();
         let window = match (&scan.periods, scan.window.days) {
-            (Some(runs), _) => format!(" by {}", self.runs(runs)),
+            (Some(Periods { runs, other: None }), _) => format!(" by {}", self.runs(runs)),
+            (Some(Periods { runs, other: Some(other) }), _) => {
+                format!(" by {} in {}", self.runs(runs), self.name(other.wanted))
+            }
             (None, Interval::ALL) => String::new(),
             (None, days) => format!(" in days {}..{}", bound(days.low), bound(days.high)),
         };
@@ -125,7 +157,8 @@ impl Printer<'_> {
     }
 
     fn window(&mut self, window: &WindowScan) -> String {
-        let (rows, partitions) = (self.name(window.rows), self.runs(&window.partitions));
+        let runs = Runs([&window.partitions.0[..], &window.class_cuts].concat());
+        let (rows, partitions) = (self.name(window.rows), self.runs(&runs));
         let function = window.function.to_string();
         let function = function.split('(').next().unwrap_or_default();
         let mut list = |label: &str, nodes: Vec<NodeId>| match nodes.is_empty() {
@@ -148,6 +181,7 @@ impl Printer<'_> {
         let cut = |cut: &Cut| match *cut {
             Cut::Day => "day".to_owned(),
             Cut::Stored(plane) => self.plane(plane),
+            Cut::DayWith(node) => format!("days with {}", self.name(node)),
             Cut::Change(node) | Cut::Flag(node) => self.name(node),
         };
         ["key".to_owned()].into_iter().chain(runs.0.iter().map(cut)).collect::<Vec<_>>().join(", ")
@@ -155,7 +189,7 @@ impl Printer<'_> {
 
     fn relation(&mut self, relation: &Relation) -> String {
         match relation {
-            Relation::Rows { valid, columns } => {
+            Relation::Rows { valid, columns, .. } => {
                 let valid = self.name(*valid);
                 let columns: Vec<String> = columns.iter().map(|&(_, node)| self.name(node)).collect();
                 format!("rows {valid} ({})", columns.join(", "))

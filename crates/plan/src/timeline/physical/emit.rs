@@ -1,12 +1,13 @@
 //! A plan to gates. Every choice has been taken, so this only calls operators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_ingest::Projection;
 use trefoil_operators::dated::{self, Interval, TagRange, Timeline};
-use trefoil_operators::segments::Segments;
+use trefoil_operators::segments::{Op, Segments};
 use trefoil_operators::{Table, Value};
 use trefoil_schema::{Column, Domain, Encoding};
 use trefoil_sql::{Scalar, Type};
@@ -35,6 +36,10 @@ pub struct Emitted {
     pub max_operations: usize,
     timelines: BTreeMap<AccessPath, Rc<Timeline>>,
     values: BTreeMap<NodeId, Value>,
+    /// The nodes that sort or read one that does.
+    sorting: BTreeSet<NodeId>,
+    /// How often any of them has been read.
+    pub reads_of_sorts: usize,
     /// For a wire that is set in the first row of each key with a flagged row: those keys, and the flag.
     pub(super) flagged_keys: BTreeMap<Wire, (Segments, Wire)>,
 }
@@ -44,8 +49,7 @@ impl Emitted {
     pub fn new(lowering: &mut Lowering<'_>, table_group: usize) -> Option<Emitted> {
         let Lowering { circuit, schema, sizes, .. } = lowering;
         let layout = &schema.table_groups[table_group].layout;
-        let projections: Vec<_> =
-            Projection::all(schema, sizes, table_group).into_iter().map(Rc::new).collect();
+        let projections = Projection::all(schema, sizes, table_group).into_iter().map(Rc::new).collect();
         let whole = Timeline::stored(circuit, table_group, layout, sizes.table_groups[table_group])?;
         let timelines = BTreeMap::from([(AccessPath::Timeline, Rc::new(whole))]);
         let (parameters, values, flagged_keys) = Default::default();
@@ -56,8 +60,15 @@ impl Emitted {
             max_operations: usize::MAX,
             timelines,
             values,
+            sorting: BTreeSet::new(),
+            reads_of_sorts: 0,
             flagged_keys,
         })
+    }
+
+    /// Whether a node that has been emitted sorts, or reads one that does.
+    pub fn reads_a_sort(&self, id: NodeId) -> bool {
+        self.sorting.contains(&id)
     }
 
     /// The rows of all the tables.
@@ -72,6 +83,14 @@ impl Emitted {
             .find(|projection| projection.table == table)
             .expect("the table has a projection")
     }
+
+    /// The projection that is an access path other than the timeline.
+    pub fn projection_at(&self, path: AccessPath) -> &Rc<Projection> {
+        match path {
+            AccessPath::Timeline => unreachable!("the timeline is no projection"),
+            AccessPath::Projection(table) => self.projection(table),
+        }
+    }
 }
 
 /// Makes the gates of nodes, each once.
@@ -84,12 +103,16 @@ pub struct Emitter<'e, 'a> {
 impl Emitter<'_, '_> {
     /// A node's value.
     pub fn value(&mut self, id: NodeId) -> Planned<Value> {
-        if let Some(value) = self.emitted.values.get(&id) {
-            return Ok(value.clone());
+        if !self.emitted.values.contains_key(&id) {
+            let reads = self.emitted.reads_of_sorts;
+            let value = self.compute(&self.nodes[id])?;
+            self.emitted.values.insert(id, value);
+            if self.nodes[id].operator.sorts() || self.emitted.reads_of_sorts > reads {
+                self.emitted.sorting.insert(id);
+            }
         }
-        let value = self.compute(&self.nodes[id])?;
-        self.emitted.values.insert(id, value.clone());
-        Ok(value)
+        self.emitted.reads_of_sorts += usize::from(self.emitted.reads_a_sort(id));
+        Ok(self.emitted.values[&id].clone())
     }
 
     /// The values of several nodes.
@@ -124,21 +147,26 @@ impl Emitter<'_, '_> {
                 let holds = rows.predicate(circuit, faults, &expression.scalar);
                 Value::boolean(circuit.and(rows.valid, holds))
             }
+            Operator::NotNegative(input) => self.value(input)?.not_negative(&mut self.lowering.circuit),
             Operator::NullUnless { value, present } => self.value(value)?.with_null(!self.flag(present)?),
             Operator::Scan(ref scan) => super::scan::scan(self, path, scan)?,
             Operator::Window(ref window) => super::window::window(self, path, window)?,
             Operator::SortedScan(ref scan) => super::sorted::scan(self, path, scan)?,
+            Operator::ScanByKind(ref scan) => super::scan::by_kind(self, path, scan)?,
             Operator::SortedWindow(ref window) => super::sorted::window(self, path, window)?,
+            Operator::AcrossKeys(ref window) => super::across_keys::window(self, path, window)?,
             Operator::Gap { rows, direction, bits, is_nullable } => {
                 let gap = super::scan::gap(self, path, rows, direction, bits)?;
                 if is_nullable { gap } else { gap.with_null(Wire::ZERO) }
             }
             Operator::RangeScan(ref scan) => super::sorted::range(self, path, scan)?,
             Operator::Band(ref band) => super::scan::band(self, path, band)?,
-            Operator::ToProjection(input) => self.move_to_projection(path, input)?,
-            Operator::FromProjection { table, flag, targets } => {
-                self.move_from_projection(table, flag, targets)?
+            Operator::ValueFromProjection(input) => {
+                let value = self.value(input)?;
+                self.widened(self.nodes[input].path, &value)
             }
+            Operator::ToProjection(input) => self.move_to_projection(path, input)?,
+            Operator::FromProjection { flag, targets } => self.move_from_projection(flag, targets)?,
             Operator::Step { ref description, input } => {
                 let step = self.lowering.begin(description.clone(), Purpose::DateWindow);
                 let value = self.value(input);
@@ -149,7 +177,7 @@ impl Emitter<'_, '_> {
     }
 
     /// The rows at which an expression counts, with the columns that it reads.
-    fn inputs(&mut self, path: AccessPath, expression: &Expression) -> Planned<Table> {
+    pub fn inputs(&mut self, path: AccessPath, expression: &Expression) -> Planned<Table> {
         let valid = expression.rows.map_or(Ok(Wire::ONE), |rows| self.flag(rows))?;
         let columns = expression.inputs.iter().map(|(&column, &node)| Ok((column, self.value(node)?)));
         let columns = columns.collect::<Planned<_>>()?;
@@ -159,9 +187,9 @@ impl Emitter<'_, '_> {
 
     /// The keys and dates of an access path.
     pub fn timeline(&mut self, path: AccessPath) -> Rc<Timeline> {
-        if let (AccessPath::Projection(table), None) = (path, self.emitted.timelines.get(&path)) {
+        if !self.emitted.timelines.contains_key(&path) {
             let layout = &self.lowering.schema.table_groups[self.emitted.table_group].layout;
-            let projection = self.emitted.projection(table);
+            let projection = self.emitted.projection_at(path);
             let plane = |c: &mut Circuit, plane| projection.plane(c, plane);
             let timeline = Timeline::new(&mut self.lowering.circuit, layout, projection.shape, plane);
             self.emitted.timelines.insert(path, Rc::new(timeline.expect("a timeline has a key")));
@@ -190,11 +218,24 @@ impl Emitter<'_, '_> {
                 }
                 Cut::Day => timeline.days.first,
                 Cut::Stored(plane) => self.plane(path, plane),
-                Cut::Flag(flag) => self.flag(flag)?,
+                Cut::Flag(_) | Cut::DayWith(_) => self.flagged_cut(path, *cut, Wire::ONE)?,
             };
             segments = Segments::new(segments.shape, self.lowering.circuit.or(segments.first, begins));
         }
         Ok(segments)
+    }
+
+    /// The rows at which runs begin, for a cut by a flag that counts only `among` some rows.
+    pub(super) fn flagged_cut(&mut self, path: AccessPath, cut: Cut, among: Wire) -> Planned<Wire> {
+        let (Cut::Flag(flag) | Cut::DayWith(flag)) = cut else { unreachable!("{cut:?} has no flag") };
+        let (flag, days) = (self.flag(flag)?, self.timeline(path).days);
+        let c = &mut self.lowering.circuit;
+        let flag = c.and(flag, among);
+        if let Cut::Flag(_) = cut {
+            return Ok(flag);
+        }
+        let is_on_day = days.through(c, Direction::Backward, Op::Max, &[flag])[0];
+        Ok(c.and(days.first, is_on_day))
     }
 
     /// The least date that the timeline can store.
@@ -243,41 +284,43 @@ impl Emitter<'_, '_> {
         Value::stored(column, field, ty, |plane| self.plane(path, plane))
     }
 
-    fn plane(&mut self, path: AccessPath, plane: usize) -> Wire {
+    pub(super) fn plane(&mut self, path: AccessPath, plane: usize) -> Wire {
         let (c, table_group) = (&mut self.lowering.circuit, self.emitted.table_group);
         match path {
             _ if self.lowering.sizes.table_groups[table_group].chunks == 0 => Wire::ZERO,
             AccessPath::Timeline => c.stored(table_group, plane, self.emitted.whole().keys.shape),
-            AccessPath::Projection(table) => self
+            AccessPath::Projection(_) => self
                 .emitted
-                .projection(table)
+                .projection_at(path)
                 .plane(c, plane)
                 .expect("what a projection lacks is moved there"),
         }
     }
 
     fn move_to_projection(&mut self, path: AccessPath, input: NodeId) -> Planned<Value> {
-        let AccessPath::Projection(table) = path else { unreachable!("the node lies in the projection") };
         let value = self.value(input)?;
         let is_secret = |wire: &Wire| wire.as_constant().is_none();
         let secret: Vec<Wire> = value.wires().into_iter().filter(is_secret).collect();
         let mut moved =
-            self.emitted.projection(table).narrow(&mut self.lowering.circuit, &secret).into_iter();
+            self.emitted.projection_at(path).narrow(&mut self.lowering.circuit, &secret).into_iter();
         Ok(value
             .map_wires(|wire| if is_secret(&wire) { moved.next().expect("each was moved") } else { wire }))
     }
 
-    fn move_from_projection(
-        &mut self,
-        table: usize,
-        flag: NodeId,
-        targets: Option<TagRange>,
-    ) -> Planned<Value> {
-        let flag = self.flag(flag)?;
+    /// A value of a projection, in its rows of the timeline.
+    pub(super) fn widened(&mut self, path: AccessPath, value: &Value) -> Value {
+        let (projection, c) = (self.emitted.projection_at(path), &mut self.lowering.circuit);
+        value.map_wires(|wire| if wire.as_constant().is_some() { wire } else { projection.widen(c, wire) })
+    }
+
+    fn move_from_projection(&mut self, flag: NodeId, targets: Option<TagRange>) -> Planned<Value> {
+        let (path, flag) = (self.nodes[flag].path, self.flag(flag)?);
         let (c, timeline) = (&mut self.lowering.circuit, self.emitted.whole());
-        let mut flag = self.emitted.projection(table).widen(c, flag);
+        let projection = self.emitted.projection_at(path);
+        let mut flag = projection.widen(c, flag);
         if let Some(target) = targets {
-            let window = dated::Window { source: timeline.tags_of(table), target, days: Interval::ALL };
+            let source = timeline.tags_of(projection.table);
+            let window = dated::Window { source, target, days: Interval::ALL };
             flag = timeline.any(c, window, flag, true);
         }
         Ok(Value::boolean(flag))

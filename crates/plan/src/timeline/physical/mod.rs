@@ -3,6 +3,7 @@
 //! A plan is a plain value. It has no wires, so it can be printed, compared, and emitted any number of times into
 //! any circuit. Values form a graph in which equal nodes are one; above them is a tree of [`Relation`]s.
 
+mod across_keys;
 mod display;
 mod emit;
 mod relation;
@@ -59,6 +60,8 @@ pub enum Operator {
     Compute(Expression),
     /// Whether a row is one of the expression's rows, and the expression is true there.
     Filter(Expression),
+    /// A whole number that is known to be at least zero in the rows that count.
+    NotNegative(NodeId),
     /// A value that is NULL just where `present` is not true.
     NullUnless {
         value: NodeId,
@@ -66,9 +69,13 @@ pub enum Operator {
     },
     Scan(Scan),
     Window(Box<WindowScan>),
-    SortedScan(Box<SortedScan>),
+    /// The rows are sorted by the values that must match.
+    SortedScan(Box<MatchingScan>),
+    /// The same without a sort, for values that are few.
+    ScanByKind(Box<MatchingScan>),
     /// A window function for which the rows are sorted by its classes and tie-breakers, however many values those have.
     SortedWindow(Box<WindowScan>),
+    AcrossKeys(Box<WindowAcrossKeys>),
     /// The days to the nearest of `rows` that a scan has met, exact below `2^bits`.
     Gap {
         rows: NodeId,
@@ -80,13 +87,14 @@ pub enum Operator {
     RangeScan(RangeScan),
     /// A value of the timeline, moved to the projection that is this node's access path.
     ToProjection(NodeId),
-    /// A flag of a table's projection, moved to that table's rows in the timeline. If there are `targets`, it is
+    /// A flag of a projection, moved to its rows in the timeline. If there are `targets`, it is
     /// set in one row of a key at most, and is spread to those rows of the key.
     FromProjection {
-        table: usize,
         flag: NodeId,
         targets: Option<TagRange>,
     },
+    /// Any value of a projection, moved to its rows in the timeline.
+    ValueFromProjection(NodeId),
     /// The value of `input`, whose gates `explain` shows as one step.
     Step {
         description: String,
@@ -97,7 +105,16 @@ pub enum Operator {
 impl Operator {
     /// Whether it puts the rows in another order, and back.
     pub fn sorts(&self) -> bool {
-        matches!(self, Operator::SortedWindow(_) | Operator::SortedScan(_) | Operator::RangeScan(_))
+        match self {
+            Operator::Band(band) => band.matching.is_some(),
+            _ => matches!(
+                self,
+                Operator::SortedWindow(_)
+                    | Operator::SortedScan(_)
+                    | Operator::RangeScan(_)
+                    | Operator::AcrossKeys(_)
+            ),
+        }
     }
 }
 
@@ -119,8 +136,8 @@ pub struct Scan {
     pub argument: NodeId,
     pub sources: NodeId,
     pub window: dated::Window,
-    /// If set, the sources are those of the row's own run, and the window has no bounds.
-    pub periods: Option<Runs>,
+    /// If set, the sources are those of one period, and the window has no bounds.
+    pub periods: Option<Periods>,
     /// If set, the other rows have no date, and so no source.
     pub has_date: Option<NodeId>,
     /// Whether no key has two sources.
@@ -129,6 +146,23 @@ pub struct Scan {
     pub takes_nearest: bool,
     /// A bound on the sources of one key.
     pub max_rows: usize,
+}
+
+/// Runs of rows that lie in one period, such as a year, and which of them a row asks about.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Periods {
+    pub runs: Runs,
+    /// Not set for the row's own.
+    pub other: Option<OtherPeriod>,
+}
+
+/// The run whose `period` is the one that the row has `wanted`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct OtherPeriod {
+    pub period: NodeId,
+    pub wanted: NodeId,
+    /// It is at most so many runs later, or earlier if this is negative.
+    pub steps: i128,
 }
 
 /// For each row, whether any of the `sources` of its key has its `value` in the row's band. See [`dated::Band`].
@@ -141,36 +175,56 @@ pub struct BandScan {
     pub bounds: dated::Bounds,
     pub is_ordered: bool,
     pub differs: Option<[NodeId; 2]>,
+    /// If set, the rows are first sorted by these values.
+    pub matching: Option<Matching>,
     /// The scans that meet all such sources, but for the row itself.
     pub directions: Vec<Direction>,
     pub can_match_itself: bool,
 }
 
-/// A scan in which a source counts only if it has the same values as the target. The rows are sorted by those.
+/// The values that a source must share with a target, beside the key.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SortedScan {
+pub struct Matching {
     /// Each value, at the sources and at the targets.
     pub equal: Vec<[NodeId; 2]>,
-    /// True at all sources. Unless both sides of each value are one, it is true at no target.
-    pub is_source: NodeId,
+    /// If no row is both a source and a target, it is true at all sources and at no target.
+    pub is_source: Option<NodeId>,
+}
+
+/// A scan in which a source counts only if it has the same values as the target.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MatchingScan {
+    pub matching: Matching,
     pub scan: Scan,
 }
 
-/// For each row, a fold over those `sources` of its key whose `value` is at most the row's `high`. The rows are sorted
-/// by those two.
+/// For each row, a fold over those `sources` of its key whose `value` is at most the row's `bound`, or at least if the
+/// scan goes backward. The rows are sorted by those two.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RangeScan {
-    /// [`Kind::Last`] takes the source with the greatest value.
+    /// [`Kind::First`] and [`Kind::Last`] go by the value.
     pub kind: Kind,
     pub argument: NodeId,
     pub sources: NodeId,
     pub value: NodeId,
-    pub high: NodeId,
-    /// If set, there is no result unless the greatest of those values is at least this.
-    pub low: Option<NodeId>,
-    /// If no row is both a source and a target, it is true at all sources and at no target.
-    pub is_source: Option<NodeId>,
+    pub bound: NodeId,
+    pub direction: Direction,
+    /// If set, there is no result unless the value that is nearest to the bound is not beyond this.
+    pub limit: Option<NodeId>,
+    pub sorted: SortedRows,
     pub max_rows: usize,
+}
+
+/// What a [`RangeScan`] sorts.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SortedRows {
+    All(Matching),
+    /// This table's projection, in which the sources and their values are, and one row of each block of the timeline.
+    /// The bound never falls with the date. See [`dated::Interleaved`].
+    Sources(usize),
+    /// Likewise where the targets are in the projection, with their bounds and limits, and the value never falls with the
+    /// date. The result is moved back to the timeline.
+    Targets(usize),
 }
 
 /// A window function over rows that are in the order of their dates.
@@ -186,6 +240,8 @@ pub struct WindowScan {
     pub partitions: Runs,
     /// The other values that partition the rows. Each combination of them takes a scan.
     pub classes: Vec<NodeId>,
+    /// Where the partitions of a class are cut again, by flags in its own rows.
+    pub class_cuts: Vec<Cut>,
     /// The rows that tie as far as the order goes by date, and the way in which it runs.
     pub peers: Runs,
     pub direction: Direction,
@@ -195,6 +251,18 @@ pub struct WindowScan {
     pub is_argument_shared: bool,
     /// Whether all peers but the first may take their own argument for the result.
     pub skips_peers: bool,
+    pub max_rows: usize,
+}
+
+/// A window function over the rows of all keys. They are sorted, and its values are moved back.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WindowAcrossKeys {
+    pub function: WindowFunction,
+    /// The values of [`WindowFunction::scalars`].
+    pub arguments: Vec<NodeId>,
+    pub rows: NodeId,
+    pub partition: Vec<NodeId>,
+    pub order: Vec<TieBreaker>,
     pub max_rows: usize,
 }
 
@@ -221,6 +289,8 @@ pub enum Cut {
     Change(NodeId),
     /// Where this value is true.
     Flag(NodeId),
+    /// At each date on which this value is true in any row.
+    DayWith(NodeId),
 }
 
 impl Runs {
@@ -237,6 +307,8 @@ pub enum Relation {
     Rows {
         valid: NodeId,
         columns: Vec<(ColumnId, NodeId)>,
+        /// No two of them are closer than this, so the table can be as much shorter.
+        min_distance: usize,
     },
     /// No rows, of these columns.
     Empty(Vec<ColumnId>),

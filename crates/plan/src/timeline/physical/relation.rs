@@ -12,11 +12,12 @@ impl Emitter<'_, '_> {
     /// A relation's rows.
     pub fn relation(&mut self, relation: &Relation) -> Planned<Table> {
         Ok(match relation {
-            Relation::Rows { valid, columns } => {
+            Relation::Rows { valid, columns, min_distance } => {
                 let shape = self.timeline(self.nodes[*valid].path).keys.shape;
                 let valid = self.flag(*valid)?;
                 let columns = columns.iter().map(|&(id, node)| Ok((id, self.value(node)?)));
-                Table { shape, valid, columns: columns.collect::<Planned<_>>()? }
+                let table = Table { shape, valid, columns: columns.collect::<Planned<_>>()? };
+                table.with_one_row_of_each_run(&mut self.lowering.circuit, *min_distance)
             }
             Relation::Empty(columns) => Table::literal(&mut self.lowering.circuit, columns, &[]),
             Relation::Append(inputs) => {

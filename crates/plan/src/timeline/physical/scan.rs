@@ -1,28 +1,33 @@
 //! The gates of folds over a key's rows.
 
+use trefoil_circuits::compare::equal;
 use trefoil_circuits::scan::Direction;
+use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::dated::{Band, Interval, TagRange, Timeline};
-use trefoil_operators::segments::{self, Op, Segments};
-use trefoil_operators::{Number, Partial, Value};
+use trefoil_operators::segments::{self, Kinds, Op, Segments};
+use trefoil_operators::{Grouping, Number, Partial, Value};
 use trefoil_sql::Type;
 
-use super::{BandScan, Emitter, NodeId, Scan};
+use super::{BandScan, Emitter, MatchingScan, NodeId, OtherPeriod, Periods, Scan};
 use crate::timeline::logical::algebra::function_of;
 use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::{Obstacle, Planned};
 
+/// With more kinds than this, a sort costs less than a fold for each.
+const MAX_KINDS: usize = 128;
+
 /// See [`Scan`].
 pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &Scan) -> Planned<Value> {
     let (sources, argument) = (emitter.flag(scan.sources)?, emitter.value(scan.argument)?);
     let has_date = scan.has_date.map_or(Ok(Wire::ONE), |has_date| emitter.flag(has_date))?;
-    let periods = scan.periods.as_ref().map(|runs| emitter.segments(path, runs)).transpose()?;
+    let periods = scan.periods.as_ref().map(|periods| PeriodRuns::new(emitter, path, periods)).transpose()?;
     let (timeline, window, c) = (emitter.timeline(path), scan.window, &mut emitter.lowering.circuit);
     let value = along(c, &timeline, scan, &Inputs { argument, sources, has_date, periods })?;
     if scan.kind == Kind::Exists
         && window.days == Interval::ALL
-        && periods.is_none()
+        && scan.periods.is_none()
         && window.target == TagRange::HEAD
     {
         let has_any = value.is_true(c);
@@ -31,19 +36,87 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &Scan) -> Pla
     Ok(value)
 }
 
+/// See [`Operator::ScanByKind`](super::Operator::ScanByKind).
+pub fn by_kind(emitter: &mut Emitter<'_, '_>, path: AccessPath, by_kind: &MatchingScan) -> Planned<Value> {
+    let MatchingScan { matching, scan } = by_kind;
+    let is_source = matching.is_source.map(|is_source| emitter.flag(is_source)).transpose()?;
+    let mut shared = Vec::new();
+    for sides in &matching.equal {
+        let sides = emitter.values(sides)?;
+        let c = &mut emitter.lowering.circuit;
+        let sides = Value::unify(c, &sides);
+        shared.push(match is_source {
+            Some(is_source) => Value::choose(c, is_source, &sides[0], &sides[1]),
+            None if sides[0].wires() == sides[1].wires() => sides[0].clone(),
+            None => return Err(Obstacle::WideEquality),
+        });
+    }
+    let (sources, argument) = (emitter.flag(scan.sources)?, emitter.value(scan.argument)?);
+    let has_date = scan.has_date.map_or(Ok(Wire::ONE), |has_date| emitter.flag(has_date))?;
+    let (timeline, c) = (emitter.timeline(path), &mut emitter.lowering.circuit);
+    let grouping = Grouping::new(c, &shared).filter(|grouping| grouping.size() <= MAX_KINDS);
+    let grouping = grouping.ok_or(Obstacle::WideEquality)?;
+    let kinds = Kinds { code: grouping.code(), count: grouping.size() };
+    let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
+        let folded = timeline.fold_of_kind(c, scan.window, kinds, op, bits)?;
+        Some(op.mask(c, has_date, &folded))
+    };
+    fold(c, scan.kind, scan.max_rows, &argument, sources, &reach).ok_or(Obstacle::WideEquality)
+}
+
 /// The values of a [`Scan`]'s nodes.
 pub struct Inputs {
     pub argument: Value,
     pub sources: Wire,
     pub has_date: Wire,
-    pub periods: Option<Segments>,
+    pub periods: Option<PeriodRuns>,
+}
+
+/// The values of the nodes of [`Periods`].
+pub struct PeriodRuns {
+    runs: Segments,
+    /// The bits of each row's period and of the one that it wants, and how many runs apart those can be.
+    other: Option<([Vec<Wire>; 2], i128)>,
+}
+
+impl PeriodRuns {
+    fn new(emitter: &mut Emitter<'_, '_>, path: AccessPath, periods: &Periods) -> Planned<PeriodRuns> {
+        let runs = emitter.segments(path, &periods.runs)?;
+        let Some(OtherPeriod { period, wanted, steps }) = periods.other else {
+            return Ok(PeriodRuns { runs, other: None });
+        };
+        let values = emitter.values(&[period, wanted])?;
+        let c = &mut emitter.lowering.circuit;
+        let values = Value::unify(c, &values);
+        Ok(PeriodRuns { runs, other: Some(([0, 1].map(|side| values[side].equality_key(c)), steps)) })
+    }
+
+    /// In each row, the fold of the run that it asks about. Each run passes its own on to its neighbour.
+    fn fold(&self, c: &mut Circuit, keys: Segments, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        let Some(([period, wanted], steps)) = &self.other else { return self.runs.whole(c, op, bits) };
+        let direction = if *steps < 0 { Direction::Forward } else { Direction::Backward };
+        let is_same_key = !keys.entry(c, direction);
+        let mut seen = [vec![Wire::ONE], period.clone(), self.runs.through(c, direction, op, bits)].concat();
+        let mut found = word::resize(&[], bits.len());
+        for _ in 0..steps.abs() {
+            seen = seen.into_iter().map(|wire| c.shift_rows(keys.shape, wire, direction.step())).collect();
+            seen[0] = c.and(seen[0], is_same_key);
+            seen = self.runs.spread(c, direction, &seen);
+            let (theirs, folded) = seen[1..].split_at(period.len());
+            let is_wanted = equal(c, theirs, wanted);
+            let is_wanted = c.and(seen[0], is_wanted);
+            let folded = word::mask(c, is_wanted, folded);
+            found = word::xor(c, &found, &folded);
+        }
+        found
+    }
 }
 
 /// The scan along any timeline, given its inputs there.
 pub fn along(c: &mut Circuit, timeline: &Timeline, scan: &Scan, inputs: &Inputs) -> Planned<Value> {
     let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
-        let folded = match (inputs.periods, op, bits) {
-            (Some(periods), ..) => periods.whole(c, op, bits),
+        let folded = match (&inputs.periods, op, bits) {
+            (Some(periods), ..) => periods.fold(c, timeline.keys, op, bits),
             (None, Op::Max, &[flag]) => vec![timeline.any(c, scan.window, flag, scan.is_single)],
             _ if scan.takes_nearest => timeline.first_in_key(c, scan.window, bits),
             _ => timeline.fold(c, scan.window, op, bits)?,
@@ -95,30 +168,45 @@ pub fn gap(
 
 /// See [`BandScan`].
 pub fn band(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &BandScan) -> Planned<Value> {
-    let &BandScan { width, bounds, is_ordered, .. } = scan;
-    let (sources, timeline) = (emitter.flag(scan.sources)?, emitter.timeline(path));
-    let (value, low) = (emitter.value(scan.value)?, emitter.value(scan.low)?);
-    let differs = scan.differs.iter().flatten().map(|&node| Ok(emitter.value(node)?.with_null(Wire::ZERO)));
-    let differs = differs.collect::<Planned<Vec<Value>>>()?;
-    if !differs.is_empty() && (!is_ordered || differs[0].ty() == Type::Double) {
+    let nodes: Vec<NodeId> =
+        [scan.value, scan.low].into_iter().chain(scan.differs.into_iter().flatten()).collect();
+    let values: Vec<Value> =
+        emitter.values(&nodes)?.iter().map(|value| value.with_null(Wire::ZERO)).collect();
+    if values.get(2).is_some_and(|differs| !scan.is_ordered || differs.ty() == Type::Double) {
         return Err(Obstacle::TooExpensive);
     }
+    let sources = emitter.flag(scan.sources)?;
+    let Some(matching) = &scan.matching else {
+        let timeline = emitter.timeline(path);
+        return band_along(emitter, &timeline, scan, sources, &values);
+    };
+    super::sorted::among_matches(
+        emitter,
+        path,
+        matching,
+        sources,
+        &values,
+        |emitter, timeline, sources, values| band_along(emitter, timeline, scan, sources, values),
+    )
+}
+
+/// The band along any timeline. The `values` are the source's, the low end, and any two that must differ.
+fn band_along(
+    emitter: &mut Emitter<'_, '_>,
+    timeline: &Timeline,
+    scan: &BandScan,
+    sources: Wire,
+    values: &[Value],
+) -> Planned<Value> {
+    let &BandScan { width, bounds, is_ordered, .. } = scan;
     let first_date = emitter.first_date();
     let c = &mut emitter.lowering.circuit;
     let differs = scan.differs.map(|_| {
-        let unified = Value::unify(c, &differs);
+        let unified = Value::unify(c, &values[2..]);
         [0, 1].map(|side| unified[side].sort_key(c, false, false))
     });
-    let band = Band {
-        sources,
-        value: value.number(c),
-        low: low.number(c),
-        width,
-        bounds,
-        first_date,
-        is_ordered,
-        differs,
-    };
+    let (value, low) = (values[0].number(c), values[1].number(c));
+    let band = Band { sources, value, low, width, bounds, first_date, is_ordered, differs };
     // A wide table is a large circuit, and must leave room for the rest of the plan.
     let max_operations = emitter.emitted.max_operations.saturating_sub(c.size()) / 2;
     let mut found =

@@ -6,9 +6,10 @@
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::Value;
-use trefoil_operators::segments::{Op, Partitions, Regrouped, one_row};
+use trefoil_operators::dated::{self, SmallTable, Timeline};
+use trefoil_operators::segments::{Boundaries, Op, Partitions, Reach, Regrouped, one_row};
 
-use super::{Emitter, RangeScan, SortedScan, WindowScan, scan};
+use super::{Emitter, Matching, MatchingScan, RangeScan, SortedRows, WindowScan, scan};
 use crate::explain::Purpose;
 use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::layers::AccessPath;
@@ -30,15 +31,19 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
     emitter.sorting(Purpose::Window, obstacle, |emitter| {
         let c = &mut emitter.lowering.circuit;
         let class: Vec<Wire> = classes.iter().rev().flat_map(|class| class.equality_key(c)).collect();
-        let (whole_numbers, peer_numbers) = (whole.numbers(c), peers.numbers(c));
         // Peers stay together without being compared, unless their order among themselves is to change.
-        let key = if ties.is_empty() { class.clone() } else { [&ties[..], &peer_numbers, &class].concat() };
+        let [whole_ends, peer_ends] = [whole, peers].map(|segments| match ties.is_empty() {
+            true => segments.boundaries(c, &class),
+            false => Boundaries::Numbers(segments.numbers(c)),
+        });
+        let key =
+            if ties.is_empty() { class.clone() } else { [&ties[..], peer_ends.wires(), &class].concat() };
         let values: Vec<Wire> = arguments.iter().flat_map(Value::wires).collect();
-        let payload = [&[rows], &values[..], &whole_numbers, &peer_numbers].concat();
+        let payload = [&[rows], &values[..], whole_ends.wires(), peer_ends.wires()].concat();
         let sorted = Regrouped::new(c, whole.shape, &key, &payload);
         let partitions = Partitions {
-            whole: sorted.runs(c, &[&class[..], &whole_numbers].concat()),
-            peers: sorted.runs(c, &[&class[..], &peer_numbers, &ties].concat()),
+            whole: sorted.segments(c, &whole_ends, &class),
+            peers: sorted.segments(c, &peer_ends, &[&class[..], &ties].concat()),
             direction: window.direction,
             valid: sorted.wire(rows),
             is_dense: false,
@@ -52,88 +57,161 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
     })
 }
 
-/// See [`SortedScan`].
-pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, sorted: &SortedScan) -> Planned<Value> {
-    let SortedScan { equal, is_source, scan } = sorted;
-    let (is_source, mut key) = (emitter.flag(*is_source)?, Vec::new());
-    for sides in equal {
-        let sides = emitter.values(sides)?;
-        let c = &mut emitter.lowering.circuit;
-        let sides = Value::unify(c, &sides);
-        let [source, target] = [0, 1].map(|side| sides[side].equality_key(c));
-        if source != target && !scan.window.source.is_apart_from(scan.window.target) {
-            return Err(Obstacle::ListsPairs);
-        }
-        key.extend(source.into_iter().zip(target).map(|(source, target)| c.mux(is_source, source, target)));
-    }
-    let (sources, argument) = (emitter.flag(scan.sources)?, emitter.value(scan.argument)?);
+/// See [`Operator::SortedScan`](super::Operator::SortedScan).
+pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, sorted: &MatchingScan) -> Planned<Value> {
+    let MatchingScan { matching, scan } = sorted;
     let has_date = scan.has_date.map_or(Ok(Wire::ONE), |has_date| emitter.flag(has_date))?;
-    let timeline = emitter.timeline(path);
+    let (sources, values) =
+        (emitter.flag(scan.sources)?, [emitter.value(scan.argument)?, Value::boolean(has_date)]);
+    among_matches(emitter, path, matching, sources, &values, |emitter, timeline, sources, values| {
+        let c = &mut emitter.lowering.circuit;
+        let (argument, has_date) = (values[0].clone(), values[1].is_true(c));
+        scan::along(c, timeline, scan, &scan::Inputs { argument, sources, has_date, periods: None })
+    })
+}
+
+/// What `work` makes of the `sources` and the `values` on the timeline whose key has the matching values too.
+pub fn among_matches(
+    emitter: &mut Emitter<'_, '_>,
+    path: AccessPath,
+    matching: &Matching,
+    sources: Wire,
+    values: &[Value],
+    work: impl FnOnce(&mut Emitter<'_, '_>, &Timeline, Wire, &[Value]) -> Planned<Value>,
+) -> Planned<Value> {
+    let (matching, timeline) = (emitter.matching(matching)?, emitter.timeline(path));
     emitter.sorting(Purpose::Join, Obstacle::WideEquality, |emitter| {
         let c = &mut emitter.lowering.circuit;
-        let (timeline, rows) =
-            timeline.regrouped(c, &key, &[argument.wires(), vec![sources, has_date]].concat());
-        let inputs = scan::Inputs {
-            argument: rows.value(&argument),
-            sources: rows.wire(sources),
-            has_date: rows.wire(has_date),
-            periods: None,
-        };
-        let value = scan::along(c, &timeline, scan, &inputs)?;
-        Ok(rows.back(c, &value))
+        let payload: Vec<Wire> = values.iter().flat_map(Value::wires).chain([sources]).collect();
+        let (timeline, rows) = timeline.by_matches(c, &matching, &payload);
+        let values: Vec<Value> = values.iter().map(|value| rows.value(c, value)).collect();
+        let sources = rows.among_sources(c, sources);
+        let result = work(emitter, &timeline, sources, &values)?;
+        Ok(rows.back(&mut emitter.lowering.circuit, &result))
     })
 }
 
 /// See [`RangeScan`].
 pub fn range(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &RangeScan) -> Planned<Value> {
     let (sources, argument) = (emitter.flag(scan.sources)?, emitter.value(scan.argument)?);
-    let (value, high) = (emitter.value(scan.value)?, emitter.value(scan.high)?);
-    let low = scan.low.map(|low| emitter.value(low)).transpose()?;
-    let is_source = scan.is_source.map(|is_source| emitter.flag(is_source)).transpose()?;
-    let timeline = emitter.timeline(path);
-    emitter.sorting(Purpose::Join, Obstacle::WideRange, |emitter| {
-        let c = &mut emitter.lowering.circuit;
-        let ends: Vec<Value> = low
-            .into_iter()
-            .flat_map(|low| [value.clone(), low])
-            .map(|end| end.with_null(Wire::ZERO))
-            .collect();
-        let payload: Vec<Wire> =
-            ends.iter().chain([&argument]).flat_map(Value::wires).chain([sources]).collect();
-        let (value, high) = (value.number(c), high.number(c));
-        let rows = timeline.by_value(c, [&value, &high], is_source, &payload);
-        let (sources, argument) =
-            (rows.among_sources(c, sources), argument.map_wires(|wire| rows.wire(c, wire)));
-        let reach =
-            |c: &mut Circuit, op: Op, bits: &[Wire]| Some(rows.keys.through(c, Direction::Forward, op, bits));
-        let mut result =
-            scan::fold(c, scan.kind, scan.max_rows, &argument, sources, &reach).ok_or(Obstacle::Holistic)?;
-        if let [value, low] = &ends[..] {
-            let [value, low] = [value, low].map(|end| end.map_wires(|wire| rows.wire(c, wire)));
-            let greatest = one_row(c, &value, sources, Op::Last, &reach).expect("a scan can carry a value");
-            let (greatest, low) = (greatest.number(c), low.number(c));
-            let is_too_low = greatest.is_less(c, &low);
-            result = result.or_null(c, is_too_low);
+    let (value, bound) = (emitter.value(scan.value)?.with_null(Wire::ZERO), emitter.value(scan.bound)?);
+    let limit = scan.limit.map(|limit| emitter.value(limit)).transpose()?;
+    let (timeline, c) = (emitter.timeline(path), &mut emitter.lowering.circuit);
+    let ends = [value.number(c), bound.number(c)];
+    let values = [argument, value];
+    let [result, nearest] = match scan.sorted {
+        SortedRows::All(ref matching) => {
+            let matching = emitter.matching(matching)?;
+            emitter.sorting(Purpose::Join, Obstacle::WideRange, |emitter| {
+                let c = &mut emitter.lowering.circuit;
+                let payload: Vec<Wire> = values.iter().flat_map(Value::wires).chain([sources]).collect();
+                let rows = timeline.by_value(c, &matching, ends.each_ref(), scan.direction, &payload);
+                let (sources, values) =
+                    (rows.among_sources(c, sources), values.map(|value| rows.value(c, &value)));
+                let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
+                    Some(rows.keys.through(c, scan.direction, op, bits))
+                };
+                Ok(range_folds(c, scan, sources, &values, &reach)?.map(|value| rows.back(c, &value)))
+            })?
         }
-        if scan.kind == Kind::Exists {
-            result = Value::boolean(result.is_true(c));
+        SortedRows::Sources(table) | SortedRows::Targets(table) => {
+            let table = emitter.small_table(table);
+            emitter.sorting(Purpose::Join, Obstacle::WideRange, |emitter| {
+                let (c, [value, bound]) = (&mut emitter.lowering.circuit, &ends);
+                // A source whose value is the bound counts, so a scan must meet it first.
+                let is_backward = i32::from(scan.direction == Direction::Backward);
+                if let SortedRows::Sources(_) = scan.sorted {
+                    let both = timeline.interleaved(c, &table, &value.offset(is_backward), bound);
+                    range_folds(c, scan, sources, &values, &|c, op, bits| {
+                        Some(both.fold_table(c, scan.direction, op, bits))
+                    })
+                } else {
+                    let both = timeline.interleaved(c, &table, &bound.offset(1 - is_backward), value);
+                    range_folds(c, scan, sources, &values, &|c, op, bits| {
+                        Some(both.fold_timeline(c, scan.direction, op, bits))
+                    })
+                }
+            })?
         }
-        Ok(rows.back(c, &result))
-    })
+    };
+    let c = &mut emitter.lowering.circuit;
+    let result = limit.map_or(result.clone(), |limit| {
+        let (low, high) = scan.direction.ordered(limit.number(c), nearest.number(c));
+        let is_beyond = high.is_less(c, &low);
+        match scan.kind {
+            Kind::Exists => Value::boolean(c.and(!nearest.null, !is_beyond)),
+            _ => result.or_null(c, is_beyond),
+        }
+    });
+    let SortedRows::Targets(table) = scan.sorted else { return Ok(result) };
+    Ok(emitter.widened(AccessPath::Projection(table), &result))
+}
+
+/// The fold of the argument over the sources in reach, and the value that is nearest to the bound.
+fn range_folds(
+    c: &mut Circuit,
+    scan: &RangeScan,
+    sources: Wire,
+    [argument, value]: &[Value; 2],
+    reach: Reach<'_>,
+) -> Planned<[Value; 2]> {
+    let result =
+        scan::fold(c, scan.kind, scan.max_rows, argument, sources, reach).ok_or(Obstacle::Holistic)?;
+    let nearest = scan.limit.and_then(|_| one_row(c, value, sources, Op::nearest(scan.direction), reach));
+    Ok([result.clone(), nearest.unwrap_or(result)])
 }
 
 impl Emitter<'_, '_> {
     /// Does `work` as a step that `explain` shows to sort because of `obstacle`.
-    fn sorting(
+    fn sorting<T: Made>(
         &mut self,
         purpose: Purpose,
         obstacle: Obstacle,
-        work: impl FnOnce(&mut Self) -> Planned<Value>,
-    ) -> Planned<Value> {
+        work: impl FnOnce(&mut Self) -> Planned<T>,
+    ) -> Planned<T> {
         let step = self.lowering.begin("reorder the rows of each key, and back".to_owned(), purpose);
         self.lowering.steps.blame(&step, obstacle);
-        let value = work(self);
-        self.lowering.end(step, value.iter().flat_map(Value::wires));
-        value
+        let made = work(self);
+        self.lowering.end(step, made.iter().flat_map(T::values).flat_map(Value::wires));
+        made
+    }
+
+    fn matching(&mut self, Matching { equal, is_source }: &Matching) -> Planned<dated::Matching> {
+        let is_source = is_source.map(|is_source| self.flag(is_source)).transpose()?;
+        let mut matching = dated::Matching { is_source, ..dated::Matching::default() };
+        for sides in equal {
+            let sides = self.values(sides)?;
+            let c = &mut self.lowering.circuit;
+            let sides = Value::unify(c, &sides);
+            matching.source.extend(sides[0].equality_key(c));
+            matching.target.extend(sides[1].equality_key(c));
+        }
+        Ok(matching)
+    }
+
+    fn small_table(&mut self, table: usize) -> SmallTable {
+        let (path, tag) = (AccessPath::Projection(table), self.lowering.schema.table_layout(table).tag);
+        SmallTable {
+            keys: self.timeline(path).keys,
+            is_row: self.plane(path, tag),
+            is_row_of_timeline: self.plane(AccessPath::Timeline, tag),
+        }
+    }
+}
+
+/// What a step that sorts gives: one value, or several.
+trait Made {
+    fn values(&self) -> &[Value];
+}
+
+impl Made for Value {
+    fn values(&self) -> &[Value] {
+        std::slice::from_ref(self)
+    }
+}
+
+impl Made for [Value; 2] {
+    fn values(&self) -> &[Value] {
+        self
     }
 }

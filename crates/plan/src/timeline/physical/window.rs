@@ -1,6 +1,6 @@
 //! The gates of window functions.
 
-use trefoil_operators::segments::Partitions;
+use trefoil_operators::segments::{Partitions, Segments};
 use trefoil_operators::{Grouping, Value};
 use trefoil_sql::WindowFunction;
 
@@ -29,12 +29,18 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
         _ => return Err(Obstacle::WidePartition),
     };
     let is_first_of_kind = window.function == WindowFunction::RowNumber && is_first_or_not(window);
-    if is_first_of_kind && tie_breakers.is_none() && classes.size() > 2 {
+    if is_first_of_kind && tie_breakers.is_none() && window.class_cuts.is_empty() && classes.size() > 2 {
         return Ok(first_or_second(whole.first_of_kind(c, direction, rows, classes.code(), classes.size())));
     }
     let mut results = Vec::new();
     for valid in classes.one_hot(c, rows) {
-        let size = c.size();
+        let size = emitter.lowering.circuit.size();
+        let cuts = window.class_cuts.iter().map(|&cut| emitter.flagged_cut(path, cut, valid));
+        let cuts = cuts.collect::<Planned<Vec<_>>>()?;
+        let c = &mut emitter.lowering.circuit;
+        let [whole, peers] = [whole, peers].map(|runs| {
+            cuts.iter().fold(runs, |runs, &begins| Segments::new(runs.shape, c.or(runs.first, begins)))
+        });
         let partitions = Partitions { whole, peers, direction, valid, is_dense: false, max_rows };
         let result = match &tie_breakers {
             None => {
@@ -49,5 +55,5 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
         }
     }
     let (_, last) = results.pop().expect("there is a class");
-    Ok(if results.is_empty() { last } else { Value::select(c, &results, &last) })
+    Ok(if results.is_empty() { last } else { Value::select(&mut emitter.lowering.circuit, &results, &last) })
 }

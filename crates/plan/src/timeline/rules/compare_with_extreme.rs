@@ -5,11 +5,11 @@ use trefoil_sql::{Arithmetic, Comparison, Scalar};
 use super::{Because, Context, NotApplicable, OtherShape, Rule};
 use crate::timeline::logical::form::{Form, Kind, Row};
 use crate::timeline::logical::linear::{Linear, days_of};
-use crate::timeline::logical::lookup::{Lookup, ValueRange};
+use crate::timeline::logical::lookup::{Lookup, ValueRange, terms_of};
 use crate::timeline::logical::scalars::{guarded, replaced, rises_with};
 
 /// `Exists(s: f(s.x) >= t.y) = f(Max(s.x)) >= t.y`, if `f` never falls. Likewise for `Min`, and for the extreme
-/// of `s.x` itself among the rows that pass.
+/// of `s.x` itself among the rows that pass. Equalities between the rows stay with the extreme.
 pub struct CompareWithExtreme;
 
 impl Rule for CompareWithExtreme {
@@ -18,6 +18,8 @@ impl Rule for CompareWithExtreme {
     }
 
     fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
+        let (equalities, others) = lookup.equalities(cx.form);
+        let (equal, lookup) = (terms_of(&equalities), &Lookup { residual: others, ..lookup.clone() });
         let deciding = lookup.residual.iter().map(|term| deciding(cx.form, lookup.source, term));
         let deciding = deciding.collect::<Option<Vec<_>>>().ok_or(OtherShape)?;
         let (value, kind) = deciding.first().cloned().ok_or(OtherShape)?;
@@ -25,10 +27,10 @@ impl Rule for CompareWithExtreme {
             return Err(Because("the other row is bounded on two sides, or in two columns"));
         }
         if lookup.kind != Kind::Exists && (lookup.kind, &lookup.argument) != (kind, &value) {
-            return of_same_sum(cx, lookup)
+            return of_same_sum(cx, lookup, &equal)
                 .ok_or(Because("more is asked than whether a matching row exists"));
         }
-        let select = lookup.select(cx.form, lookup.days, &[]);
+        let select = lookup.select(cx.form, lookup.days, &equal);
         let best = cx.form.fold(select, kind, value.clone());
         let is_theirs = |term: &Scalar| cx.form.reads(term, lookup.source);
         let test = |term: &Scalar| match Linear::inequalities(term).as_deref() {
@@ -45,7 +47,7 @@ impl Rule for CompareWithExtreme {
 
 /// The greatest of a sum that the predicates bound from below, such as the latest end of the periods that hold a day.
 /// Likewise the least.
-fn of_same_sum(cx: &mut Context<'_>, lookup: &Lookup) -> Option<Scalar> {
+fn of_same_sum(cx: &mut Context<'_>, lookup: &Lookup, equal: &[Scalar]) -> Option<Scalar> {
     let (range, asked) = (ValueRange::of(cx.form, lookup, &lookup.residual)?, Linear::of(&lookup.argument)?);
     let (how, bounds) = match lookup.kind {
         Kind::Max if range.highs.is_empty() => (Comparison::Ge, range.lows),
@@ -55,7 +57,7 @@ fn of_same_sum(cx: &mut Context<'_>, lookup: &Lookup) -> Option<Scalar> {
     if asked.terms != range.value.terms {
         return None;
     }
-    let select = lookup.select(cx.form, lookup.days, &[]);
+    let select = lookup.select(cx.form, lookup.days, equal);
     let best = cx.form.fold(select, lookup.kind, lookup.argument.clone());
     let test = |bound: Linear| {
         days_of(best.clone())

@@ -12,6 +12,8 @@ use crate::timeline::logical::scalars::rises_with;
 const MAX_MAXIMA: u128 = 10;
 /// ...each for about the cost of telling this many values apart side by side.
 const VALUES_PER_MAXIMUM: u128 = 120;
+/// Values that can be listed are told apart by a sort in each chunk for the cost of so many.
+const MAXIMA_PER_SORT: u128 = 5;
 
 /// There are `n + 1` different values of `s.x` if `Exists(s: s.x < m)`, where `m` is the `n`th greatest.
 pub struct CountByMaxima;
@@ -31,7 +33,11 @@ impl Rule for CountByMaxima {
             return Err(OtherShape);
         }
         let domain = cx.domain(lookup.source, &rows.filter, value)?;
-        if domain.is_nullable || domain.size.is_some_and(|size| size as u128 <= cap * VALUES_PER_MAXIMUM) {
+        if domain.is_nullable
+            || domain
+                .size
+                .is_some_and(|size| size as u128 <= cap * VALUES_PER_MAXIMUM || cap > MAXIMA_PER_SORT)
+        {
             return Err(OtherShape);
         }
         let (mut left, mut count) = (rows.clone(), Scalar::integer(0));

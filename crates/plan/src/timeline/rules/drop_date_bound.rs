@@ -3,14 +3,14 @@
 //! Without that bound, the predicate is a range of one value, which one sort can answer.
 
 use trefoil_operators::dated::Interval;
-use trefoil_sql::{Arithmetic, Scalar};
+use trefoil_sql::Scalar;
 
 use super::decide_by_ranges::decided;
 use super::{Context, NotApplicable, OtherShape, Rule};
 use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::linear::difference_in;
-use crate::timeline::logical::lookup::Lookup;
-use crate::timeline::logical::scalars::{guarded, or_zero};
+use crate::timeline::logical::lookup::{Lookup, terms_of};
+use crate::timeline::logical::scalars::guarded;
 
 /// `Total(s: began AND not ended) = Total(s: not ended) - Total(s: not begun)`, since what has not begun has not
 /// ended. And `Min(s.date: began AND p)` is `Min(s.date: p)`, if that has begun.
@@ -22,7 +22,8 @@ impl Rule for DropDateBound {
     }
 
     fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
-        let ([predicate], Some((theirs, own))) = (&lookup.residual[..], lookup.dates(cx.form)) else {
+        let (equalities, others) = lookup.equalities(cx.form);
+        let ([predicate], Some((theirs, own))) = (&others[..], lookup.dates(cx.form)) else {
             return Err(OtherShape);
         };
         let (outside, extreme) = match lookup.days {
@@ -44,10 +45,8 @@ impl Rule for DropDateBound {
         }
         let holds_outside =
             decided(cx, &Lookup { days: outside, ..lookup.clone() }, predicate).ok_or(OtherShape)?;
-        let outside = lookup.select(cx.form, outside, &holds_outside);
-        let [all, outside] = [unbounded, outside]
-            .map(|select| or_zero(cx.form.fold(select, Kind::Total, lookup.argument.clone())));
-        Ok(all.arithmetic(Arithmetic::Subtract, outside))
+        let outside = lookup.select(cx.form, outside, &[holds_outside, terms_of(&equalities)].concat());
+        Ok(lookup.as_difference(cx.form, unbounded, outside))
     }
 }
 

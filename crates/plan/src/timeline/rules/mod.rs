@@ -7,8 +7,10 @@
 
 mod any_different;
 mod any_unequal;
+mod bound_on_extreme;
 mod compare_with_extreme;
 mod count_by_maxima;
+mod count_within_bound;
 mod decide_by_ranges;
 mod differ_in_some_bit;
 mod distribute_total;
@@ -18,14 +20,18 @@ mod expand_least;
 mod first_row_in_window;
 mod month_lengths;
 mod nearest_in_window;
+mod neighbour_by_number;
 pub mod nest_join;
 pub mod pick_each;
 mod pick_the_extreme;
 mod same_day_as_nearest;
 pub mod skip_peers;
+mod sliding_extreme;
 mod split_disjunction;
 mod split_ranges;
 mod split_window;
+mod subtract_ended;
+mod subtract_equal;
 #[cfg(test)]
 mod testing;
 mod value_in_band;
@@ -35,6 +41,7 @@ use trefoil_sql::Scalar;
 
 use super::logical::form::{Form, Kind, Row, Select};
 use super::logical::lookup::Lookup;
+use super::logical::strength::capped;
 use super::logical::{Domain, Domains};
 
 /// An identity between a lookup and an expression at its target.
@@ -57,10 +64,13 @@ pub enum NotApplicable {
 
 use NotApplicable::{Because, OtherShape};
 
+/// The rules that leave no lookup, so that a sort need not be weighed against them.
+pub const BEFORE_A_SORT: &[&[&dyn Rule]] = &[&[&neighbour_by_number::NeighbourByNumber]];
+
 /// The rules for a lookup with residual predicates. A stage is tried only if those before it give no plan.
 pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
     &[&pick_each::PickEachSource],
-    &[&value_in_band::ValueInBand],
+    &[&value_in_band::ValueInBand::InTimeline],
     &[
         &decide_by_ranges::DecideByRanges,
         &same_day_as_nearest::SameDayAsNearest,
@@ -69,6 +79,7 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
     ],
     &[
         &compare_with_extreme::CompareWithExtreme,
+        &count_within_bound::CountWithinBound,
         &split_window::SplitWindow::InTwo,
         &split_window::SplitWindow::InThree,
         &month_lengths::MonthLengths,
@@ -80,7 +91,26 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
         &distribute_total::DistributeTotal,
         &drop_date_bound::DropDateBound,
     ],
-    &[&any_unequal::AnyUnequal],
+    &[&any_unequal::AnyUnequal, &subtract_equal::SubtractEqual, &subtract_ended::SubtractEnded],
+];
+
+/// The rules for a lookup that is sorted by its equalities. They keep those in every fold that they make, and all of
+/// these share the sort.
+pub const AMONG_MATCHES: &[&[&dyn Rule]] = &[
+    &[&value_in_band::ValueInBand::AmongMatches],
+    &[&decide_by_ranges::DecideByRanges, &expand_least::ExpandLeast, &split_ranges::SplitRanges],
+    &[
+        &compare_with_extreme::CompareWithExtreme,
+        &split_window::SplitWindow::InTwo,
+        &split_window::SplitWindow::InThree,
+        &month_lengths::MonthLengths,
+    ],
+    &[
+        &split_disjunction::SplitDisjunction,
+        &drop_date_bound::DropDateBound,
+        &nearest_in_window::NearestInWindow,
+    ],
+    &[&any_unequal::AnyUnequal, &subtract_equal::SubtractEqual, &sliding_extreme::SlidingExtreme],
 ];
 
 /// The rules that replace the scan of a plain lookup, wherever they apply.
@@ -88,8 +118,13 @@ pub const INSTEAD_OF_A_SCAN: &[&dyn Rule] =
     &[&count_by_maxima::CountByMaxima, &nearest_in_window::NearestInWindow];
 
 /// The rules that compete with that scan.
-pub const BESIDE_A_SCAN: &[&dyn Rule] =
-    &[&first_row_in_window::FirstRowInWindow, &pick_the_extreme::PickTheExtreme, &pick_each::PickEachSource];
+pub const BESIDE_A_SCAN: &[&dyn Rule] = &[
+    &first_row_in_window::FirstRowInWindow,
+    &pick_the_extreme::PickTheExtreme,
+    &pick_each::PickEachSource,
+    &bound_on_extreme::BoundOnExtreme,
+    &sliding_extreme::SlidingExtreme,
+];
 
 /// What a rule may use: the logical form, and public facts about values.
 pub struct Context<'c> {
@@ -114,7 +149,8 @@ impl Context<'_> {
             return Err(Because("a value that can raise an error cannot be folded case by case"));
         }
         let parts = selects.into_iter().map(|select| (select, lookup.argument.clone())).collect();
-        Ok(self.form.fold_all(lookup.kind, lookup.argument.ty(), parts))
+        let whole = self.form.fold_all(lookup.kind, lookup.argument.ty(), parts);
+        Ok(if let Kind::CountTo(cap) = lookup.kind { capped(self.form, whole, cap) } else { whole })
     }
 
     /// Whether `select` has a row, as one condition.

@@ -5,11 +5,10 @@ use std::ops::RangeInclusive;
 use trefoil_sql::{Arithmetic, Comparison, Function, Scalar};
 
 use super::{Context, NotApplicable, OtherShape, Rule};
-use crate::timeline::logical::form::{Form, Kind};
+use crate::timeline::logical::form::Form;
 use crate::timeline::logical::linear::Linear;
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::replaced;
-use crate::timeline::logical::strength::capped;
 
 /// The calendar repeats after so many months.
 const MONTHS_IN_CYCLE: usize = 400 * 12;
@@ -39,8 +38,7 @@ impl Rule for MonthLengths {
             let is_case = length.compare(Comparison::Eq, Scalar::integer(days));
             selects.push(lookup.select(cx.form, lookup.days, &residual).and([is_case]));
         }
-        let whole = cx.fold_over(lookup, selects)?;
-        Ok(if let Kind::CountTo(cap) = lookup.kind { capped(cx.form, whole, cap) } else { whole })
+        cx.fold_over(lookup, selects)
     }
 }
 

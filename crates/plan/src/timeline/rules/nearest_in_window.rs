@@ -9,7 +9,7 @@ use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::{guarded, not_null};
 
 /// Up to here, a count in a window is found by stepping from row to row, and not by a merge.
-const MAX_STEPS: u128 = 8;
+const MAX_STEPS: u128 = 24;
 
 /// `Min(s.date: a <= s.date - t.date <= b)` is the date of the first source from day `a` on, if that is by day
 /// `b`. There are `n` sources in the window if the `n`th from day `a` on is by day `b`.
@@ -23,6 +23,10 @@ impl Rule for NearestInWindow {
     fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
         let form = &mut *cx.form;
         let date = form.date(lookup.source).ok_or(OtherShape)?;
+        let (equalities, others) = lookup.equalities(form);
+        if !others.is_empty() {
+            return Err(OtherShape);
+        }
         let is_closed = lookup.days.low.zip(lookup.days.high).is_some_and(|(low, high)| low < high);
         let walk = match lookup.kind {
             Kind::Min if lookup.argument == date => Walk::forward(lookup.days),
@@ -34,7 +38,8 @@ impl Rule for NearestInWindow {
         };
         let mut lookup = lookup.clone();
         lookup.own.extend(form.conjuncts([not_null(date.clone())]));
-        let onward = lookup.select(form, walk.onward, &[]);
+        let onward = lookup.select(form, walk.onward, &lookup.residual);
+        let partition: Vec<Scalar> = equalities.into_iter().map(|equality| equality.theirs).collect();
         let Kind::CountTo(cap) = lookup.kind else {
             let first = form.define_fold(onward.clone(), walk.first, date.clone());
             return Ok(guarded(walk.reaches(form, lookup.target, onward, date), first));
@@ -43,7 +48,13 @@ impl Rule for NearestInWindow {
         for steps in 0..cap as i64 {
             let reached = match steps {
                 0 => date.clone(),
-                _ => form.neighbour(lookup.source, &lookup.own, &date, steps * walk.step),
+                _ => form.neighbour_within(
+                    lookup.source,
+                    &lookup.own,
+                    partition.clone(),
+                    &date,
+                    steps * walk.step,
+                ),
             };
             let is_inside = Scalar::all(walk.reaches(form, lookup.target, onward.clone(), reached));
             count = is_inside.choose(Scalar::integer(i128::from(steps) + 1), count);

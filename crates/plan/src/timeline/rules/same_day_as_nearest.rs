@@ -26,8 +26,8 @@ impl Rule for SameDayAsNearest {
         let (day, nearest) = nearest_day(form, condition, lookup.source).ok_or(OtherShape)?;
         let nearest =
             Lookup::new(form, &nearest, nearest.select.only_row().ok_or(OtherShape)?, lookup.target);
-        if !nearest.residual.is_empty() || !form.reads_only(&lookup.argument, lookup.source) {
-            return Err(Because("the nearest row is chosen by more than its date"));
+        if !form.reads_only(&lookup.argument, lookup.source) {
+            return Err(Because("what is read at the nearest row depends on the other row too"));
         }
         let same_day = Lookup { target: nearest.source, ..lookup.clone() }.select(form, Interval::TODAY, &[]);
         let seen = form.define_fold(same_day, lookup.kind, lookup.argument.clone());
@@ -36,7 +36,8 @@ impl Rule for SameDayAsNearest {
         } else {
             Walk::forward(nearest.days)
         };
-        let onward = nearest.select(form, walk.onward, &[not_null(nearest.argument.clone())]);
+        let onward =
+            nearest.select(form, walk.onward, &nearest.residual).and([not_null(nearest.argument.clone())]);
         Ok(guarded(vec![not_null(day)], form.define_fold(onward, walk.first, seen)))
     }
 }

@@ -6,7 +6,7 @@ use trefoil_sql::{Comparison, Scalar, Type};
 use super::{Because, Context, NotApplicable, OtherShape, Rule};
 use crate::timeline::logical::form::{Band, Definition, Form, Kind, Row};
 use crate::timeline::logical::linear::{Linear, days_of, difference_in};
-use crate::timeline::logical::lookup::{Lookup, ValueRange};
+use crate::timeline::logical::lookup::{Equality, Lookup, ValueRange, terms_of};
 use crate::timeline::logical::scalars::{is_true, not_null, rises_with};
 
 /// So many offsets may reach the target's own day. Each is a plain window of its own.
@@ -19,7 +19,11 @@ const MAX_STRETCHED: i128 = 1 << 24;
 ///
 /// Where `f` and `g` are dates with offsets, most offsets put the source on one side of the target, and need one scan.
 /// The few others are plain windows.
-pub struct ValueInBand;
+pub enum ValueInBand {
+    InTimeline,
+    /// Beside equalities, by which the rows are sorted.
+    AmongMatches,
+}
 
 impl Rule for ValueInBand {
     fn name(&self) -> &'static str {
@@ -27,7 +31,12 @@ impl Rule for ValueInBand {
     }
 
     fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
-        let test = Test::of(cx.form, lookup).ok_or(OtherShape)?;
+        let (matching, others) = match self {
+            ValueInBand::InTimeline => (Vec::new(), lookup.residual.clone()),
+            ValueInBand::AmongMatches => lookup.equalities(cx.form),
+        };
+        let lookup = &Lookup { residual: others, ..lookup.clone() };
+        let test = Test { matching, ..Test::of(cx.form, lookup).ok_or(OtherShape)? };
         if test.width <= 0 {
             return cx.fold_over(lookup, Vec::new());
         }
@@ -57,8 +66,10 @@ struct Test {
     low: Linear,
     width: i128,
     differs: Option<[Scalar; 2]>,
-    /// Likewise two values that must be equal.
+    /// Likewise two values that must be equal, and become part of the band.
     equal: Option<[Scalar; 2]>,
+    /// Equalities that take a sort.
+    matching: Vec<Equality>,
 }
 
 /// The test's `value` and `low`, less their rows' dates, and the ranges of those.
@@ -98,7 +109,14 @@ impl Test {
         let ValueRange { value, lows, highs } = ValueRange::of(form, lookup, &rest)?;
         let ([low], [high]) = (&lows[..], &highs[..]) else { return None };
         let width = high.constant - low.constant + 1;
-        (low.terms == high.terms).then(|| Test { value, low: low.clone(), width, differs, equal })
+        (low.terms == high.terms).then(|| Test {
+            value,
+            low: low.clone(),
+            width,
+            differs,
+            equal,
+            matching: Vec::new(),
+        })
     }
 
     /// If the two sides are their rows' dates plus something, that.
@@ -119,9 +137,12 @@ impl Test {
         let (low, differs) = (self.low.to_scalar(), self.differs.clone());
         let [theirs, own] =
             [0, 1].map(|side| differs.iter().map(|sides| not_null(sides[side].clone())).collect::<Vec<_>>());
-        let filter = form.conjuncts([&lookup.own[..], &self.value.is_present(), &theirs].concat());
+        let can_match = Vec::from_iter(self.matching.iter().filter_map(Equality::precondition));
+        let filter =
+            form.conjuncts([&lookup.own[..], &self.value.is_present(), &theirs, &can_match].concat());
+        let equal = self.matching.iter().map(Equality::sides).collect();
         let (row, source, width) = (lookup.target, lookup.source, self.width.unsigned_abs());
-        let band = Band { row, source, filter, value, low, width, bounds, days, is_ordered, differs };
+        let band = Band { row, source, filter, value, low, width, bounds, days, is_ordered, differs, equal };
         let found = form.define(Definition::AnyInBand(Box::new(band)), Type::Boolean);
         Scalar::all(form.conjuncts([self.low.is_present(), own].concat()).into_iter().chain([found]))
     }
@@ -131,7 +152,7 @@ impl Test {
         let window = lookup.days.and(Interval { low: Some(start), high: Some(start + self.width - 1) });
         let differs =
             self.differs.iter().map(|[theirs, own]| theirs.clone().compare(Comparison::Ne, own.clone()));
-        let select = lookup.select(cx.form, window, &Vec::from_iter(differs));
+        let select = lookup.select(cx.form, window, &Vec::from_iter(differs.chain(terms_of(&self.matching))));
         cx.exists(select.and([condition]))
     }
 }
@@ -229,7 +250,7 @@ mod tests {
     #[test]
     fn rewrites_the_days_after_a_discharge() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.d BETWEEN t.d + t.n AND t.d + t.n + 30)";
-        insta::assert_snapshot!(before_and_after(&ValueInBand, sql), @r"
+        insta::assert_snapshot!(before_and_after(&ValueInBand::InTimeline, sql), @r"
         Exists(s2: s2.date >= (t1.date + t1.n) AND s2.date <= ((t1.date + t1.n) + 30))
         = CASE WHEN (((0 + t1.n) = 0 AND Exists(s2: (s2.date - t1.date) >= 0 AND (s2.date - t1.date) <= 30)) OR ((0 + t1.n) >= 1 AND AnyInBand((s2.date - 1970-01-01) in 31 values from ((0 + (t1.date - 1970-01-01)) + t1.n)))) THEN true ELSE false END
         ");
@@ -239,7 +260,7 @@ mod tests {
     fn rewrites_an_age_at_a_visit() {
         let sql =
             "EXISTS (SELECT 1 FROM p WHERE p.k = t.k AND EXTRACT(YEAR FROM t.d) - p.born BETWEEN 18 AND 64)";
-        insta::assert_snapshot!(before_and_after(&ValueInBand, sql), @r"
+        insta::assert_snapshot!(before_and_after(&ValueInBand::InTimeline, sql), @r"
         Exists(p2: (Extract(Year)(t1.date) - p2.born) >= 18 AND (Extract(Year)(t1.date) - p2.born) <= 64)
         = AnyInBand(p2.born in 47 values from (-64 + Extract(Year)(t1.date)))
         ");

@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_sql::{Aggregate, ColumnId, Comparison, Scalar, WindowFunction};
+use trefoil_sql::{Aggregate, ColumnId, Comparison, Scalar, WindowFunction, simplify};
 
 use super::{Branch, Translator};
 use crate::timeline::logical::algebra::function_of;
 use crate::timeline::logical::duplicates::{apart, is_one_group, lots, with_duplicates};
-use crate::timeline::logical::form::{Kind, ONWARD, Ordering, Select};
+use crate::timeline::logical::form::{Definition, Kind, ONWARD, Ordering, Row, Select};
+use crate::timeline::logical::intervals::first_that_holds;
 use crate::timeline::logical::layers::{self, Contribution, Layer};
 use crate::timeline::logical::parts::{Part, Parts};
 use crate::timeline::logical::scalars::{is_null, not_null, unguarded};
@@ -61,6 +62,7 @@ impl Translator<'_, '_> {
         if parts.parts.iter().all(|part| part.kind != Kind::Total) {
             contributions = contributions.into_iter().map(|each| with_duplicates(&self.form, each)).collect();
         }
+        contributions.iter_mut().for_each(|contribution| self.fix_constant_keys(contribution));
         let mut grouped = Vec::new();
         for contributions in lots(&self.form, contributions) {
             if is_one_group(&self.form, &contributions) {
@@ -80,9 +82,9 @@ impl Translator<'_, '_> {
                     grouped.push(self.one_group(&pieces, keys, parts));
                     continue;
                 }
-                for piece in pieces {
-                    let root = layers::roots(&self.form, &piece)[0];
-                    layers.push(layers::layer(&mut self.form, &piece, root, parts));
+                for piece in &pieces {
+                    let root = self.root_among_others(piece);
+                    layers.push(layers::layer(&mut self.form, piece, root, parts));
                 }
             }
             for layers in apart(layers, |layer| &layer.keys) {
@@ -91,6 +93,40 @@ impl Translator<'_, '_> {
             }
         }
         Ok(grouped)
+    }
+
+    /// Where a contribution is gathered. One that is grouped by a pick's date meets that day's others only at the pick.
+    fn root_among_others(&self, contribution: &Contribution) -> Row {
+        let roots = layers::roots(&self.form, contribution);
+        let picked = contribution.keys.iter().filter_map(|key| self.form.as_picked(key));
+        let mut dated = picked.filter_map(|(_, value)| self.form.date_of(value));
+        dated.find(|pick| roots.contains(pick)).unwrap_or(roots[0])
+    }
+
+    /// A value that the filter leaves one possibility for, as `year = 2024` does, makes no further groups.
+    fn fix_constant_keys(&mut self, contribution: &mut Contribution) {
+        let Contribution { select, keys, .. } = contribution;
+        for key in keys.iter_mut().filter(|key| !key.can_fail()) {
+            let [row] = Vec::from_iter(self.form.free(key))[..] else { continue };
+            let is_plain = |term: &&Scalar| {
+                self.form.reads_only(term, row)
+                    && !term.can_fail()
+                    && !term.columns().is_disjoint(&key.columns())
+            };
+            let own: Vec<Scalar> = select.filter.iter().filter(is_plain).cloned().collect();
+            let is_stored =
+                |id| matches!(self.form.definition(id), Definition::Stored { .. } | Definition::Date(_));
+            if own.is_empty() || !own.iter().chain([&*key]).flat_map(Scalar::columns).all(is_stored) {
+                continue;
+            }
+            let values = self.optimizer().with_context(|cx| {
+                cx.domains.domain(cx.form, row, &own, key).filter(|domain| domain.size == Some(1))?;
+                cx.domains.values(cx.form, row, &own, key)
+            });
+            if let Some([only]) = values.as_deref() {
+                *key = Scalar::Literal(only.clone(), key.ty());
+            }
+        }
     }
 
     /// The distinct combinations of several rows' dates, and of whatever else is a key. If the rows are related
@@ -155,7 +191,7 @@ impl Translator<'_, '_> {
         };
         let keys: Vec<_> = keys.iter().map(key).collect();
         let term = |part: &Part| match part.once_for == once_for {
-            true => self.evaluate(branch, &part.term),
+            true => without_nulls(self.evaluate(branch, &part.term)),
             false => Scalar::null(part.id.ty()),
         };
         let terms: Vec<_> = parts.parts.iter().map(term).collect();
@@ -201,6 +237,14 @@ impl Translator<'_, '_> {
         let is_outside =
             |term: &Scalar| !self.form.reads_only(term, row) && self.form.follows_from(term, row, &known);
         let (outside, filter): (Vec<_>, Vec<_>) = filter.into_iter().partition(is_outside);
+        if terms.is_empty()
+            && let Some(select) = first_that_holds(&mut self.form, row, &filter, &values)
+        {
+            return Ok(Branch {
+                select: select.and(outside),
+                columns: keys.iter().copied().zip(values).collect(),
+            });
+        }
         if !filter.iter().chain(&values).chain(&terms).all(|scalar| self.form.reads_only(scalar, row)) {
             return Err(Obstacle::ListsPairs);
         }
@@ -221,17 +265,29 @@ impl Translator<'_, '_> {
             descending: false,
             nulls_first: false,
         }));
+        let is_shared = |(term, part): (&Scalar, &Part)| {
+            part.kind != Kind::Total && self.form.follows_from(term, row, &known)
+        };
+        let are_shared: Vec<bool> = terms.iter().zip(&parts.parts).map(is_shared).collect();
         let mut over = |function| self.form.window(row, &filter, values.clone(), order.clone(), function);
         let is_first = over(WindowFunction::RowNumber).compare(Comparison::Eq, Scalar::integer(1));
-        let total = |((term, part), is_date): ((Scalar, &Part), bool)| match is_date {
+        let total = |(((term, part), is_date), is_shared): (((Scalar, &Part), bool), bool)| match is_date {
+            _ if is_shared => term,
             true if (part.kind == Kind::Min) == earliest.is_some() => term,
             true => over(WindowFunction::LastValue(term, ONWARD)),
             false => over(WindowFunction::Aggregate(taking(part.kind, term), ONWARD)),
         };
-        let totals = terms.into_iter().zip(&parts.parts).zip(dates).map(total).collect();
+        let totals = terms.into_iter().zip(&parts.parts).zip(dates).zip(are_shared).map(total).collect();
         let columns = keys.iter().copied().zip(values).chain(results(parts, totals)).collect();
         Ok(Branch { select: Select::of(row, filter).and([is_first]).and(outside), columns })
     }
+}
+
+/// A term of an unmatched row of an outer join, whose NULLs may decide its conditions.
+fn without_nulls(term: Scalar) -> Scalar {
+    let mut has_null_operand = false;
+    term.walk(&mut |node| has_null_operand |= node.is_strict() && node.children().into_iter().any(is_null));
+    if has_null_operand { simplify(term) } else { term }
 }
 
 /// The aggregate that takes a part's `term`. A total of ones is a count, which can be capped.

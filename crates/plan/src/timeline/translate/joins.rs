@@ -6,8 +6,8 @@
 use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar};
 
 use super::{Branch, MAX_BRANCHES, Translator};
-use crate::timeline::logical::form::{Kind, Select};
-use crate::timeline::logical::lookup::nearest_day;
+use crate::timeline::logical::form::Select;
+
 use crate::timeline::logical::scalars::{guarded, is_true};
 use crate::timeline::{Obstacle, Planned};
 
@@ -37,7 +37,8 @@ impl Translator<'_, '_> {
             }
             _ => self.side(right, &needed)?,
         };
-        if right.is_keyed && !self.are_linked(&left, &right, on.conjuncts()) {
+        let has_no_pairs = *on == Scalar::FALSE || left.branches.is_empty() || right.branches.is_empty();
+        if right.is_keyed && !has_no_pairs && !self.are_linked(&left, &right, on.conjuncts()) {
             return Err(Obstacle::JoinOffKey);
         }
         self.outer_join(kind, &left, &right, on)
@@ -58,6 +59,9 @@ impl Translator<'_, '_> {
         let needed = needed.iter().copied().chain(conditions.iter().flat_map(Scalar::columns)).collect();
         let mut sides =
             leaves.into_iter().map(|leaf| self.side(leaf, &needed)).collect::<Planned<Vec<_>>>()?;
+        if conditions.contains(&Scalar::FALSE) || sides.iter().any(|side| side.branches.is_empty()) {
+            return Ok(Vec::new());
+        }
         let mut joined =
             sides.remove(sides.iter().position(|side| side.is_keyed).ok_or(Obstacle::JoinOffKey)?);
         while !sides.is_empty() {
@@ -73,7 +77,11 @@ impl Translator<'_, '_> {
                 .collect();
             joined.columns.extend(next.columns);
         }
-        Ok(self.filter(joined.branches, &Scalar::all(conditions)))
+        let branches = self.filter(joined.branches, &Scalar::all(conditions));
+        Ok(branches
+            .into_iter()
+            .map(|branch| self.without_single_matches(with_lists_passed_on(branch, &[])))
+            .collect())
     }
 
     fn side(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Side> {
@@ -137,7 +145,7 @@ impl Translator<'_, '_> {
         for branch in &left.branches {
             let mut matches = self.matches(branch, right, on);
             if let ([only], JoinKind::Left | JoinKind::Single) = (&mut matches[..], kind) {
-                self.asked_by(branch, |this| this.look_up_if_single(only, &right.columns));
+                *only = self.without_single_matches(only.clone());
             }
             match kind {
                 JoinKind::Left => joined.extend(self.left_join(branch, &matches, &right.columns)),
@@ -166,29 +174,9 @@ impl Translator<'_, '_> {
     /// The rows of `right` that match a row of `left`, which stays free. They have the columns of both.
     fn matches(&mut self, left: &Branch, right: &Side, on: &Scalar) -> Vec<Branch> {
         let beside = |branch: &Branch| branch.clone().with(left.columns.clone());
-        self.asked_by(left, |this| this.filter(right.branches.iter().map(beside).collect(), on))
-    }
-
-    /// If the matches are one row a day, on a day that the left row names, makes their `columns` lookups.
-    fn look_up_if_single(&mut self, matches: &mut Branch, columns: &ColumnSet) {
-        let (select, Some(row)) = (matches.select.clone(), matches.select.only_row()) else { return };
-        let is_daily = |term: &Scalar| {
-            let window = self.form.first_of_groups(term).filter(|window| window.row == row);
-            window
-                .is_some_and(|window| window.partition.iter().all(|value| self.form.date_of(value).is_some()))
-        };
-        if !select.filter.iter().any(is_daily)
-            || !select.filter.iter().any(|term| nearest_day(&self.form, term, row).is_some())
-        {
-            return;
-        }
-        for id in columns {
-            let value = self.evaluate(matches, &(*id).into());
-            if self.form.reads(&value, row) {
-                matches.columns.insert(*id, self.form.define_fold(select.clone(), Kind::Last, value));
-            }
-        }
-        matches.select = Select::default().and(self.form.exists(select));
+        let matches =
+            self.asked_by(left, |this| this.filter(right.branches.iter().map(beside).collect(), on));
+        matches.into_iter().map(|branch| with_lists_passed_on(branch, &left.select.filter)).collect()
     }
 
     /// Whether the branches have any row. It is never NULL.
@@ -250,6 +238,24 @@ fn flatten<'a>(rel: &'a Rel, leaves: &mut Vec<&'a Rel>, conditions: &mut Vec<Sca
         }
         _ => leaves.push(rel),
     }
+}
+
+/// `a = b AND a IN (list)` says `b IN (list)`, and then there are only those values to go through. What is `known` counts
+/// as one of the branch's conditions.
+fn with_lists_passed_on(mut branch: Branch, known: &[Scalar]) -> Branch {
+    let (filter, mut lists) = (&branch.select.filter, Vec::new());
+    for term in filter {
+        let Scalar::Compare(Comparison::Eq, a, b) = term else { continue };
+        for other in filter.iter().chain(known) {
+            let Scalar::InList(listed, values) = other else { continue };
+            let equal = [(a, b), (b, a)].into_iter().find(|(own, _)| *own == listed);
+            let equal = equal.filter(|(own, other)| other.as_column().is_some() && own.ty() == other.ty());
+            lists.extend(equal.map(|(_, other)| Scalar::InList(other.clone(), values.clone())));
+        }
+    }
+    lists.retain(|list| !filter.contains(list) && !known.contains(list));
+    branch.select.filter.extend(lists);
+    branch
 }
 
 /// Every pair of a row of each that share their key.

@@ -1,7 +1,11 @@
 //! A relational tree to the logical form: a union of [`Branch`]es.
 
+mod across_keys;
+mod first_of_sets;
+mod first_pair;
 mod groups;
 mod joins;
+mod one_match;
 mod output;
 mod partitions;
 mod split;
@@ -25,6 +29,8 @@ use crate::lower::Lowering;
 pub const MAX_BRANCHES: usize = 600;
 /// Writing columns out in terms of each other can double an expression at each level of a query.
 const LARGEST_EXPRESSION: usize = 20_000;
+/// Rules cannot see into a column, so only an expression of more nodes than this is made one.
+const LARGEST_UNNAMED: usize = 500;
 
 /// Some of a relation's rows: one for each combination of `select`.
 #[derive(Clone, Debug, Default)]
@@ -87,7 +93,7 @@ impl<'l, 'a> Translator<'l, 'a> {
     pub fn plan(mut self, rel: &Rel, needed: &ColumnSet) -> Planned<(Plan, Vec<Value>)> {
         let start = self.memo.checkpoint();
         let mut root = self.relation(rel, needed)?;
-        if self.memo.may_share_a_sort() {
+        if self.memo.may_share_a_sort(&root) {
             root = self.with_sorts_if_cheaper(start, root, rel, needed);
         }
         Ok((self.memo.into_plan(root, self.lowering), self.parameters))
@@ -148,14 +154,31 @@ impl<'l, 'a> Translator<'l, 'a> {
             Rel::Window { .. } => self.windows(rel, needed, &Scalar::TRUE)?,
             Rel::UnionAll { inputs, columns } => self.union(inputs, columns)?,
             Rel::Sort { input, offset: 0, limit: None, .. } => self.translate(input, needed)?,
+            Rel::Values { rows, .. } if rows.is_empty() => Vec::new(),
             Rel::Sort { .. } | Rel::Values { .. } => return Err(Obstacle::Subrelation),
         };
+        let branches: Vec<Branch> =
+            branches.into_iter().map(|branch| self.with_large_parts_named(branch)).collect();
         let is_small =
             |branch: &Branch| branch.columns.values().all(|value| size(value) <= LARGEST_EXPRESSION);
         if branches.len() > MAX_BRANCHES || !branches.iter().all(is_small) {
             return Err(Obstacle::TooExpensive);
         }
         Ok(branches)
+    }
+
+    /// The branch with a column in place of each large expression, so that later steps do not copy it.
+    fn with_large_parts_named(&mut self, mut branch: Branch) -> Branch {
+        for value in branch.select.filter.iter_mut().chain(branch.columns.values_mut()) {
+            if size(value) > LARGEST_UNNAMED && !value.can_fail() {
+                *value = match Vec::from_iter(self.form.free(value))[..] {
+                    [] => self.form.define(Definition::OfKey(value.clone()), value.ty()),
+                    [row] => self.form.name(row, value.clone()).into(),
+                    _ => continue,
+                };
+            }
+        }
+        branch
     }
 
     fn scan(&mut self, table: usize, columns: &[(ColumnId, usize)]) -> Planned<Branch> {
@@ -212,12 +235,28 @@ impl<'l, 'a> Translator<'l, 'a> {
     /// The rows for which `predicate` is true.
     pub fn filter(&mut self, branches: Vec<Branch>, predicate: &Scalar) -> Vec<Branch> {
         let filter = |branch: Branch| {
-            let condition = as_existence(&mut self.form, branch.read(predicate));
+            let condition = self.with_safe_parts_named(branch.read(predicate));
+            let condition = as_existence(&mut self.form, condition);
             let taken = self.taken(&branch.select);
             let terms = failures::terms_in_turn(&mut self.form, condition, &taken);
             self.restrict(branch, [Scalar::all(terms)])
         };
         branches.into_iter().filter_map(filter).collect()
+    }
+
+    /// The same condition, with a column for each part that only looks as if it could fail, as `MAKE_DATE(year, 1, 1)`
+    /// does. Rules may move such a part, which they must not do with one that raises errors.
+    fn with_safe_parts_named(&mut self, scalar: Scalar) -> Scalar {
+        if !scalar.can_fail() {
+            return scalar;
+        }
+        let scalar = scalar.map_children(&mut |child| self.with_safe_parts_named(child));
+        match Vec::from_iter(self.form.free(&scalar))[..] {
+            [row] if scalar.can_fail_itself() && self.optimizer().never_fails(row, &scalar) => {
+                self.form.name(row, scalar).into()
+            }
+            _ => scalar,
+        }
     }
 
     /// [`Branch::read`], for a value that is to be computed in the branch's rows. It raises no error in any others.

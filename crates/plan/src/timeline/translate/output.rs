@@ -139,9 +139,15 @@ impl Translator<'_, '_> {
         let contributions =
             contributions.into_iter().flat_map(|contribution| self.by_size(contribution)).collect();
         let layers = self.cheapest_layers(contributions, keys, parts)?;
-        let merge = |layers: Vec<Layer>| match layers::merge(&mut self.form, layers.clone(), parts) {
-            Some(layer) => vec![layer],
-            None => self.merged_by_row(layers, parts),
+        let merge = |layers: Vec<Layer>| {
+            // What was chosen in a projection would have to be found again on the timeline.
+            let stays = |merged: &Layer| {
+                layers.iter().any(|layer| [merged.path, AccessPath::Timeline].contains(&layer.path))
+            };
+            match layers::merge(&mut self.form, layers.clone(), parts).filter(stays) {
+                Some(layer) => vec![layer],
+                None => self.merged_by_row(layers, parts),
+            }
         };
         Ok(apart(layers, |layer| &layer.keys).into_iter().flat_map(merge).collect())
     }
@@ -253,7 +259,10 @@ impl Translator<'_, '_> {
                     if let Some(last) = last.filter(|last| paths.contains(&last.path)) {
                         paths = vec![last.path];
                     }
-                    options.extend(paths.into_iter().map(|path| Layer { path, ..layer.clone() }));
+                    for layer in layers::asking_the_counts(&mut self.form, &layer).into_iter().chain([layer])
+                    {
+                        options.extend(paths.iter().map(|&path| Layer { path, ..layer.clone() }));
+                    }
                 }
                 layers.push(self.optimizer().cheapest_layer(options, columns, parts)?);
             }
@@ -335,7 +344,7 @@ fn bring_argument(
     aggregate: &Aggregate,
 ) -> Planned<()> {
     if !aggregate.distinct && branches.iter().any(|branch| branch.select.rows.len() > 1) {
-        return Err(Obstacle::ListsPairs);
+        return Err(Obstacle::PercentileOfPairs);
     }
     let argument = guarded(aggregate.filter.conjuncts().to_vec(), aggregate.argument.clone());
     for (contribution, branch) in contributions.iter_mut().zip(branches) {

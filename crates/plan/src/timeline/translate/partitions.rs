@@ -26,12 +26,27 @@ impl Translator<'_, '_> {
             return Ok(branches);
         }
         if !self.has_key(&branches, partition) {
-            return Err(Obstacle::WindowOffKey);
+            return self.across_keys(branches, rel, needed);
         }
-        if let [(number, WindowFunction::RowNumber)] = functions[..]
-            && wanted.conjuncts().contains(&Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1)))
+        let number =
+            if let [(number, WindowFunction::RowNumber)] = functions[..] { Some(number) } else { None };
+        let is_one = |number: ColumnId| Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1));
+        let first = number.filter(|&number| wanted.conjuncts().contains(&is_one(number)));
+        if first.is_some() {
+            branches = self.candidates_for_first(branches, partition, order, &read);
+        }
+        if let [only] = &branches[..]
+            && only.select.rows.is_empty()
         {
-            branches = branches.into_iter().map(|branch| self.without_repeats(branch, &read)).collect();
+            return self.over_one_row(only, functions).map(|branch| vec![branch]);
+        }
+        if let Some(number) = first
+            && branches.iter().all(|branch| partition.iter().all(|id| self.is_key(branch, &(*id).into())))
+            && let sets = self.disjoint_sets(branches.clone())
+            && sets.len() > 1
+        {
+            let firsts = self.first_of_sets(sets, partition, order, &read)?;
+            return Ok(firsts.into_iter().map(|first| first.with([(number, Scalar::integer(1))])).collect());
         }
         let mut seen = needed & &read;
         seen.extend(functions.iter().flat_map(|(_, function)| function.scalars()).flat_map(Scalar::columns));
@@ -47,6 +62,60 @@ impl Translator<'_, '_> {
             }
         }
         self.functions_over(branches, partition, order, functions, &seen)
+    }
+
+    /// Fewer rows, or rows of fewer variables, among which each partition has the same first.
+    fn candidates_for_first(
+        &mut self,
+        branches: Vec<Branch>,
+        partition: &[ColumnId],
+        order: &[SortKey],
+        read: &ColumnSet,
+    ) -> Vec<Branch> {
+        let branches: Vec<Branch> =
+            branches.into_iter().map(|branch| self.without_repeats(branch, read)).collect();
+        if let [pairs] = &branches[..]
+            && pairs.select.rows.len() > 1
+            && let Some(rows) = self.first_pair(pairs, partition, order, read)
+        {
+            return vec![rows];
+        }
+        self.nearest_matches(&branches, partition, order, read).map_or(branches, |rows| vec![rows])
+    }
+
+    /// Window functions over a branch that has one row for each key at most.
+    fn over_one_row(&mut self, branch: &Branch, functions: &[(ColumnId, WindowFunction)]) -> Planned<Branch> {
+        let mut columns = Vec::new();
+        for (id, function) in functions {
+            let has_own_row = |frame: &Frame| match (frame.start, frame.end, frame.unit) {
+                (Bound::Unbounded | Bound::Offset(..=0), Bound::Unbounded | Bound::Offset(0..), _) => {
+                    Ok(true)
+                }
+                (.., FrameUnit::Rows) => Ok(false),
+                _ => Err(Obstacle::WindowFrame),
+            };
+            let value = match function {
+                WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => {
+                    Scalar::integer(1)
+                }
+                WindowFunction::Shift { argument, offset, default } => {
+                    self.evaluate(branch, if *offset == 0 { argument } else { default })
+                }
+                WindowFunction::FirstValue(value, frame) | WindowFunction::LastValue(value, frame) => {
+                    if has_own_row(frame)? {
+                        self.evaluate(branch, value)
+                    } else {
+                        Scalar::null(id.ty())
+                    }
+                }
+                WindowFunction::Aggregate(aggregate, frame) => {
+                    let rows = Vec::from_iter(has_own_row(frame)?.then(|| branch.clone()));
+                    self.aggregates(rows, &[(*id, aggregate.clone())])?.remove(0).1
+                }
+            };
+            columns.push((*id, value));
+        }
+        Ok(branch.clone().with(columns))
     }
 
     /// If the branch is the distinct rows of each date, and has nothing but their values: all those rows.
@@ -83,12 +152,7 @@ impl Translator<'_, '_> {
         let (row, branch) = self.side_by_side(branches)?;
         let partition: Vec<_> =
             partition.iter().map(|&column| self.evaluate(&branch, &column.into())).collect();
-        let ordering = |key: &SortKey| Ordering {
-            value: self.evaluate(&branch, &key.column.into()),
-            descending: key.descending,
-            nulls_first: key.nulls_first,
-        };
-        let mut order: Vec<_> = order.iter().map(ordering).collect();
+        let mut order = self.orderings(&branch, order);
         if functions.iter().all(|(_, function)| ignores_peers(function)) {
             let of_number = |at| self.form.order_of_number(row, &partition, &order[..=at]);
             order = (0..order.len()).find_map(of_number).unwrap_or(order);
@@ -109,19 +173,35 @@ impl Translator<'_, '_> {
                 columns.push((*id, value));
                 continue;
             }
-            let mut function = function.clone();
-            if let WindowFunction::Aggregate(call, _) = &mut function
-                && call.argument.can_fail_unguarded()
-            {
-                call.argument = guarded(call.filter.conjuncts().to_vec(), call.argument.clone());
-            }
-            function.scalars_mut().into_iter().for_each(|scalar| *scalar = self.evaluate(&branch, scalar));
+            let function = self.evaluate_function(&branch, function);
             columns.push((
                 *id,
                 self.form.window(row, &branch.select.filter, partition.clone(), order.clone(), function),
             ));
         }
         Ok(vec![branch.with(columns)])
+    }
+
+    /// The keys of an order, in a branch's rows.
+    pub(super) fn orderings(&mut self, branch: &Branch, order: &[SortKey]) -> Vec<Ordering> {
+        let ordering = |&SortKey { column, descending, nulls_first }: &SortKey| Ordering {
+            value: self.evaluate(branch, &column.into()),
+            descending,
+            nulls_first,
+        };
+        order.iter().map(ordering).collect()
+    }
+
+    /// [`Translator::evaluate`], for the arguments of a function.
+    pub(super) fn evaluate_function(&mut self, branch: &Branch, function: &WindowFunction) -> WindowFunction {
+        let mut function = function.clone();
+        if let WindowFunction::Aggregate(call, _) = &mut function
+            && call.argument.can_fail_unguarded()
+        {
+            call.argument = guarded(call.filter.conjuncts().to_vec(), call.argument.clone());
+        }
+        function.scalars_mut().into_iter().for_each(|scalar| *scalar = self.evaluate(branch, scalar));
+        function
     }
 
     /// A function that is the same in all of a key's rows, as the GROUP BY or the pick that would also give it.
@@ -153,7 +233,7 @@ impl Translator<'_, '_> {
     }
 
     /// The branches as one, each of whose rows is a row of the timeline.
-    fn side_by_side(&mut self, mut branches: Vec<Branch>) -> Planned<(Row, Branch)> {
+    pub(super) fn side_by_side(&mut self, mut branches: Vec<Branch>) -> Planned<(Row, Branch)> {
         let rows = branches
             .iter()
             .map(|branch| branch.select.only_row())

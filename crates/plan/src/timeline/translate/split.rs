@@ -11,7 +11,7 @@ use crate::timeline::logical::scalars::{guarded, is_true, not_null};
 use crate::timeline::{Obstacle, Planned};
 
 /// Keys with fewer rows than this are counted by their number without a sort.
-const MANY_ROWS: usize = 512;
+const MANY_ROWS: usize = 256;
 
 impl Translator<'_, '_> {
     /// The same contribution in pieces, the keys of each of which read at most one row.
@@ -64,7 +64,7 @@ impl Translator<'_, '_> {
         };
         let is_many = count.clone().compare(Comparison::Ge, Scalar::integer(MANY_ROWS as i128));
         let with_many = self.form.new_subset(Row::HEAD, vec![is_many.clone()]);
-        self.form.bound(with_many, rows / MANY_ROWS);
+        self.form.bound(with_many, rows / MANY_ROWS, MANY_ROWS);
         let bounded =
             Scalar::Call(Function::Least, vec![count.clone(), Scalar::integer(MANY_ROWS as i128 - 1)]);
         let few = Contribution {

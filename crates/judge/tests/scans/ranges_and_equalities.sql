@@ -1,0 +1,14 @@
+SELECT x.k, x.d, x.v, (SELECT COUNT(*) FROM p y WHERE y.k = x.k AND y.v = x.v AND y.d BETWEEN x.d AND x.d + 90) FROM a x;
+SELECT x.k, x.d, x.v, (SELECT COUNT(*) FROM a y WHERE y.k = x.k AND y.d BETWEEN x.d + x.v AND x.d + 9) FROM a x;
+SELECT x.k, x.d, x.v, (SELECT COUNT(*) FROM a y WHERE y.k = x.k AND y.d BETWEEN x.d + x.v AND x.d + 9) >= 2 FROM a x;
+SELECT x.k, x.d, x.v, (SELECT SUM(y.v) FROM a y WHERE y.k = x.k AND y.v = x.v + 1 AND y.d <= x.d) FROM a x;
+SELECT x.k, x.d, x.v, (SELECT COUNT(*) FROM a y WHERE y.k = x.k AND y.v <> x.v AND y.d <= x.d) FROM a x;
+SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM a y WHERE y.k = x.k AND y.v / 4 = x.v / 4 AND y.d - x.d - x.v BETWEEN 1 AND 9) FROM a x;
+SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM a y WHERE y.k = x.k AND y.v / 4 = x.v / 5 AND y.d + y.v - x.d BETWEEN -2 AND 9) FROM a x;
+SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM b y WHERE y.k = x.k AND y.v % 2 = x.v % 2 AND y.d < x.d AND y.d + y.v >= x.d) FROM a x;
+SELECT x.k, x.d, x.v, (SELECT COUNT(*) FROM b y WHERE y.k = x.k AND y.v % 2 = x.v % 2 AND x.d BETWEEN y.d AND y.d + y.v + 3) FROM a x;
+SELECT x.k, x.d, x.v, (SELECT COUNT(*) FROM a y WHERE y.k = x.k AND y.v % 2 = x.v % 2 AND y.d - x.d BETWEEN 1 AND 30) >= 2 FROM a x;
+SELECT x.k, x.d, x.v, (SELECT MIN(y.d) FROM a y WHERE y.k = x.k AND y.v IS NOT DISTINCT FROM x.v AND y.d - x.d BETWEEN 1 AND 30) FROM a x;
+SELECT x.k, x.d, x.v, (SELECT y.v FROM b y WHERE y.k = x.k AND y.d > x.d + x.v ORDER BY y.d, y.v LIMIT 1) FROM a x;
+SELECT x.k, x.d, x.v, (SELECT y.v FROM a y WHERE y.k = x.k AND y.d BETWEEN x.d - 20 AND x.d - x.v ORDER BY y.d DESC, y.v LIMIT 1) FROM a x;
+SELECT x.k, x.d, x.v, (SELECT MAX(y.d + 9 * y.v) FROM a y WHERE y.k = x.k AND y.v % 2 = x.v % 2 AND y.d - x.d BETWEEN -6 AND 2) FROM a x;

@@ -1,0 +1,13 @@
+SELECT x.k, x.d, (SELECT COUNT(*) FROM p y WHERE y.k = x.k AND y.d < x.d) FROM a x;
+SELECT x.k, x.d, (SELECT SUM(y.v) FROM p y WHERE y.k = x.k AND y.d >= x.d + 2) FROM b x;
+SELECT x.k, x.d, (SELECT SUM(y.v) FROM q y WHERE y.k = x.k AND y.d BETWEEN x.d - 3 AND x.d + 30) FROM b x;
+SELECT x.k, x.d, x.v, (SELECT MIN(y.d) FROM p y WHERE y.k = x.k AND y.d BETWEEN x.d AND x.d + 9 * x.v) FROM a x;
+SELECT x.k, x.d, x.v, (SELECT MAX(y.d) FROM p y WHERE y.k = x.k AND y.d BETWEEN x.d - x.v AND x.d + 5) FROM a x;
+SELECT x.k, x.d, (SELECT COUNT(*) FROM p y WHERE y.k = x.k AND y.v <= (x.d - DATE '1970-01-01') / 7) FROM a x;
+SELECT x.k, x.d, (SELECT COUNT(*) FROM p y WHERE y.k = x.k AND (y.d IS NULL OR y.d > x.d + 3)) FROM a x;
+SELECT x.k, x.d, (SELECT COUNT(*) FROM p y WHERE y.k = x.k AND x.d < MAKE_DATE(1970, 1, 1) + 9 * y.v) FROM a x;
+SELECT x.k, x.d, (SELECT COUNT(*) FROM a y WHERE y.k = x.k AND y.d < x.d) FROM p x;
+SELECT x.k, x.d, x.v, (SELECT SUM(y.v) FROM b y WHERE y.k = x.k AND y.d BETWEEN x.d - x.v AND x.d + 9) FROM p x;
+SELECT x.k, x.d, (SELECT MIN(y.d) FROM a y WHERE y.k = x.k AND y.d BETWEEN x.d AND x.d + 30) FROM q x;
+SELECT x.k, x.d, (SELECT MAX(y.v) FROM a y WHERE y.k = x.k AND y.d >= x.d + x.v) FROM p x;
+SELECT x.k, x.d, (SELECT COUNT(*) FROM p y WHERE y.k = x.k AND x.d BETWEEN y.d - 2 * y.v AND y.d + 9 * y.v) FROM a x;

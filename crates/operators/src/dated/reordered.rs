@@ -1,0 +1,142 @@
+//! A timeline in another order within each key: by values that a source and a target must share, and then either by
+//! date or by a value that the target bounds. It takes one sort, and one move back.
+
+use trefoil_circuits::scan::Direction;
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Shape, Wire};
+
+use super::Timeline;
+use crate::segments::{Regrouped, Segments};
+use crate::{Number, Value};
+
+/// What a source and a target must have in common beside the key.
+#[derive(Clone, Debug, Default)]
+pub struct Matching {
+    /// Equally many bits: those of a row as a source, and as a target.
+    pub source: Vec<Wire>,
+    pub target: Vec<Wire>,
+    /// If no row is both, it is set in all sources and in no target.
+    pub is_source: Option<Wire>,
+}
+
+/// The rows in their new order, and the way back.
+pub struct Reordered {
+    /// The runs of rows that match.
+    pub keys: Segments,
+    rows: Regrouped,
+    copies: Copies,
+}
+
+/// How the rows stand for sources and targets before the sort.
+#[derive(Clone, Copy)]
+struct Copies {
+    shape: Shape,
+    /// Whether each row is there twice: as a source, and right after that as a target.
+    are_two: bool,
+    /// Set in the rows that stand for targets alone.
+    is_target: Wire,
+}
+
+impl Timeline {
+    /// The timeline whose key has the bits of `matching` too, and the `payload` in its order.
+    pub fn by_matches(
+        &self,
+        c: &mut Circuit,
+        matching: &Matching,
+        payload: &[Wire],
+    ) -> (Timeline, Reordered) {
+        let Matching { source, target, is_source } = matching;
+        let copies = match source == target {
+            true => Copies { shape: self.keys.shape, are_two: false, is_target: Wire::ZERO },
+            false => Copies::new(c, self.keys.shape, *is_source),
+        };
+        let shared = copies.either(c, source, target);
+        let boundaries = copies.segments(c, self.keys).boundaries(c, &shared);
+        let moving = copies.both(c, &[payload, &self.date, &[self.no_date]].concat());
+        let moving = [&moving[..], boundaries.wires(), &[copies.is_target]].concat();
+        let rows = Regrouped::new(c, copies.shape, &shared, &moving);
+        let rows = Reordered { keys: rows.segments(c, &boundaries, &shared), rows, copies };
+
+        let date: Vec<Wire> = self.date.iter().map(|&bit| rows.wire(c, bit)).collect();
+        let no_date = rows.wire(c, self.no_date);
+        let days = rows.keys.split_by(c, &[&date[..], &[no_date]].concat());
+        (Timeline { keys: rows.keys, days, date, no_date, derived_columns: Vec::new(), ..self.clone() }, rows)
+    }
+
+    /// The matching rows in the order of the sources' `value` and the targets' `bound`. A scan in `direction` meets
+    /// a target after the sources whose value is its bound. Sources of one value keep their order.
+    pub fn by_value(
+        &self,
+        c: &mut Circuit,
+        matching: &Matching,
+        [value, bound]: [&Number; 2],
+        direction: Direction,
+        payload: &[Wire],
+    ) -> Reordered {
+        let copies = Copies::new(c, self.keys.shape, matching.is_source);
+        let unified = Number::unify(c, &[value.clone(), bound.clone()]);
+        let order = copies.either(c, &unified[0].bits, &unified[1].bits);
+        let numbers = self.keys.numbers(c);
+        let run = [copies.both(c, &numbers), copies.either(c, &matching.source, &matching.target)].concat();
+        let is_later = copies.is_target.inverted_if(direction == Direction::Backward);
+        let payload = [copies.both(c, payload), vec![copies.is_target]].concat();
+        let rows = Regrouped::new(c, copies.shape, &[&[is_later], &order[..], &run].concat(), &payload);
+        Reordered { keys: rows.runs(c, &run), rows, copies }
+    }
+}
+
+impl Reordered {
+    /// A wire of the payload, in the new order.
+    pub fn wire(&self, c: &mut Circuit, wire: Wire) -> Wire {
+        self.rows.wire(self.copies.both(c, &[wire])[0])
+    }
+
+    /// A value whose wires are all in the payload, in the new order.
+    pub fn value(&self, c: &mut Circuit, value: &Value) -> Value {
+        value.map_wires(|wire| self.wire(c, wire))
+    }
+
+    /// A flag of the payload, in the new order, and only in the rows that stand for sources.
+    pub fn among_sources(&self, c: &mut Circuit, flag: Wire) -> Wire {
+        let flag = self.wire(c, flag);
+        if self.copies.are_two { c.and(flag, !self.rows.wire(self.copies.is_target)) } else { flag }
+    }
+
+    /// A value at the targets, in the timeline's order.
+    pub fn back(&self, c: &mut Circuit, value: &Value) -> Value {
+        let value = self.rows.back(c, value);
+        if self.copies.are_two { value.map_wires(|wire| c.unzip(wire, 1).1) } else { value }
+    }
+}
+
+impl Copies {
+    fn new(c: &mut Circuit, shape: Shape, is_source: Option<Wire>) -> Copies {
+        if let Some(is_source) = is_source {
+            return Copies { shape, are_two: false, is_target: !is_source };
+        }
+        let shape = shape.with_len(2 * shape.len);
+        Copies { shape, are_two: true, is_target: c.row_index_bit(shape, 0) }
+    }
+
+    /// The bits `source` in the rows that stand for sources, and `target` in the others.
+    fn either(self, c: &mut Circuit, source: &[Wire], target: &[Wire]) -> Vec<Wire> {
+        if !self.are_two {
+            return word::mux(c, self.is_target, target, source);
+        }
+        let half = self.shape.with_len(self.shape.len / 2);
+        source.iter().zip(target).map(|(&source, &target)| c.zip(half, source, target, 1)).collect()
+    }
+
+    /// The same segments, with the copies.
+    fn segments(self, c: &mut Circuit, segments: Segments) -> Segments {
+        if !self.are_two {
+            return segments;
+        }
+        Segments::new(self.shape, self.either(c, &[segments.first], &[Wire::ZERO])[0])
+    }
+
+    /// The same bits in every copy of a row.
+    fn both(self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
+        self.either(c, wires, wires)
+    }
+}

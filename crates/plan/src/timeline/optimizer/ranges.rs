@@ -1,0 +1,160 @@
+//! A lookup whose predicates bound one value of the source, beside any equalities. In the order of that value, it is a
+//! scan.
+
+use trefoil_circuits::scan::Direction;
+use trefoil_sql::{Comparison, Scalar};
+
+use super::{Optimizer, RowSet, sorted};
+use crate::timeline::logical::form::{Fold, Form, Kind, Select};
+use crate::timeline::logical::layers::AccessPath;
+use crate::timeline::logical::linear::Linear;
+use crate::timeline::logical::lookup::{Equality, Lookup, ValueRange, terms_of};
+use crate::timeline::logical::scalars::{guarded, rises_with};
+use crate::timeline::physical::{NodeId, Operator, RangeScan, SortedRows};
+use crate::timeline::{Obstacle, Planned};
+
+/// Such a lookup, and how its rows are to be sorted.
+pub struct Range<'l> {
+    lookup: &'l Lookup,
+    equalities: Vec<Equality>,
+    range: ValueRange,
+    /// Forward to sort by the upper bound, and backward for the lower one.
+    direction: Direction,
+    /// Set if only a projection is sorted.
+    projection: Option<SortedRows>,
+}
+
+/// The lookup, by a sort of all rows.
+pub fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
+    let (equalities, others) = lookup.equalities(o.form);
+    let range = range_of(o.form, lookup, others).ok_or(Obstacle::ListsPairs)?;
+    let direction = *directions(o.form, lookup, &range).first().ok_or(Obstacle::ListsPairs)?;
+    Range { lookup, equalities, range, direction, projection: None }.plan(o)
+}
+
+/// What the lookup's window and these `predicates` say of one value.
+fn range_of(form: &mut Form, lookup: &Lookup, predicates: Vec<Scalar>) -> Option<ValueRange> {
+    let between = Lookup { own: Vec::new(), residual: predicates, ..lookup.clone() }.to_fold(form);
+    ValueRange::of(form, lookup, &between.select.filter)
+        .filter(|_| form.reads_only(&lookup.argument, lookup.source))
+}
+
+/// The directions in which a scan can do the fold. One bound stops the scan, and only the nearest source can be tested
+/// against the other.
+fn directions(form: &Form, lookup: &Lookup, range: &ValueRange) -> Vec<Direction> {
+    let is_dated = range.value.as_shifted().is_some_and(|(term, _)| form.date_of(term).is_some());
+    let can_scan = |&direction: &Direction| {
+        let (limits, bounds) = direction.ordered(&range.lows, &range.highs);
+        let is_enough = match lookup.kind {
+            Kind::Exists | Kind::Total | Kind::CountTo(_) => true,
+            Kind::Min | Kind::Max => limits.is_empty() || takes_nearest(lookup, range, direction),
+            Kind::First | Kind::Last => is_dated && (limits.is_empty() || lookup.kind == nearest(direction)),
+        };
+        is_enough && !bounds.is_empty()
+    };
+    [Direction::Forward, Direction::Backward].into_iter().filter(can_scan).collect()
+}
+
+/// Whether the lookup asks for the extreme of the value itself, which is in the source that a scan has met last.
+fn takes_nearest(lookup: &Lookup, range: &ValueRange, direction: Direction) -> bool {
+    lookup.kind == direction.ordered(Kind::Max, Kind::Min).0
+        && Linear::of(&lookup.argument).is_some_and(|argument| argument.terms == range.value.terms)
+}
+
+fn nearest(direction: Direction) -> Kind {
+    direction.ordered(Kind::Last, Kind::First).0
+}
+
+impl<'l> Range<'l> {
+    /// The lookup, if the rows on one side have a projection, and those on the other are compared by their dates.
+    pub fn in_projection(o: &mut Optimizer<'_, '_>, lookup: &'l Lookup) -> Option<Range<'l>> {
+        let [of_sources, of_targets] = [lookup.source, lookup.target].map(|row| {
+            let mut tables = o.memo.emitted.projections.iter().map(|projection| projection.table);
+            tables.find(|&table| o.path == AccessPath::Timeline && o.form.is_of(row, table))
+        });
+        of_sources.or(of_targets)?;
+        let range = range_of(o.form, lookup, lookup.residual.clone())?;
+        let follows_date = |sum: &Linear| {
+            sum.as_shifted().is_some_and(|(term, _)| o.form.date_of(rises_with(term)).is_some())
+        };
+        let with_few_sources =
+            |&direction: &Direction| match &direction.ordered(&range.lows, &range.highs).1[..] {
+                [bound] if follows_date(bound) => Some((direction, SortedRows::Sources(of_sources?))),
+                _ => None,
+            };
+        let directions = directions(o.form, lookup, &range);
+        let (direction, projection) = match directions.iter().find_map(with_few_sources) {
+            None if follows_date(&range.value) => (*directions.first()?, SortedRows::Targets(of_targets?)),
+            found => found?,
+        };
+        Some(Range { lookup, equalities: Vec::new(), range, direction, projection: Some(projection) })
+    }
+
+    /// The lookup's value at its targets.
+    pub fn plan(&self, o: &mut Optimizer<'_, '_>) -> Planned<NodeId> {
+        let (lookup, [low, high]) = (self.lookup, self.range.tightest());
+        if let (Kind::Total | Kind::CountTo(_), Some(low), Some(high)) = (lookup.kind, &low, &high) {
+            let total = self.difference(o.form, low, high);
+            return o.value_at(lookup.target, &total);
+        }
+        let (limit, bound) = self.direction.ordered(low, high);
+        let scan = self.scan(o, &bound.expect("the direction has a bound"), limit)?;
+        let found = o.add(Operator::RangeScan(scan))?;
+
+        // A bound that is NULL admits no source.
+        let has_bounds = Scalar::all(self.range.has_bounds());
+        let Fold { select, kind, argument } = lookup.to_fold(o.form);
+        let whole = o.form.define_fold(select, kind, argument);
+        let named = o.form.name(lookup.target, whole);
+        let result = match kind {
+            Kind::Exists => Scalar::all([has_bounds, named.into()]),
+            _ => guarded(vec![has_bounds], named.into()),
+        };
+        o.compute(&RowSet::all(lookup.target), result, [(named, found)].into())
+    }
+
+    /// `Total(s: low <= v <= high) = Total(s: v <= high) - Total(s: v < low)`, unless the range is empty.
+    fn difference(&self, form: &mut Form, low: &Scalar, high: &Scalar) -> Scalar {
+        let sources =
+            Select::of(self.lookup.source, [self.lookup.own.clone(), terms_of(&self.equalities)].concat());
+        let [through, before] = [(Comparison::Le, high), (Comparison::Lt, low)]
+            .map(|(how, bound)| sources.and([self.range.value.to_scalar().compare(how, bound.clone())]));
+        let is_open = low.clone().compare(Comparison::Le, high.clone());
+        guarded(
+            [self.range.has_bounds(), vec![is_open]].concat(),
+            self.lookup.as_difference(form, through, before),
+        )
+    }
+
+    fn scan(&self, o: &mut Optimizer<'_, '_>, bound: &Scalar, limit: Option<Scalar>) -> Planned<RangeScan> {
+        let Range { lookup, ref range, direction, .. } = *self;
+        let &Lookup { source, target, .. } = lookup;
+        let equal: Vec<[Scalar; 2]> = self.equalities.iter().map(Equality::sides).collect();
+        let sorted = match &self.projection {
+            Some(projection) => projection.clone(),
+            None => SortedRows::All(sorted::matching(o, [source, target], &equal)?),
+        };
+        let (path, target_path) = match sorted {
+            SortedRows::All(_) => (o.path, o.path),
+            SortedRows::Sources(table) => (AccessPath::Projection(table), o.path),
+            SortedRows::Targets(table) => (o.path, AccessPath::Projection(table)),
+        };
+        let preconditions = self.equalities.iter().filter_map(Equality::precondition).collect();
+        let mut there = o.on(path);
+        let rows =
+            there.rows(source, &[lookup.own.clone(), range.value.is_present(), preconditions].concat())?;
+        let (argument, value) =
+            (there.value(&rows, &lookup.argument)?, there.value_at(source, &range.value.to_scalar())?);
+        Ok(RangeScan {
+            kind: if takes_nearest(lookup, range, direction) { nearest(direction) } else { lookup.kind },
+            argument,
+            sources: rows.valid.expect("a filter has a node"),
+            value,
+            bound: o.on(target_path).value_at(target, bound)?,
+            direction,
+            limit: limit.map(|limit| o.on(target_path).value_at(target, &limit)).transpose()?,
+            sorted,
+            max_rows: o.max_matches(lookup),
+        })
+    }
+}

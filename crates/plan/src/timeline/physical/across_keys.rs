@@ -1,0 +1,83 @@
+//! The gates of a window function over the rows of all keys.
+//!
+//! Its values come back to the timeline's rows, so whatever joins them on the key is still a scan.
+
+use std::collections::BTreeMap;
+
+use trefoil_circuits::scan::Direction;
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_operators::segments::{Partitions, Regrouped};
+use trefoil_operators::{Faults, Grouping, Table, Value, aggregate_small};
+use trefoil_sql::{Aggregate, ColumnId, ColumnIds, Frame, Scalar, Type, WindowFunction};
+
+use super::{Emitter, WindowAcrossKeys};
+use crate::explain::Purpose;
+use crate::timeline::logical::layers::AccessPath;
+use crate::timeline::{Obstacle, Planned};
+
+/// With more partitions, telling each row the total of its own costs more than a sort.
+const MAX_PARTITIONS: usize = 64;
+
+/// The rows of a window, and its values.
+struct Inputs {
+    shape: Shape,
+    rows: Wire,
+    partition: Vec<Value>,
+    arguments: Vec<Value>,
+}
+
+/// See [`WindowAcrossKeys`].
+pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowAcrossKeys) -> Planned<Value> {
+    let (shape, rows) = (emitter.timeline(path).keys.shape, emitter.flag(window.rows)?);
+    let (partition, arguments) = (emitter.values(&window.partition)?, emitter.values(&window.arguments)?);
+    let mut order = Vec::new();
+    for key in window.order.iter().rev() {
+        let value = emitter.value(key.value)?;
+        order.extend(value.sort_key(&mut emitter.lowering.circuit, key.descending, key.nulls_first));
+    }
+    let step = emitter.lowering.begin("order the rows of all keys, and back".to_owned(), Purpose::Window);
+    let (c, inputs) = (&mut emitter.lowering.circuit, Inputs { shape, rows, partition, arguments });
+    let value = by_counting(c, &window.function, &inputs).or_else(|| by_sorting(c, window, inputs, order));
+    emitter.lowering.end(step, value.iter().flat_map(Value::wires));
+    value.ok_or(Obstacle::WindowOffKey)
+}
+
+/// An aggregate over whole partitions that are few is a GROUP BY, which each row looks up.
+fn by_counting(c: &mut Circuit, function: &WindowFunction, inputs: &Inputs) -> Option<Value> {
+    let WindowFunction::Aggregate(call, Frame::WHOLE) = function else { return None };
+    let grouping =
+        Grouping::new(c, &inputs.partition).filter(|grouping| grouping.size() <= MAX_PARTITIONS)?;
+    let (mut ids, mut columns) = (ColumnIds::default(), BTreeMap::new());
+    let mut column = |value: &Value| {
+        let id = ids.fresh(value.ty());
+        columns.insert(id, value.clone());
+        id
+    };
+    let keys: Vec<ColumnId> = inputs.partition.iter().map(&mut column).collect();
+    let filter = if call.filter == Scalar::TRUE { Scalar::TRUE } else { column(&inputs.arguments[1]).into() };
+    let call = Aggregate { argument: column(&inputs.arguments[0]).into(), filter, ..call.clone() };
+    let (total, table) = (ids.fresh(call.ty()), Table { shape: inputs.shape, valid: inputs.rows, columns });
+    let groups = aggregate_small(c, &mut Faults::default(), &table, &keys, &[(total, call)], &[])?;
+    let total = &groups.columns[&total];
+    (total.ty() != Type::Double)
+        .then(|| total.with_wires(&grouping.broadcast(c, inputs.shape, &total.wires())))
+}
+
+fn by_sorting(c: &mut Circuit, window: &WindowAcrossKeys, inputs: Inputs, order: Vec<Wire>) -> Option<Value> {
+    let Inputs { shape, rows, partition, arguments } = inputs;
+    let class: Vec<Wire> = partition.iter().rev().flat_map(|value| value.equality_key(c)).collect();
+    let key = [&order[..], &class].concat();
+    let payload: Vec<Wire> = arguments.iter().flat_map(Value::wires).chain([rows]).collect();
+    let sorted = Regrouped::new(c, shape, &key, &payload);
+    let partitions = Partitions {
+        whole: sorted.runs(c, &class),
+        peers: sorted.runs(c, &key),
+        direction: Direction::Forward,
+        valid: sorted.wire(rows),
+        is_dense: false,
+        max_rows: window.max_rows,
+    };
+    let arguments: Vec<Value> = arguments.iter().map(|argument| sorted.value(argument)).collect();
+    let result = partitions.function(c, &window.function, &arguments, None)?;
+    Some(sorted.back(c, &result))
+}

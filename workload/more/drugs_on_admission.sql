@@ -1,0 +1,1 @@
+SELECT LEAST(n, 5), COUNT(*) FROM (SELECT (SELECT COUNT(DISTINCT m.drug_id) FROM medications m WHERE m.patient_id = e.patient_id AND e.admit_date BETWEEN m.start_date AND m.start_date + m.days_supply) AS n FROM encounters e WHERE e.enc_type = 'IP') t GROUP BY 1 ORDER BY 1

@@ -1,0 +1,1 @@
+SELECT COUNT(*) AS fills, COUNT(DISTINCT a.patient_id) AS patients FROM medications a WHERE EXISTS (SELECT 1 FROM medications b WHERE b.patient_id = a.patient_id AND b.drug_id = a.drug_id AND b.start_date < a.start_date AND b.start_date + b.days_supply > a.start_date + 7)

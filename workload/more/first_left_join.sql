@@ -1,0 +1,2 @@
+WITH r AS (SELECT e.patient_id, e.admit_date, m.start_date, ROW_NUMBER() OVER (PARTITION BY e.patient_id ORDER BY e.admit_date, m.start_date) AS n FROM encounters e LEFT JOIN medications m ON m.patient_id = e.patient_id AND m.drug_id = 21 AND m.start_date BETWEEN e.admit_date AND e.admit_date + 90 WHERE e.dx_group = 3)
+SELECT COUNT(*), COUNT(start_date), ROUND(AVG(start_date - admit_date), 1) FROM r WHERE n = 1

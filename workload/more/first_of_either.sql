@@ -1,0 +1,2 @@
+WITH ev AS (SELECT patient_id, admit_date AS d, 'inpatient' AS how FROM encounters WHERE dx_group = 3 AND enc_type = 'IP' UNION ALL SELECT patient_id, admit_date, 'code' FROM encounters WHERE dx_code LIKE 'E04%' UNION ALL SELECT patient_id, start_date, 'drug' FROM medications WHERE drug_id = 21)
+SELECT how, COUNT(*) FROM (SELECT DISTINCT ON (patient_id) * FROM ev ORDER BY patient_id, d, how) f GROUP BY 1 ORDER BY 1

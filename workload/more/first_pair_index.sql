@@ -1,0 +1,2 @@
+WITH pairs AS (SELECT e.patient_id, e.admit_date, m.start_date, m.drug_id, ROW_NUMBER() OVER (PARTITION BY e.patient_id ORDER BY e.admit_date, m.start_date, m.drug_id) AS rn FROM encounters e JOIN medications m ON m.patient_id = e.patient_id AND m.start_date BETWEEN e.admit_date AND e.admit_date + 30 WHERE e.dx_group = 3 AND m.drug_id IN (21, 14))
+SELECT drug_id, COUNT(*), ROUND(AVG(start_date - admit_date), 1) FROM pairs WHERE rn = 1 GROUP BY 1 ORDER BY 1

@@ -1,0 +1,1 @@
+SELECT e.enc_type, COUNT(*), ROUND(AVG(EXTRACT(YEAR FROM e.admit_date) - p.birth_year), 1) FROM encounters e JOIN patients p ON p.patient_id = e.patient_id AND p.hospital_id = e.hospital_id WHERE e.dx_group = 3 GROUP BY 1 ORDER BY 1
