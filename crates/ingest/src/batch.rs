@@ -4,7 +4,7 @@ use trefoil_bits::Plane;
 use trefoil_schema::{Column, Datum, Encoding, Field, HOSPITAL_COLUMN, Rule, Schema, Sizes, calendar};
 
 use crate::packed::{PackedRows, put};
-use crate::{BadSizes, batch_sizes, padded};
+use crate::{BadSizes, TableTally, batch_sizes, padded};
 
 /// A batch in the clear, ready to be shared. The same rows always give the same planes.
 pub struct Batch {
@@ -32,7 +32,7 @@ pub struct BatchBuilder<'a> {
     /// `None` for the reference timeline, which holds the rows of all hospitals.
     hospital: Option<u32>,
     table_groups: Vec<PackedRows>,
-    rows: Vec<usize>,
+    tables: Vec<TableTally>,
 }
 
 impl<'a> BatchBuilder<'a> {
@@ -44,7 +44,12 @@ impl<'a> BatchBuilder<'a> {
     pub(crate) fn of_any_hospital(schema: &'a Schema) -> BatchBuilder<'a> {
         let table_groups =
             schema.table_groups.iter().map(|table_group| PackedRows::new(&table_group.layout)).collect();
-        BatchBuilder { schema, hospital: None, table_groups, rows: vec![0; schema.tables.len()] }
+        BatchBuilder {
+            schema,
+            hospital: None,
+            table_groups,
+            tables: vec![TableTally::default(); schema.tables.len()],
+        }
     }
 
     /// Adds a row, with a value for each column of the table; or else says all that is wrong with it.
@@ -78,8 +83,13 @@ impl<'a> BatchBuilder<'a> {
             table_group.pop();
             return Err(violations);
         }
-        self.rows[table] += 1;
+        self.tables[table].add(columns, values);
         Ok(())
+    }
+
+    /// For each table, all its rows so far, held or not.
+    pub fn tallies(&self) -> &[TableTally] {
+        &self.tables
     }
 
     /// The rows of each table group. A caller that cannot hold them all takes them out as it goes.
@@ -89,7 +99,7 @@ impl<'a> BatchBuilder<'a> {
 
     /// The padded sizes of all the rows so far, held or not.
     pub fn sizes(&self) -> Result<Sizes, BadSizes> {
-        batch_sizes(self.schema, &self.rows.iter().copied().map(padded).collect::<Vec<_>>())
+        batch_sizes(self.schema, &self.tables.iter().map(|table| padded(table.rows)).collect::<Vec<_>>())
     }
 
     /// Sorts and pads the rows, all in memory.
@@ -104,7 +114,7 @@ impl<'a> BatchBuilder<'a> {
             .into_iter()
             .zip(&sizes.table_groups)
             .map(|(rows, &extent)| rows.into_chunks(extent));
-        Batch { planes: planes.collect(), sizes, rows: self.rows }
+        Batch { planes: planes.collect(), sizes, rows: self.tables.iter().map(|table| table.rows).collect() }
     }
 }
 

@@ -21,6 +21,7 @@ mod projection;
 mod reference;
 mod secondary_indexes;
 mod stored;
+mod tally;
 
 pub use batch::{Batch, BatchBuilder, Violation, rows_in};
 pub use check::check_graph;
@@ -30,3 +31,4 @@ pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};
 pub use projection::Projection;
 pub use reference::{Timeline, derived_plane, with_derived};
+pub use tally::TableTally;

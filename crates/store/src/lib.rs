@@ -12,6 +12,7 @@ pub mod fork;
 mod hedging;
 mod history;
 mod inspection;
+mod legacy;
 mod location;
 mod log;
 mod log_copy;

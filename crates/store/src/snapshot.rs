@@ -38,7 +38,7 @@ impl fmt::Display for BatchName {
 }
 
 /// One try at uploading a batch, as its hospital describes it to all three parties.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {
     /// Whose it is, and what it is called.
     pub name: BatchName,
@@ -48,6 +48,8 @@ pub struct Batch {
     pub nonce: Digest,
     /// Its raw shares, and how they are encoded.
     pub manifest: Manifest,
+    /// A MAC of each table's rows and the batch's name, by which the hospital knows a stale export. There may be none.
+    pub table_macs: Vec<u64>,
 }
 
 impl Batch {

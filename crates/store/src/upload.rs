@@ -1,6 +1,8 @@
 //! What a hospital and a coordinator say to each other. Every request may be repeated, and is
 //! answered within seconds: a hospital that is told to wait asks again.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{PrivateKey, Signature, SigningKeys, WireError};
@@ -44,7 +46,13 @@ pub enum Request {
         /// Where the lost one lay.
         lost: Folder,
     },
+    /// Asks for the MACs of tables in the hospital's latest batches that are not withdrawn. There are none if the log has
+    /// a batch of this name, since a repeat adds no rows.
+    TableMacs(String),
 }
+
+/// Each batch's [`Batch::table_macs`], by its name.
+pub type TableMacs = BTreeMap<String, Vec<u64>>;
 
 /// A piece of a share object. The pieces of one object come in order, on one connection.
 #[derive(Serialize, Deserialize)]
@@ -72,6 +80,8 @@ pub enum Reply {
     Receipts(Vec<Statement>),
     /// The log has a batch of this name, and both holders have lost some share of it.
     Lost(LostSharing),
+    /// The answer to [`Request::TableMacs`].
+    TableMacs(TableMacs),
 }
 
 /// What a party says of one batch in its log.

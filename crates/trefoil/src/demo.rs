@@ -110,8 +110,15 @@ async fn step<T>(title: &str, work: impl Future<Output = Result<T, Failure>>) ->
 
 async fn upload_as_its_hospital(folder: &Folder, batch: &WrittenBatch) -> Result<(), Failure> {
     let profile = Profile::load(&folder.profile(&format!("hospital-{}", batch.hospital)))?;
-    upload::upload(&profile, "history", &batch.files, &upload::Workspace::new(folder.0.join("work")), |_| ())
-        .await?;
+    upload::upload(
+        &profile,
+        "history",
+        &batch.files,
+        upload::Duplicates::Refuse,
+        &upload::Workspace::new(folder.0.join("work")),
+        |_| (),
+    )
+    .await?;
     Ok(())
 }
 

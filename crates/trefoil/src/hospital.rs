@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use trefoil_client::files::check_files;
 use trefoil_client::notes::Notes;
-use trefoil_client::upload::{self, Acknowledgment, Progress, Receipt, Workspace};
+use trefoil_client::upload::{self, Acknowledgment, Duplicates, Progress, Receipt, Workspace};
 use trefoil_wire::{Profile, Role};
 
 use crate::failure::{Blame, Failure};
@@ -23,6 +23,9 @@ pub struct Upload {
     /// The batch's name. Repeating it with the same rows adds nothing
     #[arg(long, value_name = "NAME", required_unless_present = "check")]
     batch: Option<String>,
+    /// Add a table's rows even if they are just those of an earlier batch
+    #[arg(long)]
+    allow_duplicates: bool,
     /// Report every problem in the files, and send nothing
     #[arg(long)]
     check: bool,
@@ -84,7 +87,9 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
         folder: arguments.work_dir.unwrap_or_else(cache),
         memory_bytes: (arguments.memory_mib as usize) << 20,
     };
-    let acknowledgment = upload::upload(&profile, &name, &arguments.files, &workspace, show).await?;
+    let duplicates = if arguments.allow_duplicates { Duplicates::Allow } else { Duplicates::Refuse };
+    let acknowledgment =
+        upload::upload(&profile, &name, &arguments.files, duplicates, &workspace, show).await?;
     drop(line);
     save_receipt(&arguments.profile.notes(), &acknowledgment);
     if let Some(Err(failure)) = receipt_file.map(|file| file.write(&(json(&acknowledgment) + "\n"))) {

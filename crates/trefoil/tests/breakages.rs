@@ -935,7 +935,7 @@ fn the_keys_of_clients_are_stolen() {
         site.certify(name, [9; 3]);
     }
     for line in [
-        "upload --profile stolen-1 --work-dir work --batch later visits=visits.csv",
+        "upload --profile stolen-1 --work-dir work --allow-duplicates --batch later visits=visits.csv",
         "withdraw --profile stolen-1 --batch night-1",
         "batches --profile stolen-1",
         "query --profile stolen-ada --file count.sql",

@@ -39,7 +39,7 @@ fn upload(site: &Site, batch: &str) -> String {
     let receipt = format!("{batch}.receipt");
     _ = fs::remove_file(path(site, &receipt));
     site.ok(&format!(
-        "upload --profile 1 --work-dir work --batch {batch} --receipt {receipt} visits=visits.csv"
+        "upload --profile 1 --work-dir work --allow-duplicates --batch {batch} --receipt {receipt} visits=visits.csv"
     ));
     receipt
 }

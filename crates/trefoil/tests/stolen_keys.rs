@@ -42,7 +42,9 @@ fn assert_a_false_coordinator_gets_nothing(site: &mut Site, settings: &str, refu
     site.nodes.get_mut("coordinator-1").map(stop);
     run_as_thief(site, settings);
     eventually(|| Ended::of(&mut site.command("status --profile eve")).stdout.contains(refusal));
-    let upload = Ended::of(&mut site.command("upload --profile 1 --batch second visits=visits.csv"));
+    let upload = Ended::of(
+        &mut site.command("upload --profile 1 --allow-duplicates --batch second visits=visits.csv"),
+    );
     assert_ne!(upload.code, Some(0));
     assert_no_loot(site);
 }
@@ -72,7 +74,7 @@ fn put_new_file_in_force(site: &mut Site) {
 }
 
 fn assert_works(site: &Site) {
-    site.ok("upload --profile 1 --batch second visits=visits.csv");
+    site.ok("upload --profile 1 --allow-duplicates --batch second visits=visits.csv");
     site.expect(&format!("{COUNT} ada"), 0, "n\n6\n");
     site.expect("batches --profile 1", 0, "first");
 }
@@ -89,7 +91,7 @@ fn a_stolen_clients_key_opens_nothing_once_revoked() {
         site.enrol(role, name, [9; 3]);
     }
     for line in [
-        "upload --profile stolen-1 --batch false visits=visits.csv",
+        "upload --profile stolen-1 --allow-duplicates --batch false visits=visits.csv",
         "withdraw --profile stolen-1 --batch first",
         "batches --profile stolen-1",
         "query --profile stolen-ada --file count.sql",
@@ -162,7 +164,7 @@ fn a_stolen_coordinators_keys_open_nothing_once_revoked_and_retired() {
     new["duty"]["coordinator"]["signing_key"] = stolen["duty"]["coordinator"]["signing_key"].clone();
     site.write("coordinator-1", &toml::to_string(&new).unwrap());
     site.spawn("coordinator-1");
-    site.expect("upload --profile 1 --batch third visits=visits.csv", 4, "had retired");
+    site.expect("upload --profile 1 --allow-duplicates --batch third visits=visits.csv", 4, "had retired");
 }
 
 #[test]
@@ -192,7 +194,11 @@ fn a_stolen_root_opens_nothing_once_retired() {
     site.ok(&format!("{configure} --network old-network"));
     assert_a_false_coordinator_gets_nothing(&mut site, "stolen", "certificate");
     // A hospital that has not yet taken the new file still believes the root, until the other parties tell it better.
-    site.expect("upload --profile stale-1 --batch second visits=visits.csv", 2, "no longer believes");
+    site.expect(
+        "upload --profile stale-1 --allow-duplicates --batch second visits=visits.csv",
+        2,
+        "no longer believes",
+    );
     assert_no_loot(&site);
     site.nodes.get_mut("thief").map(stop);
     site.start(1, "coordinator");

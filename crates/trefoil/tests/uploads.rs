@@ -45,6 +45,42 @@ fn a_repeat_is_known_by_its_rows_under_any_later_schema() {
 }
 
 #[test]
+fn a_stale_export_is_not_counted_twice() {
+    let ddl = format!("{SCHEMA} CREATE TABLE e (id BIGINT);");
+    let network = Network::with_schema(&ddl, &["--hospitals", "2"]);
+    let upload = |hospital, batch, tables: &[(&str, &str)]| {
+        Ended::of(&mut network.upload_command(hospital, batch, tables))
+    };
+    let ids =
+        |ids: &mut dyn Iterator<Item = u32>| ids.fold("id\n".to_owned(), |file, id| format!("{file}{id}\n"));
+    let (many, backwards) = (ids(&mut (0..20)), ids(&mut (0..20).rev()));
+    upload(1, "monday", &[("t", ROWS), ("e", &many)]).succeeds();
+
+    let stale = ["\"monday\"", "--allow-duplicates"];
+    upload(1, "tuesday", &[("t", ROWS)]).fails(2, &stale);
+    upload(1, "tuesday", &[("t", &ROWS.replace('x', "y")), ("e", &backwards)]).fails(2, &stale);
+    alter(&network, &ddl.replace("(id BIGINT NOT", "(z INT, id BIGINT NOT").replace("('b',", "('a', 'b',"))
+        .succeeds();
+    upload(1, "tuesday", &[("t", ROWS)]).fails(2, &stale);
+    assert_eq!(count(&network), "n\n3\n");
+
+    // Nights with no rows, another hospital's equal rows, and a few equal rows beside new ones are not stale.
+    for night in ["wednesday", "thursday"] {
+        upload(1, night, &[("e", "id\n")]).succeeds();
+    }
+    upload(2, "tuesday", &[("t", ROWS)]).succeeds();
+    upload(1, "friday", &[("t", ROWS), ("e", "id\n77\n")]).succeeds();
+    assert_eq!(count(&network), "n\n9\n");
+
+    network.upload_files(2, "again", &[("t", ROWS)]).succeeds();
+    upload(2, "again", &[("t", ROWS)]).succeeds();
+    assert_eq!(count(&network), "n\n12\n");
+
+    Ended::of(&mut network.client("withdraw --batch monday", "hospital-1")).succeeds();
+    upload(1, "corrected", &[("e", &many)]).succeeds();
+}
+
+#[test]
 fn an_output_that_fails_does_not_belie_what_happened() {
     let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
     let upload = || {

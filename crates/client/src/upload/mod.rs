@@ -5,6 +5,7 @@ mod resume_token;
 mod sharing;
 mod sorting;
 mod spool;
+mod stale;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -74,6 +75,15 @@ impl Workspace {
     }
 }
 
+/// What to do with a table whose rows are just those of an earlier batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duplicates {
+    /// Take the export for stale, and send nothing.
+    Refuse,
+    /// Add the rows once more.
+    Allow,
+}
+
 /// All three parties' word on one batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Acknowledgment {
@@ -110,16 +120,18 @@ pub async fn upload(
     profile: &Profile,
     name: &str,
     files: &[(String, PathBuf)],
+    duplicates: Duplicates,
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Acknowledgment, Failure> {
-    try_upload(profile, name, files, workspace, progress).await.map_err(verdict::undecided)
+    try_upload(profile, name, files, duplicates, workspace, progress).await.map_err(verdict::undecided)
 }
 
 async fn try_upload(
     profile: &Profile,
     name: &str,
     files: &[(String, PathBuf)],
+    duplicates: Duplicates,
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Acknowledgment, Failure> {
@@ -155,7 +167,11 @@ async fn try_upload(
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
 
-    hospital.knock().await?;
+    let earlier = try_join_all(hospital.parties.iter().map(|party| party.table_macs(&name.name))).await;
+    let earlier = earlier.map_err(verdict::turned_away)?;
+    if duplicates == Duplicates::Refuse {
+        stale::check_fresh(&input, &shared.tallies, &earlier).inspect_err(|_| shared.resume_token.spend())?;
+    }
     let receipts = match hospital.submit(&shared, None, &progress).await {
         Ok(outcomes) => match verdict::lost_sharing(&outcomes) {
             Some(lost) => hospital.send_again(shared.clone(), lost, input.clone(), &progress).await,

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
 use trefoil_store::upload::{
     Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Reply, Request, SignedReceipt, Statement,
+    TableMacs,
 };
 use trefoil_store::{Folder, ObjectId, encode};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
@@ -55,6 +56,18 @@ impl Conversation {
     pub(super) async fn knock(&self) -> Result<(), Failure> {
         let request = Request::List(Some(char::MAX.to_string()));
         persist(|| async { self.call(&request, CALL_TIMEOUT).await.map(|_| Some(())) }).await
+    }
+
+    /// The earlier batches with which the rows of the batch `name` are to be compared.
+    pub(super) async fn table_macs(&self, name: &str) -> Result<TableMacs, Failure> {
+        let request = Request::TableMacs(name.to_owned());
+        let ask = || async {
+            match self.call(&request, CALL_TIMEOUT).await? {
+                Reply::TableMacs(macs) => Ok(Some(macs)),
+                _ => Ok(Some(TableMacs::new())),
+            }
+        };
+        persist(ask).await
     }
 
     /// Offers the batch, sends what the party lacks, and waits for its receipt. `on_left` hears how many bytes

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use trefoil_bits::Plane;
-use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat, rows_in};
+use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat, TableTally, rows_in};
 use trefoil_schema::{Datum, Schema, Sizes, Table};
 use trefoil_store::upload::LostSharing;
 use trefoil_store::{
@@ -22,6 +22,7 @@ use trefoil_wire::{PrivateKey, Profile};
 use super::resume_token::ResumeToken;
 use super::sorting::Runs;
 use super::spool::{Slot, Spool};
+use super::stale::table_macs;
 use super::{Failure, Progress, Workspace};
 use crate::files::{STRIDE_ROWS, read_files};
 
@@ -29,12 +30,16 @@ use crate::files::{STRIDE_ROWS, read_files};
 pub(super) struct SharedBatch {
     pub(super) batch: Batch,
     pub(super) resume_token: ResumeToken,
+    pub(super) tallies: Vec<TableTally>,
     spool: Spool,
     /// For telling a repeat. The files may be pipes, or have changed.
     plain: Chunks,
     /// Each with the number of its share.
     objects: HashMap<Commitment, (usize, Slot)>,
 }
+
+/// A batch's rows as they were read: sorted runs, their padded sizes, and each table's tally.
+type Rows = (Runs, Sizes, Vec<TableTally>);
 
 /// A batch's planes in the clear.
 struct Chunks {
@@ -58,7 +63,7 @@ pub(super) struct Input {
 
 impl SharedBatch {
     pub(super) fn prepare(input: &Input, progress: &dyn Fn(Progress)) -> Result<Self, Failure> {
-        let (runs, sizes) = read_runs(input, progress)?;
+        let (runs, sizes, tallies) = read_runs(input, progress)?;
         let (mut done, total) = (0, sizes.table_groups.iter().map(|extent| 2 * extent.chunks as u64).sum());
         let mut step = || {
             done += 1;
@@ -66,12 +71,13 @@ impl SharedBatch {
         };
         let chunks = Chunks::merge(input, runs, sizes, &mut step).map_err(refused)?;
         let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, chunks.contents[0]);
-        Self::share(input, chunks, resume_token, &mut step).map_err(refused)
+        Self::share(input, chunks, tallies, resume_token, &mut step).map_err(refused)
     }
 
     fn share(
         input: &Input,
         plain: Chunks,
+        tallies: Vec<TableTally>,
         resume_token: ResumeToken,
         step: &mut dyn FnMut(),
     ) -> io::Result<Self> {
@@ -95,8 +101,9 @@ impl SharedBatch {
             datasets.push(Dataset { folder: name.folder(&nonce), size, chunks });
         }
         let manifest = Manifest::new(input.schema_id, plain.sizes.clone(), datasets);
-        let batch = Batch { name, content: plain.contents[0], nonce, manifest };
-        Ok(Self { batch, resume_token, spool, plain, objects })
+        let table_macs = table_macs(input, &name.name, &tallies);
+        let batch = Batch { name, content: plain.contents[0], nonce, manifest, table_macs };
+        Ok(Self { batch, resume_token, tallies, spool, plain, objects })
     }
 
     /// Whether `content` is the MAC of these rows, which were read as `input`, under the schema of `earlier`.
@@ -104,7 +111,7 @@ impl SharedBatch {
         if earlier.schema_id == input.schema_id {
             return Ok(self.plain.contents.contains(&content));
         }
-        let Some((runs, sizes)) = self.plain.runs_under(&input.schema, earlier)? else { return Ok(false) };
+        let Some((runs, sizes, _)) = self.plain.runs_under(&input.schema, earlier)? else { return Ok(false) };
         Ok(Chunks::merge(earlier, runs, sizes, &mut || ())?.contents.contains(&content))
     }
 
@@ -115,7 +122,9 @@ impl SharedBatch {
         input: &Input,
         earlier: &Input,
     ) -> io::Result<Option<Self>> {
-        let Some((runs, sizes)) = self.plain.runs_under(&input.schema, earlier)? else { return Ok(None) };
+        let Some((runs, sizes, tallies)) = self.plain.runs_under(&input.schema, earlier)? else {
+            return Ok(None);
+        };
         let chunks = Chunks::merge(earlier, runs, sizes, &mut || ())?;
         if !chunks.contents.contains(&lost.content) {
             return Ok(None);
@@ -123,7 +132,7 @@ impl SharedBatch {
         // Not the ticket of the first try, which may still be there, and would give the same shares.
         let purpose = Digest::of("trefoil new sharing", &(lost.content, lost.folder));
         let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, purpose);
-        let mut shared = Self::share(earlier, chunks, resume_token, &mut || ())?;
+        let mut shared = Self::share(earlier, chunks, tallies, resume_token, &mut || ())?;
         shared.batch.content = lost.content;
         Ok(Some(shared))
     }
@@ -159,7 +168,7 @@ impl Workspace {
     }
 }
 
-fn read_runs(input: &Input, progress: &dyn Fn(Progress)) -> Result<(Runs, Sizes), Failure> {
+fn read_runs(input: &Input, progress: &dyn Fn(Progress)) -> Result<Rows, Failure> {
     let Input { schema, name, files, workspace, .. } = input;
     let mut runs = Runs::new(workspace.spool(), schema.table_groups.len());
     let (mut builder, mut rows) = (BatchBuilder::new(schema, name.hospital), 0);
@@ -171,7 +180,7 @@ fn read_runs(input: &Input, progress: &dyn Fn(Progress)) -> Result<(Runs, Sizes)
     read_files(schema, files, &mut builder, &mut relief).map_err(refused)?;
     let sizes = builder.sizes().map_err(refused)?;
     runs.take(builder.held()).map_err(refused)?;
-    Ok((runs, sizes))
+    Ok((runs, sizes, builder.tallies().to_vec()))
 }
 
 impl Chunks {
@@ -198,7 +207,7 @@ impl Chunks {
     }
 
     /// These rows of `schema` as the schema of `earlier` encodes them, or `None` if it has no place for one.
-    fn runs_under(&self, schema: &Schema, earlier: &Input) -> io::Result<Option<(Runs, Sizes)>> {
+    fn runs_under(&self, schema: &Schema, earlier: &Input) -> io::Result<Option<Rows>> {
         let mut runs = Runs::new(earlier.workspace.spool(), earlier.schema.table_groups.len());
         let mut builder = BatchBuilder::new(&earlier.schema, earlier.name.hospital);
         for (number, table) in schema.tables.iter().enumerate() {
@@ -218,7 +227,7 @@ impl Chunks {
         }
         let Ok(sizes) = builder.sizes() else { return Ok(None) };
         runs.take(builder.held())?;
-        Ok(Some((runs, sizes)))
+        Ok(Some((runs, sizes, builder.tallies().to_vec())))
     }
 }
 

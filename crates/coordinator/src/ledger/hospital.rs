@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use trefoil_schema::Schema;
 use trefoil_store::upload::{
     Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply, Request, SignedReceipt,
-    Statement, check_name,
+    Statement, TableMacs, check_name,
 };
 use trefoil_store::{
     Batch, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Manifest, Object, ObjectId,
@@ -30,6 +30,8 @@ use super::{Ledger, POLL, blocking};
 /// A batch's sizes take a few bytes for each table.
 pub(super) const MAX_SIZES_BYTES: usize = 64 << 10;
 const RECEIPTS_PER_PAGE: usize = 1000;
+/// An export is compared with this many of its hospital's latest batches.
+const COMPARED_BATCHES: usize = 400;
 /// An uploader that has begun an object, and has sent no byte for this long, is paused or cut off.
 const MAX_SILENCE: Duration = Duration::from_secs(10);
 
@@ -101,6 +103,7 @@ impl UploadSession {
             Request::Put(part) => self.put(part).await.map(|()| Reply::Noted),
             Request::Withdraw(name) => self.withdraw(BatchName { hospital: self.hospital, name }).await,
             Request::List(after) => self.list(after).await,
+            Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
         }
     }
 
@@ -321,6 +324,20 @@ impl UploadSession {
         Ok(Reply::Done(Box::new(SignedReceipt::new(receipt, &ledger.parts.signing_key))))
     }
 
+    async fn table_macs(&self, name: String) -> Result<TableMacs, Failure> {
+        self.ledger.await_restored().await?;
+        let history = self.ledger.log.history();
+        if history.batch(&BatchName { hospital: self.hospital, name }).is_some() {
+            return Ok(TableMacs::new());
+        }
+        let is_live =
+            |(batch, fate): &(&Batch, Fate)| batch.name.hospital == self.hospital && fate.withdrawn.is_none();
+        let mut live: Vec<_> = history.batches().filter(is_live).collect();
+        live.sort_by_key(|(_, fate)| fate.added);
+        let latest = live.iter().rev().take(COMPARED_BATCHES);
+        Ok(latest.map(|(batch, _)| (batch.name.name.clone(), batch.table_macs.clone())).collect())
+    }
+
     async fn list(&self, after: Option<String>) -> Result<Reply, Failure> {
         self.ledger.await_restored().await?;
         let (mut receipts, mut raw, mut newest) = (Vec::new(), Vec::new(), 0);
@@ -352,11 +369,14 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         Request::Submit(batch) | Request::Resend { batch, .. } => {
             let Manifest { sizes, datasets, .. } = &batch.manifest;
             datasets.len() == sizes.table_groups.len()
+                && batch.table_macs.len() <= sizes.table_rows.len()
                 && encode(sizes).len() <= MAX_SIZES_BYTES
                 && encode(batch).len() <= PART_BYTES
         }
         Request::Put(part) => part.bytes.len() <= PART_BYTES,
-        Request::Withdraw(name) | Request::List(Some(name)) => return check_name(name),
+        Request::Withdraw(name) | Request::List(Some(name)) | Request::TableMacs(name) => {
+            return check_name(name);
+        }
         Request::Announce | Request::List(None) => true,
     };
     if fits { Ok(()) } else { Err(Failure::Refused("that request does not fit any upload".into())) }

@@ -61,7 +61,7 @@ pub fn start_all(site: &mut Site) {
 }
 
 pub fn upload_line(batch: &str) -> String {
-    format!("upload --profile 1 --work-dir work --batch {batch} visits=visits.csv")
+    format!("upload --profile 1 --work-dir work --allow-duplicates --batch {batch} visits=visits.csv")
 }
 
 /// Returns the file with the receipt.

@@ -147,13 +147,18 @@ impl Network {
         self.upload_files(hospital, batch, &[("visits", &format!("{HEADER}{rows}"))])
     }
 
-    /// Uploads a CSV text for each of some tables.
+    /// Uploads a CSV text for each of some tables, even if an earlier batch had the same rows.
     pub fn upload_files(&self, hospital: u32, batch: &str, tables: &[(&str, &str)]) -> Ended {
+        Ended::of(self.upload_command(hospital, batch, tables).arg("--allow-duplicates"))
+    }
+
+    pub fn upload_command(&self, hospital: u32, batch: &str, tables: &[(&str, &str)]) -> Command {
         let mut upload = self.client("upload", &format!("hospital-{hospital}"));
         for (table, text) in tables {
             upload.arg(format!("{table}={}", self.write(&format!("{table}.csv"), text).display()));
         }
-        Ended::of(upload.args(["--batch", batch]))
+        upload.args(["--batch", batch]);
+        upload
     }
 }
 

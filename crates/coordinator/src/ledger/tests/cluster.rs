@@ -204,7 +204,15 @@ impl Cluster {
             file("visits", "person,hospital_id", visits, format!(",{hospital}")),
             file("notes", "note", notes, "".into()),
         ];
-        upload(&self.hospitals[&hospital], name, &files, &Workspace::new(self.work_folder()), drop).await
+        upload(
+            &self.hospitals[&hospital],
+            name,
+            &files,
+            trefoil_client::upload::Duplicates::Allow,
+            &Workspace::new(self.work_folder()),
+            drop,
+        )
+        .await
     }
 
     /// The newest snapshot in a party's catalog.

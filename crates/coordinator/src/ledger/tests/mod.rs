@@ -194,7 +194,10 @@ fn batch_of_ones(cluster: &Cluster, hospital: u32, name: u64) -> (upload::Reques
         objects.extend(shares);
     }
     let manifest = Manifest::new(cluster.first_schema, sizes, datasets);
-    (upload::Request::Submit(Batch { name, content: nonce, nonce, manifest }), objects)
+    (
+        upload::Request::Submit(Batch { name, content: nonce, nonce, manifest, table_macs: Vec::new() }),
+        objects,
+    )
 }
 
 async fn send_ones_to(

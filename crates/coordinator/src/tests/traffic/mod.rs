@@ -85,7 +85,14 @@ impl Run {
             };
             let files: Vec<_> = network.cluster.schema.tables.iter().enumerate().map(write).collect();
             let workspace = Workspace::new(network.cluster.work_folder());
-            let uploading = upload(&network.cluster.hospitals[&hospital], "first", &files, &workspace, drop);
+            let uploading = upload(
+                &network.cluster.hospitals[&hospital],
+                "first",
+                &files,
+                trefoil_client::upload::Duplicates::Refuse,
+                &workspace,
+                drop,
+            );
             let fault = if self.fault == Fault::Cut { Fault::Break } else { self.fault };
             let (acknowledged, transcript) = watched(&network, fault, uploading).await;
             acknowledged.unwrap();
