@@ -134,3 +134,79 @@ fn a_party_certifies_only_the_role_that_its_operator_names() {
     }
     site.expect("party certify --keys keys-1 --out out application", 2, "required");
 }
+
+/// What the file in force says, but for its version.
+fn terms(site: &Site) -> toml::Value {
+    site.read("network").parse::<toml::Table>().unwrap()["network"].clone()
+}
+
+#[test]
+fn a_later_file_keeps_whatever_is_not_named() {
+    let site = Site::new();
+    site.ok("enrol apply --steward sam --key sam.key --out sam");
+    site.agree("--min-cell 20 --zeros nobody --query-bits 900 --day-bits 1000 --steward sam --delay-ms 40 --mbit 300");
+    let mut expected = terms(&site);
+    site.agree("");
+    assert_eq!(terms(&site), expected);
+
+    site.agree("--day-bits 2000 --mbit 0");
+    expected["policy"]["guarded"]["self_service"]["day_bits"] = 2000.into();
+    expected["links"].as_table_mut().unwrap().remove("mbit_s").unwrap();
+    assert_eq!(terms(&site), expected);
+
+    site.ok(&format!("network draft --replaces network --out network {ENTRIES}"));
+    assert_eq!(terms(&site), expected);
+    site.expect(&format!("network draft --out first {ENTRIES}"), 2, "--schema");
+}
+
+#[test]
+fn an_open_network_stays_open_and_takes_no_rules() {
+    let site = Site::new();
+    site.agree("--min-cell 0");
+    site.agree("");
+    assert_eq!(terms(&site)["policy"], "open".into());
+    site.expect(&format!("{DRAFT} --day-bits 9 --replaces network --out next {ENTRIES}"), 2, "--min-cell");
+    site.agree("--min-cell 5");
+    assert_eq!(terms(&site)["policy"]["guarded"]["min_cell"], 5.into());
+}
+
+#[test]
+fn a_steward_stays_until_removed_or_given_another_key() {
+    let site = Site::new();
+    let keys = [("sam", "sam"), ("kim", "kim"), ("sam", "sam-again")]
+        .map(|(name, file)| site.ok(&format!("enrol apply --steward {name} --key {file}.key --out {file}")));
+    for (options, listed) in [
+        ("--steward sam", [true, false, false]),
+        ("--steward kim", [true, true, false]),
+        ("--steward sam-again", [false, true, true]),
+        ("--remove-steward kim", [false, false, true]),
+    ] {
+        site.agree(options);
+        assert_eq!(keys.each_ref().map(|key| site.read("network").contains(key.trim())), listed, "{options}");
+    }
+    let again = format!("{DRAFT} --remove-steward kim --replaces network --out next {ENTRIES}");
+    site.expect(&again, 2, "lists no steward called kim");
+}
+
+#[test]
+fn a_hospital_that_the_network_file_does_not_list_is_told_so() {
+    let mut site = Site::new();
+    site.agree("--min-cell 0");
+    (0..3).for_each(|p| drop(site.start(p, "coordinator")));
+    site.ok("enrol apply --hospital 3 --key 3.key --out 3.application");
+    for p in 0..3 {
+        site.ok(&format!("party certify --keys keys-{p} --hospital 3 --out from-{p} 3.application"));
+    }
+    let finish = "enrol finish --key 3.key --network network --out 3 from-0 from-1 from-2";
+    site.expect(finish, 2, "does not list hospital 3");
+
+    site.ok(&format!("network draft --hospitals 3 --replaces network --out network {ENTRIES}"));
+    (0..3).for_each(|p| site.sign(&format!("keys-{p}"), "network"));
+    site.write("3.role", "--hospital 3");
+    site.certify("3", [9; 3]);
+    site.expect(
+        "upload --profile 3 --batch first visits=visits.csv",
+        2,
+        "network file that the node runs with",
+    );
+}

@@ -58,13 +58,18 @@ impl WireError {
 impl From<io::Error> for WireError {
     fn from(error: io::Error) -> Self {
         use rustls::AlertDescription::{
-            BadCertificateStatusResponse, CertificateExpired, CertificateRevoked,
+            AccessDenied, BadCertificateStatusResponse, CertificateExpired, CertificateRevoked,
         };
         use rustls::Error::{AlertReceived, InvalidCertificate};
         match error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>()) {
             Some(AlertReceived(CertificateExpired)) => {
                 Self::Refused("our certificate has expired; renew it".into())
             }
+            Some(AlertReceived(AccessDenied)) => Self::Refused(
+                "our certificate is for another party, or for a hospital that is not in the network file that the \
+                 node runs with"
+                    .into(),
+            ),
             Some(AlertReceived(CertificateRevoked)) => Self::Refused("our key has been revoked".into()),
             Some(AlertReceived(BadCertificateStatusResponse)) => Self::revocations_unreadable(),
             Some(tls @ (AlertReceived(_) | InvalidCertificate(_))) => Self::Refused(tls.to_string()),

@@ -41,15 +41,6 @@ pub enum Command {
     },
     /// Sign a new schema as all three parties, and wait until the data has followed it
     Alter(alter::Arguments),
-    /// Do nothing: a merge chooses all that it stores from the schema and the public sizes
-    Tune {
-        /// The network's folder
-        #[arg(long)]
-        dir: PathBuf,
-        /// Has no effect
-        #[arg(long, value_name = "N")]
-        block: Option<usize>,
-    },
     /// List the running nodes
     Ps {
         /// The network's folder
@@ -75,10 +66,6 @@ pub async fn run(command: Command) -> Result<(), Failure> {
             Ok(())
         }
         Command::Alter(arguments) => alter::run(arguments).await,
-        Command::Tune { .. } => {
-            eprintln!("There is nothing to do: timelines are no longer kept in blocks, and need no tuning.");
-            Ok(())
-        }
         Command::Ps { dir, json } => ps(&existing(&dir)?, json),
         Command::Down { dir } => down(&existing(&dir)?).await,
     }

@@ -91,6 +91,14 @@ fn apply(who: Who, key_file: &Path, out: &Path) -> Result<(), Failure> {
 fn finish(key: &Path, network: &Path, certificates: &[PathBuf], out: &Path) -> Result<(), Failure> {
     let (OwnKey { key, role }, file) = (files::read_toml(key)?, agreed_file(network)?);
     let network = file.proposed().clone();
+    if let Role::Hospital(number) = role
+        && !network.hospitals.contains(&number)
+    {
+        return Err(Failure::bad_input(format!(
+            "this network file does not list hospital {number}. The parties must first sign one that is drafted \
+             with `--hospitals {number}`, and certify the application again"
+        )));
+    }
     let certified =
         certificates.iter().map(|path| files::read_toml(path)).collect::<Result<Vec<Certified>, _>>()?;
     let from = |party: usize| {

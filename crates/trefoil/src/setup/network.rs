@@ -34,22 +34,23 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Draft {
     /// The tables, as CREATE TABLE and CREATE INDEX statements
-    #[arg(long, value_name = "FILE")]
-    schema: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "replaces")]
+    schema: Option<PathBuf>,
     /// The hospitals are numbered from 1 to this. It can be raised later
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
-    hospitals: u32,
+    #[arg(required_unless_present = "replaces")]
+    hospitals: Option<u32>,
     #[command(flatten)]
     policy: PolicyOptions,
-    /// The network file in force, unless this is the first
+    /// The network file in force, unless this is the first. Whatever no option names stays as it is there
     #[arg(long, value_name = "FILE")]
     replaces: Option<PathBuf>,
-    /// The delay between the parties, each way. With longer delays, plans spend more bytes to save rounds
-    #[arg(long, value_name = "MS", default_value_t = Links::default().delay_ms)]
-    delay_ms: NonZeroU16,
-    /// The speed of the links between the parties, if it is limited. With slower links, plans send fewer bytes
+    /// The delay between the parties, each way. With longer delays, plans spend more bytes to save rounds [at first: 5]
+    #[arg(long, value_name = "MS")]
+    delay_ms: Option<NonZeroU16>,
+    /// The speed of the links between the parties, or 0 for no limit. With slower links, plans send fewer bytes [at first: 0]
     #[arg(long, value_name = "MBIT")]
-    mbit: Option<NonZeroU32>,
+    mbit: Option<u32>,
     /// The network file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -174,24 +175,39 @@ fn drops_a_signing_key(old: &PartyInfo, new: &PartyInfo) -> bool {
 }
 
 fn draft(arguments: Draft) -> Result<(), Failure> {
-    let schema = files::read_text(&arguments.schema)?;
-    let tables = Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
-    tables.check_declarations().or_bad_input(arguments.schema.display())?;
+    let replaced = arguments.replaces.as_deref().map(agreed_file).transpose()?;
+    let in_force = replaced.as_ref().map(NetworkFile::proposed);
+    let unchanged = || in_force.expect("the command line demands a schema and hospitals for a first file");
+    let hospitals = arguments.hospitals.map_or_else(|| unchanged().hospitals.clone(), |n| (1..=n).collect());
+    let schema = match &arguments.schema {
+        None => unchanged().schema.clone(),
+        Some(path) => {
+            let schema = files::read_text(path)?;
+            let last_hospital = hospitals.last().copied().unwrap_or(1);
+            let tables = Schema::parse(&schema, last_hospital).or_bad_input(path.display())?;
+            tables.check_declarations().or_bad_input(path.display())?;
+            schema
+        }
+    };
     let entry = |party: usize| {
         let entry: PartyEntry = files::read_toml(&arguments.parties[party])?;
         let misplaced =
             || format!("{} is the entry of party {}", arguments.parties[party].display(), entry.party);
         if entry.party == party { Ok(entry) } else { Err(Failure::bad_input(misplaced())) }
     };
-    let policy = arguments.policy.read()?;
-    let replaced = arguments.replaces.as_deref().map(agreed_file).transpose()?;
+    let policy = arguments.policy.applied_to(in_force.map(|old| &old.policy))?;
+    let Links { delay_ms, mbit_s } = in_force.map(|old| old.links).unwrap_or_default();
+    let links = Links {
+        delay_ms: arguments.delay_ms.unwrap_or(delay_ms),
+        mbit_s: arguments.mbit.map_or(mbit_s, NonZeroU32::new),
+    };
     let version = replaced.as_ref().map_or(1, |old| old.version().saturating_add(1));
     let file = NetworkFile::draft(version, [entry(0)?, entry(1)?, entry(2)?], |parties| Network {
-        hospitals: (1..=arguments.hospitals).collect(),
+        hospitals,
         schema,
         capacities: Vec::new(),
         policy,
-        links: Links { delay_ms: arguments.delay_ms, mbit_s: arguments.mbit },
+        links,
         parties,
     });
     file.check_entries().or_bad_input("the parties' entries")?;
