@@ -7,5 +7,6 @@ The zeros and the declared links were reset too, and an open network became a gu
 
 **Fix.** No option has a default. The draft starts from the file in force, or from the defaults if it is the first. A steward goes by `--remove-steward`,
 or when a new key of the same name is added: keeping both would have kept a stolen key. Rules for a network without a policy were ignored, and are refused.
+The other commands that replace a file were read for the same fault. One had it: `party worker` forgot `--link-mbit` at a renewal.
 
-**Test.** `a_later_file_keeps_whatever_is_not_named` and the two after it, in `trefoil/tests/network_file.rs`.
+**Test.** `a_later_file_keeps_whatever_is_not_named` and the two after it, and `a_renewed_worker_keeps_the_speed_of_its_link`, in `trefoil/tests/network_file.rs`.

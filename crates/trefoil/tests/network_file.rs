@@ -210,3 +210,15 @@ fn a_hospital_that_the_network_file_does_not_list_is_told_so() {
         "network file that the node runs with",
     );
 }
+
+#[test]
+fn a_renewed_worker_keeps_the_speed_of_its_link() {
+    let site = Site::new();
+    site.agree("");
+    let renew = "party worker --keys keys-1 --network network --store s --revoked r --host 127.0.0.1 --cores 2 \
+                 --memory-mib 64 --out w";
+    for (option, is_limited) in [("--link-mbit 300", true), ("", true), ("--link-mbit 0", false)] {
+        site.ok(&format!("{renew} {option}"));
+        assert_eq!(site.read("w").contains("link_mbit = 300"), is_limited, "{option}");
+    }
+}

@@ -153,8 +153,9 @@ pub struct Worker {
     /// The memory that it may use
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..))]
     memory_mib: u64,
-    /// What it can send to each other party. If it is told, urgent queries get the links first
-    #[arg(long, value_name = "MBIT/S", value_parser = clap::value_parser!(u32).range(1..))]
+    /// What it can send to each other party, or 0 if that is unknown. If it is told, urgent queries get the links first
+    /// [default: as in the file that is replaced, or 0]
+    #[arg(long, value_name = "MBIT/S")]
     link_mbit: Option<u32>,
 }
 
@@ -243,13 +244,17 @@ pub fn run(command: Command) -> Result<(), Failure> {
             configure(node, Role::Coordinator, duty)
         }
         Command::Worker(Worker { node, host, gate_port, fetch_port, cores, memory_mib, link_mbit }) => {
+            let before = match files::replaced_toml(&node.issue.out)? {
+                Some(Config { duty: Duty::Worker(old), .. }) => old.link_mbit,
+                _ => None,
+            };
             let duty = Duty::Worker(WorkerConfig {
                 host,
                 gate_port,
                 fetch_port,
                 cores: cores.into(),
                 memory_mib,
-                link_mbit,
+                link_mbit: link_mbit.or(before).filter(|&mbit| mbit > 0),
             });
             configure(node, Role::Worker, duty)
         }
