@@ -7,19 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{
-    BackoffConfig, OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, RetryConfig, coalesce_ranges,
-};
-use reqwest::Url;
+use object_store::{OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, coalesce_ranges};
 
 use crate::StoreError;
-use crate::hedging::HedgingConnector;
 
-/// After this long without an answer from S3 the caller is told, and decides whether to go on.
-const S3_TIMEOUT: Duration = Duration::from_secs(20);
 const READS_AT_ONCE: usize = 16;
 /// A store that takes longer over one small file is not in order.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,7 +30,7 @@ impl Bucket {
     pub(crate) fn open(location: &str, durable: bool) -> Result<Self, StoreError> {
         if let Some(url) = crate::location::store_url(location)? {
             return Ok(Self {
-                objects: Arc::new(s3(&url).build()?),
+                objects: Arc::new(crate::s3::open(&url)?),
                 local_root: None,
                 origin: Some(url.origin().ascii_serialization()),
             });
@@ -146,30 +139,5 @@ impl Bucket {
             }
             _ => Ok(()),
         }
-    }
-}
-
-/// Without a key in the URL, the usual `AWS_*` variables and instance roles apply.
-fn s3(url: &Url) -> AmazonS3Builder {
-    let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..BackoffConfig::default() };
-    let builder = AmazonS3Builder::from_env()
-        .with_endpoint(url.origin().ascii_serialization())
-        .with_bucket_name(url.path().trim_matches('/'))
-        .with_allow_http(url.scheme() == "http")
-        .with_http_connector(HedgingConnector)
-        // Objects carry their own hashes, and hashing each twice is slow.
-        .with_unsigned_payload(true)
-        .with_retry(RetryConfig { backoff, max_retries: 30, retry_timeout: S3_TIMEOUT });
-    // Without a checksum, a server may take a write that was broken off for an empty one, over what its second try stored.
-    let builder = match builder.get_config_value(&AmazonS3ConfigKey::Checksum) {
-        Some(_) => builder,
-        None => builder.with_checksum_algorithm(Checksum::CRC64NVME),
-    };
-    let decoded = |text| percent_encoding::percent_decode_str(text).decode_utf8_lossy();
-    match url.password() {
-        Some(secret) => {
-            builder.with_access_key_id(decoded(url.username())).with_secret_access_key(decoded(secret))
-        }
-        None => builder,
     }
 }

@@ -7,10 +7,8 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use object_store::ClientOptions;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
-};
+use object_store::{ClientConfigKey, ClientOptions};
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
 use reqwest::Method;
 
 /// For the head of an answer. Its body may take longer.
@@ -23,7 +21,10 @@ pub(crate) struct HedgingConnector;
 
 impl HttpConnector for HedgingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Hedging(ReqwestConnector::default().connect(options)?)))
+        let allows_http = options.get_config_value(&ClientConfigKey::AllowHttp).is_some_and(|it| it == "true");
+        let client = crate::s3::direct_client().https_only(!allows_http).build();
+        let client = client.map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
+        Ok(HttpClient::new(Hedging(HttpClient::new(client))))
     }
 }
 

@@ -82,8 +82,8 @@ impl Shares {
 
     /// A server names itself even when it refuses a request.
     async fn unsynced_server(&self) -> Option<&'static str> {
-        let client = reqwest::Client::builder().timeout(HEADER_TIMEOUT).build().ok()?;
-        let reply = client.get(self.0.origin.as_ref()?).send().await.ok()?;
+        let request = crate::s3::direct_client().build().ok()?.get(self.0.origin.as_ref()?);
+        let reply = request.timeout(HEADER_TIMEOUT).send().await.ok()?;
         let server = reply.headers().get(reqwest::header::SERVER)?.to_str().ok()?;
         server.contains("SeaweedFS").then_some(UNSYNCED_SERVER)
     }

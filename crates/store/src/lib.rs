@@ -20,6 +20,7 @@ mod mirrored;
 mod object;
 mod owner;
 mod reserve;
+mod s3;
 mod scratch;
 mod servers;
 mod shares;
@@ -85,12 +86,8 @@ fn make_private(folder: &Path, is_new: bool) {
     }
 }
 
-/// The `host:port` that a node connects to for the store at `location`; or `None` if that is a folder, or if the way
-/// there may lead through a proxy.
+/// The `host:port` that a node connects to for the store at `location`, or `None` if that is a folder.
 pub fn server_address(location: &str) -> Option<String> {
     let url = location::store_url(location).ok()??;
-    let proxies = [format!("{}_proxy", url.scheme()), "all_proxy".into(), "aws_proxy_url".into()];
-    let is_set = |name: &str| std::env::var_os(name).is_some_and(|value| !value.is_empty());
-    let has_proxy = proxies.iter().any(|name| is_set(name) || is_set(&name.to_uppercase()));
-    if has_proxy { None } else { Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?)) }
+    Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?))
 }
