@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use object_store::{ClientConfigKey, ClientOptions};
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::{ClientConfigKey, ClientOptions};
 use reqwest::Method;
 
 /// For the head of an answer. Its body may take longer.
@@ -21,9 +21,11 @@ pub(crate) struct HedgingConnector;
 
 impl HttpConnector for HedgingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let allows_http = options.get_config_value(&ClientConfigKey::AllowHttp).is_some_and(|it| it == "true");
+        let allows_http =
+            options.get_config_value(&ClientConfigKey::AllowHttp).is_some_and(|it| it == "true");
         let client = crate::s3::direct_client().https_only(!allows_http).build();
-        let client = client.map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
+        let client =
+            client.map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
         Ok(HttpClient::new(Hedging(HttpClient::new(client))))
     }
 }

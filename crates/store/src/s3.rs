@@ -100,7 +100,9 @@ fn refuse_contradictions(url: &Url, bucket: &str) -> Result<(), StoreError> {
     let is_elsewhere = |endpoint: String| !Url::parse(&endpoint).is_ok_and(|it| it.origin() == url.origin());
     let is_in_host = variable(BUCKET_IN_HOST).is_some_and(|value| !value.eq_ignore_ascii_case("false"));
     let contradiction = |name| {
-        format!("{name} contradicts the store's address. Unset it, and let the address say where the shares are")
+        format!(
+            "{name} contradicts the store's address. Unset it, and let the address say where the shares are"
+        )
     };
     Err(StoreError::Configuration(match (bucket.is_empty(), is_in_host) {
         _ if variable(ENDPOINT).is_some_and(is_elsewhere) => contradiction(ENDPOINT),
