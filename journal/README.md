@@ -18,6 +18,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [one-proof](one-proof.md): one proof for a party's three roles, in half the time and always 5 flights.
 - [gate-throughput](gate-throughput.md): what a verified product costs, and where the time goes.
 - [huge-pages](huge-pages.md): the kernel's share of the wait, and a pool of planes that did not help.
+- [short-stages](short-stages.md): stages that do not wait for gates which a later stage can finish.
 - [sweeps](sweeps.md): free steps fused tile by tile, which gained little; and room in memory, which gained more.
 
 ## Circuits and operators
@@ -32,6 +33,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
 - [sorting](sorting.md): the cost of the merging network, and why three general queries missed their budget.
 - [shuffle](shuffle.md): a sort that opens comparisons, in a graph that is fixed beforehand; a proof in place of MACs.
+- [faster-move](faster-move.md): a shuffle's move, proved in two rounds by tables of inner products.
 
 ## SQL and planning
 

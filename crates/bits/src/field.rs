@@ -5,7 +5,7 @@ use std::ops::{Add, Mul};
 
 use bytemuck::{Pod, Zeroable, cast};
 
-use crate::simd::{Isa, Line, Vector, dispatch};
+use crate::simd::{Isa, Line, Vector, carryless_product, dispatch};
 
 /// A field element. Bit `j` is the coefficient of X^j, and addition is XOR.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
@@ -65,17 +65,6 @@ impl Sum for Element {
     fn sum<I: Iterator<Item = Element>>(terms: I) -> Element {
         terms.fold(Element::ZERO, Add::add)
     }
-}
-
-/// Multiplies polynomials over GF(2) in constant time, by integer products of every fifth bit: at most
-/// 13 ones meet in a column, so their carries never reach the next column that is kept.
-pub(crate) fn carryless_product(a: u64, b: u64) -> u128 {
-    const FIFTHS: u128 = 0x2108_4210_8421_0842_1084_2108_4210_8421;
-    let part = |x: u64, i: usize| u128::from(x & (FIFTHS << i) as u64);
-    (0..5).fold(0, |product, column| {
-        let sum = (0..5).fold(0, |sum, i| sum ^ (part(a, i) * part(b, (5 + column - i) % 5)));
-        product | sum & FIFTHS << column
-    })
 }
 
 /// Reduces a product, whose degree is at most 126.

@@ -17,7 +17,7 @@ mod simd;
 pub use field::Element;
 pub use plane::{Assembly, Plane};
 pub use prg::Prg;
-pub use rows::{RowVector, gather};
+pub use rows::{RowVector, advance, fold_pieces, gather, scatter};
 pub use simd::{Isa, Line};
 
 /// The bits that it takes to write every number up to `greatest`; none for zero.

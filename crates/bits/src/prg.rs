@@ -27,6 +27,23 @@ impl Prg {
         }
     }
 
+    /// Overwrites `out` with the 64-bit words of stream number `stream` that have these numbers.
+    #[inline(always)]
+    pub(crate) fn words_at(&self, stream: u64, numbers: &[u32], out: &mut [u64]) {
+        const BATCH_BLOCKS: usize = 4 * BATCH_LINES;
+        let mut batch = [Line::ZERO; BATCH_LINES];
+        for (numbers, out) in numbers.chunks(BATCH_BLOCKS).zip(out.chunks_mut(BATCH_BLOCKS)) {
+            let blocks: &mut [[u64; 2]] = bytemuck::cast_slice_mut(&mut batch);
+            for (block, &number) in blocks.iter_mut().zip(numbers) {
+                *block = [u64::from(number / 2), stream];
+            }
+            self.0.encrypt_blocks(Block::slice_as_chunks_mut(bytemuck::cast_slice_mut(blocks)).0);
+            for ((word, &number), [low, high]) in out.iter_mut().zip(numbers).zip(blocks) {
+                *word = *low ^ (*low ^ *high) & u64::from(number & 1).wrapping_neg();
+            }
+        }
+    }
+
     /// The first `len` bits of stream number `stream`.
     pub fn plane(&self, stream: u64, len: usize) -> Plane {
         Plane::from_pages(len, |first, lines| self.fill(stream, first as u64, lines))

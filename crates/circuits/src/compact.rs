@@ -8,7 +8,7 @@
 use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
 
 use crate::add::add_rippled;
-use crate::butterfly::Butterfly;
+use crate::butterfly::{Butterfly, exchange};
 use crate::scan::{Direction, Scanned, scan};
 use crate::word::{self, resize};
 
@@ -25,6 +25,84 @@ pub struct Packed {
 pub fn prefix_sum(c: &mut Circuit, shape: Shape, number: &[Wire], width: usize) -> Scanned {
     let add = |c: &mut Circuit, a: &[Wire], b: &[Wire]| add_rippled(c, a, b, Wire::ZERO, width);
     scan(c, shape, Direction::Forward, &resize(number, width), &add)
+}
+
+/// For each row, the sum of `number` over the rows before it in its chunk, modulo `2^width`.
+pub fn sums_before_in_chunks(c: &mut Circuit, shape: Shape, number: &[Wire], width: usize) -> Vec<Wire> {
+    let len = shape.len.next_power_of_two();
+    let padded = |&bit: &Wire| c.concat(shape.chunks, &[(bit, shape.len), (Wire::ZERO, len - shape.len)]);
+    let padded: Vec<Wire> = number.iter().map(padded).collect();
+    let before = sums_before_in_trees(c, shape.with_len(1), len, &padded, width, &|_, _| resize(&[], width));
+    before.into_iter().map(|bit| c.slice(bit, 0, shape.len)).collect()
+}
+
+/// From the sum of each tree's rows, to what counts as coming before that tree.
+pub(crate) type BeforeRoots<'a> = &'a dyn Fn(&mut Circuit, &[Wire]) -> Vec<Wire>;
+
+/// The running sum of rows that lie in trees of so many `leaves`, a power of two: one tree for each row of `roots`.
+pub(crate) fn sums_before_in_trees(
+    c: &mut Circuit,
+    roots: Shape,
+    leaves: usize,
+    number: &[Wire],
+    width: usize,
+    before_roots: BeforeRoots<'_>,
+) -> Vec<Wire> {
+    if leaves == 1 {
+        return before_roots(c, number);
+    }
+    let (lower, upper): (Vec<_>, Vec<_>) = number.iter().map(|&bit| c.unzip(bit, 1)).unzip();
+    let both = add_rippled(c, &lower, &upper, Wire::ZERO, width.min(number.len() + 1));
+    let before = sums_before_in_trees(c, roots, leaves / 2, &both, width, before_roots);
+    let (middle, half) =
+        (add_rippled(c, &before, &lower, Wire::ZERO, width), roots.with_len(roots.len * leaves / 2));
+    before.into_iter().zip(middle).map(|(before, middle)| c.zip(half, before, middle, 1)).collect()
+}
+
+/// The network that takes the marked rows of each chunk to its front, and back. Chunks are a power of two long.
+pub struct ChunkCompaction {
+    shape: Shape,
+    keep: Wire,
+    kept: usize,
+    /// For each layer.
+    switches: Vec<Wire>,
+}
+
+impl ChunkCompaction {
+    /// `keep` is set in just `kept` rows of each chunk.
+    pub fn new(c: &mut Circuit, shape: Shape, keep: Wire, kept: usize) -> ChunkCompaction {
+        let layers = kept.next_power_of_two().ilog2() as usize;
+        let mut ranks =
+            Ranks { shape, bits: sums_before_in_chunks(c, shape, &[keep], layers), ends: Vec::new() };
+        let switches = (0..layers).map(|layer| ranks.next_switches(c, layer, shape.with_len(shape.len / 2)));
+        ChunkCompaction { shape, keep, kept, switches: switches.collect() }
+    }
+
+    /// The marked rows alone.
+    pub fn narrow(&self, c: &mut Circuit, wire: Wire) -> Wire {
+        let masked = c.and(self.keep, wire);
+        let mut wire = (0..self.switches.len()).fold(masked, |wire, layer| self.through(c, layer, wire));
+        // Each place is now taken in one block at most, and the other rows are zero.
+        for len in (self.switches.len() as u32..self.shape.len.ilog2()).rev().map(|bits| 1 << bits) {
+            let (low, high) = (c.slice(wire, 0, len), c.slice(wire, len, len));
+            wire = c.xor(low, high);
+        }
+        c.slice(wire, 0, self.kept)
+    }
+
+    /// The inverse of [`ChunkCompaction::narrow`]. The rows that are not marked hold anything.
+    pub fn widen(&self, c: &mut Circuit, wire: Wire) -> Wire {
+        let block = 1 << self.switches.len();
+        let padded = c.concat(self.shape.chunks, &[(wire, self.kept), (Wire::ZERO, block - self.kept)]);
+        let copies = c.tile(padded, self.shape.len / block);
+        (0..self.switches.len()).rev().fold(copies, |wire, layer| self.through(c, layer, wire))
+    }
+
+    fn through(&self, c: &mut Circuit, layer: usize, wire: Wire) -> Wire {
+        let (low, high) = c.unzip(wire, 1 << layer);
+        let (low, high) = exchange(c, self.switches[layer], low, high);
+        c.zip(self.shape.with_len(self.shape.len / 2), low, high, 1 << layer)
+    }
 }
 
 /// The rows in which `keep` is set, at the front of a table of the shape `to`.

@@ -8,6 +8,7 @@ use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
 
 use crate::butterfly::exchange;
 use crate::compact::Ranks;
+use crate::word;
 
 /// A task of the layers across chunks has about so many chunks' worth of rows, since it does little with each.
 const CHUNKS_PER_STRIP: usize = 4;
@@ -58,7 +59,8 @@ impl CompactionNetwork {
     pub fn narrow(&self, c: &mut Circuit, switches: &[Wire], wires: &[Wire]) -> Vec<Wire> {
         let (inner, outer) = switches.split_at(self.inner);
         let in_strips = self.in_strips(self.wide.with_len(1 << self.inner), self.lines());
-        let out_of_strips = self.out_of_strips(1 << self.outer, self.narrow);
+        let filled_lines = self.narrow.rows().div_ceil(1 << self.inner).min(1 << self.outer);
+        let out_of_strips = self.out_of_strips(filled_lines, self.narrow);
         let narrowed = |&wire: &Wire| {
             let wire = through(c, self.wide, 1, inner.iter().copied().enumerate(), wire);
             // Each place is now taken in one block at most.
@@ -66,6 +68,7 @@ impl CompactionNetwork {
             let wire = c.route(&in_strips, &[wire]);
             let wire = through(c, self.strips(), self.strip, outer.iter().copied().enumerate(), wire);
             let wire = overlaid(c, self.strips(), wire, self.strip << self.outer);
+            let wire = c.slice(wire, 0, filled_lines * self.strip);
             c.route(&out_of_strips, &[wire])
         };
         wires.iter().map(narrowed).collect()
@@ -122,6 +125,20 @@ impl CompactionNetwork {
         };
         Route::packed(vec![from], (0..lines).flat_map(line), to)
     }
+}
+
+/// The wires of [`compact`](crate::compact::compact), for a table so large that a copy of it matters. Its chunks are a
+/// power of two long. It takes a few more gates, but only two stages write out the rows, and neither more than there are.
+pub fn compact_in_strips(c: &mut Circuit, from: Shape, keep: Wire, wires: &[Wire], to: Shape) -> Vec<Wire> {
+    let usual = CompactionNetwork::new(from, to);
+    let strip = (from.len / usual.lines().next_power_of_two()).clamp(1, usual.strip);
+    let network = CompactionNetwork { strip, ..usual };
+    let switches = network.switches(c, keep);
+    // Masked planes that were made before the switches would have to wait between stages.
+    let first_switches = switches[..network.inner].first().map_or(Wire::ZERO, |&swap| c.spread(swap, 2));
+    let keep_later = c.after(keep, first_switches);
+    let own = word::mask(c, keep_later, wires);
+    network.narrow(c, &switches, &own)
 }
 
 /// Runs numbered layers, of which layer 0 pairs the rows that are `unit` apart.
@@ -183,7 +200,9 @@ mod tests {
             let there = compaction_network.narrow(c, &switches, &[wire])[0];
             let back = compaction_network.widen(c, &switches, there);
             let back = c.and(marked, back);
-            let found = bench.run(&[(narrow, vec![there]), (wide, vec![back])]);
+            let at_once = compact_in_strips(c, wide, marked, &[wire], narrow);
+            let found = bench.run(&[(narrow, vec![there]), (wide, vec![back]), (narrow, at_once)]);
+            prop_assert_eq!(&found[2], &kept);
             prop_assert_eq!(&found[0], &kept);
             prop_assert_eq!(&found[1], &(0..wide.rows()).map(|row| is_set(row).into()).collect::<Vec<u128>>());
         }

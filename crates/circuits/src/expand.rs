@@ -3,10 +3,10 @@
 //! The rows with a count are compacted, a butterfly network runs backwards to send each to the place
 //! of its first copy, and a running XOR fills the gaps for free (after Krastnikov et al., VLDB 2020).
 
-use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
 
 use crate::add::subtract;
-use crate::butterfly::Butterfly;
+use crate::butterfly::{Butterfly, exchange};
 use crate::compact::{Packed, compact, prefix_sum};
 use crate::compare::{less, less_than_constant};
 use crate::word::{self, bits_for, resize};
@@ -65,15 +65,74 @@ pub fn distribute(c: &mut Circuit, from: Shape, wires: &[Wire], places: &[Wire],
     let mut rows = Butterfly::new(from, &[wires, places].concat());
     for layer in (0..places.len()).rev() {
         let mut pairs = rows.pairs(c, 1 << layer);
-        let [low_bit, high_bit] =
-            [&mut pairs.low, &mut pairs.high].map(|side| side.remove(wires.len() + layer));
-        // If both rows are real, they want opposite ends.
-        let high_sinks = c.and(pairs.high[0], !high_bit);
-        let swap = c.or(low_bit, high_sinks);
+        let swap = switches(c, [&mut pairs.low, &mut pairs.high], wires.len() + layer);
         rows = pairs.exchange(c, swap);
         rows.truncate(to.rows().next_multiple_of(1 << layer));
     }
     rows.rows(c, to)
+}
+
+/// The same for a table so large that a copy of it matters. Chunks of `from` and of `to` are equally long.
+///
+/// The layers that cross chunks pair rows at the same place, so one stage does them all, and each of its tasks takes a
+/// strip of every chunk. Then no stage has more rows than `to`, though the network is as long as the next power of two.
+pub fn distribute_in_strips(
+    c: &mut Circuit,
+    from: Shape,
+    wires: &[Wire],
+    places: &[Wire],
+    to: Shape,
+) -> Vec<Wire> {
+    let inner = to.len.ilog2() as usize;
+    if places.len() <= inner {
+        return distribute(c, from, wires, places, to);
+    }
+    let strip = (to.len >> (places.len() - inner)).max(1);
+    let (tasks, mut lines) = (to.len / strip, from.chunks);
+    let into_strips = transposed(from, strip);
+    let in_strips = |&wire: &Wire| {
+        // A stored plane can only be read whole, so it is copied out first.
+        let wire = if c.is_stored(wire) { c.cut(wire) } else { wire };
+        c.route(&into_strips, &[wire])
+    };
+    let mut columns: Vec<Wire> = wires.iter().chain(places).map(in_strips).collect();
+    for layer in (0..places.len() - inner).rev() {
+        let (paired, distance) = (lines.next_multiple_of(2 << layer), strip << layer);
+        let sides = |&wire: &Wire| {
+            let padded = c.concat(tasks, &[(wire, lines * strip), (Wire::ZERO, (paired - lines) * strip)]);
+            c.unzip(padded, distance)
+        };
+        let (mut low, mut high): (Vec<Wire>, Vec<Wire>) = columns.iter().map(sides).unzip();
+        let swap = switches(c, [&mut low, &mut high], wires.len() + inner + layer);
+        lines = paired.min(to.chunks.next_multiple_of(1 << layer));
+        let exchanged = |(low, high): (Wire, Wire)| {
+            let (low, high) = exchange(c, swap, low, high);
+            let both = c.zip(Shape::new(tasks, paired * strip / 2), low, high, distance);
+            c.slice(both, 0, lines * strip)
+        };
+        columns = low.into_iter().zip(high).map(exchanged).collect();
+    }
+    let out_of_strips = transposed(Shape::new(tasks, lines * strip), strip);
+    let columns: Vec<Wire> = columns.into_iter().map(|wire| c.route(&out_of_strips, &[wire])).collect();
+    distribute(c, out_of_strips.shape(), &columns[..wires.len()], &columns[wires.len()..], to)
+}
+
+/// Each new chunk has the strip of its own number from every old one.
+fn transposed(from: Shape, strip: usize) -> Route {
+    let gathered = |number: usize| {
+        (0..from.chunks)
+            .map(|chunk| Piece::Range { source: 0, chunk, start: number * strip, len: strip })
+            .collect()
+    };
+    Route::new(vec![from], (0..from.len / strip).map(gathered).collect())
+}
+
+/// Which pairs must change places. It takes out of both sides the column with this layer's bit of their places.
+fn switches(c: &mut Circuit, [low, high]: [&mut Vec<Wire>; 2], column: usize) -> Wire {
+    let (low_bit, high_bit) = (low.remove(column), high.remove(column));
+    // If both rows are real, they want opposite ends.
+    let high_sinks = c.and(high[0], !high_bit);
+    c.or(low_bit, high_sinks)
 }
 
 fn last_row(c: &mut Circuit, shape: Shape, wire: Wire) -> Wire {
@@ -102,6 +161,25 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn strips_bring_each_row_to_its_place(
+            (chunks, level, density) in (1..20usize, 0..7u32, 0..=8u8),
+            draws in prop::collection::vec(0..8u8, 20 << 6),
+        ) {
+            let to = Shape::new(chunks, 1 << level);
+            let mut places: Vec<u128> = (0..to.rows()).filter(|&row| draws[row] < density).map(|row| row as u128).collect();
+            let (count, from) = (places.len(), Shape::new(places.len().div_ceil(to.len).max(1), to.len));
+            let mut expected = vec![0; to.rows()];
+            places.iter().for_each(|&place| expected[place as usize] = 2 * place + 1);
+            places.resize(from.rows(), 0);
+
+            let mut bench = Bench::default();
+            let places = bench.number(from, bits_for(to.rows() as u128 - 1), &places);
+            let wires = [vec![bench.bit(from, |row| row < count)], places.clone()].concat();
+            let moved = distribute_in_strips(&mut bench.circuit, from, &wires, &places, to);
+            prop_assert_eq!(&bench.run(&[(to, moved)])[0], &expected);
+        }
+
         #[test]
         fn repeats_each_row_or_reports_overflow(
             (chunks, len, to_chunks, to_level, most) in (1..6usize, 1..8usize, 1..12usize, 0..6u32, 1..8u128),

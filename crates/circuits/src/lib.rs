@@ -8,6 +8,7 @@ mod butterfly;
 pub mod compact;
 pub mod compaction_network;
 pub mod compare;
+pub mod counting_sort;
 pub mod expand;
 pub mod greatest;
 pub mod histogram;

@@ -1,4 +1,5 @@
 //! Oblivious sorting: by a network, with nothing but the AND gate, or by a shuffle where that is allowed and cheaper.
+//! After a shuffle the keys are [compared](crate::sample), unless they are so narrow that [counting](crate::counting_sort) costs less.
 //!
 //! In the network, each task sorts its own rows by Batcher's merge exchange (Knuth, volume 3, algorithm 5.2.2M),
 //! which suits any number of rows, and the sorted runs are then [merged](crate::merge). A small
@@ -9,6 +10,7 @@ use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::add::add_rippled;
 use crate::compare::{equal, less_within};
+use crate::counting_sort::{self, Passes, Reach};
 use crate::merge::merge_all;
 use crate::network::runs::{Pool, Run};
 use crate::network::{Lanes, Packing, Tiler, Tiling, exchange};
@@ -26,6 +28,11 @@ const LEAST_SHUFFLED_ROWS: usize = 1 << 18;
 const MAX_THINNING: usize = 2;
 /// Stands in for the payload of a sort that may be asked to move several.
 const USUAL_PAYLOAD_BITS: usize = 64;
+
+/// A counting sort of a wider key never pays.
+const MAX_COUNTED_BITS: usize = 18;
+/// A forced shuffle counts up to so many, so that small tests meet both ways.
+const FORCED_COUNTED_BITS: usize = 7;
 
 /// A table to be sorted or merged.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,8 +52,9 @@ pub struct Rows {
 pub fn sort(c: &mut Circuit, rows: &Rows) -> Rows {
     c.note_sort(rows.shape.rows());
     let (packing, tables) = Packing::new(&[rows]);
-    match shuffled_sizes(c, rows.shape, tables[0].key_bits, tables[0].wires.len()) {
-        Some(sizes) => packing.unpack(&sample::sort(c, &tables[0], &sizes)),
+    match shuffled_sort(c, rows.shape, tables[0].key_bits, tables[0].wires.len()) {
+        Some((sizes, Some(passes))) => packing.unpack(&counting_sort::sort(c, &tables[0], &passes, &sizes)),
+        Some((sizes, None)) => packing.unpack(&sample::sort(c, &tables[0], &sizes)),
         None => sort_tiled(c, rows, rows.shape, &Tiling::usual, MAX_RANKING_GATES),
     }
 }
@@ -58,11 +66,17 @@ pub fn sort_stably(c: &mut Circuit, rows: &Rows) -> (Rows, Vec<Wire>) {
     c.note_sort(rows.shape.rows());
     let (packing, tables) = Packing::new(&[rows]);
     let key_bits = tables[0].key_bits;
-    if let Some(sizes) = shuffled_sizes(c, rows.shape, key_bits, key_bits + USUAL_PAYLOAD_BITS) {
-        let (sorted, origins) = sample::sort_with_origins(c, &tables[0], &sizes);
+    let numbers = sample::tags(c, rows.shape);
+    if let Some((sizes, passes)) = shuffled_sort(c, rows.shape, key_bits, key_bits + USUAL_PAYLOAD_BITS) {
+        let Some(passes) = passes else {
+            let (sorted, origins) = sample::sort_with_origins(c, &tables[0], &sizes);
+            return (packing.unpack(&sorted), origins);
+        };
+        let numbered = Lanes { wires: [&tables[0].wires[..], &numbers].concat(), ..tables[0] };
+        let mut sorted = counting_sort::sort(c, &numbered, &passes, &sizes);
+        let origins = sorted.wires.split_off(tables[0].wires.len());
         return (packing.unpack(&sorted), origins);
     }
-    let numbers = sample::tags(c, rows.shape);
     let tagged = Rows { key: [&numbers[..], &rows.key].concat(), ..rows.clone() };
     let mut sorted = sort_tiled(c, &tagged, rows.shape, &Tiling::usual, MAX_RANKING_GATES);
     let origins = sorted.key.drain(..numbers.len()).collect();
@@ -88,10 +102,13 @@ pub fn unsort(c: &mut Circuit, shape: Shape, origins: &[Wire], wires: &[Wire]) -
 }
 
 /// As [`sort`], for a table of which only the `valid` rows matter, and which has no more of them than fit in `most`.
-/// Others are dropped on the way, so that the result has about that shape. `None` unless it pays, which takes a shuffle.
+/// Others are dropped on the way, so that the result has about that shape. Equal keys keep their order. `None` unless it pays, which takes a shuffle.
 pub fn sort_thinned(c: &mut Circuit, rows: &Rows, valid: Wire, most: Shape) -> Option<Rows> {
     let (packing, tables) = Packing::new(&[rows]);
-    let sizes = shuffled_sizes(c, most, tables[0].key_bits, tables[0].wires.len())?;
+    let (sizes, passes) = shuffled_sort(c, most, tables[0].key_bits, tables[0].wires.len())?;
+    if passes.is_some() && c.shuffles != Shuffles::Always {
+        return None;
+    }
     let (kept, all) = (sizes.shape.rows(), rows.shape.rows());
     // Each task shuffles the rows that are to be dropped too, which must not make it too large.
     (kept < all - all / 10 && all <= MAX_THINNING * kept).then(|| {
@@ -101,8 +118,18 @@ pub fn sort_thinned(c: &mut Circuit, rows: &Rows, valid: Wire, most: Shape) -> O
     })
 }
 
-/// How to sort a table by shuffling it, if that is the way to take.
+/// How to cut up a table that is sorted by shuffling, if that is the way to take.
 fn shuffled_sizes(c: &Circuit, shape: Shape, key_bits: usize, width: usize) -> Option<sample::Sizes> {
+    shuffled_sort(c, shape, key_bits, width).map(|(sizes, _)| sizes)
+}
+
+/// The same, with the passes of a counting sort if those cost less than comparisons.
+fn shuffled_sort(
+    c: &Circuit,
+    shape: Shape,
+    key_bits: usize,
+    width: usize,
+) -> Option<(sample::Sizes, Option<Passes>)> {
     let rows = shape.rows();
     if c.shuffles == Shuffles::Never || key_bits == 0 || rows < 2 {
         return None;
@@ -112,7 +139,11 @@ fn shuffled_sizes(c: &Circuit, shape: Shape, key_bits: usize, width: usize) -> O
     let tasks = rows.div_ceil(Tiling::usual(rows, width).rows.max(LEAST_SHUFFLED_ROWS));
     let tasks = if is_forced { tasks.max(shape.chunks.min(4)) } else { tasks };
     let sizes = sample::Sizes::new(c.costs, rows, tasks.next_power_of_two(), key_bits, width);
-    (is_forced || sizes.cost < network_cost(c, rows, key_bits, width)).then_some(sizes)
+    let passes = (key_bits <= if is_forced { FORCED_COUNTED_BITS } else { MAX_COUNTED_BITS })
+        .then(|| Passes::new(c.costs, shape, Reach::Table, 1 << key_bits, width - key_bits))
+        .filter(|passes| is_forced || passes.cost < sizes.cost);
+    let cost = passes.as_ref().map_or(sizes.cost, |passes| passes.cost);
+    (is_forced || cost < network_cost(c, rows, key_bits, width)).then_some((sizes, passes))
 }
 
 /// Whether [`sort`] would shuffle a table of this shape, with so many wires in its key and in all.

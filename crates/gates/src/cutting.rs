@@ -19,6 +19,9 @@ const MIN_PIECE_ROUNDS: usize = 200;
 /// A job of fewer rounds is soon run again, and is left as it is.
 const MIN_JOB_ROUNDS: u32 = 1000;
 
+/// A cut that hands over more, in all its tasks, would take more of the store than the whole job otherwise does.
+const MAX_HANDED_OVER_BITS: usize = 3 << 33;
+
 /// A place between two rounds of a program.
 #[derive(Clone, Copy)]
 struct Boundary {
@@ -106,9 +109,10 @@ impl<'a> Cutter<'a> {
         let best_near = |number: usize| {
             let is_near =
                 |it: &&Boundary| it.rounds_before.abs_diff(number * piece_rounds) <= piece_rounds / 8;
-            boundaries.iter().filter(is_near).min_by_key(|it| it.live_bits).map(|it| it.step)
+            boundaries.iter().filter(is_near).min_by_key(|it| it.live_bits)
         };
-        (1..count).filter_map(best_near).collect()
+        let is_small = |it: &&Boundary| it.live_bits * self.stage.chunks <= MAX_HANDED_OVER_BITS;
+        (1..count).filter_map(best_near).filter(is_small).map(|it| it.step).collect()
     }
 
     fn append_pieces(&self, count: usize, stages: &mut Vec<Stage>) {

@@ -1,9 +1,7 @@
 //! Cutting a circuit into stages, and a stage into rounds.
 //!
-//! A node's *level* is the number of routes on its longest path from the store. Nodes of one level
-//! and one number of chunks form a stage. A gate runs in the first stage and round that it can. A
-//! free operation runs just before its first use, and one that depends on no gate of its own level
-//! is repeated in each stage that needs it, rather than kept.
+//! Nodes of one level (`placement`) and one number of chunks form a stage. A free operation runs just before its first
+//! use, and one that depends on no gate of its own level is repeated in each stage that needs it, rather than kept.
 
 use std::collections::BTreeMap;
 
@@ -11,22 +9,14 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::circuit::{Definition, Op};
+use crate::placement::{Placements, StageKey};
 use crate::program::{RowStep, Slot, Step};
 use crate::{Circuit, Graph, Input, Linear, Origin, Outputs, Program, Route, Shape, Stage, Wire};
 
-/// A level and a number of chunks.
-type StageKey = (u32, usize);
-
-#[derive(Clone, Copy, Default)]
-struct Placement {
-    level: u32,
-    /// The rounds of its own level that must pass before the node is ready.
-    round: u32,
-    /// Whether any stage can make the node from its inputs, with no gate.
-    is_repeatable: bool,
-    /// How many needed nodes and outputs read it.
-    uses: u32,
-}
+/// Writing out so many bits for a later stage, keeping them and reading them again costs about as much as a gate.
+const EXPORTED_BITS_PER_GATE: u64 = 2;
+/// A task's threads, handshake, last proof and reports cost about as much as so many gates.
+const GATES_PER_TASK: u64 = 1 << 20;
 
 /// What a stage has to make.
 #[derive(Default)]
@@ -47,8 +37,10 @@ impl Duties {
 
 struct Staging<'a> {
     circuit: &'a Circuit,
-    placements: Vec<Placement>,
+    placements: Placements<'a>,
     stages: BTreeMap<StageKey, Duties>,
+    /// For each group of outputs, its stage, and its places among that stage's exports.
+    groups: Vec<(StageKey, Vec<usize>)>,
 }
 
 impl Circuit {
@@ -61,10 +53,14 @@ impl Circuit {
                 (shape.chunks, wires.iter().map(|&w| self.materialise(w, *shape).node()).collect())
             })
             .collect();
-        let mut staging =
-            Staging { circuit: &self, placements: place(&self, &groups), stages: BTreeMap::new() };
-        let groups: Vec<_> = groups.iter().map(|(chunks, nodes)| staging.add_group(*chunks, nodes)).collect();
-        staging.assign_duties();
+        let earliest = Placements::earliest(&self, groups.iter().flat_map(|group| group.1.iter().copied()));
+        let shorter = self.shortens_stages.then(|| earliest.with_short_stages());
+        let mut staging = Staging::new(&self, earliest, &groups);
+        if let Some(shorter) = shorter.map(|placements| Staging::new(&self, placements, &groups))
+            && shorter.weight() < staging.weight()
+        {
+            staging = shorter;
+        }
 
         let numbers: BTreeMap<StageKey, usize> = staging.stages.keys().copied().zip(0..).collect();
         let mut slots = vec![None; self.nodes.len()];
@@ -73,58 +69,38 @@ impl Circuit {
             .keys()
             .map(|&key| Emitter::new(&staging, &numbers, key, &mut slots).emit_stage())
             .collect();
-        let outputs =
-            groups.into_iter().map(|(key, indices)| Outputs { stage: numbers[&key], indices }).collect();
+        let outputs = staging
+            .groups
+            .into_iter()
+            .map(|(key, indices)| Outputs { stage: numbers[&key], indices })
+            .collect();
         Graph { stages, outputs }.with_long_stages_cut()
     }
 }
 
-fn place(circuit: &Circuit, groups: &[(usize, Vec<usize>)]) -> Vec<Placement> {
-    let mut placements = vec![Placement::default(); circuit.nodes.len()];
-    groups.iter().flat_map(|group| &group.1).for_each(|&node| placements[node].uses += 1);
-    for (index, node) in circuit.nodes.iter().enumerate().rev() {
-        if placements[index].uses > 0 {
-            node.definition.operands.iter().for_each(|wire| placements[wire.node()].uses += 1);
-        }
+impl<'a> Staging<'a> {
+    fn new(circuit: &'a Circuit, placements: Placements<'a>, groups: &[(usize, Vec<usize>)]) -> Staging<'a> {
+        let mut staging = Staging { circuit, placements, stages: BTreeMap::new(), groups: Vec::new() };
+        staging.groups = groups.iter().map(|(chunks, nodes)| staging.add_group(*chunks, nodes)).collect();
+        staging.assign_duties();
+        staging
     }
-    for (index, node) in circuit.nodes.iter().enumerate() {
-        let Definition { op, operands, .. } = &node.definition;
-        let placed = || operands.iter().map(|wire| placements[wire.node()]);
-        let (level, round) = placed().map(|operand| (operand.level, operand.round)).max().unwrap_or((0, 0));
-        let (level, round, is_repeatable) = match op {
-            Op::Stored { .. } | Op::Public(_) => (0, 0, true),
-            Op::Route(_) if operands.iter().all(|&wire| circuit.is_stored(wire)) => (0, 0, true),
-            Op::Route(_) => (level + 1, 0, true),
-            Op::Linear(_) => (level, round, placed().all(|operand| operand.is_repeatable)),
-            Op::Dot => (level, round + 1, false),
-            Op::Rows(_) => place_batch(circuit, &placements, index),
-        };
-        placements[index] = Placement { level, round, is_repeatable, ..placements[index] };
-    }
-    placements
-}
 
-/// The needed planes of one operation on rows wait for each other, and then take a round of their own.
-fn place_batch(circuit: &Circuit, placements: &[Placement], node: usize) -> (u32, u32, bool) {
-    let batch = circuit.batch_of(node);
-    if circuit.batch_of(node - 1) == batch {
-        return (placements[node - 1].level, placements[node - 1].round, false);
+    /// What depends on the placements, as the cost model weighs it: the flights, and what waits between stages.
+    fn weight(&self) -> u64 {
+        let exports = self.stages.values().flat_map(|duties| &duties.exports);
+        let exported_bits: u64 = exports.map(|&node| self.definition(node).shape.rows() as u64).sum();
+        let tasks: u64 = self.stages.keys().map(|&(_, chunks)| chunks as u64).sum();
+        let gates = exported_bits / EXPORTED_BITS_PER_GATE + tasks * GATES_PER_TASK;
+        self.circuit.costs.weigh(gates, self.placements.flights().into())
     }
-    let nodes = (node..).take_while(|&other| circuit.batch_of(other) == batch);
-    let needed = nodes.filter(|&node| placements[node].uses > 0);
-    let operands = needed.flat_map(|node| &circuit.nodes[node].definition.operands);
-    let ready = operands.map(|wire| placements[wire.node()]).map(|operand| (operand.level, operand.round));
-    let (level, round) = ready.max().unwrap_or((0, 0));
-    (level, round + 1, false)
-}
 
-impl Staging<'_> {
     fn definition(&self, node: usize) -> &Definition {
         &self.circuit.nodes[node].definition
     }
 
     fn home(&self, node: usize) -> StageKey {
-        (self.placements[node].level, self.definition(node).shape.chunks)
+        self.placements.home(node)
     }
 
     /// Whether the stage `key` has to get `node` from the stage that made it.
@@ -209,7 +185,7 @@ impl<'a> Emitter<'a> {
     fn emit_stage(mut self) -> Stage {
         let staging = self.staging;
         let duties = &staging.stages[&self.key];
-        let round_of = |node: usize| staging.placements[node].round;
+        let round_of = |node: usize| staging.placements[node].moment;
         let mut gates = duties.gates.clone();
         gates.sort_by_key(|&node| round_of(node));
         for round in gates.chunk_by(|&a, &b| round_of(a) == round_of(b)) {

@@ -2,6 +2,7 @@
 
 use trefoil_budget as budget;
 
+use crate::circuit::Node;
 use crate::{Circuit, Cost, Wire};
 
 /// The operations of a circuit that have been paid for.
@@ -10,9 +11,21 @@ use crate::{Circuit, Cost, Wire};
 /// the gates of one that lost must not look free to the next. So charges can be taken back.
 #[derive(Debug, Default)]
 pub struct Tally {
+    /// The circuit's operations, in a fraction of the memory. Charges go through millions of them, many times over.
+    operations: Vec<Operation>,
+    operands: Vec<u32>,
     is_paid: Vec<bool>,
     /// The operations that are paid for, in the order in which they were.
-    log: Vec<usize>,
+    log: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Operation {
+    first_operand: u32,
+    operands: u32,
+    gates: u64,
+    /// Whether each gate has a product for each pair of operands, and not just one.
+    is_dot: bool,
 }
 
 /// A state of a [`Tally`] to go back to.
@@ -22,20 +35,39 @@ pub struct Checkpoint(usize);
 impl Tally {
     /// Pays for `wires`. Returns the gates that were not paid for before, and all the rounds.
     pub fn charge(&mut self, c: &Circuit, wires: &[Wire]) -> Cost {
-        self.is_paid.resize(c.size(), false);
+        self.catch_up(c);
         let mut cost =
             Cost { rounds: wires.iter().map(|&wire| c.depth(wire)).max().unwrap_or(0), ..Cost::default() };
-        let mut pending = wires.to_vec();
-        while let Some(wire) = pending.pop() {
-            budget::spend(1);
-            if !std::mem::replace(&mut self.is_paid[wire.node()], true) {
-                self.log.push(wire.node());
-                let definition = &c.nodes[wire.node()].definition;
-                definition.add_cost_to(&mut cost);
-                pending.extend(&definition.operands);
-            }
+        let (mut next, mut steps) = (self.log.len(), wires.len());
+        let unpaid = |is_paid: &mut [bool], node: u32| !std::mem::replace(&mut is_paid[node as usize], true);
+        self.log.extend(
+            wires.iter().map(|wire| wire.node() as u32).filter(|&node| unpaid(&mut self.is_paid, node)),
+        );
+        while let Some(&node) = self.log.get(next) {
+            let Operation { first_operand, operands, gates, is_dot } = self.operations[node as usize];
+            cost.gates += gates;
+            cost.products += if is_dot { gates * u64::from(operands / 2) } else { gates };
+            let operands = &self.operands[first_operand as usize..][..operands as usize];
+            self.log.extend(operands.iter().filter(|&&node| unpaid(&mut self.is_paid, node)));
+            (next, steps) = (next + 1, steps + operands.len());
         }
+        budget::spend(steps);
         cost
+    }
+
+    fn catch_up(&mut self, c: &Circuit) {
+        for Node { definition, .. } in &c.nodes[self.operations.len()..] {
+            let mut cost = Cost::default();
+            definition.add_cost_to(&mut cost);
+            self.operations.push(Operation {
+                first_operand: self.operands.len() as u32,
+                operands: definition.operands.len() as u32,
+                gates: cost.gates,
+                is_dot: cost.products > cost.gates,
+            });
+            self.operands.extend(definition.operands.iter().map(|wire| wire.node() as u32));
+        }
+        self.is_paid.resize(c.size(), false);
     }
 
     /// The present state.
@@ -46,7 +78,7 @@ impl Tally {
     /// Takes back the charges since `checkpoint`.
     pub fn roll_back(&mut self, checkpoint: Checkpoint) {
         for node in self.log.drain(checkpoint.0..) {
-            self.is_paid[node] = false;
+            self.is_paid[node as usize] = false;
         }
     }
 }

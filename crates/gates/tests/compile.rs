@@ -72,9 +72,11 @@ proptest! {
         half in prop_oneof![1usize..70, Just(128), Just(192)],
         seeds in vec(any::<u128>(), 3),
         steps in vec((0u8..13, any::<[usize; 3]>()), 1..60),
+        shortens_stages: bool,
     ) {
         let shape = Shape::new(chunks, 2 * half);
         let mut bench = Bench::default();
+        bench.circuit.shortens_stages = shortens_stages;
         let mut made = vec![(Wire::ZERO, vec![false; shape.rows()]), (Wire::ONE, vec![true; shape.rows()])];
         for seed in seeds {
             let bits: Bits = (0..shape.rows()).map(|i| seed >> (i % 127) & 1 == 1).collect();
@@ -110,6 +112,37 @@ fn independent_gates_share_a_round_and_unused_ones_vanish() {
     assert_eq!(stages, [(3, 3, 1), (1, 2, 1)]);
     assert_eq!((graph.cost().gates, graph.cost().rounds), (72, 2));
     assert_eq!(graph.dependencies(graph.tasks().last().unwrap()).len(), 3);
+}
+
+/// Two chains of 40 gates each, with routes at different places. One is deep before its first route, and the other after.
+#[test]
+fn a_stage_does_not_wait_for_gates_that_a_later_one_can_finish() {
+    let run = |shortens_stages: bool| {
+        let (mut bench, shape) = (Bench::default(), Shape::new(3, 8));
+        bench.circuit.shortens_stages = shortens_stages;
+        let chain = |lengths: &[usize]| {
+            let [mut wire, other] = [0x5a_c396_u32, 0xfc_7ef7]
+                .map(|seed| bench.bit(shape, |i| (seed + lengths[0] as u32) >> i & 1 == 1));
+            let c = &mut bench.circuit;
+            for &length in lengths {
+                for _ in 0..length {
+                    let (product, shifted) = (c.and(wire, other), c.shift(shape, wire, 1));
+                    wire = c.xor(product, shifted);
+                }
+                wire = c.reverse_rows(shape, wire);
+            }
+            wire
+        };
+        let outputs = [&[40][..], &[2, 38]].map(chain);
+        let graph = bench.circuit.finish(&[(shape, outputs.to_vec())]);
+        let stored = |_, plane: usize, chunk: usize| {
+            trefoil_bits::Prg::new(&[chunk as u8; 16]).plane(plane as u64, shape.len)
+        };
+        (graph.cost().rounds, trefoil_gates::plain::evaluate(&graph, stored))
+    };
+    let [(plain_rounds, expected), (rounds, got)] = [false, true].map(run);
+    assert_eq!((plain_rounds, rounds), (78, 40));
+    assert_eq!(got, expected);
 }
 
 #[test]

@@ -12,6 +12,9 @@ use crate::{Error, LinkError, Party, Peer, Tampering};
 pub const LANES: usize = 4;
 /// No message is longer.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// Planes share a message until it has this many bits. Every message costs system calls and wakes two threads, but
+/// a plane that goes alone is never copied.
+pub(crate) const MESSAGE_BITS: usize = 1 << 20;
 
 /// Private, authenticated channels to the two other workers of one attempt.
 ///
@@ -100,12 +103,19 @@ impl Lane {
         self.send(to, bytemuck::cast_slice::<Element, u8>(elements).to_vec())
     }
 
-    /// Sends several planes as one message.
-    pub fn send_planes(&self, to: Peer, planes: &[&Plane]) -> Result<(), Error> {
-        match planes {
-            [only] => self.send(to, (*only).clone()),
-            _ => self.send(to, planes.iter().map(|plane| plane.as_bytes()).collect::<Vec<_>>().concat()),
+    /// Sends several planes, in few messages.
+    pub fn send_planes(&self, to: Peer, mut planes: &[&Plane]) -> Result<(), Error> {
+        while !planes.is_empty() {
+            let sharing;
+            (sharing, planes) = planes.split_at(sharing_a_message(planes.iter().map(|plane| plane.len())));
+            match sharing {
+                [only] => self.send(to, (*only).clone())?,
+                _ => {
+                    self.send(to, sharing.iter().map(|plane| plane.as_bytes()).collect::<Vec<_>>().concat())?
+                }
+            }
         }
+        Ok(())
     }
 
     fn recv(&self, from: Peer, len: usize) -> Result<Bytes, Error> {
@@ -130,9 +140,15 @@ impl Lane {
 
     /// Receives what [`Lane::send_planes`] sent.
     pub fn recv_planes(&self, from: Peer, lens: &[usize]) -> Result<Vec<Plane>, Error> {
-        let mut bytes = self.recv(from, lens.iter().map(|len| len.div_ceil(8)).sum())?;
-        let plane = |&len: &usize| Plane::adopt(len, bytes.split_to(len.div_ceil(8)));
-        Ok(lens.iter().map(plane).collect::<Option<_>>().expect("the length was checked"))
+        let mut planes = Vec::with_capacity(lens.len());
+        while planes.len() < lens.len() {
+            let rest = &lens[planes.len()..];
+            let sharing = &rest[..sharing_a_message(rest.iter().copied())];
+            let mut bytes = self.recv(from, sharing.iter().map(|len| len.div_ceil(8)).sum())?;
+            let plane = |&len: &usize| Plane::adopt(len, bytes.split_to(len.div_ceil(8)));
+            planes.extend(sharing.iter().map(plane).map(|plane| plane.expect("the length was checked")));
+        }
+        Ok(planes)
     }
 
     pub fn recv_elements(&self, from: Peer, count: usize) -> Result<Vec<Element>, Error> {
@@ -144,4 +160,10 @@ impl Lane {
             .map(|&e| Element(u64::from_le_bytes(e)))
             .collect())
     }
+}
+
+/// How many of the planes with these lengths go in the next message.
+fn sharing_a_message(lens: impl Iterator<Item = usize>) -> usize {
+    let bits_before = lens.scan(0, |bits, len| Some(std::mem::replace(bits, *bits + len)));
+    bits_before.take_while(|&bits| bits < MESSAGE_BITS).count()
 }

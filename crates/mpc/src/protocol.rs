@@ -9,13 +9,10 @@ use trefoil_gates::rows::RowOp;
 
 use crate::gate::{Gate, Masker, Product, is_packed};
 use crate::keys::Keys;
-use crate::link::Lane;
+use crate::link::{Lane, MESSAGE_BITS};
 use crate::proof::Proofs;
 use crate::rows::{Proved, Rows};
 use crate::{AttemptId, Error, Peer, Shared};
-
-/// Gates share a message until it has this many bits. Every message costs system calls and wakes two threads.
-const MESSAGE_BITS: usize = 1 << 20;
 
 /// Gates that share a message, with this party's share of each.
 type Batch = Vec<(Gate, Plane)>;

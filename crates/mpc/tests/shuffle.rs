@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trefoil_bits::{Isa, Plane, Prg};
 use trefoil_circuits::sort::{Rows, sort};
-use trefoil_gates::rows::{Pass, Shuffles};
+use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Plain, Shape, Wire, plain};
 use trefoil_mpc::testing::{Envelope, Outcome, SEEDS, World};
 use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, cost, reconstruct, split};
@@ -155,8 +155,8 @@ fn every_word_of_a_move_is_masked_and_no_two_moves_share_a_mask() {
 #[test]
 fn a_mover_is_told_the_weights_and_each_challenge_only_once_it_is_bound() {
     let graph = shuffling();
-    // In the first move parties 0 and 2 swap rows, and then in turn something random and a message of the proof.
-    for index in (2..).step_by(2).take(1 + Pass::FOLDS) {
+    // In the first move parties 0 and 2 swap rows, the seed of the weights, the first table, and its challenge.
+    for index in [2, 4] {
         let slow = Envelope { from: Party::Zero, to: Party::Two, lane: 0, index };
         let release = Envelope { from: slow.to, to: slow.from, lane: 0, index: index + 1 };
         let (world, log) = recording(move |envelope, _| {

@@ -49,6 +49,11 @@ impl Builder {
                 let public = c.row_index_bit(shape, block.ilog2());
                 (c.and(x, public), len)
             }
+            10 if len < 1 << 18 => {
+                let times = [2, 4, 6, 8][k % 4];
+                (c.spread(x, times), len * times)
+            }
+            11 if len % (2 << (k % 4)) == 0 => (c.parity(x, 2 << (k % 4)), len >> (1 + k % 4)),
             _ => (c.xor_all(&[x, y, z]), len),
         }
     }
@@ -60,7 +65,7 @@ proptest! {
     #[test]
     fn shares_compute_what_plain_bits_do(
         len in prop::sample::select(vec![1 << 16, 1 << 18, 9 << 15, 521 * 512]),
-        choices in prop::collection::vec(((0..12_u8, any::<[usize; 4]>()), prop::bool::weighted(0.25)), 1..60),
+        choices in prop::collection::vec(((0..14_u8, any::<[usize; 4]>()), prop::bool::weighted(0.25)), 1..60),
     ) {
         let mut builder = Builder { circuit: Circuit::new(), wires: Vec::new() };
         builder.wires = (0..3).map(|plane| (builder.circuit.stored(0, plane, Shape::single(len)), len)).collect();

@@ -39,7 +39,7 @@ pub fn unzip<O: Output>(out: O, lines: &[Line], block: usize, odd: bool) -> O::M
 }
 
 /// The XOR of each two neighbouring bits.
-pub(crate) fn pair_parities<O: Output>(out: O, lines: &[Line]) -> O::Made {
+pub fn pair_parities<O: Output>(out: O, lines: &[Line]) -> O::Made {
     let sorting = &SORTINGS[0];
     dispatch!(Isa::best(), V => out.write(#[inline(always)] move |i| {
         let [low, high] = pair(lines, i);

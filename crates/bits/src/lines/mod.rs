@@ -3,8 +3,7 @@
 
 mod blocks;
 
-pub(crate) use self::blocks::pair_parities;
-pub use self::blocks::{is_fast_block, unzip, zip};
+pub use self::blocks::{is_fast_block, pair_parities, unzip, zip};
 use crate::Plane;
 use crate::plane::all;
 use crate::simd::{Isa, Line, Vector, dispatch};

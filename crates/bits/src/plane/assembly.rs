@@ -5,13 +5,13 @@
 #![expect(unsafe_code)]
 
 use std::marker::PhantomData;
-use std::mem::MaybeUninit;
+use std::sync::Arc;
 
 use bytemuck::cast_slice_mut;
 use bytes::Bytes;
 
-use super::bytes_of;
-use crate::Line;
+use super::{Memory, Plane, bytes_of};
+use crate::simd::{Isa, Line, Vector, dispatch};
 
 const LINE_BYTES: usize = size_of::<Line>();
 
@@ -51,6 +51,24 @@ impl Assembly {
         }
     }
 
+    /// Adds whole lines, to whole lines.
+    #[inline(always)]
+    pub(crate) fn push_lines<'a, V: Vector>(&mut self, lines: impl Iterator<Item = &'a Line>) {
+        assert_eq!(self.partial_bytes, 0);
+        for line in lines {
+            self.push_line(V::load(line));
+        }
+    }
+
+    /// The first `len` bits, as a plane. Just their whole lines must have been pushed.
+    pub fn into_plane(self, len: usize) -> Plane {
+        let Assembly { fence, mut lines, partial_bytes, .. } = self;
+        drop(fence);
+        assert!(partial_bytes == 0 && lines.len() == len.div_ceil(Line::BITS));
+        Line::clear_from(&mut lines, len);
+        Plane { memory: Memory::Apart(Arc::new(lines)), first: 0, len }
+    }
+
     /// All that was pushed.
     pub fn finish(self) -> Bytes {
         let Assembly { fence, mut lines, partial, partial_bytes } = self;
@@ -68,12 +86,18 @@ impl Assembly {
     }
 
     fn push_whole(&mut self, whole: &[[u8; LINE_BYTES]]) {
-        for (place, bytes) in self.lines.spare_capacity_mut()[..whole.len()].iter_mut().zip(whole) {
-            // SAFETY: nothing touches `lines` while `fence` lives, and both stay on this thread.
-            unsafe { stream(place, bytes) };
+        dispatch!(Isa::best(), V => for &bytes in whole {
+            self.push_line(V::load(&bytemuck::cast(bytes)));
+        })
+    }
+
+    #[inline(always)]
+    fn push_line<V: Vector>(&mut self, line: V) {
+        // SAFETY: nothing touches `lines` while `fence` lives, and both stay on this thread. Then one more is written.
+        unsafe {
+            line.stream(&mut self.lines.spare_capacity_mut()[0]);
+            self.lines.set_len(self.lines.len() + 1);
         }
-        // SAFETY: that many more have been written.
-        unsafe { self.lines.set_len(self.lines.len() + whole.len()) };
     }
 }
 
@@ -90,32 +114,11 @@ impl Drop for Fence {
     }
 }
 
-/// # Safety
-/// This thread must drop a [`Fence`] before anything else touches `place`.
-#[inline(always)]
-unsafe fn stream(place: &mut MaybeUninit<Line>, bytes: &[u8; LINE_BYTES]) {
-    #[cfg(target_arch = "x86_64")]
-    for (index, quarter) in
-        bytemuck::cast::<_, [std::arch::x86_64::__m128i; 4]>(*bytes).into_iter().enumerate()
-    {
-        // SAFETY: SSE2 is part of x86-64, and a line is four aligned quarters.
-        unsafe {
-            std::arch::x86_64::_mm_stream_si128(
-                place.as_mut_ptr().cast::<std::arch::x86_64::__m128i>().add(index),
-                quarter,
-            )
-        };
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    place.write(bytemuck::cast(*bytes));
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::Plane;
 
     proptest! {
         #[test]

@@ -2,7 +2,6 @@
 
 mod assembly;
 mod blocks;
-mod growing;
 mod moves;
 #[cfg(test)]
 mod tests;
@@ -17,7 +16,6 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use bytes::Bytes;
 
 pub use self::assembly::Assembly;
-pub(crate) use self::growing::Growing;
 use crate::kernels::PAGE_LINES;
 use crate::lines;
 use crate::simd::{Isa, Line, Vector, dispatch, prefetch};
@@ -39,6 +37,8 @@ pub struct Plane {
 #[derive(Clone)]
 enum Memory {
     Own(Arc<[Line]>),
+    /// A count of references in front of a long plane would push it into a larger size class.
+    Apart(Arc<Vec<Line>>),
     /// Whole lines, at a line's alignment.
     Adopted(Arc<Bytes>),
 }
@@ -50,6 +50,7 @@ impl Deref for Memory {
     fn deref(&self) -> &[Line] {
         match self {
             Memory::Own(lines) => lines,
+            Memory::Apart(lines) => lines,
             Memory::Adopted(bytes) => cast_slice(bytes),
         }
     }
@@ -207,7 +208,6 @@ impl Plane {
     #[inline(always)]
     unsafe fn allocate(len: usize, write: impl FnOnce(&mut [MaybeUninit<Line>])) -> Plane {
         let count = len.div_ceil(Line::BITS);
-        // A count of references in front of a long plane would push it into a size class a quarter larger.
         let (mut own, mut apart) = (None, None);
         let lines = match count < PAGE_LINES {
             true => Arc::get_mut(own.insert(Arc::new_uninit_slice(count))).expect("it has one owner"),
@@ -218,7 +218,7 @@ impl Plane {
         let memory = unsafe {
             Line::clear_from(lines.assume_init_mut(), len);
             let own = own.map(|lines| Memory::Own(lines.assume_init()));
-            own.or_else(|| apart.map(|lines| Memory::Adopted(Arc::new(bytes_of(lines.assume_init().into())))))
+            own.or_else(|| apart.map(|lines| Memory::Apart(Arc::new(lines.assume_init().into()))))
         };
         Plane { memory: memory.expect("one of the two was made"), first: 0, len }
     }

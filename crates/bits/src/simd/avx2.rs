@@ -4,7 +4,7 @@
 #![expect(unsafe_code)]
 
 use std::arch::x86_64::*;
-use std::mem::transmute;
+use std::mem::{MaybeUninit, transmute};
 use std::ops::{BitAnd, BitXor};
 
 use super::{ByteMap, Line, Vector};
@@ -67,6 +67,15 @@ impl<const WIDE: bool> Vector for Avx2<WIDE> {
     #[inline(always)]
     fn load(line: &Line) -> Self {
         Avx2(unsafe { transmute::<Line, [__m256i; 2]>(*line) })
+    }
+
+    #[inline(always)]
+    unsafe fn stream(self, place: &mut MaybeUninit<Line>) {
+        let halves = place.as_mut_ptr().cast::<__m256i>();
+        unsafe {
+            _mm256_stream_si256(halves, self.0[0]);
+            _mm256_stream_si256(halves.add(1), self.0[1]);
+        }
     }
 
     #[inline(always)]

@@ -4,7 +4,7 @@
 #![expect(unsafe_code)]
 
 use std::arch::x86_64::*;
-use std::mem::transmute;
+use std::mem::{MaybeUninit, transmute};
 use std::ops::{BitAnd, BitXor};
 
 use super::{ByteMap, Line, Vector};
@@ -53,6 +53,11 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn line(self) -> Line {
         unsafe { transmute::<__m512i, Line>(self.0) }
+    }
+
+    #[inline(always)]
+    unsafe fn stream(self, place: &mut MaybeUninit<Line>) {
+        unsafe { _mm512_stream_si512(place.as_mut_ptr().cast(), self.0) }
     }
 
     #[inline(always)]

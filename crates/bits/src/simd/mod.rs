@@ -14,6 +14,7 @@ pub(crate) mod avx512;
 mod byte_map;
 pub(crate) mod portable;
 
+use std::mem::MaybeUninit;
 use std::ops::{BitAnd, BitXor};
 use std::sync::LazyLock;
 
@@ -153,6 +154,16 @@ pub(crate) trait Vector: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
     /// Replaces each byte with byte number `byte` of its image under `map`.
     fn map_bytes(self, map: &ByteMap, byte: usize) -> Self;
 
+    /// Writes the vector without fetching the line that it replaces, where the processor can.
+    ///
+    /// # Safety
+    /// This thread must run a store fence before anything else touches `place`.
+    #[expect(unsafe_code)]
+    #[inline(always)]
+    unsafe fn stream(self, place: &mut MaybeUninit<Line>) {
+        place.write(self.line());
+    }
+
     #[inline(always)]
     fn splat(lane: u64) -> Self {
         Self::load(&Line([lane; 8]))
@@ -175,4 +186,15 @@ pub(crate) fn prefetch(line: *const Line) {
     unsafe {
         std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(line.cast());
     }
+}
+
+/// Multiplies polynomials over GF(2) in constant time, by integer products of every fifth bit: at most
+/// 13 ones meet in a column, so their carries never reach the next column that is kept.
+pub(crate) fn carryless_product(a: u64, b: u64) -> u128 {
+    const FIFTHS: u128 = 0x2108_4210_8421_0842_1084_2108_4210_8421;
+    let part = |x: u64, i: usize| u128::from(x & (FIFTHS << i) as u64);
+    (0..5).fold(0, |product, column| {
+        let sum = (0..5).fold(0, |sum, i| sum ^ (part(a, i) * part(b, (5 + column - i) % 5)));
+        product | sum & FIFTHS << column
+    })
 }

@@ -6,8 +6,8 @@ use std::ops::{BitAnd, BitXor};
 
 use bytemuck::cast;
 
+use super::carryless_product;
 use super::{ByteMap, Line, Vector};
-use crate::field::carryless_product;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Portable([u64; 8]);

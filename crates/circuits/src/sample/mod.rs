@@ -66,14 +66,37 @@ pub(crate) fn place(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Vec<Wire> {
     placed.into_iter().map(|wire| c.rechunk(shape, wire, rows.shape)).collect()
 }
 
-/// The keys in the clear. They must be the shuffled numbers of [`place`], and nothing else.
+/// As [`place`], within each chunk, which is a power of two long. **The keys must be the places of their chunk in some
+/// order, whatever the data.**
+pub(crate) fn place_in_chunks(c: &mut Circuit, rows: &Lanes) -> Vec<Wire> {
+    let (shape, (places, payload)) = (rows.shape, rows.wires.split_at(rows.key_bits));
+    let shuffled = Lanes { wires: c.shuffle_chunks(shape, places, payload), ..*rows };
+    let mut bits = open_bits(c, &shuffled);
+    bits.extend(tags(c, shape).into_iter().skip(rows.key_bits));
+    let numbers = as_numbers(c, shape, &bits);
+    let places = c.steer(Steer::Place { len: shape.len }, &[numbers]);
+    c.pick(places, 0, shape, &shuffled.wires[rows.key_bits..])
+}
+
+/// The keys in the clear. They must be the shuffled numbers of [`place`] or [`place_in_chunks`], and nothing else.
+fn open_bits(c: &mut Circuit, rows: &Lanes) -> Vec<Wire> {
+    rows.key().iter().map(|&bit| c.open(rows.shape, bit)).collect()
+}
+
+/// The same, as a list.
 fn open_keys(c: &mut Circuit, rows: &Lanes) -> List {
-    let bits: Vec<Wire> = rows.key().iter().map(|&bit| c.open(rows.shape, bit)).collect();
-    let mut numbers = zeros(rows.shape);
-    for (weight, bit) in bits.into_iter().enumerate() {
-        numbers = c.steer(Steer::Advance { by: 1 << weight }, &[numbers, (bit, rows.shape)]);
+    let bits = open_bits(c, rows);
+    as_numbers(c, rows.shape, &bits)
+}
+
+/// The list of the numbers that have these open bits.
+fn as_numbers(c: &mut Circuit, shape: Shape, bits: &[Wire]) -> List {
+    if bits.is_empty() {
+        return zeros(shape);
     }
-    numbers
+    let controls: Vec<List> =
+        [zeros(shape)].into_iter().chain(bits.iter().map(|&bit| (bit, shape))).collect();
+    c.steer(Steer::Advance { by: 1 }, &controls)
 }
 
 /// As [`sort`], but only as many rows as `sizes` is for are left, which is fewer than there are. All `valid` rows

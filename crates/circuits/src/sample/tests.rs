@@ -7,6 +7,7 @@ use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Graph, Plain};
 
 use super::*;
+use crate::counting_sort::{self, ChunkSort, Passes, Reach};
 use crate::sort::{Rows, smallest, sort_stably, unsort};
 
 fn lanes(c: &mut Circuit, shape: Shape, key_bits: usize) -> Lanes {
@@ -93,6 +94,24 @@ fn the_places_that_are_opened_are_equally_likely_whatever_they_are() {
     rows.wires.push(rows.wires[0]);
     let placed = place(&mut c, &rows, &Sizes::new(Default::default(), 4, 2, 2, 3));
     assert_opens_alike(&c.finish(&[(shape, placed)]), &[[3, 2, 1, 0], [1, 0, 3, 2], [2, 0, 3, 1]]);
+}
+
+#[test]
+fn what_a_counting_sort_opens_is_equally_likely_whatever_the_data() {
+    let others = [[0; 4], [3; 4], [3, 2, 1, 0], [1, 0, 0, 1]];
+    let (shape, mut c) = (Shape::new(2, 2), Circuit::new());
+    let (rows, passes) =
+        (lanes(&mut c, shape, 2), Passes::new(Default::default(), shape, Reach::Table, 4, 0));
+    let sorted = counting_sort::sort(&mut c, &rows, &passes, &Sizes::new(Default::default(), 4, 2, 2, 2));
+    assert_opens_alike(&c.finish(&[(shape, sorted.wires)]), &others);
+
+    // Here a key of 3 is out of its range.
+    let mut c = Circuit::new();
+    let key = lanes(&mut c, shape, 2).wires;
+    let mut sort = ChunkSort::new(&mut c, shape);
+    let sorted = sort.pass(&mut c, &key, 3, &key);
+    let back = sort.undo(&mut c, &sorted);
+    assert_opens_alike(&c.finish(&[(shape, back)]), &others);
 }
 
 /// For a graph over four keys of two bits: what it opens has one distribution for `0, 1, 2, 3` and for the `others`.

@@ -66,12 +66,16 @@ impl RowOp {
         planes: &[&Plane],
     ) -> Result<Vec<Plane>, Overflow> {
         Ok(match self {
-            RowOp::Permute(pass) => trefoil_bits::gather(planes, &pass.places(&seeds[pass.share], chunk)?),
+            RowOp::Permute(pass) => trefoil_bits::scatter(
+                planes,
+                &pass.destinations(&seeds[pass.share], chunk)?,
+                pass.result_len(),
+            ),
             RowOp::Open => planes.iter().copied().cloned().collect(),
-            RowOp::Pick { offset: 0 } => trefoil_bits::gather(planes, places(controls[0])),
-            RowOp::Pick { offset } => {
-                let places: Vec<u32> = places(controls[0]).iter().map(|place| place + offset).collect();
-                trefoil_bits::gather(planes, &places)
+            RowOp::Pick { offset } => trefoil_bits::gather(planes, places(controls[0]), *offset),
+            // It is the commonest rule, and this way saves a copy of the list.
+            RowOp::Steer(Steer::Advance { by }) => {
+                vec![trefoil_bits::advance(controls[0], &controls[1..], *by as u32)]
             }
             RowOp::Steer(steer) => vec![list(&steer.apply(chunk, controls)?)],
         })

@@ -60,18 +60,16 @@ impl Circuit {
 }
 
 impl Pass {
-    /// How often the proof of a move halves its vectors.
-    pub const FOLDS: usize = 6;
-    /// The rows, the seed of the weights, a message and a challenge for each fold, the last message, and the verdict.
-    pub const FLIGHTS: u32 = 2 * Pass::FOLDS as u32 + 4;
+    /// The rows, the seed of the weights, the proof's first table, its challenge, the second table, and the verdict.
+    pub const FLIGHTS: u32 = 6;
 
     /// The rows in a chunk after the move.
     pub fn result_len(&self) -> usize {
         if self.deals { self.shape.chunks * self.slot } else { self.shape.len }
     }
 
-    /// For each row of a chunk after the move, its place before. The padding repeats the first row.
-    pub fn places(&self, seed: &Seed, chunk: usize) -> Result<Vec<u32>, Overflow> {
+    /// For each row of a chunk, its place after the move. The padding of slots is made as zeros, and has no place after.
+    pub fn destinations(&self, seed: &Seed, chunk: usize) -> Result<Vec<u32>, Overflow> {
         let key = blake3::Hasher::new_keyed(seed).update(&self.name).update(&[self.share as u8]).finalize();
         let prg = Prg::new(key.as_bytes().first_chunk().expect("a hash is longer than a key"));
         let counts = counts(&mut Dice::new(&prg, 0), self.shape);
@@ -79,17 +77,21 @@ impl Pass {
             return Err(Overflow);
         }
         let mut dice = Dice::new(&prg, 1 + 2 * chunk as u64 + u64::from(self.deals));
-        if !self.deals {
-            let taken = counts.iter().enumerate().map(|(from, to)| (from * self.slot, to[chunk % to.len()]));
-            let taken = taken.flat_map(|(start, count)| start as u32..(start + count) as u32);
-            return Ok(dice.shuffled(taken.collect()));
+        let rows_of = |(slot, count): (usize, usize)| slot * self.slot..slot * self.slot + count;
+        if self.deals {
+            let mut places = Vec::with_capacity(self.shape.len);
+            for rows in counts[chunk].iter().copied().enumerate().map(rows_of) {
+                places.extend(rows.start as u32..rows.end as u32);
+            }
+            return Ok(dice.shuffled(places));
         }
-        let rows = dice.shuffled((0..self.shape.len as u32).collect());
-        let (mut places, mut rest) = (vec![0; self.result_len()], &rows[..]);
-        for (slot, &count) in places.chunks_mut(self.slot).zip(&counts[chunk]) {
-            slot[..count].copy_from_slice(rest.split_off(..count).expect("the counts add up"));
+        let places = dice.shuffled((0..self.shape.len as u32).collect());
+        let (mut destinations, mut rest) = (vec![u32::MAX; self.shape.chunks * self.slot], &places[..]);
+        for rows in counts.iter().map(|to| to[chunk % to.len()]).enumerate().map(rows_of) {
+            let count = rows.len();
+            destinations[rows].copy_from_slice(rest.split_off(..count).expect("the counts add up"));
         }
-        Ok(places)
+        Ok(destinations)
     }
 }
 
@@ -177,19 +179,19 @@ mod tests {
 
     use super::*;
 
-    /// Where one pass takes each row of the table from.
+    /// Where one pass takes each row of the table.
     fn permutation(shape: Shape, slot: usize, seed: u32) -> Result<Vec<usize>, Overflow> {
         let seed = *blake3::hash(&seed.to_le_bytes()).as_bytes();
         let moves = |deals| -> Result<Vec<Vec<u32>>, Overflow> {
             let pass = Pass { share: 0, name: [0; 32], shape, slot, deals };
-            (0..shape.chunks).map(|chunk| pass.places(&seed, chunk)).collect()
+            (0..shape.chunks).map(|chunk| pass.destinations(&seed, chunk)).collect()
         };
         let (dealt, taken) = (moves(true)?, moves(false)?);
-        let source = |row: usize| {
-            let (to, place) = (row / shape.len, taken[row / shape.len][row % shape.len] as usize);
-            place / slot * shape.len + dealt[place / slot][to * slot + place % slot] as usize
+        let destination = |row: usize| {
+            let (from, place) = (row / shape.len, dealt[row / shape.len][row % shape.len] as usize);
+            place / slot * shape.len + taken[place / slot][from * slot + place % slot] as usize
         };
-        Ok((0..shape.rows()).map(source).collect())
+        Ok((0..shape.rows()).map(destination).collect())
     }
 
     #[test]

@@ -25,7 +25,8 @@ pub fn places(list: &Plane) -> &[u32] {
 /// is a row of the table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Steer {
-    /// From gaps and a bit for each: the gaps, and `by` more where the bit is set. A step of a binary search.
+    /// From gaps, and the bits of a number for each: the gaps plus `by` times that number. With one bit, it is a step of a
+    /// binary search.
     Advance { by: usize },
     /// From gaps: for each gap in turn, a slot with its rows.
     Deal { gaps: usize, slot: usize },
@@ -74,7 +75,9 @@ impl Steer {
             Groups::new(&gaps[..extent(first).len().saturating_sub(sorted).min(gaps.len())], sorted + 1)
         };
         match self {
-            Steer::Advance { by } => Ok(advance(first, controls[1].words(), by as u32)),
+            Steer::Advance { by } => {
+                Ok(places(&trefoil_bits::advance(controls[0], &controls[1..], by as u32)).to_vec())
+            }
             Steer::Deal { gaps, slot } => {
                 let groups = Groups::new(first, gaps);
                 let slots = groups.iter().map(|rows| padded(rows.to_vec(), slot));
@@ -129,11 +132,6 @@ fn padded(mut places: Vec<u32>, room: usize) -> Result<Vec<u32>, Overflow> {
     }
     places.resize(room, 0);
     Ok(places)
-}
-
-fn advance(gaps: &[u32], bits: &[u64], by: u32) -> Vec<u32> {
-    let step = |(row, gap): (usize, &u32)| gap + by * (bits[row / 64] >> (row % 64) & 1) as u32;
-    gaps.iter().enumerate().map(step).collect()
 }
 
 /// The ranks that a bucket's rows have in the whole table.

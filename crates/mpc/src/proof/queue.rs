@@ -23,6 +23,8 @@ const PROOF_LANES: usize = LANES - 1;
 /// end of the job waits for proofs, so they are best done while gates wait for the network.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 6;
+/// A proof recurses only seven deep, and the C library can keep more small stacks for reuse than large ones.
+const STACK_BYTES: usize = 256 << 10;
 
 /// The number of pages that were proved, or why they were not.
 type Report = Result<usize, Error>;
@@ -117,7 +119,7 @@ impl Proofs {
                 }
             }
         };
-        let spawned = thread::Builder::new().name("proof".into()).spawn(prove);
+        let spawned = thread::Builder::new().name("proof".into()).stack_size(STACK_BYTES).spawn(prove);
         spawned.map(|_| queue).map_err(|error| LinkError(format!("cannot start a proof's thread: {error}")))
     }
 

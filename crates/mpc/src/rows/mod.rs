@@ -82,13 +82,13 @@ pub(crate) fn cost(op: &RowOp, lens: &[usize], planes: usize) -> Cost {
                 bytes: if is_mover { bytes } else { 0 },
                 proof_bytes: if is_mover { proof::MOVER_BYTES } else { proof::witness_bytes(from) },
                 rounds: Pass::FLIGHTS,
-                // The masks and both messages, with their copies; the places, and the proof's vectors.
-                peak_memory_bytes: 5 * bytes + 64 * rows,
+                // The masks, both messages, and two sums; the places, a word for each row, and the proof's vectors.
+                peak_memory_bytes: 5 * bytes + 16 * rows,
                 ..Cost::default()
             }
         }
         RowOp::Open => Cost { bytes: bytes + blake3::OUT_LEN as u64, rounds: 1, ..Cost::default() },
-        RowOp::Pick { .. } => Cost { peak_memory_bytes: 20 * rows, ..Cost::default() },
+        RowOp::Pick { .. } => Cost { peak_memory_bytes: 12 * rows, ..Cost::default() },
         RowOp::Steer(_) => Cost { peak_memory_bytes: rows / 2, ..Cost::default() },
     }
 }

@@ -9,10 +9,10 @@
 //!
 //! Each mover sends the bracket that it knows to the other, and proves it. The order of these lines is the security.
 
-use trefoil_bits::{Element, Plane, RowVector, gather};
+use trefoil_bits::{Plane, scatter};
 use trefoil_gates::rows::Pass;
 
-use super::proof::{Checker, Message, Prover, Secrets, Statement, opening_len};
+use super::proof::{Checker, FIRST_TABLE_LEN, Prover, SECOND_TABLE_LEN, Secrets, Statement, opening_len};
 use super::{Rows, shares};
 use crate::{Error, Party, Peer, Shared, Tampering};
 
@@ -34,7 +34,7 @@ impl Rows {
         let [first, second] = match side_of(self.lane.party, pass) {
             Some(side) => {
                 let seeds = self.seeds.as_ref().expect("a job that shuffles has seeds");
-                self.as_mover(statement, &pass.places(&seeds[side], chunk)?, planes, side, &secrets)?
+                self.as_mover(statement, &pass.destinations(&seeds[side], chunk)?, planes, side, &secrets)?
             }
             None => self.as_witness(statement, planes, &secrets)?,
         };
@@ -44,7 +44,7 @@ impl Rows {
     fn as_mover(
         &self,
         statement: Statement,
-        places: &[u32],
+        destinations: &[u32],
         planes: &[&Shared],
         side: usize,
         secrets: &[Secrets; 2],
@@ -53,30 +53,30 @@ impl Rows {
         let (with_partner, with_witness, own) =
             (&secrets[side], &secrets[1 - side], shares(planes, 1 - side));
         let masks = with_witness.new_share(statement);
-        let sent = xor(gather(&own, places), &masks);
-        lane.send_planes(partner, &sent.iter().collect::<Vec<_>>())?;
-        let common = xor(gather(&shares(planes, side), places), &sent);
+        let mut moved = scatter(&[&own[..], &shares(planes, side)].concat(), destinations, statement.to);
+        let common = moved.split_off(planes.len());
+        let sent = xor(moved, &masks);
+        lane.send_planes(partner, &Vec::from_iter(&sent))?;
+        let common = xor(common, &sent);
         drop(sent);
         let received = lane.recv_planes(partner, &vec![statement.to; planes.len()])?;
 
-        // The partner is bound now, and only now may it learn the weights; and likewise for each challenge.
-        let mut checker = Checker::partner(statement, with_witness, places, &received);
-        lane.send(partner, checker.seed())?;
-        let mut prover = Prover::new(statement, lane.recv_array(partner)?, places, &own, with_witness);
-        let swap = |message: Message| -> Result<Message, Error> {
-            lane.send_elements(partner, &message)?;
-            Ok(lane.recv_elements(partner, 2)?.try_into().expect("the length was checked"))
-        };
-        for _ in 0..Pass::FOLDS {
-            let challenge = checker.fold(swap(prover.halve())?);
-            lane.send_elements(partner, &[challenge])?;
-            prover.fold(lane.recv_elements(partner, 1)?[0]);
-        }
-        // The last challenge is never released.
-        let last = swap(prover.mask(with_partner, lane.party))?;
-        let (ours, claim) = checker.open(with_partner, lane.party.peer(partner), last);
-        let theirs = lane.recv_elements(witness, opening_len(statement.from) + 1)?;
-        let is_accepted = is_right(statement, (&ours, claim), &theirs);
+        // The partner is bound now, and only now may it learn the weights; and likewise for the challenge.
+        lane.send(partner, with_witness.seed())?;
+        let checker = Checker::partner(statement, with_witness, destinations, &received);
+        let prover = Prover::new(statement, lane.recv_array(partner)?, destinations, &own, with_witness);
+        lane.send_elements(partner, &prover.first_table())?;
+        let first = lane.recv_elements(partner, FIRST_TABLE_LEN)?;
+        lane.send(partner, with_witness.first_challenge())?;
+        lane.send_elements(
+            partner,
+            &prover.second_table(lane.recv_array(partner)?, with_partner, lane.party),
+        )?;
+        let second = lane.recv_elements(partner, SECOND_TABLE_LEN)?;
+
+        // The second challenge is never released.
+        let ours = checker.open([first, second], with_partner, lane.party.peer(partner));
+        let is_accepted = ours.fits(&lane.recv_elements(witness, opening_len(statement.from))?);
 
         let told = Peer::BOTH.map(|peer| lane.send(peer, if is_accepted { ACCEPT } else { REJECT }));
         if !is_accepted {
@@ -97,13 +97,10 @@ impl Rows {
         let masks = secrets.each_ref().map(|secrets| secrets.new_share(statement));
         for side in 0..2 {
             let (with_prover, with_checker) = (&secrets[side], &secrets[1 - side]);
-            let mut checker = Checker::witness(statement, with_checker, &shares(planes, side), &masks[side]);
-            for _ in 0..Pass::FOLDS {
-                checker.fold(with_prover.pad(checker.history()));
-            }
-            let last = with_prover.pad(checker.history());
-            let (vector, claim) = checker.open(with_prover, self.lane.party.peer(Peer::BOTH[side]), last);
-            self.lane.send_elements(Peer::BOTH[1 - side], &[vector.elements(), &[claim]].concat())?;
+            let (old, pads) = (shares(planes, side), with_prover.true_pads(with_checker));
+            let checker = Checker::witness(statement, with_checker, &old, &masks[side]);
+            let opening = checker.open(pads, with_prover, self.lane.party.peer(Peer::BOTH[side]));
+            self.lane.send_elements(Peer::BOTH[1 - side], &opening.into_message())?;
         }
         // A rejection outranks a broken link, so hear both movers out.
         match Peer::BOTH.map(|mover| self.hear_verdict(mover)) {
@@ -118,12 +115,6 @@ impl Rows {
             _ => Err(Tampering::Rejected(self.lane.party.peer(from)).into()),
         }
     }
-}
-
-/// Whether the two checkers' vectors have the inner product that their shares of the claim add up to.
-fn is_right(statement: Statement, (ours, claim): (&RowVector, Element), theirs: &[Element]) -> bool {
-    let (their_claim, theirs) = theirs.split_last().expect("the claim comes last");
-    ours.dot(statement.isa, &RowVector::from_elements(theirs)) == claim + *their_claim
 }
 
 fn xor(planes: Vec<Plane>, others: &[Plane]) -> Vec<Plane> {

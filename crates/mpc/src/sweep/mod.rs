@@ -133,11 +133,18 @@ impl Gates for Deferring<'_> {
     }
 
     fn linear(&mut self, op: Linear, operands: &[&Value]) -> Value {
-        if op == Linear::After {
+        if matches!(op, Linear::After | Linear::Spread { times: 1 }) {
             return operands[0].clone();
         }
         let lens: SmallVec<[_; 8]> = operands.iter().map(|value| value.len()).collect();
         let len = op.result_len(&lens);
+        if let Some(halfway) = tiles::halfway(op, len) {
+            let inner = self.linear(halfway, operands);
+            return match op {
+                Linear::Spread { .. } => self.linear(Linear::Zip { block: 1 }, &[&inner, &inner]),
+                _ => self.linear(Linear::Parity { block: 2 }, &[&inner]),
+            };
+        }
         let grains = tiles::linear_grains(op, &lens, len);
         if grains.is_none()
             && let Some(operands) =

@@ -37,10 +37,23 @@ pub(super) fn linear_grains(op: Linear, operand_lens: &[usize], len: usize) -> O
         Linear::Spread { times } if times.is_multiple_of(Line::BITS) => 1,
         Linear::Concat if operand_lens.iter().all(|len| len.is_multiple_of(Line::BITS)) => 1,
         Linear::Unzip { block, .. } if lines::is_fast_block(block) => block.div_ceil(Line::BITS),
+        Linear::Parity { block: 2 } => 1,
         Linear::Zip { block } if lines::is_fast_block(block) => 2 * block.div_ceil(Line::BITS),
         _ => return None,
     };
     (grain_lines <= MAX_GRAIN_LINES && lines.is_multiple_of(grain_lines)).then_some(lines / grain_lines)
+}
+
+/// A spread or a parity over short blocks is swept as a chain of steps that each double or halve the length. This is all of
+/// `op` but the last such step, if it is one of those and has a result of `len` bits.
+pub(super) fn halfway(op: Linear, len: usize) -> Option<Linear> {
+    let is_short = |block: usize| block < 64 && block.is_multiple_of(2);
+    match op {
+        _ if grains(len).is_none() => None,
+        Linear::Spread { times } if is_short(times) => Some(Linear::Spread { times: times / 2 }),
+        Linear::Parity { block } if is_short(block) && block > 2 => Some(Linear::Parity { block: block / 2 }),
+        _ => None,
+    }
 }
 
 /// Runs the steps numbered in `group`. Returns the lines of each result that are to be kept.
@@ -231,6 +244,7 @@ impl<'a> Move<'a> {
                         Linear::Mask => lines::and(out, tile(0), tile(1)),
                         Linear::PrefixXor => lines::prefix_xor(out, tile(0), &mut self.parities[side]),
                         Linear::Unzip { block, odd } => lines::unzip(out, tile(0), block, odd),
+                        Linear::Parity { .. } => lines::pair_parities(out, tile(0)),
                         Linear::Zip { block } => lines::zip(out, tile(0), tile(1), block),
                         Linear::Spread { times } => lines::spread(out, whole(0), times / Line::BITS, first),
                         Linear::Concat => copy_next(out, &mut self.cursors[side], whole),
@@ -254,8 +268,7 @@ impl<'a> Move<'a> {
     }
 
     fn finish(self) -> Option<Shared> {
-        let plane = |kept: Assembly| Plane::adopt(self.step.kept.len() * Line::BITS, kept.finish());
-        let mut shares = self.kept.into_iter().map(|kept| plane(kept).expect("the tiles cover the plane"));
+        let mut shares = self.kept.into_iter().map(|kept| kept.into_plane(self.step.kept.len() * Line::BITS));
         let first = shares.next()?;
         Some(Shared::new([first.clone(), shares.next().unwrap_or(first)]))
     }
