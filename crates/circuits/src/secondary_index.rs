@@ -138,6 +138,11 @@ impl SecondaryIndex {
         &self.run_key
     }
 
+    /// Whether a wire is in the new order without being moved.
+    pub fn has_copy(&self, wire: Wire) -> bool {
+        self.copies.iter().any(|copy| copy.original == wire.upright())
+    }
+
     /// For a stored copy, how many of its bits are set in each run.
     pub(crate) fn ones_of(&self, moved: Wire) -> Option<&[Wire]> {
         self.copies.iter().find(|copy| copy.moved == moved).map(|copy| &copy.ones[..])

@@ -5,6 +5,7 @@
 //! circuit. What they build depends on domains and shapes alone, never on the data.
 
 mod aggregate;
+mod clustered;
 pub mod dated;
 mod expression;
 mod faults;
@@ -17,7 +18,9 @@ pub mod segments;
 mod table;
 mod value;
 
-pub use aggregate::{Fold, Grouping, Part, Partial, aggregate_small, stored_indexes};
+pub use aggregate::{
+    Fold, Grouping, KeyCount, KeyCounts, Part, Partial, aggregate_listed_groups, stored_indexes,
+};
 pub use expression::{error_of_constant, share_tables};
 pub use faults::Faults;
 pub use moves::Copies;

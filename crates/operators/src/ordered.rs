@@ -108,6 +108,16 @@ impl Ordered {
         Ordered { table: table.rewired(table.shape, table.valid, &secret, &filled), keys: split(&key, keys) }
     }
 
+    /// The same rows, whose valid ones ascend by `more` keys too wherever the others agree. A row that is not valid takes
+    /// those of the last valid row of its run, or zeros.
+    pub fn with_keys(self, c: &mut Circuit, more: &[Vec<Wire>]) -> Ordered {
+        let (valid, key) = (self.table.valid, joined(more));
+        let (firsts, own) = (self.runs(c, self.keys.len()).first, word::mask(c, valid, &key));
+        let stop = c.or(firsts, valid);
+        let filled = latest(c, self.table.shape, Direction::Forward, stop, &own).through;
+        Ordered { keys: [self.keys, split(&filled, more)].concat(), ..self }
+    }
+
     /// The runs of rows that agree in the first `depth` keys.
     pub fn runs(&self, c: &mut Circuit, depth: usize) -> Segments {
         Segments::of_equal(c, self.table.shape, &joined(&self.keys[..depth]))

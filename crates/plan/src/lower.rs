@@ -135,6 +135,9 @@ impl<'a> Lowering<'a> {
         let inputs: Result<Vec<Table>, _> =
             rel.inputs().into_iter().map(|input| self.lower(input, &needed)).collect();
         self.obstacle = outer;
+        if let (Rel::Aggregate { keys, aggregates, .. }, Ok(inputs)) = (rel, &inputs) {
+            self.steps.blame(&step, Obstacle::of_groups(&inputs[0], keys, aggregates));
+        }
         let table = inputs.map(|inputs| self.general().lower(rel, inputs));
         self.end(step, table.iter().flat_map(Table::wires));
         table

@@ -27,6 +27,44 @@ fn a_sort_names_its_cause_and_a_way_out() {
 }
 
 #[test]
+fn a_sort_for_groups_says_which_part_of_the_query_needs_it() {
+    let median = "PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY charge)";
+    for (sql, cause, advice) in [
+        ("SELECT dx_code, COUNT(DISTINCT patient_id) FROM encounters GROUP BY 1", "by a text", "with IN"),
+        (
+            "SELECT provider_id, COUNT(*) FROM encounters GROUP BY 1",
+            "too many possible values",
+            "lists of values",
+        ),
+        (
+            "SELECT enc_type, COUNT(DISTINCT encounter_id) FROM encounters GROUP BY 1",
+            "distinct values",
+            "COUNT(*)",
+        ),
+        (
+            "SELECT dx_group, enc_type, SUM(charge) FROM encounters GROUP BY 1, 2",
+            "2650 groups",
+            "values of interest",
+        ),
+        (
+            &format!(
+                "SELECT sex, ROUND({median}) FROM encounters JOIN patients USING (patient_id) GROUP BY 1"
+            ),
+            "percentile",
+            "one row",
+        ),
+    ] {
+        let query = plan(sql);
+        let sort =
+            query.sorts().filter(|sort| sort.is_large && sort.purpose != Purpose::Order).last().expect(sql);
+        assert!(
+            sort.cause.contains(cause) && sort.advice.as_ref().unwrap().contains(advice),
+            "{sort:?} in {sql}"
+        );
+    }
+}
+
+#[test]
 fn a_condition_with_no_rule_is_quoted() {
     let sql = "SELECT COUNT(*) FROM encounters a JOIN encounters b
                ON a.patient_id = b.patient_id AND a.charge * b.charge > 1000";

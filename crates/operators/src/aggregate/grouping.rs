@@ -1,18 +1,21 @@
 //! Groups whose keys have few possibilities. Every possible group gets a row, so nothing is sorted.
 
-use trefoil_circuits::histogram::sums_by_class;
+use std::collections::BTreeSet;
+
+use trefoil_circuits::histogram::{gates_per_row, sums_by_class};
 use trefoil_circuits::maximum::maxima_by_class;
 use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{Constant, Type};
 
+use super::method::Work;
 use super::partitioned::{self, Digit};
 use super::{Fold, Part, Partial};
 use crate::Value;
 
-/// The most groups. Beyond them a sort is cheaper, whatever the aggregates are.
-const MAX_GROUPS: usize = 1 << 14;
+/// What it takes to move a plane into a secondary index, for each bit of its key.
+const GATES_TO_MOVE_A_BIT: usize = 10;
 
 /// The group of each row, as a number. Groups are in the order of their keys, NULL last.
 #[derive(Clone, Debug)]
@@ -24,10 +27,13 @@ pub struct Grouping {
 }
 
 impl Grouping {
+    /// The most groups. Beyond them a sort is cheaper, whatever the aggregates are.
+    pub const MAX_GROUPS: usize = 1 << 17;
+
     /// The most groups that the keys can make, if those are few.
     pub fn size_of(keys: &[Value]) -> Option<usize> {
         keys.iter()
-            .try_fold(1, |size, key| Some(size * key.domain_size()?).filter(|&size| size <= MAX_GROUPS))
+            .try_fold(1, |size, key| Some(size * key.domain_size()?).filter(|&size| size <= Self::MAX_GROUPS))
     }
 
     /// `None` if the keys have too many possibilities. No keys make one group.
@@ -73,6 +79,29 @@ impl Grouping {
     /// For each group, the valid rows that are in it.
     pub fn one_hot(&self, c: &mut Circuit, valid: Wire) -> Vec<Wire> {
         word::one_hot(c, valid, &self.code, self.size)
+    }
+
+    /// About what it costs for each row of `shape` to sum so many `planes` by so many `groups`, in the cheapest way.
+    pub fn gates_to_total(c: &Circuit, shape: Shape, groups: usize, planes: usize) -> usize {
+        Work::summing(planes).gates(c, shape, groups)
+    }
+
+    /// About what [`Grouping::fold`] takes for each row to sum so many `planes`, which are made of `wires`.
+    pub(super) fn gates_to_sum(
+        &self,
+        planes: usize,
+        wires: &BTreeSet<Wire>,
+        indexes: &[SecondaryIndex],
+    ) -> usize {
+        let in_index = |index: &SecondaryIndex| {
+            let has_key = self.digits.iter().any(|digit| digit.code.starts_with(index.key()));
+            let moved =
+                wires.iter().filter(|&&wire| wire.as_constant().is_none() && !index.has_copy(wire)).count();
+            let moving = GATES_TO_MOVE_A_BIT * index.key().len() * (1 + moved);
+            has_key
+                .then(|| moving + gates_per_row(self.size.div_ceil(1 << index.key().len()), planes) * 5 / 4)
+        };
+        indexes.iter().filter_map(in_index).fold(gates_per_row(self.size, planes), usize::min)
     }
 
     /// Folds the valid rows of `shape` into a row for each group. Also says which groups have a row.

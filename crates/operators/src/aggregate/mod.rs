@@ -1,46 +1,75 @@
-//! Aggregation with no keys, or with keys of few possibilities. Neither needs a sort.
+//! Aggregation with no keys, or with keys whose possibilities can be listed. Every possible group gets a row.
+//!
+//! The groups are counted side by side, at a cost that grows with their number. Where that is more, each chunk's rows
+//! are first [clustered](Clustered) by their groups.
 
 mod grouping;
+mod method;
 mod partial;
 mod partitioned;
 mod percentile;
 
 use std::collections::BTreeMap;
 
-use trefoil_circuits::histogram::gates_per_row;
+use trefoil_circuits::scan::Direction;
 use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_sql::{Aggregate, AggregateFunction, ColumnId};
+use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Type};
 
-use crate::{Faults, Table, Value};
+use crate::clustered::{Clustered, Unclustered};
+use crate::segments::Segments;
+use crate::{Faults, Number, Table, Value};
 pub use grouping::Grouping;
+use method::{Method, Work};
 pub use partial::{Fold, Part, Partial};
 pub use partitioned::stored_indexes;
-use percentile::Sample;
+use percentile::{Groups, Sample};
 
-/// The most planes that are counted side by side. It bounds the plan's size.
-const MAX_COUNTERS: usize = 20_000;
+/// Counts of the distinct keys of the timeline in each group, for a table whose rows are in its order.
+#[derive(Clone, Copy)]
+pub struct KeyCounts<'a> {
+    /// Set only in the first row of a key.
+    pub starts: Wire,
+    pub counts: &'a [KeyCount],
+}
 
-/// The aggregates of each group, or `None` if the keys have so many possibilities that sorting is
-/// better. With no keys, that is so only for a `DISTINCT` aggregate of a wide value.
+/// One of the [`KeyCounts`].
+#[derive(Clone, Copy, Debug)]
+pub struct KeyCount {
+    pub id: ColumnId,
+    /// The Boolean column that is true in the rows that it counts.
+    pub flag: ColumnId,
+}
+
+/// The aggregates of each group, and a column for each of the `key_counts`. `None` if the keys have so many
+/// possibilities that sorting the table is better. With no keys, that is so only for a `DISTINCT` aggregate of a wide value.
 ///
 /// The `indexes` are other orders of rows of the table's shape, which may make it cheaper.
-pub fn aggregate_small(
+pub fn aggregate_listed_groups(
     c: &mut Circuit,
     faults: &mut Faults,
     table: &Table,
     keys: &[ColumnId],
     aggregates: &[(ColumnId, Aggregate)],
     indexes: &[SecondaryIndex],
+    key_counts: Option<KeyCounts<'_>>,
 ) -> Option<Table> {
+    let KeyCounts { starts: key_starts, counts } =
+        key_counts.unwrap_or(KeyCounts { starts: Wire::ZERO, counts: &[] });
+    let counted_keys = Vec::from_iter(counts.iter().map(|count| table.columns[&count.flag].is_true(c)));
     let key_values: Vec<Value> = keys.iter().map(|key| table.columns[key].clone()).collect();
     let grouping = Grouping::new(c, &key_values)?;
     let measures: Vec<Measure> =
         aggregates.iter().map(|(_, aggregate)| Measure::new(c, faults, table, aggregate)).collect();
-    let rows = Rows { keys: &key_values, shape: table.shape, valid: table.valid, indexes };
+    let (shape, valid) = (table.shape, table.valid);
+    let rows = Rows { keys: &key_values, shape, valid, indexes, key_starts, counted_keys: &counted_keys };
     let (present, values) = rows.aggregate(c, &measures)?;
-    let ids = keys.iter().copied().chain(aggregates.iter().map(|(id, _)| *id));
+    let ids = keys
+        .iter()
+        .copied()
+        .chain(aggregates.iter().map(|(id, _)| *id))
+        .chain(counts.iter().map(|count| count.id));
     let columns: BTreeMap<ColumnId, Value> = ids.zip(grouping.keys(c).into_iter().chain(values)).collect();
     Some(Table { shape: grouping.shape(), valid: if keys.is_empty() { Wire::ONE } else { present }, columns })
 }
@@ -60,95 +89,246 @@ impl<'a> Measure<'a> {
     }
 }
 
+/// The values whose percentiles are wanted.
+struct Ranked {
+    /// A number in their order.
+    bits: Vec<Wire>,
+    /// How to read that number.
+    kind: Value,
+    /// Set in the rows that have one.
+    present: Wire,
+    function: AggregateFunction,
+}
+
+impl Ranked {
+    fn has_values_of(&self, other: &Ranked) -> bool {
+        (&self.bits, self.present, &self.kind) == (&other.bits, other.present, &other.kind)
+    }
+
+    /// How many ranks are looked for in these values, by all the percentiles.
+    fn searches_among(&self, all: &[Ranked]) -> usize {
+        let alike = all.iter().filter(|other| self.has_values_of(other));
+        alike
+            .map(
+                |other| {
+                    if matches!(other.function, AggregateFunction::PercentileCont { .. }) { 2 } else { 1 }
+                },
+            )
+            .sum()
+    }
+}
+
+/// What is known of each group.
+struct Folded {
+    /// Whether it has a row.
+    present: Wire,
+    partials: Vec<Partial>,
+    key_counts: Vec<Vec<Wire>>,
+    percentiles: Vec<Value>,
+}
+
+impl Folded {
+    /// The same, of the first so many groups alone.
+    fn first_groups(self, c: &mut Circuit, groups: usize) -> Folded {
+        let mut cut = |number: &Vec<Wire>| Vec::from_iter(number.iter().map(|&bit| c.slice(bit, 0, groups)));
+        let partial = |partial: &Partial| {
+            partial.with_totals(partial.parts.iter().map(|part| cut(&part.bits)).collect())
+        };
+        let partials = self.partials.iter().map(partial).collect();
+        let key_counts = self.key_counts.iter().map(cut).collect();
+        let percentiles =
+            self.percentiles.iter().map(|value| value.map_wires(|bit| c.slice(bit, 0, groups))).collect();
+        Folded { present: c.slice(self.present, 0, groups), partials, key_counts, percentiles }
+    }
+}
+
 struct Rows<'a> {
     keys: &'a [Value],
     shape: Shape,
     valid: Wire,
     indexes: &'a [SecondaryIndex],
+    key_starts: Wire,
+    /// For each count of keys, the flag of the rows that it counts.
+    counted_keys: &'a [Wire],
 }
 
 impl Rows<'_> {
-    /// Which groups have rows, and in each group the value of each measure.
+    /// Which groups have rows, and in each group the value of each measure and each count of keys.
     fn aggregate(&self, c: &mut Circuit, measures: &[Measure<'_>]) -> Option<(Wire, Vec<Value>)> {
         let grouping = Grouping::new(c, self.keys)?;
-        let partial = |measure: &Measure<'_>| {
-            let partial = Partial::of_rows(c, measure.aggregate.function, &measure.argument, measure.when)?;
-            (!measure.aggregate.distinct).then_some(partial)
-        };
-        let partials: Vec<Option<Partial>> = measures.iter().map(partial).collect();
-        let folded: Vec<Partial> = partials.iter().flatten().cloned().collect();
-        if !self.is_cheaper_than_sort(c, grouping.size(), &folded)
-            || self.has_too_many_percentiles(c, grouping.size(), measures)
+        let (mut partials, mut ranked, mut has_partial) = (Vec::new(), Vec::new(), Vec::new());
+        for &Measure { aggregate, ref argument, when } in measures.iter().filter(|it| !it.aggregate.distinct)
         {
-            return None;
+            let partial = Partial::of_rows(c, aggregate.function, argument, when);
+            has_partial.push(partial.is_some());
+            if partial.is_none() {
+                let ((bits, kind), present) =
+                    (argument.ordered(c), word::all(c, &[self.valid, when, !argument.null]));
+                ranked.push(Ranked { bits, kind, present, function: aggregate.function });
+            }
+            partials.extend(partial);
         }
-        let (present, folded) = grouping.fold(c, self.shape, self.valid, &folded, self.indexes);
-        let mut folded = folded.iter();
-        let value = |(measure, partial): (&Measure<'_>, &Option<Partial>)| match partial {
-            Some(_) => Some(folded.next()?.finish(c)),
-            None if measure.aggregate.distinct => self.distinct(c, measure),
-            None => self.percentile(c, &grouping, measure),
+        let folded = match Work::new(&partials, &ranked, self.counted_keys.len()).method(
+            c,
+            self.shape,
+            &grouping,
+            self.indexes,
+        )? {
+            Method::SideBySide => self.side_by_side(c, &grouping, partials, &ranked),
+            Method::Clustered => self.clustered(c, &grouping, &partials, &ranked),
         };
-        Some((present, measures.iter().zip(&partials).map(value).collect::<Option<_>>()?))
+
+        let (mut partials, mut percentiles) = (folded.partials.into_iter(), folded.percentiles.into_iter());
+        let mut has_partial = has_partial.into_iter();
+        let value = |measure: &Measure<'_>| {
+            if measure.aggregate.distinct {
+                return self.distinct(c, measure);
+            }
+            if has_partial.next()? { Some(partials.next()?.finish(c)) } else { percentiles.next() }
+        };
+        let mut values: Vec<Value> = measures.iter().map(value).collect::<Option<_>>()?;
+        values.extend(
+            folded.key_counts.iter().map(|count| Value::exact(Type::Integer, Number::unsigned(count))),
+        );
+        Some((folded.present, values))
     }
 
-    fn is_cheaper_than_sort(&self, c: &Circuit, groups: usize, partials: &[Partial]) -> bool {
-        let parts = || partials.iter().flat_map(|partial| &partial.parts);
-        let planes = |fold| {
-            parts()
-                .filter(|part| part.fold == fold)
-                .flat_map(|part| &part.bits)
-                .filter(|bit| bit.as_constant().is_none())
-                .count()
+    fn side_by_side(
+        &self,
+        c: &mut Circuit,
+        grouping: &Grouping,
+        mut partials: Vec<Partial>,
+        ranked: &[Ranked],
+    ) -> Folded {
+        let (keys, asked) = (Segments::new(self.shape, self.key_starts), partials.len());
+        let says_whether_any = |part: &Part| {
+            (part.fold, part.when) == (Fold::Max, Wire::ONE)
+                && part.bits.iter().all(|bit| bit.as_constant().is_some())
         };
-        let (summed, compared) = (planes(Fold::Sum), planes(Fold::Max));
-        let gates = gates_per_row(groups, summed) + (4 + groups * 3 / 2) * compared;
-        groups == 1
-            || groups * (1 + summed + compared) <= MAX_COUNTERS
-                && gates <= self.gates_to_sort(c, groups, summed + compared)
+        let (mut valid, counts_no_rows) =
+            (self.valid, partials.iter().flat_map(|partial| &partial.parts).all(says_whether_any));
+        for &flag in self.counted_keys {
+            let rows = c.and(self.valid, flag);
+            let mut firsts =
+                keys.first_of_few_kinds(c, Direction::Forward, rows, grouping.code(), grouping.size());
+            // Then the other rows need not be counted at all.
+            if counts_no_rows && self.counted_keys == [Wire::ONE] {
+                (valid, firsts) = (firsts, Wire::ONE);
+            }
+            partials.extend(Partial::of_rows(
+                c,
+                AggregateFunction::Count,
+                &Value::boolean(Wire::ONE),
+                firsts,
+            ));
+        }
+        let (present, mut partials) = grouping.fold(c, self.shape, valid, &partials, self.indexes);
+        let key_counts =
+            partials.split_off(asked).into_iter().map(|mut count| count.parts.remove(0).bits).collect();
+        let groups = Groups::SideBySide(grouping, self.shape);
+        Folded { present, partials, key_counts, percentiles: percentiles(c, groups, ranked) }
     }
 
-    /// Whether all the percentiles together take too many counters. One sort serves all those of a column.
-    fn has_too_many_percentiles(&self, c: &mut Circuit, groups: usize, measures: &[Measure<'_>]) -> bool {
-        use AggregateFunction::{PercentileCont, PercentileDisc};
-        let is_percentile = |measure: &&Measure<'_>| {
-            matches!(measure.aggregate.function, PercentileCont { .. } | PercentileDisc { .. })
-                && !measure.aggregate.distinct
+    fn clustered(
+        &self,
+        c: &mut Circuit,
+        grouping: &Grouping,
+        partials: &[Partial],
+        ranked: &[Ranked],
+    ) -> Folded {
+        let parts = partials.iter().flat_map(|partial| &partial.parts).map(|part| (&part.bits, part.when));
+        let mut payload: Vec<Wire> = self.counted_keys.iter().copied().chain([Wire::ONE]).collect();
+        for (bits, when) in parts.chain(ranked.iter().map(|ranked| (&ranked.bits, ranked.present))) {
+            payload.extend(bits.iter().copied().chain([when]));
+        }
+        let Rows { shape, key_starts, .. } = *self;
+        let (valid, code, groups) = self.with_invalid_rows_apart(c, grouping);
+        let rows = Clustered::new(
+            c,
+            Unclustered { shape, valid, code: &code, groups, payload: &payload, key_starts },
+        );
+
+        // The rows that were added hold zeros, and need no mask.
+        let mask = |flag: Wire| if flag == Wire::ONE { flag } else { rows.wire(flag) };
+        let valid = mask(valid);
+        let mut total = |part: &Part| {
+            let number =
+                Part { bits: rows.wires(&part.bits), when: mask(part.when), ..*part }.masked(c, valid);
+            match part.fold {
+                Fold::Sum => rows.sums(c, &number),
+                Fold::Max if number.len() > 1 => rows.maxima(c, &number),
+                Fold::Max => {
+                    let count = rows.sums(c, &number);
+                    vec![word::any(c, &count)]
+                }
+            }
         };
-        let bits: usize =
-            measures.iter().filter(is_percentile).map(|it| it.argument.ordered(c).0.len()).sum();
-        groups > 1 && groups * bits > MAX_COUNTERS
+        let partials = partials
+            .iter()
+            .map(|partial| partial.with_totals(partial.parts.iter().map(&mut total).collect()));
+        let partials = partials.collect();
+        let present = total(&Part { fold: Fold::Max, bits: vec![Wire::ONE], when: Wire::ONE })[0];
+        let count = |&flag: &Wire| {
+            let flag = c.and(valid, rows.wire(flag));
+            rows.count_keys(c, flag)
+        };
+        let key_counts = self.counted_keys.iter().map(count).collect();
+        let moved = |ranked: &Ranked| Ranked {
+            bits: rows.wires(&ranked.bits),
+            kind: ranked.kind.clone(),
+            present: rows.wire(ranked.present),
+            ..*ranked
+        };
+        let ranked: Vec<Ranked> = ranked.iter().map(moved).collect();
+        let percentiles = percentiles(c, Groups::Clustered(&rows), &ranked);
+        Folded { present, partials, key_counts, percentiles }.first_groups(c, grouping.size())
     }
 
-    /// About what a row pays to be sorted by its group and scanned, a small table's rounds included.
-    fn gates_to_sort(&self, c: &Circuit, groups: usize, payload: usize) -> usize {
-        let levels = word::bits_for(self.shape.rows() as u128);
-        let layers = levels * (levels + 1) / 2;
-        let for_rounds = c.costs.weigh(0, 4 * layers as u64) as usize / self.shape.rows();
-        layers * (2 * word::bits_for(groups as u128) + payload) / 2 + for_rounds
+    /// The valid rows, their codes and the number of groups. If the code has room for it, the other rows become one more
+    /// group, which saves masking their numbers.
+    fn with_invalid_rows_apart(&self, c: &mut Circuit, grouping: &Grouping) -> (Wire, Vec<Wire>, usize) {
+        let (code, groups) = (grouping.code(), grouping.size());
+        if groups.is_power_of_two() {
+            return (self.valid, code.to_vec(), groups);
+        }
+        let apart = word::constant(groups as u128, word::bits_for(groups as u128));
+        (Wire::ONE, word::mux(c, self.valid, code, &apart), groups + 1)
     }
 
     /// Groups by the argument too, and then aggregates the groups that have rows.
     fn distinct(&self, c: &mut Circuit, measure: &Measure<'_>) -> Option<Value> {
         let present = word::all(c, &[self.valid, measure.when, !measure.argument.null]);
         let keys = [self.keys, &[measure.argument.with_null(Wire::ZERO)]].concat();
-        let (valid, _) = Rows { keys: &keys, valid: present, ..*self }.aggregate(c, &[])?;
+        let (valid, _) =
+            Rows { keys: &keys, valid: present, counted_keys: &[], ..*self }.aggregate(c, &[])?;
         let grouping = Grouping::new(c, &keys)?;
         let mut keys = grouping.keys(c);
         let once = Aggregate { distinct: false, ..measure.aggregate.clone() };
         let measure = Measure { aggregate: &once, argument: keys.pop()?, when: Wire::ONE };
-        Rows { keys: &keys, shape: grouping.shape(), valid, indexes: &[] }.aggregate(c, &[measure])?.1.pop()
-    }
-
-    fn percentile(&self, c: &mut Circuit, grouping: &Grouping, measure: &Measure<'_>) -> Option<Value> {
-        let (groups, width) = (grouping.size(), measure.argument.ordered(c).0.len());
-        let is_expensive = percentile::cheapest_digit(c, self.shape, groups, width).1
-            > self.gates_to_sort(c, groups, 2 * width);
-        if groups > 1 && is_expensive {
-            return None;
+        Rows {
+            keys: &keys,
+            shape: grouping.shape(),
+            valid,
+            indexes: &[],
+            key_starts: Wire::ZERO,
+            counted_keys: &[],
         }
-        let valid = word::all(c, &[self.valid, measure.when, !measure.argument.null]);
-        let sample = Sample { grouping, shape: self.shape, valid };
-        Some(sample.percentile(c, measure.aggregate.function, &measure.argument))
+        .aggregate(c, &[measure])?
+        .1
+        .pop()
     }
+}
+
+/// The percentiles of one sample are looked for together.
+fn percentiles(c: &mut Circuit, groups: Groups<'_>, all: &[Ranked]) -> Vec<Value> {
+    let mut found: Vec<Option<Value>> = vec![None; all.len()];
+    while let Some(first) = found.iter().position(Option::is_none) {
+        let (Ranked { bits, kind, present, .. }, is_alike) =
+            (&all[first], |at: &usize| all[*at].has_values_of(&all[first]));
+        let places: Vec<usize> = (first..all.len()).filter(is_alike).collect();
+        let functions: Vec<AggregateFunction> = places.iter().map(|&at| all[at].function).collect();
+        let values = Sample { groups, bits, kind, present: *present }.percentiles(c, &functions);
+        places.into_iter().zip(values).for_each(|(at, value)| found[at] = Some(value));
+    }
+    found.into_iter().flatten().collect()
 }

@@ -1,10 +1,10 @@
 //! Percentiles without a sort: the wanted value is found a digit at a time, from the top.
 //!
 //! Each pass counts the rows that still agree with it by group and next digit, and picks the digit
-//! in which the wanted rank falls.
+//! in which the wanted rank falls. The first pass is the same for every rank, so it may take a wider digit.
 
 use num_bigint::BigInt;
-use trefoil_circuits::add::add_all;
+use trefoil_circuits::add::add_rippled;
 use trefoil_circuits::histogram::{gates_per_row, sums_by_class};
 use trefoil_circuits::{compare, word};
 use trefoil_gates::{Circuit, Shape, Wire};
@@ -12,102 +12,324 @@ use trefoil_sql::{AggregateFunction, Fraction};
 
 use super::Grouping;
 use crate::Value;
+use crate::clustered::Clustered;
 use crate::number::{Digits, Number, Ratio};
 
-/// About what one pass takes: to count, to add up, to pick, and to tell the rows.
-const ROUNDS_PER_PASS: u64 = 65;
-const MAX_DIGIT_BITS: usize = 5;
+/// The most pairs of a group and a digit that one pass counts side by side, unless the digit is one bit.
+const MAX_CLASSES: usize = 1 << 11;
+const MAX_DIGIT_BITS: usize = 8;
+/// In clustered rows each value of a digit has a circuit of its own, which must stay small.
+const MAX_CLUSTERED_BITS: usize = 4;
 
-/// The rows that a percentile is taken over.
-pub(super) struct Sample<'a> {
-    pub grouping: &'a Grouping,
-    pub shape: Shape,
-    pub valid: Wire,
+/// Rows that are in groups.
+#[derive(Clone, Copy)]
+pub(super) enum Groups<'a> {
+    SideBySide(&'a Grouping, Shape),
+    Clustered(&'a Clustered),
 }
 
-/// The bits in a digit, and the gates a row for all passes.
-pub(super) fn cheapest_digit(c: &Circuit, shape: Shape, groups: usize, width: usize) -> (usize, usize) {
-    let gates = |bits: usize| width.div_ceil(bits) * (gates_per_row(groups << bits, 0) + groups * bits);
-    let cost = |bits: usize| {
-        c.costs.weigh((gates(bits) * shape.rows()) as u64, width.div_ceil(bits) as u64 * ROUNDS_PER_PASS)
-    };
-    let bits = (1..=MAX_DIGIT_BITS).filter(|bits| groups << bits <= 1 << 11).min_by_key(|&bits| cost(bits));
-    (bits.unwrap_or(1), gates(bits.unwrap_or(1)))
+/// What the cost of counting by [`Groups`] depends on.
+#[derive(Clone, Copy)]
+pub(super) enum Counting {
+    /// With the number of groups.
+    SideBySide(usize),
+    Clustered,
+}
+
+/// How the bits of a value are dealt to the passes.
+pub(super) struct DigitPlan {
+    first_bits: usize,
+    later_bits: usize,
+    /// About what all searches cost, their rounds included.
+    pub gates_per_row: usize,
+}
+
+/// The values that a percentile is taken over.
+pub(super) struct Sample<'a> {
+    pub groups: Groups<'a>,
+    /// A number in the order of the values, and how to read it.
+    pub bits: &'a [Wire],
+    pub kind: &'a Value,
+    /// Set in the rows that have a value.
+    pub present: Wire,
+}
+
+/// The search, in each group, for the value of one rank.
+struct Search {
+    /// How many of the rows that agree come before it.
+    rank: Vec<Wire>,
+    /// Its high bits, as far as they are known.
+    found: Vec<Wire>,
+    /// Set in the rows that have those bits.
+    agrees: Wire,
+}
+
+impl Counting {
+    /// The gates for each row to count by a digit of so many bits, unless that is too wide.
+    fn gates_to_count(self, bits: usize) -> Option<usize> {
+        match self {
+            Counting::SideBySide(groups) => {
+                (bits == 1 || groups << bits <= MAX_CLASSES).then(|| gates_per_row(groups << bits, 0))
+            }
+            Counting::Clustered => (bits <= MAX_CLUSTERED_BITS).then_some(5 << bits),
+        }
+    }
+
+    /// Whether so many searches are counted in one histogram, which has a class for each search, group and digit.
+    fn counts_together(self, bits: usize, searches: usize) -> bool {
+        matches!(self, Counting::SideBySide(groups) if searches > 1 && (searches * groups) << bits <= MAX_CLASSES)
+    }
+
+    /// The same for all the searches of a pass after the first.
+    fn gates_to_count_all(self, bits: usize, searches: usize) -> Option<usize> {
+        match self {
+            Counting::SideBySide(groups) if self.counts_together(bits, searches) => Some(
+                gates_per_row((searches * groups) << bits, 0) + searches + word::bits_for(groups as u128),
+            ),
+            _ => Some(searches * self.gates_to_count(bits)?),
+        }
+    }
+
+    /// The gates for each row to learn whether it has the digit that was picked.
+    fn gates_to_tell(self, bits: usize) -> usize {
+        match self {
+            Counting::SideBySide(groups) => bits * (3 + groups) / 2,
+            Counting::Clustered => 2 * bits,
+        }
+    }
+
+    /// About what one pass takes: to count, to add up, to pick, and to tell the rows.
+    fn rounds(self) -> u64 {
+        if matches!(self, Counting::Clustered) { 130 } else { 65 }
+    }
+}
+
+impl DigitPlan {
+    /// The cheapest for so many `searches` in values of `width` bits.
+    pub fn cheapest(
+        c: &Circuit,
+        shape: Shape,
+        counting: Counting,
+        width: usize,
+        searches: usize,
+    ) -> DigitPlan {
+        let counts: Vec<Option<usize>> =
+            (0..=MAX_DIGIT_BITS).map(|bits| counting.gates_to_count(bits)).collect();
+        let later_counts =
+            Vec::from_iter((0..=MAX_DIGIT_BITS).map(|bits| counting.gates_to_count_all(bits, searches)));
+        let plan = |(first_bits, later_bits): (usize, usize)| {
+            let digits = DigitPlan { first_bits, later_bits, gates_per_row: 0 }.digits(width);
+            let mut gates = counts[first_bits]?;
+            for pair in digits.windows(2) {
+                gates += searches * counting.gates_to_tell(pair[0]) + later_counts[pair[1]]?;
+            }
+            let for_rounds =
+                c.costs.weigh(0, digits.len() as u64 * counting.rounds()) as usize / shape.rows();
+            Some(DigitPlan { first_bits, later_bits, gates_per_row: gates + for_rounds })
+        };
+        let widths = || 1..=width.clamp(1, MAX_DIGIT_BITS);
+        let plans = widths().flat_map(|first| widths().map(move |later| (first, later))).filter_map(plan);
+        plans.min_by_key(|plan| plan.gates_per_row).expect("a bit at a time is one way")
+    }
+
+    /// The width of each digit, from the top.
+    fn digits(&self, width: usize) -> Vec<usize> {
+        let later =
+            (self.first_bits..width).step_by(self.later_bits).map(|done| self.later_bits.min(width - done));
+        (width > 0).then_some(self.first_bits).into_iter().chain(later).collect()
+    }
+}
+
+impl Groups<'_> {
+    /// A row for each group and each value of `digit` in turn, with its number of `rows`.
+    fn count(self, c: &mut Circuit, rows: Wire, digit: &[Wire]) -> Vec<Wire> {
+        match self {
+            Groups::SideBySide(grouping, shape) => {
+                let (code, classes) = ([digit, grouping.code()].concat(), grouping.size() << digit.len());
+                sums_by_class(c, shape, rows, &code, classes, &[vec![Wire::ONE]]).remove(0).bits
+            }
+            Groups::Clustered(clustered) => {
+                let flags = word::one_hot(c, rows, digit, 1 << digit.len());
+                let mut counts: Vec<Vec<Wire>> =
+                    flags.into_iter().map(|flag| clustered.sums(c, &[flag])).collect();
+                for level in 0..digit.len() {
+                    let ((low, high), half) =
+                        (counts.split_at(counts.len() / 2), Shape::single(self.size() << level));
+                    let mut zipped = |a: &[Wire], b: &[Wire]| {
+                        a.iter().zip(b).map(|(&a, &b)| c.zip(half, a, b, 1)).collect()
+                    };
+                    counts = low.iter().zip(high).map(|(low, high)| zipped(low, high)).collect();
+                }
+                counts.remove(0)
+            }
+        }
+    }
+
+    /// In each row, its own group's row of `number`.
+    fn broadcast(self, c: &mut Circuit, number: &[Wire]) -> Vec<Wire> {
+        match self {
+            Groups::SideBySide(grouping, shape) => grouping.broadcast(c, shape, number),
+            Groups::Clustered(clustered) => clustered.broadcast(c, number),
+        }
+    }
+
+    /// The shape of the rows, and what it costs to count them.
+    fn counting(self) -> (Shape, Counting) {
+        match self {
+            Groups::SideBySide(grouping, shape) => (shape, Counting::SideBySide(grouping.size())),
+            Groups::Clustered(clustered) => (clustered.shape(), Counting::Clustered),
+        }
+    }
+
+    fn size(self) -> usize {
+        match self {
+            Groups::SideBySide(grouping, _) => grouping.size(),
+            Groups::Clustered(clustered) => clustered.groups(),
+        }
+    }
 }
 
 impl Sample<'_> {
-    /// A percentile of `argument`, which is not NULL in the valid rows.
-    pub fn percentile(&self, c: &mut Circuit, function: AggregateFunction, argument: &Value) -> Value {
-        let grouping = self.grouping;
-        let total =
-            sums_by_class(c, self.shape, self.valid, grouping.code(), grouping.size(), &[vec![Wire::ONE]])
-                .remove(0);
-        let count = Number::unsigned(&total.bits);
-        let value = match function {
-            AggregateFunction::PercentileDisc {
-                fraction: Fraction { numerator, denominator },
-                descending,
-            } => {
-                let rank = count.scaled(c, numerator).offset(-i8::from(numerator > 0)).over(c, denominator);
-                self.ranked(c, argument, &rank, descending)
-            }
-            AggregateFunction::PercentileCont { fraction } => {
-                self.interpolated(c, argument, &count, fraction)
-            }
-            _ => unreachable!("{function:?} is not a percentile"),
+    /// Each percentile in each group, or NULL if that has no value.
+    pub fn percentiles(&self, c: &mut Circuit, functions: &[AggregateFunction]) -> Vec<Value> {
+        let total = self.groups.count(c, self.present, &[]);
+        let (count, is_empty) = (Number::unsigned(&total), !word::any(c, &total));
+        let ranks: Vec<Vec<Number>> = functions.iter().map(|&function| ranks(c, &count, function)).collect();
+        let mut found = self.values_at(c, &ranks.concat()).into_iter();
+        let percentile = |function: &AggregateFunction| {
+            let mut next = || found.next().expect("each rank has a value");
+            let value = match *function {
+                AggregateFunction::PercentileCont { fraction } => {
+                    interpolated(c, &count, fraction, [next(), next()])
+                }
+                _ => next(),
+            };
+            value.with_null(is_empty)
         };
-        value.with_null(!total.is_nonzero)
+        functions.iter().map(percentile).collect()
     }
 
-    /// As [`Fraction::position`] and [`Fraction::interpolated`] say.
-    fn interpolated(&self, c: &mut Circuit, argument: &Value, count: &Number, fraction: Fraction) -> Value {
-        let share = Ratio::new(Number::constant(fraction.numerator), fraction.denominator.into()).to_float(c);
-        let last = count.offset(-1).within(c, 0, count.high.clone());
-        let position = share.times(c, &Ratio::decimal(last, 0)).to_float(c);
-        let first = position.floor(c);
-        let part = position.plus(c, &Ratio::decimal(first.clone(), 0), -1);
-        let part = Ratio::new(part.numerator.within(c, 0, &part.unit - 1), part.unit);
-        let is_between = Number::unsigned(&[!part.numerator.is_below(c, &BigInt::from(1))]);
-        let second = first.plus(c, &is_between);
-        let [low, high] =
-            [first, second].map(|rank| self.ranked(c, argument, &rank, false).ratio(c).to_float(c));
-        let rise = high.plus(c, &low, -1).to_float(c).times(c, &part).to_float(c);
-        Value::double(low.plus(c, &rise, 1).bounded(low.low, low.high).to_float(c))
-    }
-
-    /// In each group, the value that has `rank` rows before it.
-    fn ranked(&self, c: &mut Circuit, argument: &Value, rank: &Number, descending: bool) -> Value {
-        let (bits, kind) = argument.ordered(c);
-        let flip = |bits: &[Wire]| bits.iter().map(|bit| bit.inverted_if(descending)).collect::<Vec<_>>();
-        let (mut rank, mut agrees, mut found) = (rank.binary(c), self.valid, Vec::new());
-        let groups = self.grouping.size();
-        for digit in flip(&bits).rchunks(cheapest_digit(c, self.shape, groups, bits.len()).0) {
-            let code = [digit, self.grouping.code()].concat();
-            let counts =
-                sums_by_class(c, self.shape, agrees, &code, groups << digit.len(), &[vec![Wire::ONE]])
-                    .remove(0)
-                    .bits;
-            let digits = Digits::new(c, self.grouping.shape(), digit.len());
-            let before = counts_before(c, &digits, &counts);
-            let chosen;
-            (chosen, rank) = digits.greatest_that_fits(c, &rank, &before, counts.len());
-            let wanted = self.grouping.broadcast(c, self.shape, &chosen);
-            let same = compare::equal(c, digit, &wanted);
-            agrees = c.and(agrees, same);
-            found = [chosen, found].concat();
+    /// In each group, the values that have so many rows before them.
+    fn values_at(&self, c: &mut Circuit, ranks: &[Number]) -> Vec<Value> {
+        let (shape, counting) = self.groups.counting();
+        let begin = |rank: &Number| Search { rank: rank.binary(c), found: Vec::new(), agrees: self.present };
+        let (mut searches, mut bits) = (Vec::from_iter(ranks.iter().map(begin)), self.bits.to_vec());
+        for width in DigitPlan::cheapest(c, shape, counting, bits.len(), ranks.len()).digits(bits.len()) {
+            let digit = bits.split_off(bits.len() - width);
+            let counts = match self.groups {
+                Groups::SideBySide(grouping, _)
+                    if !searches[0].found.is_empty() && counting.counts_together(width, ranks.len()) =>
+                {
+                    count_together(c, grouping, shape, &searches, &digit)
+                }
+                _ => searches.iter().map(|search| self.groups.count(c, search.agrees, &digit)).collect(),
+            };
+            searches
+                .iter_mut()
+                .zip(counts)
+                .for_each(|(search, counts)| search.advance(c, self.groups, &digit, &counts));
         }
-        kind.with_wires(&[flip(&found), vec![Wire::ZERO]].concat())
+        searches
+            .into_iter()
+            .map(|search| self.kind.with_wires(&[search.found, vec![Wire::ZERO]].concat()))
+            .collect()
     }
+}
+
+impl Search {
+    /// Picks the digit in which its rank falls, given the `counts` of the rows that agree by group and digit.
+    fn advance(&mut self, c: &mut Circuit, groups: Groups<'_>, digit: &[Wire], counts: &[Wire]) {
+        let digits = Digits::new(c, Shape::single(groups.size()), digit.len());
+        let before = counts_before(c, &digits, counts);
+        let (chosen, rank) = digits.greatest_that_fits(c, &self.rank, &before, counts.len());
+        let wanted = groups.broadcast(c, &chosen);
+        let same = compare::equal(c, digit, &wanted);
+        *self = Search { rank, found: [&chosen[..], &self.found].concat(), agrees: c.and(self.agrees, same) };
+    }
+}
+
+/// [`Groups::count`] for each search, from one histogram. Two searches have the same rows of a group or none in
+/// common. So a row is counted for the first search that it agrees with, and the others like it read those counts.
+fn count_together(
+    c: &mut Circuit,
+    grouping: &Grouping,
+    shape: Shape,
+    searches: &[Search],
+    digit: &[Wire],
+) -> Vec<Vec<Wire>> {
+    let (groups, width) = (grouping.size(), word::bits_for((searches.len() * grouping.size()) as u128 - 1));
+    let (mut is_counted, mut start) = (Wire::ZERO, Vec::new());
+    for (number, search) in searches.iter().enumerate() {
+        let is_first = c.and(search.agrees, !is_counted);
+        let own = word::mask(c, is_first, &word::constant((number * groups) as u128, width));
+        (is_counted, start) = (c.xor(is_counted, is_first), word::xor(c, &start, &own));
+    }
+    let (code, lanes) = (
+        [digit, &add_rippled(c, &start, grouping.code(), Wire::ZERO, width)].concat(),
+        groups << digit.len(),
+    );
+    let all =
+        sums_by_class(c, shape, is_counted, &code, searches.len() * lanes, &[vec![Wire::ONE]]).remove(0).bits;
+    let counts_of = |(number, search): (usize, &Search)| {
+        (0..=number).fold(Vec::new(), |counts, other| {
+            let is_alike = compare::equal(c, &search.found, &searches[other].found);
+            let (is_alike, own) = (
+                c.spread(is_alike, 1 << digit.len()),
+                all.iter().map(|&bit| c.slice(bit, other * lanes, lanes)),
+            );
+            let own: Vec<Wire> = own.collect();
+            let own = word::mask(c, is_alike, &own);
+            word::xor(c, &counts, &own)
+        })
+    };
+    searches.iter().enumerate().map(counts_of).collect()
+}
+
+/// The ranks, from 0, of the one value or the two that a percentile of so many is made from.
+fn ranks(c: &mut Circuit, count: &Number, function: AggregateFunction) -> Vec<Number> {
+    match function {
+        AggregateFunction::PercentileDisc { fraction: Fraction { numerator, denominator }, descending } => {
+            let rank = count.scaled(c, numerator).offset(-i8::from(numerator > 0)).over(c, denominator);
+            vec![if descending { count.offset(-1).minus(c, &rank) } else { rank }]
+        }
+        AggregateFunction::PercentileCont { fraction } => {
+            let (first, part) = position(c, count, fraction);
+            let is_between = Number::unsigned(&[!part.numerator.is_below(c, &BigInt::from(1))]);
+            vec![first.clone(), first.plus(c, &is_between)]
+        }
+        _ => unreachable!("{function:?} is not a percentile"),
+    }
+}
+
+/// As [`Fraction::position`] says: the rank before the place of `fraction` among so many values, and the way to the next.
+fn position(c: &mut Circuit, count: &Number, fraction: Fraction) -> (Number, Ratio) {
+    let share = Ratio::new(Number::constant(fraction.numerator), fraction.denominator.into()).to_float(c);
+    let last = count.offset(-1).within(c, 0, count.high.clone());
+    let position = share.times(c, &Ratio::decimal(last, 0)).to_float(c);
+    let first = position.floor(c);
+    let part = position.plus(c, &Ratio::decimal(first.clone(), 0), -1);
+    (first, Ratio::new(part.numerator.within(c, 0, &part.unit - 1), part.unit))
+}
+
+/// As [`Fraction::interpolated`] says.
+fn interpolated(c: &mut Circuit, count: &Number, fraction: Fraction, neighbours: [Value; 2]) -> Value {
+    let (_, part) = position(c, count, fraction);
+    let [low, high] = neighbours.map(|value| value.ratio(c).to_float(c));
+    let rise = high.plus(c, &low, -1).to_float(c).times(c, &part).to_float(c);
+    Value::double(low.plus(c, &rise, 1).bounded(low.low, low.high).to_float(c))
 }
 
 /// In each lane, the sum of `counts` in the lanes of smaller digits.
 fn counts_before(c: &mut Circuit, digits: &Digits, counts: &[Wire]) -> Vec<Wire> {
     let lanes = 1 << digits.values.len();
-    let shifted = |by: usize| {
+    let shifted = |c: &mut Circuit, number: &[Wire], by: usize| {
         let has_source = c.each_chunk(digits.shape, |lane| lane % lanes >= by);
-        let moved: Vec<Wire> = counts.iter().map(|&bit| c.shift(digits.shape, bit, by as isize)).collect();
+        let moved: Vec<Wire> = number.iter().map(|&bit| c.shift(digits.shape, bit, by as isize)).collect();
         word::mask(c, has_source, &moved)
     };
-    let terms: Vec<Vec<Wire>> = (1..lanes).map(shifted).collect();
-    add_all(c, &terms, counts.len())
+    let first = shifted(c, counts, 1);
+    (0..digits.values.len()).fold(first, |sums, level| {
+        let earlier = shifted(c, &sums, 1 << level);
+        add_rippled(c, &sums, &earlier, Wire::ZERO, counts.len())
+    })
 }

@@ -1,7 +1,7 @@
 //! What common expressions and aggregates cost at full size. Run with `--nocapture` to see the figures.
 
 use trefoil_gates::{Circuit, Cost};
-use trefoil_operators::{Faults, Page, Table, aggregate_small, finish};
+use trefoil_operators::{Faults, Page, Table, aggregate_listed_groups, finish};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::Rel;
 
@@ -16,7 +16,8 @@ fn lower(c: &mut Circuit, faults: &mut Faults, schema: &Schema, rel: &Rel) -> Ta
         Rel::Project { input, columns } => lower(c, faults, schema, input).project(c, faults, columns),
         Rel::Aggregate { input, keys, aggregates } => {
             let table = lower(c, faults, schema, input);
-            aggregate_small(c, faults, &table, keys, aggregates, &[]).expect("the groups are few")
+            aggregate_listed_groups(c, faults, &table, keys, aggregates, &[], None)
+                .expect("the groups are few")
         }
         _ => panic!("{rel} needs a planner"),
     }

@@ -1,6 +1,6 @@
 use rand::prelude::*;
 use trefoil_bits::Plane;
-use trefoil_operators::{Page, aggregate_small};
+use trefoil_operators::{Page, aggregate_listed_groups};
 use trefoil_sql::{Aggregate, Arithmetic, ColumnId, Scalar, SortKey, Type};
 
 use crate::expressions::{compare, select};
@@ -91,7 +91,7 @@ fn groups_whose_key_is_not_shown_lose_their_places() {
         let count = world.ids.fresh(Type::Integer);
         let (keys, aggregates) = ([world.column("kind")], [(count, Aggregate::count_rows())]);
         let answer = world.answer(&[count], Page::default(), |c, faults, table| {
-            aggregate_small(c, faults, &table, &keys, &aggregates, &[])
+            aggregate_listed_groups(c, faults, &table, &keys, &aggregates, &[], None)
         });
         assert!(answer.unwrap().unwrap().is_sorted());
     });

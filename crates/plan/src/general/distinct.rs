@@ -14,7 +14,7 @@ use trefoil_sql::{Aggregate, ColumnId, Type};
 use super::keys::ascending;
 use super::{General, Side};
 
-/// With more groups, telling them apart in each run costs more than a sort of all the table's rows.
+/// Telling so many groups apart in each run costs as much as a sort of all the table's rows.
 const MAX_GROUPS: usize = 2000;
 
 impl General<'_> {
@@ -87,16 +87,13 @@ impl General<'_> {
     ) -> Option<Value> {
         let (table, argument) = (&input.table, aggregate.argument.as_column()?);
         let keys: Vec<Value> = keys.iter().map(|key| table.columns[key].clone()).collect();
-        Grouping::size_of(&keys).filter(|&groups| groups * table.shape.rows() <= MAX_GROUPS * input.rows)?;
+        // A table that is mostly padding is better compacted and sorted.
+        Grouping::size_of(&keys)
+            .filter(|&groups| groups.min(MAX_GROUPS / 2) * table.shape.rows() <= MAX_GROUPS * input.rows)?;
         let (runs, groups) = (self.known_runs(table, argument)?, Grouping::new(self.c, &keys)?);
         let is_taken = table.predicate(self.c, self.faults, &aggregate.filter);
         let rows = word::all(self.c, &[table.valid, is_taken, !table.columns[&argument].null]);
-        Some(Value::boolean(runs.first_of_kind(
-            self.c,
-            Direction::Backward,
-            rows,
-            groups.code(),
-            groups.size(),
-        )))
+        runs.first_of_kind(self.c, Direction::Backward, rows, groups.code(), groups.size())
+            .map(Value::boolean)
     }
 }

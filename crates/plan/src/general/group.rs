@@ -4,7 +4,9 @@ use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word::{bits_for, resize};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::segments::{self, Segments};
-use trefoil_operators::{Fold, Ordered, Part, Partial, Table, Value, aggregate_small, stored_indexes};
+use trefoil_operators::{
+    Fold, KeyCounts, Ordered, Part, Partial, Table, Value, aggregate_listed_groups, stored_indexes,
+};
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Comparison, JoinKind, Scalar, SortKey, Type};
 
 use super::condition::Term;
@@ -27,7 +29,7 @@ impl General<'_> {
         let aggregates = &self.without_ordered_distincts(&mut input, keys, aggregates);
         let order = self.orders.arrange(&input.table, keys);
         if !self.was_sorted_by(&input.table, &order)
-            && let Some(table) = self.count_groups(&input.table, keys, aggregates)
+            && let Some(table) = self.count_groups(&input.table, keys, aggregates, None)
         {
             return table;
         }
@@ -38,8 +40,7 @@ impl General<'_> {
         if aggregates.iter().any(|(_, aggregate)| is_holistic(aggregate)) {
             return self.aggregate_holistic(input, keys, aggregates);
         }
-        let domain = |key: &ColumnId| input.table.columns[key].domain_size().unwrap_or(usize::MAX);
-        let max_groups = keys.iter().map(domain).fold(1, usize::saturating_mul).min(input.rows);
+        let max_groups = input.max_groups(keys);
         let values: Vec<Value> = order.iter().map(|key| input.table.columns[&key.column].clone()).collect();
         let block = max_groups.next_power_of_two() * ROWS_PER_GROUP;
         if !self.was_sorted_by(&input.table, &order)
@@ -50,19 +51,30 @@ impl General<'_> {
             return self.aggregate_in_blocks(&input, &order, &aggregates, max_groups);
         }
         let sorted = self.order(&input, &order);
-        let runs = sorted.runs(self.c, keys.len());
+        self.fold_runs(sorted, &order, &aggregates, input.rows, max_groups)
+    }
 
+    /// A row for each run of equal keys, of which there are at most `max_groups`. No aggregate is holistic.
+    pub(super) fn fold_runs(
+        &mut self,
+        sorted: Ordered,
+        order: &[SortKey],
+        aggregates: &[(ColumnId, Aggregate)],
+        max_rows: usize,
+        max_groups: usize,
+    ) -> Table {
+        let runs = sorted.runs(self.c, order.len());
         let mut table = sorted.table.clone();
-        table.columns.retain(|id, _| keys.contains(id));
+        table.columns.retain(|id, _| order.iter().any(|key| key.column == *id));
         table.valid = runs.first_with(self.c, Direction::Forward, table.valid);
-        for (id, aggregate) in &aggregates {
+        for (id, aggregate) in aggregates {
             let partial = self.partial(&sorted.table, aggregate);
             table
                 .columns
-                .insert(*id, so_far(self.c, runs, Direction::Backward, input.rows, &partial).finish(self.c));
+                .insert(*id, so_far(self.c, runs, Direction::Backward, max_rows, &partial).finish(self.c));
         }
         let table = self.tighten(table, max_groups);
-        self.orders.note(&table, &order);
+        self.orders.note(&table, order);
         table
     }
 
@@ -117,10 +129,13 @@ impl General<'_> {
         table: &Table,
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
+        key_counts: Option<KeyCounts<'_>>,
     ) -> Option<Table> {
         let is_allowed = self.options.counts_small_groups || keys.is_empty();
         let partitions = stored_indexes(self.c, self.schema, self.sizes, table.shape);
-        is_allowed.then(|| aggregate_small(self.c, self.faults, table, keys, aggregates, &partitions))?
+        is_allowed.then(|| {
+            aggregate_listed_groups(self.c, self.faults, table, keys, aggregates, &partitions, key_counts)
+        })?
     }
 
     /// The same aggregates, each of a new column of `table` and with no filter. So only that column

@@ -154,12 +154,15 @@ impl General<'_> {
     /// Sorts by `keys`, unless the rows are known to be in that order.
     pub(super) fn order(&mut self, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
         if self.was_sorted_by(&side.table, keys) {
-            let mut table = side.without_derived_columns();
-            let bits = self.sort_keys(&mut table, keys);
-            return Ordered::sort_stably(self.c, &table, &bits);
+            return self.sort_stably(side, keys);
         }
         let values: Vec<Value> = keys.iter().map(|key| side.table.columns[&key.column].clone()).collect();
         let depth = self.orders.depth(keys, &values);
+        let is_in_order =
+            |from: &usize| self.orders.depth(&keys[*from..], &values[*from..]) == keys.len() - from;
+        if let Some(leading) = (1..keys.len()).find(is_in_order).filter(|_| depth == 0) {
+            return self.order_stably(side, keys, leading);
+        }
         let (mut side, mut narrow) = (side.clone(), keys.to_vec());
         for (key, value) in narrow.iter_mut().zip(&values).skip(depth) {
             if *key == ascending(key.column)
@@ -173,6 +176,33 @@ impl General<'_> {
         let ordered = self.order_from(depth, &side, &narrow);
         self.orders.note(&ordered.table, keys);
         ordered
+    }
+
+    /// Sorts rows that are in the order of all keys after the `leading` ones. A stable sort need not compare those.
+    fn order_stably(&mut self, side: &Side<'_>, keys: &[SortKey], leading: usize) -> Ordered {
+        let (mut side, mut narrow) = (side.clone(), keys.to_vec());
+        for key in &mut narrow[leading..] {
+            if let Some(rank) = self.orders.rank(self.c, &side.table.columns[&key.column]) {
+                key.column = self.ids.fresh(Type::Integer);
+                side.table.columns.insert(key.column, rank);
+            }
+        }
+        let mut ordered = self.sort_stably(&side, &keys[..leading]);
+        let trailing = self.sort_keys(&mut ordered.table, &narrow[leading..]);
+        ordered = ordered.with_keys(self.c, &trailing);
+        self.orders.note(&ordered.table, keys);
+        ordered
+    }
+
+    /// Sorts by `keys`. Rows that agree in them keep their order.
+    pub(super) fn sort_stably(&mut self, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
+        let is_sorted_already = self.was_sorted_by(&side.table, keys);
+        let mut table =
+            if is_sorted_already { side.without_derived_columns() } else { self.ready_to_move(side) };
+        let (bits, most) = (self.sort_keys(&mut table, keys), self.shape_for(side.rows));
+        let thinned =
+            if is_sorted_already { None } else { Ordered::sort_thinned(self.c, &table, &bits, most) };
+        thinned.unwrap_or_else(|| Ordered::sort_stably(self.c, &table, &bits))
     }
 
     /// Whether the comparisons that put the table in the order of `keys` have been made already.

@@ -12,6 +12,7 @@ mod frames;
 mod group;
 mod holistic;
 mod join;
+mod key_counts;
 mod keys;
 mod pairs;
 mod summary;
@@ -64,6 +65,12 @@ impl Side<'_> {
 
     fn columns(&self) -> ColumnSet {
         self.table.columns.keys().copied().collect()
+    }
+
+    /// A bound on the combinations of `keys` that its rows have.
+    fn max_groups(&self, keys: &[ColumnId]) -> usize {
+        let domain = |key: &ColumnId| self.table.columns[key].domain_size().unwrap_or(usize::MAX);
+        keys.iter().map(domain).fold(1, usize::saturating_mul).min(self.rows)
     }
 
     /// Whether no two rows agree on this side's half of the `keys`.
@@ -132,7 +139,7 @@ impl General<'_> {
 }
 
 /// Whether the aggregate cannot be put together from those of parts of the rows.
-fn is_holistic(aggregate: &Aggregate) -> bool {
+pub(crate) fn is_holistic(aggregate: &Aggregate) -> bool {
     use AggregateFunction::{PercentileCont, PercentileDisc};
     aggregate.distinct || matches!(aggregate.function, PercentileDisc { .. } | PercentileCont { .. })
 }

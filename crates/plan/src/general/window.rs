@@ -54,7 +54,7 @@ impl General<'_> {
             _ => None,
         };
         let aggregates: Vec<_> = functions.iter().map(over_whole).collect::<Option<_>>()?;
-        let mut groups = self.count_groups(&input.table, partition, &aggregates)?;
+        let mut groups = self.count_groups(&input.table, partition, &aggregates, None)?;
         let keys: Vec<Term> = partition
             .iter()
             .map(|&key| {

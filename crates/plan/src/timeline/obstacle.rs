@@ -2,6 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use trefoil_operators::{Grouping, Table};
+use trefoil_sql::{Aggregate, ColumnId, Type};
+
 /// The construct that has no rule.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Obstacle {
@@ -37,8 +40,16 @@ pub(crate) enum Obstacle {
     TooExpensive,
     /// A count, a sum or a value from a window of days that does not begin at the row's own.
     FarWindow,
-    /// Too many groups to count them side by side, or distinct values or percentiles in many groups.
+    /// Too many groups to list them.
     ManyGroups,
+    /// A group's key is a text that the filter does not restrict to a list.
+    TextGroups,
+    /// So many listed groups, for which counting side by side would cost more than a sort in each chunk.
+    ClusteredGroups(usize),
+    /// A DISTINCT aggregate of a value with many possibilities, other than the key.
+    WideDistinct,
+    /// A percentile of the pairs of a join.
+    PercentileOfPairs,
     /// A range, between two rows, of a value that the timeline is not in the order of.
     WideRange,
     /// ORDER BY.
@@ -46,6 +57,20 @@ pub(crate) enum Obstacle {
 }
 
 impl Obstacle {
+    /// Why an aggregate of `table` sorts, if it does.
+    pub fn of_groups(table: &Table, keys: &[ColumnId], aggregates: &[(ColumnId, Aggregate)]) -> Obstacle {
+        let is_wide =
+            |id: &ColumnId| table.columns.get(id).is_some_and(|value| value.domain_size().is_none());
+        let is_wide_distinct =
+            |(_, call): &(ColumnId, Aggregate)| call.distinct && call.argument.columns().iter().any(is_wide);
+        match Grouping::size_of(&Vec::from_iter(keys.iter().map(|key| table.columns[key].clone()))) {
+            None if keys.iter().any(|key| key.ty() == Type::Text && is_wide(key)) => Obstacle::TextGroups,
+            None => Obstacle::ManyGroups,
+            Some(_) if aggregates.iter().any(is_wide_distinct) => Obstacle::WideDistinct,
+            Some(groups) => Obstacle::ClusteredGroups(groups),
+        }
+    }
+
     /// The index or the rewrite that would remove it.
     pub fn advice(&self) -> Option<String> {
         let advice = match self {
@@ -83,6 +108,16 @@ impl Obstacle {
             Obstacle::ManyGroups => {
                 "restrict the grouped columns to lists of values, group by bands, or declare narrower domains"
             }
+            Obstacle::TextGroups => {
+                "list the texts or their prefixes with IN, or group by a numeric code for them"
+            }
+            Obstacle::ClusteredGroups(_) => {
+                "restrict the grouped columns to the values of interest, or ask for fewer sums and percentiles"
+            }
+            Obstacle::WideDistinct => {
+                "count rows with COUNT(*) if the value is never repeated, or count a column with fewer values"
+            }
+            Obstacle::PercentileOfPairs => "reduce the other table to one row for each key before the join",
             Obstacle::WideRange => {
                 "reduce one side to a row for each key, or bound the offset, such as the stay, with a filter"
             }
@@ -119,9 +154,16 @@ impl Display for Obstacle {
             Obstacle::FarWindow => {
                 "rows are counted, summed or read in a window of days around each of many rows"
             }
-            Obstacle::ManyGroups => {
-                "the groups, or the distinct values in them, are too many to count side by side"
+            Obstacle::ManyGroups => "the grouped columns have too many possible values to list the groups",
+            Obstacle::TextGroups => "the groups are by a text that can have any value",
+            Obstacle::ClusteredGroups(groups) => {
+                return write!(
+                    f,
+                    "these aggregates of {groups} groups cost less once the rows are in the groups' order"
+                );
             }
+            Obstacle::WideDistinct => "the distinct values of a column with many possible ones are wanted",
+            Obstacle::PercentileOfPairs => "a percentile counts each row as often as the join repeats it",
             Obstacle::WideRange => {
                 "rows are matched by a range that does not follow the indexed date closely enough"
             }

@@ -1,7 +1,6 @@
 //! The rows that leave the timeline: where to gather them, and whether many cases of them beat a sort.
 
-use trefoil_circuits::histogram::gates_per_row;
-use trefoil_gates::{Mark, Wire};
+use trefoil_gates::{Circuit, Mark, Wire};
 use trefoil_operators::{Grouping, Table, Value};
 use trefoil_sql::{ColumnId, Scalar};
 
@@ -108,7 +107,8 @@ impl Optimizer<'_, '_> {
             .costs
             .weigh_counted(self.memo.tally.charge(&self.memo.scratch.circuit, &Vec::from_iter(wires)));
         let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
-        Ok(cost + if is_shunned { SHUNNED } else { gates_to_total(&table, columns) })
+        Ok(cost
+            + if is_shunned { SHUNNED } else { gates_to_total(&self.memo.scratch.circuit, &table, columns) })
     }
 
     /// Counts a relation's gates, so that a sample that follows is not charged for what it has in common with it.
@@ -141,14 +141,14 @@ impl Optimizer<'_, '_> {
 }
 
 /// About what it takes to sum a table's other columns by its `keys`. Counting that would take too long.
-fn gates_to_total(table: &Table, keys: &[ColumnId]) -> u64 {
+fn gates_to_total(c: &Circuit, table: &Table, keys: &[ColumnId]) -> u64 {
     let planes =
         |value: &Value| value.wires().into_iter().filter(|wire| wire.as_constant().is_none()).count();
     let (keys, terms): (Vec<_>, Vec<_>) = table.columns.iter().partition(|(id, _)| keys.contains(id));
     let keys: Vec<Value> = keys.into_iter().map(|(_, value)| value.clone()).collect();
     let summed = terms.into_iter().map(|(_, value)| planes(value)).sum();
     let per_row = match Grouping::size_of(&keys) {
-        Some(groups) => gates_per_row(groups, summed),
+        Some(groups) => Grouping::gates_to_total(c, table.shape, groups, summed),
         // The sort is as long on any access path, since the rows are first brought together.
         None => GATES_TO_COMPACT * (summed + keys.iter().map(planes).sum::<usize>()),
     };

@@ -62,8 +62,12 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
     if scan.classes.is_empty() && scan.tie_breakers.is_empty() {
         return o.add(Operator::Window(scan));
     }
+    // The first row of each class takes a sort in each chunk at worst, which one of the whole table seldom beats.
+    let is_first_of_class =
+        scan.function == WindowFunction::RowNumber && scan.cap == Some(2) && scan.tie_breakers.is_empty();
+    let least_gates = if is_first_of_class { 3 * LEAST_GATES_TO_SORT } else { LEAST_GATES_TO_SORT };
     let (by_scans, by_sorting) = (Operator::Window(scan.clone()), Operator::SortedWindow(scan));
-    unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, |o| o.add(by_scans), |o| o.add(by_sorting))
+    unless_scans_are_cheaper(o, least_gates, |o| o.add(by_scans), |o| o.add(by_sorting))
 }
 
 /// The same function, without tie-breakers that make no difference.

@@ -269,6 +269,8 @@ pub struct Totals {
     pub calls: Vec<(ColumnId, Aggregate)>,
     /// The calls that are sums of the input's column of the same id, and are zero over no rows.
     pub sums: Vec<ColumnId>,
+    /// Counts of distinct keys. With any, the input must be one [`Relation::Rows`].
+    pub key_counts: Vec<trefoil_operators::KeyCount>,
 }
 
 /// The nodes of a plan, and of the alternatives that were costed beside it.

@@ -1,12 +1,12 @@
 //! The gates of the tables that leave the timeline.
 
 use trefoil_gates::{Shape, Wire};
-use trefoil_operators::{Number, Table, Value};
+use trefoil_operators::{KeyCounts, Number, Table, Value};
 use trefoil_sql::{ColumnId, Constant, Type};
 
 use super::{Emitter, NodeId, Relation, Totals};
 use crate::explain::Purpose;
-use crate::timeline::Planned;
+use crate::timeline::{Obstacle, Planned};
 
 impl Emitter<'_, '_> {
     /// A relation's rows.
@@ -25,7 +25,10 @@ impl Emitter<'_, '_> {
             }
             Relation::Aggregate { input, max_rows, totals } => {
                 let table = self.relation(input)?;
-                self.count_keys(&table, totals).unwrap_or_else(|| self.aggregate(table, *max_rows, totals))
+                match self.count_keys(&table, totals) {
+                    Some(count) => count,
+                    None => self.aggregate(input, table, *max_rows, totals)?,
+                }
             }
             Relation::Finish { input, results, dropped, means } => {
                 let mut table = self.relation(input)?;
@@ -45,15 +48,35 @@ impl Emitter<'_, '_> {
         })
     }
 
-    fn aggregate(&mut self, table: Table, max_rows: usize, totals: &Totals) -> Table {
+    /// The `totals` of `table`, which has the rows of `input`.
+    fn aggregate(
+        &mut self,
+        input: &Relation,
+        table: Table,
+        max_rows: usize,
+        totals: &Totals,
+    ) -> Planned<Table> {
+        let Totals { keys, calls, key_counts: counts, .. } = totals;
+        let key_counts = match input {
+            _ if counts.is_empty() => None,
+            Relation::Rows { valid, .. } => {
+                Some(KeyCounts { starts: self.timeline(self.nodes[*valid].path).keys.first, counts })
+            }
+            _ => return Err(Obstacle::ManyGroups),
+        };
         let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
-        let mut table = self.lowering.general().aggregate_table(table, max_rows, &totals.keys, &totals.calls);
+        self.lowering.steps.blame(&step, Obstacle::of_groups(&table, keys, calls));
+        let mut general = self.lowering.general();
+        let mut table = match key_counts {
+            None => general.aggregate_table(table, max_rows, keys, calls),
+            Some(key_counts) => general.aggregate_with_key_counts(table, max_rows, keys, calls, key_counts),
+        };
         // The sum of nothing comes out as zero, so nobody need count whether there was anything.
         for &sum in &totals.sums {
             table.columns.entry(sum).and_modify(|total| *total = total.with_null(Wire::ZERO));
         }
         self.lowering.end(step, table.wires());
-        table
+        Ok(table)
     }
 
     /// If the totals only count the keys that have a flagged row, those need not be marked first.

@@ -1,11 +1,15 @@
 //! The gates of window functions.
 
+use trefoil_circuits::scan::Direction;
+use trefoil_gates::Wire;
 use trefoil_operators::segments::Partitions;
+use trefoil_operators::segments::Segments;
 use trefoil_operators::{Grouping, Value};
 use trefoil_sql::WindowFunction;
 
 use super::tie_breakers::{TieBreakers, first_or_second, is_first_or_not};
 use super::{Emitter, WindowScan};
+use crate::explain::Purpose;
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::{Obstacle, Planned};
 
@@ -24,13 +28,13 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
 
     let c = &mut emitter.lowering.circuit;
     let tie_breakers = TieBreakers::new(c, keys, window.is_argument_shared);
-    let classes = match Grouping::new(c, &classes) {
-        Some(classes) if classes.size() <= MAX_CLASSES => classes,
-        _ => return Err(Obstacle::WidePartition),
-    };
+    let classes = Grouping::new(c, &classes).ok_or(Obstacle::WidePartition)?;
     let is_first_of_kind = window.function == WindowFunction::RowNumber && is_first_or_not(window);
     if is_first_of_kind && tie_breakers.is_none() && classes.size() > 2 {
-        return Ok(first_or_second(whole.first_of_kind(c, direction, rows, classes.code(), classes.size())));
+        return first_of_class(emitter, whole, direction, rows, &classes);
+    }
+    if classes.size() > MAX_CLASSES {
+        return Err(Obstacle::WidePartition);
     }
     let mut results = Vec::new();
     for valid in classes.one_hot(c, rows) {
@@ -50,4 +54,25 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
     }
     let (_, last) = results.pop().expect("there is a class");
     Ok(if results.is_empty() { last } else { Value::select(c, &results, &last) })
+}
+
+/// 1 in the first of the `rows` of each class in each segment, and 2 in the others. Many classes take a sort.
+fn first_of_class(
+    emitter: &mut Emitter<'_, '_>,
+    segments: Segments,
+    direction: Direction,
+    rows: Wire,
+    classes: &Grouping,
+) -> Planned<Value> {
+    let step = emitter.lowering.begin(format!("tell {} values apart", classes.size()), Purpose::Group);
+    emitter.lowering.steps.blame(&step, Obstacle::WidePartition);
+    let firsts = segments.first_of_kind(
+        &mut emitter.lowering.circuit,
+        direction,
+        rows,
+        classes.code(),
+        classes.size(),
+    );
+    emitter.lowering.end(step, firsts);
+    firsts.map(first_or_second).ok_or(Obstacle::WidePartition)
 }

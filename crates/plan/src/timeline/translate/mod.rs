@@ -2,6 +2,7 @@
 
 mod groups;
 mod joins;
+mod key_counts;
 mod output;
 mod partitions;
 mod split;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use trefoil_gates::Wire;
-use trefoil_operators::Value;
+use trefoil_operators::{KeyCount, Value};
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Rel, Scalar, Type};
 
 use super::{Branch, Translator};
@@ -51,18 +51,43 @@ impl Translator<'_, '_> {
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Planned<Relation> {
-        let (mut parts, mut holistic) = (Parts::default(), Vec::new());
-        for (id, aggregate) in aggregates {
+        let mut parts = Parts::default();
+        let key_counts = self.take_key_counts(branches, keys, aggregates, &mut parts);
+        if !key_counts.is_empty() {
+            let start = self.memo.checkpoint();
+            match self.aggregate_beside(branches, keys, aggregates, parts, key_counts) {
+                Err(Obstacle::ManyGroups) => self.memo.roll_back(start),
+                planned => return planned,
+            }
+        }
+        self.aggregate_beside(branches, keys, aggregates, Parts::default(), Vec::new())
+    }
+
+    /// The same, where some of the `aggregates` are `key_counts`, whose flags are among the `parts`.
+    fn aggregate_beside(
+        &mut self,
+        branches: &[Branch],
+        keys: &[ColumnId],
+        aggregates: &[(ColumnId, Aggregate)],
+        mut parts: Parts,
+        key_counts: Vec<KeyCount>,
+    ) -> Planned<Relation> {
+        let mut holistic = Vec::new();
+        for (id, aggregate) in
+            aggregates.iter().filter(|(id, _)| key_counts.iter().all(|count| count.id != *id))
+        {
             let has_parts = !aggregate.distinct
                 || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument));
             if !(has_parts && parts.add(&mut self.lowering.ids, *id, aggregate)) {
                 holistic.push((*id, aggregate));
             }
         }
-        let totals = totals_of(keys, &parts);
+        let totals = Totals { key_counts, ..totals_of(keys, &parts) };
         let input = match (&holistic[..], &parts.distinct[..]) {
             ([], _) => self.totals_of_parts(branches, &parts, &totals)?,
-            (_, []) => self.totals_of_rows(branches, &parts, totals, &holistic)?,
+            (_, []) if totals.key_counts.is_empty() => {
+                self.totals_of_rows(branches, &parts, totals, &holistic)?
+            }
             _ => self.totals_apart(branches, &parts, &totals, &holistic)?,
         };
         let dropped = parts.parts.iter().map(|part| part.id).collect();
@@ -83,6 +108,10 @@ impl Translator<'_, '_> {
             contributions.retain(|contribution| !contribution.is_plain);
         }
         let layers = self.layers_to_total(contributions, keys, parts)?;
+        // A key may be in several layers, so their counts of keys cannot be put together.
+        if layers.len() != 1 && !totals.key_counts.is_empty() {
+            return Err(Obstacle::ManyGroups);
+        }
         if layers.len() <= 1 {
             return self.totals(&layers, keys, parts, totals);
         }
@@ -197,7 +226,8 @@ impl Translator<'_, '_> {
         let of_parts = self.totals_of_parts(branches, parts, totals)?;
         let of_rows =
             self.totals_of_rows(branches, &no_parts, totals_of(&totals.keys, &no_parts), holistic)?;
-        let others = totals.calls.iter().map(|(id, _)| *id);
+        let others =
+            totals.calls.iter().map(|(id, _)| *id).chain(totals.key_counts.iter().map(|count| count.id));
         let both = vec![
             Relation::WithNulls { input: Box::new(of_parts), columns: ids.clone() },
             Relation::WithNulls { input: Box::new(of_rows), columns: others.collect() },
@@ -316,7 +346,12 @@ impl Translator<'_, '_> {
 fn totals_of(keys: &[ColumnId], parts: &Parts) -> Totals {
     let call = |part: &Part| (part.id, Aggregate::new(function_of(part.kind), part.id.into()));
     let sums = parts.parts.iter().filter(|part| part.kind == Kind::Total).map(|part| part.id).collect();
-    Totals { keys: keys.to_vec(), calls: parts.parts.iter().map(call).collect(), sums }
+    Totals {
+        keys: keys.to_vec(),
+        calls: parts.parts.iter().map(call).collect(),
+        sums,
+        key_counts: Vec::new(),
+    }
 }
 
 /// The groups of several tables of `totals`, in which only one table has a value in each of the columns `whole`.
@@ -335,7 +370,7 @@ fn bring_argument(
     aggregate: &Aggregate,
 ) -> Planned<()> {
     if !aggregate.distinct && branches.iter().any(|branch| branch.select.rows.len() > 1) {
-        return Err(Obstacle::ListsPairs);
+        return Err(Obstacle::PercentileOfPairs);
     }
     let argument = guarded(aggregate.filter.conjuncts().to_vec(), aggregate.argument.clone());
     for (contribution, branch) in contributions.iter_mut().zip(branches) {

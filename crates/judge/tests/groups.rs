@@ -1,0 +1,79 @@
+//! Many groups, counted side by side, clustered in each chunk or sorted, against PostgreSQL.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use trefoil_judge::{Data, Oracle, Verdict};
+use trefoil_plan::Shuffles;
+
+const SOURCES: [&str; 6] = [
+    "encounters e",
+    "encounters e JOIN patients p ON p.patient_id = e.patient_id",
+    "patients p LEFT JOIN encounters e ON p.patient_id = e.patient_id",
+    "encounters e LEFT JOIN medications m ON m.patient_id = e.patient_id AND m.start_date >= e.admit_date",
+    "encounters e JOIN medications m ON m.patient_id = e.patient_id AND m.hospital_id = e.hospital_id",
+    "(SELECT * FROM encounters WHERE enc_type = 'IP' UNION ALL SELECT * FROM encounters WHERE charge > 10) e",
+];
+const KEYS: [&str; 7] = [
+    "e.dx_group",
+    "e.dx_group, e.enc_type",
+    "e.length_of_stay, e.hospital_id < 3",
+    "e.encounter_id % 2048",
+    "e.admit_date",
+    "e.dx_code",
+    "e.provider_id",
+];
+const AGGREGATES: [&str; 13] = [
+    "COUNT(*)",
+    "COUNT(DISTINCT e.patient_id)",
+    "COUNT(DISTINCT e.patient_id)",
+    "COUNT(DISTINCT CASE WHEN e.length_of_stay > 1 THEN e.patient_id END)",
+    "COUNT(DISTINCT e.charge > 10)",
+    "COUNT(e.charge)",
+    "SUM(e.length_of_stay - 3)",
+    "AVG(e.charge)",
+    "MIN(e.admit_date)",
+    "BOOL_AND(e.charge > 1)",
+    "MAX(e.enc_type)",
+    "PERCENTILE_CONT(0.3) WITHIN GROUP (ORDER BY e.length_of_stay)",
+    "PERCENTILE_DISC(0.75) WITHIN GROUP (ORDER BY e.hospital_id DESC)",
+];
+const CONDITIONS: [&str; 6] =
+    ["TRUE", "TRUE", "TRUE", "e.enc_type <> 'AV'", "e.charge > 5", "e.length_of_stay IS NULL"];
+
+/// A forced shuffle clusters the rows of many groups, and sorts narrow keys by counting.
+fn judge_by_every_method(queries: impl Fn(u64) -> Vec<String>) {
+    let mut oracle = Oracle::open().unwrap();
+    for seed in 0..4 {
+        oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
+        let options = &mut oracle.plain.options;
+        options.prefers_projections = seed % 2 == 1;
+        options.sort.shuffles = if seed < 3 { Shuffles::Always } else { Shuffles::Never };
+        for sql in queries(seed) {
+            let verdict = oracle.judge(&sql).unwrap();
+            assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
+        }
+    }
+}
+
+#[test]
+fn many_groups_and_windows_over_all_patients_are_right() {
+    let file = include_str!("scans/grouped.sql");
+    judge_by_every_method(|_| file.split_terminator(";\n").map(str::to_owned).collect());
+}
+
+#[test]
+fn generated_totals_of_many_groups_are_right() {
+    judge_by_every_method(|seed| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let query = |_| {
+            let count = rng.random_range(1..4);
+            let mut pick = |choices: &[&'static str]| *choices.choose(rng).unwrap();
+            let call = |_| format!("{} FILTER (WHERE {})", pick(&AGGREGATES), pick(&CONDITIONS));
+            let calls = Vec::from_iter((0..count).map(call)).join(", ");
+            let (keys, source, condition) = (pick(&KEYS), pick(&SOURCES), pick(&CONDITIONS));
+            format!("SELECT {keys}, {calls} FROM {source} WHERE {condition} GROUP BY {keys}")
+        };
+        (0..40).map(query).collect()
+    });
+}

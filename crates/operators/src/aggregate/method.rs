@@ -1,0 +1,148 @@
+//! Whether groups are counted side by side, are clustered first, or are left to a sort of the whole table.
+//!
+//! Building a wide histogram takes long, so these costs are estimates: gates for each row, as the cost model weighs them.
+
+use std::collections::BTreeSet;
+
+use trefoil_circuits::histogram::gates_per_row;
+use trefoil_circuits::secondary_index::SecondaryIndex;
+use trefoil_circuits::word::bits_for;
+use trefoil_gates::{Circuit, Shape, Wire};
+
+use super::percentile::{Counting, DigitPlan};
+use super::{Fold, Grouping, Partial, Ranked};
+use crate::clustered::{Clustered, PLANES_TO_NUMBER};
+use crate::segments::Segments;
+
+/// The most planes that are counted side by side. It bounds the plan's size.
+const MAX_COUNTERS: usize = 20_000;
+
+/// About what it takes, once the rows are sorted, to find each value's place in its group and to pick one.
+const ROUNDS_TO_PLACE: usize = 200;
+
+/// A way to aggregate listed groups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Method {
+    SideBySide,
+    Clustered,
+}
+
+/// What has to be found for each group.
+#[derive(Default)]
+pub(super) struct Work {
+    /// The planes that are added up, and those whose greatest value is wanted.
+    summed: usize,
+    compared: usize,
+    /// The bits that are added up, and the flags that they are masked with.
+    summed_wires: BTreeSet<Wire>,
+    key_counts: usize,
+    /// For each sample, its width and the number of ranks that are looked for in it.
+    samples: Vec<(usize, usize)>,
+}
+
+impl Work {
+    pub fn new(partials: &[Partial], ranked: &[Ranked], key_counts: usize) -> Work {
+        let (mut summed, mut compared) = (BTreeSet::new(), BTreeSet::new());
+        for part in partials.iter().flat_map(|partial| &partial.parts) {
+            let planes =
+                if part.fold == Fold::Sum || part.bits.len() == 1 { &mut summed } else { &mut compared };
+            let is_counted =
+                |bit: &&Wire| **bit != Wire::ZERO && (**bit, part.when) != (Wire::ONE, Wire::ONE);
+            planes.extend(part.bits.iter().filter(is_counted).map(|&bit| (bit, part.when)));
+        }
+        let samples =
+            BTreeSet::from_iter(ranked.iter().map(|it| (&it.bits, it.present, it.searches_among(ranked))));
+        Work {
+            summed: summed.len(),
+            compared: compared.len(),
+            summed_wires: summed.into_iter().flat_map(<[Wire; 2]>::from).collect(),
+            key_counts,
+            samples: samples.into_iter().map(|(bits, _, searches)| (bits.len(), searches)).collect(),
+        }
+    }
+
+    pub fn summing(planes: usize) -> Work {
+        Work { summed: planes, ..Work::default() }
+    }
+
+    /// The cheapest method, unless a sort of the table is cheaper still.
+    pub fn method(
+        &self,
+        c: &Circuit,
+        shape: Shape,
+        grouping: &Grouping,
+        indexes: &[SecondaryIndex],
+    ) -> Option<Method> {
+        let groups = grouping.size();
+        if groups == 1 {
+            return Some(Method::SideBySide);
+        }
+        let sums = |planes: usize| grouping.gates_to_sum(planes, &self.summed_wires, indexes);
+        let ways = [
+            (self.side_by_side(c, shape, groups, &sums), Method::SideBySide),
+            (self.clustered(c, shape, groups), Method::Clustered),
+        ];
+        let (gates, method) = ways.into_iter().filter_map(|(gates, method)| Some((gates?, method))).min()?;
+        (gates <= self.sorting(c, shape, groups)).then_some(method)
+    }
+
+    /// The least cost of any method, where nothing is known of the groups but their number.
+    pub fn gates(&self, c: &Circuit, shape: Shape, groups: usize) -> usize {
+        let side_by_side = self.side_by_side(c, shape, groups, &|planes| gates_per_row(groups, planes));
+        side_by_side
+            .into_iter()
+            .chain(self.clustered(c, shape, groups))
+            .fold(self.sorting(c, shape, groups), usize::min)
+    }
+
+    fn side_by_side(
+        &self,
+        c: &Circuit,
+        shape: Shape,
+        groups: usize,
+        sums: &dyn Fn(usize) -> usize,
+    ) -> Option<usize> {
+        if groups * (1 + self.summed + self.compared + self.ranked()) > MAX_COUNTERS {
+            return None;
+        }
+        let telling_keys =
+            if self.key_counts > 0 { self.key_counts * Segments::gates_for_kinds(groups)? } else { 0 };
+        let maxima = (4 + groups * 3 / 2) * self.compared;
+        Some(
+            sums(self.summed + self.key_counts)
+                + telling_keys
+                + maxima
+                + self.searching(c, shape, Counting::SideBySide(groups)),
+        )
+    }
+
+    fn clustered(&self, c: &Circuit, shape: Shape, groups: usize) -> Option<usize> {
+        let key_bits = if self.key_counts == 0 { 0 } else { PLANES_TO_NUMBER };
+        let planes = self.summed + 2 * self.compared + self.ranked() + 2 * (key_bits + self.key_counts);
+        Some(
+            Clustered::gates_per_row(c, shape, groups, planes)?
+                + self.searching(c, shape, Counting::Clustered),
+        )
+    }
+
+    /// About what a row pays to be sorted by its group and scanned, a small table's rounds included.
+    fn sorting(&self, c: &Circuit, shape: Shape, groups: usize) -> usize {
+        let levels = bits_for(shape.rows() as u128);
+        let (layers, payload) = (levels * (levels + 1) / 2, self.summed + self.compared + 2 * self.ranked());
+        let rounds = 4 * layers + ROUNDS_TO_PLACE * self.samples.len();
+        let for_rounds = c.costs.weigh(0, rounds as u64) as usize / shape.rows();
+        let sorts = self.samples.len().max(1) + self.key_counts;
+        sorts * for_rounds + layers * (2 * sorts * bits_for(groups as u128) + payload) / 2
+    }
+
+    fn ranked(&self) -> usize {
+        self.samples.iter().map(|(width, _)| width).sum()
+    }
+
+    fn searching(&self, c: &Circuit, shape: Shape, counting: Counting) -> usize {
+        let each = |&(width, searches): &(usize, usize)| {
+            DigitPlan::cheapest(c, shape, counting, width, searches).gates_per_row
+        };
+        self.samples.iter().map(each).sum()
+    }
+}
