@@ -29,6 +29,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [blocks](blocks.md): patients padded to whole blocks in one timeline; what gains, what loses, and why there are no tiers. They have since been taken out.
 - [fewer-scans](fewer-scans.md): waits between scans that algebra removes, and those that it does not.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
+- [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
 - [sorting](sorting.md): the cost of the merging network, and why three general queries missed their budget.

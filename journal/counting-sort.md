@@ -32,31 +32,20 @@ The sort of a whole table by counting is kept for keys of up to about 8 bits, su
 
 ## What it gave
 
+By itself, on `e31de846`, with every count of patients exact:
+
 | query | gates a row | rounds |
 | --- | --- | --- |
-| top_drugs_after_diagnosis | 366 to 174 | 1,668 to 643 |
-| polypharmacy | 333 to 224 | 1,527 to 562 |
-| most_dispensed_2025 | 420 to 150 | 1,799 to 593 |
-| long_stays (a percentile by 530 groups) | 2,794 to 810 | 3,652 to 629 |
-| costliest_admission_diagnoses | 2,362 to 823 | 158 to 442 |
+| top_drugs_after_diagnosis | 366 to 170 | 1,673 to 509 |
+| polypharmacy | 333 to 224 | 1,526 to 442 |
+| most_dispensed_2025 | 421 to 146 | 1,804 to 373 |
+| long_stays (a percentile by 530 groups) | 2,794 to 1,325 | 3,657 to 570 |
+| costliest_admission_diagnoses | 2,801 to 882 | 232 to 253 |
 
-## Groups that should have been few
+Over the 150 queries of the five first-sight sets, the mean went from 3,069 to 2,815, and the geometric mean from 345 to 318. Over the analysts' 30, the mean went from 326 to 300. No query
+got 15% dearer. So it does little for the load: the queries that set the mean sort for other reasons.
 
-Forty-eight more queries were written as an epidemiologist would. The worst sorted only because a key's range was not known. In blocks of four:
-
-| key | before | after | the rule |
-| --- | --- | --- | --- |
-| `FLOOR(charge / 1000) * 1000`, where `charge < 20000` | 5,185 | 106 | a filter's bounds pass through arithmetic |
-| the week of a date in two years | 2,602 | 425 | the same |
-| tenths of a possession ratio | 949 | 71 | `LEAST` bounds a fraction; the last date of some rows is no earlier than their first |
-| quarters of follow-up (`kaplan_meier`, without blocks) | 688 | 302 | the same, and a condition such as `death IS NULL OR death >= t0` |
-| a patient's number of visits | 630 | 303 | patients with 256 rows lie 256 rows apart, so they are gathered by XOR and not by a compaction |
-| `dx_code`, with the policy's patients (`e62_subcodes`) | 3,712 | 2,565 | a stable sort by the group keeps its patients in order, so one sort does for both |
-
-`high_cost_persistence` ranks patients by cost in each of two years and joins the two. It went from 53,064 to 2,815: the ranks come back to the timeline, and a year that the filter
-fixes makes no group.
-
-A prefix such as `LEFT(dx_code, 1)` still cannot be listed, since a character of UTF-8 has a million values.
+The first version, in `ed4d51c`, moved only eight bits of each patient's number, and so counted patients from below. That took `long_stays` to 810, but a count from below masks large cells (W1).
 
 ## Wrong guesses
 
@@ -65,14 +54,7 @@ A prefix such as `LEFT(dx_code, 1)` still cannot be listed, since a character of
 - The first estimate of a stored index took every summed plane to have a copy there. It kept a plan of 2,362 gates for one that it thought cost 1,300.
 - Percentiles by a few groups gain little from anything. A wider first digit, which all ranks share, took `median_stay` from 498 gates and 288 rounds to 411 and 209. Counting
   all six ranks of its quartiles in one histogram took another sixth. Finding the upper neighbour of a continuous percentile by a `MIN` costs as much as searching for it (paper).
-- Expected counts from a table of rates (`standardised_inpatient_mortality`, 4,600) divide the rate out at every row. A rule that counted the strata first was written and taken out
-  again: it could not tell how many values a column of a shared CTE has, so it never applied.
-
-## What is left
-
-| shape | gates a row, in blocks of four | why |
-| --- | --- | --- |
-| a percentile over a join to the raw `patients` | 9,000 to 13,000 | the pairs are listed; weighing each row by its 23-bit number of matches would be 2,200 to 4,000 (paper) |
-| `COUNT(DISTINCT encounter_id)`; groups by `dx_code` or `provider_id` | 2,100 to 3,100 | one sample sort |
-| quartiles of charges by a few groups | 1,700 | six searches of 30 bits |
-| distinct patients by all 530 diagnosis groups | 530, and 1,140 products | a scan for each group; the stored index would need a plane for where patients begin in it |
+- Leaving every count of patients by 256 groups or more to the grouping operator doubled a count by year and quarter, from 272 to 522. A patient's rows of one period lie together, so a plain scan finds the first.
+  Periods no longer count towards that number.
+- The first version took the greatest of several layers' counts of patients, which is right only as a lower bound. With more than one layer the planner now goes back to marking first rows.
+- After a sort of the whole table it compared each row's patient with that of the row before, which may be padding. The number is now carried over padding, for about 100 gates.

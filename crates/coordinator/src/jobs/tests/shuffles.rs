@@ -1,5 +1,6 @@
 //! Sorts that shuffle, on real workers: with crashes, and with a party that wants something opened too soon.
 
+use trefoil_circuits::counting_sort::ChunkSort;
 use trefoil_circuits::sort::{Rows, sort};
 use trefoil_gates::Plain;
 use trefoil_gates::rows::Shuffles;
@@ -44,6 +45,24 @@ async fn a_sort_outlives_workers_and_coordinators() {
         for outcome in run(&rig, &graph, 0).await {
             assert_eq!(outcome.traffic.bytes_sent, bytes);
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_counting_sort_and_its_way_back_send_what_was_planned() {
+    const CHUNKS: Shape = Shape::new(3, 256);
+    let mut c = Circuit::new();
+    let wires: Vec<Wire> = (0..PLANES).map(|plane| c.stored(0, plane, CHUNKS)).collect();
+    let mut sort = ChunkSort::new(&mut c, CHUNKS);
+    // Three of the digit's eight values break its bound.
+    let sorted = sort.pass(&mut c, &wires[..3], 5, &wires);
+    let restored = sort.undo(&mut c, &sorted);
+    let graph = c.finish(&[(CHUNKS, [sorted, restored].concat())]);
+    let bytes: u64 =
+        graph.tasks().map(|task| trefoil_mpc::cost(&graph.stages[task.stage].program).bytes).sum();
+    let rig = Rig::new(CHUNKS).await.start([2; PARTIES], AMPLE_MIB);
+    for outcome in run(&rig, &graph, 0).await {
+        assert_eq!(outcome.traffic.bytes_sent, bytes);
     }
 }
 

@@ -43,8 +43,10 @@ impl Translator<'_, '_> {
 
     /// Whether the groups are many, and one row of each combination tells its group.
     fn has_many_groups_of_one_row(&mut self, branch: &Branch, keys: &[ColumnId]) -> bool {
-        let values: Vec<Scalar> = keys.iter().map(|key| branch.columns[key].clone()).collect();
+        let mut values: Vec<Scalar> = keys.iter().map(|key| branch.columns[key].clone()).collect();
         let [row] = Vec::from_iter(self.form.free_in(&values))[..] else { return false };
+        // A key's rows of one period lie together, so periods cost nothing to tell apart.
+        values.retain(|value| value.columns().into_iter().any(|it| self.form.date_of(&it.into()).is_none()));
         let own: Vec<Scalar> =
             branch.select.filter.iter().filter(|term| self.form.reads_only(term, row)).cloned().collect();
         self.optimizer().with_context(|cx| {
