@@ -119,7 +119,8 @@ fn obstacle(query: &Query) -> String {
 /// The queries are in the order of their costs.
 fn print_summary(counted: &[Counted], asked: usize) {
     let Some(worst) = counted.last() else { return };
-    let logarithms: f64 = counted.iter().map(|query| query.gates_per_row.ln()).sum();
+    // A query that reads no table would make it zero.
+    let logarithms: f64 = counted.iter().map(|query| query.gates_per_row.max(0.1).ln()).sum();
     let mean = (logarithms / counted.len() as f64).exp();
     println!(
         "{:<36} {mean:>9.1} of {} queries; {} failed",

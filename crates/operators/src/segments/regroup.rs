@@ -50,7 +50,7 @@ impl Segments {
         if key.len() > MAX_FLAGGED_BITS {
             return Boundaries::Numbers(self.numbers(c));
         }
-        Boundaries::Flag([self.first_of_kind(c, Direction::Forward, Wire::ONE, &key, 1 << key.len())])
+        Boundaries::Flag([self.first_of_few_kinds(c, Direction::Forward, Wire::ONE, &key, 1 << key.len())])
     }
 
     /// A number that is the same throughout each segment, and greater in the next.

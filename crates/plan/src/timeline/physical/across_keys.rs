@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::segments::{Partitions, Regrouped};
-use trefoil_operators::{Faults, Grouping, Table, Value, aggregate_small};
+use trefoil_operators::{Faults, Grouping, Table, Value, aggregate_listed_groups};
 use trefoil_sql::{Aggregate, ColumnId, ColumnIds, Frame, Scalar, Type, WindowFunction};
 
 use super::{Emitter, WindowAcrossKeys};
@@ -57,7 +57,8 @@ fn by_counting(c: &mut Circuit, function: &WindowFunction, inputs: &Inputs) -> O
     let filter = if call.filter == Scalar::TRUE { Scalar::TRUE } else { column(&inputs.arguments[1]).into() };
     let call = Aggregate { argument: column(&inputs.arguments[0]).into(), filter, ..call.clone() };
     let (total, table) = (ids.fresh(call.ty()), Table { shape: inputs.shape, valid: inputs.rows, columns });
-    let groups = aggregate_small(c, &mut Faults::default(), &table, &keys, &[(total, call)], &[])?;
+    let groups =
+        aggregate_listed_groups(c, &mut Faults::default(), &table, &keys, &[(total, call)], &[], None)?;
     let total = &groups.columns[&total];
     (total.ty() != Type::Double)
         .then(|| total.with_wires(&grouping.broadcast(c, inputs.shape, &total.wires())))

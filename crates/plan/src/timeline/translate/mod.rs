@@ -5,6 +5,7 @@ mod first_of_sets;
 mod first_pair;
 mod groups;
 mod joins;
+mod key_counts;
 mod one_match;
 mod output;
 mod partitions;
