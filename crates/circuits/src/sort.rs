@@ -6,16 +6,17 @@
 //! table is sorted by comparing all pairs of rows at once, in far fewer rounds.
 
 use trefoil_gates::rows::Shuffles;
-use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_gates::{Circuit, Route, Shape, Wire};
 
-use crate::add::add_rippled;
+use crate::add::{add_rippled, subtract};
+use crate::compact::{Packed, prefix_sum};
 use crate::compare::{equal, less_within};
 use crate::counting_sort::{self, Passes, Reach};
 use crate::merge::merge_all;
 use crate::network::runs::{Pool, Run};
 use crate::network::{Lanes, Packing, Tiler, Tiling, exchange};
 use crate::sample;
-use crate::word::bits_for;
+use crate::word::{self, bits_for};
 
 /// The most gates to spend on comparing all pairs: a quarter of a second of one core, where the
 /// network would wait for well over one.
@@ -28,6 +29,11 @@ const LEAST_SHUFFLED_ROWS: usize = 1 << 18;
 const MAX_THINNING: usize = 2;
 /// Stands in for the payload of a sort that may be asked to move several.
 const USUAL_PAYLOAD_BITS: usize = 64;
+
+/// To put a row in a given place takes about so many gates for each bit of that place, and for each wire. Both allow for
+/// a shuffle's gates being slower than others.
+const GATES_TO_PLACE: usize = 12;
+const GATES_TO_SHUFFLE: usize = 6;
 
 /// A counting sort of a wider key never pays.
 const MAX_COUNTED_BITS: usize = 18;
@@ -99,6 +105,34 @@ pub fn unsort(c: &mut Circuit, shape: Shape, origins: &[Wire], wires: &[Wire]) -
         .iter()
         .map(|wire| if is_secret(wire) { placed.next().expect("it was moved") } else { *wire })
         .collect()
+}
+
+/// As [`compact`](crate::compact::compact), if a shuffle does it in fewer gates, as it does for wide rows.
+///
+/// A kept row's place is its rank, and the others count down from the end. So the places are a permutation of all
+/// rows whatever is kept, and [`unsort`] opens nothing but that permutation under a fresh shuffle.
+pub fn compact_by_shuffle(
+    c: &mut Circuit,
+    from: Shape,
+    keep: Wire,
+    wires: &[Wire],
+    to: Shape,
+) -> Option<Packed> {
+    let (width, layers) =
+        (bits_for(from.rows() as u128 - 1), bits_for(to.rows().min(from.rows()) as u128 - 1));
+    let pays = c.shuffles == Shuffles::Always
+        || GATES_TO_PLACE * width + GATES_TO_SHUFFLE * wires.len() < wires.len() * layers / 2;
+    if !pays || !would_shuffle(c, from, width, width + USUAL_PAYLOAD_BITS) {
+        return None;
+    }
+    let (row, rank) = (sample::tags(c, from), prefix_sum(c, from, &[keep], width).before);
+    let from_end = subtract(c, &word::constant(from.rows() as u128 - 1, width), &row, width);
+    let from_end = word::mask(c, !keep, &from_end);
+    let places = add_rippled(c, &rank, &from_end, Wire::ZERO, width);
+    let front = Route::packed(vec![from], Route::rows_of(0, from, 0..from.rows().min(to.rows())), to);
+    let moved = unsort(c, from, &places, &[&[keep], wires].concat());
+    let moved: Vec<Wire> = moved.into_iter().map(|wire| c.route(&front, &[wire])).collect();
+    Some(Packed { valid: moved[0], wires: word::mask(c, moved[0], &moved[1..]) })
 }
 
 /// As [`sort`], for a table of which only the `valid` rows matter, and which has no more of them than fit in `most`.

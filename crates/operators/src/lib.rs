@@ -20,6 +20,7 @@ mod value;
 
 pub use aggregate::{
     Fold, Grouping, KeyCount, KeyCounts, Part, Partial, aggregate_listed_groups, stored_indexes,
+    weighted_percentiles,
 };
 pub use expression::{error_of_constant, share_tables};
 pub use faults::Faults;

@@ -9,11 +9,22 @@ use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
 
 use crate::Options;
 use crate::explain::{Purpose, Step, Steps, describe};
-use crate::general::{General, Orders};
+use crate::general::{Bounds, General, Orders};
 use crate::timeline::{self, Obstacle};
 
 /// A join has to sort, and should first be rewritten for that. It has the obstacle to scans of the query as it was written.
 pub(crate) struct NeedsRewriting(pub Option<Obstacle>);
+
+/// One way to go about a query.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Strategy<'a> {
+    /// If set, keys are read as their [numbers](crate::key_numbers), but for these columns.
+    pub tokens: Option<&'a ColumnSet>,
+    /// Whether joins, groups and percentiles across keys sort the timeline itself, so that all else stays a scan.
+    pub crosses_keys: bool,
+    /// Whether the joins are in the form that sorting wants.
+    pub is_rewritten: bool,
+}
 
 /// The building of one query's circuit.
 pub(crate) struct Lowering<'a> {
@@ -34,9 +45,11 @@ pub(crate) struct Lowering<'a> {
     pub first_obstacle: Option<Obstacle>,
     /// The rows of each shared relation that has been lowered. Its faults are among `faults`.
     pub shared: BTreeMap<usize, Table>,
+    pub strategy: Strategy<'a>,
+    /// Whether [`Strategy::crosses_keys`] has made a difference.
+    pub has_asked_to_cross_keys: bool,
     orders: Orders,
-    /// Whether the joins are in the form that sorting wants.
-    is_rewritten: bool,
+    bounds: Bounds,
 }
 
 /// A circuit in which alternatives are costed, and the part of it that the query's own circuit will have too.
@@ -52,7 +65,7 @@ impl<'a> Lowering<'a> {
         sizes: &'a Sizes,
         options: &'a Options,
         ids: ColumnIds,
-        is_rewritten: bool,
+        strategy: Strategy<'a>,
     ) -> Lowering<'a> {
         let (mut circuit, faults, steps): (Circuit, _, _) = Default::default();
         (circuit.shuffles, circuit.costs) = (options.sort.shuffles, options.costs);
@@ -71,15 +84,17 @@ impl<'a> Lowering<'a> {
             obstacle: None,
             first_obstacle: None,
             shared: BTreeMap::new(),
+            strategy,
+            has_asked_to_cross_keys: false,
             orders,
-            is_rewritten,
+            bounds: Bounds::default(),
         }
     }
 
     /// A circuit for the same query, in which alternatives can be costed.
     pub fn take_scratch(&mut self) -> Box<Scratch<'a>> {
         let empty =
-            || Lowering::new(self.schema, self.sizes, self.options, ColumnIds::default(), self.is_rewritten);
+            || Lowering::new(self.schema, self.sizes, self.options, ColumnIds::default(), self.strategy);
         let mut scratch = self
             .scratch
             .take()
@@ -101,7 +116,7 @@ impl<'a> Lowering<'a> {
                 self.faults.add_of_aggregate(own);
                 table
             }
-            _ => self.lower_operator(rel, needed),
+            _ => self.lower_operator(rel, needed).inspect(|table| self.general().note_filters(rel, table)),
         }
     }
 
@@ -123,7 +138,7 @@ impl<'a> Lowering<'a> {
                 Err(own) => obstacle = Some(own),
             }
         }
-        if matches!(rel, Rel::Join { .. }) && !self.is_rewritten && !is_summary(rel) {
+        if matches!(rel, Rel::Join { .. }) && !self.strategy.is_rewritten && !is_summary(rel) {
             return Err(NeedsRewriting(obstacle));
         }
         let needed = match rel {
@@ -163,10 +178,26 @@ impl<'a> Lowering<'a> {
         })
     }
 
+    /// See [`Strategy::crosses_keys`].
+    pub fn may_cross_keys(&mut self) -> bool {
+        self.has_asked_to_cross_keys = true;
+        self.strategy.crosses_keys
+    }
+
     /// The operators that need no timeline.
     pub fn general(&mut self) -> General<'_> {
-        let Lowering { circuit: c, faults, ids, orders, schema, sizes, options, .. } = self;
-        General { c, faults, ids, orders, schema, sizes, options: &options.sort }
+        let Lowering { circuit: c, faults, ids, orders, bounds, strategy, schema, sizes, options, .. } = self;
+        General {
+            c,
+            faults,
+            ids,
+            orders,
+            bounds,
+            tokens: strategy.tokens,
+            schema,
+            sizes,
+            options: &options.sort,
+        }
     }
 
     /// Charges the gates made from now on to a new step of the plan. If it sorts, that is for `purpose`.
@@ -194,7 +225,7 @@ fn combines_rows(rel: &Rel) -> bool {
 }
 
 /// Whether `rel` is made of aggregates and constants alone, so that there is nothing to push into its joins.
-fn is_summary(rel: &Rel) -> bool {
+pub(crate) fn is_summary(rel: &Rel) -> bool {
     match rel {
         Rel::Aggregate { .. } | Rel::Values { .. } => true,
         Rel::Scan { .. } | Rel::Shared { .. } => false,

@@ -64,6 +64,11 @@ impl Grouping {
         &self.code
     }
 
+    /// The same groups, for rows that have moved.
+    pub(super) fn with_code(&self, code: Vec<Wire>) -> Grouping {
+        Grouping { digits: vec![Digit { code: code.clone(), values: self.size }], code, ..self.clone() }
+    }
+
     /// The keys, as public columns with a row for each group.
     pub fn keys(&self, c: &mut Circuit) -> Vec<Value> {
         let mut stride = self.size;

@@ -8,6 +8,7 @@ mod method;
 mod partial;
 mod partitioned;
 mod percentile;
+mod weighted;
 
 use std::collections::BTreeMap;
 
@@ -25,6 +26,7 @@ use method::{Method, Work};
 pub use partial::{Fold, Part, Partial};
 pub use partitioned::stored_indexes;
 use percentile::{Groups, Sample};
+pub use weighted::weighted_percentiles;
 
 /// Counts of the distinct keys of the timeline in each group, for a table whose rows are in its order.
 #[derive(Clone, Copy)]

@@ -286,7 +286,7 @@ fn count_together(
 }
 
 /// The ranks, from 0, of the one value or the two that a percentile of so many is made from.
-fn ranks(c: &mut Circuit, count: &Number, function: AggregateFunction) -> Vec<Number> {
+pub(super) fn ranks(c: &mut Circuit, count: &Number, function: AggregateFunction) -> Vec<Number> {
     match function {
         AggregateFunction::PercentileDisc { fraction: Fraction { numerator, denominator }, descending } => {
             let rank = count.scaled(c, numerator).offset(-i8::from(numerator > 0)).over(c, denominator);
@@ -312,7 +312,12 @@ fn position(c: &mut Circuit, count: &Number, fraction: Fraction) -> (Number, Rat
 }
 
 /// As [`Fraction::interpolated`] says.
-fn interpolated(c: &mut Circuit, count: &Number, fraction: Fraction, neighbours: [Value; 2]) -> Value {
+pub(super) fn interpolated(
+    c: &mut Circuit,
+    count: &Number,
+    fraction: Fraction,
+    neighbours: [Value; 2],
+) -> Value {
     let (_, part) = position(c, count, fraction);
     let [low, high] = neighbours.map(|value| value.ratio(c).to_float(c));
     let rise = high.plus(c, &low, -1).to_float(c).times(c, &part).to_float(c);

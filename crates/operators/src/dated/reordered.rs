@@ -17,6 +17,8 @@ pub struct Matching {
     pub target: Vec<Wire>,
     /// If no row is both, it is set in all sources and in no target.
     pub is_source: Option<Wire>,
+    /// Whether they need not have the key in common.
+    pub is_across_keys: bool,
 }
 
 /// The rows in their new order, and the way back.
@@ -38,6 +40,11 @@ struct Copies {
 }
 
 impl Timeline {
+    /// The runs outside which no rows match.
+    fn keys_of(&self, matching: &Matching) -> Segments {
+        if matching.is_across_keys { Segments::new(self.keys.shape, Wire::ZERO) } else { self.keys }
+    }
+
     /// The timeline whose key has the bits of `matching` too, and the `payload` in its order.
     pub fn by_matches(
         &self,
@@ -45,13 +52,13 @@ impl Timeline {
         matching: &Matching,
         payload: &[Wire],
     ) -> (Timeline, Reordered) {
-        let Matching { source, target, is_source } = matching;
+        let Matching { source, target, is_source, .. } = matching;
         let copies = match source == target {
             true => Copies { shape: self.keys.shape, are_two: false, is_target: Wire::ZERO },
             false => Copies::new(c, self.keys.shape, *is_source),
         };
-        let shared = copies.either(c, source, target);
-        let boundaries = copies.segments(c, self.keys).boundaries(c, &shared);
+        let shared = Regrouped::class(copies.either(c, source, target));
+        let boundaries = copies.segments(c, self.keys_of(matching)).boundaries(c, &shared);
         let moving = copies.both(c, &[payload, &self.date, &[self.no_date]].concat());
         let moving = [&moving[..], boundaries.wires(), &[copies.is_target]].concat();
         let rows = Regrouped::new(c, copies.shape, &shared, &moving);
@@ -76,7 +83,7 @@ impl Timeline {
         let copies = Copies::new(c, self.keys.shape, matching.is_source);
         let unified = Number::unify(c, &[value.clone(), bound.clone()]);
         let order = copies.either(c, &unified[0].bits, &unified[1].bits);
-        let numbers = self.keys.numbers(c);
+        let numbers = self.keys_of(matching).numbers(c);
         let run = [copies.both(c, &numbers), copies.either(c, &matching.source, &matching.target)].concat();
         let is_later = copies.is_target.inverted_if(direction == Direction::Backward);
         let payload = [copies.both(c, payload), vec![copies.is_target]].concat();
@@ -121,7 +128,11 @@ impl Copies {
     /// The bits `source` in the rows that stand for sources, and `target` in the others.
     fn either(self, c: &mut Circuit, source: &[Wire], target: &[Wire]) -> Vec<Wire> {
         if !self.are_two {
-            return word::mux(c, self.is_target, target, source);
+            // With the roles exchanged, the gates are the same.
+            return match self.is_target < !self.is_target {
+                true => word::mux(c, self.is_target, target, source),
+                false => word::mux(c, !self.is_target, source, target),
+            };
         }
         let half = self.shape.with_len(self.shape.len / 2);
         source.iter().zip(target).map(|(&source, &target)| c.zip(half, source, target, 1)).collect()

@@ -11,6 +11,7 @@ mod sets;
 mod spell;
 mod tabulate;
 mod text;
+mod unrounded;
 
 use std::collections::BTreeMap;
 
@@ -86,6 +87,11 @@ impl Evaluator<'_> {
             return Value::boolean(operand.is_in(self.c, &set)).or_null(self.c, operand.null);
         }
         if let Some(value) = self.tabulated(scalar) {
+            return value;
+        }
+        if let Scalar::Compare(how, left, right) = scalar
+            && let Some(value) = self.compare_unrounded(*how, left, right)
+        {
             return value;
         }
         match scalar {

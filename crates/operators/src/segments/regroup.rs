@@ -3,7 +3,7 @@
 //! The rows are sorted by the value alone. The sort is stable, so those of one value are still in the order of their
 //! segments, and nothing has to be compared but the value. What scans then find is moved back to where the rows were.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::scan::Direction;
@@ -47,7 +47,7 @@ impl Segments {
     /// The boundaries for a sort by `key` and nothing else.
     pub fn boundaries(self, c: &mut Circuit, key: &[Wire]) -> Boundaries {
         let key: Vec<Wire> = key.iter().copied().filter(|bit| bit.as_constant().is_none()).collect();
-        if key.len() > MAX_FLAGGED_BITS {
+        if key.len() > MAX_FLAGGED_BITS || self.first == Wire::ZERO {
             return Boundaries::Numbers(self.numbers(c));
         }
         Boundaries::Flag([self.first_of_few_kinds(c, Direction::Forward, Wire::ONE, &key, 1 << key.len())])
@@ -60,6 +60,11 @@ impl Segments {
 }
 
 impl Regrouped {
+    /// A key that only has to bring equal values together. Its bits have one order, so that such sorts are shared.
+    pub fn class(bits: impl IntoIterator<Item = Wire>) -> Vec<Wire> {
+        Vec::from_iter(BTreeSet::from_iter(bits.into_iter().filter(|bit| bit.as_constant().is_none())))
+    }
+
     /// Sorts by `key`, least significant bit first. The key and the `payload` can then be read in the new order.
     pub fn new(c: &mut Circuit, shape: Shape, key: &[Wire], payload: &[Wire]) -> Regrouped {
         let rows = Rows { shape, key: key.to_vec(), payload: payload.to_vec() };

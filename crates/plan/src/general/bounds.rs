@@ -4,9 +4,10 @@ use trefoil_circuits::sort::would_shuffle;
 use trefoil_gates::Shape;
 use trefoil_gates::rows::Shuffles;
 use trefoil_operators::Table;
-use trefoil_schema::{Extent, Sizes};
-use trefoil_sql::{JoinKind, Rel};
+use trefoil_schema::Extent;
+use trefoil_sql::Rel;
 
+use super::max_rows::max_rows;
 use super::{General, Side};
 
 /// A join of small inputs may list as many pairs as take a few seconds to sort: 2^20 narrow ones, or as many
@@ -59,7 +60,7 @@ impl General<'_> {
             }
         });
         Side {
-            rows: max_rows(rel, self.sizes).clamp(1, table.shape.rows()),
+            rows: max_rows(rel, self.sizes).clamp(1, self.bounds.of(&table)),
             stored_rows,
             table,
             rel: Some(rel),
@@ -103,34 +104,5 @@ impl General<'_> {
     pub(super) fn is_worth_compacting(&self, from: Shape, to: Shape) -> bool {
         let part = if self.is_shuffled(from) { 3 } else { 10 };
         to.rows() < from.rows() - from.rows() / part
-    }
-}
-
-/// A bound on the rows of `rel` that holds whatever the data.
-fn max_rows(rel: &Rel, sizes: &Sizes) -> usize {
-    rel.fold(&|node, inputs| max_rows_given(node, inputs, sizes))
-}
-
-/// The same, given the bounds on its inputs.
-fn max_rows_given(rel: &Rel, inputs: &[usize], sizes: &Sizes) -> usize {
-    match rel {
-        Rel::Scan { table, .. } => sizes.table_rows[*table],
-        Rel::Values { rows, .. } => rows.len(),
-
-        Rel::Aggregate { keys, .. } if keys.is_empty() => 1,
-        Rel::Sort { limit: Some(limit), .. } => inputs[0].min(usize::try_from(*limit).unwrap_or(usize::MAX)),
-        Rel::UnionAll { .. } => inputs.iter().copied().fold(0, usize::saturating_add),
-        Rel::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left | JoinKind::Full), left, right, on } => {
-            let [ours, theirs] = [inputs[0], inputs[1]];
-            let pairs = match (right.matches_once(on), left.matches_once(on)) {
-                (true, _) if *kind == JoinKind::Left => return ours,
-                (true, true) => ours.min(theirs),
-                (true, false) => ours,
-                (false, true) => theirs,
-                (false, false) => ours.saturating_mul(theirs),
-            };
-            if *kind == JoinKind::Inner { pairs } else { pairs.saturating_add(ours).saturating_add(theirs) }
-        }
-        _ => inputs[0],
     }
 }

@@ -29,6 +29,8 @@ pub struct Orders {
     tags: Vec<(usize, Wire)>,
     /// The keys of the stable sorts so far. Another sort by one of them takes no comparisons.
     stable_sorts: Vec<Vec<Wire>>,
+    /// The numbers that have been asked for, by table group.
+    key_numbers: BTreeMap<usize, Value>,
 }
 
 impl Orders {
@@ -151,6 +153,31 @@ impl Keyed<'_> {
 }
 
 impl General<'_> {
+    /// What stands for a `key` of a timeline, in its stored rows, where [numbers will do](crate::key_numbers).
+    pub fn key_number(&mut self, table_group: usize, key: Value) -> Value {
+        let (layout, extent) =
+            (&self.schema.table_groups[table_group].layout, self.sizes.table_groups[table_group]);
+        let width = bits_for((extent.chunks * extent.len) as u128);
+        let is_wide = extent.chunks > 0 && layout.key.as_ref().is_some_and(|key| key.value.len() > width);
+        let Some(plane) = layout.first_of_key.filter(|_| is_wide) else { return key };
+        let shape = Shape::new(extent.chunks, extent.len);
+        let first = self.c.stored(table_group, plane, shape);
+        let Orders { known, timelines, key_numbers, .. } = &mut *self.orders;
+        let number = key_numbers
+            .entry(table_group)
+            .or_insert_with(|| unsigned(&Segments::new(shape, first).numbers(self.c)))
+            .with_null(key.null);
+        let (old, new) = (key.without_derived_columns().wires(), number.wires());
+        if timelines.iter().all(|timeline| timeline.0 != new) {
+            let by_key = known.iter().filter(|order| order.first() == Some(&old));
+            let by_number =
+                Vec::from_iter(by_key.map(|order| [std::slice::from_ref(&new), &order[1..]].concat()));
+            known.extend(by_number);
+            timelines.push((new, shape, first));
+        }
+        number
+    }
+
     /// Sorts by `keys`, unless the rows are known to be in that order.
     pub(super) fn order(&mut self, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
         if self.was_sorted_by(&side.table, keys) {

@@ -14,6 +14,7 @@ mod holistic;
 mod join;
 mod key_counts;
 mod keys;
+mod max_rows;
 mod pairs;
 mod summary;
 mod together;
@@ -24,9 +25,11 @@ use trefoil_operators::{Faults, Number, Page, Table, Value, first_rows};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnIds, ColumnSet, Rel, Type};
 
+use crate::key_numbers::is_numbered;
 pub use bounds::SortOptions;
 use condition::Term;
 pub(crate) use keys::Orders;
+pub(crate) use max_rows::Bounds;
 
 /// Builds the circuits of operators that sort.
 pub(crate) struct General<'a> {
@@ -34,6 +37,9 @@ pub(crate) struct General<'a> {
     pub faults: &'a mut Faults,
     pub ids: &'a mut ColumnIds,
     pub orders: &'a mut Orders,
+    pub bounds: &'a mut Bounds,
+    /// See [`Strategy::tokens`](crate::lower::Strategy::tokens).
+    pub tokens: Option<&'a ColumnSet>,
     pub schema: &'a Schema,
     pub sizes: &'a Sizes,
     pub options: &'a SortOptions,
@@ -85,9 +91,10 @@ impl General<'_> {
     pub fn lower(&mut self, node: &Rel, inputs: Vec<Table>) -> Table {
         let side = |(rel, table)| self.side(rel, table);
         let mut sides = node.inputs().into_iter().zip(inputs).map(side).collect::<Vec<_>>().into_iter();
+        let input_rows = Vec::from_iter(sides.as_slice().iter().map(|side| side.rows));
         let mut input = || sides.next().expect("each input has been lowered");
         let mut table = match node {
-            Rel::Scan { table, columns } => Table::stored(self.c, self.schema, self.sizes, *table, columns),
+            Rel::Scan { table, columns } => self.scan(*table, columns),
             Rel::Shared { .. } => unreachable!("it is lowered once for all its uses"),
             Rel::Values { columns, rows } => Table::literal(self.c, columns, rows),
             Rel::Filter { predicate, .. } => input().table.filter(self.c, self.faults, predicate),
@@ -107,7 +114,23 @@ impl General<'_> {
         };
         let columns = node.columns();
         table.columns.retain(|id, _| columns.contains(id));
+        self.note_bound(node, &input_rows, &table);
         table
+    }
+
+    fn scan(&mut self, table: usize, columns: &[(ColumnId, usize)]) -> Table {
+        let mut rows = Table::stored(self.c, self.schema, self.sizes, table, columns);
+        for &(id, column) in columns {
+            if self.tokens.is_some_and(|tokens| !tokens.contains(&id))
+                && is_numbered(self.schema, table, (id, column))
+            {
+                rows.columns.insert(
+                    id,
+                    self.key_number(self.schema.tables[table].table_group, rows.columns[&id].clone()),
+                );
+            }
+        }
+        rows
     }
 
     fn union_all(&mut self, inputs: Vec<Side<'_>>, columns: &[(ColumnId, Vec<ColumnId>)]) -> Table {

@@ -21,6 +21,8 @@ impl General<'_> {
         if let Some(table) = self.window_by_counting(&input, partition, functions) {
             return table;
         }
+        let numbers = functions.iter().filter(|(_, function)| *function == WindowFunction::RowNumber);
+        self.bounds.partitions.extend(numbers.map(|(id, _)| (*id, input.max_groups(partition))));
         let keys = [&self.orders.arrange(&input.table, partition), order].concat();
         let [row_number, dense_rank] = [(); 2].map(|()| self.ids.fresh(Type::Integer));
         let mut pending =

@@ -23,6 +23,7 @@ use trefoil_sql::{ColumnSet, Rel};
 
 use crate::lower::Lowering;
 pub(crate) use obstacle::Obstacle;
+pub(crate) use optimizer::LEAST_GATES_TO_SORT;
 use translate::Translator;
 
 /// The outcome of planning something by scans.

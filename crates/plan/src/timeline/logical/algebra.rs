@@ -58,7 +58,8 @@ impl Form {
     /// Whether the expression is known never to be NULL.
     pub fn is_never_null(&self, scalar: &Scalar) -> bool {
         match self.definition_of(scalar) {
-            Some(Definition::Key) => !self.is_key_nullable,
+            Some(Definition::OfAnyKey { value, .. }) => self.is_never_null(value),
+            Some(Definition::Key | Definition::Token) => !self.is_key_nullable,
             Some(Definition::Date(_)) => !self.is_date_nullable,
             Some(Definition::Stored { is_nullable, .. }) => !is_nullable,
             Some(definition) => self.is_row_number(definition),

@@ -13,6 +13,9 @@ use super::scalars::{not_null, replaced};
 /// More cases than this cost more than a sort.
 pub const MAX_CASES: usize = 600;
 
+/// Likewise if each case is moved through a sort.
+const MAX_CASES_ACROSS_KEYS: usize = 40;
+
 /// An expression is worked out for at most so many values of a sum, to find at most so many bands.
 const MAX_TABULATED: i128 = 1 << 12;
 const MAX_BANDS: usize = 72;
@@ -65,6 +68,11 @@ pub fn cases(
     filter: &[Scalar],
 ) -> Option<Vec<Case>> {
     let rows = form.free_in(scalars);
+    // Nothing can be gathered at a row of any key, so that is the one to be rid of.
+    if let Some(&row) = rows.iter().find(|&&row| form.is_of_any_key(row)) {
+        return cases_of(form, domains, scalars, filter, row)
+            .filter(|cases| cases.len() <= MAX_CASES_ACROSS_KEYS);
+    }
     rows.into_iter().filter_map(|row| cases_of(form, domains, scalars, filter, row)).min_by_key(Vec::len)
 }
 

@@ -43,6 +43,9 @@ impl Names<'_> {
             Kind::First | Kind::Last => format!("carry {}", self.columns(&fold.argument)),
         };
         let rows: Vec<String> = fold.select.rows.iter().map(|&row| self.tables(row)).collect();
+        if fold.select.rows.iter().all(|&row| self.form.is_of_any_key(row)) {
+            return format!("{what} in {} that matches the row", rows.join(" and "));
+        }
         let is_correlated = !self.form.free_in(&fold.select.filter).is_subset(&fold.select.rows);
         let by = if is_correlated { "that matches the row, by" } else { "by" };
         format!("{what} in {} {by} {}", rows.join(" and "), self.key())
@@ -66,6 +69,7 @@ impl Names<'_> {
                 format!("one row of {}", self.tables(*from))
             }
             Definition::Moved { from, .. } => self.tables(*from),
+            Definition::OfAnyKey { from, .. } => format!("all {}", self.tables(*from)),
             _ => "each key".to_owned(),
         };
         self.form.range(row).member.columns().into_iter().map(name).collect::<Vec<_>>().join(" or ")
@@ -77,7 +81,7 @@ impl Names<'_> {
                 self.schema.tables[*table].columns[*column].name.clone()
             }
             Definition::Date(_) => "date".to_owned(),
-            Definition::Moved { value, .. } => self.columns(value),
+            Definition::Moved { value, .. } | Definition::OfAnyKey { value, .. } => self.columns(value),
             _ => "a derived value".to_owned(),
         };
         scalar.columns().into_iter().map(name).collect::<Vec<_>>().join(" and ")
@@ -96,7 +100,7 @@ impl Names<'_> {
         let inner = |scalar: &Scalar| self.expression_to(scalar, depth - 1);
         let list = |scalars: &[Scalar]| scalars.iter().map(inner).collect::<Vec<_>>().join(" AND ");
         match self.form.definition(column) {
-            Definition::Key => self.key().to_owned(),
+            Definition::Key | Definition::Token => self.key().to_owned(),
             Definition::Date(row) => format!("{}.date", self.row(*row)),
             &Definition::Stored { row, table, column, .. } => {
                 format!("{}.{}", self.row(row), self.schema.tables[table].columns[column].name)
@@ -105,7 +109,9 @@ impl Names<'_> {
             Definition::Global(number) => format!("${number}"),
             _ if depth == 0 => "...".to_owned(),
             Definition::OfKey(value) => inner(value),
-            Definition::Moved { row, value, .. } => format!("{}[{}]", self.row(*row), inner(value)),
+            Definition::Moved { row, value, .. } | Definition::OfAnyKey { row, value, .. } => {
+                format!("{}[{}]", self.row(*row), inner(value))
+            }
             Definition::Fold(Fold { select, kind, argument }) => {
                 let rows: Vec<String> = select.rows.iter().map(|&row| self.row(row)).collect();
                 let argument = if *kind == Kind::Exists { String::new() } else { inner(argument) + " of " };

@@ -168,6 +168,8 @@ pub struct Band {
 pub enum Definition {
     /// The key, which all rows share.
     Key,
+    /// The key as it is stored, where [`Definition::Key`] may be its [number](crate::key_numbers).
+    Token,
     /// The column by which the timeline orders a key's rows, if it is a date or a whole number. We call it the date.
     Date(Row),
     /// Any other stored column.
@@ -186,6 +188,12 @@ pub enum Definition {
     Flag(Row, usize),
     /// What `value` is when `from` is the very same row as `row`.
     Moved {
+        row: Row,
+        from: Row,
+        value: Scalar,
+    },
+    /// The same, where `row` ranges over the rows `from` of [every key](Form::new_row_of_any_key).
+    OfAnyKey {
         row: Row,
         from: Row,
         value: Scalar,
@@ -303,6 +311,38 @@ impl Form {
         self.new_row(tags, max_rows, |form, row| {
             form.define(Definition::Moved { row, from: base, value }, Type::Boolean)
         })
+    }
+
+    /// A new variable for the rows `base` of all keys, which every key sees.
+    ///
+    /// Such a row has no key in the form. So nothing but its own columns can be computed there, and it can only be the
+    /// source of a fold. The optimizer refuses all else.
+    pub fn new_row_of_any_key(&mut self, base: Row) -> Row {
+        let Range { member: value, max_rows, .. } = self.range(base).clone();
+        // Among the rows of several keys, those of a table can lie anywhere.
+        let tags = self.tables.values().map(|table| table.0).fold(TagRange::HEAD, TagRange::or);
+        self.new_row(tags, max_rows, |form, row| {
+            form.define(Definition::OfAnyKey { row, from: base, value }, Type::Boolean)
+        })
+    }
+
+    /// The `base` that [`Form::new_row_of_any_key`] made `row` from, if it did.
+    pub fn base_of(&self, row: Row) -> Option<Row> {
+        if let Definition::OfAnyKey { from, .. } = self.definition_of(&self.range(row).member)? {
+            Some(*from)
+        } else {
+            None
+        }
+    }
+
+    /// Whether it did.
+    pub fn is_of_any_key(&self, row: Row) -> bool {
+        self.base_of(row).is_some()
+    }
+
+    /// The table that all the rows `row` are of, if there is one.
+    pub fn table_of(&self, row: Row) -> Option<usize> {
+        self.tables.keys().copied().find(|&table| self.is_of(row, table))
     }
 
     /// As [`Form::new_subset`], where no key has two such rows.
@@ -439,12 +479,13 @@ impl Form {
 
     fn free_in_definition(&self, definition: &Definition) -> Rows {
         match definition {
-            Definition::Key | Definition::Global(_) | Definition::OfKey(_) => Rows::new(),
+            Definition::Key | Definition::Token | Definition::Global(_) | Definition::OfKey(_) => Rows::new(),
             Definition::Date(row)
             | Definition::Flag(row, _)
             | Definition::Stored { row, .. }
             | Definition::Tag { row, .. }
             | Definition::Moved { row, .. }
+            | Definition::OfAnyKey { row, .. }
             | Definition::Window(Window { row, .. })
             | Definition::AcrossKeys(Window { row, .. })
             | Definition::Gap { window: Window { row, .. }, .. } => Rows::from([*row]),

@@ -5,7 +5,7 @@ use trefoil_sql::{ColumnSet, Comparison, Scalar, Type};
 
 use super::algebra::{combined, unguarded_total};
 use super::duplicates::implies;
-use super::form::{Definition, Form, Kind, Row, Select};
+use super::form::{Definition, Form, Kind, Row, Rows, Select};
 use super::linear::Linear;
 use super::lookup::Lookup;
 use super::parts::{Part, Parts};
@@ -44,9 +44,14 @@ pub struct Layer {
 
 /// The rows at which a contribution can be gathered. Its keys must read at most one.
 pub fn roots(form: &Form, contribution: &Contribution) -> Vec<Row> {
-    let read = &form.free_in(&contribution.keys) & &contribution.select.rows;
+    let own: Rows =
+        contribution.select.rows.iter().copied().filter(|&row| !form.is_of_any_key(row)).collect();
+    let read = &form.free_in(&contribution.keys) & &own;
+    if !own.is_empty() {
+        return Vec::from_iter(if read.is_empty() { own } else { read });
+    }
     if !contribution.select.rows.is_empty() {
-        return Vec::from_iter(if read.is_empty() { contribution.select.rows.clone() } else { read });
+        return vec![Row::HEAD];
     }
     // A pick whose columns are read has them at hand. Any other would only be one more scan to wait for.
     let scalars = || contribution.select.filter.iter().chain(&contribution.keys).chain(&contribution.terms);

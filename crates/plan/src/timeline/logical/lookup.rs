@@ -29,7 +29,7 @@ impl Lookup {
         let (mut own, mut days, mut residual) = (Vec::new(), Interval::ALL, Vec::new());
         for term in fold.select.filter.iter().cloned() {
             match dates.as_ref().and_then(|(theirs, own)| difference(&term, theirs, own)) {
-                _ if form.reads_only(&term, source) => own.push(term),
+                _ if is_own(form, &term, source) => own.push(term),
                 Some(bound) => days = days.and(bound),
                 None => residual.push(term),
             }
@@ -87,9 +87,10 @@ impl Lookup {
     pub fn equalities(&self, form: &Form) -> (Vec<Equality>, Vec<Scalar>) {
         // A key's first row, or its one picked row, need not be so for its part of the key.
         let is_single = |row| form.is_pick(row) || form.range(row).tags == TagRange::HEAD;
+        let can_sort = form.is_of_any_key(self.source) || !is_single(self.source) && !is_single(self.target);
         let (mut equalities, mut others) = (Vec::new(), Vec::new());
         for term in &self.residual {
-            match self.equality(form, term).filter(|_| !is_single(self.source) && !is_single(self.target)) {
+            match self.equality(form, term).filter(|_| can_sort) {
                 Some(equality) => equalities.push(equality),
                 None => others.push(term.clone()),
             }
@@ -123,6 +124,13 @@ impl Lookup {
     pub fn source_is_dated(&self, form: &mut Form) -> Option<Scalar> {
         if self.days == Interval::ALL { None } else { form.date(self.source).map(not_null) }
     }
+}
+
+/// Whether `term` can be told at a `source` alone. A row of any key knows nothing of the target's key.
+fn is_own(form: &Form, term: &Scalar, source: Row) -> bool {
+    let is_known =
+        |id| form.reads(&Scalar::Column(id), source) || matches!(form.definition(id), Definition::Global(_));
+    form.reads_only(term, source) && (!form.is_of_any_key(source) || term.columns().into_iter().all(is_known))
 }
 
 /// A predicate that says that a value of a lookup's source is one of its target.

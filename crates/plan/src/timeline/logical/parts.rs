@@ -25,6 +25,8 @@ pub struct Parts {
     pub distinct: Vec<(ColumnId, Scalar)>,
     /// Each aggregate, from the parts.
     pub results: Vec<(ColumnId, Scalar)>,
+    /// Whether the groups have rows of several keys.
+    pub are_across_keys: bool,
 }
 
 impl Parts {

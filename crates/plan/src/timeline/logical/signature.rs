@@ -99,7 +99,11 @@ impl Signatures {
 
     fn definition(&mut self, form: &Form, mut definition: Definition, scope: &Scope) -> Definition {
         match &mut definition {
-            Definition::Key | Definition::Global(_) => {}
+            Definition::Key | Definition::Token | Definition::Global(_) => {}
+            Definition::OfAnyKey { row, from, value } => {
+                *value = self.scalar(form, value, &[(*from, Row::numbered(0))].into());
+                (*row, *from) = (scope[row], Row::numbered(0));
+            }
             Definition::Date(row)
             | Definition::Flag(row, _)
             | Definition::Stored { row, .. }

@@ -136,6 +136,9 @@ pub fn capped(form: &mut Form, scalar: Scalar, cap: u128) -> Scalar {
         Definition::Window(window) if window.cap.is_none() && counts(&window.function) => {
             Definition::Window(Window { cap: Some(cap), ..window })
         }
+        Definition::AcrossKeys(window) if window.cap.is_none() && counts(&window.function) => {
+            Definition::AcrossKeys(Window { cap: Some(cap), ..window })
+        }
         Definition::Window(mut window) => {
             if let WindowFunction::Aggregate(call, _) = &mut window.function
                 && call.function == AggregateFunction::Sum

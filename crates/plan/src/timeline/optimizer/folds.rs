@@ -9,7 +9,7 @@ use trefoil_schema::DerivedColumn;
 use trefoil_sql::{Scalar, Type};
 
 use super::layers::FEW_CASES;
-use super::{Optimizer, periods, sorted};
+use super::{Optimizer, across_keys, periods, sorted};
 use crate::timeline::logical::form::{Band, Definition, Fold, Kind, Row, Select};
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::{is_true, not_null};
@@ -35,6 +35,9 @@ pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<Node
         return nested.or_else(|obstacle| enumerate(o, fold, target).map_err(|_| obstacle));
     };
     let mut lookups = vec![Lookup::new(o.form, fold, source, target)];
+    if o.form.is_of_any_key(source) {
+        return across_keys::look_up(o, &lookups[0]);
+    }
     // At a pick, its date is the target's own, so a window around it is one scan and not two.
     if o.form.is_pick(target) && source != target && fold.kind == Kind::Exists {
         let filter = fold.select.filter.iter().map(|term| o.form.unpicked(term.clone(), target)).collect();
@@ -224,7 +227,9 @@ pub fn scan_of(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Perio
     let own: Vec<Scalar> = lookup.own.iter().cloned().chain(source_is_dated).collect();
     let rows = o.rows(source, &own)?;
     let argument = o.value(&rows, &lookup.argument)?;
-    let window = dated::Window { source: o.form.range(source).tags, target: o.form.range(target).tags, days };
+    // Among the rows of several keys, the targets can lie anywhere too.
+    let placed = if o.form.is_of_any_key(source) { source } else { target };
+    let window = dated::Window { source: o.form.range(source).tags, target: o.form.range(placed).tags, days };
     let is_single = o.form.is_pick(source);
     let takes_nearest = is_single && !is_by_date && matches!(kind, Kind::First | Kind::Last);
     // If the target lies before all the rows that the source is the first of, the nearest of those is the source.

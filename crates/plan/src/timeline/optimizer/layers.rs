@@ -30,6 +30,9 @@ pub struct Sample {
 impl Optimizer<'_, '_> {
     /// The rows of a layer, with its keys as `columns`, and its terms as the parts' columns.
     pub fn layer(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<Relation> {
+        if self.form.is_of_any_key(layer.row) {
+            return Err(Obstacle::JoinOffKey);
+        }
         let mut o = self.on(layer.path);
         let rows = o.rows(layer.row, &layer.filter)?;
         let ids = columns.iter().copied().chain(parts.parts.iter().map(|part| part.id));

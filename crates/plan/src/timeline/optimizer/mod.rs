@@ -32,6 +32,7 @@ use super::rules::{Context, pick_each, skip_peers};
 use super::{Obstacle, Planned};
 pub use layers::FEW_CASES;
 pub use memo::Memo;
+pub use sorted::LEAST_GATES_TO_SORT;
 
 /// Columns may be defined by others to this depth. It bounds the stack, even if rules were to rewrite for ever.
 const MAX_DEPTH: usize = 128;
@@ -201,6 +202,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         if let Some(best) = self.memo.best.get(&(column, row, self.path)) {
             return best.clone();
         }
+        across_keys::check_column(self.form, column, row)?;
         if self.memo.depth == MAX_DEPTH {
             return Err(Obstacle::TooExpensive);
         }
@@ -228,7 +230,10 @@ impl<'o, 'a> Optimizer<'o, 'a> {
 
     fn implement(&mut self, definition: &Definition, ty: Type, row: Row) -> Planned<NodeId> {
         match *definition {
-            Definition::Key => self.add(Operator::Key(ty)),
+            Definition::Key if ty == Type::Integer && self.memo.scratch.strategy.tokens.is_some() => {
+                self.add(Operator::KeyNumber)
+            }
+            Definition::Key | Definition::Token => self.add(Operator::Key(ty)),
             Definition::Date(_) => self.add(Operator::Date(ty)),
             Definition::Stored { table, column, .. } => self.add(Operator::Column { table, column, ty }),
             Definition::Tag { table, .. } => {
@@ -243,7 +248,9 @@ impl<'o, 'a> Optimizer<'o, 'a> {
             {
                 self.filter(from, terms)
             }
-            Definition::Moved { from, ref value, .. } => self.value_at(from, value),
+            Definition::Moved { from, ref value, .. } | Definition::OfAnyKey { from, ref value, .. } => {
+                self.value_at(from, value)
+            }
             Definition::Fold(ref fold) => folds::fold(self, fold, row),
             Definition::Window(ref window) => windows::window(self, window),
             Definition::AcrossKeys(ref window) => across_keys::window(self, window),

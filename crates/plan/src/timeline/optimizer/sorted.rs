@@ -1,10 +1,11 @@
 //! Where scans in the timeline's order cost too much or cannot do it: a sort within each key, and a move back.
 
 use trefoil_gates::Checkpoint;
-use trefoil_sql::Scalar;
+use trefoil_operators::dated::TagRange;
+use trefoil_sql::{Scalar, Type};
 
 use super::{Memo, Optimizer, folds, ranges};
-use crate::timeline::logical::form::{Kind, Row};
+use crate::timeline::logical::form::{Definition, Kind, Row};
 use crate::timeline::logical::lookup::{Equality, Lookup};
 use crate::timeline::physical::{Matching, MatchingScan, NodeId, Operator, Relation};
 use crate::timeline::{Planned, rules};
@@ -131,18 +132,21 @@ pub fn look_up<'o, 'a>(
         planned
     };
     let by_sorting = |o: &mut Optimizer<'o, 'a>| {
-        folds::by_stages(o, rules::AMONG_MATCHES, lookup, &mut Vec::new()).or_else(|_| {
-            if others.is_empty() {
-                matching_scan(o, lookup, &equalities).and_then(|scan| o.add(Operator::SortedScan(scan)))
-            } else {
-                ranges::look_up(o, lookup)
-            }
-        })
+        folds::by_stages(o, rules::AMONG_MATCHES, lookup, &mut Vec::new()).or_else(|_| by_one_sort(o, lookup))
     };
     if !others.is_empty() && shared_values(o, lookup, &equalities) > MAX_VALUES_BESIDE_A_RULE {
         return by_sorting(o).or_else(|_| by_scans_alone(o));
     }
     unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, by_scans_alone, by_sorting)
+}
+
+/// A lookup whose residual predicates are equalities, and perhaps a range of one value.
+pub fn by_one_sort(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
+    let (equalities, others) = lookup.equalities(o.form);
+    if !others.is_empty() {
+        return ranges::look_up(o, lookup);
+    }
+    matching_scan(o, lookup, &equalities).and_then(|scan| o.add(Operator::SortedScan(scan)))
 }
 
 /// The number of combinations of the values that the rows must share.
@@ -191,6 +195,22 @@ pub fn matching(
 ) -> Planned<Matching> {
     let sides = |[theirs, own]: &[Scalar; 2]| Ok([o.value_at(source, theirs)?, o.value_at(target, own)?]);
     let equal = equal.iter().map(sides).collect::<Planned<_>>()?;
-    let is_apart = o.form.range(source).tags.is_apart_from(o.form.range(target).tags);
-    Ok(Matching { equal, is_source: if is_apart { Some(o.filter(source, &[])?) } else { None } })
+    let base = o.form.base_of(source);
+    Ok(Matching {
+        equal,
+        is_source: is_source(o, base.unwrap_or(source), target)?,
+        is_across_keys: base.is_some(),
+    })
+}
+
+/// See [`Matching::is_source`]. The tag of the earlier table tells, so that lookups in both directions share a sort.
+fn is_source(o: &mut Optimizer<'_, '_>, source: Row, target: Row) -> Planned<Option<NodeId>> {
+    let tags = [source, target].map(|row| o.form.range(row).tags);
+    if !tags[0].is_apart_from(tags[1]) || !tags.iter().all(|tags| tags.is_apart_from(TagRange::HEAD)) {
+        return Ok(None);
+    }
+    let row = if tags[0] < tags[1] { source } else { target };
+    let Some(table) = o.form.table_of(row) else { return o.filter(source, &[]).map(Some) };
+    let tag = o.form.define(Definition::Tag { row, table }, Type::Boolean);
+    o.value_at(row, &if row == source { tag } else { !tag }).map(Some)
 }

@@ -66,7 +66,7 @@ fn by_counting(c: &mut Circuit, function: &WindowFunction, inputs: &Inputs) -> O
 
 fn by_sorting(c: &mut Circuit, window: &WindowAcrossKeys, inputs: Inputs, order: Vec<Wire>) -> Option<Value> {
     let Inputs { shape, rows, partition, arguments } = inputs;
-    let class: Vec<Wire> = partition.iter().rev().flat_map(|value| value.equality_key(c)).collect();
+    let class = Regrouped::class(partition.iter().flat_map(|value| value.equality_key(c)));
     let key = [&order[..], &class].concat();
     let payload: Vec<Wire> = arguments.iter().flat_map(Value::wires).chain([rows]).collect();
     let sorted = Regrouped::new(c, shape, &key, &payload);
@@ -79,6 +79,6 @@ fn by_sorting(c: &mut Circuit, window: &WindowAcrossKeys, inputs: Inputs, order:
         max_rows: window.max_rows,
     };
     let arguments: Vec<Value> = arguments.iter().map(|argument| sorted.value(argument)).collect();
-    let result = partitions.function(c, &window.function, &arguments, None)?;
+    let result = partitions.function(c, &window.function, &arguments, window.cap)?;
     Some(sorted.back(c, &result))
 }

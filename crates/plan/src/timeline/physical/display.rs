@@ -38,7 +38,9 @@ impl Printer<'_> {
         }
         let node = &self.plan.nodes[id];
         let name = match node.operator {
-            Operator::Key(_) => self.schema.table_groups[self.plan.table_group].name.clone(),
+            Operator::Key(_) | Operator::KeyNumber => {
+                self.schema.table_groups[self.plan.table_group].name.clone()
+            }
             Operator::Date(_) => "date".to_owned(),
             Operator::Column { table, column, .. } => self.schema.tables[table].columns[column].name.clone(),
             Operator::Flag(plane) => self.plane(plane),
@@ -115,7 +117,8 @@ impl Printer<'_> {
     fn matching(&mut self, matching: &Matching) -> String {
         let equal = matching.equal.iter().map(|&[a, b]| format!("{} = {}", self.name(a), self.name(b)));
         let equal = equal.collect::<Vec<_>>().join(", ");
-        if equal.is_empty() { equal } else { format!(" where {equal}") }
+        let keys = if matching.is_across_keys { " across keys" } else { "" };
+        if equal.is_empty() { equal } else { format!("{keys} where {equal}") }
     }
 
     fn range(&mut self, scan: &RangeScan) -> String {
@@ -203,6 +206,9 @@ impl Printer<'_> {
                 let calls: Vec<String> =
                     totals.calls.iter().map(|(_, call)| format!("{:?}", call.function)).collect();
                 format!("{} by {} keys of {}", calls.join(", "), totals.keys.len(), self.relation(input))
+            }
+            Relation::Percentiles { input, keys, .. } => {
+                format!("weighted percentiles by {} keys of {}", keys.len(), self.relation(input))
             }
             Relation::Finish { input, .. } | Relation::WithNulls { input, .. } => self.relation(input),
         }

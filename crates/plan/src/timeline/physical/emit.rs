@@ -128,6 +128,10 @@ impl Emitter<'_, '_> {
     fn compute(&mut self, &Node { path, ref operator }: &Node) -> Planned<Value> {
         Ok(match *operator {
             Operator::Key(ty) => self.shared_column(path, |table| table.key_column, ty),
+            Operator::KeyNumber => {
+                let key = self.shared_column(path, |table| table.key_column, Type::Integer);
+                self.lowering.general().key_number(self.emitted.table_group, key)
+            }
             Operator::Date(ty) => self.shared_column(path, |table| table.order_column, ty),
             Operator::Column { table, column, ty } => {
                 self.stored(path, &self.lowering.schema.tables[table].columns[column], (table, column), ty)

@@ -46,6 +46,8 @@ pub struct Node {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Operator {
     Key(Type),
+    /// What stands for the key where [its number will do](crate::key_numbers).
+    KeyNumber,
     Date(Type),
     Column {
         table: usize,
@@ -189,6 +191,8 @@ pub struct Matching {
     pub equal: Vec<[NodeId; 2]>,
     /// If no row is both a source and a target, it is true at all sources and at no target.
     pub is_source: Option<NodeId>,
+    /// Whether they need not share the key.
+    pub is_across_keys: bool,
 }
 
 /// A scan in which a source counts only if it has the same values as the target.
@@ -260,6 +264,8 @@ pub struct WindowAcrossKeys {
     pub function: WindowFunction,
     /// The values of [`WindowFunction::scalars`].
     pub arguments: Vec<NodeId>,
+    /// A count or a rank may stop anywhere from this number on.
+    pub cap: Option<u128>,
     pub rows: NodeId,
     pub partition: Vec<NodeId>,
     pub order: Vec<TieBreaker>,
@@ -318,6 +324,13 @@ pub enum Relation {
         input: Box<Relation>,
         max_rows: usize,
         totals: Totals,
+    },
+    /// Percentiles of the input's columns, in which each row counts as often as its `weight` says.
+    Percentiles {
+        input: Box<Relation>,
+        keys: Vec<ColumnId>,
+        weight: ColumnId,
+        calls: Vec<(ColumnId, Aggregate)>,
     },
     /// The input with `results` in place of the columns `dropped`. Each of the `means` lies within the domain of
     /// its nodes.

@@ -1,7 +1,7 @@
 //! The gates of the tables that leave the timeline.
 
 use trefoil_gates::{Shape, Wire};
-use trefoil_operators::{KeyCounts, Number, Table, Value};
+use trefoil_operators::{KeyCounts, Number, Table, Value, weighted_percentiles};
 use trefoil_sql::{ColumnId, Constant, Type};
 
 use super::{Emitter, NodeId, Relation, Totals};
@@ -30,6 +30,14 @@ impl Emitter<'_, '_> {
                     Some(count) => count,
                     None => self.aggregate(input, table, *max_rows, totals)?,
                 }
+            }
+            Relation::Percentiles { input, keys, weight, calls } => {
+                let table = self.relation(input)?;
+                let step = self.lowering.begin("percentiles of weighted rows".to_owned(), Purpose::Group);
+                self.lowering.steps.blame(&step, Obstacle::PercentileOfPairs);
+                let groups = weighted_percentiles(&mut self.lowering.circuit, &table, keys, *weight, calls);
+                self.lowering.end(step, groups.iter().flat_map(Table::wires));
+                groups.ok_or(Obstacle::PercentileOfPairs)?
             }
             Relation::Finish { input, results, dropped, means } => {
                 let mut table = self.relation(input)?;

@@ -80,7 +80,8 @@ pub fn among_matches(
     work: impl FnOnce(&mut Emitter<'_, '_>, &Timeline, Wire, &[Value]) -> Planned<Value>,
 ) -> Planned<Value> {
     let (matching, timeline) = (emitter.matching(matching)?, emitter.timeline(path));
-    emitter.sorting(Purpose::Join, Obstacle::WideEquality, |emitter| {
+    let obstacle = if matching.is_across_keys { Obstacle::JoinOffKey } else { Obstacle::WideEquality };
+    emitter.sorting(Purpose::Join, obstacle, |emitter| {
         let c = &mut emitter.lowering.circuit;
         let payload: Vec<Wire> = values.iter().flat_map(Value::wires).chain([sources]).collect();
         let (timeline, rows) = timeline.by_matches(c, &matching, &payload);
@@ -176,9 +177,12 @@ impl Emitter<'_, '_> {
         made
     }
 
-    fn matching(&mut self, Matching { equal, is_source }: &Matching) -> Planned<dated::Matching> {
+    fn matching(
+        &mut self,
+        &Matching { ref equal, is_source, is_across_keys }: &Matching,
+    ) -> Planned<dated::Matching> {
         let is_source = is_source.map(|is_source| self.flag(is_source)).transpose()?;
-        let mut matching = dated::Matching { is_source, ..dated::Matching::default() };
+        let mut matching = dated::Matching { is_source, is_across_keys, ..dated::Matching::default() };
         for sides in equal {
             let sides = self.values(sides)?;
             let c = &mut self.lowering.circuit;

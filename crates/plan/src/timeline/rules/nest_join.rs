@@ -13,7 +13,9 @@ pub fn nestings(form: &mut Form, fold: &Fold) -> Vec<Scalar> {
         select.filter.iter().map(|term| form.free(term)).filter(|read| !read.is_subset(&select.rows));
     let with_target: Rows = with_target.flatten().filter(|row| select.rows.contains(row)).collect();
     let read = &form.free(argument) & &select.rows;
-    let outer = [with_target, read, select.rows.clone()].into_iter().find(|rows| !rows.is_empty());
+    let of_key = |rows: Rows| Rows::from_iter(rows.into_iter().filter(|&row| !form.is_of_any_key(row)));
+    let outer =
+        [with_target, read, select.rows.clone()].into_iter().map(of_key).find(|rows| !rows.is_empty());
     outer.unwrap_or_default().into_iter().map(|row| nested(form, fold, row)).collect()
 }
 

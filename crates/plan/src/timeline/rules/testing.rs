@@ -29,7 +29,7 @@ pub fn before_and_after(rule: &dyn Rule, expression: &str) -> String {
     let sizes = Sizes::new(&schema, vec![1000; 3]);
     let Statement { rel, fields, ids, .. } =
         trefoil_sql::parse(&schema, &format!("SELECT {expression}, t.d FROM t")).unwrap();
-    let mut lowering = Lowering::new(&schema, &sizes, &options, ids, false);
+    let mut lowering = Lowering::new(&schema, &sizes, &options, ids, Default::default());
     let mut translator = Translator::new(&mut lowering, &rel).unwrap();
     let branch = translator.translate(&rel, &rel.columns()).unwrap().remove(0);
     let target = branch.select.only_row().unwrap();

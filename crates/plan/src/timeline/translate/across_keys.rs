@@ -1,9 +1,13 @@
-//! Window functions whose partitions are not within a key.
+//! Window functions and groups that are not within a key. The timeline is sorted for them, and their values come back.
 
-use trefoil_sql::{ColumnSet, Rel};
+use trefoil_sql::{ColumnId, ColumnSet, Comparison, Rel, Scalar, WindowFunction};
 
+use super::groups::{results, taking};
 use super::{Branch, Translator};
-use crate::timeline::logical::form::{Definition, Row, Select, Window};
+use crate::timeline::logical::duplicates::apart;
+use crate::timeline::logical::form::{Definition, ONWARD, Row, Select, Window};
+use crate::timeline::logical::layers::{self, Contribution, Layer};
+use crate::timeline::logical::parts::{Part, Parts};
 use crate::timeline::{Obstacle, Planned};
 
 impl Translator<'_, '_> {
@@ -19,7 +23,7 @@ impl Translator<'_, '_> {
             unreachable!("the caller has matched a window")
         };
         let is_of_keys = matches!(&branches[..], [only] if only.select.rows.is_empty());
-        if !self.has_key(&branches, &Vec::from_iter(needed & &input.columns())) {
+        if !self.groups_across_keys && !self.has_key(&branches, &Vec::from_iter(needed & &input.columns())) {
             return Err(Obstacle::WindowOffKey);
         }
         let (row, branch) = match is_of_keys {
@@ -42,5 +46,47 @@ impl Translator<'_, '_> {
             columns.push((*id, pick.map_or(value.clone(), |pick| self.of_key(value, row, pick, pick))));
         }
         Ok(vec![branch.with(columns)])
+    }
+
+    /// The groups of some contributions, each stood for by its first row.
+    pub(super) fn groups_across_keys(
+        &mut self,
+        contributions: Vec<Contribution>,
+        keys: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Vec<Branch>> {
+        let mut layers = Vec::new();
+        for contribution in contributions {
+            for piece in self.split_keys(contribution)? {
+                let root = self.root_among_others(&piece);
+                layers.push(layers::layer(&mut self.form, &piece, root, parts));
+            }
+        }
+        let first_rows = |layers| {
+            let layer = layers::merge(&mut self.form, layers, parts).ok_or(Obstacle::GroupOffKey)?;
+            Ok(self.first_rows(layer, keys, parts))
+        };
+        apart(layers, |layer| &layer.keys).into_iter().map(first_rows).collect()
+    }
+
+    fn first_rows(&mut self, layer: Layer, keys: &[ColumnId], parts: &Parts) -> Branch {
+        let Layer { mut row, filter, keys: values, terms, .. } = layer;
+        if row == Row::HEAD {
+            row = self.form.new_subset(row, Vec::new());
+        }
+        let partition: Vec<Scalar> =
+            values.iter().filter(|value| !value.columns().is_empty()).cloned().collect();
+        let mut over = |function: WindowFunction| {
+            let (ty, filter, partition) = (function.ty(), filter.clone(), partition.clone());
+            let window =
+                Window { row, filter, partition, order: Vec::new(), function, cap: None, skips_peers: false };
+            self.form.define(Definition::AcrossKeys(window), ty)
+        };
+        let is_first = over(WindowFunction::RowNumber).compare(Comparison::Eq, Scalar::integer(1));
+        let total =
+            |(term, part): (Scalar, &Part)| over(WindowFunction::Aggregate(taking(part.kind, term), ONWARD));
+        let totals = terms.into_iter().zip(&parts.parts).map(total).collect();
+        let columns = keys.iter().copied().zip(values).chain(results(parts, totals)).collect();
+        Branch { select: Select::of(row, filter).and([is_first]), columns }
     }
 }

@@ -26,11 +26,12 @@ impl Translator<'_, '_> {
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Planned<Vec<Branch>> {
-        if !self.has_key(&branches, keys) {
+        let are_across_keys = !self.has_key(&branches, keys);
+        if are_across_keys && (!self.groups_across_keys || keys.is_empty()) {
             return Err(Obstacle::GroupOffKey);
         }
-        let parts = self.parts(aggregates)?;
-        self.group_within_key(&branches, keys, &parts)
+        let parts = Parts { are_across_keys, ..self.parts(aggregates)? };
+        self.groups(&branches, keys, &parts)
     }
 
     /// The aggregates over all rows of `branches` that have one key. They may read free rows.
@@ -52,17 +53,15 @@ impl Translator<'_, '_> {
         if all_added { Ok(parts) } else { Err(Obstacle::Holistic) }
     }
 
-    fn group_within_key(
-        &mut self,
-        branches: &[Branch],
-        keys: &[ColumnId],
-        parts: &Parts,
-    ) -> Planned<Vec<Branch>> {
+    fn groups(&mut self, branches: &[Branch], keys: &[ColumnId], parts: &Parts) -> Planned<Vec<Branch>> {
         let mut contributions = self.contributions(branches, keys, parts)?;
         if parts.parts.iter().all(|part| part.kind != Kind::Total) {
             contributions = contributions.into_iter().map(|each| with_duplicates(&self.form, each)).collect();
         }
         contributions.iter_mut().for_each(|contribution| self.fix_constant_keys(contribution));
+        if parts.are_across_keys {
+            return self.groups_across_keys(contributions, keys, parts);
+        }
         let mut grouped = Vec::new();
         for contributions in lots(&self.form, contributions) {
             if is_one_group(&self.form, &contributions) {
@@ -96,7 +95,7 @@ impl Translator<'_, '_> {
     }
 
     /// Where a contribution is gathered. One that is grouped by a pick's date meets that day's others only at the pick.
-    fn root_among_others(&self, contribution: &Contribution) -> Row {
+    pub(super) fn root_among_others(&self, contribution: &Contribution) -> Row {
         let roots = layers::roots(&self.form, contribution);
         let picked = contribution.keys.iter().filter_map(|key| self.form.as_picked(key));
         let mut dated = picked.filter_map(|(_, value)| self.form.date_of(value));
@@ -171,7 +170,9 @@ impl Translator<'_, '_> {
                 let conditions = guard.into_iter().chain([not_null(value.clone())]);
                 having.extend(self.restrict(branch.clone().with([(*id, value)]), conditions));
             }
-            let values = self.group_within_key(&having, &[keys, &[*id]].concat(), &Parts::default())?;
+            let by = [keys, &[*id]].concat();
+            let are_across_keys = parts.are_across_keys && !self.has_key(&having, &by);
+            let values = self.groups(&having, &by, &Parts { are_across_keys, ..Parts::default() })?;
             contributions
                 .extend(values.iter().map(|branch| self.contribution(branch, keys, parts, Some(*id))));
         }
@@ -291,7 +292,7 @@ fn without_nulls(term: Scalar) -> Scalar {
 }
 
 /// The aggregate that takes a part's `term`. A total of ones is a count, which can be capped.
-fn taking(kind: Kind, term: Scalar) -> Aggregate {
+pub(super) fn taking(kind: Kind, term: Scalar) -> Aggregate {
     match unguarded(term.clone()) {
         (guard, one) if kind == Kind::Total && one == Scalar::integer(1) => {
             Aggregate { filter: Scalar::all(guard), ..Aggregate::count_rows() }
@@ -301,7 +302,7 @@ fn taking(kind: Kind, term: Scalar) -> Aggregate {
 }
 
 /// The aggregates, given the value of each part.
-fn results(parts: &Parts, values: Vec<Scalar>) -> Vec<(ColumnId, Scalar)> {
+pub(super) fn results(parts: &Parts, values: Vec<Scalar>) -> Vec<(ColumnId, Scalar)> {
     let values: BTreeMap<_, _> = parts.parts.iter().map(|part| part.id).zip(values).collect();
     parts
         .results

@@ -6,6 +6,7 @@
 use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar};
 
 use super::{Branch, MAX_BRANCHES, Translator};
+use crate::lower::is_summary;
 use crate::timeline::logical::form::Select;
 
 use crate::timeline::logical::scalars::{guarded, is_true};
@@ -15,11 +16,28 @@ use crate::timeline::{Obstacle, Planned};
 const MAX_CONSTANT_ROWS: usize = 64;
 
 /// One side of a join.
-struct Side {
-    branches: Vec<Branch>,
-    columns: ColumnSet,
+#[derive(Clone)]
+pub(super) struct Side {
+    pub branches: Vec<Branch>,
+    pub columns: ColumnSet,
     /// Whether each row belongs to one key. If not, every key sees all the rows.
-    is_keyed: bool,
+    pub is_keyed: bool,
+}
+
+impl Side {
+    /// Every pair of a row of each that a key sees.
+    pub fn times(self, other: &Side) -> Planned<Side> {
+        if self.branches.len() * other.branches.len() > MAX_BRANCHES {
+            return Err(Obstacle::TooExpensive);
+        }
+        let pairs =
+            self.branches.iter().flat_map(|left| other.branches.iter().map(|right| paired(left, right)));
+        Ok(Side {
+            branches: pairs.collect(),
+            columns: &self.columns | &other.columns,
+            is_keyed: self.is_keyed,
+        })
+    }
 }
 
 impl Translator<'_, '_> {
@@ -29,19 +47,24 @@ impl Translator<'_, '_> {
         if *kind == JoinKind::Inner {
             return self.inner_join(rel, needed);
         }
-        let needed = needed | &rel.columns_read();
-        let left = Side { branches: self.translate(left, &needed)?, columns: left.columns(), is_keyed: true };
-        let right = match kind {
-            JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_) if on.reads_only(&right.columns()) => {
-                return self.join_if_any(kind, left, right.as_ref().clone().filter(on.clone()));
-            }
-            _ => self.side(right, &needed)?,
-        };
-        let has_no_pairs = *on == Scalar::FALSE || left.branches.is_empty() || right.branches.is_empty();
-        if right.is_keyed && !has_no_pairs && !self.are_linked(&left, &right, on.conjuncts()) {
-            return Err(Obstacle::JoinOffKey);
+        let read = needed | &rel.columns_read();
+        let left = Side { branches: self.translate(left, &read)?, columns: left.columns(), is_keyed: true };
+        if matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_))
+            && on.reads_only(&right.columns())
+        {
+            return self.join_if_any(kind, left, right.as_ref().clone().filter(on.clone()));
         }
-        self.outer_join(kind, &left, &right, on)
+        let side = match self.side(right, &read) {
+            Err(Obstacle::GroupOffKey | Obstacle::WindowOffKey) if self.lowering.may_cross_keys() => {
+                self.side_across_keys(right, &read)?
+            }
+            side => side?,
+        };
+        let has_no_pairs = *on == Scalar::FALSE || left.branches.is_empty() || side.branches.is_empty();
+        if side.is_keyed && !has_no_pairs && !self.are_linked(&left, &side, on.conjuncts()) {
+            return self.outer_join_across_keys(rel, left, side, needed);
+        }
+        self.outer_join(kind, &left, &side, on)
     }
 
     /// A subquery that is true for all rows or for none.
@@ -56,26 +79,18 @@ impl Translator<'_, '_> {
     fn inner_join(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Vec<Branch>> {
         let (mut leaves, mut conditions) = (Vec::new(), Vec::new());
         flatten(rel, &mut leaves, &mut conditions);
-        let needed = needed.iter().copied().chain(conditions.iter().flat_map(Scalar::columns)).collect();
-        let mut sides =
-            leaves.into_iter().map(|leaf| self.side(leaf, &needed)).collect::<Planned<Vec<_>>>()?;
+        let read = needed.iter().copied().chain(conditions.iter().flat_map(Scalar::columns)).collect();
+        let mut sides = self.sides(&leaves, &read)?;
         if conditions.contains(&Scalar::FALSE) || sides.iter().any(|side| side.branches.is_empty()) {
             return Ok(Vec::new());
         }
-        let mut joined =
-            sides.remove(sides.iter().position(|side| side.is_keyed).ok_or(Obstacle::JoinOffKey)?);
-        while !sides.is_empty() {
-            let is_next = |side: &Side| !side.is_keyed || self.are_linked(&joined, side, &conditions);
-            let next = sides.remove(sides.iter().position(is_next).ok_or(Obstacle::JoinOffKey)?);
-            if joined.branches.len() * next.branches.len() > MAX_BRANCHES {
-                return Err(Obstacle::TooExpensive);
+        let mut joined = self.take_linked(&mut sides, &conditions)?;
+        if !sides.is_empty() {
+            let mut sets = vec![joined];
+            while !sides.is_empty() {
+                sets.push(self.take_linked(&mut sides, &conditions)?);
             }
-            joined.branches = joined
-                .branches
-                .iter()
-                .flat_map(|left| next.branches.iter().map(|right| paired(left, right)))
-                .collect();
-            joined.columns.extend(next.columns);
+            joined = self.join_across_keys(sets, &leaves, &mut conditions, needed)?;
         }
         let branches = self.filter(joined.branches, &Scalar::all(conditions));
         Ok(branches
@@ -84,7 +99,41 @@ impl Translator<'_, '_> {
             .collect())
     }
 
-    fn side(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Side> {
+    /// The leaves of an inner join. Groups across keys count only beside rows that stay in the timeline.
+    fn sides(&mut self, leaves: &[&Rel], needed: &ColumnSet) -> Planned<Vec<Side>> {
+        let (mut sides, mut grouped) = (Vec::new(), Vec::new());
+        for leaf in leaves {
+            match self.side(leaf, needed) {
+                Err(obstacle @ (Obstacle::GroupOffKey | Obstacle::WindowOffKey))
+                    if !leaves.iter().all(|leaf| is_summary(leaf)) =>
+                {
+                    grouped.push((leaf, obstacle))
+                }
+                side => sides.push(side?),
+            }
+        }
+        for (leaf, obstacle) in grouped {
+            if !sides.iter().any(|side| side.is_keyed) || !self.lowering.may_cross_keys() {
+                return Err(obstacle);
+            }
+            sides.push(self.side_across_keys(leaf, needed)?);
+        }
+        Ok(sides)
+    }
+
+    /// Takes out the first side that has keys, and all that the conditions link to it. Returns their combinations.
+    fn take_linked(&self, sides: &mut Vec<Side>, conditions: &[Scalar]) -> Planned<Side> {
+        let mut joined =
+            sides.remove(sides.iter().position(|side| side.is_keyed).ok_or(Obstacle::JoinOffKey)?);
+        while let Some(next) =
+            sides.iter().position(|side| !side.is_keyed || self.are_linked(&joined, side, conditions))
+        {
+            joined = joined.times(&sides.remove(next))?;
+        }
+        Ok(joined)
+    }
+
+    pub(super) fn side(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Side> {
         let (branches, is_keyed) = match self.keyless(rel)? {
             Some(branches) => (branches, false),
             None => (self.translate(rel, needed)?, true),
@@ -131,7 +180,7 @@ impl Translator<'_, '_> {
         })
     }
 
-    fn outer_join(
+    pub(super) fn outer_join(
         &mut self,
         kind: &JoinKind,
         left: &Side,
@@ -172,7 +221,7 @@ impl Translator<'_, '_> {
     }
 
     /// The rows of `right` that match a row of `left`, which stays free. They have the columns of both.
-    fn matches(&mut self, left: &Branch, right: &Side, on: &Scalar) -> Vec<Branch> {
+    pub(super) fn matches(&mut self, left: &Branch, right: &Side, on: &Scalar) -> Vec<Branch> {
         let beside = |branch: &Branch| branch.clone().with(left.columns.clone());
         let matches =
             self.asked_by(left, |this| this.filter(right.branches.iter().map(beside).collect(), on));
@@ -185,7 +234,12 @@ impl Translator<'_, '_> {
         is_true(Scalar::any(branches.iter().map(&mut exists).collect::<Vec<_>>()))
     }
 
-    fn left_join(&mut self, left: &Branch, matches: &[Branch], columns: &ColumnSet) -> Vec<Branch> {
+    pub(super) fn left_join(
+        &mut self,
+        left: &Branch,
+        matches: &[Branch],
+        columns: &ColumnSet,
+    ) -> Vec<Branch> {
         if let [only] = matches
             && only.select.rows.is_empty()
         {
@@ -197,7 +251,12 @@ impl Translator<'_, '_> {
     }
 
     /// The rows of `branch` that have no match, with NULL in `columns`.
-    fn unmatched(&mut self, branch: &Branch, matches: &[Branch], columns: &ColumnSet) -> Option<Branch> {
+    pub(super) fn unmatched(
+        &mut self,
+        branch: &Branch,
+        matches: &[Branch],
+        columns: &ColumnSet,
+    ) -> Option<Branch> {
         let none = !self.any(matches);
         self.restrict(branch.clone().with(columns.iter().map(|&id| (id, Scalar::null(id.ty())))), [none])
     }
@@ -259,7 +318,7 @@ fn with_lists_passed_on(mut branch: Branch, known: &[Scalar]) -> Branch {
 }
 
 /// Every pair of a row of each that share their key.
-fn paired(left: &Branch, right: &Branch) -> Branch {
+pub(super) fn paired(left: &Branch, right: &Branch) -> Branch {
     let mut both = left.clone().with(right.columns.clone());
     both.select.rows.extend(&right.select.rows);
     both.select.filter.extend_from_slice(&right.select.filter);

@@ -1,10 +1,12 @@
 //! A relational tree to the logical form: a union of [`Branch`]es.
 
 mod across_keys;
+mod apart;
 mod first_of_sets;
 mod first_pair;
 mod groups;
 mod joins;
+mod joins_across_keys;
 mod key_counts;
 mod one_match;
 mod output;
@@ -71,6 +73,10 @@ pub struct Translator<'l, 'a> {
     shared: BTreeMap<usize, Planned<Vec<Branch>>>,
     /// The rows that ask for the matches in hand, if those are a subquery's or an outer join's.
     asking: Select,
+    /// The columns that the groups of the result are made from. It costs least to gather a join at their rows.
+    grouped_by: ColumnSet,
+    /// Whether a group of several keys' rows may be stood for by its first row, as on the far side of a join.
+    groups_across_keys: bool,
 }
 
 impl<'l, 'a> Translator<'l, 'a> {
@@ -87,6 +93,8 @@ impl<'l, 'a> Translator<'l, 'a> {
             parameters: Vec::new(),
             shared: BTreeMap::new(),
             asking: Select::default(),
+            grouped_by: ColumnSet::new(),
+            groups_across_keys: false,
         })
     }
 
@@ -139,6 +147,11 @@ impl<'l, 'a> Translator<'l, 'a> {
             }
             Rel::Filter { .. } | Rel::Join { .. } => self.join(rel, needed)?,
             Rel::Project { input, columns } => {
+                for (id, value) in columns {
+                    if self.grouped_by.contains(id) {
+                        self.grouped_by.extend(value.columns());
+                    }
+                }
                 let read = columns
                     .iter()
                     .filter(|(id, _)| needed.contains(id))
@@ -191,6 +204,9 @@ impl<'l, 'a> Translator<'l, 'a> {
         let mut branch = Branch { select: Select::of(row, Vec::new()), columns: BTreeMap::new() };
         for &(id, column) in columns {
             let definition = match Some(column) {
+                _ if self.lowering.strategy.tokens.is_some_and(|tokens| tokens.contains(&id)) => {
+                    Definition::Token
+                }
                 place if place == described.key_column => Definition::Key,
                 // The rules count the days between two dates, which a text or a fraction does not have.
                 place if place == described.order_column && matches!(id.ty(), Type::Date | Type::Integer) => {

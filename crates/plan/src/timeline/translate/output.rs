@@ -6,6 +6,7 @@ use trefoil_gates::Wire;
 use trefoil_operators::{KeyCount, Value};
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Rel, Scalar, Type};
 
+use super::apart::is_fraction;
 use super::{Branch, Translator};
 use crate::timeline::logical::algebra::function_of;
 use crate::timeline::logical::duplicates::apart;
@@ -26,15 +27,16 @@ impl Translator<'_, '_> {
     pub fn relation(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Relation> {
         let branches = match rel {
             Rel::Aggregate { input, keys, aggregates } => {
+                self.grouped_by.extend(keys);
                 let branches = self.translate(input, &rel.columns_read())?;
                 if !self.has_key(&branches, keys) {
-                    return self.aggregate(&branches, keys, aggregates);
+                    return self.aggregate_in_lots(input, &branches, keys, aggregates);
                 }
                 self.group(branches, keys, aggregates)?
             }
             _ => self.translate(rel, needed)?,
         };
-        if branches.iter().any(|branch| branch.select.rows.len() > 1) {
+        if branches.iter().any(|branch| self.has_pairs(branch)) {
             return Err(Obstacle::ListsPairs);
         }
         let (columns, parts) = (Vec::from_iter(needed & &rel.columns()), Parts::default());
@@ -45,7 +47,7 @@ impl Translator<'_, '_> {
     }
 
     /// GROUP BY columns other than the key. Each combination of rows is first summed up at one of them.
-    fn aggregate(
+    pub(super) fn aggregate(
         &mut self,
         branches: &[Branch],
         keys: &[ColumnId],
@@ -73,11 +75,13 @@ impl Translator<'_, '_> {
         key_counts: Vec<KeyCount>,
     ) -> Planned<Relation> {
         let mut holistic = Vec::new();
+        parts.are_across_keys = true;
         for (id, aggregate) in
             aggregates.iter().filter(|(id, _)| key_counts.iter().all(|count| count.id != *id))
         {
             let has_parts = !aggregate.distinct
-                || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument));
+                || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument))
+                || self.is_wide(branches, &aggregate.argument) && self.lowering.may_cross_keys();
             if !(has_parts && parts.add(&mut self.lowering.ids, *id, aggregate)) {
                 holistic.push((*id, aggregate));
             }
@@ -93,6 +97,16 @@ impl Translator<'_, '_> {
         let dropped = parts.parts.iter().map(|part| part.id).collect();
         let means = self.means(branches, aggregates);
         Ok(Relation::Finish { input: Box::new(input), results: parts.results, dropped, means })
+    }
+
+    /// Whether a value of one row has too many possibilities to list them.
+    fn is_wide(&mut self, branches: &[Branch], value: &Scalar) -> bool {
+        branches.iter().any(|branch| {
+            let value = branch.read(value);
+            let [row] = Vec::from_iter(self.form.free(&value))[..] else { return false };
+            let domain = self.optimizer().with_context(|cx| cx.domains.domain(cx.form, row, &[], &value));
+            domain.is_some_and(|domain| domain.size.is_none())
+        })
     }
 
     /// The groups, where all aggregates have parts. Each layer is then added up by itself.
@@ -182,7 +196,7 @@ impl Translator<'_, '_> {
     }
 
     /// One layer for all those that have the same rows and groups.
-    fn merged_by_row(&mut self, layers: Vec<Layer>, parts: &Parts) -> Vec<Layer> {
+    pub(super) fn merged_by_row(&mut self, layers: Vec<Layer>, parts: &Parts) -> Vec<Layer> {
         let mut alike: BTreeMap<_, Vec<Layer>> = BTreeMap::new();
         for layer in layers {
             alike.entry((layer.row, layer.path, layer.keys.clone())).or_default().push(layer);
@@ -202,16 +216,33 @@ impl Translator<'_, '_> {
         let mut columns = totals.keys.clone();
         let mut contributions = self.contributions(branches, &columns, parts)?;
         for &(id, aggregate) in holistic {
-            let argument = self.lowering.ids.fresh(aggregate.argument.ty());
-            bring_argument(self, &mut contributions, branches, aggregate)?;
-            columns.push(argument);
-            totals.calls.push((
-                id,
-                Aggregate { argument: argument.into(), filter: Scalar::TRUE, ..aggregate.clone() },
-            ));
+            if !aggregate.distinct && branches.iter().any(|branch| self.has_pairs(branch)) {
+                return Err(Obstacle::PercentileOfPairs);
+            }
+            totals
+                .calls
+                .push((id, self.bring_argument(&mut contributions, &mut columns, branches, aggregate)));
         }
         let layers = self.cheapest_layers(contributions, &columns, parts)?;
         self.totals(&layers, &columns, parts, &totals)
+    }
+
+    /// Adds to the contributions' keys, and to their `columns`, the argument of an aggregate that needs the rows
+    /// themselves. Returns the same aggregate of that column.
+    pub(super) fn bring_argument(
+        &mut self,
+        contributions: &mut [Contribution],
+        columns: &mut Vec<ColumnId>,
+        branches: &[Branch],
+        aggregate: &Aggregate,
+    ) -> Aggregate {
+        let argument = guarded(aggregate.filter.conjuncts().to_vec(), aggregate.argument.clone());
+        for (contribution, branch) in contributions.iter_mut().zip(branches) {
+            contribution.keys.push(self.evaluate(branch, &argument));
+        }
+        let column = self.lowering.ids.fresh(argument.ty());
+        columns.push(column);
+        Aggregate { argument: column.into(), filter: Scalar::TRUE, ..aggregate.clone() }
     }
 
     /// The groups are made twice and put together, so that the distinct values do not lengthen the rows' own table.
@@ -222,10 +253,7 @@ impl Translator<'_, '_> {
         totals: &Totals,
         holistic: &[(ColumnId, &Aggregate)],
     ) -> Planned<Relation> {
-        // Putting them together takes an aggregate of each, and a fraction is not rounded yet.
-        let is_fraction =
-            |function| matches!(function, AggregateFunction::Avg | AggregateFunction::Variance { .. });
-        if holistic.iter().any(|(_, aggregate)| is_fraction(aggregate.function)) {
+        if holistic.iter().any(|(_, aggregate)| is_fraction(aggregate)) {
             return Err(Obstacle::ManyGroups);
         }
         let (no_parts, ids) = (Parts::default(), Vec::from_iter(holistic.iter().map(|(id, _)| *id)));
@@ -270,7 +298,7 @@ impl Translator<'_, '_> {
     }
 
     /// Each contribution, gathered at the row and on the access path where that costs least.
-    fn cheapest_layers(
+    pub(super) fn cheapest_layers(
         &mut self,
         contributions: Vec<Contribution>,
         columns: &[ColumnId],
@@ -314,7 +342,12 @@ impl Translator<'_, '_> {
     }
 
     /// The rows of all the layers, with their keys as `columns`.
-    fn appended(&mut self, layers: &[Layer], columns: &[ColumnId], parts: &Parts) -> Planned<Relation> {
+    pub(super) fn appended(
+        &mut self,
+        layers: &[Layer],
+        columns: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Relation> {
         if layers.len() > MAX_APPENDED {
             return Err(Obstacle::TooExpensive);
         }
@@ -352,7 +385,7 @@ impl Translator<'_, '_> {
 }
 
 /// The aggregation that adds up `parts` by `keys`.
-fn totals_of(keys: &[ColumnId], parts: &Parts) -> Totals {
+pub(super) fn totals_of(keys: &[ColumnId], parts: &Parts) -> Totals {
     let call = |part: &Part| (part.id, Aggregate::new(function_of(part.kind), part.id.into()));
     let sums = parts.parts.iter().filter(|part| part.kind == Kind::Total).map(|part| part.id).collect();
     Totals {
@@ -364,26 +397,9 @@ fn totals_of(keys: &[ColumnId], parts: &Parts) -> Totals {
 }
 
 /// The groups of several tables of `totals`, in which only one table has a value in each of the columns `whole`.
-fn put_together(tables: Vec<Relation>, totals: &Totals, whole: &[ColumnId]) -> Relation {
+pub(super) fn put_together(tables: Vec<Relation>, totals: &Totals, whole: &[ColumnId]) -> Relation {
     let greatest = whole.iter().map(|&id| (id, Aggregate::new(AggregateFunction::Max, id.into())));
     let calls = totals.calls.iter().cloned().chain(greatest).collect();
     let totals = Totals { calls, ..totals.clone() };
     Relation::Aggregate { input: Box::new(Relation::Append(tables)), max_rows: usize::MAX, totals }
-}
-
-/// Adds to the contributions' keys the argument of an aggregate that has no parts, and so needs the rows themselves.
-fn bring_argument(
-    translator: &mut Translator<'_, '_>,
-    contributions: &mut [Contribution],
-    branches: &[Branch],
-    aggregate: &Aggregate,
-) -> Planned<()> {
-    if !aggregate.distinct && branches.iter().any(|branch| branch.select.rows.len() > 1) {
-        return Err(Obstacle::PercentileOfPairs);
-    }
-    let argument = guarded(aggregate.filter.conjuncts().to_vec(), aggregate.argument.clone());
-    for (contribution, branch) in contributions.iter_mut().zip(branches) {
-        contribution.keys.push(translator.evaluate(branch, &argument));
-    }
-    Ok(())
 }

@@ -130,7 +130,7 @@ impl Translator<'_, '_> {
     }
 
     /// If the columns `read` come from one row, that row once however many combinations it is in.
-    fn without_repeats(&mut self, mut branch: Branch, read: &ColumnSet) -> Branch {
+    pub(super) fn without_repeats(&mut self, mut branch: Branch, read: &ColumnSet) -> Branch {
         if let [row] = Vec::from_iter(self.form.free_in(read.iter().map(|id| &branch.columns[id])))[..] {
             for (id, value) in branch.columns.iter_mut().filter(|(id, _)| !read.contains(id)) {
                 *value = Scalar::null(id.ty());

@@ -20,7 +20,7 @@ impl Translator<'_, '_> {
         if !read.is_subset(&contribution.select.rows) {
             return Err(Obstacle::ListsPairs);
         }
-        if read.len() <= 1 {
+        if read.len() <= 1 && !read.iter().any(|&row| self.form.is_of_any_key(row)) {
             return Ok(vec![contribution]);
         }
         let pieces = match self.by_branches(&contribution).or_else(|| self.by_bands(&contribution)) {

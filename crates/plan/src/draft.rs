@@ -1,0 +1,131 @@
+//! A guarded query to its circuit, by the strategy that costs least.
+
+use trefoil_budget as budget;
+use trefoil_gates::Tally;
+use trefoil_operators::{CellChecks, Finished, OnSmall, Page, finish};
+use trefoil_policy::Guarded;
+use trefoil_schema::{Schema, Sizes};
+use trefoil_sql::{ColumnIds, ColumnSet, Field, Rel};
+
+use crate::lower::{Lowering, NeedsRewriting, Strategy};
+use crate::timeline::LEAST_GATES_TO_SORT;
+use crate::{Options, PlanError, Purpose, Query, rewrite};
+
+/// To pick so few first rows costs less than to bring all the valid ones together.
+const FEW_FIRST_ROWS: u64 = 256;
+
+/// A query, and all that its circuit depends on.
+pub struct Drafter<'a> {
+    pub schema: &'a Schema,
+    pub sizes: &'a Sizes,
+    pub options: &'a Options,
+    pub query: &'a Guarded,
+    pub fields: &'a [Field],
+    pub ids: ColumnIds,
+    /// See [`Strategy::tokens`].
+    pub tokens: Option<&'a ColumnSet>,
+}
+
+/// A circuit that has not been cut into tasks.
+struct Draft<'a> {
+    lowering: Lowering<'a>,
+    result: Finished,
+}
+
+impl<'a> Drafter<'a> {
+    /// A second draft is made only if it would differ, and if the first costs more than a sort.
+    pub fn cheapest(&self) -> Result<Query, PlanError> {
+        let first = self.draft(false)?;
+        if !first.lowering.has_asked_to_cross_keys {
+            return Ok(first.into_query());
+        }
+        let (cost, is_forced) = (first.cost(), self.options.prefers_sorts);
+        if (is_forced || cost > LEAST_GATES_TO_SORT * self.sizes.table_rows.iter().sum::<usize>() as u64)
+            && let Ok(Ok(second)) = budget::within(budget::left() / 4, || self.draft(true))
+            && (is_forced || second.cost() < cost)
+        {
+            return Ok(second.into_query());
+        }
+        Ok(first.into_query())
+    }
+
+    fn draft(&self, crosses_keys: bool) -> Result<Draft<'a>, PlanError> {
+        let Drafter { schema, sizes, options, query, fields, tokens, .. } = *self;
+        let (mut ids, strategy) = (self.ids.clone(), Strategy { tokens, crosses_keys, is_rewritten: false });
+        let mut lowering = Lowering::new(schema, sizes, options, ids.clone(), strategy);
+        let result = build(&mut lowering, query, fields).unwrap_or_else(|NeedsRewriting(obstacle)| {
+            let mut query = query.clone();
+            for rel in
+                [&mut query.rel].into_iter().chain(query.small_filters.iter_mut().map(|(count, _)| count))
+            {
+                *rel = rewrite::rewrite(rel.take(), &mut ids, schema, sizes);
+            }
+            let has_asked = lowering.has_asked_to_cross_keys;
+            lowering =
+                Lowering::new(schema, sizes, options, ids, Strategy { is_rewritten: true, ..strategy });
+            (lowering.first_obstacle, lowering.has_asked_to_cross_keys) = (obstacle, has_asked);
+            build(&mut lowering, &query, fields)
+                .unwrap_or_else(|NeedsRewriting(_)| unreachable!("any join can be sorted"))
+        });
+        options
+            .disclosure
+            .map_or(Ok(()), |disclosure| disclosure.check_row_faults(lowering.faults.in_aggregates()))?;
+        Ok(Draft { lowering, result })
+    }
+}
+
+impl Draft<'_> {
+    fn cost(&self) -> u64 {
+        let circuit = &self.lowering.circuit;
+        circuit.costs.weigh_counted(Tally::default().charge(circuit, &self.result.wires))
+    }
+
+    fn into_query(self) -> Query {
+        let Draft { lowering, result: Finished { shape, wires, layout } } = self;
+        let sorted_rows = lowering.circuit.sorted_rows();
+        let graph = lowering.circuit.finish(&[(shape, wires)]);
+        Query {
+            operators: lowering.steps.in_graph(&graph, &sorted_rows, lowering.sizes.table_rows.iter().sum()),
+            graph,
+            result: layout,
+            physical_plans: lowering.printed_plans,
+        }
+    }
+}
+
+fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Result<Finished, NeedsRewriting> {
+    let rel = &query.rel;
+    let checks = lowering.options.disclosure.map(|disclosure| CellChecks {
+        small_row: query.small_row,
+        action: match disclosure.suppresses {
+            true => OnSmall::Suppress {
+                small_cells: query.small_cells.clone(),
+                min_cell: disclosure.min_cell,
+                if_empty: query.withholds_nothing_found,
+            },
+            false => OnSmall::Withhold {
+                if_empty: query.withholds_nothing_found,
+                message: disclosure.withheld_message(),
+            },
+        },
+    });
+    let (rows, page) = match rel {
+        Rel::Sort { input, keys, offset, limit } => (&**input, Page { keys, offset: *offset, limit: *limit }),
+        rows => (rows, Page::default()),
+    };
+    let step = lowering.begin("result".to_owned(), Purpose::Order);
+    let needed = fields.iter().map(|field| field.column).chain(page.keys.iter().map(|key| key.column));
+    let table = lowering.lower(rows, &needed.chain(query.flags()).collect())?;
+    let is_picked = page.limit.is_some_and(|limit| limit.saturating_add(page.offset) <= FEW_FIRST_ROWS);
+    let table = if is_picked { table } else { lowering.general().tightened(rows, table) };
+    for (count, is_small) in &query.small_filters {
+        let count = lowering.lower(count, &[*is_small].into())?;
+        let is_small = count.columns[is_small].is_true(&mut lowering.circuit);
+        let is_small = lowering.circuit.and(count.valid, is_small);
+        let disclosure = lowering.options.disclosure.expect("only the policy checks filters");
+        lowering.faults.raise(count.shape, is_small, &disclosure.small_filter_message());
+    }
+    let result = finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, checks.as_ref());
+    lowering.end(step, result.wires.iter().copied());
+    Ok(result)
+}

@@ -1,0 +1,165 @@
+//! Joins that are not on the key, such as of visits and fills on the encounter.
+//!
+//! One side stays as it is. The other becomes rows of any key, which every key sees, as it does a list of constants.
+//! All that is asked of them is then a fold, for which the timeline is sorted once and the answer is moved back.
+
+use std::cmp::Reverse;
+
+use trefoil_sql::{ColumnSet, JoinKind, Rel, Scalar};
+
+use super::joins::{Side, paired};
+use super::{Branch, Translator};
+use crate::timeline::logical::form::{Definition, Form, Kind, Row, Select};
+use crate::timeline::{Obstacle, Planned};
+
+impl Translator<'_, '_> {
+    /// A side that has groups or windows across keys.
+    pub(super) fn side_across_keys(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Side> {
+        let outer = std::mem::replace(&mut self.groups_across_keys, true);
+        let side = self.side(rel, needed);
+        self.groups_across_keys = outer;
+        side
+    }
+
+    /// The combinations of `sides` that no key links, which are made of `leaves`. Takes out the conditions that it has applied.
+    pub(super) fn join_across_keys(
+        &mut self,
+        mut sides: Vec<Side>,
+        leaves: &[&Rel],
+        conditions: &mut Vec<Scalar>,
+        needed: &ColumnSet,
+    ) -> Planned<Side> {
+        sides.sort_by_cached_key(|side| Reverse(self.claim_to_stay(side, needed)));
+        let mut joined = sides.remove(0);
+        for mut side in sides {
+            let own = conditions.extract_if(.., |term| term.reads_only(&side.columns) && !term.can_fail());
+            side.branches = self.filter(side.branches, &Scalar::all(own));
+            let read = needed.iter().copied().chain(conditions.iter().flat_map(Scalar::columns)).collect();
+            let is_link = |term: &mut Scalar| {
+                term.as_equality_with(&side.columns).is_some_and(|(own, _)| own.reads_only(&joined.columns))
+            };
+            let on = Scalar::all(conditions.extract_if(.., is_link));
+            let far = self.of_any_key(side, &on, &read)?;
+            let is_single = leaves.iter().any(|leaf| leaf.columns() == far.columns && leaf.matches_once(&on));
+            if is_single && far.branches.len() == 1 {
+                let with_match = |branch: &Branch| Some(paired(branch, &self.only_match(branch, &far, &on)?));
+                joined.branches = joined.branches.iter().filter_map(with_match).collect();
+                joined.columns.extend(far.columns);
+            } else {
+                joined = joined.times(&far)?;
+                joined.branches = self.filter(joined.branches, &on);
+            }
+        }
+        Ok(joined)
+    }
+
+    /// Any other kind of `join`.
+    pub(super) fn outer_join_across_keys(
+        &mut self,
+        join: &Rel,
+        left: Side,
+        mut right: Side,
+        needed: &ColumnSet,
+    ) -> Planned<Vec<Branch>> {
+        let Rel::Join { kind, right: source, on, .. } = join else {
+            unreachable!("the caller has matched a join")
+        };
+        let read = needed | &join.columns_read();
+        if matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_)) {
+            right.branches = right
+                .branches
+                .into_iter()
+                .map(|branch| self.without_repeats(branch, &(&read & &right.columns)))
+                .collect();
+        }
+        let far = self.of_any_key(right.clone(), on, &read)?;
+        if *kind != JoinKind::Left {
+            return self.outer_join(kind, &left, &far, on);
+        }
+        let mut joined = Vec::new();
+        // Each row of the join belongs to one key, but not all need belong to that of the same side.
+        if self.claim_to_stay(&right, needed) > self.claim_to_stay(&left, needed) {
+            let near = self.of_any_key(left.clone(), on, &read)?;
+            joined = self.filter(right.times(&near)?.branches, on);
+            for branch in &left.branches {
+                let matches = self.matches(branch, &far, on);
+                joined.extend(self.unmatched(branch, &matches, &far.columns));
+            }
+        } else if source.matches_once(on) && far.branches.len() == 1 {
+            let (links, others): (Vec<_>, Vec<_>) = on
+                .conjuncts()
+                .iter()
+                .cloned()
+                .partition(|term| term.as_equality_with(&far.columns).is_some());
+            let [links, others] = [links, others].map(Scalar::all);
+            for branch in &left.branches {
+                let only = Vec::from_iter(self.only_match(branch, &far, &links));
+                let matches = self.filter(only, &others);
+                joined.extend(self.left_join(branch, &matches, &far.columns));
+            }
+        } else {
+            joined = self.outer_join(kind, &left, &far, on)?;
+        }
+        Ok(joined)
+    }
+
+    /// A side whose key is needed has to stay. Otherwise the one that the groups are made from had better.
+    fn claim_to_stay(&self, side: &Side, needed: &ColumnSet) -> (bool, usize, usize) {
+        let needed = needed & &side.columns;
+        let has_key = needed
+            .iter()
+            .any(|&id| side.branches.iter().all(|branch| self.is_key_or_null(branch, &id.into())));
+        (has_key, (&needed & &self.grouped_by).len(), needed.len())
+    }
+
+    /// The side as every key sees it, with the columns `read`, if `on` has an equality to sort by.
+    fn of_any_key(&mut self, side: Side, on: &Scalar, read: &ColumnSet) -> Planned<Side> {
+        let has_link = on.conjuncts().iter().any(|term| term.as_equality_with(&side.columns).is_some());
+        if !has_link || on.can_fail() {
+            return Err(Obstacle::JoinOffKey);
+        }
+        let mut branches = Vec::new();
+        for Branch { select, mut columns } in side.branches {
+            for (id, value) in columns.iter_mut().filter(|(id, _)| !read.contains(id)) {
+                *value = Scalar::null(id.ty());
+            }
+            let can_fail = select.filter.iter().chain(columns.values()).any(Scalar::can_fail_unguarded);
+            if select.rows.len() > 1 || can_fail || !self.lowering.may_cross_keys() {
+                return Err(Obstacle::JoinOffKey);
+            }
+            let from = select.only_row().unwrap_or(Row::HEAD);
+            if self.form.is_of_any_key(from) {
+                return Err(Obstacle::JoinOffKey);
+            }
+            let row = self.form.new_row_of_any_key(from);
+            let mut branch = Branch { select: Select::of(row, select.filter), columns };
+            for scalar in branch.select.filter.iter_mut().chain(branch.columns.values_mut()) {
+                *scalar = sealed(&mut self.form, scalar.clone(), from, row);
+            }
+            branches.push(branch);
+        }
+        Ok(Side { branches, is_keyed: false, ..side })
+    }
+
+    /// The one row of `far` that a row of `branch` can match, as lookups.
+    fn only_match(&mut self, branch: &Branch, far: &Side, on: &Scalar) -> Option<Branch> {
+        let Branch { select, mut columns } = self.matches(branch, far, on).pop()?;
+        for (_, value) in
+            columns.iter_mut().filter(|(id, value)| far.columns.contains(id) && !value.columns().is_empty())
+        {
+            *value = self.form.define_fold(select.clone(), Kind::Last, value.clone());
+        }
+        Some(Branch { select: Select::default().and(self.form.exists(select)), columns })
+    }
+}
+
+/// An expression about `from` and its key, said of the `row` of any key that stands for it.
+fn sealed(form: &mut Form, value: Scalar, from: Row, row: Row) -> Scalar {
+    // What is said of stored columns stays in sight, since it narrows their domains.
+    let is_stored = |id| matches!(form.definition(id), Definition::Stored { .. } | Definition::Date(_));
+    if value.as_column().is_none() && value.columns().into_iter().all(is_stored) {
+        return value.map_children(&mut |child| sealed(form, child, from, row));
+    }
+    let ty = value.ty();
+    form.define(Definition::OfAnyKey { row, from, value }, ty)
+}
