@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_sql::{ColumnId, ColumnSet, Field, Rel, Scalar, SortKey, Type, normalize};
+use trefoil_sql::{
+    Aggregate, ColumnId, ColumnSet, Comparison, Field, Frame, Rel, Scalar, SortKey, Type, WindowFunction,
+    normalize,
+};
 
 use crate::cells::Cells;
 use crate::scales::Scales;
@@ -70,12 +73,18 @@ impl Guard<'_> {
             ));
         };
         // A row's place in the order would tell what is masked in it.
-        let read = cells.supports_of(&sorted_by);
+        let asked = Vec::from_iter(keys.iter().map(|key| key.column).filter(|key| sorted_by.contains(key)));
+        let first = cells.of_others(&cells.supports_of(&asked.iter().take(1).copied().collect()));
+        let read = &first | &(&cells.supports_of(&sorted_by) & &cells.repeating);
         self.check_deciding(&rows, &cells, &read);
         cells.row.extend(read);
         self.check_shared(&cells);
         let paged_by = if is_paged { &sorted_by | &implied } else { ColumnSet::new() };
+        if !self.disclosure.suppresses {
+            cells.row.extend(cells.supports_of(&sorted_by));
+        }
         self.mask_before_errors(&mut rows, &cells, &paged_by);
+        let is_unplaced = self.unplaced(&mut rows, &cells, &asked, is_paged);
         // A short page tells how many rows were left out. That must not be the value of a small cell.
         let repeated = &cells.row & &self.repeated;
         let is_one_page =
@@ -97,6 +106,11 @@ impl Guard<'_> {
             true => self.is_hidden(&cells.row),
             false => self.any_is_small(&cells.row),
         };
+        let can_be_unplaced = is_unplaced != Scalar::FALSE;
+        if can_be_unplaced {
+            small_row =
+                Scalar::any([small_row, Scalar::all([is_unplaced.clone(), Scalar::null(Type::Boolean)])]);
+        }
         for field in fields {
             let mut is_small = self.is_masked(field, &cells)?;
             if !self.disclosure.suppresses {
@@ -106,6 +120,10 @@ impl Guard<'_> {
                     let is_unknown = Scalar::all([is_small.clone().is_null(), Scalar::null(Type::Boolean)]);
                     (small_row, is_small) =
                         (Scalar::any([small_row, is_unknown]), coalesce(is_small, Scalar::TRUE));
+                }
+                // Such a row must sort by its true keys, to fail the query just if it is on the page.
+                if can_be_unplaced && is_paged {
+                    is_small = Scalar::all([is_small, !is_unplaced.clone(), !self.any_is_small(&cells.row)]);
                 }
                 guarded
                     .small_cells
@@ -133,7 +151,7 @@ impl Guard<'_> {
         }
         if self.disclosure.suppresses && !is_paged {
             // Only the rows of which it cannot be told are left for the result to deal with.
-            let can_be_unknown = self.has_estimates;
+            let can_be_unknown = self.has_estimates || can_be_unplaced;
             let is_kept =
                 if can_be_unknown { coalesce(!small_row.clone(), Scalar::TRUE) } else { !small_row.clone() };
             rows = rows.filter(is_kept);
@@ -150,6 +168,34 @@ impl Guard<'_> {
             guarded.small_filters.push((self.finished(count, &ColumnSet::from([is_small])), is_small));
         }
         Ok(Guarded { rel: self.finished(rel, &wanted), ..guarded })
+    }
+
+    /// Where one of the `keys` that some `rows` are sorted by is a small cell, and those before it leave the row's place open.
+    fn unplaced(&mut self, rows: &mut Rel, cells: &Cells, keys: &[ColumnId], is_paged: bool) -> Scalar {
+        // A row that is left out still has its place on a page.
+        let filter = if is_paged { Scalar::TRUE } else { !self.any_is_small(&cells.row) };
+        let (mut checked, mut ways) = (cells.row.clone(), Vec::new());
+        for (at, &key) in keys.iter().enumerate() {
+            let supports = &cells.supports_of(&[key].into()) - &checked;
+            if supports.is_empty() || rows.is_unique_on(&keys[..at].iter().copied().collect()) {
+                continue;
+            }
+            let (peers, count) = (
+                self.ids.fresh(Type::Integer),
+                Aggregate { filter: filter.clone(), ..Aggregate::count_rows() },
+            );
+            let functions = vec![(peers, WindowFunction::Aggregate(count, Frame::WHOLE))];
+            *rows = Rel::Window {
+                input: Box::new(rows.take()),
+                partition: keys[..at].to_vec(),
+                order: Vec::new(),
+                functions,
+            };
+            let has_peers = Scalar::from(peers).compare(Comparison::Gt, Scalar::integer(1));
+            ways.push(Scalar::all([self.any_is_small(&supports), has_peers]));
+            checked.extend(supports);
+        }
+        Scalar::any(ways)
     }
 
     /// Adds to some `rows` what is shown of them, to order by. The order that they come in could tell a small cell.

@@ -28,7 +28,7 @@ pub(crate) struct Cells {
     pub repeating: ColumnSet,
     /// What each other column rests on besides.
     pub columns: BTreeMap<ColumnId, ColumnSet>,
-    /// The supports that count a row's own patients. No other may leave a large row out: see [`Guard::check_deciding`].
+    /// The supports that count a row's own patients.
     pub own: ColumnSet,
     /// The supports that count no patient in two rows.
     pub additive: ColumnSet,
@@ -124,10 +124,6 @@ impl Guard<'_> {
             return (node, cells);
         }
         let mut cells = inputs.pop().unwrap_or_default();
-        // Such a row would take those beside it along.
-        if self.is_repeated && matches!(node, Rel::Filter { .. } | Rel::Sort { .. }) {
-            cells.own.clear();
-        }
         match &node {
             Rel::Project { columns, .. } => {
                 cells.columns =
@@ -135,9 +131,19 @@ impl Guard<'_> {
                 let needed = cells.all().into_iter().chain(cells.members.values().flat_map(Members::keys));
                 needed.for_each(|column| pass_through(&mut node, column));
             }
-            Rel::Filter { input, .. } => {
-                let read = cells.supports_of(&node.columns_read());
-                self.check_deciding(input, &cells, &read);
+            Rel::Filter { input, predicate } => {
+                let (mut read, mut deciding) = (ColumnSet::new(), ColumnSet::new());
+                for term in predicate.conjuncts().iter().filter(|term| !self.tests_for_zero(term)) {
+                    let supports = cells.supports_of(&term.columns());
+                    deciding.extend(supports.iter().filter(|&&id| !self.demands_enough(term, id)));
+                    read.extend(supports);
+                }
+                // Many small cells can make a large one, so the aggregate checks those.
+                if place >= Place::Aggregated {
+                    self.summed_up.extend(&(&deciding - &cells.of_others(&deciding)) - &cells.row);
+                    deciding = cells.of_others(&deciding);
+                }
+                self.check_deciding(input, &cells, &deciding);
                 cells.choose_by(read);
             }
             Rel::Sort { limit: Some(_), .. } | Rel::Sort { offset: 1.., .. } => {
@@ -151,6 +157,7 @@ impl Guard<'_> {
                 if self.disclosure.suppresses {
                     let deciding = cells.supports_of(&deciding.collect());
                     self.check_condition(&node, &cells.row, &deciding);
+                    self.checked.extend(&deciding);
                     cells.own.extend(deciding);
                 }
             }
@@ -164,10 +171,10 @@ impl Guard<'_> {
         (node, cells)
     }
 
-    /// Withholds the answer if the `deciding` supports would leave out one of some `rows` for want of other patients
-    /// than its own. That is checked before they decide its presence or its place, so the error tells what masks would.
+    /// Withholds the answer if the `deciding` supports would leave out one of some `rows` that is large itself.
+    /// That is checked before they decide its presence or its place, so the error tells what masks would.
     pub(crate) fn check_deciding(&mut self, rows: &Rel, cells: &Cells, deciding: &ColumnSet) {
-        let others = cells.of_others(deciding);
+        let others = &(deciding - &(&cells.row - &cells.repeating)) - &self.checked;
         if self.can_lose_rows && !others.is_empty() {
             let own = &(&cells.row - &cells.repeating) | &(deciding - &others);
             let is_small = Scalar::any(own.iter().map(|&id| self.is_small(self.at_most(id.into()))));
@@ -176,6 +183,22 @@ impl Guard<'_> {
             let is_few = if may_be_few { Scalar::TRUE } else { self.any_is_small(&others) };
             self.withhold_if_any(rows, Scalar::all([is_few, !is_small]));
         }
+    }
+
+    /// Whether `term` is `n > 0`, of a count whose mask tells as much.
+    fn tests_for_zero(&self, term: &Scalar) -> bool {
+        matches!(term, Scalar::Compare(Comparison::Gt, count, zero) if zero.as_number() == Some(0)
+            && self.disclosure.shows_zeros && count.as_column().is_some_and(|id| self.tallies.contains(&id)))
+    }
+
+    /// Whether `term` is `n >= 11`, where `n` is the count in `support`. A row that it drops is not in PostgreSQL's answer.
+    fn demands_enough(&self, term: &Scalar, support: ColumnId) -> bool {
+        let Scalar::Compare(how @ (Comparison::Ge | Comparison::Gt), count, limit) = term else {
+            return false;
+        };
+        let least = limit.as_number().map(|limit| limit.saturating_add((*how == Comparison::Gt).into()));
+        self.counts.get(&support).is_some_and(|&id| **count == id.into())
+            && least >= Some(self.disclosure.min_cell.into())
     }
 
     /// An inner LIMIT. Where it takes just the first row, that is a value like a scalar subquery's, and is masked if it is small.
@@ -362,6 +385,7 @@ impl Guard<'_> {
                     }
                     cells.additive.extend((!is_join && rows.additive.contains(&support)).then_some(combined));
                     cells.own.extend((is_own || is_checked).then_some(combined));
+                    self.checked.extend(is_checked.then_some(combined));
                     own.insert(combined);
                 }
             }
@@ -372,15 +396,17 @@ impl Guard<'_> {
             needed = &(&rows.row - &rows.repeating) | &rows.supports_of(&grouped_by);
             // A further aggregate may have no need of those keys (see `splits`).
             if place < Place::Aggregated {
-                self.check_deciding(node.inputs()[0], rows, &(&needed - &rows.own));
+                self.check_deciding(node.inputs()[0], rows, &(&needed - &(&rows.own & &rows.repeating)));
             }
         }
+        let mut filtering = ColumnSet::new();
         for &support in &needed {
             let splits = !rows.row.contains(&support) || rows.repeating.contains(&support);
             let borne = rows.columns.iter().filter(|(_, own)| own.contains(&support)).map(|(id, _)| *id);
             let borne = splits.then(|| ColumnSet::from_iter(borne));
             for combined in self.combined(rows, support, &Aggregate::count_rows()) {
                 let id = self.add_combined(&mut node, &mut counted, &mut recounts, rows, combined);
+                filtering.extend(self.summed_up.contains(&support).then_some(id));
                 of_groups.push((id, borne.clone()));
             }
         }
@@ -389,10 +415,13 @@ impl Guard<'_> {
         let best = (can_differ && !needed.is_empty()).then(|| self.best_row(&mut node, &needed));
         let node = self.recounted(node, recounts, &mut cells);
         for (id, _) in &mut of_groups {
+            let has_filtered = filtering.remove(id);
             *id = best.map_or(*id, |best| self.unless_shown(&mut supports, &mut cells, *id, best));
+            filtering.extend(has_filtered.then_some(*id));
             cells.row.insert(*id);
         }
         let node = node.extend(counted).extend(supports).extend(tests);
+        self.check_deciding(&node, &Cells { row: &cells.row - &filtering, ..cells.clone() }, &filtering);
         self.note_splits(&node, &mut cells, &grouped_by, of_groups, place);
         self.tested(node, cells, test)
     }

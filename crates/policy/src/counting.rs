@@ -103,6 +103,10 @@ impl Guard<'_> {
                     not_own.extend(&supports);
                 }
             }
+            let is_tally = aggregate.function == AggregateFunction::Count
+                || aggregate.function == AggregateFunction::Sum
+                    && self.lineage.of(&aggregate.argument).is_indicator;
+            self.tallies.extend((is_tally && supports.len() == 1 && of_left.is_empty()).then_some(*id));
             cells.columns.insert(*id, supports);
         }
         if is_public {

@@ -44,13 +44,10 @@ impl Guard<'_> {
                 self.check_condition(&theirs, &right.row, &read[1]);
             }
         }
-        // A row's own small cell leaves out just that row, unless the join repeats it beside other cells.
         let is_alone = [is_once[0] || is_lookup || right.is_public(), is_once[1] || left.is_public()];
         for (side, (rows, cells)) in [(&ours, &left), (&theirs, &right)].into_iter().enumerate() {
             if kind == JoinKind::Inner {
-                let mut cells = cells.clone();
-                cells.own.retain(|_| is_alone[side]);
-                self.check_deciding(rows, &cells, &read[side]);
+                self.check_deciding(rows, cells, &read[side]);
             }
         }
         let keeps_own = [

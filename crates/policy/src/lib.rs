@@ -165,7 +165,7 @@ impl Disclosure {
             ),
         };
         let why = format!(
-            "{why}. Or a small cell would take large rows with it, through a subquery, an outer join, a window, an inner \
+            "{why}. Or a small cell would take large rows with it, through HAVING, a join, a subquery, an outer join, a window, an inner \
              LIMIT or the other groups, that decides which rows there are or their order: use wider groups there, or leave \
              that step out. Where zeros are hidden, a large row with no match does that too: write a JOIN for IN"
         );
@@ -278,8 +278,12 @@ struct Guard<'a> {
     is_compared: bool,
     /// Whether suppression could leave a row out of the answer for the relation at hand, and not just mask a value.
     can_lose_rows: bool,
-    /// Whether an inner join will put each row at hand beside several others.
-    is_repeated: bool,
+    /// The supports that withhold the answer wherever they would leave out a large row.
+    checked: ColumnSet,
+    /// The supports of cells that have filtered the rows of an aggregate.
+    summed_up: ColumnSet,
+    /// The aggregates that are zero just if nobody is behind them.
+    tallies: ColumnSet,
     /// The supports of a page whose rows are all large, or all small.
     paged: ColumnSet,
     distinct_rows: Vec<DistinctRows>,
@@ -333,7 +337,9 @@ impl<'a> Guard<'a> {
             ranks: ColumnSet::new(),
             is_compared: false,
             can_lose_rows: disclosure.suppresses,
-            is_repeated: false,
+            checked: ColumnSet::new(),
+            summed_up: ColumnSet::new(),
+            tallies: ColumnSet::new(),
             paged: ColumnSet::new(),
             distinct_rows: Vec::new(),
             merged_keys: BTreeMap::new(),
@@ -412,20 +418,14 @@ impl<'a> Guard<'a> {
         let summed_up = match &rel {
             Rel::Aggregate { keys, .. } if keys.is_empty() => Some(0),
             Rel::Join { kind, .. } if *kind == JoinKind::Single || !kind.keeps_right_columns() => Some(1),
+            Rel::Join { kind: JoinKind::Left, right, .. } if right.is_unique_on(&ColumnSet::new()) => Some(1),
             _ => None,
         };
-        let repeats = match &rel {
-            Rel::Join { kind: JoinKind::Inner, left, right, on } => {
-                vec![!right.matches_once(on), !left.matches_once(on)]
-            }
-            _ => Vec::new(),
-        };
         let mut node = rel.map_inputs(&mut |input| {
-            let (first, outside) = (self.overall.len(), (self.can_lose_rows, self.is_repeated));
+            let (first, outside) = (self.overall.len(), self.can_lose_rows);
             self.can_lose_rows &= summed_up != Some(known.len());
-            self.is_repeated |= repeats.get(known.len()) == Some(&true);
             let (input, of_input) = self.relation(input, below);
-            (self.can_lose_rows, self.is_repeated) = outside;
+            self.can_lose_rows = outside;
             known.push(of_input);
             overall.push(self.overall.split_off(first));
             input

@@ -267,10 +267,10 @@ fn the_order_of_a_window_leaves_no_row_out_and_tells_nothing() {
         (&ranked(own), "F 1; M ?"),
         (&ranked(&format!("-{own}")), "F 2; M ?"),
         (&ranked("COUNT(*)"), "M 1; F 2"),
-        (&format!("{} ORDER BY {few}", ranked(few)), "F 1"),
         (&format!("{} ORDER BY 1 LIMIT 5", ranked(few)), "F 1; M ?"),
         (&format!("{} LIMIT 1", ranked("COUNT(*)")), "M 1"),
     ]);
+    network.loses_no_row(&[&format!("{} ORDER BY {few}", ranked(few))]);
     network.declines("the order of a window", &[&format!("{SUPPRESS} {} LIMIT 5", ranked(few))]);
     Network::new(Disclosure::self_service(11)).shows(&[(&ranked(few), "F ?; M ?")]);
 }
@@ -329,9 +329,9 @@ fn a_small_cell_that_is_united_with_rows_leaves_its_large_row_in() {
         ),
         (&format!("SELECT k, MAX(n + few) FROM {united} GROUP BY 1 ORDER BY 1"), "F 460; M 462; all ?"),
         (&format!("SELECT few, MAX(n) FROM {united} GROUP BY 1 ORDER BY 1"), "230 230"),
-        (&format!("SELECT k, MAX(n) FROM {united} WHERE n - few = 39 GROUP BY 1"), ""),
         (&format!("SELECT SUM(few) FROM {united}"), "9211"),
     ]);
+    network().loses_no_row(&[&format!("SELECT k, MAX(n) FROM {united} WHERE n - few = 39 GROUP BY 1")]);
 }
 
 #[test]

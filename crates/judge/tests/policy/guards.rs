@@ -12,9 +12,11 @@ fn a_small_cell_that_a_join_s_condition_reads_shows_in_no_row_and_no_key() {
     let on = "ON c.sex = a.sex AND z > a.n";
     let total = "(SELECT SUM(zip3) AS total FROM patients) AS s";
     for network in both_researchers() {
+        network.loses_no_row(&[
+            &format!("SELECT a.sex FROM {BY_SEX} AS a JOIN {OWN_SUMS} AS c {on}"),
+            &format!("SELECT a.sex FROM {OWN_SUMS} AS c JOIN {BY_SEX} AS a {on}"),
+        ]);
         network.shows(&[
-            (&format!("SELECT a.sex FROM {BY_SEX} AS a JOIN {OWN_SUMS} AS c {on}"), ""),
-            (&format!("SELECT a.sex FROM {OWN_SUMS} AS c JOIN {BY_SEX} AS a {on}"), ""),
             (
                 &format!("SELECT sex, COALESCE(z, total) FROM {OWN_SUMS} AS c LEFT JOIN {total} ON z = total ORDER BY 1"),
                 "F ?; M ?",

@@ -445,15 +445,9 @@ fn in_self_service_small_other_groups_do_not_take_the_large_one() {
         &format!("{zips} HAVING COUNT(*) > 29"),
         &format!("{zips} HAVING COUNT(*) > 30"),
     ]);
-    network.shows(&[
-        (&format!("{zips} ORDER BY 1"), "230 ?"),
-        // These are left out for their own cells.
-        (
-            "SELECT g, n FROM (VALUES (1900), (1950), (1)) AS v (g)
-             LEFT JOIN (SELECT birth_year, COUNT(*) AS n FROM patients GROUP BY 1) AS y ON birth_year = g ORDER BY 2",
-            "1950 19",
-        ),
-    ]);
+    network.shows(&[(&format!("{zips} ORDER BY 1"), "230 ?")]);
+    network.loses_no_row(&["SELECT g, n FROM (VALUES (1900), (1950), (1)) AS v (g)
+        LEFT JOIN (SELECT birth_year, COUNT(*) AS n FROM patients GROUP BY 1) AS y ON birth_year = g ORDER BY 2"]);
 }
 
 #[test]
@@ -492,4 +486,51 @@ fn in_self_service_the_largest_groups_can_be_picked_beside_small_ones() {
             "3 ?; 4 ?",
         ),
     ]);
+}
+
+/// Both rows are large. The cell has 15 women, and 5 men.
+const WITH_A_SMALL_CELL: &str =
+    "SELECT sex, COUNT(*) AS n, COUNT(*) FILTER (WHERE birth_year = 1951) AS late FROM patients GROUP BY 1";
+
+#[test]
+fn a_small_sort_key_is_masked_where_it_decides_no_place() {
+    for network in both_researchers() {
+        network.shows(&[
+            (&format!("{WITH_A_SMALL_CELL} ORDER BY n DESC, late DESC"), "F 29 15; M 11 ?"),
+            (&format!("{WITH_A_SMALL_CELL} ORDER BY 1, 3"), "F 29 15; M 11 ?"),
+            (&format!("{WITH_A_SMALL_CELL} ORDER BY n, late LIMIT 2"), "M 11 ?; F 29 15"),
+            (&format!("{WITH_A_SMALL_CELL} ORDER BY late DESC LIMIT 1"), "F 29 15"),
+        ]);
+    }
+}
+
+#[test]
+fn a_query_may_ask_for_just_the_large_counts_of_patients() {
+    let late = "COUNT(DISTINCT patient_id) FILTER (WHERE birth_year = 1951)";
+    Network::new(Disclosure::approved(11))
+        .shows(&[(&format!("SELECT sex, {late} FROM patients GROUP BY 1 HAVING {late} >= 11"), "F 15")]);
+}
+
+#[test]
+fn a_large_row_does_not_go_with_a_small_cell_of_its_own() {
+    for network in both_researchers() {
+        for sql in [
+            "SELECT * FROM c ORDER BY late LIMIT 1",
+            "SELECT * FROM c ORDER BY late",
+            "SELECT * FROM c ORDER BY n > 0, late DESC LIMIT 2",
+            "SELECT sex FROM c ORDER BY late",
+            "SELECT * FROM c WHERE late > 4",
+            "SELECT * FROM c WHERE late > 5",
+            "SELECT * FROM c WHERE n > 0 OR late > 5",
+            "SELECT * FROM c JOIN (VALUES (5), (15)) AS v (late) USING (late)",
+            "SELECT * FROM c WHERE late IN (SELECT g FROM generate_series(1, 20) AS s (g))",
+            "SELECT * FROM (SELECT * FROM c ORDER BY late LIMIT 1) AS t UNION ALL SELECT 'U', 0, 0",
+            "SELECT * FROM c UNION SELECT 'U', 0, 0",
+        ] {
+            network.declines(
+                "the disclosure policy",
+                &[&format!("{SUPPRESS} WITH c AS ({WITH_A_SMALL_CELL}) {sql}")],
+            );
+        }
+    }
 }

@@ -246,7 +246,7 @@ fn suppression_masks_cells_and_leaves_out_only_the_rows_whose_keys_would_tell() 
             // A row that is left out still takes its place on the page.
             ("SELECT birth_year, COUNT(*) FROM patients GROUP BY 1 ORDER BY 1 LIMIT 2", "1950 19"),
             ("SELECT sex, COUNT(*) FILTER (WHERE zip3 = 231) FROM patients WHERE sex = 'M' GROUP BY 1", "M ?"),
-            ("SELECT sex, COUNT(*) FILTER (WHERE zip3 = 231) FROM patients WHERE sex = 'M' GROUP BY 1 ORDER BY 2", ""),
+            ("SELECT sex, COUNT(*) FILTER (WHERE zip3 = 231) FROM patients WHERE sex = 'M' GROUP BY 1 ORDER BY 1, 2", "M ?"),
         ]);
     }
 }
@@ -365,7 +365,7 @@ fn a_small_cell_does_not_decide_which_rows_a_limit_keeps() {
     let rows = "WITH c AS (SELECT SUM(zip3) FILTER (WHERE VICTIM) AS n FROM patients),
         u AS (SELECT 0 AS g FROM generate_series(1, 299) AS s (g), c WHERE g <= n UNION ALL SELECT g FROM generate_series(1, 300) AS s (g))";
     for mut network in both_researchers() {
-        network.hides(&[&format!(
+        network.loses_no_row(&[&format!(
             "{rows} SELECT 300 - g FROM (SELECT g FROM u ORDER BY g LIMIT 300) AS t ORDER BY g DESC LIMIT 1"
         )]);
         network.answers(&[
@@ -373,7 +373,7 @@ fn a_small_cell_does_not_decide_which_rows_a_limit_keeps() {
         ]);
     }
     Network::new(Disclosure::self_service(11))
-        .hides(&[&format!("{rows} SELECT g FROM u ORDER BY g LIMIT 300")]);
+        .loses_no_row(&[&format!("{rows} SELECT g FROM u ORDER BY g LIMIT 300")]);
 }
 
 #[test]

@@ -189,12 +189,16 @@ fn where_zeros_are_hidden_no_match_fails_a_query_as_a_few_do() {
 
 #[test]
 fn a_small_cell_takes_no_group_away_that_has_a_large_row() {
-    let own = "SELECT MAX(sex) FILTER (WHERE VICTIM), 1 FROM patients";
-    let summed = |rows: &str| {
+    let own = "SELECT sex, 1 FROM patients WHERE VICTIM GROUP BY 1";
+    let summed = |rows: &str, own: &str| {
         format!("SELECT sex, SUM(n) FROM ({rows} UNION ALL {own}) AS t (sex, n) GROUP BY 1 ORDER BY 1")
     };
-    Network::new(Disclosure::approved(11))
-        .shows(&[(&summed(BY_SEX), "F 29; M ?"), (&summed("VALUES ('F', 0), ('M', 0)"), "F 0; M ?")]);
+    let network = Network::new(Disclosure::approved(11));
+    network.shows(&[
+        (&summed(BY_SEX, own), "F 29; M ?"),
+        (&summed("VALUES ('F', 0), ('M', 0)", own), "F 0; M ?"),
+    ]);
+    network.loses_no_row(&[&summed(BY_SEX, "SELECT MAX(sex) FILTER (WHERE VICTIM), 1 FROM patients")]);
 }
 
 #[test]

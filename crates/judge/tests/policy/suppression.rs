@@ -177,7 +177,11 @@ fn whatever_suppression_shows_of_a_random_aggregate_is_right() {
                 assert!(is_part_of(shown.rows, whole.rows), "seed {seed}: {sql}");
             }
             Err(error) => {
-                assert!(error.to_string().contains("this query returns rows"), "seed {seed}: {sql}: {error}")
+                let reasons = ["this query returns rows", "would take large rows"];
+                assert!(
+                    reasons.iter().any(|why| error.to_string().contains(why)),
+                    "seed {seed}: {sql}: {error}"
+                )
             }
         }
     }

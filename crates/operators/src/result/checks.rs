@@ -72,6 +72,7 @@ fn untold(min_cell: u32) -> String {
     format!(
         "withheld by the disclosure policy: the parties cannot tell whether a row has {min_cell} patients behind each \
          value, since it is made of smaller groups that may have the same ones. Make the inner groups wider, or aggregate in one step. \
-         Or a subquery or a window of a few patients has decided which rows a large group has: make it wider"
+         Or a subquery or a window of a few patients has decided which rows a large group has: make it wider. \
+         Or a small cell in ORDER BY would take large rows with it: order by the keys"
     )
 }

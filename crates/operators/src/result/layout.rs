@@ -97,8 +97,8 @@ impl std::fmt::Display for Suppression {
         let cells = if *masked_cells == 1 { "cell is" } else { "cells are" };
         write!(
             f,
-            "small cells are suppressed: {masked_cells} {cells} masked as NULL, and any row whose keys or place \
-             rest on fewer than {min_cell} patients is left out"
+            "small cells are suppressed: {masked_cells} {cells} masked as NULL, and any row of fewer than \
+             {min_cell} patients is left out"
         )
     }
 }
