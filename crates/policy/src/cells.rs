@@ -188,7 +188,7 @@ impl Guard<'_> {
     /// Whether `term` is `n > 0`, of a count whose mask tells as much.
     fn tests_for_zero(&self, term: &Scalar) -> bool {
         matches!(term, Scalar::Compare(Comparison::Gt, count, zero) if zero.as_number() == Some(0)
-            && self.disclosure.shows_zeros && count.as_column().is_some_and(|id| self.tallies.contains(&id)))
+            && self.disclosure.suppresses && self.disclosure.shows_zeros && count.as_column().is_some_and(|id| self.tallies.contains(&id)))
     }
 
     /// Whether `term` is `n >= 11`, where `n` is the count in `support`. A row that it drops is not in PostgreSQL's answer.

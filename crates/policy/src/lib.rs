@@ -374,6 +374,13 @@ impl<'a> Guard<'a> {
                 }
             }
         }
+        // A union gives the supports new names, by which no aggregate would know them.
+        for (input, known) in node.inputs().into_iter().zip(&known) {
+            if let (Rel::UnionAll { .. }, Known::Cells(cells)) = (&node, known) {
+                let own = Cells { row: &cells.row - &self.summed_up, ..cells.clone() };
+                self.check_deciding(input, &own, &(&cells.row & &self.summed_up));
+            }
+        }
         self.lineage.follow(&node, self.schema);
         self.scales.follow(&node);
         let stand_ins = self.follow_constants(&mut node);

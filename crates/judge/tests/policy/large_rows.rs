@@ -499,9 +499,10 @@ fn a_small_sort_key_is_masked_where_it_decides_no_place() {
             (&format!("{WITH_A_SMALL_CELL} ORDER BY n DESC, late DESC"), "F 29 15; M 11 ?"),
             (&format!("{WITH_A_SMALL_CELL} ORDER BY 1, 3"), "F 29 15; M 11 ?"),
             (&format!("{WITH_A_SMALL_CELL} ORDER BY n, late LIMIT 2"), "M 11 ?; F 29 15"),
-            (&format!("{WITH_A_SMALL_CELL} ORDER BY late DESC LIMIT 1"), "F 29 15"),
         ]);
     }
+    Network::new(Disclosure::approved(11))
+        .shows(&[(&format!("{WITH_A_SMALL_CELL} ORDER BY late DESC LIMIT 1"), "F 29 15")]);
 }
 
 #[test]

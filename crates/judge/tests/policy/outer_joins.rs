@@ -195,7 +195,7 @@ fn a_small_cell_takes_no_group_away_that_has_a_large_row() {
     };
     let network = Network::new(Disclosure::approved(11));
     network.shows(&[
-        (&summed(BY_SEX, own), "F 29; M ?"),
+        (&summed(BY_SEX, own), "F 29; M 12"),
         (&summed("VALUES ('F', 0), ('M', 0)", own), "F 0; M ?"),
     ]);
     network.loses_no_row(&[&summed(BY_SEX, "SELECT MAX(sex) FILTER (WHERE VICTIM), 1 FROM patients")]);
