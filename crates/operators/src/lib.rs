@@ -25,7 +25,7 @@ pub use number::{Number, Sum};
 pub use ordered::{Merged, Ordered};
 pub use result::{
     CellChecks, DataError, Finished, Heading, Kind, OnSmall, Page, ResultLayout, Rows, Suppression, finish,
-    first_rows,
+    first_rows, mark_headings,
 };
 pub use table::Table;
 pub use value::{Listing, Value};

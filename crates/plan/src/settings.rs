@@ -22,7 +22,7 @@ pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanErro
             span: Some(span.clone()),
             help: Some(format!(
                 "the settings are `SET join_rows = N;`, with N from 1 to {MAX_JOIN_ROWS}, `SET sort_method = 'shuffle';`, \
-                 `'network'` or `'cheapest'`, and `SET small_cells = 'suppress';` or `'withhold'`"
+                 `'network'` or `'cheapest'`, and `SET small_cells = 'mark';`, `'suppress'` or `'withhold'`"
             )),
         })?;
         read = span.end;
@@ -46,8 +46,9 @@ fn apply(setting: &str, options: &mut Options) -> Option<()> {
         ("sort_method", "shuffle") => options.sort.shuffles = Shuffles::Always,
         ("sort_method", "cheapest") => options.sort.shuffles = Shuffles::WhereCheaper,
         // On an open network no cell is small.
-        ("small_cells", how @ ("suppress" | "withhold")) => {
-            options.disclosure.iter_mut().for_each(|disclosure| disclosure.suppresses = how == "suppress");
+        ("small_cells", how @ ("mark" | "suppress" | "withhold")) => {
+            options.marks_suppression = how == "mark";
+            options.disclosure.iter_mut().for_each(|disclosure| disclosure.suppresses = how != "withhold");
         }
         // Texts that a steward has approved may still have this. Patients are always counted exactly.
         ("patient_counts", "exact" | "cheapest") => {}

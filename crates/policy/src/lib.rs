@@ -182,7 +182,7 @@ impl Disclosure {
         let or_none = if self.shows_zeros { "" } else { ", or none" };
         format!(
             "withheld by the disclosure policy: a cell has fewer than {} patients{but}{or_none}. Use wider groups; \
-             or, to mask such cells, put `SET small_cells = 'suppress';` before the query",
+             or, to mask such cells, put `SET small_cells = 'mark';` before the query",
             self.min_cell
         )
     }

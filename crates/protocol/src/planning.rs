@@ -66,6 +66,7 @@ pub fn check_newest(schema: &Schema, newest: &Schema, sql: &str, permit: &Permit
 pub struct Describe {
     pub schema: Arc<Schema>,
     pub sql: String,
+    pub marks_suppression: bool,
 }
 
 impl Work for Describe {
@@ -73,8 +74,7 @@ impl Work for Describe {
     type Output = (Vec<Heading>, ZoneUse);
 
     fn run(self) -> Result<(Vec<Heading>, ZoneUse), Refusal> {
-        let (fields, zone_use) = trefoil_plan::fields(&self.schema, &self.sql)
-            .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
-        Ok((fields.iter().map(Heading::of).collect(), zone_use))
+        trefoil_plan::describe(&self.schema, &self.sql, self.marks_suppression)
+            .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
     }
 }

@@ -26,6 +26,10 @@ pub const DATA_CORRUPTED: &str = "XX001";
 /// PostgreSQL's words, on which drivers prepare the statement anew.
 pub const CHANGED_RESULT_TYPE: &str = "cached plan must not change result type";
 
+/// JDBC cuts a text at each semicolon, and its `executeQuery` takes only one statement.
+const SET_APART: &str =
+    "in JDBC, execute the SET by itself first. Any client can also connect with options=-c NAME=VALUE";
+
 /// A statement's failure.
 #[derive(Debug)]
 pub struct Error {
@@ -54,7 +58,10 @@ impl Error {
             QueryError::Failed(Failure::Unavailable(_)) => CONNECTION_FAILURE,
             QueryError::Failed(Failure::Tampered(_)) => DATA_CORRUPTED,
         };
-        let QueryError::Sql { message, span, help } = error else { return Error::new(code, error) };
+        let QueryError::Sql { message, span, help } = error else {
+            let hint = error.to_string().contains("`SET ").then(|| SET_APART.to_owned());
+            return Error { hint, ..Error::new(code, error) };
+        };
         let own =
             |span: Range<usize>| Some(span.start.checked_sub(prefix_len)?..span.end.checked_sub(prefix_len)?);
         let span = span.and_then(own).filter(|span| text.get(span.clone()).is_some());

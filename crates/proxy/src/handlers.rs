@@ -33,7 +33,7 @@ use crate::error::{BAD_QUERY, DATA_EXCEPTION, Error, LOGIN_REFUSED};
 use crate::session::{Outcome, Session};
 use crate::text::{Literal, Text};
 use crate::transaction::Status;
-use crate::{untyped, values};
+use crate::{settings, untyped, values};
 
 const NOTICE_EVERY: Duration = Duration::from_secs(5);
 /// `pgwire` reserves room for all the rows that a client allows. A larger limit is beyond any answer's size.
@@ -217,7 +217,7 @@ impl SimpleQueryHandler for Session {
         C: ClientInfo + Sink<Message> + Unpin + Send,
     {
         let mut responses = Vec::new();
-        for statement in text_of(query)?.statements().collect::<Vec<_>>() {
+        for statement in settings::commands(&text_of(query)?)? {
             match respond(self, client, statement, &Format::UnifiedText, None).await {
                 Ok(response) => responses.push(response),
                 Err(error) => {
@@ -304,7 +304,7 @@ impl QueryParser for Extended {
     {
         let text = text_of(sql)?;
         let types = (0..text.parameters()).map(|index| types.get(index).cloned().flatten()).collect();
-        match text.statements().collect::<Vec<_>>()[..] {
+        match settings::commands(&text)?[..] {
             [] => Ok(None),
             [sql] => Ok(Some(Prepared { sql: sql.to_owned(), types, described: Arc::default() })),
             _ => Err(Error::new(BAD_QUERY, "a prepared statement holds one command").into()),

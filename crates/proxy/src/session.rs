@@ -80,14 +80,16 @@ impl Session {
 
     /// The columns that `statement` would return now. It is not sent to the parties.
     pub async fn describe(&self, statement: &str) -> Result<Vec<Heading>, Error> {
-        let text = Text::new(statement)?;
+        let mut settings = self.settings.lock().clone();
+        let text = settings.apply_leading(statement)?;
+        let marks = settings.marks_suppression() && self.network.profile.network.policy.rules().is_some();
         match text.word(0).as_str() {
             "show" => Ok(self.show(&text)?.columns),
             "explain" => Ok(one_column("QUERY PLAN", []).columns),
             "" | "select" | "with" | "values" if !statement.is_empty() => {
                 match self.ask_catalog(&text).await? {
                     Some(rows) => Ok(rows.columns),
-                    None => Ok(self.describe_query(&text).await?.0),
+                    None => Ok(self.describe_query(&text, marks).await?.0),
                 }
             }
             _ => Ok(Vec::new()),
@@ -95,10 +97,10 @@ impl Session {
     }
 
     /// The parties know no zone, so a query that may depend on it is refused here.
-    async fn describe_query(&self, text: &Text<'_>) -> Result<(Vec<Heading>, ZoneUse), Error> {
+    async fn describe_query(&self, text: &Text<'_>, marks: bool) -> Result<(Vec<Heading>, ZoneUse), Error> {
         let (schema, views) = (self.schema().await?, self.views()?);
         views::check(&views, text, &schema)?;
-        let (columns, zone_use) = views::describe(&views, text, schema).await?;
+        let (columns, zone_use) = views::describe(&views, text, schema, marks).await?;
         self.zone().check_query(&zone_use).map(|()| (columns, zone_use))
     }
 
@@ -109,7 +111,7 @@ impl Session {
         if !may_depend || self.zone() == Zone::Utc {
             return Ok(ZoneUse::default());
         }
-        Ok(self.describe_query(text).await?.1)
+        Ok(self.describe_query(text, false).await?.1)
     }
 
     /// Runs a statement that was sent by itself. Dropping the future cancels it on the cluster.
@@ -135,6 +137,7 @@ impl Session {
             return Err(Error::new(FAILED_TRANSACTION, why));
         }
         self.transaction.lock().enter(self.point());
+        let text = self.settings.lock().apply_leading(statement)?;
         Ok(match (text.word(0).as_str(), text.word(1).as_str()) {
             ("" | "select" | "with" | "values", _) => Outcome::Rows(self.select(&text, progress).await?),
             ("explain", _) => Outcome::Rows(self.explain(&Text::new(text.from(1))?).await?),

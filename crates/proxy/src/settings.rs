@@ -1,6 +1,7 @@
 //! One connection's settings. Whatever could change an answer is honoured or refused, and never ignored.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::catalog::SERVER_VERSION;
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
@@ -98,6 +99,18 @@ impl Settings {
         self.values.get(TIME_ZONE).map_or(Zone::Utc, |name| Zone::named(name))
     }
 
+    pub fn marks_suppression(&self) -> bool {
+        self.values.get("small_cells").is_some_and(|how| how.eq_ignore_ascii_case("mark"))
+    }
+
+    /// Applies the settings with which one of the [`commands`] begins, and returns its last statement.
+    pub fn apply_leading<'a>(&mut self, command: &'a str) -> Result<Text<'a>, Error> {
+        let text = Text::new(command)?;
+        let [settings @ .., last] = &text.statements().collect::<Vec<_>>()[..] else { return Ok(text) };
+        settings.iter().try_for_each(|setting| self.apply(&Text::new(setting)?))?;
+        if settings.is_empty() { Ok(text) } else { Text::new(last) }
+    }
+
     /// What goes before each query.
     pub fn as_sql(&self) -> String {
         let sent = self.values.iter().filter(|(name, _)| QUERY_SETTINGS.contains(&name.as_str()));
@@ -165,6 +178,24 @@ impl Settings {
             None => Err(unknown(name)),
         }
     }
+}
+
+/// The statements of `text`, but a query is one command with the query settings before it, as it is on the command line.
+/// Drivers give their callers only the first result of a text, or prepare only a text of one command.
+pub fn commands<'a>(text: &Text<'a>) -> Result<Vec<&'a str>, Error> {
+    let (mut commands, mut is_query) = (Vec::<Range<usize>>::new(), false);
+    for place in text.statement_places().rev() {
+        let statement = Text::new(&text.text[place.clone()])?;
+        let is_setting = statement.word(0) == "set" && QUERY_SETTINGS.contains(&statement.word(1).as_str());
+        match commands.last_mut() {
+            Some(query) if is_query && is_setting => query.start = place.start,
+            _ => {
+                is_query = statement.is_query();
+                commands.push(place);
+            }
+        }
+    }
+    Ok(commands.into_iter().rev().map(|place| &text.text[place]).collect())
 }
 
 /// Refuses a `BEGIN` or a `SET TRANSACTION` that asks for one snapshot throughout.

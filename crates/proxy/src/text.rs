@@ -85,8 +85,17 @@ impl<'a> Text<'a> {
 
     /// The statements that are not empty, without their semicolons.
     pub fn statements(&self) -> impl Iterator<Item = &'a str> {
+        self.statement_places().map(|place| &self.text[place])
+    }
+
+    pub(crate) fn statement_places(&self) -> impl DoubleEndedIterator<Item = Range<usize>> {
         let statements = self.tokens.split(|(token, _)| *token == Token::SemiColon);
-        statements.filter_map(|tokens| Some(&self.text[tokens.first()?.1.start..tokens.last()?.1.end]))
+        statements.filter_map(|tokens| Some(tokens.first()?.1.start..tokens.last()?.1.end))
+    }
+
+    /// Whether it begins as a query does.
+    pub fn is_query(&self) -> bool {
+        !self.tokens.is_empty() && matches!(self.word(0).as_str(), "" | "select" | "with" | "values")
     }
 
     /// Whether no statement has been begun and not ended.

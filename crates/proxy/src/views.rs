@@ -275,16 +275,17 @@ pub async fn describe(
     views: &[View],
     query: &Text<'_>,
     schema: Arc<Schema>,
+    marks_suppression: bool,
 ) -> Result<(Vec<Heading>, ZoneUse), Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
-    let described = sandbox::run(&Describe { schema, sql }).await;
+    let described = sandbox::run(&Describe { schema, sql, marks_suppression }).await;
     described.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
 }
 
 /// As [`describe`], while the file of the views is locked.
 fn columns(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<Vec<Heading>, Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
-    sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql })
+    sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql, marks_suppression: false })
         .map(|(columns, _)| columns)
         .map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
 }

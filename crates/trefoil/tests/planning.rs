@@ -94,7 +94,11 @@ impl Drop for Client {
 #[tokio::test]
 async fn a_child_is_stopped_at_its_limits() {
     sandbox::enable(env!("CARGO_BIN_EXE_trefoil").into());
-    let describe = |sql: String| Describe { schema: Schema::parse(SCHEMA, 2).unwrap().into(), sql };
+    let describe = |sql: String| Describe {
+        schema: Schema::parse(SCHEMA, 2).unwrap().into(),
+        sql,
+        marks_suppression: false,
+    };
     let (brief, small) =
         (Limits { processor_s: 1, ..Limits::FULL }, Limits { memory_bytes: 32 << 20, ..Limits::FULL });
     let doubling = "SELECT x || x AS x FROM (".repeat(40) + "SELECT 'a' AS x" + &") t".repeat(40);

@@ -31,6 +31,10 @@ impl Proxy {
         command
     }
 
+    fn java(&self, file: &str) -> Ended {
+        Ended::of(self.client("java").args(["-cp", "/usr/share/java/postgresql.jar", file]))
+    }
+
     fn psql(&self, command: &str) -> Ended {
         Ended::of(self.client("psql").args(["-XAt", "-c", command]))
     }
@@ -62,11 +66,40 @@ fn psql_python_r_and_jdbc() {
 
     Ended::of(proxy.client("python3").arg("analysis.py")).succeeds();
     Ended::of(proxy.client("Rscript").arg("analysis.R")).succeeds();
-    Ended::of(proxy.client("java").args(["-cp", "/usr/share/java/postgresql.jar", "Analysis.java"]))
-        .succeeds();
+    proxy.java("Analysis.java").succeeds();
 
     network.kill(|node| node["role"] == "worker" && node["party"] == 1);
     Ended::of(proxy.client("python3").arg("cancel.py")).succeeds();
+}
+
+/// Under the default policy. Half of ward a's 40 patients cost much, and 3 of the 40 in ward b,c. The ICU has 5.
+fn small_cells() -> Network {
+    let network = Network::guarded();
+    let visit = |person: usize| {
+        let (ward, is_dear) = (["a", "b,c", "icu"][person / 40], (20..43).contains(&person));
+        format!("{person},1,2021-03-01,\"{ward}\",{}\n", if is_dear { 99 } else { 1 })
+    };
+    network.upload(1, "first", &(0..85).map(visit).collect::<String>()).succeeds();
+    network
+}
+
+#[test]
+fn the_advice_of_a_withheld_answer_shows_every_client_what_is_suppressed() {
+    const SOME: &str = "any that rest on fewer than 11 patients";
+    const ALL: &str = "all, if there are any: each rests on fewer than 11 patients";
+    let network = small_cells();
+    let proxy = Proxy::start(&network);
+    Ended::of(proxy.client("python3").arg("suppression.py")).succeeds();
+    Ended::of(proxy.client("Rscript").arg("suppression.R")).succeeds();
+    assert_eq!(proxy.java("Suppression.java").succeeds(), format!("dear|{SOME}\nnull|{ALL}\n"));
+
+    let sql = "SET small_cells = 'mark';
+               SELECT ward, COUNT(*) FILTER (WHERE cost > 50) AS dear FROM visits GROUP BY 1 ORDER BY 1 DESC";
+    let csv = |verb, what: &str| Ended::of(network.client(verb, "researcher").args(["--format=csv", what]));
+    let marked = format!("ward,dear,masked_cells,rows_left_out\n\"b,c\",,dear,{SOME}\na,20,,{SOME}\n");
+    assert_eq!(csv("query", sql).succeeds(), marked);
+    let ticket = Ended::of(network.client("query --detach", "researcher").arg(sql)).succeeds();
+    assert_eq!(csv("fetch", ticket.trim()).succeeds(), marked);
 }
 
 #[test]
@@ -115,8 +148,7 @@ fn parameters_and_types_are_as_in_postgresql_across_a_change_of_the_schema() {
     let mut alter = network.dev("alter");
     alter.arg("--schema").arg(network.write("later.sql", later));
 
-    Ended::of(proxy.client("java").args(["-cp", "/usr/share/java/postgresql.jar", "Prepared.java"]))
-        .succeeds();
+    proxy.java("Prepared.java").succeeds();
     let mut python = proxy.client("python3");
     Ended::of(python.args(["prepared.py", judge.address()]).arg(alter.get_program()).args(alter.get_args()))
         .succeeds();

@@ -11,6 +11,7 @@ use trefoil_schema::Datum;
 use trefoil_schema::calendar::MICROS_PER_DAY;
 use trefoil_sql::{DeclaredType, Field, Type};
 
+use super::marks;
 use crate::value::{Clear, Encoding, numbers_of};
 
 /// What the planes of a result mean. It is public.
@@ -26,8 +27,15 @@ pub struct ResultLayout<Unit = BigInt> {
     pub(super) columns: Vec<ColumnLayout<Unit>>,
     /// The order that is left to the client.
     pub(super) order: Vec<Direction>,
-    /// The least cell, if smaller ones are suppressed.
-    pub(super) suppressed_below: Option<u32>,
+    pub(super) small_cells: SmallCells,
+}
+
+/// What becomes of the cells below the least, which is given. The first two are stored as an `Option<u32>` is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum SmallCells {
+    NotSuppressed,
+    Suppressed(u32),
+    Marked(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,7 +123,8 @@ pub enum DataError {
     Malformed,
 }
 
-type Row = Vec<Option<Clear>>;
+/// The cells of a row, and the names of the columns that are masked in it.
+type Row<'a> = (Vec<Option<Clear>>, Vec<&'a str>);
 
 impl Heading {
     /// The heading of a query's column.
@@ -136,7 +145,7 @@ impl Heading {
 }
 
 impl From<ResultLayout<u8>> for ResultLayout {
-    fn from(ResultLayout { rows, faults, columns, order, suppressed_below }: ResultLayout<u8>) -> Self {
+    fn from(ResultLayout { rows, faults, columns, order, small_cells }: ResultLayout<u8>) -> Self {
         let column = |ColumnLayout { mut heading, width, encoding, unit, has_mask, counts_days }| {
             // Those releases had no floats, and called every such `numeric` a double.
             if heading.kind == Kind::Double {
@@ -145,7 +154,7 @@ impl From<ResultLayout<u8>> for ResultLayout {
             let unit = BigInt::from(10).pow(u32::from(unit));
             ColumnLayout { heading, width, encoding, unit, has_mask, counts_days }
         };
-        Self { rows, faults, columns: columns.into_iter().map(column).collect(), order, suppressed_below }
+        Self { rows, faults, columns: columns.into_iter().map(column).collect(), order, small_cells }
     }
 }
 
@@ -194,40 +203,51 @@ impl ResultLayout {
         if let Some(raised) = flags.iter().position(|flag| flag.get(0)) {
             return Err(DataError::Fault(self.faults[raised].clone()));
         }
-        let (mut rows, masked_cells) = self.cells(planes)?;
-        rows.sort_by(|a, b| {
+        let mut rows = self.cells(planes)?;
+        rows.sort_by(|(a, _), (b, _)| {
             self.order.iter().fold(Ordering::Equal, |so_far, key| so_far.then_with(|| key.compare(a, b)))
         });
+        let (rows, masks): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
         let row = |cells: Vec<Option<Clear>>| {
             self.columns.iter().zip(cells).map(|(column, cell)| column.datum(cell)).collect()
         };
-        let suppression = self.suppressed_below.map(|min_cell| Suppression { min_cell, masked_cells });
-        Ok(Rows {
-            columns: self.headings(),
-            rows: rows.into_iter().map(row).collect::<Result<_, _>>()?,
-            suppression,
-        })
+        let rows = rows.into_iter().map(row).collect::<Result<_, _>>()?;
+        let mut answer = Rows { columns: self.headings(), rows, suppression: None };
+        if let SmallCells::Suppressed(min_cell) | SmallCells::Marked(min_cell) = self.small_cells {
+            answer.suppression =
+                Some(Suppression { min_cell, masked_cells: masks.iter().map(Vec::len).sum() });
+        }
+        if let SmallCells::Marked(min_cell) = self.small_cells {
+            marks::add(&mut answer, &masks, min_cell);
+        }
+        Ok(answer)
     }
 
-    /// The rows, and how many of their cells are masked.
-    fn cells(&self, planes: &[Plane]) -> Result<(Vec<Row>, usize), DataError> {
+    /// If small cells are suppressed, has the answer say so in two more columns. The planes stay the same.
+    pub fn mark_suppression(&mut self) {
+        if let SmallCells::Suppressed(min_cell) = self.small_cells {
+            self.small_cells = SmallCells::Marked(min_cell);
+        }
+    }
+
+    fn cells(&self, planes: &[Plane]) -> Result<Vec<Row<'_>>, DataError> {
         let real: Vec<usize> = (0..self.rows).filter(|&row| planes[0].get(row)).collect();
-        let (mut rows, mut start, mut masked) = (vec![Vec::new(); real.len()], 1, 0);
+        let (mut rows, mut start) = (vec![Row::default(); real.len()], 1);
         for column in &self.columns {
             let (bits, is_known) = (&planes[start..start + column.width], &planes[start + column.width]);
-            for ((cells, &row), code) in
+            start += column.planes();
+            for (((cells, masked), &row), code) in
                 rows.iter_mut().zip(&real).zip(numbers_of(bits, real.iter().copied()))
             {
                 let cell =
                     is_known.get(row).then(|| column.encoding.decode(&code).ok_or(DataError::Malformed));
                 cells.push(cell.transpose()?);
-            }
-            start += column.planes();
-            if column.has_mask {
-                masked += real.iter().filter(|&&row| planes[start - 1].get(row)).count();
+                if column.has_mask && planes[start - 1].get(row) {
+                    masked.push(&column.heading.name);
+                }
             }
         }
-        Ok((rows, masked))
+        Ok(rows)
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod checks;
 mod layout;
+mod marks;
 mod order;
 
 use std::collections::BTreeSet;
@@ -16,8 +17,9 @@ use trefoil_sql::{ColumnId, Field, SortKey, Type};
 use crate::value::{Encoding, numbers_of};
 use crate::{Faults, Table};
 pub use checks::{CellChecks, OnSmall};
-use layout::{ColumnLayout, Direction};
+use layout::{ColumnLayout, Direction, SmallCells};
 pub use layout::{DataError, Heading, Kind, ResultLayout, Rows, Suppression};
+pub use marks::mark_headings;
 pub use order::{Page, first_rows};
 
 /// A query's one group of outputs, which has one chunk, and how to read it.
@@ -98,8 +100,10 @@ pub fn finish(
             counts_days: value.ty() == Type::Date,
         });
     }
-    let suppressed_below = checks.and_then(CellChecks::suppressed_below);
-    let layout = ResultLayout { rows: shape.len, faults: messages, columns, order, suppressed_below };
+    let small_cells = checks
+        .and_then(CellChecks::suppressed_below)
+        .map_or(SmallCells::NotSuppressed, SmallCells::Suppressed);
+    let layout = ResultLayout { rows: shape.len, faults: messages, columns, order, small_cells };
     Finished { shape, wires, layout }
 }
 

@@ -222,6 +222,15 @@ impl ToSqlite<'_> {
         let is_cut = |value: &&mut Expr| quoted_text(value).is_some_and(|text| text.len() > most_bytes);
         match Type::common(types.iter().map(compared)) {
             Type::Unknown => None,
+            // pandas asks whether a query's whole text is the name of a table.
+            Type::Text if values.len() == 2 && values.iter().any(|value| self.0.is_name(value)) => {
+                for value in values {
+                    if let Some(name) = quoted_text(value) {
+                        *value = text(&name[..name.floor_char_boundary(most_bytes)]);
+                    }
+                }
+                Some(())
+            }
             Type::Text if values.iter().any(is_cut) => None,
             ty => self.require(ty, values),
         }

@@ -29,6 +29,7 @@ const SMALLINTS: [&str; 10] = [
     "tgnargs",
     "tgtype",
 ];
+const NAMES: [&str; 4] = ["attname", "nspname", "relname", "typname"];
 /// A stored expression.
 pub const TREE: Type = Type::Record(&Type::Text);
 pub const JSON: Type = Type::Record(&Type::Unknown);
@@ -136,6 +137,11 @@ impl Types {
 
     pub fn of_column(&self, name: &str) -> Type {
         self.0.get(&name.to_lowercase()).copied().unwrap_or(Type::Unknown)
+    }
+
+    /// Whether it is known to be a column of the type `name`.
+    pub fn is_name(&self, value: &Expr) -> bool {
+        column_name(value).is_some_and(|column| NAMES.contains(&column) && !self.1.contains(column))
     }
 
     /// Those of the columns of `body`, up to its first `*`.
