@@ -13,7 +13,7 @@ const percent = (part, whole) => `${((100 * part) / whole).toFixed(1)}%`;
 /** A masked count is `null`, and so is that of a row that was left out. It may be large, if few patients are outside it. */
 const countIn = (row) => (row?.at(-1) == null ? null : Number(row.at(-1)));
 
-function stepRow({ label, patients }, index, steps) {
+function stepRow({ label, patients }, index, steps, minCell) {
   const [before, entered] = [steps[index - 1]?.patients, steps[0].patients];
   const widest = Math.max(1, ...steps.map((step) => step.patients ?? 0));
   const bar = (number, fill, opacity) =>
@@ -32,7 +32,7 @@ function stepRow({ label, patients }, index, steps) {
     isKnown && bar(patients, colour, 1),
     isKnown && figure(WIDTH - 62, 35, count(patients), { "font-size": 15, "font-weight": 600 }),
     isKnown && entered > 0 && figure(WIDTH, 35, percent(patients, entered), { opacity: 0.6 }),
-    isKnown && before > patients && figure(WIDTH - 62, 14, `−${count(before - patients)}`, { opacity: 0.6 }),
+    isKnown && before - patients >= (minCell ?? 1) && figure(WIDTH - 62, 14, `−${count(before - patients)}`, { opacity: 0.6 }),
     !isKnown && figure(WIDTH, 35, "masked", { opacity: 0.6 }),
   );
 }
@@ -56,7 +56,7 @@ export function cohortCards(answer, labels, minCell, definitions) {
   // A band's label begins with its number only so that the rows sort.
   const label = (value, at) => (value && definitions[at]?.cuts?.length > 0 ? value.replace(/^\d: /, "") : value);
   const strata = rowsOf(labels.length).map((row) => row.slice(2).map(label));
-  const rows = steps.map((step, index) => stepRow(step, index, steps));
+  const rows = steps.map((step, index) => stepRow(step, index, steps, minCell));
   const figure = h("figure", {}, canvas("Attrition", steps.length * ROW - 8, rows));
   const notes = cautions(steps, strata, minCell);
   return [

@@ -65,7 +65,7 @@ impl Purpose {
     /// The cause of such a sort, where no other is known.
     fn usual_cause(self) -> Obstacle {
         match self {
-            Purpose::Order => Obstacle::Order,
+            Purpose::Order => Obstacle::Limit,
             Purpose::Group => Obstacle::ManyGroups,
             Purpose::Join => Obstacle::JoinOffKey,
             Purpose::Window => Obstacle::WindowOffKey,

@@ -27,6 +27,13 @@ fn a_sort_names_its_cause_and_a_way_out() {
 }
 
 #[test]
+fn no_advice_names_a_clause_that_the_query_lacks() {
+    let advice = |end| first_large_sort(&format!("SELECT charge FROM encounters {end}")).advice.unwrap();
+    assert!(advice("ORDER BY 1").contains("ORDER BY"));
+    assert!(!advice("").contains("ORDER BY") && !advice("LIMIT 100000").contains("ORDER BY"));
+}
+
+#[test]
 fn a_condition_with_no_rule_is_quoted() {
     let sql = "SELECT COUNT(*) FROM encounters a JOIN encounters b
                ON a.patient_id = b.patient_id AND a.charge * b.charge > 1000";

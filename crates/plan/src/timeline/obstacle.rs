@@ -43,6 +43,10 @@ pub(crate) enum Obstacle {
     WideRange,
     /// ORDER BY.
     Order,
+    /// LIMIT.
+    Limit,
+    /// No order is asked for, but the places of the answer's rows would tell where they came from.
+    Places,
 }
 
 impl Obstacle {
@@ -87,6 +91,8 @@ impl Obstacle {
                 "reduce one side to a row for each key, or bound the offset, such as the stay, with a filter"
             }
             Obstacle::Order => "aggregate before ORDER BY, or add a LIMIT",
+            Obstacle::Limit => "aggregate into fewer groups before the LIMIT",
+            Obstacle::Places => "group by columns with few values, and select all of them",
         };
         Some(advice.to_owned())
     }
@@ -126,6 +132,8 @@ impl Display for Obstacle {
                 "rows are matched by a range that does not follow the indexed date closely enough"
             }
             Obstacle::Order => "the rows are wanted in an order",
+            Obstacle::Limit => "a LIMIT picks from many rows",
+            Obstacle::Places => "the places of the answer's rows must not tell where they came from",
         };
         f.write_str(words)
     }

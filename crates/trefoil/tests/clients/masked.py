@@ -81,6 +81,14 @@ with sync_playwright() as playwright:
         return [[], [4]].map((cuts) => cohortCards(answer, ["All"], 11, [{ cuts }])[1].querySelector("rect title").textContent);
     }""")
     assert labels == ["4: 2 sites: 40", "2 sites: 40"], labels
+    drops = page.evaluate("""async () => {
+        const columns = ["step", "criterion", "patients"].map((name) => ({ name, kind: "text" }));
+        const rows = [200, 198, 187].map((patients, step) => [`${step}`, "", `${patients}`]);
+        const { cohortCards } = await import("./attrition.js");
+        const chart = (minCell) => cohortCards({ columns, rows, stats: { bytes_sent: [0] }, seconds: 1 }, ["a", "b", "c"], minCell, [])[0];
+        return [11, null].map((it) => [...chart(it).querySelectorAll("text")].map((text) => text.textContent).filter((text) => text[0] === "−"));
+    }""")
+    assert drops == [["−11"], ["−2", "−11"]], drops
     figures(page, events("visits"), [aged(18)])
     page.get_by_label("To age").press_sequentially("65-")
     expect(page.locator("#cohort .problem")).to_be_visible()
