@@ -8,7 +8,7 @@ use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnIds, ColumnSet, Field, Rel};
 
 use crate::lower::{Lowering, NeedsRewriting, Strategy};
-use crate::timeline::LEAST_GATES_TO_SORT;
+use crate::timeline::{LEAST_GATES_TO_SORT, Obstacle};
 use crate::{Options, PlanError, Purpose, Query, rewrite};
 
 /// To pick so few first rows costs less than to bring all the valid ones together.
@@ -114,6 +114,9 @@ fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resu
         rows => (rows, Page::default()),
     };
     let step = lowering.begin("result".to_owned(), Purpose::Order);
+    if page.limit.is_none() {
+        lowering.steps.blame(&step, if page.keys.is_empty() { Obstacle::Places } else { Obstacle::Order });
+    }
     let needed = fields.iter().map(|field| field.column).chain(page.keys.iter().map(|key| key.column));
     let table = lowering.lower(rows, &needed.chain(query.flags()).collect())?;
     let is_picked = page.limit.is_some_and(|limit| limit.saturating_add(page.offset) <= FEW_FIRST_ROWS);

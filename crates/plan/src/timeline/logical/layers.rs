@@ -182,7 +182,8 @@ pub fn dates_as_one(form: &mut Form, dates: &[(Select, Scalar)]) -> Option<(Sele
 pub fn overlay(form: &mut Form, parts: Vec<(Row, &[Scalar])>) -> Overlay {
     let ranges: Vec<_> = parts.iter().map(|(row, _)| form.range(*row).clone()).collect();
     let tag_ranges: Vec<TagRange> = ranges.iter().map(|range| range.tags).collect();
-    let is_disjoint = (0..parts.len()).all(|a| (0..a).all(|b| are_apart(form, parts[a], parts[b])));
+    let pairs = (0..parts.len()).flat_map(|a| (0..a).map(move |b| [a, b]));
+    let overlaps = pairs.filter(|&[a, b]| !are_apart(form, parts[a], parts[b])).collect();
     let tags = tag_ranges.into_iter().reduce(TagRange::or).expect("there are parts");
     let max_rows =
         ranges.iter().map(|range| range.max_rows).sum::<usize>().min(form.range(Row::HEAD).max_rows);
@@ -194,7 +195,7 @@ pub fn overlay(form: &mut Form, parts: Vec<(Row, &[Scalar])>) -> Overlay {
         }
         Scalar::any(is_in.clone())
     });
-    Overlay { row, from: parts.iter().map(|part| part.0).collect(), is_in, is_disjoint }
+    Overlay { row, from: parts.iter().map(|part| part.0).collect(), is_in, overlaps }
 }
 
 /// Whether no row of the timeline is in both of two parts, each a variable and a filter.
@@ -229,8 +230,13 @@ fn ask_for_other_values(form: &Form, a: (Row, &[Scalar]), b: (Row, &[Scalar])) -
     })
 }
 
-/// One expression for what is `values` in the overlay's parts.
+/// One expression for what is `values` in the overlay's parts, if a row that is in two has the same in both.
 pub fn common(form: &mut Form, overlay: &Overlay, values: Vec<Scalar>) -> Option<Scalar> {
+    let signatures =
+        Vec::from_iter(values.iter().zip(&overlay.from).map(|(value, &from)| form.signature_at(from, value)));
+    if overlay.overlaps.iter().any(|&[a, b]| signatures[a] != signatures[b]) {
+        return None;
+    }
     let moved =
         values.into_iter().zip(&overlay.from).map(|(value, &from)| form.moved(value, from, overlay.row));
     let mut moved: Vec<Scalar> = moved.collect();
@@ -239,7 +245,7 @@ pub fn common(form: &mut Form, overlay: &Overlay, values: Vec<Scalar>) -> Option
         return Some(last);
     }
     let branches = overlay.is_in.iter().cloned().zip(moved).collect();
-    overlay.is_disjoint.then(|| Scalar::Case { branches, otherwise: Box::new(last) })
+    Some(Scalar::Case { branches, otherwise: Box::new(last) })
 }
 
 /// As `Form::moved`, but worked out in one piece at `from`, which may sit where that is cheaper.
@@ -274,6 +280,13 @@ pub struct Overlay {
     from: Vec<Row>,
     /// Whether a row is one of each part's.
     pub is_in: Vec<Scalar>,
+    /// The pairs of parts that may have a row in common.
+    overlaps: Vec<[usize; 2]>,
+}
+
+impl Overlay {
     /// Whether no row is in two parts.
-    pub is_disjoint: bool,
+    pub fn is_disjoint(&self) -> bool {
+        self.overlaps.is_empty()
+    }
 }

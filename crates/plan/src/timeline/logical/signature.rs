@@ -28,6 +28,11 @@ impl Signatures {
         (self.fold(form, fold, &scope), Vec::from_iter(free))
     }
 
+    /// The signature of an expression about `row`.
+    pub fn of_scalar(&mut self, form: &Form, row: Row, scalar: &Scalar) -> Scalar {
+        self.scalar(form, scalar, &[(row, Row::numbered(0))].into())
+    }
+
     fn fold(&mut self, form: &Form, fold: &Fold, outer: &Scope) -> Fold {
         let next = outer.values().max().map_or(0, |last| last.number() + 1);
         let bound = fold.select.rows.iter().zip(next..).map(|(&row, number)| (row, Row::numbered(number)));
@@ -101,7 +106,7 @@ impl Signatures {
         match &mut definition {
             Definition::Key | Definition::Token | Definition::Global(_) => {}
             Definition::OfAnyKey { row, from, value } => {
-                *value = self.scalar(form, value, &[(*from, Row::numbered(0))].into());
+                *value = self.of_scalar(form, *from, value);
                 (*row, *from) = (scope[row], Row::numbered(0));
             }
             Definition::Date(row)

@@ -4,6 +4,7 @@ use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Rel, Scalar};
 
 use super::output::{put_together, totals_of};
 use super::{Branch, Translator};
+use crate::demand::{Demand, count_rows};
 use crate::timeline::logical::duplicates::apart;
 use crate::timeline::logical::form::Definition;
 use crate::timeline::logical::parts::Parts;
@@ -34,7 +35,11 @@ impl Translator<'_, '_> {
             let calls: Calls =
                 rest.extract_if(.., |(_, call)| call.distinct && call.argument == first.argument).collect();
             let read = calls.iter().flat_map(|(_, call)| call.scalars()).flat_map(Scalar::columns);
-            let branches = self.translate(input, &read.chain(keys.iter().copied()).collect())?;
+            let demand = Demand {
+                columns: read.chain(keys.iter().copied()).collect(),
+                counts_rows: count_rows(&calls),
+            };
+            let branches = self.translate(input, &demand)?;
             lots.push((self.aggregate(&branches, keys, &calls)?, calls));
         }
         let has_pairs = branches.iter().any(|branch| self.has_pairs(branch));

@@ -9,14 +9,15 @@ use trefoil_sql::{ColumnSet, JoinKind, Rel, Scalar};
 
 use super::joins::{Side, paired};
 use super::{Branch, Translator};
+use crate::demand::Demand;
 use crate::timeline::logical::form::{Definition, Form, Kind, Row, Select};
 use crate::timeline::{Obstacle, Planned};
 
 impl Translator<'_, '_> {
     /// A side that has groups or windows across keys.
-    pub(super) fn side_across_keys(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Side> {
+    pub(super) fn side_across_keys(&mut self, rel: &Rel, demand: &Demand) -> Planned<Side> {
         let outer = std::mem::replace(&mut self.groups_across_keys, true);
-        let side = self.side(rel, needed);
+        let side = self.side(rel, demand);
         self.groups_across_keys = outer;
         side
     }
@@ -27,8 +28,9 @@ impl Translator<'_, '_> {
         mut sides: Vec<Side>,
         leaves: &[&Rel],
         conditions: &mut Vec<Scalar>,
-        needed: &ColumnSet,
+        demand: &Demand,
     ) -> Planned<Side> {
+        let needed = &demand.columns;
         sides.sort_by_cached_key(|side| Reverse(self.claim_to_stay(side, needed)));
         let mut joined = sides.remove(0);
         for mut side in sides {
@@ -40,7 +42,8 @@ impl Translator<'_, '_> {
             };
             let on = Scalar::all(conditions.extract_if(.., is_link));
             let far = self.of_any_key(side, &on, &read)?;
-            let is_single = leaves.iter().any(|leaf| leaf.columns() == far.columns && leaf.matches_once(&on));
+            let is_single =
+                leaves.iter().any(|leaf| leaf.columns() == far.columns && matches_once(leaf, &on, demand));
             if is_single && far.branches.len() == 1 {
                 let with_match = |branch: &Branch| Some(paired(branch, &self.only_match(branch, &far, &on)?));
                 joined.branches = joined.branches.iter().filter_map(with_match).collect();
@@ -59,8 +62,9 @@ impl Translator<'_, '_> {
         join: &Rel,
         left: Side,
         mut right: Side,
-        needed: &ColumnSet,
+        demand: &Demand,
     ) -> Planned<Vec<Branch>> {
+        let needed = &demand.columns;
         let Rel::Join { kind, right: source, on, .. } = join else {
             unreachable!("the caller has matched a join")
         };
@@ -85,7 +89,7 @@ impl Translator<'_, '_> {
                 let matches = self.matches(branch, &far, on);
                 joined.extend(self.unmatched(branch, &matches, &far.columns));
             }
-        } else if source.matches_once(on) && far.branches.len() == 1 {
+        } else if matches_once(source, on, demand) && far.branches.len() == 1 {
             let (links, others): (Vec<_>, Vec<_>) = on
                 .conjuncts()
                 .iter()
@@ -119,10 +123,8 @@ impl Translator<'_, '_> {
             return Err(Obstacle::JoinOffKey);
         }
         let mut branches = Vec::new();
-        for Branch { select, mut columns } in side.branches {
-            for (id, value) in columns.iter_mut().filter(|(id, _)| !read.contains(id)) {
-                *value = Scalar::null(id.ty());
-            }
+        for branch in side.branches {
+            let Branch { select, columns } = branch.with_only(read);
             let can_fail = select.filter.iter().chain(columns.values()).any(Scalar::can_fail_unguarded);
             if select.rows.len() > 1 || can_fail || !self.lowering.may_cross_keys() {
                 return Err(Obstacle::JoinOffKey);
@@ -162,4 +164,11 @@ fn sealed(form: &mut Form, value: Scalar, from: Row, row: Row) -> Scalar {
     }
     let ty = value.ty();
     form.define(Definition::OfAnyKey { row, from, value }, ty)
+}
+
+/// [`Rel::matches_once`], of the rows as they have been translated.
+fn matches_once(side: &Rel, on: &Scalar, demand: &Demand) -> bool {
+    let mut may_repeat = false;
+    side.walk(&mut |node| may_repeat |= demand.skips(node));
+    side.matches_once(on) && !may_repeat
 }

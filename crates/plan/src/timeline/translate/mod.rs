@@ -26,6 +26,7 @@ use super::logical::thresholds::as_existence;
 use super::optimizer::{Memo, Optimizer};
 use super::physical::{Plan, Relation};
 use super::{Obstacle, Planned};
+use crate::demand::Demand;
 use crate::lower::Lowering;
 
 /// More branches than this cost more than a sort.
@@ -52,6 +53,14 @@ impl Branch {
     pub fn project(self, columns: &[(ColumnId, Scalar)]) -> Branch {
         let columns = columns.iter().map(|(id, value)| (*id, self.read(value))).collect();
         Branch { select: self.select, columns }
+    }
+
+    /// The same rows, with NULL in all columns but those `read`.
+    pub fn with_only(mut self, read: &ColumnSet) -> Branch {
+        for (id, value) in self.columns.iter_mut().filter(|(id, _)| !read.contains(id)) {
+            *value = Scalar::null(id.ty());
+        }
+        self
     }
 
     /// The same rows, with more columns.
@@ -132,9 +141,9 @@ impl<'l, 'a> Translator<'l, 'a> {
         Optimizer::new(&mut self.form, &mut self.memo)
     }
 
-    /// The rows of `rel`, each of which belongs to one key. Only the columns `needed` must be right.
-    pub fn translate(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Vec<Branch>> {
-        let below = needed | &rel.columns_read();
+    /// The rows of `rel`, each of which belongs to one key, as far as the `demand` goes.
+    pub fn translate(&mut self, rel: &Rel, demand: &Demand) -> Planned<Vec<Branch>> {
+        let below = demand.below(rel);
         let branches = match rel {
             Rel::Scan { table, columns } => vec![self.scan(*table, columns)?],
             Rel::Shared { source, columns } => self.shared(source, columns)?,
@@ -145,29 +154,26 @@ impl<'l, 'a> Translator<'l, 'a> {
                 };
                 self.filter(input, predicate)
             }
-            Rel::Filter { .. } | Rel::Join { .. } => self.join(rel, needed)?,
+            Rel::Filter { .. } | Rel::Join { .. } => self.join(rel, demand)?,
             Rel::Project { input, columns } => {
                 for (id, value) in columns {
                     if self.grouped_by.contains(id) {
                         self.grouped_by.extend(value.columns());
                     }
                 }
-                let read = columns
-                    .iter()
-                    .filter(|(id, _)| needed.contains(id))
-                    .flat_map(|(_, value)| value.columns());
-                self.translate(input, &read.collect())?
-                    .into_iter()
-                    .map(|branch| branch.project(columns))
-                    .collect()
+                self.translate(input, &below)?.into_iter().map(|branch| branch.project(columns)).collect()
             }
             Rel::Aggregate { input, keys, aggregates } => {
-                let input = self.translate(input, &rel.columns_read())?;
-                self.group(input, keys, aggregates)?
+                let input = self.translate(input, &below)?;
+                if demand.skips(rel) {
+                    self.distinct_if_free(input, keys, demand)?
+                } else {
+                    self.group(input, keys, aggregates)?
+                }
             }
-            Rel::Window { .. } => self.windows(rel, needed, &Scalar::TRUE)?,
-            Rel::UnionAll { inputs, columns } => self.union(inputs, columns)?,
-            Rel::Sort { input, offset: 0, limit: None, .. } => self.translate(input, needed)?,
+            Rel::Window { .. } => self.windows(rel, demand, &Scalar::TRUE)?,
+            Rel::UnionAll { inputs, columns } => self.union(inputs, columns, &below)?,
+            Rel::Sort { input, offset: 0, limit: None, .. } => self.translate(input, demand)?,
             Rel::Values { rows, .. } if rows.is_empty() => Vec::new(),
             Rel::Sort { .. } | Rel::Values { .. } => return Err(Obstacle::Subrelation),
         };
@@ -228,7 +234,7 @@ impl<'l, 'a> Translator<'l, 'a> {
     /// One more use of a shared relation, which is translated once. Each use has a row variable of its own.
     fn shared(&mut self, source: &SharedRel, columns: &[(ColumnId, ColumnId)]) -> Planned<Vec<Branch>> {
         if !self.shared.contains_key(&source.number) {
-            let branches = self.translate(&source.rel, &source.outputs);
+            let branches = self.translate(&source.rel, &Demand::all_rows(source.outputs.clone()));
             self.shared.insert(source.number, branches);
         }
         let columns: Vec<_> = columns.iter().map(|&(id, own)| (id, own.into())).collect();
@@ -360,13 +366,17 @@ impl<'l, 'a> Translator<'l, 'a> {
         self.form.picked(moved, pick)
     }
 
-    fn union(&mut self, inputs: &[Rel], columns: &[(ColumnId, Vec<ColumnId>)]) -> Planned<Vec<Branch>> {
+    fn union(
+        &mut self,
+        inputs: &[Rel],
+        columns: &[(ColumnId, Vec<ColumnId>)],
+        demand: &Demand,
+    ) -> Planned<Vec<Branch>> {
         let mut branches = Vec::new();
         for (place, input) in inputs.iter().enumerate() {
             let sources: Vec<_> = columns.iter().map(|(id, sources)| (*id, sources[place].into())).collect();
-            let needed = columns.iter().map(|(_, sources)| sources[place]).collect();
             branches
-                .extend(self.translate(input, &needed)?.into_iter().map(|branch| branch.project(&sources)));
+                .extend(self.translate(input, demand)?.into_iter().map(|branch| branch.project(&sources)));
         }
         Ok(branches)
     }

@@ -8,6 +8,7 @@ use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Rel, Scalar
 
 use super::apart::is_fraction;
 use super::{Branch, Translator};
+use crate::demand::Demand;
 use crate::timeline::logical::algebra::function_of;
 use crate::timeline::logical::duplicates::apart;
 use crate::timeline::logical::form::{Definition, Kind, Select};
@@ -25,16 +26,17 @@ const MAX_APPENDED: usize = 8;
 impl Translator<'_, '_> {
     /// The rows of `rel`.
     pub fn relation(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Relation> {
+        let demand = Demand::all_rows(needed.clone());
         let branches = match rel {
             Rel::Aggregate { input, keys, aggregates } => {
                 self.grouped_by.extend(keys);
-                let branches = self.translate(input, &rel.columns_read())?;
+                let branches = self.translate(input, &demand.below(rel))?;
                 if !self.has_key(&branches, keys) {
                     return self.aggregate_in_lots(input, &branches, keys, aggregates);
                 }
                 self.group(branches, keys, aggregates)?
             }
-            _ => self.translate(rel, needed)?,
+            _ => self.translate(rel, &demand)?,
         };
         if branches.iter().any(|branch| self.has_pairs(branch)) {
             return Err(Obstacle::ListsPairs);
