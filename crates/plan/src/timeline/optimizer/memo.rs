@@ -116,6 +116,11 @@ impl<'a> Memo<'a> {
         Ok(id)
     }
 
+    /// The operations that scans may still add.
+    pub(super) fn room(&self) -> usize {
+        self.emitted.max_operations.saturating_sub(self.scratch.circuit.size())
+    }
+
     /// Counts work that makes no operations, as over an empty timeline, and fails once there is too much of either.
     pub(super) fn spend(&mut self, operations: usize) -> Planned<()> {
         self.emitted.max_operations = self.emitted.max_operations.saturating_sub(operations);

@@ -1,10 +1,9 @@
 //! Where scans in the timeline's order cost too much or cannot do it: a sort within each key, and a move back.
 
 use trefoil_gates::Checkpoint;
-use trefoil_operators::dated::TagRange;
 use trefoil_sql::{Scalar, Type};
 
-use super::{Memo, Optimizer, folds, ranges};
+use super::{FEW_CASES, Memo, Optimizer, folds, ranges};
 use crate::timeline::logical::form::{Definition, Kind, Row};
 use crate::timeline::logical::lookup::{Equality, Lookup};
 use crate::timeline::physical::{Matching, MatchingScan, NodeId, Operator, Relation};
@@ -34,6 +33,8 @@ pub struct Sorts {
     are_taken: bool,
     /// The sources and targets of the lookups that are being planned by scans alone.
     by_scans: Vec<[Row; 2]>,
+/// The products a row from which scans have lost against a sort that is planned already.
+pub(super) ceiling: Option<u64>,
 }
 
 impl Memo<'_> {
@@ -83,7 +84,15 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
     by_scans: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
     by_sorting: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
 ) -> Planned<NodeId> {
-    let (of_scans, scans) = match o.costed(by_scans) {
+    let room = o.memo.room();
+    let scans = o.costed(by_scans);
+    // Scans that have come to nothing must not take the room of the sort, or of what follows it.
+    let by_sorting = |o: &mut Optimizer<'o, 'a>| {
+        let limit = o.memo.emitted.max_operations;
+        o.memo.emitted.max_operations = o.memo.circuit().size() + room;
+        by_sorting(o).inspect_err(|_| o.memo.emitted.max_operations = limit)
+    };
+    let (of_scans, scans) = match scans {
         Ok(costed) => costed,
         Err(obstacle) => return by_sorting(o).map_err(|_| obstacle),
     };
@@ -137,7 +146,15 @@ pub fn look_up<'o, 'a>(
     if !others.is_empty() && shared_values(o, lookup, &equalities) > MAX_VALUES_BESIDE_A_RULE {
         return by_sorting(o).or_else(|_| by_scans_alone(o));
     }
-    unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, by_scans_alone, by_sorting)
+    let outer = o.memo.sorts.ceiling;
+// To go through the values for a rule takes long, and a sample of them can tell whether the sort wins.
+if !others.is_empty() && shared_values(o, lookup, &equalities) > FEW_CASES && let Ok((of_sort, _)) = o.costed(by_sorting) {
+let rows = o.memo.emitter().timeline(o.path).keys.shape.rows() as u64;
+o.memo.sorts.ceiling = Some(SORT_GATE_WEIGHT * of_sort.products / rows);
+}
+let planned = unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, by_scans_alone, by_sorting);
+o.memo.sorts.ceiling = outer;
+planned
 }
 
 /// A lookup whose residual predicates are equalities, and perhaps a range of one value.
@@ -206,7 +223,7 @@ pub fn matching(
 /// See [`Matching::is_source`]. The tag of the earlier table tells, so that lookups in both directions share a sort.
 fn is_source(o: &mut Optimizer<'_, '_>, source: Row, target: Row) -> Planned<Option<NodeId>> {
     let tags = [source, target].map(|row| o.form.range(row).tags);
-    if !tags[0].is_apart_from(tags[1]) || !tags.iter().all(|tags| tags.is_apart_from(TagRange::HEAD)) {
+    if !tags[0].is_apart_from(tags[1]) {
         return Ok(None);
     }
     let row = if tags[0] < tags[1] { source } else { target };

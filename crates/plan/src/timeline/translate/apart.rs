@@ -43,7 +43,10 @@ impl Translator<'_, '_> {
             lots.push((self.aggregate(&branches, keys, &calls)?, calls));
         }
         let has_pairs = branches.iter().any(|branch| self.has_pairs(branch));
-        if has_pairs && rest.iter().any(|(_, call)| is_percentile(call)) && self.lowering.may_cross_keys() {
+        if has_pairs && rest.iter().any(|(_, call)| is_percentile(call)) {
+            if !self.lowering.may_cross_keys() {
+                return Err(Obstacle::PercentileOfPairs);
+            }
             let calls: Calls = rest.extract_if(.., |(_, call)| is_percentile(call)).collect();
             lots.push((self.percentiles_of_pairs(branches, keys, &calls)?, calls));
         }

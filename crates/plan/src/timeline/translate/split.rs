@@ -7,7 +7,7 @@ use crate::timeline::logical::algebra::unguarded_total;
 use crate::timeline::logical::cases::{Case, bands};
 use crate::timeline::logical::form::{Definition, Form, Kind, Row, Select};
 use crate::timeline::logical::layers::Contribution;
-use crate::timeline::logical::scalars::{guarded, is_true, not_null};
+use crate::timeline::logical::scalars::{guarded, is_true, not_null, replaced};
 use crate::timeline::{Obstacle, Planned};
 
 /// Keys with fewer rows than this are counted by their number without a sort.
@@ -23,7 +23,11 @@ impl Translator<'_, '_> {
         if read.len() <= 1 && !read.iter().any(|&row| self.form.is_of_any_key(row)) {
             return Ok(vec![contribution]);
         }
-        let pieces = match self.by_branches(&contribution).or_else(|| self.by_bands(&contribution)) {
+        let pieces = match self
+            .by_equal_keys(&contribution)
+            .or_else(|| self.by_branches(&contribution))
+            .or_else(|| self.by_bands(&contribution))
+        {
             Some(pieces) => pieces,
             None => self
                 .optimizer()
@@ -73,6 +77,33 @@ impl Translator<'_, '_> {
             ..contribution.clone()
         };
         vec![few, Contribution { select: Select::of(with_many, contribution.select.filter), ..contribution }]
+    }
+
+    /// If all that the keys read of one row is known to equal values of the others, the contribution with those.
+    fn by_equal_keys(&self, whole: &Contribution) -> Option<Vec<Contribution>> {
+        let (form, read) = (&self.form, self.form.free_in(&whole.keys));
+        let without = |&row: &Row| {
+            let mut keys = whole.keys.clone();
+            for term in whole.select.filter.iter().filter(|term| !term.can_fail()) {
+                let Scalar::Compare(Comparison::Eq, a, b) = term else { continue };
+                for (own, other) in [(a, b), (b, a)] {
+                    let is_other = |&other: &Row| {
+                        other != row
+                            && !form.is_of_any_key(other)
+                            && (read.contains(&other) || read.len() == 1)
+                    };
+                    if own.ty() == other.ty()
+                        && own.ty() != Type::Double
+                        && form.reads(own, row)
+                        && form.free(other).iter().all(is_other)
+                    {
+                        keys = keys.into_iter().map(|key| replaced(key, own, other)).collect();
+                    }
+                }
+            }
+            (!form.free_in(&keys).contains(&row)).then(|| vec![Contribution { keys, ..whole.clone() }])
+        };
+        read.iter().rev().find_map(without)
     }
 
     /// If a key depends on two rows only through their difference, as a decade of age does, a contribution for each
