@@ -1,5 +1,10 @@
 # Installs what a fresh machine lacks. Sourced by the other scripts, from the repository's root.
 
+# Runs a command while no other script of this checkout installs anything.
+in_turn() {
+  if command -v flock >/dev/null; then { flock 9 && "$@"; } 9<scripts/setup.sh; else "$@"; fi
+}
+
 # Installs Debian packages, each given as COMMAND=PACKAGE, whose commands are missing.
 need() {
   local missing=() pair
@@ -18,8 +23,8 @@ install_packages() {
   fi
   ((EUID == 0)) || sudo=(sudo)
   echo "Installing $*" >&2
-  "${sudo[@]}" apt-get update -qq
-  "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$@" >/dev/null
+  in_turn "${sudo[@]}" apt-get update -qq
+  in_turn "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$@" >/dev/null
 }
 
 need_rust() {
@@ -36,10 +41,32 @@ need_rust() {
 need_python() {
   need python3=python3
   python3 -c 'import ensurepip' 2>/dev/null || install_packages python3-venv
-  if ! cmp -s scripts/requirements.txt .venv/requirements.txt; then
-    python3 -m venv .venv
-    .venv/bin/pip install --quiet --disable-pip-version-check -r scripts/requirements.txt
-    cp scripts/requirements.txt .venv/
-  fi
+  cmp -s scripts/requirements.txt .venv/requirements.txt || in_turn install_python_packages
   PATH=$PWD/.venv/bin:$PATH
+}
+
+install_python_packages() {
+  python3 -m venv .venv
+  .venv/bin/pip install --quiet --disable-pip-version-check --no-compile -r scripts/requirements.txt
+  cp scripts/requirements.txt .venv/
+}
+
+# Builds a subcommand of cargo, given by name and version, if it is missing.
+need_cargo() {
+  command -v "cargo-$1" >/dev/null || cargo install --quiet --locked --debug "cargo-$1@$2"
+}
+
+# The runner of the tests, and the servers and clients that they use.
+need_test_tools() {
+  need_cargo nextest 0.9.143
+  need_python
+  need etcd=etcd-server promtool=prometheus psql=postgresql-client javac=default-jdk-headless chromium=chromium \
+    nft=nftables ip=iproute2
+  local missing=()
+  compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || command -v initdb >/dev/null || missing+=(postgresql)
+  [[ -f /usr/share/zoneinfo/Europe/Berlin ]] || missing+=(tzdata)
+  [[ -f /usr/share/java/postgresql.jar ]] || missing+=(libpostgresql-jdbc-java)
+  grep -qs 'PostgreSQL Unicode' /etc/odbcinst.ini || missing+=(odbc-postgresql unixodbc)
+  Rscript -e 'find.package(c("RPostgreSQL", "dbplyr"))[[2]]' &>/dev/null || missing+=(r-cran-rpostgresql r-cran-dbplyr)
+  ((${#missing[@]} == 0)) || install_packages "${missing[@]}"
 }

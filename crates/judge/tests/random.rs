@@ -4,13 +4,8 @@ use std::path::Path;
 
 use trefoil_judge::{Class, Data, Oracle, Trials, Verdict, crashes, mangled};
 
-/// So many queries for each core, so that the test takes about as long on any machine.
-fn check(class: Class, per_core: u64, scale: usize) {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let summary =
-        Trials { class, seed: 0, count: per_core * cores as u64, scale, padding: None, min_cell: None }
-            .run(cores, 1)
-            .unwrap();
+fn check(class: Class, count: u64, scale: usize) {
+    let summary = Trials { class, seed: 0, count, scale, padding: None, min_cell: None }.run(8, 1).unwrap();
     let schema = Oracle::open().unwrap().schema;
     println!("{class:?}: {summary}");
     assert!(summary.failures.is_empty(), "{summary}\n{}", summary.failures[0].report(&schema));
@@ -19,13 +14,13 @@ fn check(class: Class, per_core: u64, scale: usize) {
 
 #[test]
 fn random_cohort_queries_are_answered_as_postgresql_answers_them() {
-    check(Class::Cohort, 60, 1);
-    check(Class::Cohort, 5, 30);
+    check(Class::Cohort, 1920, 1);
+    check(Class::Cohort, 160, 30);
 }
 
 #[test]
 fn random_general_queries_are_answered_as_postgresql_answers_them() {
-    check(Class::General, 15, 1);
+    check(Class::General, 480, 1);
 }
 
 #[test]

@@ -109,17 +109,9 @@ fn ordinary_queries_are_neither_refused_nor_withheld() {
 
 #[test]
 fn the_policy_never_changes_an_answer() {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    for (class, per_core) in [(Class::Cohort, 10), (Class::General, 5)] {
-        let trials = Trials {
-            class,
-            seed: 0,
-            count: per_core * cores as u64,
-            scale: 2,
-            padding: None,
-            min_cell: Some(2),
-        };
-        let summary = trials.run(cores, 0).unwrap();
+    for (class, count) in [(Class::Cohort, 320), (Class::General, 160)] {
+        let trials = Trials { class, seed: 0, count, scale: 2, padding: None, min_cell: Some(2) };
+        let summary = trials.run(8, 0).unwrap();
         assert!(summary.failures.is_empty() && summary.right > 0, "{summary}");
     }
 }

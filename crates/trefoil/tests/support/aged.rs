@@ -1,9 +1,10 @@
 //! A network that has run for months: the first page of its log has left the catalog, and it has more batches than one
-//! job merges. Each test program makes it once, and each test gets a copy.
+//! job merges. It is made once for each build, and each test gets a copy.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::LazyLock;
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -18,8 +19,26 @@ pub const NODES: [&str; 6] =
     ["coordinator-0", "coordinator-1", "coordinator-2", "worker-0", "worker-1", "worker-2"];
 pub const DISKS: &str = "store-? catalog-?";
 
+/// The network's records have dates, and a test should not depend on how long ago it was built.
+const ARCHIVE_LIFE: Duration = Duration::from_secs(3600);
+
+/// The file that [`make_archive`] has filled since the last build. Tests in other processes wait for the one that fills it.
+fn archive() -> PathBuf {
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("aged.tar");
+    let lock = fs::File::create(path.with_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    let written = |path: &Path| path.metadata().and_then(|it| it.modified()).ok();
+    let programs = [env!("CARGO_BIN_EXE_trefoil").into(), std::env::current_exe().unwrap()];
+    let is_recent = written(&path).is_some_and(|time| time.elapsed().is_ok_and(|age| age < ARCHIVE_LIFE));
+    if !is_recent || programs.iter().any(|program| written(program) > written(&path)) {
+        let draft = path.with_extension("draft");
+        fs::write(&draft, make_archive()).and_then(|()| fs::rename(&draft, &path)).unwrap();
+    }
+    path
+}
+
 /// An archive of a stopped network. Its folder `early` has the disks as they were after the first night.
-static ARCHIVE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+fn make_archive() -> Vec<u8> {
     let mut site = Site::new();
     site.agree(OPEN);
     start_all(&mut site);
@@ -31,12 +50,12 @@ static ARCHIVE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     site.nodes.values_mut().for_each(stop);
     shell(&site, "rm -r work *.log coordinator-? worker-?; tar -cf .archive *");
     fs::read(site.folder.path().join(".archive")).unwrap()
-});
+}
 
 /// That network, moved to addresses of its own. Each party has a second one, for a standby.
 pub fn aged() -> (Site, [u16; 3]) {
-    let (archive, mut site) = (&*ARCHIVE, Site::new());
-    fs::write(site.folder.path().join(".archive"), archive).unwrap();
+    let (archive, mut site) = (archive(), Site::new());
+    fs::copy(archive, site.folder.path().join(".archive")).unwrap();
     shell(&site, "tar -xf .archive");
     let standbys = [(); 3].map(|()| trefoil_node::dev::free_port().unwrap());
     for (p, port) in standbys.iter().enumerate() {
