@@ -1,13 +1,16 @@
 //! A coordinator: takes its party's uploads and queries. It keeps nothing that the catalog or the workers lack.
 
 mod audit;
+mod clock;
 #[cfg(any(test, feature = "testing"))]
 pub mod fuzzing;
 pub mod jobs;
 pub mod ledger;
+mod legacy;
 mod ownership;
 mod probes;
 mod query;
+mod records;
 mod revocations;
 mod scheduling;
 mod self_test;
@@ -36,7 +39,9 @@ use trefoil_store::{ObjectId, Owner, RecordedSchema, Scratch, Shares, StoreError
 use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc, vital};
 
 use crate::audit::Audit;
+use crate::clock::Clock;
 use crate::jobs::Jobs;
+use crate::records::Records;
 use crate::ledger::{Ledger, Parts, Pinned, Schemas};
 use crate::probes::{Challenger, Prober};
 pub use crate::query::Compile;
@@ -143,7 +148,8 @@ async fn stand_and_serve(
         let revocations = StoredRevocations::load(&term, endpoint).await?;
         let keep_alarms = jobs.open_alarms(&term, &config.store).await?;
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
-        let withdrawn = query::WithdrawnStudies::open(term.clone(), &config.store).await?;
+        let clock = Clock::default();
+let records = Records::open(term.clone(), &config.store, endpoint, own, clock.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
@@ -155,6 +161,8 @@ async fn stand_and_serve(
             jobs: jobs.clone(),
             timers: own.timers,
             retention: own.retention.clone(),
+records,
+clock,
         };
         let ledger = Ledger::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
@@ -165,7 +173,7 @@ async fn stand_and_serve(
         let (inbox, schedule) = scheduling::start(jobs.clone());
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(inbox);
         let queries =
-            Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, withdrawn, &config.network);
+            Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, &config.network);
         queries.resume_detached();
         queries.inherit_resumable(&term).await?;
         let coordinator = Arc::new(Coordinator {
@@ -223,7 +231,7 @@ impl Coordinator {
             audit::keep_restoring(&self.audit, endpoint, self.ledger.signing_key()),
             self.queries.sweep_detached(),
             self.queries.keep_mending(),
-            self.queries.keep_learning_withdrawals(endpoint),
+            self.ledger.records().keep_comparing(),
             self.queries.record_resumable(&self.term),
             monitor.keep_noting(|| self.condition()),
             self.keep_testing(monitor),

@@ -126,8 +126,11 @@ pub struct Quota {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Retention {
-    /// The most retained snapshots. Each takes as much room as the newest.
-    pub snapshots: usize,
+    /// The room in the store for retained snapshots. By default they take no more than a folder has left free, and have
+    /// no such bound in S3.
+    pub snapshots_mib: Option<u64>,
+    /// The most retained snapshots, if their number is bounded too.
+    pub snapshots: Option<usize>,
     /// The most that one researcher may hold.
     pub snapshots_each: usize,
     /// The longest hold. It can be renewed.
@@ -144,7 +147,8 @@ pub struct Retention {
 impl Default for Retention {
     fn default() -> Self {
         Self {
-            snapshots: 4,
+            snapshots_mib: None,
+snapshots: None,
             snapshots_each: 2,
             snapshot_days: 730,
             results_each: 32,

@@ -1,20 +1,21 @@
 //! What a researcher can ask a party to keep: snapshots, and the results of detached queries. And what a steward
 //! can decide about those.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use trefoil_records::{Ballot, Proposal, RecordId, SnapshotName, Votes};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, encode};
-use trefoil_wire::{Endpoint, Network, PARTIES, Profile, PublicKey, Role, Signature, Withdrawal};
+use trefoil_wire::{Endpoint, PARTIES, Profile, PublicKey, Role, Signature};
 
 use crate::audit::Question;
 use crate::query::{Progress, Refusal, Request};
 
 const TICKET_DIGITS: usize = 12;
-const LEASE_CONTEXT: &str = "trefoil change of a lease";
 const TICKET_CONTEXT: &str = "trefoil use of a ticket";
 const RELEASE_CONTEXT: &str = "trefoil release of a result";
 
@@ -47,8 +48,14 @@ impl FromStr for Ticket {
 /// A call on [`trefoil_wire::Service::Keep`]. Each may be repeated. Who asks is known from the certificate.
 #[derive(Serialize, Deserialize)]
 pub enum RetentionRequest {
-    /// Keep a snapshot, or end my lease on it.
-    ChangeLease(Box<SignedLeaseChange>),
+    /// Store this record of mine, and give a [`trefoil_records::SignedVote`] for it.
+    Vote(Box<Proposal>),
+    /// Store these votes. It fails unless they make a certificate.
+    Deliver(Box<Ballot>),
+    /// Gives the [`LeaseTerms`] for the snapshot with this number.
+    LeaseTerms(u64),
+    /// Gives the [`RecordId`] of each of my leases on that number.
+    OwnLeases(u64),
     /// Gives every [`crate::retention::Lease`].
     Leases,
     /// Run this query on without me.
@@ -65,22 +72,20 @@ pub enum RetentionRequest {
     Waiting,
     /// For a steward: let the result with this [`Question::release_name`] be fetched. See [`sign_release`].
     ReleaseResult(String, Signature),
-    /// For a steward: admit no more queries of this study.
-    WithdrawStudy(Withdrawal),
-    /// For a steward: gives every [`Withdrawal`]. Another party gets the parties' signatures on them too.
+    /// For a steward: gives the name of every withdrawn study.
     Withdrawals,
     /// For another party: gives the [`Standing`] of the detached query with this label.
     Standing(Digest),
     /// Gives the number of each kept snapshot that cannot be read, and why.
     Unreadable,
-    /// My request to keep a snapshot has failed at some party. End the lease, unless it has another ground.
-    UndoKeep {
-        /// The snapshot's number.
-        snapshot: u64,
-        /// The stamp of that request.
-        keep: u64,
-        /// As in a [`LeaseChange`].
-        stamp: u64,
+    /// For another party: gives the time, and a digest of all records and votes.
+    Summary,
+    /// For another party: gives the next page of the [`Ballot`]s that would add to what it has.
+    Ballots {
+        /// The last id of the page before.
+        after: Option<RecordId>,
+        /// What it has.
+        known: BTreeMap<RecordId, Votes>,
     },
     /// For another party: gives, by name, the [`SignedTicket`] of each of these detached queries that was discarded.
     Discards(Vec<String>),
@@ -132,7 +137,7 @@ impl SignedTicket {
 }
 
 /// Whether two parties have certified a key until `time_s` at least, and have not revoked it.
-fn is_in_force(
+pub fn is_in_force(
     certificates: &[String; PARTIES],
     role: &Role,
     key: PublicKey,
@@ -149,55 +154,13 @@ fn is_in_force(
     endpoint.network().certifies_at(&standing, role, key, time_s)
 }
 
-/// A researcher's request to keep a snapshot, or to release it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LeaseChange {
-    /// Who asks.
-    pub researcher: String,
-    /// The snapshot's number.
-    pub snapshot: u64,
-    /// For how long from now, within what the party allows. `None` ends the lease.
-    pub days: Option<u32>,
-    /// The time in microseconds since 1970, by which the parties tell which of them has missed a change.
-    pub stamp: u64,
-}
-
-/// It proves itself, so one party can pass it on to two that have lost it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SignedLeaseChange {
-    /// What was signed.
-    pub change: LeaseChange,
-    /// The researcher's.
-    pub key: PublicKey,
-    signature: Signature,
-    certificates: [String; PARTIES],
-}
-
-impl LeaseChange {
-    /// Signs as the holder of `profile`.
-    pub fn sign(self, profile: &Profile) -> SignedLeaseChange {
-        let (key, signature) = (profile.key.public(), profile.key.sign(LEASE_CONTEXT, &encode(&self)));
-        SignedLeaseChange { change: self, key, signature, certificates: profile.certificates.clone() }
-    }
-}
-
-impl SignedLeaseChange {
-    /// Whether it is signed with a key that an honest party has certified for the researcher who is named.
-    pub fn holds(&self, network: &Network) -> bool {
-        self.key.verifies(LEASE_CONTEXT, &encode(&self.change), &self.signature)
-            && network.certifies(
-                &self.certificates,
-                &Role::Researcher(self.change.researcher.clone()),
-                self.key,
-            )
-    }
-
-    /// Whether its key was in force at the time of its stamp. One that has expired then undoes nothing that came later.
-    pub fn was_in_force(&self, endpoint: &Endpoint, now_s: u64) -> bool {
-        let (role, time_s) =
-            (Role::Researcher(self.change.researcher.clone()), self.change.stamp / 1_000_000);
-        is_in_force(&self.certificates, &role, self.key, endpoint, time_s.min(now_s))
-    }
+/// What a researcher needs from the parties to propose a lease.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LeaseTerms {
+    /// The snapshot, in full.
+    pub snapshot: SnapshotName,
+    /// By this party's clock, in seconds since 1970.
+    pub time_s: u64,
 }
 
 /// What a party tells the others of a detached query. The default is that of one which it does not have.
@@ -283,6 +246,8 @@ pub struct Lease {
     pub made_s: u64,
     /// Who asked for it.
     pub researcher: String,
-    /// When the lease ends, by this party's clock.
+    /// When the lease expires.
     pub until_s: u64,
+    /// If not, some party has yet to vote for it, and it only saves the snapshot's files.
+    pub is_granted: bool,
 }

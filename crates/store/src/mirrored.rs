@@ -94,14 +94,24 @@ impl<T: Merge> Mirrored<T> {
     /// Reads the records whose keys begin with `prefix`, from the catalog and from the store at `location`. It fails if
     /// either cannot be read, but not if one cannot be mended yet.
     pub async fn open(term: Arc<Term>, location: &str, prefix: &'static str) -> Result<Self, StoreError> {
+        let mut this = Self::read_both(term, location, prefix).await?;
+        if let Err(error) = this.write_where_lacking().await {
+            tracing::warn!(%error, prefix, "cannot mend a record's second copy yet");
+        }
+        Ok(this)
+    }
+
+    /// The records that [`Mirrored::open`] would find. Nothing is written.
+    pub async fn peek(term: Arc<Term>, location: &str, prefix: &'static str) -> Result<BTreeMap<String, T>, StoreError> {
+        Ok(Self::read_both(term, location, prefix).await?.values.into_inner())
+    }
+
+    async fn read_both(term: Arc<Term>, location: &str, prefix: &'static str) -> Result<Self, StoreError> {
         let bucket = Bucket::open(location, true)?;
         let reserve = Reserve::of(&bucket);
         let (values, found, places) = Default::default();
         let mut this = Self { term, bucket, reserve, prefix, values, found, places };
         this.found = this.read().await?;
-        if let Err(error) = this.write_where_lacking().await {
-            tracing::warn!(%error, prefix, "cannot mend a record's second copy yet");
-        }
         Ok(this)
     }
 

@@ -37,15 +37,16 @@ pub async fn snapshots(command: Snapshots) -> Result<(), Failure> {
             let row = |Lease { snapshot, made_s, researcher, until_s, .. }| {
                 vec![u64::to_string(&snapshot), moment(made_s), excerpt(&researcher), moment(until_s)]
             };
-            let leases = retention.leases().await?.into_iter().map(row);
+            let (granted, unconfirmed): (Vec<_>, Vec<_>) = retention.all_leases().await?.into_iter().partition(|lease| lease.is_granted);
+let leases = granted.into_iter().map(row);
             println!("{}", grid(["snapshot", "made (UTC)", "kept for", "until (UTC)"], leases).trim_fmt());
             println!("The newest snapshot is {}.", retention.newest().await?);
             for why in retention.unreadable().await?.into_values() {
                 eprintln!("Note: {why}.");
             }
-            for Lease { snapshot, researcher, .. } in retention.lone_leases().await? {
+            for Lease { snapshot, researcher, .. } in unconfirmed {
                 eprintln!(
-                    "Note: only one party has the hold of {} on snapshot {snapshot}. `snapshots keep {snapshot}` renews \
+                    "Note: not all parties have granted the hold of {} on snapshot {snapshot}. `snapshots keep {snapshot}` renews \
                      it, and `snapshots release {snapshot}` ends it.",
                     excerpt(&researcher)
                 );
@@ -53,13 +54,13 @@ pub async fn snapshots(command: Snapshots) -> Result<(), Failure> {
         }
         Snapshots::Keep { profile, number, days } => {
             let profile = profile.load()?;
-            let Role::Researcher(researcher) = &profile.role else {
+            let Role::Researcher(_) = &profile.role else {
                 return Err(Failure::bad_input("only a researcher can keep a snapshot"));
             };
             let retention = RetentionClient::new(&profile)?;
             let number = match number {
-                Some(number) => retention.keep(number, days, researcher).await.map(|()| number)?,
-                None => retention.keep_or_later(retention.newest().await?, days, researcher).await?,
+                Some(number) => retention.keep(number, days).await.map(|()| number)?,
+                None => retention.keep_or_later(retention.newest().await?, days).await?,
             };
             println!("{number}");
             eprintln!("It is kept for {days} days. `trefoil query --snapshot {number}` reads it.");

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use trefoil_client::retention::{RetentionClient, Waiting};
 use trefoil_protocol::approval;
-use trefoil_wire::{Approval, Budget, Profile, Role, Terms, Withdrawal};
+use trefoil_wire::{Approval, Budget, Profile, Role, Terms};
 
 use crate::failure::{Blame, Failure};
 use crate::files::{self, ProfileOption};
@@ -67,7 +67,7 @@ pub async fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Approve(arguments) => approve(arguments)?,
         Command::Withdraw { profile, study } => {
-            client(&profile)?.withdraw_study(Withdrawal::new(study, &profile.load()?.key)).await?
+            client(&profile)?.withdraw_study(&study).await?
         }
         Command::Waiting(profile) => {
             let waiting = client(&profile)?.waiting().await?;

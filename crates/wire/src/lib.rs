@@ -45,7 +45,7 @@ pub use ipnet::IpNet;
 pub use keys::{Authority, Credential, PrivateKey, PublicKey, RECORD_VERSION, Signature, random_bytes};
 pub use network::{Links, Network, PartyInfo, Profile, SigningKey, SigningKeys};
 pub use network_file::{NetworkFile, NetworkFileError, PartyEntry};
-pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Withdrawal, Zeros};
+pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Zeros};
 pub use revocation::{Revocation, RevocationFile, Revocations};
 pub use shaping::Shaping;
 

@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 use crate::{PrivateKey, PublicKey, Signature};
 
 const SIGNING_CONTEXT: &str = "trefoil approval";
-const WITHDRAWAL_CONTEXT: &str = "trefoil withdrawal of a study";
 
 /// The disclosure policy that each party enforces.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,28 +101,7 @@ pub struct Approval {
     pub terms: Terms,
 }
 
-/// A steward's word that no approval of a study holds any longer. Any party can pass it on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Withdrawal {
-    /// The study's name.
-    pub study: String,
-    signature: Signature,
-}
 
-impl Withdrawal {
-    /// Signs one with a steward's key.
-    pub fn new(study: String, key: &PrivateKey) -> Withdrawal {
-        Withdrawal { signature: key.sign(WITHDRAWAL_CONTEXT, study.as_bytes()), study }
-    }
-
-    /// Whether one of the network's stewards has signed it.
-    pub fn is_signed_under(&self, rules: &Rules) -> bool {
-        rules
-            .stewards
-            .iter()
-            .any(|it| it.key.verifies(WITHDRAWAL_CONTEXT, self.study.as_bytes(), &self.signature))
-    }
-}
 
 impl Policy {
     /// The default rules with this least cell, and no steward.

@@ -11,16 +11,12 @@ use trefoil_store::upload::Failure;
 
 use super::parties::Request;
 use super::{Ledger, POLL};
-use crate::audit::now_s;
 
 pub(super) const MAX_SKEW_S: u64 = 300;
 
 impl Ledger {
     pub(super) fn clock_s(&self) -> u64 {
-        #[cfg(test)]
-        let now_s =
-            || now_s().saturating_add_signed(self.clock_error_s.load(std::sync::atomic::Ordering::Relaxed));
-        now_s()
+self.clock().now_s()
     }
 
     /// For the proposer: the middle one of the three parties' clocks.

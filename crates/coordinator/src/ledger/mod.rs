@@ -9,7 +9,7 @@
 //!
 //! One party, in `proposer`, says when each step is taken. It is trusted with nothing else: every
 //! party works each step out from what the hospital itself sent it. Meanwhile `repair` makes good what
-//! the disks lose, and `losses` knows what it cannot. `collect` deletes what has been replaced, unless it is `retained`,
+//! the disks lose, and `losses` knows what it cannot. `collect` deletes what has been replaced, unless `leases` saves it,
 //! and what `custody` shows that no entry can come to list. `schemas` knows how each batch and snapshot is encoded, and which schema the next snapshot may have.
 
 pub(crate) mod check;
@@ -19,6 +19,7 @@ mod custody;
 mod empty_entry;
 pub(crate) mod hospital;
 mod intake;
+mod leases;
 mod losses;
 pub(crate) mod merge;
 pub(crate) mod parties;
@@ -27,7 +28,6 @@ pub(crate) mod proposer;
 mod remerge;
 mod repair;
 pub mod resolve;
-mod retained;
 mod room;
 mod running;
 mod schemas;
@@ -45,8 +45,6 @@ use intake::Intake;
 use parties::Parties;
 pub use pins::Pinned;
 use pins::Pins;
-use retained::Retained;
-pub(crate) use retained::empty_if_absent;
 use running::Running;
 pub use schemas::Schemas;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -58,7 +56,9 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Log, LogCopy, LogParts, ObjectId, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, PARTIES, Party, PrivateKey, Role, rpc};
 
+use crate::clock::Clock;
 use crate::jobs::Jobs;
+use crate::records::Records;
 
 /// How long a question is held open for its answer, before the asker is told to ask again.
 const POLL: Duration = Duration::from_secs(1);
@@ -84,6 +84,10 @@ pub struct Parts {
     pub timers: Timers,
     /// The limits on what it keeps for researchers.
     pub retention: trefoil_node::Retention,
+    /// The certified records, which say what researchers keep.
+    pub records: Arc<Records>,
+    /// Its time of day.
+    pub clock: Clock,
 }
 
 /// One party's data, for one run of its coordinator.
@@ -93,7 +97,6 @@ pub struct Ledger {
     parties: Parties,
     log: Log,
     pins: Pins,
-    retained: Retained,
     intake: Intake,
     checks: Running<check::BitShares, check::CheckCommand>,
     verdicts: Running<(), check::CheckCommand>,
@@ -126,8 +129,6 @@ pub struct Ledger {
     lent: parking_lot::Mutex<[u64; PARTIES]>,
     damage_found: Notify,
     log_scrub_due: Notify,
-    #[cfg(test)]
-    clock_error_s: std::sync::atomic::AtomicI64,
 }
 
 impl Ledger {
@@ -142,7 +143,6 @@ impl Ledger {
             parties: Parties::new(&parts.endpoint),
             log: log.with_page_entries(parts.timers.log_page_entries),
             pins: Pins::default(),
-            retained: Retained::open(parts.term.clone(), store).await?,
             intake: Intake::open(parts.term.clone(), seconds(parts.timers.abandon_s)).await?,
             checks: Running::default(),
             verdicts: Running::default(),
@@ -165,8 +165,6 @@ impl Ledger {
             lent: Default::default(),
             damage_found: Notify::new(),
             log_scrub_due: Notify::new(),
-            #[cfg(test)]
-            clock_error_s: 0.into(),
             parts,
         });
         // Before its coordinator listens, which is what tests wait for.
@@ -234,6 +232,14 @@ impl Ledger {
     pub(crate) fn endpoint(&self) -> &Endpoint {
         &self.parts.endpoint
     }
+
+    pub(crate) fn records(&self) -> &Arc<Records> {
+&self.parts.records
+}
+
+    pub(crate) fn clock(&self) -> &Clock {
+&self.parts.clock
+}
 
     pub(crate) fn signing_key(&self) -> &PrivateKey {
         &self.parts.signing_key

@@ -15,7 +15,6 @@ use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, decode_untruste
 
 use super::check::CheckCommand;
 use super::merge::{AllCommitments, MergeCommand, bounded_commitments};
-use super::retained::Known;
 use super::test_query::TestCommand;
 use super::{Ledger, POLL, RETRY_PAUSE};
 
@@ -70,8 +69,6 @@ pub(crate) enum Request {
     EmptyEntry(u64),
     /// The time, in seconds since 1970.
     Clock,
-    /// The changes of their leases that this researcher has signed, and those leases that parties have countersigned.
-    LeaseChanges(String, Known),
     /// Have this party and their other holder lost a share of this snapshot's timelines?
     HasLostSnapshot(u64),
 }
@@ -118,7 +115,6 @@ impl Ledger {
                 Request::Remerge(snapshot) => reply(self.clone().remerge(snapshot).await),
                 Request::NewestHeld => reply(self.poll_newest_held().await),
                 Request::Clock => reply(Ok(self.clock_s())),
-                Request::LeaseChanges(researcher, known) => reply(Ok(self.proofs(&researcher, &known))),
                 Request::LostBatches => reply(Ok(self.lost_batches())),
                 Request::HasLostSnapshot(number) => reply(Ok(self.has_lost_snapshot(number))),
                 Request::EmptyEntry(number) => {

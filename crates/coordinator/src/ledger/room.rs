@@ -9,7 +9,7 @@ use trefoil_store::{Batch, Dataset};
 
 use super::{Ledger, POLL};
 
-const MIB: u64 = 1 << 20;
+pub(super) const MIB: u64 = 1 << 20;
 pub(super) const OBSTACLE_AFTER: Duration = Duration::from_secs(30);
 
 impl Ledger {
@@ -64,6 +64,6 @@ impl Ledger {
 }
 
 /// The least that a dataset takes at any party. Of each chunk's three shares one is written out, for two parties.
-fn least_bytes(dataset: &Dataset) -> u64 {
+pub(super) fn least_bytes(dataset: &Dataset) -> u64 {
     (dataset.chunks.len() * 2 / 3 * dataset.size.object_bytes()) as u64
 }

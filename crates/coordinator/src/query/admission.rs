@@ -107,7 +107,7 @@ impl Queries {
         permit: Permit,
         max_wait: Duration,
     ) -> Result<Planned, Refusal> {
-        self.withdrawn.check(permit.study.as_ref())?;
+        self.check_not_withdrawn(permit.study.as_ref())?;
         let (job, layout, room) = self.compile(query, &snapshot, permit.clone(), max_wait).await?;
         let output = Output { study: permit.study, bits: layout.output_bits() };
         // The schema of snapshot 0 is the network file's.
@@ -165,7 +165,7 @@ mod tests {
     use crate::audit::Audit;
     use crate::jobs::Jobs;
     use crate::ledger::tests::cluster::Cluster;
-    use crate::query::{Detached, WithdrawnStudies};
+    use crate::query::Detached;
 
     /// Such a query may read a withdrawn batch, and needs no approval that is still in force.
     #[tokio::test]
@@ -189,8 +189,7 @@ mod tests {
         let (ledger, audit) = (cluster.ledger(1), open_audit().await);
         let jobs = Jobs::new(ledger.endpoint(), store).unwrap();
         let detached = Detached::open(term.clone(), store, Default::default()).await.unwrap();
-        let withdrawn = WithdrawnStudies::open(term.clone(), store).await.unwrap();
-        let mut queries = Queries::new(jobs, ledger, audit, detached, withdrawn, &cluster.network);
+        let mut queries = Queries::new(jobs, ledger, audit, detached, &cluster.network);
         assert!(queries.is_taken_over(&query, &question));
         Arc::get_mut(&mut queries).unwrap().in_charge_since -= MAX_OUTAGE;
         assert!(!queries.is_taken_over(&query, &question));

@@ -33,7 +33,6 @@ use trefoil_wire::{
 
 pub use self::compile::Compile;
 pub(crate) use self::detached::Detached;
-pub(crate) use self::stewards::WithdrawnStudies;
 use crate::audit::{Audit, Trail};
 use crate::jobs::{Jobs, View};
 use crate::ledger::{Ledger, Pinned};
@@ -60,7 +59,6 @@ pub(crate) struct Queries {
     ledger: Arc<Ledger>,
     audit: Arc<Audit>,
     detached: Detached,
-    withdrawn: WithdrawnStudies,
     policy: Policy,
     links: Links,
     planners: turns::Planners,
@@ -103,7 +101,6 @@ impl Queries {
         ledger: Arc<Ledger>,
         audit: Arc<Audit>,
         detached: Detached,
-        withdrawn: WithdrawnStudies,
         network: &Network,
     ) -> Arc<Self> {
         let planners = turns::Planners::new(std::thread::available_parallelism().map_or(1, usize::from));
@@ -112,7 +109,6 @@ impl Queries {
             ledger,
             audit,
             detached,
-            withdrawn,
             policy: network.policy.clone(),
             links: network.links,
             planners,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest, TicketUse};
+use trefoil_records::{Author, Body, Proposal, SignedVote};
 use trefoil_store::encode;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Channel, Role};
@@ -21,16 +22,14 @@ impl Queries {
         while let Ok(((call, request), _held)) =
             receiver.recv_to_hold::<(u64, RetentionRequest)>(SUBMIT_TIMEOUT).await
         {
-            let is_large = matches!(request, RetentionRequest::Fetch(_) | RetentionRequest::Discards(_))
-                || matches!(request, RetentionRequest::Withdrawals) && peer.role == Role::Coordinator;
+            let is_large = matches!(request, RetentionRequest::Fetch(_) | RetentionRequest::Discards(_) | RetentionRequest::Ballots { .. });
             let _turn = if is_large { Some(sender.turn().await) } else { None };
             let reply = match &peer.role {
                 Role::Researcher(researcher) => self.run_retention_request(researcher, request).await,
                 Role::Steward(steward) => self.run_steward_request(steward, peer_key, request).await,
                 Role::Coordinator => match request {
-                    RetentionRequest::Withdrawals => {
-                        Ok(encode(&(self.withdrawn.all(), self.countersigned_withdrawals())).into())
-                    }
+RetentionRequest::Summary => Ok(encode(&self.ledger.records().summary()).into()),
+RetentionRequest::Ballots { after, known } => Ok(encode(&self.ledger.records().page(after, &known)).into()),
                     RetentionRequest::Standing(label) => Ok(encode(&self.detached.standing(label)).into()),
                     RetentionRequest::Discards(names) => Ok(encode(&self.detached.discards(names)).into()),
                     _ => return,
@@ -43,17 +42,28 @@ impl Queries {
         }
     }
 
-    /// Writes holds, withdrawals and tickets again where the catalog or the store has lost them, for ever.
+    /// Writes records and tickets again where the catalog or the store has lost them, for ever.
     pub async fn keep_mending(self: &Arc<Self>) -> Infallible {
         loop {
             tokio::time::sleep(MENDING_PERIOD).await;
             let mended =
-                [self.ledger.mend_leases().await, self.withdrawn.mend().await, self.detached.mend().await];
+                [self.ledger.records().mend().await, self.detached.mend().await];
             for error in mended.into_iter().filter_map(Result::err) {
                 tracing::warn!(%error, "cannot check the second copy of what is kept for researchers");
             }
             // A ticket whose writing failed halfway has only now come to light.
             self.resume_detached();
+        }
+    }
+
+    pub(super) async fn vote(&self, author: Author, proposal: Proposal) -> Result<SignedVote, Failure> {
+        let records = self.ledger.records();
+        let proposal = records.authorize(&author, proposal)?;
+        match (&author, &proposal.record().body) {
+            (Author::Researcher(researcher), &Body::Keep { snapshot, until_s, .. }) => {
+                self.ledger.vote_for_lease(proposal, researcher, snapshot, until_s).await
+            }
+            _ => records.vote(proposal, |_| Ok(())).await,
         }
     }
 
@@ -64,10 +74,10 @@ impl Queries {
     ) -> RetentionReply {
         let (ledger, detached) = (&self.ledger, &self.detached);
         let encoded = match request {
-            RetentionRequest::ChangeLease(signed) => encode(&ledger.change_lease(researcher, *signed).await?),
-            RetentionRequest::UndoKeep { snapshot, keep, stamp } => {
-                encode(&ledger.undo_keep(researcher, snapshot, keep, stamp).await?)
-            }
+            RetentionRequest::Vote(proposal) => encode(&self.vote(Author::Researcher(researcher.into()), *proposal).await?),
+            RetentionRequest::Deliver(ballot) => encode(&ledger.records().deliver(*ballot).await?),
+            RetentionRequest::LeaseTerms(number) => encode(&ledger.lease_terms(number).await?),
+            RetentionRequest::OwnLeases(number) => encode(&ledger.lease_ids(researcher, number).await?),
             RetentionRequest::Leases => encode(&ledger.list_leases().await?),
             RetentionRequest::Unreadable => encode(&ledger.unreadable_snapshots().await),
             RetentionRequest::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
@@ -76,7 +86,11 @@ impl Queries {
                 detached.check_progress(researcher, ticket)?;
                 encode(&detached.look(researcher, ticket)?)
             }
-            RetentionRequest::Fetch(signed) => encode(&self.fetch(researcher, signed).await?),
+            RetentionRequest::Fetch(signed) => {
+// An old disk may not know that the study is withdrawn.
+ledger.records().await_caught_up().await?;
+encode(&self.fetch(researcher, signed).await?)
+}
             RetentionRequest::Discard(signed) => {
                 let (ticket, counts) =
                     (signed.ticket, signed.holds(researcher, TicketUse::Discard, ledger.endpoint()));
@@ -84,7 +98,7 @@ impl Queries {
             }
             RetentionRequest::Waiting
             | RetentionRequest::ReleaseResult(..)
-            | RetentionRequest::WithdrawStudy(_)
+            | RetentionRequest::Summary | RetentionRequest::Ballots { .. }
             | RetentionRequest::Withdrawals
             | RetentionRequest::Discards(_)
             | RetentionRequest::Standing(_) => {

@@ -156,7 +156,7 @@ async fn erase_after_a_takeover(age_s: i64, has_query: bool) {
         start_with_a_batch_to_withdraw(Timers { erasure_s: 600, ..Timers::DEFAULT }).await;
     let query = cluster.ledger(0).newest_known();
     for party in 0..PARTIES {
-        cluster.ledger(party).clock_error_s.store(-age_s, std::sync::atomic::Ordering::Relaxed);
+        cluster.ledger(party).clock().set_error_s(-age_s);
     }
     withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
     cluster.kill_party(2);
@@ -164,7 +164,7 @@ async fn erase_after_a_takeover(age_s: i64, has_query: bool) {
     assert!(has_any_of(&cluster, 0, &with_it));
     if has_query {
         // That time takes a second clock.
-        cluster.ledger(1).clock_error_s.store(0, std::sync::atomic::Ordering::Relaxed);
+        cluster.ledger(1).clock().set_error_s(0);
         leave_a_query(&cluster, query.position).await;
     }
     cluster.start_node(0, "coordinator");
@@ -186,7 +186,7 @@ async fn one_clock_that_is_days_ahead_does_not_end_an_inherited_query_s_day() {
     let (ledger, number) = (cluster.ledger(1), with_it.parent.number + 1);
     withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
     for (party, is_overdue) in [(1, false), (2, true)] {
-        cluster.ledger(party).clock_error_s.store(1 << 20, std::sync::atomic::Ordering::Relaxed);
+        cluster.ledger(party).clock().set_error_s(1 << 20);
         assert_eq!(ledger.is_erasure_overdue(number).await, is_overdue);
     }
 }
@@ -204,7 +204,7 @@ async fn an_erasure_at_a_start_loses_no_other_row_even_if_the_new_timelines_are_
     let (with_it, _queries) =
         (cluster.newest(0).await, [0, 1, 2].map(|it| cluster.ledger(it).newest_known()));
     for party in 0..PARTIES {
-        cluster.ledger(party).clock_error_s.store(-3600, std::sync::atomic::Ordering::Relaxed);
+        cluster.ledger(party).clock().set_error_s(-3600);
     }
     withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
     let new = cluster.newest(0).await.manifest.datasets[0].folder;
@@ -367,7 +367,7 @@ async fn a_folder_that_cannot_be_swept_does_not_keep_the_next() {
 async fn one_party_cannot_stop_the_time_while_the_third_is_out_of_reach() {
     let cluster = Cluster::start();
     let (ledger, time_s) = (cluster.ledger(1), now_s());
-    cluster.ledger(0).clock_error_s.store(-1 << 25, std::sync::atomic::Ordering::Relaxed);
+    cluster.ledger(0).clock().set_error_s(-1 << 25);
     cluster.kill_party(2);
     tokio::time::pause();
     let began = tokio::time::Instant::now();
@@ -379,7 +379,7 @@ async fn one_party_cannot_stop_the_time_while_the_third_is_out_of_reach() {
 async fn nor_can_it_call_another_s_clock_ahead_or_keep_that_one_asking() {
     let cluster = Cluster::start();
     let ledger = cluster.ledger(1);
-    cluster.ledger(0).clock_error_s.store(-1 << 25, std::sync::atomic::Ordering::Relaxed);
+    cluster.ledger(0).clock().set_error_s(-1 << 25);
     cluster.kill_party(2);
     eventually(async || ledger.ask::<u64>(0, &crate::ledger::parties::Request::Clock).await.is_ok()).await;
     let lead_s = ledger.clock_lead_s();
@@ -398,7 +398,7 @@ async fn one_clock_that_is_days_ahead_ends_no_query_on_a_withdrawn_batch() {
     let (ledger, number) = (cluster.ledger(1), with_it.parent.number + 1);
     withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
     let set_ahead =
-        |party| cluster.ledger(party).clock_error_s.store(1 << 20, std::sync::atomic::Ordering::Relaxed);
+        |party| cluster.ledger(party).clock().set_error_s(1 << 20);
     set_ahead(1);
     let left = ledger.time_to_erasure(number).await.unwrap();
     assert!(left > Duration::from_secs(23 * 3600), "{left:?}");

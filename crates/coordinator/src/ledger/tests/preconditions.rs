@@ -192,7 +192,7 @@ async fn a_client_cannot_name_a_snapshot_that_is_foreign_stale_withdrawn_or_gone
     // Queries keep both on the disk. By the log, the first was replaced an hour ago.
     let stale = ledger.newest_known();
     let set_clocks = |error_s| {
-        (0..PARTIES).for_each(|party| cluster.ledger(party).clock_error_s.store(error_s, Ordering::Relaxed))
+        (0..PARTIES).for_each(|party| cluster.ledger(party).clock().set_error_s(error_s))
     };
     set_clocks(-3600);
     cluster.upload(2, "second", &[2]).await.unwrap();

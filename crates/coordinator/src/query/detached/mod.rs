@@ -29,7 +29,7 @@ use self::run::{Peers, Running};
 use super::Queries;
 use super::stewards::with_key;
 use crate::audit::{DAY_S, now_s};
-use crate::ledger::empty_if_absent;
+use crate::legacy::empty_if_absent;
 
 const PREFIX: &str = "ticket/";
 /// Where earlier releases kept a [`Record`] for each, in the catalog alone.

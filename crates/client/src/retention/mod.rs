@@ -1,7 +1,9 @@
 //! Retained snapshots and detached queries. Each thing is asked of all three parties, and holds only if all agree.
 
-use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+mod certify;
+mod leases;
+
+use std::time::Duration;
 
 use futures::future::join3;
 use serde::de::DeserializeOwned;
@@ -10,11 +12,11 @@ use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Progress};
 pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket, Waiting};
 use trefoil_protocol::retention::{
-    LeaseChange, RetentionReply, RetentionRequest, SignedTicket, TicketUse, sign_release,
+    RetentionReply, RetentionRequest, SignedTicket, TicketUse, sign_release,
 };
-use trefoil_protocol::status::Status;
+use trefoil_records::Body;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Role, Service, Withdrawal, rpc};
+use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
 
 use crate::query::{Answer, QueryError, alike};
 
@@ -22,8 +24,6 @@ use crate::query::{Answer, QueryError, alike};
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 /// Enough to read the largest result from a slow store. Its time on the way is not counted.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(90);
-/// How often a snapshot may be replaced just before it is kept.
-const MAX_KEEP_TRIES: usize = 20;
 const POLL: Duration = Duration::from_millis(200);
 
 /// A researcher's connections to the three parties.
@@ -39,103 +39,6 @@ impl RetentionClient {
         let endpoint = Endpoint::client(profile)?;
         let clients = std::array::from_fn(|party| rpc::Client::coordinator(&endpoint, party, Service::Keep));
         Ok(RetentionClient { profile: profile.clone(), endpoint, clients })
-    }
-
-    /// The number of the newest snapshot. It is the middle one of the three parties', so no one party sets it.
-    pub async fn newest(&self) -> Result<u64, Failure> {
-        Ok(self.newest_of_each().await?[1])
-    }
-
-    /// In ascending order.
-    async fn newest_of_each(&self) -> Result<[u64; PARTIES], Failure> {
-        let ask = async |party| {
-            let status = Status::ask(&self.endpoint, party, TIMEOUT).await;
-            status.map(|status| status.snapshot).map_err(|error| Failure::from(error).at(party))
-        };
-        let mut numbers = each_party(ask).await?;
-        numbers.sort_unstable();
-        Ok(numbers)
-    }
-
-    /// Keeps the snapshot that was the newest a moment ago, or if that has been replaced a later one. Returns its number.
-    pub async fn keep_or_later(&self, mut number: u64, days: u32, researcher: &str) -> Result<u64, Failure> {
-        for _ in 0..MAX_KEEP_TRIES {
-            let refusal = match self.keep(number, days, researcher).await {
-                Err(refusal @ Failure::Refused(_)) => refusal,
-                kept => return kept.map(|()| number),
-            };
-            let [_, middle, highest] = self.newest_of_each().await?;
-            if highest == number {
-                return Err(refusal);
-            }
-            number = highest.min(middle.saturating_add(1));
-        }
-        Err(Failure::Unavailable("the parties do not agree on the newest snapshot".into()))
-    }
-
-    /// Has all three parties keep a snapshot for `days` from now.
-    pub async fn keep(&self, snapshot: u64, days: u32, researcher: &str) -> Result<(), Failure> {
-        let is_renewal = |lease: &Lease| lease.snapshot == snapshot && lease.researcher == researcher;
-        let had_hold =
-            self.all::<Vec<Lease>>(&RetentionRequest::Leases).await?.iter().flatten().any(is_renewal);
-        let keep = stamp();
-        let kept = self.change_lease(snapshot, Some(days), keep).await;
-        if kept.is_err() && !had_hold {
-            // A party that agreed should not spend its room on it. Failing that, the hold expires.
-            _ = self.all::<()>(&RetentionRequest::UndoKeep { snapshot, keep, stamp: stamp() }).await;
-        }
-        kept
-    }
-
-    /// Ends this researcher's lease on a snapshot.
-    pub async fn release(&self, snapshot: u64) -> Result<(), Failure> {
-        self.change_lease(snapshot, None, stamp()).await
-    }
-
-    async fn change_lease(&self, snapshot: u64, days: Option<u32>, stamp: u64) -> Result<(), Failure> {
-        let Role::Researcher(researcher) = self.profile.role.clone() else {
-            return Err(Failure::Refused("only a researcher can keep or release a snapshot".into()));
-        };
-        let signed = LeaseChange { researcher, snapshot, days, stamp }.sign(&self.profile);
-        self.all::<()>(&RetentionRequest::ChangeLease(signed.into())).await.map(drop)
-    }
-
-    /// The holds that at least two parties have, which is what it takes for a snapshot to be read.
-    pub async fn leases(&self) -> Result<Vec<Lease>, Failure> {
-        Ok(self
-            .copies_of_leases()
-            .await?
-            .into_iter()
-            .filter_map(|copies| copies.into_iter().nth(1))
-            .collect())
-    }
-
-    /// The holds that only one party has. They save a snapshot's files, and take room until they are released.
-    pub async fn lone_leases(&self) -> Result<Vec<Lease>, Failure> {
-        Ok(self.copies_of_leases().await?.into_iter().filter(|copies| copies.len() == 1).flatten().collect())
-    }
-
-    /// The kept snapshots that some party says it cannot read, each with the first such party and its reason.
-    pub async fn unreadable(&self) -> Result<BTreeMap<u64, Failure>, Failure> {
-        let lists = self.all::<Vec<(u64, String)>>(&RetentionRequest::Unreadable).await?;
-        let of_party = |(party, list): (Party, Vec<_>)| {
-            list.into_iter().map(move |(number, why)| (number, Failure::Refused(why).at(party)))
-        };
-        Ok(lists.into_iter().enumerate().rev().flat_map(of_party).collect())
-    }
-
-    /// The parties' copies of each hold, the longest first. No party counts twice.
-    async fn copies_of_leases(&self) -> Result<Vec<Vec<Lease>>, Failure> {
-        let mut lists = self.all::<Vec<Lease>>(&RetentionRequest::Leases).await?;
-        let name = |lease: &Lease| (lease.snapshot, lease.researcher.clone());
-        for list in &mut lists {
-            list.sort_by_key(name);
-            list.dedup_by_key(|lease| name(lease));
-        }
-        let mut leases = lists.concat();
-        leases.sort_by_key(|lease| (name(lease), std::cmp::Reverse(lease.until_s)));
-        let copies = leases.chunk_by(|one, other| name(one) == name(other));
-        Ok(copies.map(<[Lease]>::to_vec).collect())
     }
 
     /// This researcher's detached queries, oldest first, each as far as the party that is furthest behind.
@@ -210,16 +113,29 @@ impl RetentionClient {
         self.all::<()>(&RetentionRequest::ReleaseResult(name, signature)).await.map(drop)
     }
 
-    /// For a steward: ends every approval of a study.
-    pub async fn withdraw_study(&self, withdrawal: Withdrawal) -> Result<(), Failure> {
-        self.all::<()>(&RetentionRequest::WithdrawStudy(withdrawal)).await.map(drop)
+    /// For a steward: ends every approval of a study. It takes effect at each party that hears of it, even if this fails.
+    pub async fn withdraw_study(&self, study: &str) -> Result<(), Failure> {
+        self.certify(&self.propose(Body::WithdrawStudy(study.to_owned()))?, certify::ALL_THERE).await
     }
 
     pub(crate) async fn all<T: DeserializeOwned>(
         &self,
         request: &RetentionRequest,
     ) -> Result<[T; PARTIES], Failure> {
-        each_party(async |party| self.one(party, request).await.map_err(|failure| failure.at(party))).await
+        all_three(self.each(request, &certify::ALL_THERE).await)
+    }
+
+    /// Asks the parties at which the step `before` has succeeded. The others keep their failure.
+    async fn each<T: DeserializeOwned, U>(
+        &self,
+        request: &RetentionRequest,
+        before: &[Result<U, Failure>; PARTIES],
+    ) -> [Result<T, Failure>; PARTIES] {
+        each_party(|party| async move {
+            before[party].as_ref().map_err(Failure::clone)?;
+            self.one(party, request).await.map_err(|failure| failure.at(party))
+        })
+        .await
     }
 
     async fn one<T: DeserializeOwned>(&self, party: Party, request: &RetentionRequest) -> Result<T, Failure> {
@@ -240,17 +156,13 @@ impl RetentionClient {
     }
 }
 
-/// The time will do. If the clock goes back, each party counts on from the last.
-fn stamp() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64)
-}
 
 /// Waits for all three even if one fails, so that nothing is still under way when the caller undoes it.
-async fn each_party<T, F>(ask: impl Fn(Party) -> F) -> Result<[T; PARTIES], Failure>
-where
-    F: Future<Output = Result<T, Failure>>,
-{
-    let (a, b, c) = join3(ask(0), ask(1), ask(2)).await;
+async fn each_party<T, F: Future<Output = T>>(ask: impl Fn(Party) -> F) -> [T; PARTIES] {
+    join3(ask(0), ask(1), ask(2)).await.into()
+}
+
+fn all_three<T>([a, b, c]: [Result<T, Failure>; PARTIES]) -> Result<[T; PARTIES], Failure> {
     Ok([a?, b?, c?])
 }
 

@@ -1,0 +1,260 @@
+//! Snapshots that researchers have asked to keep, so that a paper's figures can be made again.
+//!
+//! A lease is a certified record. This file says when a party votes for one, and what it then reads and saves.
+//!
+//! A withdrawal outranks a lease: a snapshot that has a withdrawn batch is no longer read, and is erased. And a lease is on
+//! one snapshot, not on its number. If operators drop that snapshot, the lease saves nothing, and keeps any other from
+//! being read or kept by that number.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
+
+use trefoil_protocol::retention::{self, LeaseTerms};
+use trefoil_records::{Lease, LeaseStatus, RecordId, SignedVote, SnapshotName, State};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Dataset, Digest, History};
+
+use super::room::{MIB, least_bytes};
+use super::{Ledger, Pinned};
+use crate::audit::DAY_S;
+use crate::records::Authorized;
+
+/// Whether the log has this very snapshot. Without a digest, that is known by its time.
+fn is_in(history: &History, name: SnapshotName) -> bool {
+    name_in(history, name.number).is_some_and(|own| own == SnapshotName { digest: name.digest.or(own.digest), ..name })
+}
+
+fn name_in(history: &History, number: u64) -> Option<SnapshotName> {
+    let (digest, made_s) = (history.position(number)?.digest, history.snapshot(number)?.time_s);
+    Some(SnapshotName { number, digest: Some(digest.0), made_s })
+}
+
+impl Ledger {
+    /// The leases that last beyond `time_s`, have come at least as far as `status`, and that no withdrawal outranks.
+    fn leases_in(&self, state: &State, status: LeaseStatus, time_s: u64) -> Vec<Lease> {
+        let history = self.log.history();
+        let lasting = state.leases.iter().filter(|lease| lease.until_s > time_s && lease.status >= status);
+        let mut is_whole = BTreeMap::new();
+        let mut is_whole = |number| *is_whole.entry(number).or_insert_with(|| history.withdrawn_from(number).is_none());
+        lasting.filter(|lease| is_whole(lease.snapshot.number)).cloned().collect()
+    }
+
+    /// Those that are in force.
+    pub(crate) fn leases(&self, status: LeaseStatus) -> Vec<Lease> {
+        self.leases_in(&self.records().state(), status, self.records().seconded_time_s())
+    }
+
+    fn numbers_of(&self, leases: Vec<Lease>) -> BTreeSet<u64> {
+        let history = self.log.history();
+        leases.iter().filter(|lease| is_in(&history, lease.snapshot)).map(|lease| lease.snapshot.number).collect()
+    }
+
+    /// The snapshots that this party answers for, and so has to keep sound.
+    pub(crate) fn retained_numbers(&self) -> BTreeSet<u64> {
+        self.numbers_of(self.leases(LeaseStatus::Granted))
+    }
+
+    pub(super) fn retained_timelines(&self) -> Vec<Dataset> {
+        self.timelines_of(self.retained_numbers())
+    }
+
+    /// The snapshots that must not be deleted: a lease on them may be certified, or may not have expired.
+    fn saved_numbers(&self, state: &State) -> BTreeSet<u64> {
+        self.numbers_of(self.leases_in(state, LeaseStatus::Claimed, self.records().unanimous_time_s()))
+    }
+
+    pub(crate) fn saved_timelines(&self) -> Vec<Dataset> {
+        self.timelines_of(self.saved_numbers(&self.records().state()))
+    }
+
+    fn timelines_of(&self, numbers: impl IntoIterator<Item = u64>) -> Vec<Dataset> {
+        let history = self.log.history();
+        let whole = |number| history.snapshot(number).filter(|_| history.withdrawn_from(number).is_none());
+        numbers.into_iter().filter_map(whole).flat_map(|snapshot| snapshot.manifest.datasets.clone()).collect()
+    }
+
+    /// Everybody's leases, for a client.
+    pub(crate) async fn list_leases(&self) -> Result<Vec<retention::Lease>, Failure> {
+        self.await_caught_up().await?;
+        let listed = |Lease { researcher, snapshot, until_s, status, .. }| retention::Lease {
+            snapshot: snapshot.number,
+            digest: snapshot.digest.map(Digest),
+            made_s: snapshot.made_s,
+            researcher,
+            until_s,
+            is_granted: status == LeaseStatus::Granted,
+        };
+        Ok(self.leases(LeaseStatus::Claimed).into_iter().map(listed).collect())
+    }
+
+    /// What a researcher has to name to end their leases on a number, the granted ones first.
+    pub(crate) async fn lease_ids(&self, researcher: &str, number: u64) -> Result<Vec<RecordId>, Failure> {
+        self.records().await_caught_up().await?;
+        let mut leases = self.records().state().leases.clone();
+        leases.retain(|lease| lease.researcher == researcher && lease.snapshot.number == number);
+        leases.sort_by_key(|lease| (lease.status, lease.until_s));
+        Ok(leases.iter().rev().map(|lease| lease.id).collect())
+    }
+
+    /// What a researcher needs to propose a lease on this snapshot, if it can be kept.
+    pub(crate) async fn lease_terms(self: &Arc<Self>, number: u64) -> Result<LeaseTerms, Failure> {
+        self.pin_to_keep(number).await?;
+        let snapshot = name_in(&self.log.history(), number);
+        let snapshot = snapshot.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
+        Ok(LeaseTerms { snapshot, time_s: self.clock_s() })
+    }
+
+    /// Votes for a researcher's `proposal` to keep `snapshot` until `until_s`, within this party's limits.
+    pub(crate) async fn vote_for_lease(
+        self: &Arc<Self>,
+        proposal: Authorized,
+        researcher: &str,
+        snapshot: SnapshotName,
+        until_s: u64,
+    ) -> Result<SignedVote, Failure> {
+        // The pin outlasts the vote, so there is no moment at which neither protects the snapshot.
+        let _pinned = self.pin_to_keep(snapshot.number).await?;
+        if name_in(&self.log.history(), snapshot.number) != Some(snapshot) {
+            return Err(Failure::Unavailable(format!("it has another snapshot {}", snapshot.number)));
+        }
+        let most = self.parts.retention.snapshot_days;
+        // To the nearest day, since the clocks differ.
+        if until_s.saturating_sub(self.records().latest_time_s()) > u64::from(most) * DAY_S + DAY_S / 2 {
+            return Err(Failure::Refused(format!("a snapshot is kept for at most {most} days at a time")));
+        }
+        let free_bytes = self.parts.jobs.scratch().free_bytes().await;
+        let check = |state: &State| self.check_room_for_lease(state, researcher, snapshot.number, free_bytes);
+        self.records().vote(proposal, check).await
+    }
+
+    /// Each kept snapshot costs a copy of the timelines that have changed since. A second lease on it costs nothing.
+    fn check_room_for_lease(
+        &self,
+        state: &State,
+        researcher: &str,
+        number: u64,
+        free_bytes: Option<u64>,
+    ) -> Result<(), Failure> {
+        let limits = &self.parts.retention;
+        let mut own = self.leases_in(state, LeaseStatus::Voted, self.records().seconded_time_s());
+        own.retain(|lease| lease.researcher == researcher && lease.snapshot.number != number);
+        let own = BTreeSet::from_iter(own.iter().map(|lease| lease.snapshot.number)).len();
+        if own >= limits.snapshots_each {
+            return Err(Failure::Refused(format!("you keep {own} snapshots, which is the most; release one first")));
+        }
+        let mut saved = self.saved_numbers(state);
+        let (is_saved, others) = (saved.remove(&number), saved.len());
+        if limits.snapshots.is_some_and(|most| others >= most) {
+            return Err(Failure::Refused(format!("{others} snapshots are kept, which is the most; use one of those")));
+        }
+        let timelines = self.timelines_of(saved.into_iter().chain([number]));
+        let distinct = timelines.iter().enumerate().filter(|&(at, it)| !timelines[..at].contains(it));
+        let mib = distinct.map(|(_, timeline)| least_bytes(timeline)).sum::<u64>().div_ceil(MIB).max(1);
+        let takes = format!("with this one, the kept snapshots take {mib} MiB");
+        match (limits.snapshots_mib, free_bytes.map(|bytes| bytes / MIB)) {
+            _ if is_saved => Ok(()),
+            (Some(most), _) if mib > most => {
+                Err(Failure::Refused(format!("{takes}, and {most} is the most; use one that is kept already")))
+            }
+            (None, Some(free)) if mib > free => {
+                Err(Failure::Unavailable(format!("{takes}, and its store has only {free} free")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A snapshot that only empty entries have followed is as good as the newest. And one whose files a lease has saved
+    /// can be kept, though that lease has no certificate.
+    async fn pin_to_keep(self: &Arc<Self>, number: u64) -> Result<Pinned, Failure> {
+        let newest = self.pin_newest().await?;
+        let refusal = match self.pin_retained(number).await {
+            Err(refusal @ Failure::Refused(_)) => refusal,
+            pinned => return pinned,
+        };
+        let timelines = self.timelines_of([number]);
+        let is_saved =
+            || timelines == newest.manifest.datasets || self.saved_numbers(&self.records().state()).contains(&number);
+        if !is_saved() || timelines.is_empty() || self.why_dropped(number).is_some() {
+            return Err(refusal);
+        }
+        let pinned = self.for_own_work(self.pin(number).await?);
+        let is_whole =
+            is_saved() && !self.has_deleted(&timelines).await? && self.restore(&timelines).await.unwrap_or(false);
+        if is_whole { Ok(pinned) } else { Err(refusal) }
+    }
+
+    /// Whether nothing is left of a folder of these timelines, here and at another party. Otherwise it can be repaired.
+    async fn has_deleted(self: &Arc<Self>, timelines: &[Dataset]) -> Result<bool, Failure> {
+        let missing: HashSet<_> = self.missing(timelines).await?.into_iter().collect();
+        let objects = timelines.iter().flat_map(|timeline| timeline.objects_of_party(self.party));
+        let left =
+            BTreeSet::from_iter(objects.filter(|(_, id)| !missing.contains(id)).map(|(_, id)| id.folder));
+        let gone = missing.into_iter().filter(|id| !left.contains(&id.folder));
+        // One object of each share tells a folder that was lost here from one that the parties have deleted.
+        for id in BTreeMap::from_iter(gone.map(|id| ((id.folder, id.share), id))).into_values() {
+            if self.borrow(self.other_holder(&id)?, id).await?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Pins the snapshot with this number, if it is kept or is the newest.
+    pub async fn pin_retained(self: &Arc<Self>, number: u64) -> Result<Pinned, Failure> {
+        let newest = self.pin_newest().await?;
+        if newest.position.number < number {
+            self.level_with_peers().await?;
+        }
+        if let Some(why) = self.why_dropped(number) {
+            return Err(Failure::Refused(why));
+        }
+        let (head, withdrawn) = {
+            let history = self.log.history();
+            (history.head().number, history.withdrawn_from(number).cloned())
+        };
+        let refusal = match withdrawn {
+            Some(batch) => format!("snapshot {number} is erased: it had {batch}, which was withdrawn"),
+            None if number > head => format!("there is no snapshot {number}; the newest is {head}"),
+            None if number < head && self.is_lost_for_good(number).await? => why_lost(number),
+            None if number >= newest.position.number || self.retained_numbers().contains(&number) => {
+                return self.pin(number).await;
+            }
+            None if self.saved_numbers(&self.records().state()).contains(&number) => format!(
+                "snapshot {number} is not kept, but its files are still there; `trefoil snapshots keep {number}` renews it"
+            ),
+            None => format!("snapshot {number} is not kept; `trefoil snapshots list` shows those that are"),
+        };
+        Err(Failure::Refused(refusal))
+    }
+
+    /// Why this number must not be read, if it was kept for a snapshot that the log no longer has. This party must have
+    /// caught up.
+    fn why_dropped(&self, number: u64) -> Option<String> {
+        let (leases, history) = (self.leases(LeaseStatus::Granted), self.log.history());
+        leases.iter().any(|it| it.snapshot.number == number && !is_in(&history, it.snapshot)).then(|| {
+            format!(
+                "the snapshot {number} that was kept is lost: the log has gone back. No other is read or kept by that \
+                 number until its holds are released"
+            )
+        })
+    }
+
+    /// The kept snapshots that cannot be read here, each with the reason.
+    pub async fn unreadable_snapshots(self: &Arc<Self>) -> Vec<(u64, String)> {
+        let (mut unreadable, leases) = (Vec::new(), self.leases(LeaseStatus::Granted));
+        if self.is_caught_up() {
+            for number in BTreeSet::from_iter(leases.iter().map(|lease| lease.snapshot.number)) {
+                let lost = match self.is_lost_for_good(number).await {
+                    Ok(is_lost) => is_lost.then(|| why_lost(number)),
+                    Err(failure) => Some(failure.to_string()),
+                };
+                unreadable.extend(self.why_dropped(number).or(lost).map(|why| (number, why)));
+            }
+        }
+        unreadable
+    }
+}
+
+fn why_lost(number: u64) -> String {
+    format!("snapshot {number} is lost: both holders of a share have lost it, and only a backup has it")
+}

@@ -1,0 +1,53 @@
+//! What earlier releases stored. It is read at each start and never changed, so a backup of any age can be restored.
+
+mod leases;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_records::{Author, Body, Lease, Proposal, Record};
+use trefoil_store::catalog::Term;
+use trefoil_store::{Merge, Mirrored, StoreError};
+
+/// Stands for any value, where only its name is needed.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Ignored;
+
+impl Merge for Ignored {
+    fn merge(&mut self, _: Self) {}
+}
+
+/// Those facts, as inherited records.
+pub(crate) struct Inheritance {
+    /// Each with whether this party stood for it, or had only heard of it.
+    pub records: Vec<(Record, bool)>,
+    /// `RESEARCHER/SNAPSHOT` of each lease that this party has ever seen ended.
+    ended_leases: BTreeSet<String>,
+}
+
+impl Inheritance {
+    pub async fn read(term: &Arc<Term>, store: &str, now_s: u64) -> Result<Self, StoreError> {
+        let names = async |prefix| Mirrored::<Ignored>::peek(term.clone(), store, prefix).await;
+        let (mut records, studies, ended) = tokio::try_join!(
+            leases::read(term, store, now_s),
+            names("withdrawn-study/"),
+            names("kept/released/")
+        )?;
+        let withdrawal = |study| Record { author: Author::Parties, nonce: None, body: Body::WithdrawStudy(study) };
+        records.extend(studies.into_keys().map(|study| (withdrawal(study), true)));
+        if let Some((record, _)) = records.iter().find(|(it, _)| Proposal::unsigned(it).record().is_none()) {
+            return Err(StoreError::Configuration(format!("cannot take over {record:?}")));
+        }
+        Ok(Self { records, ended_leases: ended.into_keys().collect() })
+    }
+
+    pub fn has_seen_end(&self, lease: &Lease) -> bool {
+        self.ended_leases.contains(&format!("{}/{}", lease.researcher, lease.snapshot.number))
+    }
+}
+
+/// Earlier tickets end before that field.
+pub(crate) fn empty_if_absent<'a, D: serde::Deserializer<'a>, T: Default + Deserialize<'a>>(bytes: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(bytes).unwrap_or_default())
+}

@@ -1,0 +1,242 @@
+//! One party's certified records: it votes, stores, and in `compare` takes what it lacks from the other two.
+//!
+//! The rules are in the crate `records`, and the argument in `docs/records.md`.
+
+mod compare;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use trefoil_node::CoordinatorConfig;
+use trefoil_protocol::retention::is_in_force;
+use trefoil_records::{
+    Author, AuthorKey, Ballot, MAX_RECORDS_EACH, Proposal, Record, RecordId, RecordSet, SignedVote, State,
+};
+use trefoil_store::catalog::Term;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Merge, Mirrored, StoreError};
+use trefoil_wire::{Endpoint, PrivateKey};
+
+use crate::clock::Clock;
+use crate::legacy::Inheritance;
+
+const PREFIX: &str = "certified/";
+/// As many as an earlier release kept by default.
+const MAX_CLAIMED_SNAPSHOTS: usize = 4;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct StoredBallot(Ballot);
+
+impl Merge for StoredBallot {
+    fn merge(&mut self, other: Self) {
+        self.0.merge(other.0);
+    }
+}
+
+/// A record counts from when it is in memory. So a full disk neither keeps a study alive nor lets a kept snapshot go.
+pub struct Records {
+    endpoint: Endpoint,
+    key: PrivateKey,
+    clock: Clock,
+    inheritance: Inheritance,
+    stored: Mirrored<StoredBallot>,
+    known: Mutex<Known>,
+    peers: compare::Peers,
+}
+
+struct Known {
+    set: RecordSet,
+    ballots: BTreeMap<RecordId, Ballot>,
+    /// The ballots that have changed since they were last written.
+    unstored: BTreeSet<RecordId>,
+    /// These two follow from the set.
+    state: Arc<State>,
+    fingerprint: Digest,
+}
+
+/// A proposal whose author is asking for it with a key in force.
+pub(crate) struct Authorized {
+    proposal: Proposal,
+    record: Record,
+}
+
+impl Authorized {
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+}
+
+impl Records {
+    /// Reads the catalog and the store, with what earlier releases have left there.
+    pub(crate) async fn open(
+        term: Arc<Term>,
+        store: &str,
+        endpoint: &Endpoint,
+        own: &CoordinatorConfig,
+        clock: Clock,
+    ) -> Result<Arc<Self>, StoreError> {
+        let max_claimed = own.retention.snapshots.unwrap_or(MAX_CLAIMED_SNAPSHOTS);
+        let (set, (ballots, unstored, state, fingerprint)) =
+            (RecordSet::new(endpoint.party(), max_claimed), Default::default());
+        let records = Self {
+            endpoint: endpoint.clone(),
+            key: own.signing_key.clone(),
+            inheritance: Inheritance::read(&term, store, clock.now_s()).await?,
+            clock,
+            stored: Mirrored::open(term, store, PREFIX).await?,
+            known: Mutex::new(Known { set, ballots, unstored, state, fingerprint }),
+            peers: compare::Peers::default(),
+        };
+        records.load()?;
+        records.store_all().await;
+        Ok(Arc::new(records))
+    }
+
+    fn load(&self) -> Result<(), StoreError> {
+        let known = &mut *self.known.lock();
+        for StoredBallot(ballot) in self.stored.all().into_values() {
+            let why = || StoreError::Configuration("a later release has written records here; run that one".into());
+            self.insert(known, ballot.proposal.record().ok_or_else(why)?, ballot);
+        }
+        for (record, is_own) in &self.inheritance.records {
+            let proposal = Proposal::unsigned(record);
+            let votes = Vec::from_iter(is_own.then(|| self.sign(proposal.id())));
+            self.insert(known, record.clone(), Ballot::new(proposal, votes));
+        }
+        self.settle(known);
+        Ok(())
+    }
+
+    /// The facts that stand here. Until [`Records::await_caught_up`] has returned, they may be an old disk's.
+    pub(crate) fn state(&self) -> Arc<State> {
+        self.known.lock().state.clone()
+    }
+
+    /// Checks that `author`, who is at the other end of a connection, may ask for a vote on this.
+    pub(crate) fn authorize(&self, author: &Author, proposal: Proposal) -> Result<Authorized, Failure> {
+        let unknown = || Failure::Refused("the request is too long, malformed, or from a later release".into());
+        let record = proposal.record().ok_or_else(unknown)?;
+        if record.author != *author || self.author_key(&proposal, &record) != AuthorKey::InForce {
+            let why = "the request lacks the signature of a key that two parties have certified";
+            return Err(Failure::Refused(why.into()));
+        }
+        Ok(Authorized { proposal, record })
+    }
+
+    /// Votes, if that is within the limits which `check` knows of. The vote is in catalog and store when it is returned.
+    pub(crate) async fn vote(
+        &self,
+        Authorized { proposal, record }: Authorized,
+        check: impl FnOnce(&State) -> Result<(), Failure>,
+    ) -> Result<SignedVote, Failure> {
+        let id = proposal.id();
+        let vote = self.sign(id);
+        {
+            let known = &mut *self.known.lock();
+            if !known.set.votes(id).is_some_and(|votes| votes.has(self.endpoint.party())) {
+                if !known.set.has_room_for(&record) {
+                    let why = format!("you have made {MAX_RECORDS_EACH} such requests, which is the most");
+                    return Err(Failure::Refused(why));
+                }
+                check(&known.state)?;
+                self.insert(known, record, Ballot::new(proposal, vec![vote.clone()]));
+                self.settle(known);
+            }
+        }
+        self.store(id).await?;
+        Ok(vote)
+    }
+
+    /// Takes the votes that a client has gathered. After `Ok` their certificate is in catalog and store.
+    pub(crate) async fn deliver(&self, ballot: Ballot) -> Result<(), Failure> {
+        let id = ballot.proposal.id();
+        self.take(vec![ballot]);
+        self.store(id).await?;
+        match self.known.lock().set.votes(id) {
+            Some(votes) if votes.is_certificate() => Ok(()),
+            _ => Err(Failure::Unavailable("another party's vote is missing or false".into())),
+        }
+    }
+
+    /// Takes as much as the rules allow of what anybody shows.
+    fn take(&self, ballots: Vec<Ballot>) {
+        let network = self.endpoint.network();
+        let ballots = Vec::from_iter(ballots.into_iter().map(|ballot| ballot.verified(network)));
+        let known = &mut *self.known.lock();
+        for ballot in ballots {
+            let (proposal, shown) = (&ballot.proposal, ballot.votes(network));
+            let Some(record) = proposal.record() else { continue };
+            if let Some(votes) = known.set.judge(proposal.id(), &record, shown, || self.author_key(proposal, &record)) {
+                self.insert(known, record, ballot.limited_to(votes, network));
+            }
+        }
+        self.settle(known);
+    }
+
+    fn author_key(&self, proposal: &Proposal, Record { author, .. }: &Record) -> AuthorKey {
+        let (endpoint, network, role) = (&self.endpoint, self.endpoint.network(), author.role());
+        let signer = proposal.verify_authorship().filter(|it| network.certifies(&it.certificates, &role, it.key));
+        let Some(signer) = signer else { return AuthorKey::Unproved };
+        let is_listed = match author {
+            Author::Steward(name) => network.policy.rules().is_some_and(|it| it.has_steward(name, signer.key)),
+            _ => true,
+        };
+        let counts = is_listed
+            && !endpoint.revocations().is_revoked(endpoint.party(), &signer.key)
+            && is_in_force(&signer.certificates, &role, signer.key, endpoint, self.clock.now_s());
+        if counts { AuthorKey::InForce } else { AuthorKey::Lapsed }
+    }
+
+    fn sign(&self, id: RecordId) -> SignedVote {
+        SignedVote::new(id, self.endpoint.party(), &self.key)
+    }
+
+    /// [`Records::settle`] must follow.
+    fn insert(&self, known: &mut Known, record: Record, ballot: Ballot) {
+        let id = ballot.proposal.id();
+        known.set.insert(id, record, ballot.votes(self.endpoint.network()));
+        known.ballots.entry(id).or_insert_with(|| ballot.clone()).merge(ballot);
+        known.unstored.insert(id);
+    }
+
+    /// Casts the votes that this party owes, and works the state out again.
+    fn settle(&self, known: &mut Known) {
+        for id in known.set.owed_votes(|lease| self.inheritance.has_seen_end(lease)) {
+            let proposal = known.ballots[&id].proposal.clone();
+            let record = proposal.record().expect("it was read when it came");
+            self.insert(known, record, Ballot::new(proposal, vec![self.sign(id)]));
+        }
+        known.state = Arc::new(State::of(&known.set));
+        known.fingerprint = Digest::of("trefoil set of records", &Vec::from_iter(known.set.inventory()));
+    }
+
+    async fn store(&self, id: RecordId) -> Result<(), StoreError> {
+        let Some(ballot) = self.known.lock().ballots.get(&id).cloned() else { return Ok(()) };
+        self.stored.put(&id.to_string(), StoredBallot(ballot.clone())).await?;
+        let mut known = self.known.lock();
+        if known.ballots.get(&id) == Some(&ballot) {
+            known.unstored.remove(&id);
+        }
+        Ok(())
+    }
+
+    /// What cannot be written now is tried again after the next comparison.
+    async fn store_all(&self) {
+        let unstored = self.known.lock().unstored.clone();
+        for id in unstored {
+            if let Err(error) = self.store(id).await {
+                return tracing::warn!(%error, "cannot store a certified record");
+            }
+        }
+    }
+
+    /// Writes again what the catalog or the store has lost, and reads what a store that was mounted late has brought.
+    pub(crate) async fn mend(&self) -> Result<(), StoreError> {
+        let mended = self.stored.mend().await;
+        self.load().and(mended)
+    }
+}

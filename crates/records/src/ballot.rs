@@ -1,0 +1,120 @@
+//! A record with its signatures, as it is sent and stored.
+
+use serde::{Deserialize, Serialize};
+use trefoil_wire::{Network, PARTIES, Party, PrivateKey, Profile, PublicKey, Signature};
+
+use crate::{Record, RecordId, Vote, Votes};
+
+const AUTHOR_CONTEXT: &str = "trefoil author of a record";
+const ID_CONTEXT: &str = "trefoil record";
+const VOTE_CONTEXT: &str = "trefoil vote for a record";
+
+/// A record's bytes, as its author sent them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Proposal {
+    bytes: Vec<u8>,
+    authorship: Option<Authorship>,
+}
+
+/// An author's signature, and what says whose the key is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Authorship {
+    /// The author's.
+    pub key: PublicKey,
+    /// As in the author's profile.
+    pub certificates: [String; PARTIES],
+    signature: Signature,
+}
+
+impl Proposal {
+    /// Signs as the holder of `profile`.
+    pub fn new(record: &Record, profile: &Profile) -> Self {
+        let (bytes, certificates) = (record.to_bytes(), profile.certificates.clone());
+        let (key, signature) = (profile.key.public(), profile.key.sign(AUTHOR_CONTEXT, &bytes));
+        Self { bytes, authorship: Some(Authorship { key, certificates, signature }) }
+    }
+
+    /// For an inherited record. Parties that inherit the same fact give it the same id.
+    pub fn unsigned(record: &Record) -> Self {
+        Self { bytes: record.to_bytes(), authorship: None }
+    }
+
+    /// What the parties vote for.
+    pub fn id(&self) -> RecordId {
+        RecordId(blake3::derive_key(ID_CONTEXT, &postcard::to_stdvec(self).expect("plain data always encodes")))
+    }
+
+    /// What it says, unless it is malformed or has a field that this release does not know.
+    pub fn record(&self) -> Option<Record> {
+        Record::from_bytes(&self.bytes).filter(|record| record.is_inherited() == self.authorship.is_none())
+    }
+
+    /// The key that has signed it, if one has. Its certificates are not checked here.
+    pub fn verify_authorship(&self) -> Option<&Authorship> {
+        self.authorship.as_ref().filter(|it| it.key.verifies(AUTHOR_CONTEXT, &self.bytes, &it.signature))
+    }
+}
+
+/// A party's signature on a [`RecordId`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SignedVote {
+    party: Party,
+    key: PublicKey,
+    signature: Signature,
+}
+
+impl SignedVote {
+    /// Signs as `party`.
+    pub fn new(id: RecordId, party: Party, key: &PrivateKey) -> Self {
+        Self { party, key: key.public(), signature: key.sign(VOTE_CONTEXT, &id.0) }
+    }
+
+    fn weight(&self, network: &Network) -> Vote {
+        if self.key == network.parties[self.party].signing_key { Vote::Present } else { Vote::Retired }
+    }
+}
+
+/// A proposal and some votes for it. With all three parties' it is a certificate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ballot {
+    /// What is voted on.
+    pub proposal: Proposal,
+    votes: Vec<SignedVote>,
+}
+
+impl Ballot {
+    /// The votes are not checked.
+    pub fn new(proposal: Proposal, votes: Vec<SignedVote>) -> Self {
+        Self { proposal, votes }
+    }
+
+    /// Leaves only the true votes. At most one signature is checked for each key in the network file.
+    pub fn verified(self, network: &Network) -> Self {
+        let (id, mut votes) = (self.proposal.id(), Vec::new());
+        for (party, keys) in network.signing_keys().into_iter().enumerate() {
+            let claimed = |key| self.votes.iter().find(|vote| (vote.party, vote.key) == (party, key));
+            let claimed = keys.0.iter().filter_map(|listed| claimed(listed.key));
+            votes.extend(claimed.filter(|it| it.key.verifies(VOTE_CONTEXT, &id.0, &it.signature)).cloned());
+        }
+        Self { votes, ..self }
+    }
+
+    /// Who has voted, by a ballot that was [`Ballot::verified`] when it came.
+    pub fn votes(&self, network: &Network) -> Votes {
+        let of = |party| self.votes.iter().filter(move |it| it.party == party).map(|it| it.weight(network));
+        Votes(std::array::from_fn(|party| of(party).max().unwrap_or_default()))
+    }
+
+    /// Leaves only the signatures that `votes` counts.
+    pub fn limited_to(mut self, votes: Votes, network: &Network) -> Self {
+        self.votes.retain(|vote| vote.weight(network) == votes.0[vote.party]);
+        self
+    }
+
+    /// Adds the votes of another copy.
+    pub fn merge(&mut self, other: Self) {
+        self.votes.extend(other.votes);
+        self.votes.sort_by_cached_key(|vote| (vote.party, vote.key, vote.signature.to_string()));
+        self.votes.dedup_by_key(|vote| (vote.party, vote.key));
+    }
+}

@@ -1,0 +1,176 @@
+//! The records that one party has, and the rules by which it takes more. Signatures are checked before they come here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use trefoil_wire::{PARTIES, Party};
+
+use crate::{Author, Body, Lease, Record, RecordId, State};
+
+/// An author with so many records can only end what they have.
+pub const MAX_RECORDS_EACH: usize = 10_000;
+/// The most inherited leases that are taken on one party's vote.
+const MAX_CLAIMS: usize = 4096;
+
+/// Whether a party has voted for a record, and with which key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Vote {
+    /// It has not.
+    #[default]
+    Missing,
+    /// With a key that it has replaced, and that anybody may have by now.
+    Retired,
+    /// With its present key.
+    Present,
+}
+
+/// By party.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Votes(pub [Vote; PARTIES]);
+
+impl Votes {
+    /// Those of two copies together.
+    pub fn with(self, other: Self) -> Self {
+        Self(std::array::from_fn(|party| self.0[party].max(other.0[party])))
+    }
+
+    /// Whether `party` has voted.
+    pub fn has(self, party: Party) -> bool {
+        self.0[party] != Vote::Missing
+    }
+
+    /// Whether all three have.
+    pub fn is_certificate(self) -> bool {
+        !self.0.contains(&Vote::Missing)
+    }
+
+    fn present(self) -> Self {
+        Self(self.0.map(|vote| if vote == Vote::Present { vote } else { Vote::Missing }))
+    }
+
+    /// Whether `judge` can be sure that an honest party has voted: itself, or one of two.
+    fn convince(self, judge: Party) -> bool {
+        let present = self.present();
+        present.has(judge) || (0..PARTIES).all(|party| party == judge || present.has(party))
+    }
+}
+
+/// What the key that has signed a proposal is worth now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum AuthorKey {
+    /// Nothing shows that it is the author's.
+    Unproved,
+    /// It was the author's, and has expired, or is revoked or no longer listed.
+    Lapsed,
+    /// The author could ask for a vote with it.
+    InForce,
+}
+
+/// One party's records, each with the votes that it has seen.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RecordSet {
+    pub(crate) party: Party,
+    pub(crate) records: BTreeMap<RecordId, (Record, Votes)>,
+    counts: BTreeMap<Author, usize>,
+    max_claimed_snapshots: usize,
+}
+
+impl RecordSet {
+    /// An empty set at `party`. Another party's inherited leases alone can save so many snapshots here.
+    pub fn new(party: Party, max_claimed_snapshots: usize) -> Self {
+        Self { party, records: BTreeMap::new(), counts: BTreeMap::new(), max_claimed_snapshots }
+    }
+
+    /// Adds a record, or votes for it: from this party's own disks or vote, or as [`RecordSet::judge`] allows.
+    pub fn insert(&mut self, id: RecordId, record: Record, votes: Votes) {
+        if !record.is_inherited() && !self.records.contains_key(&id) {
+            *self.counts.entry(record.author.clone()).or_default() += 1;
+        }
+        let (_, known) = self.records.entry(id).or_insert((record, votes));
+        *known = known.with(votes);
+    }
+
+    /// The votes for a record, if it is here.
+    pub fn votes(&self, id: RecordId) -> Option<Votes> {
+        self.records.get(&id).map(|(_, votes)| *votes)
+    }
+
+    /// Those of every record, in the order of the ids.
+    pub fn inventory(&self) -> impl Iterator<Item = (RecordId, Votes)> {
+        self.records.iter().map(|(id, (_, votes))| (*id, *votes))
+    }
+
+    /// Whether a ballot that anybody shows is taken, and then with which votes.
+    pub fn judge(
+        &self,
+        id: RecordId,
+        record: &Record,
+        shown: Votes,
+        author_key: impl FnOnce() -> AuthorKey,
+    ) -> Option<Votes> {
+        let votes = shown.with(self.votes(id).unwrap_or_default());
+        let is_convincing = votes.convince(self.party);
+        if votes.is_certificate() && is_convincing {
+            return Some(votes);
+        }
+        let votes = votes.present();
+        let is_taken = match (record.is_inherited(), record.is_ending()) {
+            _ if self.records.contains_key(&id) => true,
+            (true, true) => is_convincing,
+            (true, false) => is_convincing || self.has_room_for_claim(record, votes),
+            (false, false) => votes.has(self.party) && author_key() != AuthorKey::Unproved,
+            (false, true) => match author_key() {
+                AuthorKey::InForce => is_convincing || self.has_room_for(record),
+                AuthorKey::Lapsed => is_convincing,
+                AuthorKey::Unproved => false,
+            },
+        };
+        is_taken.then_some(votes)
+    }
+
+    /// Whether its author may add this record.
+    pub fn has_room_for(&self, record: &Record) -> bool {
+        self.counts.get(&record.author).is_none_or(|&count| count < MAX_RECORDS_EACH)
+            || State::of(self).is_reduced_by(record)
+    }
+
+    /// An inherited lease with one other party's vote saves files here, since the third may be denying it.
+    fn has_room_for_claim(&self, claim: &Record, votes: Votes) -> bool {
+        let Some(witness) = (0..PARTIES).find(|&party| votes.has(party)) else { return false };
+        let number = |record: &Record| match record.body {
+            Body::Keep { snapshot, .. } if record.is_inherited() => Some(snapshot.number),
+            _ => None,
+        };
+        let numbers = |party| {
+            self.records.values().filter(move |(_, votes)| votes.has(party)).filter_map(|(it, _)| number(it))
+        };
+        let claimed = BTreeSet::from_iter(numbers(witness).chain(number(claim)));
+        let own = BTreeSet::from_iter(numbers(self.party));
+        numbers(witness).count() < MAX_CLAIMS && claimed.difference(&own).count() <= self.max_claimed_snapshots
+    }
+
+    /// The records for which this party votes unasked: endings, what it voted for with an earlier key, and inherited
+    /// leases that it has for as long itself, or that both others have unless it `has_seen_end` under the earlier release.
+    pub fn owed_votes(&self, has_seen_end: impl Fn(&Lease) -> bool) -> Vec<RecordId> {
+        let mut inherited = State::of(self).leases;
+        inherited.retain(|lease| self.records[&lease.id].0.is_inherited());
+        let is_backed_by = |lease: &Lease, party| {
+            inherited.iter().any(|other| {
+                (other.snapshot, &other.researcher) == (lease.snapshot, &lease.researcher)
+                    && other.until_s >= lease.until_s
+                    && self.records[&other.id].1.has(party)
+            })
+        };
+        let is_backed = |lease: &&Lease| {
+            let mut others = (0..PARTIES).filter(|&party| party != self.party);
+            is_backed_by(lease, self.party) || !has_seen_end(lease) && others.all(|it| is_backed_by(lease, it))
+        };
+        let backed = BTreeSet::from_iter(inherited.iter().filter(is_backed).map(|lease| lease.id));
+        let owed = self.records.iter().filter(|(id, (record, votes))| match votes.0[self.party] {
+            Vote::Present => false,
+            Vote::Retired => true,
+            Vote::Missing => record.is_ending() || backed.contains(id),
+        });
+        owed.map(|(id, _)| *id).collect()
+    }
+}

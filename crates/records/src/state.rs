@@ -1,0 +1,85 @@
+//! What a set of records comes to.
+
+use std::collections::BTreeSet;
+
+use crate::{Author, Body, Record, RecordId, RecordSet, SnapshotName};
+
+/// The facts that stand at one party.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct State {
+    /// The leases that no record has ended. Some may have expired, which is for the caller's clock to say.
+    pub leases: Vec<Lease>,
+    /// By name.
+    pub withdrawn_studies: BTreeSet<String>,
+}
+
+/// A [`Body::Keep`] that has not been ended.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Lease {
+    /// Its record.
+    pub id: RecordId,
+    /// Whose it is.
+    pub researcher: String,
+    /// What it keeps.
+    pub snapshot: SnapshotName,
+    /// When it expires, in seconds since 1970.
+    pub until_s: u64,
+    /// How far it has come.
+    pub status: LeaseStatus,
+}
+
+/// Each does all that the one before does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LeaseStatus {
+    /// Another party has inherited it. It saves the snapshot's files.
+    Claimed,
+    /// This party has voted for it, so somebody may have a certificate. It counts against the researcher's limit.
+    Voted,
+    /// It is certified, or this party has inherited it. The snapshot is read, and repaired.
+    Granted,
+}
+
+impl State {
+    /// Works it out.
+    pub fn of(set: &RecordSet) -> Self {
+        // `None` stands for the inherited leases, which come before every record that could name them.
+        let mut ended = BTreeSet::new();
+        for (record, votes) in set.records.values().filter(|(record, _)| !record.is_inherited()) {
+            let (number, named) = match &record.body {
+                Body::Keep { snapshot, replaces, .. } if votes.is_certificate() => (snapshot.number, replaces),
+                Body::EndLeases { snapshot, leases } => (*snapshot, leases),
+                _ => continue,
+            };
+            ended.extend(named.iter().map(Some).chain([None]).map(|id| (&record.author, number, id)));
+        }
+        let mut state = Self::default();
+        for (id, (record, votes)) in &set.records {
+            let name = Some(id).filter(|_| !record.is_inherited());
+            match (&record.author, &record.body) {
+                (author @ Author::Researcher(researcher), &Body::Keep { snapshot, until_s, .. })
+                    if !ended.contains(&(author, snapshot.number, name)) =>
+                {
+                    let status = match votes.has(set.party) {
+                        true if votes.is_certificate() || record.is_inherited() => LeaseStatus::Granted,
+                        true => LeaseStatus::Voted,
+                        false => LeaseStatus::Claimed,
+                    };
+                    state.leases.push(Lease { id: *id, researcher: researcher.clone(), snapshot, until_s, status });
+                }
+                (_, Body::WithdrawStudy(study)) => _ = state.withdrawn_studies.insert(study.clone()),
+                _ => {}
+            }
+        }
+        state
+    }
+
+    /// Whether `record` ends something that stands. There can be no more of those than of the things that they end.
+    pub(crate) fn is_reduced_by(&self, record: &Record) -> bool {
+        let (Author::Researcher(name), Body::EndLeases { snapshot, leases }) = (&record.author, &record.body)
+        else {
+            return false;
+        };
+        let is_its = |it: &&Lease| (&it.researcher, it.snapshot.number) == (name, *snapshot);
+        self.leases.iter().filter(is_its).any(|lease| leases.contains(&lease.id))
+    }
+}
