@@ -41,11 +41,11 @@ use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc, vital};
 use crate::audit::Audit;
 use crate::clock::Clock;
 use crate::jobs::Jobs;
-use crate::records::Records;
 use crate::ledger::{Ledger, Parts, Pinned, Schemas};
 use crate::probes::{Challenger, Prober};
 pub use crate::query::Compile;
 use crate::query::{Detached, Queries};
+use crate::records::Records;
 use crate::revocations::StoredRevocations;
 use crate::scheduling::SchedulerInbox;
 use crate::self_test::SelfTests;
@@ -149,7 +149,7 @@ async fn stand_and_serve(
         let keep_alarms = jobs.open_alarms(&term, &config.store).await?;
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let clock = Clock::default();
-let records = Records::open(term.clone(), &config.store, endpoint, own, clock.clone()).await?;
+        let records = Records::open(term.clone(), &config.store, endpoint, own, clock.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
@@ -161,8 +161,8 @@ let records = Records::open(term.clone(), &config.store, endpoint, own, clock.cl
             jobs: jobs.clone(),
             timers: own.timers,
             retention: own.retention.clone(),
-records,
-clock,
+            records,
+            clock,
         };
         let ledger = Ledger::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
@@ -172,8 +172,7 @@ clock,
 
         let (inbox, schedule) = scheduling::start(jobs.clone());
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(inbox);
-        let queries =
-            Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, &config.network);
+        let queries = Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, &config.network);
         queries.resume_detached();
         queries.inherit_resumable(&term).await?;
         let coordinator = Arc::new(Coordinator {

@@ -148,7 +148,7 @@ impl Default for Retention {
     fn default() -> Self {
         Self {
             snapshots_mib: None,
-snapshots: None,
+            snapshots: None,
             snapshots_each: 2,
             snapshot_days: 730,
             results_each: 32,

@@ -81,12 +81,7 @@ pub enum RetentionRequest {
     /// For another party: gives the time, and a digest of all records and votes.
     Summary,
     /// For another party: gives the next page of the [`Ballot`]s that would add to what it has.
-    Ballots {
-        /// The last id of the page before.
-        after: Option<RecordId>,
-        /// What it has.
-        known: BTreeMap<RecordId, Votes>,
-    },
+    Ballots(Inventory),
     /// For another party: gives, by name, the [`SignedTicket`] of each of these detached queries that was discarded.
     Discards(Vec<String>),
 }
@@ -152,6 +147,17 @@ pub fn is_in_force(
         }
     });
     endpoint.network().certifies_at(&standing, role, key, time_s)
+}
+
+/// The records that a party has, in one range of ids.
+#[derive(Serialize, Deserialize)]
+pub struct Inventory {
+    /// The last id of the range before.
+    pub after: Option<RecordId>,
+    /// The last of this one, unless it runs to the end.
+    pub last: Option<RecordId>,
+    /// The votes that it has for each.
+    pub votes: BTreeMap<RecordId, Votes>,
 }
 
 /// What a researcher needs from the parties to propose a lease.

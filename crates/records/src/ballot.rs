@@ -41,7 +41,10 @@ impl Proposal {
 
     /// What the parties vote for.
     pub fn id(&self) -> RecordId {
-        RecordId(blake3::derive_key(ID_CONTEXT, &postcard::to_stdvec(self).expect("plain data always encodes")))
+        RecordId(blake3::derive_key(
+            ID_CONTEXT,
+            &postcard::to_stdvec(self).expect("plain data always encodes"),
+        ))
     }
 
     /// What it says, unless it is malformed or has a field that this release does not know.

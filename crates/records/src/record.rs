@@ -11,7 +11,9 @@ pub const MAX_NAMED: usize = 192;
 const MAX_RECORD_BYTES: usize = 8 << 10;
 
 /// The hash of a [`crate::Proposal`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize,
+)]
 #[cbor(transparent)]
 pub struct RecordId(#[cbor(with = "minicbor::bytes")] pub [u8; 32]);
 
@@ -83,7 +85,9 @@ pub enum Body {
 }
 
 /// One snapshot. Its number alone will not do, since a log that operators have cut back uses its numbers again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Serialize, Deserialize,
+)]
 #[cbor(map)]
 pub struct SnapshotName {
     /// Its number in the log.
@@ -137,7 +141,9 @@ impl Record {
 
     /// Gives `None` unless this release understands every byte, and such an author may say such a thing.
     pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let record: Self = minicbor::decode(Some(bytes).filter(|it| it.len() <= MAX_RECORD_BYTES)?).ok()?;
+        let record: Self = minicbor::decode(bytes).ok()?;
+        // An earlier release took a study's name of any length.
+        let fits = bytes.len() <= MAX_RECORD_BYTES || record.author == Author::Parties;
         let is_allowed = match (&record.author, &record.body) {
             (Author::Researcher(_), Body::Keep { .. }) => true,
             (Author::Researcher(_), Body::EndLeases { .. })
@@ -145,7 +151,8 @@ impl Record {
             (Author::Parties, Body::WithdrawStudy(_)) => record.is_inherited(),
             _ => false,
         };
-        (is_allowed && record.author.role().check_name().is_ok() && record.to_bytes() == bytes).then_some(record)
+        (fits && is_allowed && record.author.role().check_name().is_ok() && record.to_bytes() == bytes)
+            .then_some(record)
     }
 }
 
@@ -158,7 +165,11 @@ mod tests {
     }
 
     fn keep(replaces: Vec<RecordId>) -> Record {
-        by_ada(Body::Keep { snapshot: SnapshotName { number: 2, digest: None, made_s: 3 }, until_s: 4, replaces })
+        by_ada(Body::Keep {
+            snapshot: SnapshotName { number: 2, digest: None, made_s: 3 },
+            until_s: 4,
+            replaces,
+        })
     }
 
     #[test]

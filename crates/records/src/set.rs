@@ -1,6 +1,7 @@
 //! The records that one party has, and the rules by which it takes more. Signatures are checked before they come here.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{PARTIES, Party};
@@ -32,6 +33,11 @@ impl Votes {
     /// Those of two copies together.
     pub fn with(self, other: Self) -> Self {
         Self(std::array::from_fn(|party| self.0[party].max(other.0[party])))
+    }
+
+    /// Whether these are news to a party that has the `known` ones, or lacks the record.
+    pub fn add_to(self, known: Option<Self>) -> bool {
+        known.is_none_or(|known| known.with(self) != known)
     }
 
     /// Whether `party` has voted.
@@ -95,9 +101,11 @@ impl RecordSet {
         self.records.get(&id).map(|(_, votes)| *votes)
     }
 
-    /// Those of every record, in the order of the ids.
-    pub fn inventory(&self) -> impl Iterator<Item = (RecordId, Votes)> {
-        self.records.iter().map(|(id, (_, votes))| (*id, *votes))
+    /// Those of the records whose ids come `after` this one, in order.
+    pub fn inventory(&self, after: Option<RecordId>) -> impl Iterator<Item = (RecordId, Votes)> {
+        self.records
+            .range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+            .map(|(id, (_, votes))| (*id, *votes))
     }
 
     /// Whether a ballot that anybody shows is taken, and then with which votes.
@@ -146,7 +154,8 @@ impl RecordSet {
         };
         let claimed = BTreeSet::from_iter(numbers(witness).chain(number(claim)));
         let own = BTreeSet::from_iter(numbers(self.party));
-        numbers(witness).count() < MAX_CLAIMS && claimed.difference(&own).count() <= self.max_claimed_snapshots
+        numbers(witness).count() < MAX_CLAIMS
+            && claimed.difference(&own).count() <= self.max_claimed_snapshots
     }
 
     /// The records for which this party votes unasked: endings, what it voted for with an earlier key, and inherited
@@ -154,16 +163,20 @@ impl RecordSet {
     pub fn owed_votes(&self, has_seen_end: impl Fn(&Lease) -> bool) -> Vec<RecordId> {
         let mut inherited = State::of(self).leases;
         inherited.retain(|lease| self.records[&lease.id].0.is_inherited());
+        let mut longest = BTreeMap::new();
+        for lease in &inherited {
+            for party in (0..PARTIES).filter(|&party| self.records[&lease.id].1.has(party)) {
+                let until_s = longest.entry((party, lease.snapshot, lease.researcher.clone())).or_default();
+                *until_s = lease.until_s.max(*until_s);
+            }
+        }
         let is_backed_by = |lease: &Lease, party| {
-            inherited.iter().any(|other| {
-                (other.snapshot, &other.researcher) == (lease.snapshot, &lease.researcher)
-                    && other.until_s >= lease.until_s
-                    && self.records[&other.id].1.has(party)
-            })
+            longest.get(&(party, lease.snapshot, lease.researcher.clone())) >= Some(&lease.until_s)
         };
         let is_backed = |lease: &&Lease| {
             let mut others = (0..PARTIES).filter(|&party| party != self.party);
-            is_backed_by(lease, self.party) || !has_seen_end(lease) && others.all(|it| is_backed_by(lease, it))
+            is_backed_by(lease, self.party)
+                || !has_seen_end(lease) && others.all(|it| is_backed_by(lease, it))
         };
         let backed = BTreeSet::from_iter(inherited.iter().filter(is_backed).map(|lease| lease.id));
         let owed = self.records.iter().filter(|(id, (record, votes))| match votes.0[self.party] {

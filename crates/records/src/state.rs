@@ -46,7 +46,9 @@ impl State {
         let mut ended = BTreeSet::new();
         for (record, votes) in set.records.values().filter(|(record, _)| !record.is_inherited()) {
             let (number, named) = match &record.body {
-                Body::Keep { snapshot, replaces, .. } if votes.is_certificate() => (snapshot.number, replaces),
+                Body::Keep { snapshot, replaces, .. } if votes.is_certificate() => {
+                    (snapshot.number, replaces)
+                }
                 Body::EndLeases { snapshot, leases } => (*snapshot, leases),
                 _ => continue,
             };
@@ -64,7 +66,13 @@ impl State {
                         true => LeaseStatus::Voted,
                         false => LeaseStatus::Claimed,
                     };
-                    state.leases.push(Lease { id: *id, researcher: researcher.clone(), snapshot, until_s, status });
+                    state.leases.push(Lease {
+                        id: *id,
+                        researcher: researcher.clone(),
+                        snapshot,
+                        until_s,
+                        status,
+                    });
                 }
                 (_, Body::WithdrawStudy(study)) => _ = state.withdrawn_studies.insert(study.clone()),
                 _ => {}

@@ -52,13 +52,24 @@ struct World {
 
 #[derive(Clone, Debug, PartialEq)]
 enum Step {
-    Vote { party: usize, record: usize },
+    Vote {
+        party: usize,
+        record: usize,
+    },
     Confirm,
     NextCall,
-    Show { party: usize, record: usize, votes: Votes },
+    Show {
+        party: usize,
+        record: usize,
+        votes: Votes,
+    },
     Compare(usize),
     /// To any disk that lacks these records, which includes every earlier one.
-    RollBack { party: usize, from: usize, keeps_own_vote: bool },
+    RollBack {
+        party: usize,
+        from: usize,
+        keeps_own_vote: bool,
+    },
     ChangeKey(usize),
     Lapse,
 }
@@ -127,7 +138,11 @@ impl Model for Scenario {
             steps.extend([Step::Compare(party), Step::ChangeKey(party)]);
             for record in 0..=world.call {
                 steps.push(Step::Vote { party, record });
-                steps.extend([false, true].map(|keeps_own_vote| Step::RollBack { party, from: record, keeps_own_vote }));
+                steps.extend([false, true].map(|keeps_own_vote| Step::RollBack {
+                    party,
+                    from: record,
+                    keeps_own_vote,
+                }));
             }
             for record in (0..=world.call).chain(self.genuine..self.records.len()) {
                 let choices = |party: usize| {
@@ -158,7 +173,9 @@ impl Model for Scenario {
                 world.is_confirmed[world.call] = true;
             }
             Step::NextCall if world.call + 1 < self.genuine => world.call += 1,
-            Step::Show { party, record, votes } if world.disks[party][record].is_none_or(|it| it.with(votes) != it) => {
+            Step::Show { party, record, votes }
+                if world.disks[party][record].is_none_or(|it| it.with(votes) != it) =>
+            {
                 self.show(&mut world, party, record, votes)
             }
             Step::Compare(party) => {
@@ -168,7 +185,8 @@ impl Model for Scenario {
                 world.is_catching_up[party] = false;
             }
             Step::RollBack { party, from, keeps_own_vote } if world.rollbacks < 2 => {
-                let own = |it: Votes| Votes([0, 1, 2].map(|at| if at == party { it.0[at] } else { Vote::Missing }));
+                let own =
+                    |it: Votes| Votes([0, 1, 2].map(|at| if at == party { it.0[at] } else { Vote::Missing }));
                 world.disks[party][from..].fill(None);
                 world.disks[party][from] = before.disks[party][from].filter(|_| keeps_own_vote).map(own);
                 (world.rollbacks, world.is_catching_up[party]) = (world.rollbacks + 1, true);
@@ -192,17 +210,23 @@ impl Model for Scenario {
             Property::always("nothing that the liar makes up is taken", |it: &Self, world: &World| {
                 world.disks.iter().all(|disk| disk[it.genuine..].iter().all(Option::is_none))
             }),
-            Property::always("a confirmed lease stands until its researcher ends it", |it: &Self, world: &World| {
-                let is_due = world.is_confirmed[world.call] && !it.records[world.call].is_ending();
-                !is_due
-                    || world.is_overwhelmed
-                    || it.everywhere(world, world.call, |status| status == Some(LeaseStatus::Granted))
-            }),
+            Property::always(
+                "a confirmed lease stands until its researcher ends it",
+                |it: &Self, world: &World| {
+                    let is_due = world.is_confirmed[world.call] && !it.records[world.call].is_ending();
+                    !is_due
+                        || world.is_overwhelmed
+                        || it.everywhere(world, world.call, |status| status == Some(LeaseStatus::Granted))
+                },
+            ),
             Property::always("an ended lease does not come back", |it: &Self, world: &World| {
-                !world.is_confirmed[1] || world.is_overwhelmed || it.everywhere(world, FIRST, |it| it.is_none())
+                !world.is_confirmed[1]
+                    || world.is_overwhelmed
+                    || it.everywhere(world, FIRST, |it| it.is_none())
             }),
             Property::always("a renewal that fails ends nothing", |it: &Self, world: &World| {
-                let is_due = world.is_confirmed[FIRST] && !it.records[..it.genuine].iter().any(Record::is_ending);
+                let is_due =
+                    world.is_confirmed[FIRST] && !it.records[..it.genuine].iter().any(Record::is_ending);
                 let is_kept = |party: usize| {
                     let leases = State::of(&it.set(world, party)).leases;
                     world.is_catching_up[party] || leases.iter().any(|it| it.status == LeaseStatus::Granted)
@@ -242,5 +266,9 @@ fn the_liar_makes_up_an_ending_and_a_renewal() {
 #[test]
 fn the_model_finds_the_loss_if_a_party_acts_before_it_has_caught_up() {
     let scenario = Scenario { records: vec![keep(&[])], genuine: 1, waits_to_catch_up: false };
-    scenario.checker().spawn_bfs().join().assert_any_discovery("a confirmed lease stands until its researcher ends it");
+    scenario
+        .checker()
+        .spawn_bfs()
+        .join()
+        .assert_any_discovery("a confirmed lease stands until its researcher ends it");
 }

@@ -102,7 +102,11 @@ impl<T: Merge> Mirrored<T> {
     }
 
     /// The records that [`Mirrored::open`] would find. Nothing is written.
-    pub async fn peek(term: Arc<Term>, location: &str, prefix: &'static str) -> Result<BTreeMap<String, T>, StoreError> {
+    pub async fn peek(
+        term: Arc<Term>,
+        location: &str,
+        prefix: &'static str,
+    ) -> Result<BTreeMap<String, T>, StoreError> {
         Ok(Self::read_both(term, location, prefix).await?.values.into_inner())
     }
 

@@ -37,8 +37,9 @@ pub async fn snapshots(command: Snapshots) -> Result<(), Failure> {
             let row = |Lease { snapshot, made_s, researcher, until_s, .. }| {
                 vec![u64::to_string(&snapshot), moment(made_s), excerpt(&researcher), moment(until_s)]
             };
-            let (granted, unconfirmed): (Vec<_>, Vec<_>) = retention.all_leases().await?.into_iter().partition(|lease| lease.is_granted);
-let leases = granted.into_iter().map(row);
+            let (granted, unconfirmed): (Vec<_>, Vec<_>) =
+                retention.all_leases().await?.into_iter().partition(|lease| lease.is_granted);
+            let leases = granted.into_iter().map(row);
             println!("{}", grid(["snapshot", "made (UTC)", "kept for", "until (UTC)"], leases).trim_fmt());
             println!("The newest snapshot is {}.", retention.newest().await?);
             for why in retention.unreadable().await?.into_values() {

@@ -66,9 +66,7 @@ pub struct Approve {
 pub async fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Approve(arguments) => approve(arguments)?,
-        Command::Withdraw { profile, study } => {
-            client(&profile)?.withdraw_study(&study).await?
-        }
+        Command::Withdraw { profile, study } => client(&profile)?.withdraw_study(&study).await?,
         Command::Waiting(profile) => {
             let waiting = client(&profile)?.waiting().await?;
             waiting.iter().for_each(show);

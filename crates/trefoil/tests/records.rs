@@ -174,22 +174,18 @@ fn a_hold_and_its_release_come_back_from_the_one_party_that_has_them() {
     network.upload(1, "second", "4,1,2022-01-01,a,1\n").succeeds();
     // The second time, the witness is a party that had the hold from another.
     for parties in [[0, 1], [1, 2]] {
-        restart_without(
-            &network,
-            &parties,
-            &["catalog", "store/records/kept-leases", "store/records/kept-signed"],
-        );
+        restart_without(&network, &parties, &["catalog", "store/records/certified"]);
         assert_eq!(ask(&network, "query", &["--snapshot", "2", COUNT]).succeeds(), "n\n4\n");
     }
 
-    let holds = |party| network.path().join(format!("party-{party}/store/records/kept-leases"));
+    let holds = |party| network.path().join(format!("party-{party}/store/records/certified"));
     let files = [0, 1].into_iter().flat_map(|party| fs::read_dir(holds(party)).unwrap());
     let backup: Vec<_> =
         files.map(|file| file.unwrap().path()).map(|path| (fs::read(&path).unwrap(), path)).collect();
     run(&network, "researcher", "snapshots release", &["2"]).succeeds();
     network.kill(|node| node["party"] != 2);
     for party in [0, 1] {
-        for lost in ["catalog", "store/records/kept-leases", "store/records/kept-signed"] {
+        for lost in ["catalog", "store/records/certified"] {
             fs::remove_dir_all(network.path().join(format!("party-{party}/{lost}"))).unwrap();
         }
         fs::create_dir(holds(party)).unwrap();
@@ -200,19 +196,22 @@ fn a_hold_and_its_release_come_back_from_the_one_party_that_has_them() {
     assert!(!run(&network, "researcher", "snapshots list", &[]).succeeds().contains("researcher"));
 }
 
+/// Only party 2 has it from the earlier release, so no signature proves it.
 #[test]
 fn a_hold_that_two_parties_have_lost_twice_over_is_shown_and_can_be_renewed() {
     let network = Network::loaded(&[]);
-    run(&network, "researcher", "snapshots keep", &["2"]).succeeds();
-    network.upload(1, "second", "4,1,2022-01-01,a,1\n").succeeds();
-    // As with a hold that an earlier release has granted, no party has a signature for it.
-    // The loss comes before they can countersign it.
     network.kill(|_| true);
-    for party in [0, 1] {
-        fs::remove_dir_all(network.path().join(format!("party-{party}/store/records/kept-leases"))).unwrap();
-    }
-    _ = fs::remove_dir_all(network.path().join("party-2/store/records/kept-countersigned"));
-    restart_without(&network, &[0, 1, 2], &["catalog", "store/records/kept-signed"]);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let catalog = trefoil_store::catalog::open(network.path().join("party-2/catalog").to_str().unwrap())
+            .await
+            .unwrap();
+        let (_, newest) = catalog.list("log/").await.unwrap().pop().unwrap();
+        let made_s = trefoil_store::decode::<trefoil_store::Entry>(&newest).unwrap().snapshot.time_s;
+        let holds = (vec![(2_u64, made_s, "researcher", made_s + 86_400)], vec![("researcher", 1_u64)]);
+        assert!(catalog.swap(&[], &[("kept/holds", Some(&trefoil_store::encode(&holds)))]).await.unwrap());
+    });
+    restart_without(&network, &[], &[]);
+    network.upload(1, "second", "4,1,2022-01-01,a,1\n").succeeds();
     assert!(run(&network, "researcher", "snapshots list", &[]).stderr.contains("snapshots keep 2"));
     run(&network, "researcher", "snapshots keep", &["2"]).succeeds();
     assert_eq!(ask(&network, "query", &["--snapshot", "2", COUNT]).succeeds(), "n\n4\n");

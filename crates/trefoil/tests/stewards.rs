@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use support::{Ended, Network, SCHEMA, eventually};
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest, SignedTicket, TicketUse};
-use trefoil_wire::{Service, Withdrawal, rpc};
+use trefoil_wire::{Service, rpc};
 
 const MOST: &str = "SELECT MAX(cost) AS most FROM visits WHERE ward = 'a'";
 const NOT_SELF_SERVICE: [&str; 3] =
@@ -49,7 +49,7 @@ fn withdrawals_at(network: &Network, party: usize) -> usize {
         party.call(&RetentionRequest::Withdrawals, Duration::from_secs(60)).await
     });
     let withdrawals =
-        reply.ok().and_then(Result::ok).and_then(|reply| trefoil_store::decode::<Vec<Withdrawal>>(&reply));
+        reply.ok().and_then(Result::ok).and_then(|reply| trefoil_store::decode::<Vec<String>>(&reply));
     withdrawals.map_or(0, |withdrawals| withdrawals.len())
 }
 

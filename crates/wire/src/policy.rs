@@ -101,8 +101,6 @@ pub struct Approval {
     pub terms: Terms,
 }
 
-
-
 impl Policy {
     /// The default rules with this least cell, and no steward.
     pub fn guarded(min_cell: u32) -> Policy {

@@ -12,7 +12,8 @@ pub(super) const ALL_THERE: [Result<(), Failure>; PARTIES] = [Ok(()), Ok(()), Ok
 impl RetentionClient {
     pub(super) fn propose(&self, body: Body) -> Result<Proposal, Failure> {
         let author = Author::of(&self.profile.role);
-        let author = author.ok_or_else(|| Failure::Refused("only a researcher or a steward can ask that".into()))?;
+        let author =
+            author.ok_or_else(|| Failure::Refused("only a researcher or a steward can ask that".into()))?;
         Ok(Proposal::new(&Record { author, nonce: Some(random_bytes()), body }, &self.profile))
     }
 
@@ -23,7 +24,8 @@ impl RetentionClient {
         proposal: &Proposal,
         before: [Result<T, Failure>; PARTIES],
     ) -> Result<(), Failure> {
-        let votes = self.each::<SignedVote, _>(&RetentionRequest::Vote(proposal.clone().into()), &before).await;
+        let votes =
+            self.each::<SignedVote, _>(&RetentionRequest::Vote(proposal.clone().into()), &before).await;
         let ballot = Ballot::new(proposal.clone(), votes.iter().flatten().cloned().collect());
         let delivered = self.each::<(), _>(&RetentionRequest::Deliver(ballot.into()), &votes).await;
         all_three(votes).and(all_three(delivered)).map(drop)

@@ -73,10 +73,18 @@ impl RetentionClient {
 
     /// Ends this researcher's lease on a snapshot. It takes effect at each party that hears of it, even if this fails.
     pub async fn release(&self, number: u64) -> Result<(), Failure> {
-        let own = self.each(&RetentionRequest::OwnLeases(number), &ALL_THERE).await;
-        match union(own.iter().flatten()) {
-            leases if leases.is_empty() => all_three(own).map(drop),
-            leases => self.certify(&self.propose(Body::EndLeases { snapshot: number, leases })?, own).await,
+        loop {
+            let own = self.each::<Vec<RecordId>, _>(&RetentionRequest::OwnLeases(number), &ALL_THERE).await;
+            let leases = union(own.iter().flatten());
+            if leases.is_empty() {
+                return all_three(own).map(drop);
+            }
+            // By two parties' lists, so that one cannot keep this going.
+            let has_more = own.iter().flatten().filter(|ids| ids.len() > MAX_NAMED / PARTIES).count() > 1;
+            self.certify(&self.propose(Body::EndLeases { snapshot: number, leases })?, own).await?;
+            if !has_more {
+                return Ok(());
+            }
         }
     }
 
@@ -96,7 +104,9 @@ impl RetentionClient {
         }
         let mut leases = lists.concat();
         leases.sort_by_key(rank);
-        let seconded = |copies: &[Lease]| copies.get(1).cloned().unwrap_or(Lease { is_granted: false, ..copies[0].clone() });
+        let seconded = |copies: &[Lease]| {
+            copies.get(1).cloned().unwrap_or(Lease { is_granted: false, ..copies[0].clone() })
+        };
         Ok(leases.chunk_by(|one, other| name(one) == name(other)).map(seconded).collect())
     }
 
@@ -108,7 +118,6 @@ impl RetentionClient {
         };
         Ok(lists.into_iter().enumerate().rev().flat_map(of_party).collect())
     }
-
 }
 
 /// All that any party has named. A false id ends nothing, since a record reaches only its author's leases on its number.

@@ -11,9 +11,7 @@ use tokio::time::{Instant, sleep};
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Progress};
 pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket, Waiting};
-use trefoil_protocol::retention::{
-    RetentionReply, RetentionRequest, SignedTicket, TicketUse, sign_release,
-};
+use trefoil_protocol::retention::{RetentionReply, RetentionRequest, SignedTicket, TicketUse, sign_release};
 use trefoil_records::Body;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
@@ -155,7 +153,6 @@ impl RetentionClient {
         trefoil_store::decode(&reply).ok_or_else(|| Failure::Unavailable("it sent a malformed reply".into()))
     }
 }
-
 
 /// Waits for all three even if one fails, so that nothing is still under way when the caller undoes it.
 async fn each_party<T, F: Future<Output = T>>(ask: impl Fn(Party) -> F) -> [T; PARTIES] {

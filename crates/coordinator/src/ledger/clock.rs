@@ -16,7 +16,7 @@ pub(super) const MAX_SKEW_S: u64 = 300;
 
 impl Ledger {
     pub(super) fn clock_s(&self) -> u64 {
-self.clock().now_s()
+        self.clock().now_s()
     }
 
     /// For the proposer: the middle one of the three parties' clocks.

@@ -21,7 +21,8 @@ use crate::records::Authorized;
 
 /// Whether the log has this very snapshot. Without a digest, that is known by its time.
 fn is_in(history: &History, name: SnapshotName) -> bool {
-    name_in(history, name.number).is_some_and(|own| own == SnapshotName { digest: name.digest.or(own.digest), ..name })
+    name_in(history, name.number)
+        .is_some_and(|own| own == SnapshotName { digest: name.digest.or(own.digest), ..name })
 }
 
 fn name_in(history: &History, number: u64) -> Option<SnapshotName> {
@@ -30,12 +31,17 @@ fn name_in(history: &History, number: u64) -> Option<SnapshotName> {
 }
 
 impl Ledger {
+    pub(crate) fn snapshot_name(&self, number: u64) -> Option<SnapshotName> {
+        name_in(&self.log.history(), number)
+    }
+
     /// The leases that last beyond `time_s`, have come at least as far as `status`, and that no withdrawal outranks.
     fn leases_in(&self, state: &State, status: LeaseStatus, time_s: u64) -> Vec<Lease> {
         let history = self.log.history();
         let lasting = state.leases.iter().filter(|lease| lease.until_s > time_s && lease.status >= status);
         let mut is_whole = BTreeMap::new();
-        let mut is_whole = |number| *is_whole.entry(number).or_insert_with(|| history.withdrawn_from(number).is_none());
+        let mut is_whole =
+            |number| *is_whole.entry(number).or_insert_with(|| history.withdrawn_from(number).is_none());
         lasting.filter(|lease| is_whole(lease.snapshot.number)).cloned().collect()
     }
 
@@ -46,7 +52,11 @@ impl Ledger {
 
     fn numbers_of(&self, leases: Vec<Lease>) -> BTreeSet<u64> {
         let history = self.log.history();
-        leases.iter().filter(|lease| is_in(&history, lease.snapshot)).map(|lease| lease.snapshot.number).collect()
+        leases
+            .iter()
+            .filter(|lease| is_in(&history, lease.snapshot))
+            .map(|lease| lease.snapshot.number)
+            .collect()
     }
 
     /// The snapshots that this party answers for, and so has to keep sound.
@@ -70,7 +80,11 @@ impl Ledger {
     fn timelines_of(&self, numbers: impl IntoIterator<Item = u64>) -> Vec<Dataset> {
         let history = self.log.history();
         let whole = |number| history.snapshot(number).filter(|_| history.withdrawn_from(number).is_none());
-        numbers.into_iter().filter_map(whole).flat_map(|snapshot| snapshot.manifest.datasets.clone()).collect()
+        numbers
+            .into_iter()
+            .filter_map(whole)
+            .flat_map(|snapshot| snapshot.manifest.datasets.clone())
+            .collect()
     }
 
     /// Everybody's leases, for a client.
@@ -99,7 +113,7 @@ impl Ledger {
     /// What a researcher needs to propose a lease on this snapshot, if it can be kept.
     pub(crate) async fn lease_terms(self: &Arc<Self>, number: u64) -> Result<LeaseTerms, Failure> {
         self.pin_to_keep(number).await?;
-        let snapshot = name_in(&self.log.history(), number);
+        let snapshot = self.snapshot_name(number);
         let snapshot = snapshot.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
         Ok(LeaseTerms { snapshot, time_s: self.clock_s() })
     }
@@ -114,7 +128,7 @@ impl Ledger {
     ) -> Result<SignedVote, Failure> {
         // The pin outlasts the vote, so there is no moment at which neither protects the snapshot.
         let _pinned = self.pin_to_keep(snapshot.number).await?;
-        if name_in(&self.log.history(), snapshot.number) != Some(snapshot) {
+        if self.snapshot_name(snapshot.number) != Some(snapshot) {
             return Err(Failure::Unavailable(format!("it has another snapshot {}", snapshot.number)));
         }
         let most = self.parts.retention.snapshot_days;
@@ -140,12 +154,16 @@ impl Ledger {
         own.retain(|lease| lease.researcher == researcher && lease.snapshot.number != number);
         let own = BTreeSet::from_iter(own.iter().map(|lease| lease.snapshot.number)).len();
         if own >= limits.snapshots_each {
-            return Err(Failure::Refused(format!("you keep {own} snapshots, which is the most; release one first")));
+            return Err(Failure::Refused(format!(
+                "you keep {own} snapshots, which is the most; release one first"
+            )));
         }
         let mut saved = self.saved_numbers(state);
         let (is_saved, others) = (saved.remove(&number), saved.len());
         if limits.snapshots.is_some_and(|most| others >= most) {
-            return Err(Failure::Refused(format!("{others} snapshots are kept, which is the most; use one of those")));
+            return Err(Failure::Refused(format!(
+                "{others} snapshots are kept, which is the most; use one of those"
+            )));
         }
         let timelines = self.timelines_of(saved.into_iter().chain([number]));
         let distinct = timelines.iter().enumerate().filter(|&(at, it)| !timelines[..at].contains(it));
@@ -153,9 +171,9 @@ impl Ledger {
         let takes = format!("with this one, the kept snapshots take {mib} MiB");
         match (limits.snapshots_mib, free_bytes.map(|bytes| bytes / MIB)) {
             _ if is_saved => Ok(()),
-            (Some(most), _) if mib > most => {
-                Err(Failure::Refused(format!("{takes}, and {most} is the most; use one that is kept already")))
-            }
+            (Some(most), _) if mib > most => Err(Failure::Refused(format!(
+                "{takes}, and {most} is the most; use one that is kept already"
+            ))),
             (None, Some(free)) if mib > free => {
                 Err(Failure::Unavailable(format!("{takes}, and its store has only {free} free")))
             }
@@ -172,14 +190,17 @@ impl Ledger {
             pinned => return pinned,
         };
         let timelines = self.timelines_of([number]);
-        let is_saved =
-            || timelines == newest.manifest.datasets || self.saved_numbers(&self.records().state()).contains(&number);
+        let is_saved = || {
+            timelines == newest.manifest.datasets
+                || self.saved_numbers(&self.records().state()).contains(&number)
+        };
         if !is_saved() || timelines.is_empty() || self.why_dropped(number).is_some() {
             return Err(refusal);
         }
         let pinned = self.for_own_work(self.pin(number).await?);
-        let is_whole =
-            is_saved() && !self.has_deleted(&timelines).await? && self.restore(&timelines).await.unwrap_or(false);
+        let is_whole = is_saved()
+            && !self.has_deleted(&timelines).await?
+            && self.restore(&timelines).await.unwrap_or(false);
         if is_whole { Ok(pinned) } else { Err(refusal) }
     }
 

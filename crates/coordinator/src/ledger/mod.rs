@@ -234,12 +234,12 @@ impl Ledger {
     }
 
     pub(crate) fn records(&self) -> &Arc<Records> {
-&self.parts.records
-}
+        &self.parts.records
+    }
 
     pub(crate) fn clock(&self) -> &Clock {
-&self.parts.clock
-}
+        &self.parts.clock
+    }
 
     pub(crate) fn signing_key(&self) -> &PrivateKey {
         &self.parts.signing_key

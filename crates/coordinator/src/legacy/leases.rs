@@ -45,7 +45,11 @@ impl Merge for Holdings {
 }
 
 /// The leases that have not expired, each with whether this party had granted it.
-pub(super) async fn read(term: &Arc<Term>, store: &str, now_s: u64) -> Result<Vec<(Record, bool)>, StoreError> {
+pub(super) async fn read(
+    term: &Arc<Term>,
+    store: &str,
+    now_s: u64,
+) -> Result<Vec<(Record, bool)>, StoreError> {
     let (mut holdings, mut claims, first) = tokio::try_join!(
         Mirrored::<Holdings>::peek(term.clone(), store, "kept/leases"),
         Mirrored::<Claims>::peek(term.clone(), store, "kept/claims"),
@@ -53,17 +57,25 @@ pub(super) async fn read(term: &Arc<Term>, store: &str, now_s: u64) -> Result<Ve
     )?;
     let mut holdings = holdings.remove("").unwrap_or_default();
     if let Some((leases, stamps)) = first.as_deref().and_then(decode::<FirstHoldings>) {
-        let lease = |(number, made_s, researcher, until_s)| Lease { number, digest: None, made_s, researcher, until_s };
+        let lease = |(number, made_s, researcher, until_s)| Lease {
+            number,
+            digest: None,
+            made_s,
+            researcher,
+            until_s,
+        };
         holdings.merge(Holdings { leases: leases.into_iter().map(lease).collect(), stamps });
     }
-    let claims = claims.remove("").into_iter().flat_map(|it| it.value).flatten().map(|(lease, ..)| (lease, false));
+    let claims =
+        claims.remove("").into_iter().flat_map(|it| it.value).flatten().map(|(lease, ..)| (lease, false));
     let all = holdings.leases.into_iter().map(|lease| (lease, true)).chain(claims);
     Ok(all.filter(|(lease, _)| lease.until_s > now_s).map(|(lease, is_own)| (lease.into(), is_own)).collect())
 }
 
 impl From<Lease> for Record {
     fn from(Lease { number, digest, made_s, researcher, until_s }: Lease) -> Self {
-        let body = Body::Keep { snapshot: SnapshotName { number, digest, made_s }, until_s, replaces: Vec::new() };
+        let body =
+            Body::Keep { snapshot: SnapshotName { number, digest, made_s }, until_s, replaces: Vec::new() };
         Self { author: Author::Researcher(researcher), nonce: None, body }
     }
 }

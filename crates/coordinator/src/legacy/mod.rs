@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_records::{Author, Body, Lease, Proposal, Record};
+use trefoil_records::{Author, Body, Lease, Record};
 use trefoil_store::catalog::Term;
 use trefoil_store::{Merge, Mirrored, StoreError};
 
@@ -34,11 +34,9 @@ impl Inheritance {
             names("withdrawn-study/"),
             names("kept/released/")
         )?;
-        let withdrawal = |study| Record { author: Author::Parties, nonce: None, body: Body::WithdrawStudy(study) };
+        let withdrawal =
+            |study| Record { author: Author::Parties, nonce: None, body: Body::WithdrawStudy(study) };
         records.extend(studies.into_keys().map(|study| (withdrawal(study), true)));
-        if let Some((record, _)) = records.iter().find(|(it, _)| Proposal::unsigned(it).record().is_none()) {
-            return Err(StoreError::Configuration(format!("cannot take over {record:?}")));
-        }
         Ok(Self { records, ended_leases: ended.into_keys().collect() })
     }
 
@@ -48,6 +46,8 @@ impl Inheritance {
 }
 
 /// Earlier tickets end before that field.
-pub(crate) fn empty_if_absent<'a, D: serde::Deserializer<'a>, T: Default + Deserialize<'a>>(bytes: D) -> Result<T, D::Error> {
+pub(crate) fn empty_if_absent<'a, D: serde::Deserializer<'a>, T: Default + Deserialize<'a>>(
+    bytes: D,
+) -> Result<T, D::Error> {
     Ok(T::deserialize(bytes).unwrap_or_default())
 }

@@ -22,14 +22,19 @@ impl Queries {
         while let Ok(((call, request), _held)) =
             receiver.recv_to_hold::<(u64, RetentionRequest)>(SUBMIT_TIMEOUT).await
         {
-            let is_large = matches!(request, RetentionRequest::Fetch(_) | RetentionRequest::Discards(_) | RetentionRequest::Ballots { .. });
+            let is_large = matches!(
+                request,
+                RetentionRequest::Fetch(_) | RetentionRequest::Discards(_) | RetentionRequest::Ballots(_)
+            );
             let _turn = if is_large { Some(sender.turn().await) } else { None };
             let reply = match &peer.role {
                 Role::Researcher(researcher) => self.run_retention_request(researcher, request).await,
                 Role::Steward(steward) => self.run_steward_request(steward, peer_key, request).await,
                 Role::Coordinator => match request {
-RetentionRequest::Summary => Ok(encode(&self.ledger.records().summary()).into()),
-RetentionRequest::Ballots { after, known } => Ok(encode(&self.ledger.records().page(after, &known)).into()),
+                    RetentionRequest::Summary => Ok(encode(&self.ledger.records().summary()).into()),
+                    RetentionRequest::Ballots(inventory) => {
+                        Ok(encode(&self.ledger.records().page(&inventory)).into())
+                    }
                     RetentionRequest::Standing(label) => Ok(encode(&self.detached.standing(label)).into()),
                     RetentionRequest::Discards(names) => Ok(encode(&self.detached.discards(names)).into()),
                     _ => return,
@@ -46,8 +51,7 @@ RetentionRequest::Ballots { after, known } => Ok(encode(&self.ledger.records().p
     pub async fn keep_mending(self: &Arc<Self>) -> Infallible {
         loop {
             tokio::time::sleep(MENDING_PERIOD).await;
-            let mended =
-                [self.ledger.records().mend().await, self.detached.mend().await];
+            let mended = [self.ledger.records().mend().await, self.detached.mend().await];
             for error in mended.into_iter().filter_map(Result::err) {
                 tracing::warn!(%error, "cannot check the second copy of what is kept for researchers");
             }
@@ -74,7 +78,9 @@ RetentionRequest::Ballots { after, known } => Ok(encode(&self.ledger.records().p
     ) -> RetentionReply {
         let (ledger, detached) = (&self.ledger, &self.detached);
         let encoded = match request {
-            RetentionRequest::Vote(proposal) => encode(&self.vote(Author::Researcher(researcher.into()), *proposal).await?),
+            RetentionRequest::Vote(proposal) => {
+                encode(&self.vote(Author::Researcher(researcher.into()), *proposal).await?)
+            }
             RetentionRequest::Deliver(ballot) => encode(&ledger.records().deliver(*ballot).await?),
             RetentionRequest::LeaseTerms(number) => encode(&ledger.lease_terms(number).await?),
             RetentionRequest::OwnLeases(number) => encode(&ledger.lease_ids(researcher, number).await?),
@@ -87,10 +93,10 @@ RetentionRequest::Ballots { after, known } => Ok(encode(&self.ledger.records().p
                 encode(&detached.look(researcher, ticket)?)
             }
             RetentionRequest::Fetch(signed) => {
-// An old disk may not know that the study is withdrawn.
-ledger.records().await_caught_up().await?;
-encode(&self.fetch(researcher, signed).await?)
-}
+                // An old disk may not know that the study is withdrawn.
+                ledger.records().await_caught_up().await?;
+                encode(&self.fetch(researcher, signed).await?)
+            }
             RetentionRequest::Discard(signed) => {
                 let (ticket, counts) =
                     (signed.ticket, signed.holds(researcher, TicketUse::Discard, ledger.endpoint()));
@@ -98,7 +104,8 @@ encode(&self.fetch(researcher, signed).await?)
             }
             RetentionRequest::Waiting
             | RetentionRequest::ReleaseResult(..)
-            | RetentionRequest::Summary | RetentionRequest::Ballots { .. }
+            | RetentionRequest::Summary
+            | RetentionRequest::Ballots(_)
             | RetentionRequest::Withdrawals
             | RetentionRequest::Discards(_)
             | RetentionRequest::Standing(_) => {

@@ -75,7 +75,9 @@ impl Queries {
             RetentionRequest::ReleaseResult(name, signature) => {
                 encode(&self.release(&name, steward, key, signature).await?)
             }
-            RetentionRequest::Vote(proposal) => encode(&self.vote(Author::Steward(steward.into()), *proposal).await?),
+            RetentionRequest::Vote(proposal) => {
+                encode(&self.vote(Author::Steward(steward.into()), *proposal).await?)
+            }
             RetentionRequest::Deliver(ballot) => encode(&self.ledger.records().deliver(*ballot).await?),
             RetentionRequest::Withdrawals => encode(&self.ledger.records().state().withdrawn_studies),
             _ => return Err(Failure::Refused("a steward cannot ask that".into())),

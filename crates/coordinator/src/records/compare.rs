@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
-use trefoil_records::{Ballot, RecordId, Votes};
+use trefoil_protocol::retention::{Inventory, RetentionReply, RetentionRequest};
+use trefoil_records::Ballot;
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{PARTIES, Service, decode_untrusted, rpc};
@@ -21,6 +21,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(8);
 /// With a pause after each, so that a party which has pages without end takes only a share of one processor.
 pub(super) const PAGE_BALLOTS: usize = 64;
+const PAGE_IDS: usize = 4096;
 const PAGE_PAUSE: Duration = Duration::from_millis(20);
 
 /// The clocks of the next party and of the one after it, at the last complete comparison with each.
@@ -34,7 +35,7 @@ impl Peers {
     }
 }
 
-struct Peer(rpc::Client<RetentionRequest, RetentionReply>);
+pub(super) struct Peer(rpc::Client<RetentionRequest, RetentionReply>);
 
 impl Peer {
     async fn ask<T: DeserializeOwned>(&self, request: &RetentionRequest) -> Result<T, Failure> {
@@ -49,12 +50,11 @@ impl Records {
         (self.clock.now_s(), self.known.lock().fingerprint)
     }
 
-    /// For another party: the next ballots that would add to what it has.
-    pub(crate) fn page(&self, after: Option<RecordId>, theirs: &BTreeMap<RecordId, Votes>) -> Vec<Ballot> {
+    /// For another party: the first ballots in its range that would add to what it has.
+    pub(crate) fn page(&self, Inventory { after, last, votes: theirs }: &Inventory) -> Vec<Ballot> {
         let known = self.known.lock();
-        let news = known.set.inventory().filter(|(id, votes)| {
-            Some(*id) > after && theirs.get(id).is_none_or(|theirs| theirs.with(*votes) != *theirs)
-        });
+        let in_range = known.set.inventory(*after).take_while(|(id, _)| last.is_none_or(|last| *id <= last));
+        let news = in_range.filter(|(id, votes)| votes.add_to(theirs.get(id).copied()));
         news.take(PAGE_BALLOTS).map(|(id, _)| known.ballots[&id].clone()).collect()
     }
 
@@ -85,15 +85,19 @@ impl Records {
         futures::future::join(self.keep_comparing_with(0), self.keep_comparing_with(1)).await.0
     }
 
-    async fn keep_comparing_with(&self, index: usize) -> Infallible {
+    pub(super) fn peer(&self, index: usize) -> Peer {
         let party = (self.endpoint.party() + 1 + index) % PARTIES;
-        let (peer, mut compared) = (Peer(rpc::Client::coordinator(&self.endpoint, party, Service::Keep)), None);
+        Peer(rpc::Client::coordinator(&self.endpoint, party, Service::Keep))
+    }
+
+    async fn keep_comparing_with(&self, index: usize) -> Infallible {
+        let (peer, mut compared) = (self.peer(index), None);
         loop {
             let clock_s = self.compare(&peer, &mut compared).await;
             self.store_all().await;
             match &clock_s {
                 Ok(clock_s) => self.peers.0.send_modify(|clocks| clocks[index] = Some(*clock_s)),
-                Err(failure) => tracing::debug!(party, %failure, "cannot compare records"),
+                Err(failure) => tracing::debug!(%failure, "cannot compare records"),
             }
             let has_compared = self.peers.0.borrow()[index].is_some();
             sleep(if has_compared { PERIOD } else { RETRY_PAUSE }).await;
@@ -101,14 +105,20 @@ impl Records {
     }
 
     /// Returns the other party's time. Nothing is fetched if the two fingerprints have been `compared` already.
-    async fn compare(&self, peer: &Peer, compared: &mut Option<[Digest; 2]>) -> Result<u64, Failure> {
+    pub(super) async fn compare(
+        &self,
+        peer: &Peer,
+        compared: &mut Option<[Digest; 2]>,
+    ) -> Result<u64, Failure> {
         let ((clock_s, theirs), (_, own)) = (peer.ask(&RetentionRequest::Summary).await?, self.summary());
         let mut after = None;
         while theirs != own && *compared != Some([theirs, own]) {
-            let known = self.known.lock().set.inventory().filter(|(id, _)| Some(*id) > after).collect();
-            let mut page: Vec<Ballot> = peer.ask(&RetentionRequest::Ballots { after, known }).await?;
+            let votes = BTreeMap::from_iter(self.known.lock().set.inventory(after).take(PAGE_IDS));
+            let last = votes.keys().nth(PAGE_IDS - 1).copied();
+            let mut page: Vec<Ballot> =
+                peer.ask(&RetentionRequest::Ballots(Inventory { after, last, votes })).await?;
             page.truncate(PAGE_BALLOTS);
-            after = page.get(PAGE_BALLOTS - 1).map(|last| last.proposal.id());
+            after = page.get(PAGE_BALLOTS - 1).map(|ballot| ballot.proposal.id()).or(last);
             self.take(page);
             match after {
                 Some(_) => sleep(PAGE_PAUSE).await,

@@ -26,7 +26,7 @@ use crate::legacy::Inheritance;
 
 const PREFIX: &str = "certified/";
 /// As many as an earlier release kept by default.
-const MAX_CLAIMED_SNAPSHOTS: usize = 4;
+pub(crate) const MAX_CLAIMED_SNAPSHOTS: usize = 4;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct StoredBallot(Ballot);
@@ -99,13 +99,16 @@ impl Records {
     fn load(&self) -> Result<(), StoreError> {
         let known = &mut *self.known.lock();
         for StoredBallot(ballot) in self.stored.all().into_values() {
-            let why = || StoreError::Configuration("a later release has written records here; run that one".into());
+            let why =
+                || StoreError::Configuration("a later release has written records here; run that one".into());
             self.insert(known, ballot.proposal.record().ok_or_else(why)?, ballot);
         }
         for (record, is_own) in &self.inheritance.records {
             let proposal = Proposal::unsigned(record);
             let votes = Vec::from_iter(is_own.then(|| self.sign(proposal.id())));
-            self.insert(known, record.clone(), Ballot::new(proposal, votes));
+            if let Some(record) = proposal.record() {
+                self.insert(known, record, Ballot::new(proposal, votes));
+            }
         }
         self.settle(known);
         Ok(())
@@ -118,7 +121,8 @@ impl Records {
 
     /// Checks that `author`, who is at the other end of a connection, may ask for a vote on this.
     pub(crate) fn authorize(&self, author: &Author, proposal: Proposal) -> Result<Authorized, Failure> {
-        let unknown = || Failure::Refused("the request is too long, malformed, or from a later release".into());
+        let unknown =
+            || Failure::Refused("the request is too long, malformed, or from a later release".into());
         let record = proposal.record().ok_or_else(unknown)?;
         if record.author != *author || self.author_key(&proposal, &record) != AuthorKey::InForce {
             let why = "the request lacks the signature of a key that two parties have certified";
@@ -167,22 +171,30 @@ impl Records {
         let network = self.endpoint.network();
         let ballots = Vec::from_iter(ballots.into_iter().map(|ballot| ballot.verified(network)));
         let known = &mut *self.known.lock();
+        let mut has_changed = false;
         for ballot in ballots {
-            let (proposal, shown) = (&ballot.proposal, ballot.votes(network));
+            let (proposal, id, shown) = (&ballot.proposal, ballot.proposal.id(), ballot.votes(network));
             let Some(record) = proposal.record() else { continue };
-            if let Some(votes) = known.set.judge(proposal.id(), &record, shown, || self.author_key(proposal, &record)) {
+            let taken = known.set.judge(id, &record, shown, || self.author_key(proposal, &record));
+            if let Some(votes) = taken.filter(|votes| votes.add_to(known.set.votes(id))) {
                 self.insert(known, record, ballot.limited_to(votes, network));
+                has_changed = true;
             }
         }
-        self.settle(known);
+        if has_changed {
+            self.settle(known);
+        }
     }
 
     fn author_key(&self, proposal: &Proposal, Record { author, .. }: &Record) -> AuthorKey {
         let (endpoint, network, role) = (&self.endpoint, self.endpoint.network(), author.role());
-        let signer = proposal.verify_authorship().filter(|it| network.certifies(&it.certificates, &role, it.key));
+        let signer =
+            proposal.verify_authorship().filter(|it| network.certifies(&it.certificates, &role, it.key));
         let Some(signer) = signer else { return AuthorKey::Unproved };
         let is_listed = match author {
-            Author::Steward(name) => network.policy.rules().is_some_and(|it| it.has_steward(name, signer.key)),
+            Author::Steward(name) => {
+                network.policy.rules().is_some_and(|it| it.has_steward(name, signer.key))
+            }
             _ => true,
         };
         let counts = is_listed
@@ -211,7 +223,7 @@ impl Records {
             self.insert(known, record, Ballot::new(proposal, vec![self.sign(id)]));
         }
         known.state = Arc::new(State::of(&known.set));
-        known.fingerprint = Digest::of("trefoil set of records", &Vec::from_iter(known.set.inventory()));
+        known.fingerprint = Digest::of("trefoil set of records", &Vec::from_iter(known.set.inventory(None)));
     }
 
     async fn store(&self, id: RecordId) -> Result<(), StoreError> {

@@ -191,8 +191,8 @@ async fn a_client_is_not_told_where_a_party_s_store_is() {
     cluster.upload(1, "first", &[1]).await.unwrap();
     // No file can be made below a file.
     std::fs::create_dir_all(cluster.path(1, "store/records")).unwrap();
-    std::fs::write(cluster.path(1, "store/records/kept-leases"), "no folder").unwrap();
-    let told = RetentionClient::new(&ada(&cluster)).unwrap().keep(1, 1, "ada").await.unwrap_err().to_string();
+    std::fs::write(cluster.path(1, "store/records/certified"), "no folder").unwrap();
+    let told = RetentionClient::new(&ada(&cluster)).unwrap().keep(1, 1).await.unwrap_err().to_string();
     assert!(told.contains("party 1") && told.contains("store") && !told.contains('/'), "{told}");
 }
 
@@ -203,8 +203,9 @@ async fn a_keep_that_one_party_refuses_takes_no_room_at_the_others() {
     restart_with(&cluster, 2, |config| own(config).retention.snapshot_days = 1);
     cluster.await_ready();
     let retention = RetentionClient::new(&ada(&cluster)).unwrap();
-    assert!(matches!(retention.keep(1, 2, "ada").await, Err(Failure::Refused(_))));
-    eventually(async || [0, 1, 2].iter().all(|&party| cluster.ledger(party).leases().is_empty())).await;
+    assert!(matches!(retention.keep(1, 2).await, Err(Failure::Refused(_))));
+    eventually(async || [0, 1, 2].iter().all(|&party| cluster.ledger(party).saved_timelines().is_empty()))
+        .await;
 }
 
 #[tokio::test]
@@ -214,5 +215,5 @@ async fn a_snapshot_that_is_replaced_as_it_is_kept_gives_way_to_the_next() {
     let retention = RetentionClient::new(&ada(&cluster)).unwrap();
     let newest = retention.newest().await.unwrap();
     cluster.upload(1, "second", &[2]).await.unwrap();
-    assert_eq!(retention.keep_or_later(newest, 1, "ada").await.unwrap(), newest + 1);
+    assert_eq!(retention.keep_or_later(newest, 1).await.unwrap(), newest + 1);
 }

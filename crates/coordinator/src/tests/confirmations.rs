@@ -8,12 +8,12 @@ use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{Output, Proof, Question};
 use trefoil_protocol::query::{Ask, Confirmation, Offer, Reading, Refusal, Reply, Request};
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
+use trefoil_records::{Author, Ballot, Body, Proposal, Record, SignedVote};
 use trefoil_store::Digest;
-use trefoil_wire::{
-    Channel, Endpoint, PARTIES, Party, Policy, Profile, Revocation, Service, Withdrawal, rpc,
-};
+use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Policy, Profile, Revocation, Service, rpc};
 
 use crate::ledger::tests::cluster::{Cluster, SCHEMA};
+use crate::records::tests::{propose, show, voted_by};
 use crate::testing::eventually;
 
 const COUNT: &str = "SELECT COUNT(*) FROM visits";
@@ -143,8 +143,7 @@ async fn no_offer_is_made_beyond_the_budget() {
 async fn no_shares_leave_once_the_study_is_withdrawn() {
     let (cluster, ada) = start().await;
     let (offers, steward) = (offers(&ada, 0).await, cluster.keys.steward().unwrap());
-    let withdrawal = Withdrawal::new(ada.approvals[0].terms.study.clone(), &steward.key);
-    RetentionClient::new(&steward).unwrap().withdraw_study(withdrawal).await.unwrap();
+    RetentionClient::new(&steward).unwrap().withdraw_study(&ada.approvals[0].terms.study).await.unwrap();
     assert_refused(offers, &ada, "has withdrawn the study").await;
     assert!(Offered::at(1, &ada, 1).await.is_err());
 }
@@ -238,8 +237,7 @@ async fn withdraw_and_leave() -> (Cluster, Profile) {
         cluster.await_first_coordinators();
     };
     set_stewards(Some(trefoil_wire::Steward { name: "leaver".into(), key: leaver.key.public() }));
-    let withdrawal = Withdrawal::new(study.clone(), &leaver.key);
-    RetentionClient::new(&leaver).unwrap().withdraw_study(withdrawal).await.unwrap();
+    RetentionClient::new(&leaver).unwrap().withdraw_study(study).await.unwrap();
     set_stewards(None);
     (cluster, ada)
 }
@@ -266,9 +264,7 @@ async fn and_if_only_one_other_party_is_a_witness() {
         trefoil_store::catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap()
     };
     // Party 2 shows nothing, as if it had lost its records each time too.
-    for (party, witness) in [(0, 1), (1, 0)] {
-        let (catalog, signature) = (catalog_of(witness).await, format!("countersigned-study/{party}/"));
-        eventually(async || !catalog.list(&signature).await.unwrap().is_empty()).await;
+    for party in [0, 1] {
         cluster.kill_party(2);
         cluster.kill_party(party);
         for lost in ["catalog", "store/records"] {
@@ -278,7 +274,7 @@ async fn and_if_only_one_other_party_is_a_witness() {
         let address = &cluster.network.parties[party].coordinators[0];
         eventually(async || std::net::TcpStream::connect(address).is_ok()).await;
         let catalog = catalog_of(party).await;
-        eventually(async || !catalog.list("withdrawn-study/").await.unwrap().is_empty()).await;
+        eventually(async || !catalog.list("certified/").await.unwrap().is_empty()).await;
     }
     cluster.start_party(2);
     cluster.await_ready();
@@ -290,67 +286,40 @@ async fn and_if_only_one_other_party_is_a_witness() {
 async fn but_that_party_can_withdraw_no_study_in_another_s_name() {
     let (cluster, ada) = withdraw_and_leave().await;
     let (cheat, steward) = (cluster.ledger(2), cluster.keys.steward().unwrap());
-    let sign = |party: Party, study: &str, key: &trefoil_wire::PrivateKey| {
-        let withdrawal = Withdrawal::new(study.into(), cheat.signing_key());
-        let signature = key.sign("trefoil countersigned withdrawal", &trefoil_store::encode(&withdrawal));
-        trefoil_store::encode(&(1_u64, party, withdrawal, signature))
+    let inherited = |study: &str, party, key| {
+        let body = Body::WithdrawStudy(study.into());
+        let proposal = Proposal::unsigned(&Record { author: Author::Parties, nonce: None, body });
+        Ballot::new(proposal.clone(), vec![SignedVote::new(proposal.id(), party, key)])
     };
-    let mut records = [0, 2, 9].map(|party| sign(party, "made-up", cheat.signing_key())).to_vec();
-    // It comes after those, and shows when they have been judged.
-    records.push(sign(0, "true", cluster.ledger(0).signing_key()));
-    for party in [2, 0] {
-        cluster.kill_node(party, "coordinator");
-    }
-    let catalog = trefoil_store::catalog::open(cluster.path(2, "catalog").to_str().unwrap()).await.unwrap();
-    for (number, record) in records.iter().enumerate() {
-        assert!(
-            catalog.swap(&[], &[(&format!("countersigned-study/{number}"), Some(record))]).await.unwrap()
-        );
-    }
-    for party in [2, 0] {
-        cluster.start_node(party, "coordinator");
-    }
-    cluster.await_first_coordinators();
-    let studies = async || Vec::from_iter(withdrawals_at(&steward, 0).await.into_iter().map(|it| it.study));
-    eventually(async || studies().await.contains(&"true".into())).await;
-    assert!(studies().await.iter().all(|it| ["true", &ada.approvals[0].terms.study].contains(&&it[..])));
+    let honest = cluster.ledger(0);
+    let mut ballots = [0, 2, 9].map(|party| inherited("made-up", party, cheat.signing_key())).to_vec();
+    ballots.push(inherited("true", 0, honest.signing_key()));
+    let leaver = cluster.keys.profile(trefoil_wire::Role::Steward("leaver".into())).unwrap();
+    ballots.push(voted_by(&cluster, &[2], propose(&leaver, Body::WithdrawStudy("too-late".into()))));
+    show(&cluster, ballots).await;
+    assert_eq!(
+        withdrawals_at(&steward, 0).await,
+        ["true".into(), ada.approvals[0].terms.study.clone()].into()
+    );
 }
 
 #[tokio::test]
 async fn nor_can_it_have_another_keep_a_padded_withdrawal() {
-    let (cluster, ada) = start().await;
-    let (cheat, steward) = (cluster.ledger(2), cluster.keys.steward().unwrap());
-    let catalog_of = async |party| {
-        trefoil_store::catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap()
-    };
-    let mut records = Vec::new();
-    // The second comes after the first, and shows when that has been judged.
-    for (study, bytes) in [(&ada.approvals[0].terms.study[..], 1 << 20), ("plain", 64)] {
-        let real = Withdrawal::new(study.into(), &steward.key);
-        RetentionClient::new(&steward).unwrap().withdraw_study(real).await.unwrap();
-        let padded = trefoil_store::encode(&(study, 0_u8, vec![0_u8; bytes]));
-        let signature = cheat.signing_key().sign("trefoil countersigned withdrawal", &padded);
-        let padded: Withdrawal = trefoil_store::decode(&padded).unwrap();
-        records.push(trefoil_store::encode(&(1_u64, 2_usize, padded, signature)));
-    }
-    for party in [2, 0] {
-        cluster.kill_node(party, "coordinator");
-    }
-    for (number, record) in records.iter().enumerate() {
-        let key = format!("countersigned-study/{number}");
-        assert!(catalog_of(2).await.swap(&[], &[(&key, Some(record))]).await.unwrap());
-    }
-    for party in [2, 0] {
-        cluster.start_node(party, "coordinator");
-    }
-    cluster.await_first_coordinators();
-    let catalog = catalog_of(0).await;
-    eventually(async || catalog.get("countersigned-study/2/plain").await.unwrap().is_some()).await;
-    let kept = catalog.list("countersigned-study/").await.unwrap();
-    assert!(kept.iter().all(|(_, record)| record.len() < 1000), "two such can outgrow its answer to party 1");
+    let (cluster, _) = start().await;
+    let steward = cluster.keys.steward().unwrap();
+    let mut swollen = steward.clone();
+    swollen.certificates[2] += &" ".repeat(1 << 20);
+    let [plain, padded] = [&steward, &swollen].map(|it| propose(it, Body::WithdrawStudy("costs".into())));
+    let long_vote =
+        (2_usize, cluster.network.parties[2].signing_key, trefoil_wire::RECORD_VERSION, vec![0_u8; 1 << 20]);
+    let long_vote = trefoil_store::decode(&trefoil_store::encode(&long_vote)).unwrap();
+    show(&cluster, vec![voted_by(&cluster, &[2], padded), Ballot::new(plain, vec![long_vote])]).await;
+    let catalog = trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+    let kept = catalog.list("certified/").await.unwrap();
+    assert!(kept.len() == 1 && kept[0].1.len() < 4000, "two such can outgrow its answer to party 1");
 }
 
-async fn withdrawals_at(steward: &Profile, party: Party) -> Vec<Withdrawal> {
+async fn withdrawals_at(steward: &Profile, party: Party) -> std::collections::BTreeSet<String> {
     let client = rpc::Client::<_, RetentionReply>::coordinator(
         &Endpoint::client(steward).unwrap(),
         party,

@@ -187,7 +187,7 @@ async fn a_query_keeps_a_snapshot_whose_hold_ends_as_it_is_judged() {
     cluster.upload(1, "first", &[1]).await.unwrap();
     let ledger = cluster.ledger(1);
     let query = ledger.newest_known();
-    ledger.keep("ada", 1, 1, 1, &Default::default()).await.unwrap();
+    crate::records::tests::client(&cluster, "ada").keep(1, 1).await.unwrap();
     cluster.upload(1, "second", &[2]).await.unwrap();
     eventually(async || ledger.in_use().any == 2).await;
     let (in_use, history) = (ledger.in_use(), ledger.log.history());

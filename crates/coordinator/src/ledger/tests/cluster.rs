@@ -11,13 +11,13 @@ use tempfile::TempDir;
 use trefoil_bits::Plane;
 use trefoil_client::upload::{Acknowledgment, Failure, Workspace, upload};
 use trefoil_node::dev::DevNetwork;
-use trefoil_node::{Config, Duty, Timers};
+use trefoil_node::{Config, Duty, Retention, Timers};
 use trefoil_protocol::schema::definition_of;
 use trefoil_schema::{Schema, SchemaVersion};
 use trefoil_store::{
     Dataset, Entry, Folder, Position, RecordedSchema, SchemaId, Shares, Snapshot, catalog, decode,
 };
-use trefoil_wire::{Network, PARTIES, Party, Policy, Profile, PublicKey, Role};
+use trefoil_wire::{Network, PARTIES, Party, Policy, PrivateKey, Profile, PublicKey, Role};
 
 use crate::ledger::{Ledger, resolve};
 use crate::testing::{Node, eventually};
@@ -51,6 +51,8 @@ pub struct Cluster {
     pub hospitals: BTreeMap<u32, Profile>,
     /// For the coordinators that are started from now on.
     pub timers: Timers,
+    pub retention: Retention,
+    new_signing_keys: BTreeMap<Party, PrivateKey>,
     folder: TempDir,
 }
 
@@ -117,8 +119,18 @@ impl Cluster {
             first_schema,
             hospitals,
             timers: Timers::DEFAULT,
+            retention: Retention::default(),
+            new_signing_keys: BTreeMap::new(),
             folder,
         }
+    }
+
+    /// For the nodes that are started from now on.
+    pub fn retire_signing_key(&mut self, party: Party, last_snapshot: u64) {
+        let (info, new) = (&mut self.network.parties[party], PrivateKey::generate());
+        let key = std::mem::replace(&mut info.signing_key, new.public());
+        info.earlier_signing_keys.push(trefoil_wire::SigningKey { key, last_snapshot: Some(last_snapshot) });
+        self.new_signing_keys.insert(party, new);
     }
 
     pub fn start_party(&self, party: Party) {
@@ -134,6 +146,8 @@ impl Cluster {
         let mut config = Config { network: self.network.clone(), ..config.unwrap() };
         if let Duty::Coordinator(own) = &mut config.duty {
             own.timers = self.timers;
+            own.retention = self.retention.clone();
+            own.signing_key = self.new_signing_keys.get(&party).unwrap_or(&own.signing_key).clone();
         }
         self.start_with(party, role, config);
     }

@@ -2,6 +2,7 @@
 
 use trefoil_client::retention::RetentionClient;
 use trefoil_node::Timers;
+use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_store::Snapshot;
 use trefoil_wire::Role;
 
@@ -9,6 +10,7 @@ use super::cluster::SLOW_TO_DELETE;
 use super::*;
 use crate::ledger::parties::CALL_TIMEOUT;
 use crate::ledger::test_query::TestCommand;
+use crate::records::tests::{claim_on, client};
 
 fn in_store(cluster: &Cluster, party: usize, folder: Folder) -> std::path::PathBuf {
     cluster.path(party, &format!("store/{folder}"))
@@ -197,9 +199,7 @@ async fn an_erasure_at_a_start_loses_no_other_row_even_if_the_new_timelines_are_
     let cluster = Cluster::start_with_timers(Timers { erasure_s: 600, ..Timers::DEFAULT });
     cluster.upload(1, "kept", &[1]).await.unwrap();
     let (before, _held) = (cluster.newest(0).await, [0, 1, 2].map(|it| cluster.ledger(it).newest_known()));
-    for party in 0..PARTIES {
-        cluster.ledger(party).keep("ada", 1, 1, 1, &Default::default()).await.unwrap();
-    }
+    client(&cluster, "ada").keep(1, 1).await.unwrap();
     cluster.upload(2, "taken", &[2]).await.unwrap();
     let (with_it, _queries) =
         (cluster.newest(0).await, [0, 1, 2].map(|it| cluster.ledger(it).newest_known()));
@@ -309,24 +309,30 @@ async fn nor_by_answering_slowly_about_researchers_that_it_has_made_up() {
     cluster.start_with(2, "coordinator", config);
     eventually(async || cluster.running_ledger(2).is_some_and(|ledger| ledger.is_caught_up())).await;
     let (cheat, newest) = (cluster.ledger(2), cluster.newest(0).await.position().number);
-    for name in 0..40 {
-        cheat.keep(&format!("nobody-{name}"), newest, 1, 1, &Default::default()).await.unwrap();
-    }
+    let made_up = Vec::from_iter((0..64).map(|name| claim_on(&cluster, newest, &format!("nobody-{name}"))));
+    let made_up = bytes::Bytes::from(trefoil_store::encode(&made_up));
     let (has_asked, mut asked) = tokio::sync::watch::channel(false);
     let serve = move |service, channel: trefoil_wire::Channel| {
         let (cheat, has_asked, asker) = (cheat.clone(), has_asked.clone(), channel.peer.party);
-        let answer = move |request| {
-            let is_slow = matches!(request, Request::LeaseChanges(..));
+        let made_up = made_up.clone();
+        // Its pages have no end.
+        let answer_slowly = move |request| {
+            let is_slow = matches!(request, RetentionRequest::Ballots(_));
             has_asked.send_modify(|has_asked| *has_asked |= is_slow && asker == 0);
-            let answer = cheat.clone().answer(asker, request);
+            let reply =
+                if is_slow { made_up.clone() } else { trefoil_store::encode(&(now_s(), [1_u8; 32])).into() };
             async move {
                 tokio::time::sleep(CALL_TIMEOUT / 2 * is_slow.into()).await;
-                answer.await
+                RetentionReply::Ok(reply)
             }
         };
         async move {
-            if service == Service::Storage {
-                rpc::serve(channel, answer).await
+            match service {
+                Service::Storage => {
+                    rpc::serve(channel, move |request| cheat.clone().answer(asker, request)).await
+                }
+                Service::Keep => rpc::serve(channel, answer_slowly).await,
+                _ => {}
             }
         }
     };
@@ -353,7 +359,7 @@ async fn a_folder_that_cannot_be_swept_does_not_keep_the_next() {
     let cluster = Cluster::start();
     cluster.upload(1, "first", &[1]).await.unwrap();
     let researcher = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
-    RetentionClient::new(&researcher).unwrap().keep(1, 30, "ada").await.unwrap();
+    RetentionClient::new(&researcher).unwrap().keep(1, 30).await.unwrap();
     let kept = cluster.newest(0).await.manifest.datasets[0].folder;
     cluster.upload(2, "taken", &[2]).await.unwrap();
     let with_it = cluster.newest(0).await;
@@ -397,8 +403,7 @@ async fn one_clock_that_is_days_ahead_ends_no_query_on_a_withdrawn_batch() {
     let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers::DEFAULT).await;
     let (ledger, number) = (cluster.ledger(1), with_it.parent.number + 1);
     withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
-    let set_ahead =
-        |party| cluster.ledger(party).clock().set_error_s(1 << 20);
+    let set_ahead = |party| cluster.ledger(party).clock().set_error_s(1 << 20);
     set_ahead(1);
     let left = ledger.time_to_erasure(number).await.unwrap();
     assert!(left > Duration::from_secs(23 * 3600), "{left:?}");

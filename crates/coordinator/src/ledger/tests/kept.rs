@@ -44,7 +44,7 @@ async fn a_hold_on_a_dropped_snapshot_does_not_pass_to_the_next_of_its_number() 
     let [(ada, adas), (_, bobs)] = ["ada", "bob"].map(|name| researcher(&cluster, name));
     cluster.upload(1, "empty", &[]).await.unwrap();
     cluster.upload(1, "paper", &[10]).await.unwrap();
-    adas.keep(2, 30, "ada").await.unwrap();
+    adas.keep(2, 30).await.unwrap();
     cluster.upload(1, "last", &[]).await.unwrap();
     cluster.lose_the_log_from(cluster.log(0).await[1].position()).await;
     eventually(async || cluster.upload(2, "other", &[7]).await.is_ok()).await;
@@ -52,8 +52,8 @@ async fn a_hold_on_a_dropped_snapshot_does_not_pass_to_the_next_of_its_number() 
     assert_eq!(other.position().number, 2);
 
     assert_refused(sum(&ada, 2).await, "gone back");
-    assert_refused(adas.keep(2, 30, "ada").await, "gone back");
-    assert_refused(bobs.keep(2, 30, "bob").await, "gone back");
+    assert_refused(adas.keep(2, 30).await, "gone back");
+    assert_refused(bobs.keep(2, 30).await, "gone back");
     assert!(bobs.unreadable().await.unwrap().keys().eq(&[2]));
     cluster.upload(2, "later", &[1]).await.unwrap();
     assert_refused(sum(&ada, 2).await, "gone back");
@@ -68,7 +68,7 @@ async fn stores_that_are_not_mounted_lose_no_kept_snapshot_and_no_detached_query
     let cluster = Cluster::start();
     let (ada, retention) = researcher(&cluster, "ada");
     cluster.upload(1, "paper", &[10]).await.unwrap();
-    retention.keep(1, 30, "ada").await.unwrap();
+    retention.keep(1, 30).await.unwrap();
     cluster.upload(1, "later", &[1]).await.unwrap();
     // So the query cannot end first.
     cluster.kill_node(0, "worker");
@@ -95,7 +95,7 @@ async fn queries_on_a_kept_snapshot_keep_that_one_alone_even_after_its_release()
     let cluster = Cluster::start();
     let (_, retention) = researcher(&cluster, "ada");
     cluster.upload(1, "paper", &[10]).await.unwrap();
-    retention.keep(1, 30, "ada").await.unwrap();
+    retention.keep(1, 30).await.unwrap();
     let queries = [0, 1, 2].map(|party| cluster.ledger(party).newest_known());
     for name in ["second", "third"] {
         cluster.upload(1, name, &[1]).await.unwrap();

@@ -8,6 +8,7 @@ use super::*;
 use crate::ledger::proposer::assemble;
 use crate::ledger::remerge::MAX_IDLE_ENTRIES;
 use crate::ledger::test_query::TestCommand;
+use crate::records::tests::{claim_on, show};
 
 fn timelines_at(cluster: &Cluster, party: usize) -> usize {
     fs::read_dir(cluster.path(party, "store/timelines")).unwrap().count()
@@ -49,11 +50,10 @@ async fn a_self_test_ends_by_the_clock_of_the_party_whose_snapshot_it_pins() {
 
 #[tokio::test]
 async fn one_party_that_claims_to_hold_every_snapshot_has_only_a_few_kept() {
-    let (cluster, most) = (Cluster::start(), Retention::default().snapshots);
-    let unbounded = Retention { snapshots: 100, snapshots_each: 100, ..Retention::default() };
+    let (cluster, most) = (Cluster::start(), crate::records::MAX_CLAIMED_SNAPSHOTS);
     for number in 1..=most as u64 + 3 {
         cluster.upload(1, &number.to_string(), &[number]).await.unwrap();
-        cluster.ledger(2).keep("nobody", number, 30, number, &unbounded).await.unwrap();
+        show(&cluster, vec![claim_on(&cluster, number, "nobody")]).await;
     }
     eventually(async || [0, 1].map(|party| timelines_at(&cluster, party)) == [most + 1; 2]).await;
 }

@@ -135,7 +135,7 @@ async fn a_kept_snapshot_that_is_lost_is_refused_and_named() {
     let cluster = Cluster::start();
     upload_raw(&cluster, 1, 1).await;
     let researcher = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
-    RetentionClient::new(&researcher).unwrap().keep(1, 30, "ada").await.unwrap();
+    RetentionClient::new(&researcher).unwrap().keep(1, 30).await.unwrap();
     let kept = cluster.newest(0).await.manifest.datasets[0].folder;
     upload_raw(&cluster, 2, 2).await;
     lose(&cluster, &[kept]);

@@ -15,6 +15,7 @@ use crate::ledger::custody::{Custodian, Cut};
 use crate::ledger::merge::AllCommitments;
 use crate::ledger::proposer::assemble;
 use crate::ledger::resolve;
+use crate::records::tests::{claim_on, show};
 
 async fn start_with_a_batch(timers: Timers) -> (Cluster, Batch) {
     let cluster = Cluster::start_with_timers(timers);
@@ -191,9 +192,8 @@ async fn a_client_cannot_name_a_snapshot_that_is_foreign_stale_withdrawn_or_gone
     };
     // Queries keep both on the disk. By the log, the first was replaced an hour ago.
     let stale = ledger.newest_known();
-    let set_clocks = |error_s| {
-        (0..PARTIES).for_each(|party| cluster.ledger(party).clock().set_error_s(error_s))
-    };
+    let set_clocks =
+        |error_s| (0..PARTIES).for_each(|party| cluster.ledger(party).clock().set_error_s(error_s));
     set_clocks(-3600);
     cluster.upload(2, "second", &[2]).await.unwrap();
     set_clocks(0);
@@ -219,19 +219,19 @@ async fn a_client_cannot_name_a_snapshot_that_is_foreign_stale_withdrawn_or_gone
 #[tokio::test]
 async fn an_old_snapshot_can_be_kept_only_if_a_hold_has_saved_it() {
     let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
-    let (ledger, limits) = (cluster.ledger(1), Retention::default());
+    let ledger = cluster.ledger(1);
     let query = ledger.newest_known();
     cluster.upload(2, "second", &[2]).await.unwrap();
-    assert_fails(ledger.keep("ada", 1, 1, 1, &limits).await, "is not kept");
+    assert_fails(ledger.lease_terms(1).await, "is not kept");
 
     // Party 2's word for a hold comes too late for both others.
     let claim = cluster.ledger(2).newest_known();
     let folder = format!("store/{}", claim.manifest.datasets[0].folder);
-    cluster.ledger(2).keep("ada", 2, 1, 1, &limits).await.unwrap();
+    show(&cluster, vec![claim_on(&cluster, 2, "ada")]).await;
     cluster.upload(3, "third", &[3]).await.unwrap();
     drop(query);
     [0, 1].into_iter().for_each(|party| _ = fs::remove_dir_all(cluster.path(party, &folder)));
-    assert_fails(ledger.keep("ada", 2, 1, 2, &limits).await, "is not kept");
+    assert_fails(ledger.lease_terms(2).await, "is not kept");
 }
 
 #[tokio::test]

@@ -14,8 +14,8 @@ use trefoil_store::Digest;
 use trefoil_wire::{Links, PROTOCOL_VERSION};
 
 /// The crates that define what nodes and clients send each other.
-const CRATES: [&str; 9] =
-    ["coordinator", "gates", "mpc", "operators", "protocol", "schema", "store", "wire", "worker"];
+const CRATES: [&str; 10] =
+    ["coordinator", "gates", "mpc", "operators", "protocol", "records", "schema", "store", "wire", "worker"];
 
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
