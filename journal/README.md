@@ -75,6 +75,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [audit-restoration](audit-restoration.md): copying lost queries from the other parties, and whose word to take.
 - [postgresql-catalog](postgresql-catalog.md): what clients ask before they ask anything.
 - [kept-and-detached](kept-and-detached.md): snapshots that are kept for a paper, and results that wait as shares.
+- [certified-records](certified-records.md): all three sign before an event counts, and records end each other by name.
 - [console](console.md): a page with no build step, and a cohort builder whose SQL never sorts.
 
 ## Testing and review

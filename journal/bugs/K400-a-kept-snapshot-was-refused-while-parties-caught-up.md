@@ -11,3 +11,5 @@ Before it refuses a snapshot that some party holds, it asks the others again, an
 **Tests.** `a_party_that_has_nothing_left_of_a_kept_snapshot_takes_the_hold_from_one_witness` and `nor_is_a_snapshot_refused_while_the_proof_of_its_hold_is_still_to_be_taken` in `ledger/retained/attacks.rs`.
 
 **Cost.** Such a party fetches two objects of each folder twice. Such a refusal takes one more round between the parties.
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked K400 in `coordinator/src/records/tests`.

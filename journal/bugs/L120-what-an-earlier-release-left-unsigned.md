@@ -12,3 +12,5 @@
 - **Test.** `an_earlier_release_s_queries_come_back_from_the_one_party_that_has_them` and `a_party_cannot_countersign_for_another_nor_fill_the_honest_logs_with_signatures` in `coordinator/src/tests/audit_logs.rs`;
   `an_earlier_release_s_query_is_copied_from_one_party_only_as_this_one_has_countersigned_it`; those in `coordinator/src/ledger/retained/countersigned.rs`.
 - **Cost.** A new kind of audit record, of about 220 bytes in each log for an old query, and a new record of holds. The protocol changes. A corrupt party can add one record of 12 kB for each such query.
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L120 in `coordinator/src/records/tests`.

@@ -10,3 +10,5 @@ party 2 still claimed the hold. Party 0 kept it, so two parties had it, which is
 **Test.** `one_party_cannot_hide_a_release_from_another_that_has_missed_it` in `coordinator/src/ledger/retained.rs`. No test has a party answer with an error.
 
 **Cost.** None. What was left of it is [L142](L142-signed-release-comes-late.md).
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L141 in `coordinator/src/records/tests`.

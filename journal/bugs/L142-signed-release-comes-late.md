@@ -12,3 +12,5 @@ clock that was ahead ends no newer hold. A party asks for the signatures wheneve
 `an_old_release_from_a_clock_that_was_ahead_ends_no_newer_hold` in `coordinator/src/ledger/retained.rs`.
 
 **Cost.** Holds have one more field, and are still read without it. Two more small calls for each researcher every five minutes. What was left is [L205](L205-old-release-is-not-proved.md).
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L142 in `coordinator/src/records/tests`.

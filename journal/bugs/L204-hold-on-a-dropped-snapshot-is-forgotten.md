@@ -10,3 +10,5 @@ new snapshot of that number, though the hold had not ended.
 **Test.** `and_one_that_keeps_a_dropped_snapshot_s_number_from_being_read` in `coordinator/src/ledger/retained/countersigned.rs`.
 
 **Cost.** None.
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L204 in `coordinator/src/records/tests`.

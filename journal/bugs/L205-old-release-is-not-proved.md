@@ -12,3 +12,5 @@ gets 64 others a round, those of its own holds first. So they also outlast losse
 
 **Cost.** The protocol changes. A few kilobytes in catalog and store for each snapshot that a researcher has ever kept and released. With a corrupt party's help a researcher can have one
 stored for every snapshot of the log, and no more.
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L205 in `coordinator/src/records/tests`.

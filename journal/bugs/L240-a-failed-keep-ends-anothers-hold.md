@@ -11,3 +11,5 @@ Nothing is signed for that, so no party can pass it on as a release.
 `a_keep_that_one_party_refuses_takes_no_room_at_the_others` in `coordinator/src/tests/admission.rs`.
 
 **Cost.** The protocol changes. The note was in memory, and is stored since [L300](L300-a-hold-ends-because-another-party-lacks-it.md).
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L240 in `coordinator/src/records/tests`.

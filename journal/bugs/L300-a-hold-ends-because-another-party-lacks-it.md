@@ -18,3 +18,5 @@ until it is released or expires, as `snapshots list` shows.
 
 **What a corrupt party can still do** is keep the party that has lost its records from taking the hold back. That party cannot tell it from an honest one which has seen the request undone, or a release by a key that is
 revoked since. The snapshot's files stay, `snapshots list` names the hold, and `keep` renews it, as the third test shows. A further loss before that lost the snapshot, until [L342](L342-one-party-s-word-against-another-s-on-a-hold.md).
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L300 in `coordinator/src/records/tests`.

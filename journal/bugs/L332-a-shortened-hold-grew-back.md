@@ -10,3 +10,5 @@ It can keep it long, as it can keep any snapshot's files by claiming a hold, wit
 **Tests.** `a_shortened_hold_stays_short_while_each_party_in_turn_goes_back` in `trefoil/tests/records.rs`; `nor_can_it_shorten_one_further_than_the_other_has_seen_it_shortened` in `ledger/retained.rs`.
 
 **Cost.** None.
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L332 in `coordinator/src/records/tests`.

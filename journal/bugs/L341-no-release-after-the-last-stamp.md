@@ -10,3 +10,5 @@
 **Test.** `no_stamp_is_so_late_that_no_release_could_follow_it` in `coordinator/src/ledger/retained/attacks.rs`.
 
 **Cost.** None.
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L341 in `coordinator/src/records/tests`.

@@ -1,4 +1,4 @@
-# L342. After a loss, one party's word on a hold stood against another's (a listing stays open)
+# L342. After a loss, one party's word on a hold stood against another's
 
 **How it showed.** It is what [L300](L300-a-hold-ends-because-another-party-lacks-it.md) left. It takes a corrupt party, and an honest one that has lost a change from both catalog and store.
 
@@ -21,7 +21,7 @@ Believing the signature was tried, and brought released holds back.
 **Cost.** Two new kinds of record, and the protocol changes. A corrupt party's word can keep `snapshots` more snapshots on another's disk than before, but none with a withdrawn batch.
 A disputed hold that is released from a slow clock keeps its files until its term ends.
 
-**What is left.**
+**What that left.**
 
 - If party 1 loses its whole store and party 2 withholds their common share, or if party 0 loses its records before party 1 has been level with both others again, nothing is left to go by.
 - In the second case party 0 keeps the hold, so it is listed, with a note, and takes room until it is released again. Party 0 is in just the state of one that has merely restarted, to which a corrupt party 1 denies
@@ -30,3 +30,5 @@ A disputed hold that is released from a slow clock keeps its files until its ter
   party 2 can keep party 1 from fetching it, but not the client from carrying it there before the release is confirmed. It would have to name the hold by its requests, or a replay could end a later one
   ([L722](L722-the-parties-count-a-slow-clock-s-stamps-apart.md)).
   The test is `known_issue_a_release_that_no_signature_proves_is_undone_by_a_backup_and_one_party_s_claim`.
+
+**Closed** by [certified records](../certified-records.md), which replaced all of the above. The test is `a_release_is_not_undone_by_a_backup_and_one_party_s_claim` in `coordinator/src/records/tests/leases.rs`.

@@ -10,3 +10,5 @@ At about 20,000 that is more than etcd takes, and nobody could have kept or rele
 **Test.** `holds_that_have_run_out_do_not_pile_up` in `coordinator/src/ledger/retained/attacks.rs`. It measures the record; no test runs this on etcd.
 
 **Cost.** None.
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L343 in `coordinator/src/records/tests`.

@@ -12,3 +12,5 @@ For a hold it is judged at the request's stamp, since a true release must count 
 two more cases of `one_party_s_word_on_a_fetch_is_taken_only_with_the_researcher_s_request_for_it` in `audit/restore/tests.rs`.
 
 **Cost.** If a query is discarded with another key than asked it, and that key expires, a party that then forgets the discard keeps the result until the ticket expires. Likewise a fetch then takes two witnesses.
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L360 in `coordinator/src/records/tests`.

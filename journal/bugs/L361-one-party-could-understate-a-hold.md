@@ -10,3 +10,5 @@ By the code, since L332 the third would then take that end too, after going back
 **Test.** `one_party_cannot_understate_a_signed_hold_to_another_that_lacks_it` in `ledger/retained.rs`.
 
 **Cost.** None.
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L361 in `coordinator/src/records/tests`.

@@ -10,3 +10,5 @@ and only as far as another party has the hold.
 **Tests.** `nor_if_the_request_came_twice` and `an_earlier_stamp_lengthens_only_a_hold_whose_request_was_missed_and_that_another_party_has_so_long` in `ledger/retained.rs`.
 
 **Cost.** If a party has lost a hold and cannot see the signature that shortened it, a corrupt party can have it kept there until the earlier request's end. That takes room, and loses nothing.
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L621 in `coordinator/src/records/tests`.

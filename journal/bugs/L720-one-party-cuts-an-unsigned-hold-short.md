@@ -10,3 +10,5 @@ Party 2 said that it ends in ten minutes. Parties 1 and 0 lost their records in 
 **Test.** `nor_cut_short_by_a_cheat_while_the_others_lose_it_in_turn`, in that file.
 
 **Cost.** If such a hold was shortened with a key that is revoked since, a corrupt party can give one that has lost its records the earlier term back.
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L720 in `coordinator/src/records/tests`.

@@ -10,3 +10,5 @@ Party 1's look at what is held, with which each sweep and so each erasure begins
 **Test.** `one_party_s_claims_and_endings_do_not_multiply_the_collector_s_work` in `ledger/retained/attacks.rs`.
 
 **Cost.** None.
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L721 in `coordinator/src/records/tests`.

@@ -1,4 +1,4 @@
-# L722. The parties count a slow clock's stamps apart, and then compare them (open)
+# L722. The parties count a slow clock's stamps apart, and then compare them
 
 **How it showed.** By attacking the fix of [L342](L342-one-party-s-word-against-another-s-on-a-hold.md). In both cases the researcher's clock is behind an earlier request of theirs.
 
@@ -11,7 +11,6 @@
 **Tried.** A hold that is granted again from a slow clock was set 1,000 above the release. That mended the second case. But two such requests that reach one party alone then put it 2,000 ahead, and the snapshot was refused as before.
 The fix of L342 stays, since without it every such released hold is read. The refusal now names `keep` too.
 
-**What would mend it.** The client could ask the parties for their stamps before it signs, or a note of a release could name the requests that it ends. The first changes the protocol, the second the records too. Neither was built.
+**Fix.** [Certified records](../certified-records.md): a release names the leases that it ends, and there are no stamps.
 
-**Tests.** In `coordinator/src/ledger/retained/attacks.rs`: `known_issue_a_release_from_a_slow_clock_is_not_seen_to_end_a_hold_whose_request_was_repeated` and
-`known_issue_a_hold_from_a_slow_clock_passes_for_released_after_repeated_requests_and_a_backup`. They repeat the request twenty times, so that no race between the parties evens it out.
+**Tests.** In `coordinator/src/records/tests/leases.rs`: `a_release_is_not_undone_by_a_backup_and_one_party_s_claim` and `a_lease_that_is_granted_again_is_ended_by_no_backup_and_no_replay`.

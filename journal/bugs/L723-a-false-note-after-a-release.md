@@ -9,3 +9,5 @@
 **Test.** `no_party_is_said_to_have_forgotten_a_release_that_all_have_just_made` in `ledger/retained/attacks.rs`.
 
 **Cost.** Such a listing takes one more round between the parties.
+
+Holds are [certified records](../certified-records.md) now. The test of this case is marked L723 in `coordinator/src/records/tests`.

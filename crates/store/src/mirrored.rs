@@ -94,7 +94,7 @@ impl<T: Merge> Mirrored<T> {
     /// Reads the records whose keys begin with `prefix`, from the catalog and from the store at `location`. It fails if
     /// either cannot be read, but not if one cannot be mended yet.
     pub async fn open(term: Arc<Term>, location: &str, prefix: &'static str) -> Result<Self, StoreError> {
-        let mut this = Self::read_both(term, location, prefix).await?;
+        let this = Self::read_both(term, location, prefix).await?;
         if let Err(error) = this.write_where_lacking().await {
             tracing::warn!(%error, prefix, "cannot mend a record's second copy yet");
         }

@@ -1,8 +1,6 @@
 //! What one party's word, or a log that operators have cut back, can make the others keep.
 
-use std::sync::atomic::Ordering;
-
-use trefoil_node::{Retention, Timers};
+use trefoil_node::Timers;
 
 use super::*;
 use crate::ledger::proposer::assemble;
@@ -206,11 +204,11 @@ async fn one_wrong_clock_neither_stops_an_upload_nor_dates_it() {
     let cluster = Cluster::start();
     cluster.upload(1, "base", &[1]).await.unwrap();
     for (party, shift_s) in [(0, 1 << 30), (1, -1 << 30), (2, 1 << 30), (0, -1 << 30)] {
-        let (clock, began_s) = (&cluster.ledger(party).clock_error_s, now_s());
-        clock.store(shift_s, Ordering::Relaxed);
+        let (clock, began_s) = (cluster.ledger(party).clock().clone(), now_s());
+        clock.set_error_s(shift_s);
         let receipt = cluster.upload(1, &format!("{party}at{shift_s}"), &[]).await.unwrap().receipt;
         assert!((began_s..=now_s()).contains(&receipt.time_s));
-        clock.store(0, Ordering::Relaxed);
+        clock.set_error_s(0);
     }
 }
 

@@ -2,10 +2,9 @@
 //! has checked it too.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
-use trefoil_node::{Duty, Retention, Timers};
+use trefoil_node::{Duty, Timers};
 use trefoil_protocol::query::Refusal;
 use trefoil_store::Position;
 

@@ -49,14 +49,20 @@ async fn until_it_is_released_or_a_batch_of_it_is_withdrawn() {
 async fn one_party_cannot_hide_a_release_from_another_that_has_missed_it() {
     let (cluster, ada, adas) = start().await;
     adas.keep(1, 30).await.unwrap();
-    let release = propose(&ada, release(&cluster));
+    let release = release(&cluster);
+    // No client connects while a party is away.
+    let vote_alone = async |party, body| {
+        let records = records(&cluster, party);
+        let proposal = records.authorize(&Author::Researcher("ada".into()), propose(&ada, body)).unwrap();
+        records.vote(proposal, |_| Ok(())).await.unwrap();
+    };
     [0, LIAR].into_iter().for_each(|party| cluster.kill_party(party));
-    gather(&[1], &ada, &release).await;
+    vote_alone(1, release).await;
     // It comes only after a later request, and a restart.
     cluster.kill_party(1);
     cluster.start_party(0);
     cluster.await_first_coordinators_of(&[0]);
-    gather(&[0], &ada, &propose(&ada, Body::EndLeases { snapshot: 9, leases: vec![] })).await;
+    vote_alone(0, Body::EndLeases { snapshot: 9, leases: vec![] }).await;
     cluster.start_party(1);
     eventually(async || is_saved(&cluster) == [false; 2]).await;
 }

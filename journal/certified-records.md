@@ -1,0 +1,33 @@
+# Certified records
+
+## The problem
+
+Holds, withdrawn studies, tickets and the audit each reconciled three parties in a way of their own, and had 66 bugs between them. Each party wrote its own
+version of an event. After a loss it had to decide whom to believe, by a client's key that might have been revoked since, and by a client's clock.
+Holds alone had six stores, and each fix brought the next bug: L141, L300, L342, L720, L721, L722.
+
+## The choice
+
+All three parties are needed for these calls anyway, so they sign before the event counts ([docs/records.md](../docs/records.md)). A party that has lost a record
+then needs one witness, since the certificate has its own signature. It costs a `keep` three round trips in place of two.
+
+| option | why not |
+| --- | --- |
+| go on with stamps, and let the client ask the parties for theirs | fixes L722 and not L342, in which the key is revoked; the six stores stay |
+| put these events in the snapshot log | it orders through party 0, stops during any recovery, and can fork. These events commute |
+| a certificate for endings too | one party could keep a study alive by not voting |
+| a time in each vote, and terms from their median | a party that votes again, after a loss or with a new key, would move the term. The client signs the term, from the median of three clocks, and each party checks it |
+| a daily seal that covers retired keys | a second kind of certificate. Each party simply votes again for its own records, which are few |
+| convert the old cells once, and delete them | a backup from before the upgrade would need the conversion anyway. Reading them at each start is the same code, with no state of its own |
+
+## Wrong guesses
+
+- "Take any record with three valid votes." With retired keys counted, a liar who has collected both others' old keys makes certificates alone. With them not counted, a change of keys voids every
+  certificate. Hence the rule that votes must *convince*.
+- Inherited leases have the same id everywhere only if they are equal, but each party had set the term by its own clock. So a party votes for any term up to its own, and the shortest gets the certificate.
+- The first rule for those votes compared every inherited lease with every other. That was L721 again, with 4,096 claims from a liar.
+- A release named at most 64 leases from each party, and would have exited 0 with more left. It now repeats.
+
+## Room
+
+Four kept snapshots for a whole network were too few for 200 researchers. The bound is now the room that their timelines take, counted once where snapshots share them.
