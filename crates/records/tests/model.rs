@@ -79,6 +79,9 @@ struct Scenario {
     /// The researcher asks for so many, in order. The liar has made up the rest.
     genuine: usize,
     waits_to_catch_up: bool,
+    rollbacks: u8,
+    /// By honest party.
+    changes_key: [bool; 2],
 }
 
 impl Scenario {
@@ -184,14 +187,14 @@ impl Model for Scenario {
                 }
                 world.is_catching_up[party] = false;
             }
-            Step::RollBack { party, from, keeps_own_vote } if world.rollbacks < 2 => {
+            Step::RollBack { party, from, keeps_own_vote } if world.rollbacks < self.rollbacks => {
                 let own =
                     |it: Votes| Votes([0, 1, 2].map(|at| if at == party { it.0[at] } else { Vote::Missing }));
                 world.disks[party][from..].fill(None);
                 world.disks[party][from] = before.disks[party][from].filter(|_| keeps_own_vote).map(own);
                 (world.rollbacks, world.is_catching_up[party]) = (world.rollbacks + 1, true);
             }
-            Step::ChangeKey(party) if !world.has_changed_key[party] => {
+            Step::ChangeKey(party) if self.changes_key[party] && !world.has_changed_key[party] => {
                 for votes in world.disks.iter_mut().flatten().flatten().chain(&mut world.cast) {
                     votes.0[party] = votes.0[party].min(Vote::Retired);
                 }
@@ -234,7 +237,8 @@ impl Model for Scenario {
                 !is_due || world.is_overwhelmed || HONEST.into_iter().all(is_kept)
             }),
             Property::sometimes("the last call outlasts every fault", |it: &Self, world: &World| {
-                (world.rollbacks, world.has_changed_key, world.is_catching_up) == (2, [true; 2], [false; 2])
+                (world.rollbacks, world.has_changed_key, world.is_catching_up)
+                    == (it.rollbacks, it.changes_key, [false; 2])
                     && world.is_confirmed[it.genuine - 1]
                     && !world.is_overwhelmed
             }),
@@ -242,32 +246,54 @@ impl Model for Scenario {
     }
 }
 
-fn check(records: Vec<Record>, genuine: usize) {
-    let checker = Scenario { records, genuine, waits_to_catch_up: true }.checker().spawn_bfs().join();
+fn check(records: Vec<Record>, genuine: usize, rollbacks: u8, changes_key: [bool; 2]) {
+    let checker = Scenario { records, genuine, waits_to_catch_up: true, rollbacks, changes_key }
+        .checker()
+        .threads(4)
+        .spawn_bfs()
+        .join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
 fn a_lease_is_ended_and_granted_again() {
-    check(vec![keep(&[]), end(FIRST), keep(&[])], 3);
+    check(vec![keep(&[]), end(FIRST), keep(&[])], 3, 2, [false; 2]);
+}
+
+/// With all faults at once, three records have too many states.
+#[test]
+fn so_it_is_while_a_party_changes_its_key() {
+    check(vec![keep(&[]), end(FIRST), keep(&[])], 3, 1, [true, false]);
+}
+
+#[test]
+fn a_lease_is_ended() {
+    check(vec![keep(&[]), end(FIRST)], 2, 2, [true; 2]);
 }
 
 #[test]
 fn a_lease_is_renewed() {
-    check(vec![keep(&[]), keep(&[FIRST])], 2);
+    check(vec![keep(&[]), keep(&[FIRST])], 2, 2, [true; 2]);
 }
 
 #[test]
 fn the_liar_makes_up_an_ending_and_a_renewal() {
-    check(vec![keep(&[]), end(FIRST), keep(&[FIRST])], 1);
+    check(vec![keep(&[]), end(FIRST), keep(&[FIRST])], 1, 2, [true; 2]);
 }
 
 #[test]
 fn the_model_finds_the_loss_if_a_party_acts_before_it_has_caught_up() {
-    let scenario = Scenario { records: vec![keep(&[])], genuine: 1, waits_to_catch_up: false };
+    let scenario = Scenario {
+        records: vec![keep(&[])],
+        genuine: 1,
+        waits_to_catch_up: false,
+        rollbacks: 1,
+        changes_key: [false; 2],
+    };
     scenario
         .checker()
+        .threads(4)
         .spawn_bfs()
         .join()
         .assert_any_discovery("a confirmed lease stands until its researcher ends it");
