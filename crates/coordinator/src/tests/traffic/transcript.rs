@@ -114,6 +114,11 @@ fn blanked(field: &str, value: Value) -> Value {
         {
             format!("{} bytes", items.len()).into()
         }
+        // A batch ends with the MACs of its tables.
+        Value::Array(mut batch) if field == "Submit" && batch.len() == 7 => {
+            batch[6] = format!("{} MACs", batch[6].as_array().unwrap().len()).into();
+            blanked("", batch.into())
+        }
         Value::Array(items) => items.into_iter().map(|item| blanked("", item)).collect(),
         Value::Object(fields) => {
             fields.into_iter().map(|(name, it)| (name.clone(), blanked(&name, it))).collect()
