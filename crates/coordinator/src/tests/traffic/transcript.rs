@@ -11,7 +11,7 @@ use crate::audit::now_s;
 use crate::tests::message::Message;
 
 /// How many of these are sent, and when, depends on timing: heartbeats, polls, news of attempts, and passing errors.
-const UNTIMED: [&str; 17] = [
+const UNTIMED: [&str; 19] = [
     "report",
     "order: Heartbeat",
     "order: Prioritise",
@@ -19,6 +19,8 @@ const UNTIMED: [&str; 17] = [
     "order: Finish",
     "request: Log",
     "reply: Log",
+    "errand: Summary",
+    "errand's reply: Summary",
     "request: NewestHeld",
     "reply: NewestHeld",
     "request: Learn",
