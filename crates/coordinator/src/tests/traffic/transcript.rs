@@ -11,7 +11,7 @@ use crate::audit::now_s;
 use crate::tests::message::Message;
 
 /// How many of these are sent, and when, depends on timing: heartbeats, polls, news of attempts, and passing errors.
-const UNTIMED: [&str; 17] = [
+const UNTIMED: [&str; 19] = [
     "report",
     "order: Heartbeat",
     "order: Prioritise",
@@ -19,6 +19,8 @@ const UNTIMED: [&str; 17] = [
     "order: Finish",
     "request: Log",
     "reply: Log",
+    "errand: Summary",
+    "errand's reply: Summary",
     "request: NewestHeld",
     "reply: NewestHeld",
     "request: Learn",
@@ -113,6 +115,11 @@ fn blanked(field: &str, value: Value) -> Value {
             if (["bytes", "Ok"].contains(&field) || items.len() == 64) && items.iter().all(is_byte) =>
         {
             format!("{} bytes", items.len()).into()
+        }
+        // A batch ends with the MACs of its tables.
+        Value::Array(mut batch) if field == "Submit" && batch.len() == 7 => {
+            batch[6] = format!("{} MACs", batch[6].as_array().unwrap().len()).into();
+            blanked("", batch.into())
         }
         Value::Array(items) => items.into_iter().map(|item| blanked("", item)).collect(),
         Value::Object(fields) => {
