@@ -1,6 +1,6 @@
 //! Counts what queries cost on Tidewater at full size, without running them.
 //!
-//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--mbit=N] [--delay-ms=N] [--guarded] workload/queries/cohort/*.sql
+//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--schema=FILE] [--mbit=N] [--delay-ms=N] [--guarded] workload/queries/cohort/*.sql
 //!
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
 //! A comment such as `-- weight: 5` says how often a query is asked, which the weighted figures take into account.
@@ -31,18 +31,19 @@ struct Counted {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 18)?;
     let (flags, files): (Vec<_>, Vec<_>) =
         std::env::args().skip(1).partition(|argument| argument.starts_with("--"));
     let has = |flag: &str| flags.iter().any(|given| given == flag);
+    let option = |name: &str| flags.iter().find_map(|flag| flag.strip_prefix(name));
+    let ddl = option("--schema=").map(std::fs::read_to_string).transpose()?;
+    let schema = Schema::parse(ddl.as_deref().unwrap_or(include_str!("../../../workload/schema.sql")), 18)?;
     let sizes = Sizes::new(&schema, TABLE_ROWS.to_vec());
     let disclosure = match (has("--guarded"), has("--self-service")) {
         (true, _) => Some(Disclosure { suppresses: true, ..Disclosure::approved(11) }),
         (_, true) => Some(Disclosure { suppresses: true, ..Disclosure::self_service(11) }),
         _ => None,
     };
-    let number =
-        |name: &str| flags.iter().find_map(|flag| flag.strip_prefix(name)).map(str::parse::<u64>).transpose();
+    let number = |name: &str| option(name).map(str::parse::<u64>).transpose();
     let costs = CostModel { delay_us: 1000 * number("--delay-ms=")?.unwrap_or(5), ..CostModel::default() };
     let costs = number("--mbit=")?.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s));
     let options = Options { disclosure, costs, prints_plans: has("--physical"), ..Options::default() };

@@ -33,8 +33,8 @@ pub struct Sorts {
     are_taken: bool,
     /// The sources and targets of the lookups that are being planned by scans alone.
     by_scans: Vec<[Row; 2]>,
-/// The products a row from which scans have lost against a sort that is planned already.
-pub(super) ceiling: Option<u64>,
+    /// The products a row from which scans have lost against a sort that is planned already.
+    pub(super) ceiling: Option<u64>,
 }
 
 impl Memo<'_> {
@@ -147,14 +147,17 @@ pub fn look_up<'o, 'a>(
         return by_sorting(o).or_else(|_| by_scans_alone(o));
     }
     let outer = o.memo.sorts.ceiling;
-// To go through the values for a rule takes long, and a sample of them can tell whether the sort wins.
-if !others.is_empty() && shared_values(o, lookup, &equalities) > FEW_CASES && let Ok((of_sort, _)) = o.costed(by_sorting) {
-let rows = o.memo.emitter().timeline(o.path).keys.shape.rows() as u64;
-o.memo.sorts.ceiling = Some(SORT_GATE_WEIGHT * of_sort.products / rows);
-}
-let planned = unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, by_scans_alone, by_sorting);
-o.memo.sorts.ceiling = outer;
-planned
+    // To go through the values for a rule takes long, and a sample of them can tell whether the sort wins.
+    if !others.is_empty()
+        && shared_values(o, lookup, &equalities) > FEW_CASES
+        && let Ok((of_sort, _)) = o.costed(by_sorting)
+    {
+        let rows = o.memo.emitter().timeline(o.path).keys.shape.rows() as u64;
+        o.memo.sorts.ceiling = Some(SORT_GATE_WEIGHT * of_sort.products / rows);
+    }
+    let planned = unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, by_scans_alone, by_sorting);
+    o.memo.sorts.ceiling = outer;
+    planned
 }
 
 /// A lookup whose residual predicates are equalities, and perhaps a range of one value.
