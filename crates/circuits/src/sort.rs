@@ -15,6 +15,7 @@ use crate::merge::merge_all;
 use crate::network::runs::{Pool, Run};
 use crate::network::{Lanes, Packing, Tiler, Tiling, exchange};
 use crate::sample;
+pub use crate::sample::Placement;
 use crate::word::bits_for;
 
 /// The most gates to spend on comparing all pairs: a quarter of a second of one core, where the
@@ -43,6 +44,20 @@ pub struct Rows {
     pub key: Vec<Wire>,
     /// What moves along with the key. Constants, and wires that are in the key too, cost nothing.
     pub payload: Vec<Wire>,
+}
+
+/// A stable sort of a timeline that a merge has done, as a query reads it.
+#[derive(Clone, Debug)]
+pub struct StoredOrder {
+    pub shape: Shape,
+    /// The wires of the timeline that it is by. The first column counts most.
+    pub columns: Vec<Vec<Wire>>,
+    /// In the timeline, set where a key begins.
+    pub first_of_key: Wire,
+    /// In the timeline, each row's place in the order. They are the rows' numbers in some order, whatever the data.
+    pub ranks: Vec<Wire>,
+    /// In the order, for each column and then for the timeline's key: set where it or an earlier one changes.
+    pub firsts: Vec<Wire>,
 }
 
 /// The rows in ascending order of their keys, in the same shape. Equal keys come in no stated order.
@@ -88,17 +103,17 @@ pub fn sort_stably(c: &mut Circuit, rows: &Rows) -> (Rows, Vec<Wire>) {
 /// After a shuffle this takes no comparisons: about six gates for each bit of a row's number, and four for each wire.
 pub fn unsort(c: &mut Circuit, shape: Shape, origins: &[Wire], wires: &[Wire]) -> Vec<Wire> {
     let rows = Rows { shape, key: origins.to_vec(), payload: wires.to_vec() };
-    let Some(sizes) = shuffled_sizes(c, shape, origins.len(), origins.len() + USUAL_PAYLOAD_BITS) else {
-        return sort_tiled(c, &rows, shape, &Tiling::usual, MAX_RANKING_GATES).payload;
-    };
-    let is_secret = |wire: &Wire| wire.as_constant().is_none();
-    let moving = origins.iter().copied().chain(wires.iter().copied().filter(is_secret)).collect();
-    let mut placed =
-        sample::place(c, &Lanes { shape, wires: moving, key_bits: origins.len() }, &sizes).into_iter();
-    wires
-        .iter()
-        .map(|wire| if is_secret(wire) { placed.next().expect("it was moved") } else { *wire })
-        .collect()
+    match placement(c, shape, origins) {
+        Some(placement) => placement.forward(c, wires),
+        None => sort_tiled(c, &rows, shape, &Tiling::usual, MAX_RANKING_GATES).payload,
+    }
+}
+
+/// The way to each row's place and back, unless a table of this shape is not to be shuffled.
+/// **The `places` must be the rows' numbers in some order, whatever the data.**
+pub fn placement(c: &mut Circuit, shape: Shape, places: &[Wire]) -> Option<Placement> {
+    let sizes = shuffled_sizes(c, shape, places.len(), places.len() + USUAL_PAYLOAD_BITS)?;
+    Some(Placement::within(c, shape, places, sizes.shape))
 }
 
 /// As [`sort`], for a table of which only the `valid` rows matter, and which has no more of them than fit in `most`.

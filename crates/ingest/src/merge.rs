@@ -10,7 +10,7 @@ use trefoil_schema::{Extent, Layout, Schema, Sizes, Table, TableGroup};
 use crate::convert::{Run, Source};
 use crate::derived::derive;
 use crate::stored::sort_planes;
-use crate::{projection, secondary_indexes};
+use crate::{order, projection, secondary_indexes};
 
 /// The most batches that one job merges. Its plan names every plane of each.
 pub const BATCHES_PER_JOB: usize = 128;
@@ -43,6 +43,8 @@ pub enum Origin {
 /// them as `schema` has them. With no batches, it only brings the timelines to that schema.
 ///
 /// To withdraw a batch, merge all the others into [`Sizes::empty`].
+///
+/// If the new sizes have stored orders, the job shuffles. It must then read a timeline with rows, or a part.
 pub fn merge_graph(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) -> Merge {
     compile(schema, Some(old), batches)
 }
@@ -70,15 +72,21 @@ fn compile(schema: &Schema, old: Option<Source<'_>>, batches: &[Source<'_>]) -> 
         sizes = sizes.without_derived_structures();
     }
     let (mut c, mut outputs, mut origins) = (Circuit::new(), Vec::new(), Vec::new());
-    // A shuffle's seeds come from the salts of what the job reads, and a hospital chose those of its batch.
-    c.shuffles = if batches.is_empty() { Shuffles::WhereCheaper } else { Shuffles::Never };
+    // A shuffle's seeds come from the salts of a timeline or a part that the job reads.
+    c.shuffles =
+        if batches.is_empty() || !sizes.orders.is_empty() { Shuffles::WhereCheaper } else { Shuffles::Never };
     for (number, TableGroup { layout, .. }) in schema.table_groups.iter().enumerate() {
         let extent = sizes.table_groups[number];
         let unchanged = old.and_then(|old| {
             let earlier = old.group_encoded_like(schema, layout)?;
             let was = old.sizes.table_groups[earlier];
             let is_same = (was.rows, was.block) == (extent.rows, extent.block)
-                && old.schema.table_groups[earlier].layout == *layout;
+                && old.schema.table_groups[earlier].layout == *layout
+                && old
+                    .sizes
+                    .orders_of(earlier)
+                    .map(|it| &it.columns)
+                    .eq(sizes.orders_of(number).map(|it| &it.columns));
             is_same.then_some((old, earlier))
         });
         if extent.rows == 0 {
@@ -125,6 +133,11 @@ fn dataset(
     if sizes.indexed.contains(&table_group) {
         secondary_indexes::derive(c, layout, shape, &mut planes);
     }
+    let first_of_key = planes[layout.first_of_key.expect("the timeline has a key")];
+    let orders =
+        sizes.orders_of(table_group).flat_map(|it| order::derive(c, shape, it, &planes, first_of_key));
+    let orders = Vec::from_iter(orders);
+    planes.splice(layout.planes..layout.planes, orders);
     (shape, planes)
 }
 

@@ -158,7 +158,11 @@ fn lay_out(schema: &Schema, sizes: &Sizes, table_group: usize) -> (PackedPlanes,
         let planes = planes.map(|plane| (plane, packed_planes.reserve(shape))).collect();
         let unread = unread_shapes(wide, extent.block, shape);
         let unread = unread.into_iter().map(|shape| packed_planes.reserve(shape)).collect();
-        let dataset = Dataset { table_group, shape: wide, first_packed: layout.planes };
+        let dataset = Dataset {
+            table_group,
+            shape: wide,
+            first_packed: layout.planes + crate::order::plane_count(sizes, table_group),
+        };
         Projection {
             table,
             shape,

@@ -5,7 +5,9 @@ use std::ops::Range;
 use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
-use trefoil_schema::{Datum, DerivedColumn, Extent, Field, Layout, ProjectionLayout, Schema, Sizes};
+use trefoil_schema::{
+    Datum, DerivedColumn, Extent, Field, Layout, OrderLayout, ProjectionLayout, Schema, Sizes,
+};
 
 use crate::{BatchBuilder, Violation, projection, secondary_indexes};
 
@@ -18,7 +20,7 @@ pub struct Timeline {
 
 impl Timeline {
     /// The timeline of these rows of each table, from any hospitals. Each table adds `padding`
-    /// padding rows, and `chunk_len` is a power of two. Every table that can have a projection has one.
+    /// padding rows, and `chunk_len` is a power of two. Every table that can have a projection has one, and every index its order.
     pub fn from_rows(
         schema: &Schema,
         tables: &[Vec<Vec<Datum>>],
@@ -48,7 +50,10 @@ impl Timeline {
             .iter()
             .flat_map(|table_group| table_group.layout.copyable(&batch.sizes.table_rows));
         let projections = copyable.map(|table| ProjectionLayout::new(schema, table)).collect();
-        let mut timeline = Timeline { table_groups, sizes: Sizes { projections, ..batch.sizes.clone() } };
+        let mut orders = schema.orders();
+        orders.retain(|order| batch.sizes.table_groups[order.table_group].chunks > 0);
+        let mut timeline =
+            Timeline { table_groups, sizes: Sizes { projections, orders, ..batch.sizes.clone() } };
         (0..schema.table_groups.len()).for_each(|table_group| timeline.add_copies(schema, table_group));
         Ok(timeline)
     }
@@ -81,12 +86,21 @@ impl Timeline {
         self
     }
 
-    /// The switches are the circuit's own affair, so this is the one part that is made by the merge's code.
+    /// Adds the orders and the projections. The switches are the circuit's own affair, so they are the one part that is made by the merge's code.
     fn add_copies(&mut self, schema: &Schema, table_group: usize) {
         let (extent, own) = (self.sizes.table_groups[table_group], self.table_groups[table_group].len());
         let (mut c, shape) = (Circuit::new(), Shape::new(extent.chunks, extent.len));
         let mut wires: Vec<_> = (0..own).map(|plane| c.stored(table_group, plane, shape)).collect();
         let packed = projection::packed_planes(&mut c, schema, &self.sizes, table_group, &mut wires);
+        for order in self.sizes.orders_of(table_group) {
+            let planes = order_planes(
+                &schema.table_groups[table_group].layout,
+                extent,
+                order,
+                &self.table_groups[table_group],
+            );
+            self.table_groups[table_group].extend(planes);
+        }
         if !packed.is_empty() {
             let graph = c.finish(&[(shape, packed)]);
             let packed = evaluate(&graph, |table_group, plane, chunk| self.plane(table_group, plane, chunk));
@@ -104,6 +118,35 @@ impl Timeline {
         let len = self.sizes.table_groups[table_group].len;
         self.table_groups[table_group][plane].slice(chunk * len, len)
     }
+}
+
+/// The planes that a merge should store for `order`.
+fn order_planes(layout: &Layout, extent: Extent, order: &OrderLayout, planes: &[Plane]) -> Vec<Plane> {
+    let (rows, first_of_key) =
+        (planes[0].len(), &planes[layout.first_of_key.expect("the timeline has a key")]);
+    let bits =
+        |column: &Range<usize>, row| Vec::from_iter(column.clone().rev().map(|plane| planes[plane].get(row)));
+    let mut key = 0;
+    let mut sorted = Vec::from_iter((0..rows).map(|row| {
+        key += usize::from(first_of_key.get(row));
+        (Vec::from_iter(order.columns.iter().map(|column| bits(column, row))), key, row)
+    }));
+    sorted.sort();
+    let mut ranks = vec![0; rows];
+    sorted.iter().enumerate().for_each(|(rank, &(_, _, row))| ranks[row] = rank);
+
+    let rank_plane = |bit| Plane::from_fn(rows, |row| ranks[row] >> bit & 1 == 1);
+    let firsts = |depth: usize| {
+        let seen = |rank: usize| {
+            let (values, key, _) = &sorted[rank];
+            (&values[..depth.min(values.len())], (depth > values.len()).then_some(key))
+        };
+        Plane::from_fn(rows, |rank| rank == 0 || seen(rank) != seen(rank - 1))
+    };
+    (0..OrderLayout::rank_planes(extent))
+        .map(rank_plane)
+        .chain((1..=order.columns.len() + 1).map(firsts))
+        .collect()
 }
 
 /// A table with no index is its batches end to end, so it has padding in the middle too.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use trefoil_gates::{Circuit, Tally, Wire};
+use trefoil_operators::segments::InOrder;
 use trefoil_operators::{Faults, Table, share_tables};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
@@ -58,6 +59,12 @@ impl<'a> Lowering<'a> {
         (circuit.shuffles, circuit.costs) = (options.sort.shuffles, options.costs);
         let orders =
             if options.scans { Orders::stored(&mut circuit, schema, sizes) } else { Orders::default() };
+        let stored_orders = if options.scans {
+            trefoil_ingest::stored_orders(&mut circuit, schema, sizes)
+        } else {
+            Vec::new()
+        };
+        InOrder::offer(&mut circuit, stored_orders);
         Lowering {
             circuit,
             faults,
@@ -143,6 +150,22 @@ impl<'a> Lowering<'a> {
             self.steps.blame(&step, Obstacle::of_groups(&inputs[0], keys, aggregates));
         }
         let table = inputs.map(|inputs| self.general().lower(rel, inputs));
+        self.end(step, table.iter().flat_map(Table::wires));
+        table
+    }
+
+    /// A join whose left side is a stored table, if every row of that table stays where it is.
+    pub fn join_in_place(&mut self, join: &Rel, needed: &ColumnSet) -> Option<Table> {
+        let (step, needed) = (
+            self.begin(format!("{}, in a stored order", describe(join, self.schema)), Purpose::Join),
+            needed | &join.columns_read(),
+        );
+        let inputs: Option<Vec<Table>> =
+            join.inputs().into_iter().map(|input| self.lower(input, &needed).ok()).collect();
+        let table = inputs.and_then(|inputs| {
+            let rows = inputs[0].valid;
+            Some(self.general().lower(join, inputs)).filter(|table| table.valid == rows)
+        });
         self.end(step, table.iter().flat_map(Table::wires));
         table
     }

@@ -188,6 +188,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
         table_group: 0,
         key_column: None,
         order_column: None,
+        further_indexes: Vec::new(),
         privacy: TablePrivacy::Undeclared,
     };
     for definition in &create.columns {
@@ -350,6 +351,8 @@ fn index(create: &CreateIndex, tables: &mut [Table]) -> Result<(), String> {
     if table.key_column.is_none() {
         table.key_column = columns.first().copied();
         table.order_column = columns.iter().copied().find(|&column| Some(column) != table.key_column);
+    } else {
+        table.further_indexes.push(columns);
     }
     Ok(())
 }

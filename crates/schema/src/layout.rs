@@ -5,6 +5,7 @@
 //! whole of a padding row, the value under a NULL, the order of a table that has no order column,
 //! and payload planes that a row's table does not use.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -49,7 +50,7 @@ pub struct Layout {
     pub partitions: Vec<SecondaryIndexLayout>,
     /// What the last planes of a timeline hold.
     pub derived_columns: Vec<DerivedColumn>,
-    /// The number of planes in a timeline. Its dataset has more if some tables have projections.
+    /// The number of planes in a timeline. Its dataset has more if it has stored orders or projections.
     pub planes: usize,
 }
 
@@ -110,11 +111,17 @@ impl Field {
 
     /// Lays a column out from the plane `next` on, and moves `next` past it.
     fn place(column: &Column, next: &mut usize) -> Field {
+        let start = *next;
+        *next += column.encoding.bits();
+        Field::around(column, start..*next, next)
+    }
+
+    /// The same, for a column whose value has its planes already.
+    fn around(column: &Column, value: Range<usize>, next: &mut usize) -> Field {
         let mut take = |planes: usize| {
             *next += planes;
             *next - planes..*next
         };
-        let value = take(column.encoding.bits());
         let null = column.nullable.then(|| take(1).start);
         let year = stored_years(column).map(|(first, last)| Year {
             planes: take(bits_for(last.abs_diff(first).into())),
@@ -160,13 +167,17 @@ fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, Sche
     let key = key.map(|column| Field::place(&column, &mut next));
     let order = order.map(|column| Field::place(&column, &mut next));
     let mut payload = next..next;
-    let mut layouts = Vec::new();
+    let (shared, mut layouts) = (shared_planes(tables, &members, next), Vec::new());
     for (tag, &member) in members.iter().enumerate() {
-        let (table, mut next) = (&tables[member], payload.start);
+        let (table, own) = (&tables[member], shared.range((member, 0)..(member + 1, 0)));
+        let mut next = own.map(|(_, planes)| planes.end).max().unwrap_or(payload.start);
         let field = |(number, column)| match (&key, &order) {
             (Some(key), _) if table.key_column == Some(number) => key.clone(),
             (_, Some(order)) if table.order_column == Some(number) => order.clone(),
-            _ => Field::place(column, &mut next),
+            _ => match shared.get(&(member, number)) {
+                Some(value) => Field::around(column, value.clone(), &mut next),
+                None => Field::place(column, &mut next),
+            },
         };
         let columns = table.columns.iter().enumerate().map(field).collect();
         layouts.push(TableLayout { table: member, tag, columns });
@@ -195,6 +206,35 @@ fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, Sche
         derived_columns,
         planes,
     })
+}
+
+/// Columns of one name and encoding that several tables have further indexes on get the same planes, from `next` on.
+/// Those tables then share a stored order, in which they can be joined. The result is by table and column.
+fn shared_planes(
+    tables: &[Table],
+    members: &[usize],
+    mut next: usize,
+) -> BTreeMap<(usize, usize), Range<usize>> {
+    let mut indexed = BTreeSet::new();
+    for &member in members {
+        let table = &tables[member];
+        let is_in_payload = |&column: &usize| ![table.key_column, table.order_column].contains(&Some(column));
+        indexed.extend(table.sorted_columns().flatten().filter(is_in_payload).map(|column| (member, column)));
+    }
+    let kind = |&(table, column): &(usize, usize)| {
+        let Column { name, encoding, .. } = &tables[table].columns[column];
+        (name, encoding)
+    };
+    let mut shared = BTreeMap::new();
+    for first in &indexed {
+        let alike = Vec::from_iter(indexed.iter().filter(|other| kind(other) == kind(first)));
+        if alike.len() > 1 && alike[0] == first {
+            let planes = next..next + kind(first).1.bits();
+            next = planes.end;
+            shared.extend(alike.into_iter().map(|&column| (column, planes.clone())));
+        }
+    }
+    shared
 }
 
 /// Gives the chosen column of each member one encoding, and returns a column that can hold the

@@ -9,7 +9,6 @@
 //! that record alone.
 
 pub mod calendar;
-mod capacity;
 mod change;
 mod check;
 mod clauses;
@@ -19,6 +18,8 @@ mod datum;
 mod ddl;
 mod derived_columns;
 mod layout;
+mod legacy;
+mod order;
 mod privacy;
 mod projection;
 mod reference;
@@ -31,13 +32,14 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-pub use capacity::{Capacity, Packing};
 pub use change::Change;
 pub use column::{Column, Domain, Encoding};
 pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
 pub use derived_columns::DerivedColumn;
 pub use layout::{Field, Layout, TableGroup, TableLayout, Year};
+pub use legacy::{Capacity, Packing};
+pub use order::OrderLayout;
 pub use privacy::{Privacy, TablePrivacy};
 pub use projection::ProjectionLayout;
 pub use reference::Reference;
@@ -80,6 +82,8 @@ pub struct Table {
     pub key_column: Option<usize>,
     /// The column that orders the table's rows within a key, if its index has one.
     pub order_column: Option<usize>,
+    /// The columns of each index after the first.
+    pub further_indexes: Vec<Vec<usize>>,
     /// What the disclosure policy takes the whole table for.
     pub privacy: TablePrivacy,
 }
@@ -90,7 +94,13 @@ impl Schema {
     pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
         let ddl::Tables { secret: mut tables, references, unheeded, misread } = ddl::tables(ddl, hospitals)?;
         let table_groups = layout::table_groups(&mut tables)?;
-        Ok(Schema { tables, table_groups, references, unheeded, misread })
+        let mut schema = Schema { tables, table_groups, references, unheeded, misread };
+        if schema.all_orders().len() > order::MAX_ORDERS {
+            schema
+                .unheeded
+                .push(format!("the indexes ask for more than {} further orders", order::MAX_ORDERS));
+        }
+        Ok(schema)
     }
 
     /// The clause, which an earlier release took, for which this table's rows may differ from PostgreSQL's.

@@ -2,11 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, Packing, ProjectionLayout, Schema, SecondaryIndexLayout, projection};
+use crate::legacy::EncodedSizes;
+use crate::{
+    Layout, OrderLayout, Packing, ProjectionLayout, Schema, SecondaryIndexLayout, order, projection,
+};
 
 /// How much is stored, and which derived structures. A merge chooses all of it from the batches' padded row counts,
 /// and records it in the manifest, where readers find it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "EncodedSizes", into = "EncodedSizes")]
 pub struct Sizes {
     /// The dataset of each table group.
     pub table_groups: Vec<Extent>,
@@ -18,6 +22,8 @@ pub struct Sizes {
     pub indexed: Vec<usize>,
     /// Without effect, but part of the snapshot's digest.
     pub packing: Packing,
+    /// The stored orders, in the order of their planes.
+    pub orders: Vec<OrderLayout>,
 }
 
 /// The size of one table group's dataset. With no rows it has no chunks, and nothing is stored.
@@ -64,7 +70,14 @@ impl Sizes {
         };
         let indexed = (0..table_groups.len()).filter(is_indexed).collect();
         let projections = projection::worthwhile(schema, &table_groups, &table_rows);
-        Sizes { table_groups, table_rows, projections, indexed, packing: Packing::default() }
+        let mut orders = schema.orders();
+        orders.retain(|it| table_groups[it.table_group].rows >= order::LEAST_ROWS);
+        Sizes { table_groups, table_rows, projections, indexed, packing: Packing::default(), orders }
+    }
+
+    /// The stored orders of one timeline.
+    pub fn orders_of(&self, table_group: usize) -> impl Iterator<Item = &OrderLayout> {
+        self.orders.iter().filter(move |order| order.table_group == table_group)
     }
 
     /// Whether an earlier release has left spare rows in some timeline.
@@ -79,7 +92,7 @@ impl Sizes {
 
     /// The same for a batch, which holds only rows.
     pub fn without_derived_structures(self) -> Sizes {
-        Sizes { projections: Vec::new(), indexed: Vec::new(), ..self }
+        Sizes { projections: Vec::new(), indexed: Vec::new(), orders: Vec::new(), ..self }
     }
 
     /// Says of table group `number` what `old` says of its group `earlier`, whose dataset it keeps. Both have `layout`.

@@ -152,6 +152,11 @@ impl Dataset {
         Self { folder, size: ChunkSize { planes: 0, rows: 0 }, chunks: Vec::new() }
     }
 
+    /// Whether it has salts that only each share's two holders know. A hospital chose those of its upload.
+    pub fn has_secret_salts(&self) -> bool {
+        matches!(self.folder, Folder::Timelines { .. }) && !self.chunks.is_empty()
+    }
+
     /// The object that holds one share of one chunk.
     pub fn object(&self, chunk: usize, share: usize) -> ObjectId {
         ObjectId { folder: self.folder, share, commitment: self.chunks[chunk][share], size: self.size }

@@ -7,16 +7,16 @@
 use futures::future::{try_join, try_join_all};
 use trefoil_gates::rows::Seed;
 use trefoil_protocol::work::Fault;
-use trefoil_store::{Digest, Folder, shares_of};
+use trefoil_store::{Digest, shares_of};
 
 use crate::attempt::Run;
 
 /// For each of this party's two shares, a secret of its holders that serves this job alone.
 pub fn of_job(run: &Run) -> Result<[Seed; 2], Fault> {
-    let datasets = || run.plan.spec.datasets.iter().filter(|dataset| !dataset.chunks.is_empty());
-    // A hospital chose the salts of its upload, and may work with a party.
-    if datasets().any(|dataset| !matches!(dataset.folder, Folder::Timelines { .. })) {
-        return Err(Fault::broken("only a job that reads timelines alone can shuffle"));
+    let datasets = || run.plan.spec.datasets.iter().filter(|dataset| dataset.has_secret_salts());
+    if datasets().next().is_none() && run.plan.spec.datasets.iter().any(|dataset| !dataset.chunks.is_empty())
+    {
+        return Err(Fault::broken("a job that reads uploads alone cannot shuffle"));
     }
     let [first, second] = shares_of(run.worker.endpoint.party()).map(|share| {
         let objects: Vec<_> = datasets().map(|dataset| dataset.object(0, share)).collect();

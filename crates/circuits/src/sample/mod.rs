@@ -10,13 +10,15 @@
 //!
 //! Only the shuffle and the comparisons send anything. `docs/shuffle.md` has the security argument.
 
+mod placement;
 mod sizes;
 #[cfg(test)]
 mod tests;
 
-use trefoil_gates::rows::{PLACE_BITS, Steer, list, surely_at_most};
+use trefoil_gates::rows::{PLACE_BITS, Steer, list};
 use trefoil_gates::{Circuit, Pattern, Piece, Route, Shape, Wire};
 
+pub use self::placement::Placement;
 use self::sizes::{Buckets, Level};
 pub(crate) use self::sizes::{Sifting, Sizes};
 use crate::add::subtract;
@@ -45,25 +47,7 @@ pub(crate) fn sort_with_origins(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) ->
 /// The payload, with each row at the place that its key names. **The keys must be the rows' numbers in some order,
 /// whatever the data.** They are opened after a shuffle, when their order is uniformly random.
 pub(crate) fn place(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Vec<Wire> {
-    let (shape, route) = (sizes.shape, Route::append(&[rows.shape], sizes.shape));
-    let wires: Vec<Wire> = rows.wires.iter().map(|&wire| c.route(&route, &[wire])).collect();
-    let (is_added, own_numbers) = (!c.rows_below(shape, rows.shape.rows()), tags(c, shape));
-    let added_numbers = word::mask(c, is_added, &own_numbers);
-    let numbers = word::xor(c, &wires[..rows.key_bits], &added_numbers);
-    let wires = c.shuffle(shape, &numbers, &wires[rows.key_bits..]);
-    let mut dealt = Lanes { shape, wires, key_bits: numbers.len() };
-    if shape.chunks > 1 {
-        let slot = surely_at_most(shape.len.div_ceil(shape.chunks)).next_multiple_of(64).min(shape.len);
-        let numbers = open_keys(c, &dealt);
-        let chunks = c.steer(Steer::Chunk { len: shape.len }, &[numbers]);
-        let places = c.steer(Steer::Deal { gaps: shape.chunks, slot }, &[chunks]);
-        let exchange = Route::exchange(shape.chunks, slot, slot);
-        dealt = pick(c, &dealt, places, 0).map(shape.chunks * slot, |wire| c.route(&exchange, &[wire]));
-    }
-    let numbers = open_keys(c, &dealt);
-    let places = c.steer(Steer::Place { len: shape.len }, &[numbers]);
-    let placed = c.pick(places, 0, dealt.shape, &dealt.wires[dealt.key_bits..]);
-    placed.into_iter().map(|wire| c.rechunk(shape, wire, rows.shape)).collect()
+    Placement::within(c, rows.shape, rows.key(), sizes.shape).forward(c, &rows.wires[rows.key_bits..])
 }
 
 /// As [`place`], within each chunk, which is a power of two long. **The keys must be the places of their chunk in some

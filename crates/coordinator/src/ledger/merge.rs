@@ -162,13 +162,30 @@ struct Sources {
 
 impl Sources {
     /// What the next job reads, and what it leaves to later ones.
-    fn split(mut self) -> (Sources, Option<Sources>) {
-        match trefoil_ingest::next_part(&mut self.batches, BATCHES_IN_LAST_JOB, |(manifest, _)| {
+    fn split(mut self, target: &RecordedSchema) -> (Sources, Option<Sources>) {
+        let part = trefoil_ingest::next_part(&mut self.batches, BATCHES_IN_LAST_JOB, |(manifest, _)| {
             manifest.rows()
-        }) {
+        });
+        match part.or_else(|| self.part_for_seeds(target)) {
             Some(batches) => (Sources { old: None, batches }, Some(self)),
             None => (self, None),
         }
+    }
+
+    /// Stored orders take shuffles, whose seeds cannot come from uploads. If there is nothing else, the smallest
+    /// batch is first stored again, as a part.
+    fn part_for_seeds(&mut self, target: &RecordedSchema) -> Option<Vec<Input>> {
+        if target.version.schema.orders().is_empty() || self.datasets().iter().any(Dataset::has_secret_salts)
+        {
+            return None;
+        }
+        let rows = |(manifest, recorded): &Input| {
+            let source = Source { schema: &recorded.version.schema, sizes: &manifest.sizes };
+            target.version.schema.tables.iter().map(|table| source.rows_of(&table.name)).sum::<usize>()
+        };
+        let sized = self.batches.iter().map(rows).zip(0..);
+        let (_, smallest) = sized.filter(|&(rows, _)| rows > 0).min()?;
+        Some(vec![self.batches.remove(smallest)])
     }
 
     fn merge_into(&self, target: &RecordedSchema) -> Merge {
@@ -246,7 +263,7 @@ impl Ledger {
             None => self.sources(&parent, &change, &schema, order.anew).await?,
             Some((label, commitments)) => self.sources_after(&order, label, commitments)?,
         };
-        let ((sources, rest), target) = (sources.split(), schema.clone());
+        let ((sources, rest), target) = (sources.split(&schema), schema.clone());
         let remainder = rest.map(|sources| Remainder { merge: order.first_label(), sources });
         let datasets = sources.datasets();
         let lost = || Failure::Unavailable("some shares that the merge reads are lost".into());

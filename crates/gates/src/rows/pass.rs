@@ -26,6 +26,8 @@ pub struct Pass {
     slot: usize,
     /// Whether it fills the slots, or empties them.
     deals: bool,
+    /// Whether it takes the rows back from where that move put them.
+    undoes: bool,
 }
 
 impl Circuit {
@@ -35,16 +37,26 @@ impl Circuit {
     /// The order is named after the key, so that two keys are never compared under one order. Whatever is opened
     /// afterwards must follow from `key` alone.
     pub fn shuffle(&mut self, shape: Shape, key: &[Wire], payload: &[Wire]) -> Vec<Wire> {
+        self.passes(shape, key, [key, payload].concat(), false)
+    }
+
+    /// Wires that are in the order of [`Circuit::shuffle`] with this `key`, in the order before it. It opens nothing.
+    pub fn unshuffle(&mut self, shape: Shape, key: &[Wire], wires: &[Wire]) -> Vec<Wire> {
+        self.passes(shape, key, wires.to_vec(), true)
+    }
+
+    fn passes(&mut self, shape: Shape, key: &[Wire], wires: Vec<Wire>, undoes: bool) -> Vec<Wire> {
         assert!(shape.chunks.is_power_of_two());
         let slot = surely_at_most(shape.len.div_ceil(shape.chunks)).next_multiple_of(64).min(shape.len);
         let (name, route) = (digest(&(shape, key)), Route::exchange(shape.chunks, slot, slot));
-        (0..3).fold([key, payload].concat(), |mut wires, share| {
-            let step = |deals| RowOp::Permute(Pass { share, name, shape, slot, deals });
+        let shares = if undoes { [2, 1, 0] } else { [0, 1, 2] };
+        shares.into_iter().fold(wires, |mut wires, share| {
+            let step = |deals| RowOp::Permute(Pass { share, name, shape, slot, deals, undoes });
             if shape.chunks > 1 {
-                let dealt = self.on_rows(step(true), &[], shape, &wires);
+                let dealt = self.on_rows(step(!undoes), &[], shape, &wires);
                 wires = dealt.into_iter().map(|wire| self.route(&route, &[wire])).collect();
             }
-            self.on_rows(step(false), &[], route.shape(), &wires)
+            self.on_rows(step(undoes && shape.chunks > 1), &[], route.shape(), &wires)
         })
     }
 
@@ -53,7 +65,7 @@ impl Circuit {
     pub fn shuffle_chunks(&mut self, shape: Shape, key: &[Wire], payload: &[Wire]) -> Vec<Wire> {
         let (name, each) = (digest(&("each chunk alone", shape, key)), Shape::single(shape.len));
         (0..3).fold([key, payload].concat(), |wires, share| {
-            let pass = Pass { share, name, shape: each, slot: shape.len, deals: false };
+            let pass = Pass { share, name, shape: each, slot: shape.len, deals: false, undoes: false };
             self.on_rows(RowOp::Permute(pass), &[], shape, &wires)
         })
     }
@@ -65,11 +77,21 @@ impl Pass {
 
     /// The rows in a chunk after the move.
     pub fn result_len(&self) -> usize {
-        if self.deals { self.shape.chunks * self.slot } else { self.shape.len }
+        if self.deals != self.undoes { self.shape.chunks * self.slot } else { self.shape.len }
     }
 
     /// For each row of a chunk, its place after the move. The padding of slots is made as zeros, and has no place after.
     pub fn destinations(&self, seed: &Seed, chunk: usize) -> Result<Vec<u32>, Overflow> {
+        if self.undoes {
+            let done = Pass { undoes: false, ..self.clone() };
+            let mut origins = vec![u32::MAX; done.result_len()];
+            for (place, row) in done.destinations(seed, chunk)?.into_iter().zip(0..) {
+                if place != u32::MAX {
+                    origins[place as usize] = row;
+                }
+            }
+            return Ok(origins);
+        }
         let key = blake3::Hasher::new_keyed(seed).update(&self.name).update(&[self.share as u8]).finalize();
         let prg = Prg::new(key.as_bytes().first_chunk().expect("a hash is longer than a key"));
         let counts = counts(&mut Dice::new(&prg, 0), self.shape);

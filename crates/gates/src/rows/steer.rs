@@ -48,6 +48,10 @@ pub enum Steer {
     Chunk { len: usize },
     /// From the rows' numbers in the whole table: for each of this chunk's `len` numbers, a row that has it.
     Place { len: usize },
+    /// From the rows' numbers in the whole table: their places in chunks of `len` rows. It undoes [`Steer::Place`].
+    Offset { len: usize },
+    /// From gaps: the place that [`Steer::Deal`] gives each row.
+    Undeal { gaps: usize, slot: usize },
 }
 
 impl Steer {
@@ -61,7 +65,7 @@ impl Steer {
             Steer::Pairs { room, .. } => 2 * room,
             Steer::Insert { sorted } => sorted + lens[1] / PLACE_BITS,
             Steer::Lay { stride, margin } => stride + 2 * margin,
-            Steer::Chunk { .. } => lens[0] / PLACE_BITS,
+            Steer::Chunk { .. } | Steer::Offset { .. } | Steer::Undeal { .. } => lens[0] / PLACE_BITS,
             Steer::Place { len } => len,
         }
     }
@@ -113,6 +117,11 @@ impl Steer {
                 Ok(window)
             }
             Steer::Chunk { len } => Ok(first.iter().map(|number| number / len as u32).collect()),
+            Steer::Offset { len } => Ok(first.iter().map(|number| number % len as u32).collect()),
+            Steer::Undeal { gaps, slot } => {
+                let mut slots = Vec::from_iter((0..gaps).map(|gap| gap * slot..(gap + 1) * slot));
+                first.iter().map(|&gap| Ok(slots[gap as usize].next().ok_or(Overflow)? as u32)).collect()
+            }
             Steer::Place { len } => {
                 let mut places = vec![0; len];
                 for (&number, row) in first.iter().zip(0..) {

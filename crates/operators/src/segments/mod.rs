@@ -8,6 +8,7 @@ mod frames;
 mod kinds;
 mod lanes;
 mod regroup;
+mod stored_order;
 mod ties;
 mod tournament;
 mod values;
@@ -23,6 +24,7 @@ pub use by_kind::Kinds;
 pub use fold::Op;
 pub(crate) use lanes::Lanes;
 pub use regroup::{Boundaries, Regrouped};
+pub use stored_order::{Gathered, InOrder};
 pub use values::{Reach, aggregate, one_row, total_to};
 pub use windows::Partitions;
 

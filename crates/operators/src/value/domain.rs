@@ -32,17 +32,33 @@ impl Value {
     pub(crate) fn restricted(&self, set: &Set) -> Value {
         let sets: Vec<Set> = self.possible.as_deref().into_iter().chain([set]).cloned().collect();
         let (possible, mut form) = (Set::shared_by(&sets, sets.len()), self.form.clone());
+        let mut unrestricted = self.unrestricted.clone();
         // The bits that all its texts begin with need not be compared or moved.
         if let Form::Bytes(bits) = &mut form
             && let flips = possible.flips_among_texts(bits.len() / 8)
             && let ([first, .., end], 0) = (&flips[..], flips.len() % 2)
         {
+            let before = self.unrestricted_bits().unwrap_or(bits).to_vec();
             let varying = (first ^ (end - 1_u8)).bits() as usize;
             for (place, bit) in bits.iter_mut().enumerate().skip(varying) {
                 *bit = Wire::constant(first.bit(place as u64));
             }
+            unrestricted = Some(Arc::new([bits.clone(), before]));
         }
-        Value { null: Wire::ZERO, possible: Some(Arc::new(possible)), form, ..self.clone() }
+        Value { null: Wire::ZERO, possible: Some(Arc::new(possible)), form, unrestricted, ..self.clone() }
+    }
+
+    fn unrestricted_bits(&self) -> Option<&[Wire]> {
+        let [after, before] = self.unrestricted.as_deref()?;
+        matches!(&self.form, Form::Bytes(bits) if bits == after).then_some(before)
+    }
+
+    /// As [`Value::equality_key`], but on the planes that it is stored in, even where a filter has fixed some of them.
+    pub fn stored_key(&self, c: &mut Circuit) -> Vec<Wire> {
+        match self.unrestricted_bits() {
+            Some(bits) if self.null == Wire::ZERO => bits.to_vec(),
+            _ => self.equality_key(c),
+        }
     }
 
     /// The same text, known to be the first `count` characters of `whole`. It may then have few possibilities.

@@ -31,6 +31,8 @@ pub struct Value {
     zeroed: Wire,
     /// What a constraint or a filter has left of the form's values, in the rows that count.
     possible: Option<Arc<Set>>,
+    /// If a filter has made some bits of a text constant: its wires after that, and before.
+    unrestricted: Option<Arc<[Vec<Wire>; 2]>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,7 +49,7 @@ pub(crate) enum Form {
 
 impl Value {
     pub(crate) fn new(ty: Type, form: Form) -> Value {
-        Value { null: Wire::ZERO, ty, form, zeroed: Wire::ZERO, possible: None }
+        Value { null: Wire::ZERO, ty, form, zeroed: Wire::ZERO, possible: None, unrestricted: None }
     }
 
     /// A value of any type but text, in the type's units.
@@ -108,7 +110,7 @@ impl Value {
             Domain::Text { .. } => None,
         };
         let null = field.null.filter(|_| column.nullable).map_or(Wire::ZERO, plane);
-        Value { null, ty, form, zeroed: null, possible: possible.map(Arc::new) }
+        Value { null, ty, form, zeroed: null, possible: possible.map(Arc::new), unrestricted: None }
     }
 
     /// The SQL type.

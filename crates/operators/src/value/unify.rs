@@ -23,6 +23,7 @@ impl Value {
         let forms = common_forms(c, &known);
         let mut unified = known.iter().zip(&forms).map(|(value, form)| Value {
             possible: possible.clone(),
+            unrestricted: None,
             zeroed: if value.form == *form { value.zeroed } else { Wire::ZERO },
             ..Value::new(known[0].ty, form.clone())
         });

@@ -1,4 +1,4 @@
-//! DISTINCT aggregates of a column that the rows are already in order of, such as a count of patients.
+//! DISTINCT aggregates of a column that the rows are in order of, such as a count of patients, or that has a stored order.
 //!
 //! `f(DISTINCT x)` = `f(x) FILTER (WHERE the row is the first of its group in its run of x)`, which takes no sort.
 //! Those of one column that differ in their filters share one sort in the same way.
@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word;
-use trefoil_operators::segments::Op;
-use trefoil_operators::{Grouping, Value};
+use trefoil_gates::Wire;
+use trefoil_operators::segments::{Gathered, Op};
+use trefoil_operators::{Grouping, Table, Value};
 use trefoil_sql::{Aggregate, ColumnId, Type};
 
 use super::keys::ascending;
-use super::{General, Side};
+use super::{General, Side, unsigned};
 
 /// Telling so many groups apart in each run costs as much as a sort of all the table's rows.
 const MAX_GROUPS: usize = 2000;
@@ -90,10 +91,20 @@ impl General<'_> {
         // A table that is mostly padding is better compacted and sorted.
         Grouping::size_of(&keys)
             .filter(|&groups| groups.min(MAX_GROUPS / 2) * table.shape.rows() <= MAX_GROUPS * input.rows)?;
-        let (runs, groups) = (self.known_runs(table, argument)?, Grouping::new(self.c, &keys)?);
+        let (value, groups) = (&table.columns[&argument], Grouping::new(self.c, &keys)?);
         let is_taken = table.predicate(self.c, self.faults, &aggregate.filter);
-        let rows = word::all(self.c, &[table.valid, is_taken, !table.columns[&argument].null]);
-        runs.first_of_kind(self.c, Direction::Backward, rows, groups.code(), groups.size())
-            .map(Value::boolean)
+        let valid = word::all(self.c, &[table.valid, is_taken, !value.null]);
+        if let Some(runs) = self.known_runs(table, argument) {
+            return runs
+                .first_of_kind(self.c, Direction::Backward, valid, groups.code(), groups.size())
+                .map(Value::boolean);
+        }
+        let codes = Table { valid, columns: [(argument, unsigned(groups.code()))].into(), ..*table };
+        let bits = value.with_null(Wire::ZERO).stored_key(self.c);
+        let gathered = Gathered::new(self.c, &codes, &bits, None)?;
+        let (valid, code) =
+            (gathered.table.valid, gathered.table.columns[&argument].number(self.c).binary(self.c));
+        let firsts = gathered.runs.first_of_kind(self.c, Direction::Backward, valid, &code, groups.size())?;
+        Some(Value::boolean(gathered.back(self.c, &[firsts])[0]))
     }
 }

@@ -40,6 +40,9 @@ impl General<'_> {
         if aggregates.iter().any(|(_, aggregate)| is_holistic(aggregate)) {
             return self.aggregate_holistic(input, keys, aggregates);
         }
+        if let Some(groups) = self.aggregate_in_order(&input, keys, &aggregates, None) {
+            return groups;
+        }
         let max_groups = input.max_groups(keys);
         let values: Vec<Value> = order.iter().map(|key| input.table.columns[&key.column].clone()).collect();
         let block = max_groups.next_power_of_two() * ROWS_PER_GROUP;

@@ -5,7 +5,7 @@
 
 use trefoil_circuits::scan::Direction;
 use trefoil_operators::segments::Segments;
-use trefoil_operators::{KeyCounts, Table, Value};
+use trefoil_operators::{KeyCount, KeyCounts, Table, Value};
 use trefoil_sql::{Aggregate, ColumnId, Scalar, SortKey, Type};
 
 use super::keys::ascending;
@@ -30,22 +30,32 @@ impl General<'_> {
             (self.ids.fresh(Type::Integer), self.with_arguments(&mut table, aggregates));
         table.columns.insert(number, unsigned(&numbers));
         let input = Side { rows: max_rows.clamp(1, table.shape.rows()), ..Side::of(table) };
+        if let Some(groups) = self.aggregate_in_order(&input, keys, &aggregates, Some(key_counts)) {
+            return groups;
+        }
         let order: Vec<SortKey> = keys.iter().copied().map(ascending).collect();
         let sorted = self.sort_stably(&input, &order);
         let numbers = sorted.table.columns[&number].equality_key(self.c);
         let mut sorted = sorted.with_keys(self.c, &[numbers]);
 
         let of_one_key = sorted.runs(self.c, keys.len() + 1);
-        for count in counts {
-            let rows = sorted.table.filter(self.c, self.faults, &count.flag.into()).valid;
-            let is_first = self.ids.fresh(Type::Boolean);
-            sorted
-                .table
-                .columns
-                .insert(is_first, Value::boolean(of_one_key.first_with(self.c, Direction::Forward, rows)));
-            aggregates
-                .push((count.id, Aggregate { filter: Scalar::from(is_first), ..Aggregate::count_rows() }));
-        }
+        aggregates.extend(self.counts_of_firsts(&mut sorted.table, of_one_key, counts));
         self.fold_runs(sorted, &order, &aggregates, input.rows, input.max_groups(keys))
+    }
+
+    /// The `counts` as plain ones, of new columns of `table` that mark one row in each of the `runs` of a key and a group.
+    pub(super) fn counts_of_firsts(
+        &mut self,
+        table: &mut Table,
+        runs: Segments,
+        counts: &[KeyCount],
+    ) -> Vec<(ColumnId, Aggregate)> {
+        let count = |count: &KeyCount| {
+            let (rows, is_first) =
+                (table.filter(self.c, self.faults, &count.flag.into()).valid, self.ids.fresh(Type::Boolean));
+            table.columns.insert(is_first, Value::boolean(runs.first_with(self.c, Direction::Forward, rows)));
+            (count.id, Aggregate { filter: Scalar::from(is_first), ..Aggregate::count_rows() })
+        };
+        counts.iter().map(count).collect()
     }
 }

@@ -58,13 +58,18 @@ impl Orders {
         orders
     }
 
-    /// If `value` is a timeline's key, still in its stored rows: how many keys there are up to each row.
-    /// That has the same order, and for a 64-bit token less than half the bits.
-    fn rank(&self, c: &mut Circuit, value: &Value) -> Option<Value> {
+    /// If `value` is a timeline's key, still in its stored rows: the rows of each key.
+    pub(super) fn runs_of_timeline(&self, value: &Value) -> Option<Segments> {
         let name = name(value)?;
         let &(_, shape, first) = self.timelines.iter().find(|timeline| timeline.0 == name)?;
-        let width = bits_for(shape.rows() as u128);
-        (width + 1 < name.len()).then(|| unsigned(&prefix_sum(c, shape, &[first], width).through))
+        Some(Segments::new(shape, first))
+    }
+
+    /// For such a value: how many keys there are up to each row.
+    /// That has the same order, and for a 64-bit token less than half the bits.
+    fn rank(&self, c: &mut Circuit, value: &Value) -> Option<Value> {
+        let runs = self.runs_of_timeline(value)?;
+        (bits_for(runs.shape.rows() as u128) + 1 < name(value)?.len()).then(|| unsigned(&runs.numbers(c)))
     }
 
     /// Whether the tables are parts of two stored tables that still lie in one timeline, and so share no row.
@@ -217,9 +222,8 @@ impl General<'_> {
     /// If the valid rows are known to be in order of `column`, runs in which they have one value of it.
     pub(super) fn known_runs(&mut self, table: &Table, column: ColumnId) -> Option<Segments> {
         let value = &table.columns[&column];
-        let name = name(value)?;
-        if let Some(&(_, shape, first)) = self.orders.timelines.iter().find(|timeline| timeline.0 == name) {
-            return Some(Segments::new(shape, first));
+        if let Some(runs) = self.orders.runs_of_timeline(value) {
+            return Some(runs);
         }
         if self.orders.depth(&[ascending(column)], std::slice::from_ref(value)) == 0 {
             return None;

@@ -11,6 +11,7 @@ mod few;
 mod frames;
 mod group;
 mod holistic;
+mod in_order;
 mod join;
 mod key_counts;
 mod keys;

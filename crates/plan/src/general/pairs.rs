@@ -63,8 +63,9 @@ impl General<'_> {
     /// Each row of `probe` is a run, with the one row of `source` that has its keys.
     pub(super) fn look_up<'r>(&mut self, source: Side<'r>, probe: Side<'r>, keys: &[Term]) -> Pairs {
         let (right_columns, rows) = (source.columns(), probe.rows);
+        let in_order = self.look_up_in_order(&source.table, &probe.table, keys);
         let (source, probe) = self.keyed(source, probe, keys);
-        let (heads, table, order) = if let Some(mut table) = self.look_up_few(&source, &probe) {
+        let (heads, table, order) = if let Some(mut table) = self.look_up_few(&source, &probe).or(in_order) {
             table.valid = self.c.and(table.valid, probe.side.table.valid);
             table.columns.extend(probe.side.table.columns);
             (probe.side.table.valid, table, Vec::new())
@@ -176,7 +177,7 @@ impl General<'_> {
             JoinKind::Inner => table = matches,
             JoinKind::Left | JoinKind::Single => {
                 let unmatched = self.c.and(heads, !has_match);
-                table.valid = self.c.xor(matches.valid, unmatched);
+                table.valid = if first == Wire::ONE { heads } else { self.c.xor(matches.valid, unmatched) };
                 for id in right_columns {
                     table.columns.insert(id, table.columns[&id].or_null(self.c, !matches.valid));
                 }

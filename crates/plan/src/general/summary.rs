@@ -90,7 +90,9 @@ impl General<'_> {
         let right = &if can_fail { self.matched(right, left, &terms) } else { right.clone() };
         let counted =
             if band.is_none() { self.look_up_counted(left, right, &on.keys, &aggregates) } else { None };
-        let table = counted.unwrap_or_else(|| {
+        let in_order =
+            || band.is_none().then(|| self.summarise_in_order(right, &left.table, &on.keys, &aggregates))?;
+        let table = counted.or_else(in_order).unwrap_or_else(|| {
             self.summarise(right.clone(), left.clone(), &on.keys, band, &aggregates).probes
         });
         let exists = table.predicate(self.c, self.faults, &exists);
