@@ -10,7 +10,7 @@ use trefoil_gates::{Circuit, CostModel, Piece, Route, Shape, Wire};
 use crate::add::{add_all, add_rippled};
 use crate::compact::{prefix_sum, sums_before_in_chunks, sums_before_in_trees};
 use crate::network::Lanes;
-use crate::sample::{self, Sizes};
+use crate::sample::{self, Placement, Sizes};
 use crate::word::{self, bits_for};
 
 /// In blocks of two to this power, each row reads the counts of its own digit. Above them, sums are shared.
@@ -77,22 +77,30 @@ impl Digit {
 
 /// The rows in ascending order of their keys. Equal keys keep their order.
 pub(crate) fn sort(c: &mut Circuit, rows: &Lanes, passes: &Passes, sizes: &Sizes) -> Lanes {
-    let (mut rows, mut done) = (rows.clone(), 0);
-    let padded = Shape::new(
-        rows.shape.rows().div_ceil(rows.shape.len.next_power_of_two()),
-        rows.shape.len.next_power_of_two(),
-    );
-    for digit in &passes.digits {
-        let flags = flags(c, &rows.wires[done..done + digit.bits], digit.values);
-        let flags: Vec<Wire> = flags.into_iter().map(|flag| c.rechunk(rows.shape, flag, padded)).collect();
-        let ranks = ranks_of(c, padded, &flags, Reach::Table, bits_for(rows.shape.rows() as u128 - 1));
-        let mut wires: Vec<Wire> = ranks.into_iter().map(|bit| c.rechunk(padded, bit, rows.shape)).collect();
-        let key_bits = wires.len();
-        wires.append(&mut rows.wires);
-        rows.wires = sample::place(c, &Lanes { shape: rows.shape, wires, key_bits }, sizes);
-        done += digit.bits;
-    }
-    rows
+    let moves = placements(c, rows.shape, rows.key(), passes, sizes);
+    Lanes { wires: moves.iter().fold(rows.wires.clone(), |wires, pass| pass.forward(c, &wires)), ..*rows }
+}
+
+/// The move of each pass of that sort.
+pub(crate) fn placements(
+    c: &mut Circuit,
+    shape: Shape,
+    key: &[Wire],
+    passes: &Passes,
+    sizes: &Sizes,
+) -> Vec<Placement> {
+    let (mut key, len) = (key.to_vec(), shape.len.next_power_of_two());
+    let padded = Shape::new(shape.rows().div_ceil(len), len);
+    let pass = |digit: &Digit| {
+        let flags = flags(c, &key[..digit.bits], digit.values);
+        let flags: Vec<Wire> = flags.into_iter().map(|flag| c.rechunk(shape, flag, padded)).collect();
+        let ranks = ranks_of(c, padded, &flags, Reach::Table, bits_for(shape.rows() as u128 - 1));
+        let ranks: Vec<Wire> = ranks.into_iter().map(|bit| c.rechunk(padded, bit, shape)).collect();
+        let placement = Placement::within(c, shape, &ranks, sizes.shape);
+        key = placement.forward(c, &key[digit.bits..]);
+        placement
+    };
+    passes.digits.iter().map(pass).collect()
 }
 
 /// A sort within each chunk, which is a power of two long, and the way back.

@@ -109,6 +109,18 @@ pub fn unsort(c: &mut Circuit, shape: Shape, origins: &[Wire], wires: &[Wire]) -
     }
 }
 
+/// The moves of a stable sort by `key`, if that is best done by counting. Going back then costs no more than the wires.
+pub fn counting_passes(c: &mut Circuit, shape: Shape, key: &[Wire]) -> Option<Vec<Placement>> {
+    let key = Vec::from_iter(key.iter().copied().filter(|bit| bit.as_constant().is_none()));
+    if key.is_empty() {
+        return Some(Vec::new());
+    }
+    let (sizes, passes) = shuffled_sort(c, shape, key.len(), key.len() + USUAL_PAYLOAD_BITS)?;
+    let passes = passes?;
+    c.note_sort(shape.rows());
+    Some(counting_sort::placements(c, shape, &key, &passes, &sizes))
+}
+
 /// The way to each row's place and back, unless a table of this shape is not to be shuffled.
 /// **The `places` must be the rows' numbers in some order, whatever the data.**
 pub fn placement(c: &mut Circuit, shape: Shape, places: &[Wire]) -> Option<Placement> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use trefoil_gates::{Circuit, Tally, Wire};
-use trefoil_operators::segments::InOrder;
+use trefoil_operators::segments::offer_stored_orders;
 use trefoil_operators::{Faults, Table, share_tables};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
@@ -64,7 +64,7 @@ impl<'a> Lowering<'a> {
         } else {
             Vec::new()
         };
-        InOrder::offer(&mut circuit, stored_orders);
+        offer_stored_orders(&mut circuit, stored_orders);
         Lowering {
             circuit,
             faults,

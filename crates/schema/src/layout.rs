@@ -158,7 +158,22 @@ pub(crate) fn table_groups(tables: &mut [Table]) -> Result<Vec<TableGroup>, Sche
     groups.into_iter().map(table_group).collect()
 }
 
-fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, SchemaError> {
+/// Columns that several tables have indexes on must have the same planes in each. The columns keep their order if that
+/// does it, since tables that begin alike then share more.
+fn lay_out(tables: &mut [Table], members: Vec<usize>) -> Result<Layout, SchemaError> {
+    let (shared, layout) = (shared_columns(tables, &members), lay_out_with(tables, members.clone(), &[])?);
+    let planes = |&(table, column): &(usize, usize)| &layout.member(table).columns[column].value;
+    let are_aligned =
+        shared.iter().all(|alike| alike.iter().all(|column| planes(column) == planes(&alike[0])));
+    if are_aligned { Ok(layout) } else { lay_out_with(tables, members, &shared) }
+}
+
+/// The payload begins with the values of the `shared` columns.
+fn lay_out_with(
+    tables: &mut [Table],
+    mut members: Vec<usize>,
+    shared: &[Vec<(usize, usize)>],
+) -> Result<Layout, SchemaError> {
     let key = unify(tables, &members, |table| table.key_column)?;
     let order = unify(tables, &members, |table| table.order_column)?;
     members.sort_by_key(|&member| tables[member].order_column.is_some());
@@ -167,7 +182,12 @@ fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, Sche
     let key = key.map(|column| Field::place(&column, &mut next));
     let order = order.map(|column| Field::place(&column, &mut next));
     let mut payload = next..next;
-    let (shared, mut layouts) = (shared_planes(tables, &members, next), Vec::new());
+    let place = |alike: &Vec<(usize, usize)>| {
+        let planes = next..next + tables[alike[0].0].columns[alike[0].1].encoding.bits();
+        next = planes.end;
+        Vec::from_iter(alike.iter().map(|&column| (column, planes.clone())))
+    };
+    let (shared, mut layouts) = (BTreeMap::from_iter(shared.iter().flat_map(place)), Vec::new());
     for (tag, &member) in members.iter().enumerate() {
         let (table, own) = (&tables[member], shared.range((member, 0)..(member + 1, 0)));
         let mut next = own.map(|(_, planes)| planes.end).max().unwrap_or(payload.start);
@@ -208,13 +228,9 @@ fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, Sche
     })
 }
 
-/// Columns of one name and encoding that several tables have further indexes on get the same planes, from `next` on.
-/// Those tables then share a stored order, in which they can be joined. The result is by table and column.
-fn shared_planes(
-    tables: &[Table],
-    members: &[usize],
-    mut next: usize,
-) -> BTreeMap<(usize, usize), Range<usize>> {
+/// Each set of columns, with their tables, that have one name and encoding and are in further indexes. In the same planes
+/// they share a stored order, in which their tables can be joined.
+fn shared_columns(tables: &[Table], members: &[usize]) -> Vec<Vec<(usize, usize)>> {
     let mut indexed = BTreeSet::new();
     for &member in members {
         let table = &tables[member];
@@ -225,16 +241,8 @@ fn shared_planes(
         let Column { name, encoding, .. } = &tables[table].columns[column];
         (name, encoding)
     };
-    let mut shared = BTreeMap::new();
-    for first in &indexed {
-        let alike = Vec::from_iter(indexed.iter().filter(|other| kind(other) == kind(first)));
-        if alike.len() > 1 && alike[0] == first {
-            let planes = next..next + kind(first).1.bits();
-            next = planes.end;
-            shared.extend(alike.into_iter().map(|&column| (column, planes.clone())));
-        }
-    }
-    shared
+    let alike = |one| Vec::from_iter(indexed.iter().copied().filter(|other| kind(other) == kind(one)));
+    BTreeSet::from_iter(indexed.iter().map(alike).filter(|alike| alike.len() > 1)).into_iter().collect()
 }
 
 /// Gives the chosen column of each member one encoding, and returns a column that can hold the

@@ -44,14 +44,8 @@ pub(crate) fn sort_with_origins(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) ->
     (Lanes { wires, ..*rows }, origins)
 }
 
-/// The payload, with each row at the place that its key names. **The keys must be the rows' numbers in some order,
-/// whatever the data.** They are opened after a shuffle, when their order is uniformly random.
-pub(crate) fn place(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Vec<Wire> {
-    Placement::within(c, rows.shape, rows.key(), sizes.shape).forward(c, &rows.wires[rows.key_bits..])
-}
-
-/// As [`place`], within each chunk, which is a power of two long. **The keys must be the places of their chunk in some
-/// order, whatever the data.**
+/// The payload, with each row at the place in its chunk that its key names. A chunk is a power of two long. **The keys
+/// must be the places of their chunk in some order, whatever the data.** They are opened after a shuffle.
 pub(crate) fn place_in_chunks(c: &mut Circuit, rows: &Lanes) -> Vec<Wire> {
     let (shape, (places, payload)) = (rows.shape, rows.wires.split_at(rows.key_bits));
     let shuffled = Lanes { wires: c.shuffle_chunks(shape, places, payload), ..*rows };
@@ -62,7 +56,7 @@ pub(crate) fn place_in_chunks(c: &mut Circuit, rows: &Lanes) -> Vec<Wire> {
     c.pick(places, 0, shape, &shuffled.wires[rows.key_bits..])
 }
 
-/// The keys in the clear. They must be the shuffled numbers of [`place`] or [`place_in_chunks`], and nothing else.
+/// The keys in the clear. They must be the shuffled numbers of a [`Placement`] or [`place_in_chunks`], and nothing else.
 fn open_bits(c: &mut Circuit, rows: &Lanes) -> Vec<Wire> {
     rows.key().iter().map(|&bit| c.open(rows.shape, bit)).collect()
 }

@@ -54,7 +54,7 @@ impl Timeline {
         let boundaries = copies.segments(c, self.keys).boundaries(c, &shared);
         let moving = copies.both(c, &[payload, &self.date, &[self.no_date]].concat());
         let moving = [&moving[..], boundaries.wires(), &[copies.is_target]].concat();
-        let rows = Regrouped::new(c, copies.shape, &shared, &moving);
+        let rows = Regrouped::by_equality(c, copies.shape, &shared, &moving);
         let rows = Reordered { keys: rows.segments(c, &boundaries, &shared), rows, copies };
 
         let date: Vec<Wire> = self.date.iter().map(|&bit| rows.wire(c, bit)).collect();

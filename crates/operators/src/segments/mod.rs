@@ -23,8 +23,8 @@ use trefoil_gates::{Circuit, Shape, Wire};
 pub use by_kind::Kinds;
 pub use fold::Op;
 pub(crate) use lanes::Lanes;
-pub use regroup::{Boundaries, Regrouped};
-pub use stored_order::{Gathered, InOrder};
+pub use regroup::{Boundaries, Gathered, Regrouped};
+pub use stored_order::offer_stored_orders;
 pub use values::{Reach, aggregate, one_row, total_to};
 pub use windows::Partitions;
 

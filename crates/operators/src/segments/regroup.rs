@@ -1,18 +1,20 @@
 //! Bringing each segment's rows of one value together, for values that are too many to scan for one by one.
 //!
 //! The rows are sorted by the value alone. The sort is stable, so those of one value are still in the order of their
-//! segments, and nothing has to be compared but the value. What scans then find is moved back to where the rows were.
+//! segments, and nothing has to be compared but the value. A stored order by the value spares the sort.
+//! What scans then find is moved back to where the rows were.
 
 use std::collections::BTreeMap;
 
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::sort::{Rows, sort_stably, unsort};
+use trefoil_circuits::sort::{Placement, Rows, counting_passes, sort_stably, unsort};
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
 
-use super::{InOrder, Segments};
-use crate::Value;
+use super::Segments;
+use super::stored_order::InOrder;
+use crate::{Table, Value};
 
 /// Some wires in the order of a key, and the way back.
 pub struct Regrouped {
@@ -24,10 +26,27 @@ pub struct Regrouped {
 
 /// How the rows got into their order.
 enum Way {
-    /// With the number that each had before.
+    /// By comparisons. It has the number that each row had before.
     Sorted(Vec<Wire>),
-    /// With the key.
-    Stored(Box<InOrder>, Vec<Wire>),
+    /// By the `passes` of a counting sort, which may follow a move into a stored order.
+    Placed { stored: Option<Box<Stored>>, passes: Vec<Placement> },
+}
+
+/// A stored order that has most of a key.
+struct Stored {
+    order: InOrder,
+    /// The key's other bits, in that order.
+    lacking: Vec<Wire>,
+}
+
+/// A table of a timeline's rows, in a stored order that brings those together which agree in some bits.
+pub struct Gathered {
+    pub table: Table,
+    /// The rows that agree.
+    pub runs: Segments,
+    /// The rows that also have one key of the timeline, if that was asked for. Otherwise the same.
+    pub runs_of_keys: Segments,
+    rows: Regrouped,
 }
 
 /// Up to this width of a sort's key, one flag tells where the segments begin after it.
@@ -38,9 +57,7 @@ pub enum Boundaries {
     /// Set in the first row of each segment that has the row's key.
     Flag([Wire; 1]),
     /// See [`Segments::numbers`].
-    Numbers(Vec<Wire>),
-    /// Nothing: a stored order has these segments.
-    Stored(Segments),
+    Numbers(Segments, Vec<Wire>),
 }
 
 impl Boundaries {
@@ -48,8 +65,7 @@ impl Boundaries {
     pub fn wires(&self) -> &[Wire] {
         match self {
             Boundaries::Flag(flag) => flag,
-            Boundaries::Numbers(numbers) => numbers,
-            Boundaries::Stored(_) => &[],
+            Boundaries::Numbers(_, numbers) => numbers,
         }
     }
 }
@@ -58,11 +74,8 @@ impl Segments {
     /// The boundaries for a sort by `key` and nothing else.
     pub fn boundaries(self, c: &mut Circuit, key: &[Wire]) -> Boundaries {
         let key: Vec<Wire> = key.iter().copied().filter(|bit| bit.as_constant().is_none()).collect();
-        if let Some(runs) = InOrder::sorted_by(c, &key).and_then(|order| order.runs_within(self.first)) {
-            return Boundaries::Stored(runs);
-        }
         if key.len() > MAX_FLAGGED_BITS {
-            return Boundaries::Numbers(self.numbers(c));
+            return Boundaries::Numbers(self, self.numbers(c));
         }
         Boundaries::Flag([self.first_of_few_kinds(c, Direction::Forward, Wire::ONE, &key, 1 << key.len())])
     }
@@ -76,15 +89,52 @@ impl Segments {
 impl Regrouped {
     /// Sorts by `key`, least significant bit first. The key and the `payload` can then be read in the new order.
     pub fn new(c: &mut Circuit, shape: Shape, key: &[Wire], payload: &[Wire]) -> Regrouped {
-        if let Some(order) = InOrder::sorted_by(c, key) {
-            let wires = [key, payload].concat();
-            let moved = wires.iter().copied().zip(order.wires(c, &wires)).collect();
-            return Regrouped { shape, moved, way: Way::Stored(Box::new(order), key.to_vec()) };
+        if let Some(passes) = counting_passes(c, shape, key) {
+            return Regrouped::placed(c, shape, &[key, payload].concat(), None, passes);
         }
         let rows = Rows { shape, key: key.to_vec(), payload: payload.to_vec() };
         let (sorted, origins) = sort_stably(c, &rows);
         let moved = key.iter().chain(payload).copied().zip(sorted.key.into_iter().chain(sorted.payload));
         Regrouped { shape, moved: moved.collect(), way: Way::Sorted(origins) }
+    }
+
+    /// As [`Regrouped::new`], but the keys may come in any order. Rows with equal keys keep theirs.
+    pub fn by_equality(c: &mut Circuit, shape: Shape, key: &[Wire], payload: &[Wire]) -> Regrouped {
+        Regrouped::in_stored_order(c, key, payload, true)
+            .unwrap_or_else(|| Regrouped::new(c, shape, key, payload))
+    }
+
+    fn in_stored_order(
+        c: &mut Circuit,
+        key: &[Wire],
+        payload: &[Wire],
+        is_stable: bool,
+    ) -> Option<Regrouped> {
+        let (order, lacking) = InOrder::find(c, key, is_stable)?;
+        let (shape, lacking) = (order.runs.shape, order.placement.forward(c, &lacking));
+        let passes = counting_passes(c, shape, &lacking)?;
+        Some(Regrouped::placed(
+            c,
+            shape,
+            &[key, payload].concat(),
+            Some(Box::new(Stored { order, lacking })),
+            passes,
+        ))
+    }
+
+    fn placed(
+        c: &mut Circuit,
+        shape: Shape,
+        wires: &[Wire],
+        stored: Option<Box<Stored>>,
+        passes: Vec<Placement>,
+    ) -> Regrouped {
+        let moved = forward(c, stored.iter().map(|stored| &stored.order.placement).chain(&passes), wires);
+        Regrouped {
+            shape,
+            moved: wires.iter().copied().zip(moved).collect(),
+            way: Way::Placed { stored, passes },
+        }
     }
 
     /// A wire of the key or the payload, in the new order.
@@ -103,15 +153,15 @@ impl Regrouped {
         Segments::of_equal(c, self.shape, &moved)
     }
 
-    /// The runs, in the new order, of rows that were in one segment and agree in `key`.
+    /// The runs, in the new order, of rows that were in one segment and agree in `key`. After [`Regrouped::by_equality`]
+    /// that is the whole key.
     pub fn segments(&self, c: &mut Circuit, boundaries: &Boundaries, key: &[Wire]) -> Segments {
         match (boundaries, &self.way) {
             (Boundaries::Flag([flag]), _) => Segments::new(self.shape, self.wire(*flag)),
-            (Boundaries::Stored(runs), _) => *runs,
-            (Boundaries::Numbers(numbers), Way::Stored(order, whole)) if key == whole => {
-                order.runs.split_by(c, &Vec::from_iter(numbers.iter().map(|&bit| self.wire(bit))))
+            (Boundaries::Numbers(segments, _), Way::Placed { stored: Some(stored), passes }) => {
+                stored.runs(c, passes, Some(*segments))
             }
-            (Boundaries::Numbers(numbers), _) => self.runs(c, &[key, numbers].concat()),
+            (Boundaries::Numbers(_, numbers), _) => self.runs(c, &[key, numbers].concat()),
         }
     }
 
@@ -120,10 +170,54 @@ impl Regrouped {
         value.with_wires(&self.wires_back(c, &value.wires()))
     }
 
-    pub(super) fn wires_back(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
+    fn wires_back(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         match &self.way {
             Way::Sorted(origins) => unsort(c, self.shape, origins, wires),
-            Way::Stored(order, _) => order.back(c, wires),
+            Way::Placed { stored, passes } => {
+                let moves = stored.iter().map(|stored| &stored.order.placement).chain(passes);
+                moves.rfold(wires.to_vec(), |wires, placement| placement.back(c, &wires))
+            }
         }
     }
+}
+
+impl Stored {
+    /// After the `passes`, the runs of rows that agree in the whole key, and were in one of the segments `within`.
+    fn runs(&self, c: &mut Circuit, passes: &[Placement], within: Option<Segments>) -> Segments {
+        let runs = within.map_or(self.order.runs, |segments| self.order.runs_within(c, segments));
+        if passes.is_empty() {
+            return runs;
+        }
+        match runs.boundaries(c, &self.lacking) {
+            Boundaries::Flag(flag) => Segments::new(runs.shape, forward(c, passes, &flag)[0]),
+            Boundaries::Numbers(_, numbers) => {
+                let key = forward(c, passes, &[&numbers[..], &self.lacking].concat());
+                Segments::of_equal(c, runs.shape, &key)
+            }
+        }
+    }
+}
+
+impl Gathered {
+    /// `None` unless a stored order has all the `bits` but a few. `keys` are the timeline's.
+    pub fn new(c: &mut Circuit, table: &Table, bits: &[Wire], keys: Option<Segments>) -> Option<Gathered> {
+        let rows = Regrouped::in_stored_order(c, bits, &table.wires(), keys.is_some())?;
+        let Way::Placed { stored: Some(stored), passes } = &rows.way else { return None };
+        let [runs, runs_of_keys] = [None, keys].map(|within| stored.runs(c, passes, within));
+        Some(Gathered {
+            table: table.map_wires(table.shape, |wire| rows.wire(wire)),
+            runs,
+            runs_of_keys,
+            rows,
+        })
+    }
+
+    /// Wires of the gathered rows, in the timeline.
+    pub fn back(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
+        self.rows.wires_back(c, wires)
+    }
+}
+
+fn forward<'p>(c: &mut Circuit, moves: impl IntoIterator<Item = &'p Placement>, wires: &[Wire]) -> Vec<Wire> {
+    moves.into_iter().fold(wires.to_vec(), |wires, placement| placement.forward(c, &wires))
 }

@@ -6,7 +6,7 @@
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::segments::{self, Gathered, Op};
+use trefoil_operators::segments::{self, Gathered, Op, Segments};
 use trefoil_operators::{KeyCounts, Part, Partial, Table, Value};
 use trefoil_sql::{Aggregate, ColumnId, Comparison, Scalar};
 
@@ -32,7 +32,12 @@ impl General<'_> {
     ) -> Option<Table> {
         let mut table = input.table.clone();
         let bits = Vec::from_iter(keys.iter().flat_map(|key| table.columns[key].stored_key(self.c)));
-        let mut gathered = Gathered::new(self.c, &table, &bits, key_counts.map(|counts| counts.starts))?;
+        let mut gathered = Gathered::new(
+            self.c,
+            &table,
+            &bits,
+            key_counts.map(|counts| Segments::new(table.shape, counts.starts)),
+        )?;
         let counts = key_counts.map_or(&[][..], |counts| counts.counts);
         let counts = self.counts_of_firsts(&mut gathered.table, gathered.runs_of_keys, counts);
 
@@ -85,8 +90,7 @@ impl General<'_> {
 
     /// `None` unless both sides have their keys in the same planes of a timeline, and an order by those is stored.
     fn matches(&mut self, source: &Table, probe: &Table, keys: &[Term]) -> Option<Matches> {
-        let (mut source, mut may_match, mut bits, mut key_starts) =
-            (source.clone(), Wire::ONE, Vec::new(), None);
+        let (mut source, mut may_match, mut bits, mut within) = (source.clone(), Wire::ONE, Vec::new(), None);
         for key in keys {
             // So a condition on the probe alone is written.
             if key.source == Scalar::TRUE && !key.probe.can_fail() {
@@ -105,13 +109,13 @@ impl General<'_> {
                 return None;
             }
             match self.orders.runs_of_timeline(sides[0]) {
-                Some(keys) => key_starts = Some(keys.first),
+                Some(runs) => within = Some(runs),
                 None => bits.extend(ours),
             }
             (source.valid, may_match) =
                 (self.c.and(source.valid, !nulls[0]), self.c.and(may_match, !nulls[1]));
         }
-        Some(Matches { source: Gathered::new(self.c, &source, &bits, key_starts)?, may_match })
+        Some(Matches { source: Gathered::new(self.c, &source, &bits, within)?, may_match })
     }
 }
 

@@ -34,13 +34,14 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
         // Peers stay together without being compared, unless their order among themselves is to change.
         let [whole_ends, peer_ends] = [whole, peers].map(|segments| match ties.is_empty() {
             true => segments.boundaries(c, &class),
-            false => Boundaries::Numbers(segments.numbers(c)),
+            false => Boundaries::Numbers(segments, segments.numbers(c)),
         });
         let key =
             if ties.is_empty() { class.clone() } else { [&ties[..], peer_ends.wires(), &class].concat() };
         let values: Vec<Wire> = arguments.iter().flat_map(Value::wires).collect();
         let payload = [&[rows], &values[..], whole_ends.wires(), peer_ends.wires()].concat();
-        let sorted = Regrouped::new(c, whole.shape, &key, &payload);
+        let sort = if ties.is_empty() { Regrouped::by_equality } else { Regrouped::new };
+        let sorted = sort(c, whole.shape, &key, &payload);
         let partitions = Partitions {
             whole: sorted.segments(c, &whole_ends, &class),
             peers: sorted.segments(c, &peer_ends, &[&class[..], &ties].concat()),
