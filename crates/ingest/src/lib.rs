@@ -32,5 +32,5 @@ pub use order::stored_orders;
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};
 pub use projection::Projection;
-pub use reference::{Timeline, derived_plane, with_derived};
+pub use reference::{Timeline, derived_plane, order_planes, with_derived};
 pub use tally::TableTally;

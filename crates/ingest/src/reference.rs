@@ -121,7 +121,7 @@ impl Timeline {
 }
 
 /// The planes that a merge should store for `order`.
-fn order_planes(layout: &Layout, extent: Extent, order: &OrderLayout, planes: &[Plane]) -> Vec<Plane> {
+pub fn order_planes(layout: &Layout, extent: Extent, order: &OrderLayout, planes: &[Plane]) -> Vec<Plane> {
     let (rows, first_of_key) =
         (planes[0].len(), &planes[layout.first_of_key.expect("the timeline has a key")]);
     let bits =

@@ -25,6 +25,22 @@ fn check(shape: Shape, sizes: &Sizes, key: impl Fn(usize) -> u128) {
     assert!(bench.run(&[(shape, sorted.wires)])[0] == expected);
 }
 
+#[test]
+fn rows_go_to_their_places_and_back() {
+    for shape in [Shape::single(7), Shape::new(3, 100), Shape::new(5, 2048)] {
+        let (mut bench, rows) = (Bench::default(), shape.rows() as u128);
+        bench.circuit.shuffles = Shuffles::Always;
+        let places = Vec::from_iter((0..rows).map(|row| (11 * row + 3) % rows));
+        let ranks = bench.number(shape, word::bits_for(rows - 1), &places);
+        let numbers = bench.number(shape, 16, &Vec::from_iter(0..rows));
+        let c = &mut bench.circuit;
+        let placement = crate::sort::placement(c, shape, &ranks).unwrap();
+        let came_back = placement.back(c, &numbers);
+        let went_again = placement.forward(c, &came_back);
+        assert_eq!(bench.run(&[(shape, came_back), (shape, went_again)]), [places, Vec::from_iter(0..rows)]);
+    }
+}
+
 /// Levels that double, which only far larger tables would be given.
 fn doubling(rows: usize) -> Vec<Level> {
     let sorted = (0..).map(|power| (1 << power) - 1).take_while(|&sorted| sorted < rows);

@@ -5,7 +5,7 @@ use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_ingest::{
     BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Batch, BatchBuilder, Merge, Origin, Projection, Source, Timeline,
-    derived_plane, merge_graph, next_part, part_graph, with_derived,
+    derived_plane, merge_graph, next_part, order_planes, part_graph, with_derived,
 };
 use trefoil_schema::{Extent, ProjectionLayout, Schema, Sizes};
 
@@ -109,6 +109,16 @@ impl Snapshot {
         expected.iter_mut().chain(&mut found).for_each(|rows| rows.sort());
         assert!(found == expected, "the rows differ");
         for table_group in 0..schema.table_groups.len() {
+            let (layout, planes) =
+                (&schema.table_groups[table_group].layout, &self.table_groups[table_group]);
+            let expected = self
+                .sizes
+                .orders_of(table_group)
+                .flat_map(|order| order_planes(layout, self.sizes.table_groups[table_group], order, planes));
+            assert!(
+                expected.zip(layout.planes..).all(|(expected, plane)| planes[plane] == expected),
+                "an order differs"
+            );
             Projection::all(schema, &self.sizes, table_group)
                 .iter()
                 .for_each(|copy| self.assert_is_copy(schema, copy));
@@ -245,6 +255,28 @@ fn a_night_merges_into_a_timeline_of_many_tasks() {
         snapshot.merge(&[batch]);
     }
     assert!(snapshot.sizes.projections.iter().map(|projection| projection.table).eq([0, 1]));
+    snapshot.assert_holds(&all);
+}
+
+#[test]
+fn each_merge_stores_the_orders_that_the_indexes_ask_for() {
+    const TABLES: &str = "
+        CREATE TABLE visits (person INT NOT NULL, day SMALLINT, visit SMALLINT NOT NULL, is_urgent BOOLEAN);
+        CREATE TABLE fills (person INT NOT NULL, is_new BOOLEAN, visit SMALLINT);
+        CREATE INDEX ON visits (person, day); CREATE INDEX ON fills (person);
+        CREATE INDEX ON visits (visit); CREATE INDEX ON fills (person, visit);";
+    let ([(_, mut rng), _], schema) = (schemas(), Schema::parse(TABLES, HOSPITALS).unwrap());
+    let (mut snapshot, mut all): (_, Tables) = (Snapshot::empty(&schema), vec![Vec::new(); 2]);
+    for (counts, orders) in [([100, 10], 0), ([262_000, 2000], 1)] {
+        let (tables, batch) = random_batch(&mut rng, &schema, 1, &counts);
+        all.iter_mut().zip(tables).for_each(|(all, rows)| all.extend(rows));
+        snapshot.merge(&[batch]);
+        assert_eq!(snapshot.sizes.orders.len(), orders);
+        snapshot.assert_holds(&all);
+    }
+    let with_another = format!("{TABLES} CREATE INDEX ON visits (is_urgent, day);");
+    snapshot.merge_under(&Schema::parse(&with_another, HOSPITALS).unwrap(), &[]);
+    assert_eq!(snapshot.sizes.orders.len(), 2);
     snapshot.assert_holds(&all);
 }
 

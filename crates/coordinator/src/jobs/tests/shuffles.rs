@@ -1,7 +1,7 @@
 //! Sorts that shuffle, on real workers: with crashes, and with a party that wants something opened too soon.
 
 use trefoil_circuits::counting_sort::ChunkSort;
-use trefoil_circuits::sort::{Rows, sort};
+use trefoil_circuits::sort::{Rows, counting_passes, sort};
 use trefoil_gates::Plain;
 use trefoil_gates::rows::Shuffles;
 use trefoil_mpc::{Error, Handshake, Peer};
@@ -57,7 +57,9 @@ async fn a_counting_sort_and_its_way_back_send_what_was_planned() {
     // Three of the digit's eight values break its bound.
     let sorted = sort.pass(&mut c, &wires[..3], 5, &wires);
     let restored = sort.undo(&mut c, &sorted);
-    let graph = c.finish(&[(CHUNKS, [sorted, restored].concat())]);
+    c.shuffles = Shuffles::Always;
+    let across_chunks = counting_passes(&mut c, CHUNKS, &wires[..2]).unwrap()[0].back(&mut c, &sorted);
+    let graph = c.finish(&[(CHUNKS, [sorted, restored, across_chunks].concat())]);
     let bytes: u64 =
         graph.tasks().map(|task| trefoil_mpc::cost(&graph.stages[task.stage].program).bytes).sum();
     let rig = Rig::new(CHUNKS).await.start([2; PARTIES], AMPLE_MIB);

@@ -180,7 +180,8 @@ pub fn matching_scan(
     lookup.own.extend(equalities.iter().filter_map(Equality::precondition));
     let equal: Vec<[Scalar; 2]> = equalities.iter().map(Equality::sides).collect();
     let matching = matching(o, [lookup.source, lookup.target], &equal)?;
-    Ok(Box::new(MatchingScan { matching, scan: folds::scan_of(o, &lookup, None)? }))
+    let matches_nulls = equalities.iter().any(|equality| equality.precondition().is_none());
+    Ok(Box::new(MatchingScan { matching, matches_nulls, scan: folds::scan_of(o, &lookup, None)? }))
 }
 
 /// The nodes for values that the rows `source` and `target` must share.

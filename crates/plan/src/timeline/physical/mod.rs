@@ -197,6 +197,8 @@ pub struct Matching {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct MatchingScan {
     pub matching: Matching,
+    /// Whether a NULL can match. If not, no source has one.
+    pub matches_nulls: bool,
     pub scan: Scan,
 }
 

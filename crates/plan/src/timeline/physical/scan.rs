@@ -38,7 +38,7 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &Scan) -> Pla
 
 /// See [`Operator::ScanByKind`](super::Operator::ScanByKind).
 pub fn by_kind(emitter: &mut Emitter<'_, '_>, path: AccessPath, by_kind: &MatchingScan) -> Planned<Value> {
-    let MatchingScan { matching, scan } = by_kind;
+    let MatchingScan { matching, scan, .. } = by_kind;
     let is_source = matching.is_source.map(|is_source| emitter.flag(is_source)).transpose()?;
     let mut shared = Vec::new();
     for sides in &matching.equal {
@@ -183,7 +183,7 @@ pub fn band(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &BandScan) ->
     super::sorted::among_matches(
         emitter,
         path,
-        matching,
+        (matching, true),
         sources,
         &values,
         |emitter, timeline, sources, values| band_along(emitter, timeline, scan, sources, values),

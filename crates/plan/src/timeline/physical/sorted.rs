@@ -60,27 +60,39 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
 
 /// See [`Operator::SortedScan`](super::Operator::SortedScan).
 pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, sorted: &MatchingScan) -> Planned<Value> {
-    let MatchingScan { matching, scan } = sorted;
-    let has_date = scan.has_date.map_or(Ok(Wire::ONE), |has_date| emitter.flag(has_date))?;
+    let MatchingScan { matching, matches_nulls, scan } = sorted;
+    let mut has_date = scan.has_date.map_or(Ok(Wire::ONE), |has_date| emitter.flag(has_date))?;
+    // A target with a NULL finds nothing, like one with no date. So the sort need not tell it from others.
+    for &[_, target] in matching.equal.iter().filter(|_| !matches_nulls) {
+        let null = emitter.value(target)?.null;
+        has_date = emitter.lowering.circuit.and(has_date, !null);
+    }
     let (sources, values) =
         (emitter.flag(scan.sources)?, [emitter.value(scan.argument)?, Value::boolean(has_date)]);
-    among_matches(emitter, path, matching, sources, &values, |emitter, timeline, sources, values| {
-        let c = &mut emitter.lowering.circuit;
-        let (argument, has_date) = (values[0].clone(), values[1].is_true(c));
-        scan::along(c, timeline, scan, &scan::Inputs { argument, sources, has_date, periods: None })
-    })
+    among_matches(
+        emitter,
+        path,
+        (matching, *matches_nulls),
+        sources,
+        &values,
+        |emitter, timeline, sources, values| {
+            let c = &mut emitter.lowering.circuit;
+            let (argument, has_date) = (values[0].clone(), values[1].is_true(c));
+            scan::along(c, timeline, scan, &scan::Inputs { argument, sources, has_date, periods: None })
+        },
+    )
 }
 
 /// What `work` makes of the `sources` and the `values` on the timeline whose key has the matching values too.
 pub fn among_matches(
     emitter: &mut Emitter<'_, '_>,
     path: AccessPath,
-    matching: &Matching,
+    (matching, tells_nulls): (&Matching, bool),
     sources: Wire,
     values: &[Value],
     work: impl FnOnce(&mut Emitter<'_, '_>, &Timeline, Wire, &[Value]) -> Planned<Value>,
 ) -> Planned<Value> {
-    let (matching, timeline) = (emitter.matching(matching)?, emitter.timeline(path));
+    let (matching, timeline) = (emitter.matching(matching, tells_nulls)?, emitter.timeline(path));
     emitter.sorting(Purpose::Join, Obstacle::WideEquality, |emitter| {
         let c = &mut emitter.lowering.circuit;
         let payload: Vec<Wire> = values.iter().flat_map(Value::wires).chain([sources]).collect();
@@ -102,7 +114,7 @@ pub fn range(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &RangeScan) 
     let values = [argument, value];
     let [result, nearest] = match scan.sorted {
         SortedRows::All(ref matching) => {
-            let matching = emitter.matching(matching)?;
+            let matching = emitter.matching(matching, true)?;
             emitter.sorting(Purpose::Join, Obstacle::WideRange, |emitter| {
                 let c = &mut emitter.lowering.circuit;
                 let payload: Vec<Wire> = values.iter().flat_map(Value::wires).chain([sources]).collect();
@@ -177,11 +189,16 @@ impl Emitter<'_, '_> {
         made
     }
 
-    fn matching(&mut self, Matching { equal, is_source }: &Matching) -> Planned<dated::Matching> {
+    fn matching(
+        &mut self,
+        Matching { equal, is_source }: &Matching,
+        tells_nulls: bool,
+    ) -> Planned<dated::Matching> {
         let is_source = is_source.map(|is_source| self.flag(is_source)).transpose()?;
         let mut matching = dated::Matching { is_source, ..dated::Matching::default() };
         for sides in equal {
-            let sides = self.values(sides)?;
+            let mut sides = self.values(sides)?;
+            sides.iter_mut().filter(|_| !tells_nulls).for_each(|side| side.null = Wire::ZERO);
             let c = &mut self.lowering.circuit;
             let sides = Value::unify(c, &sides);
             matching.source.extend(sides[0].equality_key(c));

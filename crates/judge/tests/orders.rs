@@ -1,0 +1,141 @@
+//! Joins, groups and distinct values in stored orders, against PostgreSQL.
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use trefoil_judge::{Data, Oracle, SCHEMA, Verdict};
+use trefoil_plan::{Options, Shuffles, compile};
+use trefoil_schema::{Schema, Sizes};
+
+const INDEXES: &str = "
+    CREATE INDEX ON encounters (encounter_id); CREATE INDEX ON medications (encounter_id);
+    CREATE INDEX ON encounters (dx_code); CREATE INDEX ON encounters (provider_id, enc_type);
+    CREATE INDEX ON medications (patient_id, drug_id, start_date);";
+
+/// Each `<name>` becomes one of its choices, anew at each place.
+const GRAMMAR: [(&str, &[&str]); 9] = [
+    (
+        "<query>",
+        &[
+            "SELECT e.enc_type, <of both>, <of e> FROM encounters e <join> medications m ON <on> WHERE <e> GROUP BY 1",
+            "SELECT m.hospital_id, <of both> FROM medications m <join> encounters e ON <on> AND <e> WHERE <m> GROUP BY 1",
+            "SELECT p.sex, <of both> FROM medications m JOIN encounters e ON <on> JOIN patients p ON p.patient_id = m.patient_id WHERE <e> GROUP BY 1",
+            "SELECT <of e> FROM encounters e WHERE EXISTS (SELECT 1 FROM medications m WHERE <on> AND <m>) OR <e>",
+            "SELECT e.patient_id, e.encounter_id FROM encounters e WHERE NOT EXISTS (SELECT 1 FROM medications m WHERE <on> AND <m> AND <e>)",
+            "SELECT p.sex, COUNT(*) FROM patients p JOIN medications m USING (patient_id) WHERE m.encounter_id IN (SELECT encounter_id FROM encounters e WHERE <e>) GROUP BY 1",
+            "SELECT <of e> FROM encounters e WHERE encounter_id NOT IN (SELECT encounter_id FROM medications m WHERE <m>)",
+            "SELECT m.drug_id, (SELECT <of e> FROM encounters e WHERE <on>) FROM medications m",
+            "SELECT e.patient_id, SUM(m.n), MIN(m.first) FROM encounters e <join> (SELECT encounter_id, COUNT(*) AS n, MIN(start_date) AS first FROM medications m WHERE <m> GROUP BY 1) m ON m.encounter_id = e.encounter_id AND <e> GROUP BY 1",
+            "SELECT COUNT(*), COUNT(DISTINCT o.patient_id) FROM encounters o JOIN encounters e USING (dx_code) WHERE <e>",
+            "SELECT dx_code, <of e>, <of e> FROM encounters e WHERE <e> GROUP BY 1",
+            "SELECT dx_code, hospital_id, <of e>, <of e> FROM encounters e WHERE <e> GROUP BY 1, 2",
+            "SELECT provider_id, <of e>, <of e> FROM encounters e WHERE <e> GROUP BY 1",
+            "SELECT COALESCE(provider_id, 0), enc_type, <of e> FROM encounters e WHERE <e> GROUP BY 1, 2",
+            "SELECT encounter_id, COUNT(*), COUNT(DISTINCT patient_id) FROM medications m WHERE <m> GROUP BY 1",
+            "SELECT hospital_id, <distinct>, <distinct> FILTER (WHERE <e>) FROM encounters e WHERE <e> GROUP BY 1",
+            "SELECT patient_id, <distinct> FROM encounters e WHERE <e> GROUP BY 1",
+            "SELECT patient_id, hospital_id, encounter_id, <of e> FROM encounters e WHERE <e> GROUP BY 1, 2, 3",
+            "SELECT patient_id, RANK() OVER (PARTITION BY patient_id, dx_code ORDER BY admit_date DESC) FROM encounters e WHERE <e>",
+            "SELECT patient_id, SUM(days_supply) OVER (PARTITION BY patient_id, drug_id ORDER BY start_date) FROM medications m WHERE <m>",
+        ],
+    ),
+    ("<join>", &["JOIN", "JOIN", "LEFT JOIN"]),
+    (
+        "<on>",
+        &[
+            "<link>",
+            "<link>",
+            "<link> AND m.patient_id = e.patient_id",
+            "<link> AND m.hospital_id = e.hospital_id",
+            "<link> AND m.patient_id = e.patient_id AND m.hospital_id = e.hospital_id",
+            "<link> AND m.start_date >= e.admit_date",
+            "<link> AND m.patient_id = e.patient_id AND m.start_date > e.admit_date",
+        ],
+    ),
+    (
+        "<link>",
+        &[
+            "m.encounter_id = e.encounter_id",
+            "m.encounter_id = e.encounter_id",
+            "e.encounter_id = m.encounter_id",
+            "m.encounter_id = e.encounter_id + 1",
+            "COALESCE(m.encounter_id, 0) = e.encounter_id",
+            "m.encounter_id IS NOT DISTINCT FROM e.encounter_id",
+        ],
+    ),
+    (
+        "<of both>",
+        &["COUNT(*)", "SUM(m.days_supply)", "COUNT(DISTINCT m.patient_id)", "MIN(m.start_date)", "<of e>"],
+    ),
+    (
+        "<of e>",
+        &[
+            "COUNT(*)",
+            "COUNT(DISTINCT e.patient_id)",
+            "MAX(e.enc_type)",
+            "AVG(e.length_of_stay - 2)",
+            "BOOL_AND(e.charge > 5)",
+        ],
+    ),
+    ("<distinct>", &["COUNT(DISTINCT encounter_id)", "COUNT(DISTINCT dx_code)", "SUM(DISTINCT provider_id)"]),
+    (
+        "<e>",
+        &[
+            "TRUE",
+            "e.enc_type <> 'AV'",
+            "e.dx_code LIKE 'E%'",
+            "e.provider_id IS NOT NULL",
+            "e.charge IS NULL",
+        ],
+    ),
+    ("<m>", &["TRUE", "m.drug_id > 1", "m.encounter_id IS NOT NULL", "m.days_supply > 7"]),
+];
+
+fn schema() -> Schema {
+    Schema::parse(&format!("{SCHEMA}{INDEXES}"), 18).unwrap()
+}
+
+fn expanded(shape: &str, rng: &mut StdRng) -> String {
+    let mut sql = shape.to_owned();
+    for (name, choices) in GRAMMAR {
+        while sql.contains(name) {
+            sql = sql.replacen(name, choices.choose(rng).unwrap(), 1);
+        }
+    }
+    sql
+}
+
+#[test]
+fn generated_queries_are_right_in_stored_orders() {
+    let mut oracle = Oracle::open().unwrap();
+    oracle.schema = schema();
+    for seed in 0..12 {
+        oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
+        let (options, rng) = (&mut oracle.plain.options, &mut StdRng::seed_from_u64(seed));
+        (options.sort.shuffles, options.sort.few_pairs, options.sort.few_rows) = (Shuffles::Always, 0, 4);
+        options.prefers_sorts = seed % 2 == 0;
+        for sql in GRAMMAR[0].1.iter().map(|shape| expanded(shape, rng)) {
+            let verdict = oracle.judge(&sql).unwrap();
+            assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
+        }
+    }
+}
+
+#[test]
+fn a_stored_order_takes_the_place_of_a_sort() {
+    let schema = schema();
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    let dearer = Vec::from_iter([
+        (250, "SELECT enc_type, COUNT(DISTINCT encounter_id) FROM encounters GROUP BY 1"),
+        (250, "SELECT COUNT(DISTINCT patient_id) FROM encounters WHERE encounter_id IN (SELECT encounter_id FROM medications WHERE drug_id = 14)"),
+        (300, "SELECT COUNT(*) FROM (SELECT 1 FROM encounters GROUP BY patient_id HAVING COUNT(DISTINCT encounter_id) > 2) t"),
+        (300, "SELECT enc_type, COUNT(DISTINCT e.encounter_id) FROM encounters e JOIN medications m USING (encounter_id) GROUP BY 1"),
+        (600, "SELECT enc_type, COUNT(*) FROM encounters e JOIN medications m USING (encounter_id) GROUP BY 1"),
+        (600, "SELECT enc_type, COUNT(*) FROM encounters e JOIN medications m USING (patient_id, encounter_id) GROUP BY 1"),
+        (1200, "SELECT dx_code, COUNT(DISTINCT patient_id) FROM encounters GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10"),
+    ].into_iter().filter_map(|(most, sql)| {
+        let gates = compile(&schema, &sizes, sql, &Options::default()).unwrap().graph.cost().gates / 75_000_000;
+        (gates > most).then_some((gates, sql))
+    }));
+    assert_eq!(dearer, []);
+}
