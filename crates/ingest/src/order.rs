@@ -49,7 +49,7 @@ pub(crate) fn derive(
     let columns = order.columns.iter().map(|planes| sorted.key.split_off(sorted.key.len() - planes.len()));
     let mut is_first = c.rows_below(shape, 1);
     for column in columns.chain([sorted.payload]) {
-        let previous = Vec::from_iter(column.iter().map(|&bit| c.shift(shape, bit, 1)));
+        let previous = Vec::from_iter(column.iter().map(|&bit| c.shift_rows(shape, bit, 1)));
         let is_same = equal(c, &column, &previous);
         is_first = c.or(is_first, !is_same);
         planes.push(is_first);

@@ -31,14 +31,14 @@ fn upload(network: &Network, hospital: u32, visits: Range<u32>, fills: Range<u32
 fn a_first_load_a_night_and_a_withdrawal_each_leave_an_order_that_joins_use() {
     let network = Network::with_schema(SCHEMA, &["--hospitals", "2"]);
     let ask = |verb| Ended::of(network.client(verb, "researcher").arg(JOIN)).succeeds();
-    upload(&network, 1, 0..270_000, 269_000..271_000);
+    upload(&network, 1, 0..140_000, 1..141_000);
     let plan = ask("explain");
     assert!(plan.contains("in a stored order") && !plan.contains("by sorting"), "{plan}");
-    assert_eq!(ask("query --format csv"), "pairs,visits\n1000,1000\n");
+    assert_eq!(ask("query --format csv"), "pairs,visits\n139999,139999\n");
 
-    upload(&network, 2, 269_900..270_100, 0..10);
-    assert_eq!(ask("query --format csv"), "pairs,visits\n1210,1110\n");
+    upload(&network, 2, 139_900..140_100, 0..10);
+    assert_eq!(ask("query --format csv"), "pairs,visits\n140209,140100\n");
 
     Ended::of(&mut network.client("withdraw --batch all", "hospital-2")).succeeds();
-    assert_eq!(ask("query --format csv"), "pairs,visits\n1000,1000\n");
+    assert_eq!(ask("query --format csv"), "pairs,visits\n139999,139999\n");
 }

@@ -47,7 +47,7 @@ struct Move<'a> {
 
 impl<'a> Source<'a> {
     /// The padded rows that it has of the table with this name.
-    pub(crate) fn rows_of(self, table: &str) -> usize {
+    pub fn rows_of(self, table: &str) -> usize {
         self.schema.table_number(table).map_or(0, |number| self.sizes.table_rows[number])
     }
 
