@@ -154,22 +154,6 @@ impl<'a> Lowering<'a> {
         table
     }
 
-    /// A join whose left side is a stored table, if every row of that table stays where it is.
-    pub fn join_in_place(&mut self, join: &Rel, needed: &ColumnSet) -> Option<Table> {
-        let (step, needed) = (
-            self.begin(format!("{}, in a stored order", describe(join, self.schema)), Purpose::Join),
-            needed | &join.columns_read(),
-        );
-        let inputs: Option<Vec<Table>> =
-            join.inputs().into_iter().map(|input| self.lower(input, &needed).ok()).collect();
-        let table = inputs.and_then(|inputs| {
-            let rows = inputs[0].valid;
-            Some(self.general().lower(join, inputs)).filter(|table| table.valid == rows)
-        });
-        self.end(step, table.iter().flat_map(Table::wires));
-        table
-    }
-
     fn lower_shared(
         &mut self,
         source: &SharedRel,

@@ -102,7 +102,7 @@ impl Names<'_> {
                 format!("{}.{}", self.row(row), self.schema.tables[table].columns[column].name)
             }
             Definition::Tag { row, .. } | Definition::Flag(row, _) => format!("{}.flag", self.row(*row)),
-            Definition::Global(number) | Definition::Given { number, .. } => format!("${number}"),
+            Definition::Global(number) => format!("${number}"),
             _ if depth == 0 => "...".to_owned(),
             Definition::OfKey(value) => inner(value),
             Definition::Moved { row, value, .. } => format!("{}[{}]", self.row(*row), inner(value)),

@@ -204,11 +204,6 @@ pub enum Definition {
     AnyInBand(Box<Band>),
     /// A column of a relation of one row, by its place among the plan's parameters.
     Global(usize),
-    /// The answer of a join that is not on the key, in each row that asks.
-    Given {
-        row: Row,
-        number: usize,
-    },
     /// A name for a large expression that reads no row.
     OfKey(Scalar),
 }
@@ -448,7 +443,6 @@ impl Form {
             Definition::Date(row)
             | Definition::Flag(row, _)
             | Definition::Stored { row, .. }
-            | Definition::Given { row, .. }
             | Definition::Tag { row, .. }
             | Definition::Moved { row, .. }
             | Definition::Window(Window { row, .. })

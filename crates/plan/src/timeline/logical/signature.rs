@@ -103,7 +103,6 @@ impl Signatures {
             Definition::Date(row)
             | Definition::Flag(row, _)
             | Definition::Stored { row, .. }
-            | Definition::Given { row, .. }
             | Definition::Tag { row, .. } => *row = scope[row],
             Definition::OfKey(value) => *value = self.scalar(form, value, scope),
             Definition::Fold(fold) => *fold = self.fold(form, fold, scope),

@@ -90,11 +90,11 @@ impl<'a> Memo<'a> {
     }
 
     /// Adds a parameter with the domain of `value`, whose wires are of another circuit.
-    pub fn add_parameter(&mut self, value: &Value, shape: Shape) {
+    pub fn add_parameter(&mut self, value: &Value) {
         let c = &mut self.scratch.circuit;
         let stand_in = |wire: Wire| match wire.as_constant() {
             Some(_) => wire,
-            None => c.stored(PARAMETERS, c.size(), shape),
+            None => c.stored(PARAMETERS, c.size(), Shape::single(1)),
         };
         self.emitted.parameters.push(value.map_wires(stand_in));
     }

@@ -236,7 +236,6 @@ impl<'o, 'a> Optimizer<'o, 'a> {
             }
             Definition::Flag(_, plane) => self.add(Operator::Flag(plane)),
             Definition::OfKey(ref value) => self.value_at(row, value),
-            Definition::Given { number, .. } => self.add(Operator::Given(number)),
             Definition::Global(number) => self.add(Operator::Parameter(number)),
             // A condition is a filter, for which there are better rules.
             Definition::Moved { from, value: Scalar::And(ref terms), .. }

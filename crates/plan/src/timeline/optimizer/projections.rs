@@ -53,7 +53,7 @@ fn is_native(o: &Optimizer<'_, '_>, column: ColumnId, table: usize) -> bool {
     let (form, schema, projection) = (&*o.form, o.memo.scratch.schema, o.memo.emitted.projection(table));
     let is_here = |row: Row| form.is_of(row, table) || row == Row::HEAD;
     match *form.definition(column) {
-        Definition::Key | Definition::OfKey(_) | Definition::Given { .. } => false,
+        Definition::Key | Definition::OfKey(_) => false,
         Definition::Global(_) => true,
         Definition::Date(row) => form.is_of(row, table) && schema.tables[table].order_column.is_some(),
         Definition::Stored { table: of, column, .. } => {

@@ -42,7 +42,7 @@ impl Printer<'_> {
             Operator::Date(_) => "date".to_owned(),
             Operator::Column { table, column, .. } => self.schema.tables[table].columns[column].name.clone(),
             Operator::Flag(plane) => self.plane(plane),
-            Operator::Parameter(number) | Operator::Given(number) => format!("${number}"),
+            Operator::Parameter(number) => format!("${number}"),
             Operator::Step { input, .. } | Operator::NotNegative(input) => self.name(input),
             ref operator => {
                 let text = self.operator(operator);

@@ -133,7 +133,6 @@ impl Emitter<'_, '_> {
                 self.stored(path, &self.lowering.schema.tables[table].columns[column], (table, column), ty)
             }
             Operator::Flag(plane) => Value::boolean(self.plane(path, plane)),
-            Operator::Given(number) => self.emitted.parameters[number].clone(),
             Operator::Parameter(number) => {
                 let shape = self.timeline(path).keys.shape;
                 in_every_row(&mut self.lowering.circuit, &self.emitted.parameters[number], shape)

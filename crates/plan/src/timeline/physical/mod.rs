@@ -56,8 +56,6 @@ pub enum Operator {
     Flag(usize),
     /// A value that is the same in all rows, by its place among the plan's parameters.
     Parameter(usize),
-    /// A parameter that has a value for each row of the timeline.
-    Given(usize),
     /// An expression's value.
     Compute(Expression),
     /// Whether a row is one of the expression's rows, and the expression is true there.

@@ -31,20 +31,17 @@ impl Translator<'_, '_> {
         }
         let needed = needed | &rel.columns_read();
         let left = Side { branches: self.translate(left, &needed)?, columns: left.columns(), is_keyed: true };
-        if matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_))
-            && on.reads_only(&right.columns())
-        {
-            return self.join_if_any(kind, left, right.as_ref().clone().filter(on.clone()));
+        let right = match kind {
+            JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_) if on.reads_only(&right.columns()) => {
+                return self.join_if_any(kind, left, right.as_ref().clone().filter(on.clone()));
+            }
+            _ => self.side(right, &needed)?,
+        };
+        let has_no_pairs = *on == Scalar::FALSE || left.branches.is_empty() || right.branches.is_empty();
+        if right.is_keyed && !has_no_pairs && !self.are_linked(&left, &right, on.conjuncts()) {
+            return Err(Obstacle::JoinOffKey);
         }
-        let on_key = self.side(right, &needed).and_then(|right| {
-            let has_no_pairs = *on == Scalar::FALSE || left.branches.is_empty() || right.branches.is_empty();
-            let is_linked = !right.is_keyed || has_no_pairs || self.are_linked(&left, &right, on.conjuncts());
-            if is_linked { Ok(right) } else { Err(Obstacle::JoinOffKey) }
-        });
-        match on_key {
-            Ok(right) => self.outer_join(kind, &left, &right, on),
-            Err(obstacle) => self.join_off_key(kind, left.branches, right, on, &needed).or(Err(obstacle)),
-        }
+        self.outer_join(kind, &left, &right, on)
     }
 
     /// A subquery that is true for all rows or for none.
@@ -60,30 +57,8 @@ impl Translator<'_, '_> {
         let (mut leaves, mut conditions) = (Vec::new(), Vec::new());
         flatten(rel, &mut leaves, &mut conditions);
         let needed = needed.iter().copied().chain(conditions.iter().flat_map(Scalar::columns)).collect();
-        let (mut sides, mut looked_up) = (Vec::new(), Vec::new());
-        for leaf in leaves {
-            match self.side(leaf, &needed) {
-                Ok(side) => sides.push(side),
-                Err(Obstacle::GroupOffKey) => {
-                    let on = conditions.extract_if(.., |term| !term.columns().is_disjoint(&leaf.columns()));
-                    looked_up.push((leaf, Scalar::all(Vec::from_iter(on))));
-                }
-                Err(obstacle) => return Err(obstacle),
-            }
-        }
-        // What can fail must not meet the rows that a look-up would drop.
-        if !looked_up.is_empty() && conditions.iter().any(Scalar::can_fail) {
-            return Err(Obstacle::GroupOffKey);
-        }
-        let joined = self.joined_on_key(sides, conditions);
-        looked_up.into_iter().rfold(joined, |joined, (leaf, on)| {
-            joined
-                .and_then(|left| self.join_off_key(&JoinKind::Inner, left, leaf, &on, &needed))
-                .or(Err(Obstacle::GroupOffKey))
-        })
-    }
-
-    fn joined_on_key(&mut self, mut sides: Vec<Side>, conditions: Vec<Scalar>) -> Planned<Vec<Branch>> {
+        let mut sides =
+            leaves.into_iter().map(|leaf| self.side(leaf, &needed)).collect::<Planned<Vec<_>>>()?;
         if conditions.contains(&Scalar::FALSE) || sides.iter().any(|side| side.branches.is_empty()) {
             return Ok(Vec::new());
         }

@@ -6,7 +6,6 @@ mod first_pair;
 mod groups;
 mod joins;
 mod key_counts;
-mod off_key;
 mod one_match;
 mod output;
 mod partitions;
@@ -14,7 +13,7 @@ mod split;
 
 use std::collections::BTreeMap;
 
-use trefoil_gates::{Checkpoint, Shape};
+use trefoil_gates::Checkpoint;
 use trefoil_operators::Value;
 use trefoil_sql::{ColumnId, ColumnSet, Comparison, Rel, Scalar, SharedRel, Type, WindowFunction};
 
@@ -117,13 +116,6 @@ impl<'l, 'a> Translator<'l, 'a> {
             Ok(by_sorting) if self.optimizer().is_sort_cheaper(&by_sorting, &by_scans) => by_sorting,
             _ => by_scans,
         }
-    }
-
-    /// Lets the plan read a value that has been lowered by itself, of one row or of the timeline's. Gives its number.
-    fn parameter(&mut self, value: Value, shape: Shape) -> usize {
-        self.memo.add_parameter(&value, shape);
-        self.parameters.push(value);
-        self.parameters.len() - 1
     }
 
     /// The optimizer, at work on the whole timeline.

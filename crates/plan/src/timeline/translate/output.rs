@@ -338,8 +338,9 @@ impl Translator<'_, '_> {
             .filter(|table| table.shape.rows() == 1)
             .ok_or(Obstacle::Subrelation)?;
         let mut column = |value: Value, ty: Type| {
-            let number = self.parameter(value, table.shape);
-            self.form.define(Definition::Global(number), ty)
+            self.memo.add_parameter(&value);
+            self.parameters.push(value);
+            self.form.define(Definition::Global(self.parameters.len() - 1), ty)
         };
         let select = Select::default()
             .and((table.valid != Wire::ONE).then(|| column(Value::boolean(table.valid), Type::Boolean)));
