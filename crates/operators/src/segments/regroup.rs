@@ -4,7 +4,7 @@
 //! segments, and nothing has to be compared but the value. A stored order by the value spares the sort.
 //! What scans then find is moved back to where the rows were.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::scan::Direction;
@@ -34,6 +34,7 @@ enum Way {
 
 /// A stored order that has most of a key.
 struct Stored {
+    key: Vec<Wire>,
     order: InOrder,
     /// The key's other bits, in that order.
     lacking: Vec<Wire>,
@@ -74,7 +75,7 @@ impl Segments {
     /// The boundaries for a sort by `key` and nothing else.
     pub fn boundaries(self, c: &mut Circuit, key: &[Wire]) -> Boundaries {
         let key: Vec<Wire> = key.iter().copied().filter(|bit| bit.as_constant().is_none()).collect();
-        if key.len() > MAX_FLAGGED_BITS {
+        if key.len() > MAX_FLAGGED_BITS || self.first == Wire::ZERO {
             return Boundaries::Numbers(self, self.numbers(c));
         }
         Boundaries::Flag([self.first_of_few_kinds(c, Direction::Forward, Wire::ONE, &key, 1 << key.len())])
@@ -87,6 +88,11 @@ impl Segments {
 }
 
 impl Regrouped {
+    /// A key that only has to bring equal values together. Its bits have one order, so that such sorts are shared.
+    pub fn class(bits: impl IntoIterator<Item = Wire>) -> Vec<Wire> {
+        Vec::from_iter(BTreeSet::from_iter(bits.into_iter().filter(|bit| bit.as_constant().is_none())))
+    }
+
     /// Sorts by `key`, least significant bit first. The key and the `payload` can then be read in the new order.
     pub fn new(c: &mut Circuit, shape: Shape, key: &[Wire], payload: &[Wire]) -> Regrouped {
         if let Some(passes) = counting_passes(c, shape, key) {
@@ -117,7 +123,7 @@ impl Regrouped {
             c,
             shape,
             &[key, payload].concat(),
-            Some(Box::new(Stored { order, lacking })),
+            Some(Box::new(Stored { key: key.to_vec(), order, lacking })),
             passes,
         ))
     }
@@ -149,6 +155,11 @@ impl Regrouped {
 
     /// The runs, in the new order, of rows that agree in `wires`.
     pub fn runs(&self, c: &mut Circuit, wires: &[Wire]) -> Segments {
+        if let Way::Placed { stored: Some(stored), passes } = &self.way
+            && stored.key == wires
+        {
+            return stored.runs(c, passes, None);
+        }
         let moved: Vec<Wire> = wires.iter().map(|&wire| self.wire(wire)).collect();
         Segments::of_equal(c, self.shape, &moved)
     }

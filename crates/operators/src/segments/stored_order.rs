@@ -49,6 +49,7 @@ impl InOrder {
     /// The rows of each run that were in one of the timeline's `segments`. The order must be stable.
     pub fn runs_within(&self, c: &mut Circuit, segments: Segments) -> Segments {
         match self.keys {
+            _ if segments.first == Wire::ZERO => self.runs,
             Some([keys, runs]) if keys.first == segments.first => runs,
             _ => {
                 let numbers = segments.numbers(c);

@@ -93,7 +93,8 @@ pub fn among_matches(
     work: impl FnOnce(&mut Emitter<'_, '_>, &Timeline, Wire, &[Value]) -> Planned<Value>,
 ) -> Planned<Value> {
     let (matching, timeline) = (emitter.matching(matching, tells_nulls)?, emitter.timeline(path));
-    emitter.sorting(Purpose::Join, Obstacle::WideEquality, |emitter| {
+    let obstacle = if matching.is_across_keys { Obstacle::JoinOffKey } else { Obstacle::WideEquality };
+    emitter.sorting(Purpose::Join, obstacle, |emitter| {
         let c = &mut emitter.lowering.circuit;
         let payload: Vec<Wire> = values.iter().flat_map(Value::wires).chain([sources]).collect();
         let (timeline, rows) = timeline.by_matches(c, &matching, &payload);
@@ -191,11 +192,11 @@ impl Emitter<'_, '_> {
 
     fn matching(
         &mut self,
-        Matching { equal, is_source }: &Matching,
+        &Matching { ref equal, is_source, is_across_keys }: &Matching,
         tells_nulls: bool,
     ) -> Planned<dated::Matching> {
         let is_source = is_source.map(|is_source| self.flag(is_source)).transpose()?;
-        let mut matching = dated::Matching { is_source, ..dated::Matching::default() };
+        let mut matching = dated::Matching { is_source, is_across_keys, ..dated::Matching::default() };
         for sides in equal {
             let mut sides = self.values(sides)?;
             sides.iter_mut().filter(|_| !tells_nulls).for_each(|side| side.null = Wire::ZERO);
