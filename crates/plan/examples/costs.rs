@@ -31,11 +31,7 @@ struct Counted {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let schema = Schema::parse(
-        &[include_str!("../../../workload/schema.sql"), &std::env::var("INDEXES").unwrap_or_default()]
-            .concat(),
-        18,
-    )?;
+    let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 18)?;
     let (flags, files): (Vec<_>, Vec<_>) =
         std::env::args().skip(1).partition(|argument| argument.starts_with("--"));
     let has = |flag: &str| flags.iter().any(|given| given == flag);
