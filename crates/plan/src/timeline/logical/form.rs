@@ -423,10 +423,19 @@ impl Form {
     }
 
     fn signature(&mut self, fold: &Fold) -> (Fold, Vec<Row>) {
+        self.with_signatures(|signatures, form| signatures.of_fold(form, fold))
+    }
+
+    /// What an expression about `row` has in common with its copies about other variables.
+    pub fn signature_at(&mut self, row: Row, scalar: &Scalar) -> Scalar {
+        self.with_signatures(|signatures, form| signatures.of_scalar(form, row, scalar))
+    }
+
+    fn with_signatures<T>(&mut self, work: impl FnOnce(&mut Signatures, &Form) -> T) -> T {
         let mut signatures = std::mem::take(&mut self.signatures);
-        let signature = signatures.of_fold(self, fold);
+        let done = work(&mut signatures, self);
         self.signatures = signatures;
-        signature
+        done
     }
 
     /// A column that stands for an expression about `row`.

@@ -20,10 +20,7 @@ impl Translator<'_, '_> {
         order: &[SortKey],
         read: &ColumnSet,
     ) -> Option<Branch> {
-        let mut branch = pairs.clone();
-        for (id, value) in branch.columns.iter_mut().filter(|(id, _)| !read.contains(id)) {
-            *value = Scalar::null(id.ty());
-        }
+        let mut branch = pairs.clone().with_only(read);
         let is_by_key = self.form.free_in(partition.iter().map(|id| &branch.columns[id])).is_empty();
         let scalars = || branch.select.filter.iter().chain(branch.columns.values());
         let is_own = self.form.free_in(scalars()).is_subset(&branch.select.rows);

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use trefoil_sql::{Aggregate, ColumnId, Comparison, Scalar, WindowFunction, simplify};
 
 use super::{Branch, Translator};
+use crate::demand::Demand;
 use crate::timeline::logical::algebra::function_of;
 use crate::timeline::logical::duplicates::{apart, is_one_group, lots, with_duplicates};
 use crate::timeline::logical::form::{Definition, Kind, ONWARD, Ordering, Row, Select};
@@ -32,6 +33,27 @@ impl Translator<'_, '_> {
         }
         let parts = Parts { are_across_keys, ..self.parts(aggregates)? };
         self.groups(&branches, keys, &parts)
+    }
+
+    /// The rows of a DISTINCT that the `demand` has no use for. If it reads only the key's own values, each key keeps one row.
+    pub fn distinct_if_free(
+        &mut self,
+        branches: Vec<Branch>,
+        keys: &[ColumnId],
+        demand: &Demand,
+    ) -> Planned<Vec<Branch>> {
+        if branches.iter().any(|branch| keys.iter().any(|key| branch.columns[key].can_fail_unguarded())) {
+            return self.group(branches, keys, &[]);
+        }
+        let is_read = |id: ColumnId| demand.columns.contains(&id) || self.has_key(&branches, &[id]);
+        let columns = Vec::from_iter(
+            keys.iter().map(|&id| (id, if is_read(id) { id.into() } else { Scalar::null(id.ty()) })),
+        );
+        let branches: Vec<Branch> = branches.into_iter().map(|branch| branch.project(&columns)).collect();
+        let is_free = branches.iter().all(|branch| {
+            branch.columns == branches[0].columns && self.form.free_in(branch.columns.values()).is_empty()
+        });
+        if is_free && self.has_key(&branches, keys) { self.group(branches, keys, &[]) } else { Ok(branches) }
     }
 
     /// The aggregates over all rows of `branches` that have one key. They may read free rows.

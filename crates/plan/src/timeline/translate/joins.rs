@@ -6,6 +6,7 @@
 use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar};
 
 use super::{Branch, MAX_BRANCHES, Translator};
+use crate::demand::Demand;
 use crate::lower::is_summary;
 use crate::timeline::logical::form::Select;
 
@@ -42,18 +43,19 @@ impl Side {
 
 impl Translator<'_, '_> {
     /// A join, or a filter over one.
-    pub fn join(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Vec<Branch>> {
-        let Rel::Join { kind, left, right, on } = rel else { return self.inner_join(rel, needed) };
+    pub fn join(&mut self, rel: &Rel, demand: &Demand) -> Planned<Vec<Branch>> {
+        let Rel::Join { kind, left, right, on } = rel else { return self.inner_join(rel, demand) };
         if *kind == JoinKind::Inner {
-            return self.inner_join(rel, needed);
+            return self.inner_join(rel, demand);
         }
-        let read = needed | &rel.columns_read();
+        let read = demand.below(rel);
         let left = Side { branches: self.translate(left, &read)?, columns: left.columns(), is_keyed: true };
         if matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_))
             && on.reads_only(&right.columns())
         {
             return self.join_if_any(kind, left, right.as_ref().clone().filter(on.clone()));
         }
+        let read = read.beside(kind);
         let side = match self.side(right, &read) {
             Err(Obstacle::GroupOffKey | Obstacle::WindowOffKey) if self.lowering.may_cross_keys() => {
                 self.side_across_keys(right, &read)?
@@ -62,7 +64,7 @@ impl Translator<'_, '_> {
         };
         let has_no_pairs = *on == Scalar::FALSE || left.branches.is_empty() || side.branches.is_empty();
         if side.is_keyed && !has_no_pairs && !self.are_linked(&left, &side, on.conjuncts()) {
-            return self.outer_join_across_keys(rel, left, side, needed);
+            return self.outer_join_across_keys(rel, left, side, demand);
         }
         self.outer_join(kind, &left, &side, on)
     }
@@ -70,16 +72,18 @@ impl Translator<'_, '_> {
     /// A subquery that is true for all rows or for none.
     fn join_if_any(&mut self, kind: &JoinKind, left: Side, right: Rel) -> Planned<Vec<Branch>> {
         let count = self.lowering.ids.fresh(trefoil_sql::Type::Integer);
-        let right = self
-            .side(&right.aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]), &ColumnSet::new())?;
+        let right = self.side(
+            &right.aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]),
+            &Demand::all_rows(ColumnSet::new()),
+        )?;
         self.outer_join(kind, &left, &right, &Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0)))
     }
 
     /// A whole tree of inner joins and filters, since the equalities that link its leaves may lie anywhere.
-    fn inner_join(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Vec<Branch>> {
+    fn inner_join(&mut self, rel: &Rel, demand: &Demand) -> Planned<Vec<Branch>> {
         let (mut leaves, mut conditions) = (Vec::new(), Vec::new());
         flatten(rel, &mut leaves, &mut conditions);
-        let read = needed.iter().copied().chain(conditions.iter().flat_map(Scalar::columns)).collect();
+        let read = demand.with(conditions.iter().flat_map(Scalar::columns));
         let mut sides = self.sides(&leaves, &read)?;
         if conditions.contains(&Scalar::FALSE) || sides.iter().any(|side| side.branches.is_empty()) {
             return Ok(Vec::new());
@@ -90,7 +94,7 @@ impl Translator<'_, '_> {
             while !sides.is_empty() {
                 sets.push(self.take_linked(&mut sides, &conditions)?);
             }
-            joined = self.join_across_keys(sets, &leaves, &mut conditions, needed)?;
+            joined = self.join_across_keys(sets, &leaves, &mut conditions, demand)?;
         }
         let branches = self.filter(joined.branches, &Scalar::all(conditions));
         Ok(branches
@@ -100,10 +104,10 @@ impl Translator<'_, '_> {
     }
 
     /// The leaves of an inner join. Groups across keys count only beside rows that stay in the timeline.
-    fn sides(&mut self, leaves: &[&Rel], needed: &ColumnSet) -> Planned<Vec<Side>> {
+    fn sides(&mut self, leaves: &[&Rel], demand: &Demand) -> Planned<Vec<Side>> {
         let (mut sides, mut grouped) = (Vec::new(), Vec::new());
         for leaf in leaves {
-            match self.side(leaf, needed) {
+            match self.side(leaf, demand) {
                 Err(obstacle @ (Obstacle::GroupOffKey | Obstacle::WindowOffKey))
                     if !leaves.iter().all(|leaf| is_summary(leaf)) =>
                 {
@@ -116,7 +120,7 @@ impl Translator<'_, '_> {
             if !sides.iter().any(|side| side.is_keyed) || !self.lowering.may_cross_keys() {
                 return Err(obstacle);
             }
-            sides.push(self.side_across_keys(leaf, needed)?);
+            sides.push(self.side_across_keys(leaf, demand)?);
         }
         Ok(sides)
     }
@@ -133,10 +137,10 @@ impl Translator<'_, '_> {
         Ok(joined)
     }
 
-    pub(super) fn side(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Side> {
+    pub(super) fn side(&mut self, rel: &Rel, demand: &Demand) -> Planned<Side> {
         let (branches, is_keyed) = match self.keyless(rel)? {
             Some(branches) => (branches, false),
-            None => (self.translate(rel, needed)?, true),
+            None => (self.translate(rel, demand)?, true),
         };
         Ok(Side { branches, columns: rel.columns(), is_keyed })
     }

@@ -6,22 +6,26 @@ use trefoil_sql::{
 };
 
 use super::{Branch, Translator};
+use crate::demand::Demand;
 use crate::timeline::logical::form::{Ordering, Row, Select};
-use crate::timeline::logical::layers::{common, overlay};
+use crate::timeline::logical::layers::{Overlay, common, overlay};
 use crate::timeline::logical::linear::difference_in;
 use crate::timeline::logical::scalars::guarded;
 use crate::timeline::rules::skip_peers::rejects_peers;
 use crate::timeline::{Obstacle, Planned};
 
 impl Translator<'_, '_> {
-    /// The rows of a window node. Only those for which `wanted` is true, and the columns `needed`, must
-    /// be right.
-    pub fn windows(&mut self, rel: &Rel, needed: &ColumnSet, wanted: &Scalar) -> Planned<Vec<Branch>> {
+    /// The rows of a window node. The `demand` is for those for which `wanted` is true.
+    pub fn windows(&mut self, rel: &Rel, demand: &Demand, wanted: &Scalar) -> Planned<Vec<Branch>> {
         let Rel::Window { input, partition, order, functions } = rel else {
             unreachable!("the caller has matched a window")
         };
-        let read = &(needed | &rel.columns_read()) & &input.columns();
-        let mut branches = self.translate(input, &read)?;
+        let (needed, below) = (&demand.columns, demand.below_window(rel, wanted));
+        let (mut branches, read) = (self.translate(input, &below)?, below.columns);
+        if !below.counts_rows {
+            branches = branches.into_iter().map(|branch| self.without_repeats(branch, &read)).collect();
+            branches = self.without_overlaps(branches, &read);
+        }
         if branches.is_empty() {
             return Ok(branches);
         }
@@ -72,8 +76,6 @@ impl Translator<'_, '_> {
         order: &[SortKey],
         read: &ColumnSet,
     ) -> Vec<Branch> {
-        let branches: Vec<Branch> =
-            branches.into_iter().map(|branch| self.without_repeats(branch, read)).collect();
         if let [pairs] = &branches[..]
             && pairs.select.rows.len() > 1
             && let Some(rows) = self.first_pair(pairs, partition, order, read)
@@ -131,13 +133,24 @@ impl Translator<'_, '_> {
 
     /// If the columns `read` come from one row, that row once however many combinations it is in.
     pub(super) fn without_repeats(&mut self, mut branch: Branch, read: &ColumnSet) -> Branch {
-        if let [row] = Vec::from_iter(self.form.free_in(read.iter().map(|id| &branch.columns[id])))[..] {
-            for (id, value) in branch.columns.iter_mut().filter(|(id, _)| !read.contains(id)) {
-                *value = Scalar::null(id.ty());
-            }
+        if let [row] = Vec::from_iter(self.form.free_in(read.iter().map(|id| &branch.columns[id])))[..]
+            && !self.form.is_of_any_key(row)
+        {
+            branch = branch.with_only(read);
             branch.select = Select::of(row, self.form.exists(branch.select.given(row)));
         }
         branch
+    }
+
+    /// Branches that may hold the same row of the timeline as one, if that row has the same columns `read` in each.
+    fn without_overlaps(&mut self, branches: Vec<Branch>, read: &ColumnSet) -> Vec<Branch> {
+        if self.disjoint_sets(branches.clone()).len() <= 1 {
+            return branches;
+        }
+        match self.overlaid(&Vec::from_iter(branches.iter().map(|branch| branch.clone().with_only(read)))) {
+            Some((_, one)) => vec![one],
+            None => branches,
+        }
     }
 
     /// `seen` are the input's columns that anything reads beside the order.
@@ -234,29 +247,29 @@ impl Translator<'_, '_> {
 
     /// The branches as one, each of whose rows is a row of the timeline.
     pub(super) fn side_by_side(&mut self, mut branches: Vec<Branch>) -> Planned<(Row, Branch)> {
-        let rows = branches
-            .iter()
-            .map(|branch| branch.select.only_row())
-            .collect::<Option<Vec<_>>>()
-            .ok_or(Obstacle::ListsPairs)?;
-        if let [row] = rows[..] {
+        if let [only] = &branches[..]
+            && let Some(row) = only.select.only_row()
+        {
             return Ok((row, branches.remove(0)));
         }
-        let overlay = overlay(
-            &mut self.form,
-            rows.into_iter().zip(branches.iter().map(|branch| &branch.select.filter[..])).collect(),
-        );
+        let (overlay, joined) = self
+            .overlaid(&branches)
+            .filter(|(overlay, _)| overlay.is_disjoint())
+            .ok_or(Obstacle::ListsPairs)?;
+        Ok((overlay.row, joined))
+    }
+
+    /// Each row of the timeline that is in any of the branches, once. `None` if it may have other values in another.
+    fn overlaid(&mut self, branches: &[Branch]) -> Option<(Overlay, Branch)> {
+        let parts =
+            branches.iter().map(|branch| Some((branch.select.only_row()?, &branch.select.filter[..])));
+        let overlay = overlay(&mut self.form, parts.collect::<Option<_>>()?);
         let mut joined = Branch { select: Select::of(overlay.row, Vec::new()), ..Branch::default() };
         for &id in branches[0].columns.keys() {
             let values = branches.iter().map(|branch| branch.columns[&id].clone()).collect();
-            joined.columns.insert(
-                id,
-                common(&mut self.form, &overlay, values)
-                    .filter(|_| overlay.is_disjoint)
-                    .ok_or(Obstacle::ListsPairs)?,
-            );
+            joined.columns.insert(id, common(&mut self.form, &overlay, values)?);
         }
-        Ok((overlay.row, joined))
+        Some((overlay, joined))
     }
 
     /// If a frame is a range of days, its rows as those of a self-join.
