@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use trefoil_gates::{Circuit, Tally, Wire};
+use trefoil_operators::segments::offer_stored_orders;
 use trefoil_operators::{Faults, Table, share_tables};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
@@ -71,6 +72,12 @@ impl<'a> Lowering<'a> {
         (circuit.shuffles, circuit.costs) = (options.sort.shuffles, options.costs);
         let orders =
             if options.scans { Orders::stored(&mut circuit, schema, sizes) } else { Orders::default() };
+        let stored_orders = if options.scans {
+            trefoil_ingest::stored_orders(&mut circuit, schema, sizes)
+        } else {
+            Vec::new()
+        };
+        offer_stored_orders(&mut circuit, stored_orders);
         Lowering {
             circuit,
             faults,

@@ -8,6 +8,7 @@ mod frames;
 mod kinds;
 mod lanes;
 mod regroup;
+mod stored_order;
 mod ties;
 mod tournament;
 mod values;
@@ -22,7 +23,8 @@ use trefoil_gates::{Circuit, Shape, Wire};
 pub use by_kind::Kinds;
 pub use fold::Op;
 pub(crate) use lanes::Lanes;
-pub use regroup::{Boundaries, Regrouped};
+pub use regroup::{Boundaries, Gathered, Regrouped};
+pub use stored_order::offer_stored_orders;
 pub use values::{Reach, aggregate, one_row, total_to};
 pub use windows::Partitions;
 

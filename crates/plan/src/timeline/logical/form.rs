@@ -226,10 +226,14 @@ pub struct Storage {
     pub rows: usize,
     /// For each of its tables, where the rows lie, and a bound on their number.
     pub tables: BTreeMap<usize, (TagRange, usize)>,
+    /// The columns, with their tables, that have a stored order.
+    pub ordered: BTreeSet<(usize, usize)>,
 }
 
 /// The rows and columns of one query. Equal definitions are one column, whatever the rows that they bind.
 pub struct Form {
+    /// See [`Storage::ordered`].
+    pub ordered: BTreeSet<(usize, usize)>,
     ids: ColumnIds,
     ranges: Vec<Range>,
     signatures: Signatures,
@@ -251,7 +255,7 @@ pub struct Form {
 impl Form {
     /// An empty form, whose columns are numbered from `ids`.
     pub fn new(ids: ColumnIds, storage: Storage) -> Form {
-        let Storage { is_key_nullable, is_date_nullable, first_of_key, rows, tables } = storage;
+        let Storage { is_key_nullable, is_date_nullable, first_of_key, rows, tables, ordered } = storage;
         let (ranges, signatures, picks, folds, columns, definitions, date_type) = Default::default();
         let mut form = Form {
             ids,
@@ -266,6 +270,7 @@ impl Form {
             is_date_nullable,
             date_type,
             tables,
+            ordered,
         };
         form.new_row(TagRange::HEAD, rows, |form, head| {
             form.define(Definition::Flag(head, first_of_key), Type::Boolean)

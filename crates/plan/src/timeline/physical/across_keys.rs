@@ -69,7 +69,8 @@ fn by_sorting(c: &mut Circuit, window: &WindowAcrossKeys, inputs: Inputs, order:
     let class = Regrouped::class(partition.iter().flat_map(|value| value.equality_key(c)));
     let key = [&order[..], &class].concat();
     let payload: Vec<Wire> = arguments.iter().flat_map(Value::wires).chain([rows]).collect();
-    let sorted = Regrouped::new(c, shape, &key, &payload);
+    let sort = if order.is_empty() { Regrouped::by_equality } else { Regrouped::new };
+    let sorted = sort(c, shape, &key, &payload);
     let partitions = Partitions {
         whole: sorted.runs(c, &class),
         peers: sorted.runs(c, &key),

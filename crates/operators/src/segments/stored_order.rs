@@ -1,0 +1,61 @@
+//! Finding a stored order that brings equal values together.
+
+use std::collections::BTreeSet;
+
+use trefoil_circuits::sort::{Placement, StoredOrder, placement};
+use trefoil_gates::{Circuit, Wire};
+
+use super::Segments;
+
+/// The orders that a circuit can use.
+#[derive(Default)]
+struct Offered(Vec<StoredOrder>);
+
+/// Lets the circuit's operators use these orders.
+pub fn offer_stored_orders(c: &mut Circuit, orders: Vec<StoredOrder>) {
+    c.notes::<Offered>().0 = orders;
+}
+
+/// The way into a stored order and back, and the runs there.
+pub(super) struct InOrder {
+    pub placement: Placement,
+    /// The rows that agree in the columns that are used.
+    pub runs: Segments,
+    /// If those are all its columns: the timeline's keys, and the rows of each run that have one key.
+    keys: Option<[Segments; 2]>,
+}
+
+impl InOrder {
+    /// The order whose leading columns are most of the `bits`, and the bits that it lacks. Only an order
+    /// that is used whole `is_stable`.
+    pub fn find(c: &mut Circuit, bits: &[Wire], is_stable: bool) -> Option<(InOrder, Vec<Wire>)> {
+        let wanted = BTreeSet::from_iter(bits.iter().copied().filter(|bit| bit.as_constant().is_none()));
+        let prefixes = c.notes::<Offered>().0.iter().flat_map(|order| {
+            let columns = order.columns.len();
+            (if is_stable { columns } else { 1 }..=columns).map(move |depth| (order, depth))
+        });
+        let serving = prefixes.filter_map(|(order, depth)| {
+            let served = BTreeSet::from_iter(order.columns[..depth].concat());
+            served.is_subset(&wanted).then(|| (order, depth, Vec::from_iter(&wanted - &served)))
+        });
+        let (order, depth, lacking) = serving.min_by_key(|(_, _, lacking)| lacking.len())?;
+        let StoredOrder { shape, columns, first_of_key, ranks, firsts } = order.clone();
+        let keys = (depth == columns.len())
+            .then(|| [first_of_key, firsts[depth]].map(|it| Segments::new(shape, it)));
+        let runs = Segments::new(shape, firsts[depth - 1]);
+        Some((InOrder { placement: placement(c, shape, &ranks)?, runs, keys }, lacking))
+    }
+
+    /// The rows of each run that were in one of the timeline's `segments`. The order must be stable.
+    pub fn runs_within(&self, c: &mut Circuit, segments: Segments) -> Segments {
+        match self.keys {
+            _ if segments.first == Wire::ZERO => self.runs,
+            Some([keys, runs]) if keys.first == segments.first => runs,
+            _ => {
+                let numbers = segments.numbers(c);
+                let numbers = self.placement.forward(c, &numbers);
+                self.runs.split_by(c, &numbers)
+            }
+        }
+    }
+}
