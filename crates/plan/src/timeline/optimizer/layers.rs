@@ -136,9 +136,7 @@ impl Optimizer<'_, '_> {
         let c = self.memo.circuit();
         let gates = c.cost_since(sample.mark, wires).products * sample.cases as u64 / rows;
         let operations = sample.operations + (c.size() - sample.operations) * sample.cases;
-        if gates > self.memo.sorts.ceiling.unwrap_or(GATES_TO_SORT)
-            || operations > self.memo.emitted.max_operations
-        {
+        if gates > GATES_TO_SORT || operations > self.memo.emitted.max_operations {
             return Err(Obstacle::TooExpensive);
         }
         Ok(())

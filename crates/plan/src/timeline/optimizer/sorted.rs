@@ -3,7 +3,7 @@
 use trefoil_gates::Checkpoint;
 use trefoil_sql::{Scalar, Type};
 
-use super::{FEW_CASES, Memo, Optimizer, folds, ranges};
+use super::{Memo, Optimizer, folds, ranges};
 use crate::timeline::logical::form::{Definition, Kind, Row};
 use crate::timeline::logical::lookup::{Equality, Lookup};
 use crate::timeline::physical::{Matching, MatchingScan, NodeId, Operator, Relation};
@@ -33,8 +33,6 @@ pub struct Sorts {
     are_taken: bool,
     /// The sources and targets of the lookups that are being planned by scans alone.
     by_scans: Vec<[Row; 2]>,
-    /// The products a row from which scans have lost against a sort that is planned already.
-    pub(super) ceiling: Option<u64>,
 }
 
 impl Memo<'_> {
@@ -146,18 +144,7 @@ pub fn look_up<'o, 'a>(
     if !others.is_empty() && shared_values(o, lookup, &equalities) > MAX_VALUES_BESIDE_A_RULE {
         return by_sorting(o).or_else(|_| by_scans_alone(o));
     }
-    let outer = o.memo.sorts.ceiling;
-    // To go through the values for a rule takes long, and a sample of them can tell whether the sort wins.
-    if !others.is_empty()
-        && shared_values(o, lookup, &equalities) > FEW_CASES
-        && let Ok((of_sort, _)) = o.costed(by_sorting)
-    {
-        let rows = o.memo.emitter().timeline(o.path).keys.shape.rows() as u64;
-        o.memo.sorts.ceiling = Some(SORT_GATE_WEIGHT * of_sort.products / rows);
-    }
-    let planned = unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, by_scans_alone, by_sorting);
-    o.memo.sorts.ceiling = outer;
-    planned
+    unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, by_scans_alone, by_sorting)
 }
 
 /// A lookup whose residual predicates are equalities, and perhaps a range of one value.
