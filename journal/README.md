@@ -45,6 +45,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [between-rows](between-rows.md): bands, tournaments and skipped peers: the conditions between two rows that used to sort.
 - [spelling](spelling.md): queries that mean the same, and a grammar that checks that they cost the same; CTEs planned once.
 - [sorting-within-keys](sorting-within-keys.md): a patient's rows in another order for a while, and totals of totals.
+- [joins-within-a-key](joins-within-a-key.md): rules beside equalities, a sort of the projection alone, and the first pair of a join.
+- [no-listed-pairs](no-listed-pairs.md): duplicates that cannot matter, joins across keys as folds, and tight bounds on results.
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
 - [joins-by-sorting](joins-by-sorting.md): the other joins; which list their pairs, and which only sum them.
 - [disclosure-policy](disclosure-policy.md): why there are two sets of rules with a steward between them, and how cells are masked.

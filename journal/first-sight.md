@@ -23,6 +23,17 @@ of its queries that 63f624c can plan. After rules were written with each set in 
 
 What is left over 3,200 mostly has to sort: it joins on something other than the patient, ranks all patients, or groups by a 56-bit code.
 
+## Sets 4 and 5
+
+Set 4 was written before the rules for [joins within a key](joins-within-a-key.md) were finished, and set 5 was held back until they were. A model wrote both.
+
+| set | mean at `8b0ad91` | at first sight with the rules | of the analysts' then | over 3,200, before and after |
+| --- | --- | --- | --- | --- |
+| 4 | 183 | 154 | 128 | 2, 2 |
+| 5 | 250 | 188 | 122 | 5, 4 |
+
+Both miss the goal: the rules that were written for sets 1 to 4 removed one of set 5's five cliffs. All five sets have been [in view](no-listed-pairs.md) since.
+
 ## Set 1
 
 | query | open | default policy |

@@ -6,7 +6,7 @@ Of 120 cohort queries that were written from the schema alone, 21 cost more than
 more of their kind we wrote 50 queries that each have an unusual condition between two rows. Their geometric mean at `8b0ad91` was 3,260,
 and 15 cost more than 10,000. Nearly all of those had fallen out of the timeline altogether, into joins that sort by the 64-bit key.
 
-Figures are AND gates for each of 75 million rows, under the default policy, without blocks. Some rows are from 60 more queries, written
+Figures are AND gates for each of 75 million rows, under the default policy. Those of the first table are from `ed4d51c`; [the second](#the-rules-on-top-of-010) is from today's planner. Some rows are from 60 more queries, written
 later in the same way, and for those "before" is the commit just before their rule. Thirteen of them all are now in `workload/more`.
 
 | shape | what does it | before | after |
@@ -36,6 +36,28 @@ later in the same way, and for those "before" is the commit just before their ru
 | the longest stay of the year before each admission | a sliding extreme | 31,410 | 7,839 |
 | the charges of the 90 days after a discharge | a difference of two ranges | 55,210 | 15,763 |
 | episodes of each of three diagnoses | runs within a class | 7,649 | 4,264 |
+
+## The rules on top of 0.1.0
+
+0.1.0 was released without these rules. Adding them alone took the weighted mean of all `workload/` from 1,690 to 1,250, and its p95 from 9,186 to 4,616.
+
+| rule | query | `e31de846` | with the rules |
+| --- | --- | --- | --- |
+| a neighbour by its number | `next_by_row_number` | 29,170 | 191 |
+| a neighbouring period | `year_to_year` | 22,322 | 160 |
+| the first pair | `first_pair_index` | 20,073 | 311 |
+| the first of each branch | `first_left_join`; `first_outcome_or_death`; `first_of_either` | 24,932; 11,770; 10,405 | 311; 368; 158 |
+| stretches that do not overlap | `drugs_on_admission` | 24,493 | 2,776 |
+| a sort of the projection | `overlapping_pairs`; `active_fills_on_admission`; `mortality_exists` | 13,461; 8,206; 2,935 | 1,641; 1,426; 978 |
+| equalities pass through rules | `early_refill_same_drug`; `same_hospital_readmission` | 3,306; 4,585 | 294; 2,308 |
+| a fold by kind | `same_hospital_join`; `mean_age_at_visit_raw` | 2,794; 5,020 | 655; 1,920 |
+| runs within a class | `episodes_of_care`; `treatment_episodes` | 7,708; 623 | 4,680; 215 |
+| bounds through `FLOOR` and `LEAST` | `kaplan_meier`; `life_table_dx309` | 692; 524 | 343; 340 |
+| a window across keys moves back | `high_cost_persistence` | 130,953 | 47,972 |
+
+One query got dearer, `next_drug_after_861`, from 388 to 550, until the counting sort came. Three of 0.1.0's fixes had to be made again in the new code:
+a running count must know its direction (W10), what can fail is worked out only in the rows that reach it (W14), and bounds are exact fractions (W3).
+One rule was wrong ([W1162](bugs/W1162-a-neighbour-on-either-side.md)), so `judge random --class shapes` now draws from a grammar of each rule's shape and its near misses.
 
 ## An equality makes a longer key
 
@@ -90,13 +112,6 @@ row of its own, which belongs to the key, and those are compared.
 - Whether a row has a match was asked beside the count of its matches. Always letting the count tell cost 200 more in a join by
   `encounter_id`, and saved 900 in another, so both are costed.
 - The number of an episode was worked out in 27 bits, only to see where it changes. It changes where something is added to it.
-
-## A wrong error
-
-`WHERE e.length_of_stay > 0 AND EXISTS (... 1000 / e.length_of_stay < p.zip3)` ended in a division by zero. A rule had made the quotient a
-value of the target, and such values are worked out in all rows of their table. Each part of a condition between rows that can fail now
-stands behind its own row's other conditions. It is still worked out for a row that has no match, where PostgreSQL might not get to it. Going through the values of a divisor
-raised the same error for a case that no row has, so that is no longer done.
 
 ## What we weighed and did not build
 

@@ -18,14 +18,16 @@ One canonical tree for each meaning would have to decide the equivalence of quer
 `judge/tests/spellings/grammar.txt` lists the spellings of each meaning, and meanings nest. The test compiles every query that departs from the first
 spelling in one place, and twelve at random for each question. None may cost more than 1.5 times the cheapest, and each is compared with PostgreSQL on hostile data.
 
-Six spellings miss that ratio. The grammar marks them, and they are held to 6.
+Six spellings once missed that ratio. Each was a general gap:
 
-| spelling | gates a row | the cheapest |
+| spelling | gates a row | the rule |
 | --- | --- | --- |
-| `DENSE_RANK` by drug, at least 3, for `COUNT(DISTINCT drug_id) >= 3` | 321 | 63 |
-| a correlated `MIN` of later dates, compared with the row's own, for `EXISTS` in a window | 85 | 34 |
-| `MAX(CASE ...)` over a `LEFT JOIN`, for `EXISTS` | up to 50 | 26 |
-| `HAVING BOOL_OR` for the cohort or for the window, or a correlated `MIN` for the index date, with another roundabout spelling | up to 1.8 times | |
+| `DENSE_RANK` by drug, at least 3 | 321 to 63 | some row has a dense rank of `n` just if there are `n` values |
+| a correlated `MIN` of later dates, compared with the row's own | 85 to 34 | a bound on the nearest date is a window of days |
+| `MAX(CASE ...)` over a `LEFT JOIN` | 42 to 27 | the matched and the unmatched rows are all rows; a flag that needs a match need not ask for one |
+| `HAVING BOOL_OR` | 1.8 times | `true OR x` was not folded once a conjunct was known |
+| a correlated `MIN` for the index date, after a `UNION` | 113 to 88 | one `EXISTS` implies another whatever its row is called, and so does an `OR` of such |
+| a join back to the index visit, and on to a fill | 73 to 49 | a date that equals the index date is replaced by it in the other conditions |
 
 ## CTEs
 

@@ -11,7 +11,7 @@ A coordinator knows a finished part only until it restarts, so the first part wa
 **Fix.** `DISTINCT` aggregates of one column share one sort, whatever their filters (`plan/src/general/distinct.rs`). The policy is unchanged. On the same 6,320 rows, with `SET join_rows = 8192`, it sends 64.3 MB
 in 735 rounds, against 61.9 MB in 734 at `8b0ad91`. Without that setting it sends 1.81 GB, against 1.98 then and 3.18 before the fix.
 
-**What is left.** The join must carry the second side's patient. The test allows a study 4.2 times the gates of the open policy, as at `8b0ad91`, and it takes 4.27. Three attempts failed:
+The test allows a study 4.2 times the gates of the open policy, as at `8b0ad91`, and that left 4.27. It holds now that [the pairs are not listed](../no-listed-pairs.md). Three attempts before that failed:
 
 - To fold the sorted groups by a scan, in place of counting them side by side, cost 1.5% more.
 - To sort each side's patients apart, with nothing else moving along (`a5ea35a5`), gave 4.26.
@@ -20,6 +20,6 @@ in 735 rounds, against 61.9 MB in 734 at `8b0ad91`. Without that setting it send
 **Which promise.** No promise bounds the traffic: the 4% is what [S11](S11-join-on-a-provider-counted-one-side.md)'s fix costs. What broke is P35, and 4% would not mend that. The jobs were getting on, with a
 small share of the processors. One that is cut off at 120 s would begin again and be as slow, and a sort at full size takes longer than that with no fault.
 
-**Test.** `the_counts_of_one_side_s_patients_share_a_sort` and `known_issue_a_join_that_is_not_on_the_patient_costs_much_more_under_a_study` in `judge/tests/spellings.rs`; the answers are in `judge/tests/sorting/groups.sql`.
+**Test.** `the_counts_of_one_side_s_patients_share_a_sort` and `a_join_that_is_not_on_the_patient_costs_little_more_under_a_study` in `judge/tests/spellings.rs`; the answers are in `judge/tests/sorting/groups.sql`.
 
 **Cost.** None.

@@ -296,3 +296,27 @@ fn a_public_table_whose_rows_are_not_known_cannot_be_read() {
         trefoil_sql::parse(&schema, "SELECT COUNT(*) FROM visits JOIN codes USING (code)").err().unwrap();
     assert!(error.message.starts_with("the rows of codes are not known"), "{error}");
 }
+
+#[test]
+fn a_rule_does_not_fire_for_a_shape_that_is_nearly_its_own() {
+    let mut oracle = Oracle::open().unwrap();
+    oracle.load(&Data::hostile(&oracle.schema, 1, 2)).unwrap();
+    for_each_method(&mut oracle, |oracle| assert_all_right(oracle, include_str!("planner/near_misses.sql")));
+}
+
+#[test]
+fn no_pair_is_listed_and_no_row_is_sent_that_cannot_matter() {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    let options = Options {
+        disclosure: Some(Disclosure { suppresses: true, ..Disclosure::approved(11) }),
+        ..Options::default()
+    };
+    for sql in queries(include_str!("planner/budgets.sql")) {
+        let mut numbers = sql.split_whitespace().flat_map(str::parse::<u64>);
+        let [gates_per_row, result_rows] = [(); 2].map(|()| numbers.next().unwrap());
+        let query = compile(&schema, &sizes, sql, &options).unwrap();
+        let (gates, rows) = (query.graph.cost().gates / 75_000_000, query.result.padded_rows() as u64);
+        assert!(gates <= gates_per_row && rows <= result_rows, "{gates} gates, {rows} rows:\n{sql}");
+    }
+}

@@ -1,0 +1,89 @@
+# Joins that list no pairs, and results no larger than they can be
+
+## The problem
+
+The mean cost of `workload/` was five times its geometric mean. A few queries fell out of the timeline: one obstacle anywhere had every pair
+of a join listed, and all above it sorted by 64-bit tokens. Rules for single shapes had [removed one in five](first-sight.md#sets-4-and-5) of a new set's such cliffs.
+So `costs --obstacles` now ranks the causes by their part of the mean, and each mechanism below removes a cause.
+
+Figures are AND gates for each of 75 million rows, from `costs --guarded`, before and after that mechanism. Named queries are in `workload/`.
+The others are probes. A model wrote those, after it had read the planner, so they show that a mechanism works and not how often it is needed.
+
+| over all 325 queries | weighted mean | p95 | worst | geometric mean |
+| --- | --- | --- | --- | --- |
+| `e31de846` | 1,690 | 9,186 | 130,953 | 288 |
+| with [joins within a key](joins-within-a-key.md) | 1,250 | 4,616 | 47,972 | 242 |
+| and the counting sort | 1,140 | 4,286 | 46,655 | 229 |
+| and this page | 917 | 4,206 | 40,399 | 221 |
+
+## Duplicates that cannot matter
+
+A rule had dropped a `DISTINCT` only directly under an aggregate that ignores duplicates. Now each relation is told, from the top, which columns are read
+and whether anything counts its rows (`Demand`). If nothing does, a `DISTINCT` is skipped, a join is a test for a match, and a union's branches may share rows.
+
+| | before | after |
+| --- | --- | --- |
+| patients among the `DISTINCT` pairs of a stay and a fill | 27,794 | 75 |
+| `RANK() = 1`, `DENSE_RANK` and `MIN() OVER` above a join | 9,615 to 14,293 | 44 to 53 |
+| a `UNION` of two filters of one table, with a code or the hospital | 6,967 to 10,383 | 79 to 158 |
+| a `UNION` of admissions and discharges, joined to fills | 14,458 | 709 |
+| dbplyr's `SELECT DISTINCT *` before each join | 1,872 | 30 |
+
+## Weights in place of pairs, and answers that move back
+
+A join that is not on the patient keeps one side in the timeline. The other becomes rows that every key sees, so whatever is asked of it is a fold: one sort, and
+the answer moves back. Groups across keys are done likewise. Counts of each side's patients are then scans again. Aggregates that need different rows are planned apart and put together.
+
+This is not always cheaper than the general planner, which sorts only the tables that are read. So it is a second draft of the whole query, made only if the
+first costs more than a sort, and the cheaper is kept.
+
+| | before | after |
+| --- | --- | --- |
+| `ed_prescribing_by_hospital` | 23,566 | 4,221 |
+| `prescribing_by_visit` | 23,314 | 3,995 |
+| `same_day_pairs` | 28,920 | 2,521 |
+| `ed_then_admitted` | 9,068 | 2,966 |
+| `provider_panels` | 10,852 | 6,729 |
+| distinct visits on each side of a left join on `encounter_id` | 41,918 | 6,116 |
+| the patients of providers with 100 visits | 39,215 | 11,383 |
+
+A percentile takes weights too: it sorts the rows once, and finds its rank in a running sum.
+
+## The patient's number, and compaction by a shuffle
+
+Where a token is only compared, grouped, ordered or counted, the key's number in the timeline stands for it: 27 bits for 64. Wide rows are compacted by one shuffle,
+for 4 gates a bit, where the network took one for every two of its 27 layers. The two were counted together.
+
+| | before | after |
+| --- | --- | --- |
+| `transfers_between_hospitals` | 46,401 | 40,399 |
+| `new_drugs_after_discharge` | 30,142 | 24,688 |
+| `standardised_mortality` | 18,358 | 12,771 |
+| `observed_expected_stay` | 16,599 | 11,740 |
+| `spending_deciles` | 8,650 | 6,896 |
+
+## A result's bound
+
+`HAVING COUNT(*) >= c` leaves at most one group for every `c` rows, and so does the policy's least cell. `ROW_NUMBER() <= n` leaves `n` rows for each partition.
+
+| | before | after |
+| --- | --- | --- |
+| codes with 10,000 visits, in order | 5,806 | 3,314 |
+| all codes by their patients, in order | 5,749 | 3,529 |
+| the five commonest codes of each hospital | 10,054, in 60.8 million rows | 6,610, in 128 rows |
+
+## Quotients that are only compared
+
+A quotient is compared by multiplying, where its rounding cannot change the outcome. That took 9,086 from `high_cost_persistence`, and the mechanisms above another 11,400.
+
+## What failed, or was not built
+
+- **Costing the sort first,** so that a sample of cases could end a hopeless enumeration early. It gained nothing, planned slower, and made one query a tenth dearer.
+- **Half of the planning budget for the second draft.** A draft that fails spends all that it is given, so it has a quarter.
+- **Tightening a result under a small `LIMIT`.** Picking the first rows is cheaper than bringing all together.
+- **Narrow counts of matches, or assuming one match.** Either makes a query fail on some data, where today it is answered.
+
+## What is left
+
+Pairs are still listed where a group or a window reads wide columns of both rows (`transfers_between_hospitals`, `new_drugs_after_discharge`, `LAG` above a join).
+A quarter of the queries take more than 0.3 s to plan, as before: every alternative is costed by emitting its gates.
