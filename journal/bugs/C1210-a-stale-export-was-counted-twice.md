@@ -4,8 +4,8 @@
 
 **Cause.** A batch's MAC covers its name, so that the parties cannot tell which nights had equal rows. So nobody could tell.
 
-**Fix.** Each batch carries a MAC of each table, over a checksum of its rows and the batch's name. The client fetches those of its latest batches, works out what its own
-tables' MACs would have been under each name, and refuses a match (`client/src/upload/stale.rs`).
+**Fix.** Each batch carries a MAC of each table, over a checksum of its rows and the batch's nonce ([C1104](C1104-table-macs-showed-which-tables-changed.md)). The client fetches those of its latest batches, works out what its own
+tables' MACs would have been under each nonce, and refuses a match (`client/src/upload/stale.rs`).
 
 | way | why not |
 | --- | --- |

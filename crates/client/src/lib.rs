@@ -12,4 +12,5 @@ pub mod remerge;
 pub mod retention;
 pub mod schema;
 pub mod synth;
+pub mod token;
 pub mod upload;

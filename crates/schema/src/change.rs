@@ -74,6 +74,7 @@ impl Comparison {
         }
         self.declarations(Some(old), new);
         self.rules(old, new);
+        self.unique_keys(old, new);
         match (old.index(), new.index()) {
             (before, now) if before == now => {}
             (_, now) if now.is_empty() => self.allow(&new.name, "loses its index"),
@@ -141,6 +142,17 @@ impl Comparison {
             } else {
                 self.refuse(&new.name, format!("gains CHECK ({}), which stored rows may break", rule.text));
             }
+        }
+    }
+
+    fn unique_keys(&mut self, old: &Table, new: &Table) {
+        let [before, now] =
+            [old, new].map(|table| Vec::from_iter(table.unique_keys.iter().map(|key| key.describe(table))));
+        for key in before.iter().filter(|key| !now.contains(key)) {
+            self.allow(&new.name, format!("loses the {key}"));
+        }
+        for key in now.iter().filter(|key| !before.contains(key)) {
+            self.allow(&new.name, format!("gains the {key}, which is checked within each later batch"));
         }
     }
 

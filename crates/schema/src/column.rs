@@ -129,6 +129,11 @@ impl Column {
         }
     }
 
+    /// The part of one of its texts that counts in a comparison.
+    pub fn compared<'t>(&self, text: &'t str) -> &'t str {
+        if self.is_padded { text.trim_end_matches(' ') } else { text }
+    }
+
     pub(crate) fn show(&self, ordinal: i128) -> String {
         self.ty.datum(ordinal).unwrap_or(Datum::Null).to_string()
     }

@@ -13,7 +13,7 @@ use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
 use crate::constant::without_casts;
-use crate::reference::UniqueKey;
+use crate::unique_key::UniqueKey;
 use crate::{Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, TablePrivacy, Type, check, privacy};
 
 /// Every byte of declared width is eight planes for every row, used or not.
@@ -48,7 +48,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     let statements =
         Parser::parse_sql(&PostgreSqlDialect {}, ddl).map_err(|error| SchemaError(error.to_string()))?;
     let (mut tables, mut inserts) = (Vec::<Table>::new(), Vec::new());
-    let (mut creations, mut unheeded) = (Vec::new(), Vec::new());
+    let mut unheeded = Vec::new();
     for statement in &statements {
         match statement {
             Statement::CreateTable(create) => {
@@ -61,7 +61,6 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
                     unheeded.push(why.clone());
                     table(&without_casts(create), hospitals).map_err(|_| SchemaError(why))
                 })?);
-                creations.push(create);
             }
             Statement::CreateIndex(create) => {
                 index(create, &mut tables).map_err(|why| SchemaError(format!("`{create}`: {why}")))?;
@@ -79,7 +78,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
             }
         }
     }
-    let references = references(&inserts, &creations, &mut tables)?;
+    let references = references(&inserts, &mut tables)?;
     if tables.is_empty() {
         return Err(SchemaError("there is no CREATE TABLE in it for hospitals to fill".to_owned()));
     }
@@ -117,23 +116,19 @@ fn check_depth(ddl: &str) -> Result<(), SchemaError> {
 }
 
 /// Takes out of `tables` those that `inserts` fill.
-fn references(
-    inserts: &[&Insert],
-    creations: &[&CreateTable],
-    tables: &mut Vec<Table>,
-) -> Result<Vec<Reference>, SchemaError> {
+fn references(inserts: &[&Insert], tables: &mut Vec<Table>) -> Result<Vec<Reference>, SchemaError> {
     let mut references: Vec<Reference> = Vec::new();
+    let mut taken_keys = std::collections::BTreeMap::new();
     for insert in inserts {
         let name =
             if let TableObject::TableName(name) = &insert.table { last_name(name) } else { String::new() };
         let filled = tables.extract_if(.., |table| table.name == name);
         references.extend(filled.map(|table| Reference { table, rows: Vec::new(), unknown: None }));
         let reference = references.iter_mut().find(|reference| reference.table.name == name);
-        let create = creations.iter().find(|create| last_name(&create.name) == name);
-        let Some((public, create)) = reference.zip(create) else {
+        let Some(public) = reference else {
             return Err(SchemaError(format!("INSERT INTO {name}: there is no such table")));
         };
-        if let Err(why) = public.insert(insert, &unique_keys(create, &public.table)) {
+        if let Err(why) = public.insert(insert, taken_keys.entry(name.clone()).or_default()) {
             let why = format!("INSERT INTO {name}: {why}");
             if !public.was_taken(insert) {
                 return Err(SchemaError(why));
@@ -173,6 +168,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
         name: last_name(&create.name),
         columns: Vec::new(),
         rules: Vec::new(),
+        unique_keys: Vec::new(),
         table_group: 0,
         key_column: None,
         order_column: None,
@@ -196,6 +192,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
     for constraint in &create.constraints {
         constrain(constraint, &mut table)?;
     }
+    table.unique_keys = unique_keys(create, &table);
     for column in &mut table.columns {
         if column.name == HOSPITAL_COLUMN {
             cut_to_members(column, hospitals)?;
@@ -205,8 +202,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
     Ok(table)
 }
 
-/// Uniqueness and references span hospitals, so no uploader could check them. They are accepted,
-/// and nothing relies on them.
+/// References span batches, so no uploader could check them. They are accepted, and nothing relies on them.
 fn constrain(constraint: &TableConstraint, table: &mut Table) -> Result<(), String> {
     match constraint {
         TableConstraint::Check(constraint) => check::apply(&constraint.expr, table)?,
@@ -335,6 +331,10 @@ fn index(create: &CreateIndex, tables: &mut [Table]) -> Result<(), String> {
     }
     let columns =
         create.columns.iter().map(|part| indexed_column(part, table)).collect::<Result<Vec<_>, _>>()?;
+    if create.unique {
+        let nulls_are_equal = create.nulls_distinct == Some(false);
+        table.unique_keys.push(UniqueKey { columns: columns.iter().copied().collect(), nulls_are_equal });
+    }
     if table.key_column.is_none() {
         table.key_column = columns.first().copied();
         table.order_column = columns.iter().copied().find(|&column| Some(column) != table.key_column);

@@ -24,6 +24,7 @@ mod reference;
 mod rule;
 mod secondary_index;
 mod sizes;
+mod unique_key;
 mod version;
 
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,7 @@ pub use reference::Reference;
 pub use rule::Rule;
 pub use secondary_index::SecondaryIndexLayout;
 pub use sizes::{Extent, Sizes};
+pub use unique_key::UniqueKey;
 pub use version::{Definition, SchemaRecord, SchemaVersion};
 
 /// The column, in any table, in which a hospital's rows must hold its own number.
@@ -69,6 +71,9 @@ pub struct Table {
     /// The `CHECK`s that are not in the columns' domains. Only an uploader needs them, so a planner is not sent them.
     #[serde(skip)]
     pub rules: Vec<Rule>,
+    /// They hold only within a batch, so a planner is not sent them either.
+    #[serde(skip)]
+    pub unique_keys: Vec<UniqueKey>,
     /// The number of the table group that stores the table.
     pub table_group: usize,
     /// The column that is the table group's key, if the table has an index.

@@ -1,6 +1,6 @@
 //! Public tables, such as code lists, whose rows are part of the schema.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 use sqlparser::ast::{
@@ -9,7 +9,7 @@ use sqlparser::ast::{
 
 use crate::constant::{spelling, without_casts};
 use crate::ddl::column_number;
-use crate::{Column, Datum, Table};
+use crate::{Column, Datum, Table, UniqueKey};
 
 /// A table that the DDL fills with `INSERT`. Everyone knows its rows; no hospital uploads to it, and it is
 /// in no table group.
@@ -21,20 +21,17 @@ pub struct Reference {
     pub unknown: Option<String>,
 }
 
-/// A `PRIMARY KEY` or a `UNIQUE` constraint.
-pub(crate) struct UniqueKey {
-    pub columns: BTreeSet<usize>,
-    pub nulls_are_equal: bool,
-}
-
 impl Reference {
-    /// Adds the rows of `INSERT INTO table VALUES ...`. The table has the `unique_keys`.
-    pub(crate) fn insert(&mut self, insert: &Insert, unique_keys: &[UniqueKey]) -> Result<(), String> {
+    /// Adds the rows of `INSERT INTO table VALUES ...`, and their keys to those that are `taken`.
+    pub(crate) fn insert(
+        &mut self,
+        insert: &Insert,
+        taken: &mut HashSet<(usize, Vec<Datum>)>,
+    ) -> Result<(), String> {
         let (Values { rows, explicit_row: _, value_keyword: _ }, on) = parts(insert).ok_or(
             "write INSERT INTO table VALUES (...), with a value for every column, and no clause but ON CONFLICT DO NOTHING",
         )?;
-        let arbiters = self.arbiters(on, unique_keys)?;
-        let mut taken: HashSet<_> = self.rows.iter().flat_map(|row| self.keys_of(row, &arbiters)).collect();
+        let arbiters: Vec<_> = self.arbiters(on, &self.table.unique_keys)?.into_iter().cloned().collect();
         if self.table.key_column.is_some() {
             return Err("a table that the schema fills is public, and takes no index".to_owned());
         }
@@ -52,8 +49,13 @@ impl Reference {
                     .ok_or_else(|| format!("row {number}: {value} does not fit {}", column.name))
             });
             let row: Vec<Datum> = cells.collect::<Result<_, _>>()?;
-            let keys = self.keys_of(&row, &arbiters);
-            if !keys.iter().any(|key| taken.contains(key)) {
+            let keys = self.keys_of(&row);
+            let mut conflicts =
+                keys.iter().filter(|key| taken.contains(key)).map(|key| &self.table.unique_keys[key.0]);
+            if !conflicts.clone().any(|key| arbiters.contains(key)) {
+                if let Some(key) = conflicts.next() {
+                    return Err(format!("row {number} repeats the {}", key.describe(&self.table)));
+                }
                 taken.extend(keys);
                 self.rows.push(row);
             }
@@ -107,18 +109,14 @@ impl Reference {
         Ok(chosen)
     }
 
-    /// The values of those `keys` in which `row` can conflict, each with its key's number.
-    fn keys_of(&self, row: &[Datum], keys: &[&UniqueKey]) -> Vec<(usize, Vec<Datum>)> {
+    /// The values of the keys in which `row` can conflict, each with its key's number.
+    fn keys_of(&self, row: &[Datum]) -> Vec<(usize, Vec<Datum>)> {
         let value = |&column: &usize| match &row[column] {
-            Datum::Text(text) if self.table.columns[column].is_padded => {
-                Datum::Text(text.trim_end_matches(' ').into())
-            }
+            Datum::Text(text) => Datum::Text(self.table.columns[column].compared(text).into()),
             other => other.clone(),
         };
-        let values = keys.iter().map(|key| key.columns.iter().map(value).collect::<Vec<_>>()).enumerate();
-        values
-            .filter(|(number, values)| keys[*number].nulls_are_equal || !values.contains(&Datum::Null))
-            .collect()
+        let keys = self.table.unique_keys.iter().enumerate().filter(|(_, key)| key.applies_to(row));
+        keys.map(|(number, key)| (number, key.columns.iter().map(value).collect())).collect()
     }
 }
 

@@ -48,7 +48,7 @@ pub struct Batch {
     pub nonce: Digest,
     /// Its raw shares, and how they are encoded.
     pub manifest: Manifest,
-    /// A MAC of each table's rows and the batch's name, by which the hospital knows a stale export. There may be none.
+    /// A MAC of each table's rows and the nonce, by which the hospital knows a stale export. There may be none.
     pub table_macs: Vec<u64>,
 }
 

@@ -46,13 +46,13 @@ pub enum Request {
         /// Where the lost one lay.
         lost: Folder,
     },
-    /// Asks for the MACs of tables in the hospital's latest batches that are not withdrawn. There are none if the log has
-    /// a batch of this name, since a repeat adds no rows.
+    /// Asks for the MACs of tables in the hospital's latest batches that are not withdrawn. If the log has a batch of
+    /// this name, only that one is listed, since a repeat adds no rows.
     TableMacs(String),
 }
 
-/// Each batch's [`Batch::table_macs`], by its name.
-pub type TableMacs = BTreeMap<String, Vec<u64>>;
+/// Each batch's nonce and [`Batch::table_macs`], by its name.
+pub type TableMacs = BTreeMap<String, (Digest, Vec<u64>)>;
 
 /// A piece of a share object. The pieces of one object come in order, on one connection.
 #[derive(Serialize, Deserialize)]

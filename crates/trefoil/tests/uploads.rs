@@ -81,6 +81,60 @@ fn a_stale_export_is_not_counted_twice() {
 }
 
 #[test]
+fn a_key_is_checked_within_each_new_batch() {
+    let ddl = "CREATE TABLE t (id BIGINT NOT NULL); CREATE TABLE e (id BIGINT);";
+    let network = Network::with_schema(ddl, &["--hospitals", "2"]);
+    let twice = [("t", "id\n1\n2\n1\n")];
+    network.upload_files(1, "old", &twice).succeeds();
+    alter(&network, &ddl.replace("NOT NULL", "PRIMARY KEY")).succeeds();
+    network.upload_files(1, "new", &twice).fails(2, &["row 3 (line 4): its key (id) is that of row 1"]);
+    network.upload_files(1, "old", &twice).succeeds();
+    network.upload_files(2, "other", &[("t", "id\n1\n")]).succeeds();
+    // Rows with a key cannot be the same on two nights, however few they are.
+    Ended::of(&mut network.upload_command(2, "stale", &[("t", "id\n1\n"), ("e", "id\n5\n")]))
+        .fails(2, &["stale"]);
+    assert_eq!(count(&network), "n\n4\n");
+}
+
+#[test]
+fn a_file_and_a_database_link_one_patient_by_the_token() {
+    let ddl = "CREATE TABLE t (id BIGINT NOT NULL, at TIMESTAMP, code VARCHAR(6)); CREATE INDEX ON t (id);";
+    let network = Network::with_schema(ddl, &["--hospitals", "2"]);
+    let key = network.path().join("token.key");
+    let token = |word| Ended::of(support::trefoil().args(["token", word, "--key"]).arg(&key));
+    token("--new-key").succeeds();
+    token("--new-key").fails(2, &["exists"]);
+    token("NULL").fails(2, &["identifier 1 is a mark for NULL"]);
+
+    let mut file =
+        network.upload_command(1, "file", &[("t", "id;at;code\n007;24.03.2024 08:30;NA\n007;;E119  \n")]);
+    Ended::of(file.arg("--token-key").arg(&key)).fails(2, &["--null 'NA'", "--not-null 'NA'"]);
+    Ended::of(file.args(["--null", "NA"])).fails(2, &["--date-format"]);
+    Ended::of(file.args(["--date-format", "%d.%m.%Y"])).fails(2, &["--spaces trim"]);
+    Ended::of(file.args(["--spaces", "trim"])).succeeds();
+
+    let mut database = trefoil_judge::Postgres::start().unwrap();
+    database
+        .load("CREATE TABLE v AS SELECT '007' AS id, TIMESTAMPTZ '2024-07-01 16:00Z' AS at, 'é;\"' AS code")
+        .unwrap();
+    let upload = |verb: &str, query: &str| {
+        let mut upload = network.client(verb, "hospital-2");
+        upload.args(["--time-zone", "America/New_York", "--postgresql", database.address(), query]);
+        Ended::of(upload.arg("--token-key").arg(&key))
+    };
+    let fails_late = "t=SELECT v.* FROM v, generate_series(1, 50000) n WHERE 1 / (n - 40000) < 2";
+    upload("upload --batch db", fails_late).fails(2, &["the query for t", "division by zero"]);
+    upload("upload --batch db", "t=DELETE FROM v RETURNING *").fails(2, &["read-only"]);
+    assert_eq!(upload("upload --check", "t=TABLE v").succeeds(), "All 1 rows are good.\n");
+    upload("upload --batch db", "t=SELECT * FROM v;").succeeds();
+
+    let rows =
+        Ended::of(network.client("query --format csv", "researcher").arg("SELECT * FROM t ORDER BY 2"));
+    let expected = "id,at,code\nID,2024-03-24 08:30:00,\nID,2024-07-01 12:00:00,\"é;\"\"\"\nID,,E119\n";
+    assert_eq!(rows.succeeds(), expected.replace("ID", token("007").succeeds().trim()));
+}
+
+#[test]
 fn an_output_that_fails_does_not_belie_what_happened() {
     let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
     let upload = || {

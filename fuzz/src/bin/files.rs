@@ -3,7 +3,7 @@
 
 use std::sync::LazyLock;
 
-use trefoil_client::{files, synth};
+use trefoil_client::{files, synth, upload};
 use trefoil_schema::Schema;
 use trefoil_store::{ChunkSize, Digest, Folder, Object, ObjectId};
 use trefoil_wire::{NetworkFile, Endpoint, Profile};
@@ -28,7 +28,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
 fn rows(table: usize, bytes: &[u8]) {
     let path = format!("rows-{}", std::process::id());
     std::fs::write(&path, bytes).expect("a file can be written");
-    files::check_files(&TIDEWATER, 1, &[(TIDEWATER.tables[table].name.clone(), path.into())], drop);
+    let export = files::Export::from(&[(TIDEWATER.tables[table].name.clone(), path.into())]);
+    files::check_export(&TIDEWATER, 1, &export, &upload::Workspace::new("work"), drop);
 }
 
 /// A hospital chooses its own commitments, so the header is given the one that fits.

@@ -6,6 +6,7 @@ use trefoil_judge::{Choices, Postgres, Rows};
 use trefoil_schema::{Datum, Schema};
 
 use super::tests::read_batch;
+use super::{Dialect, Export};
 
 const FILES: u64 = 6000;
 /// Each column, and some fields for it.
@@ -45,12 +46,25 @@ fn body(choices: &mut Choices, columns: &[usize], end: &str) -> Vec<u8> {
     bytes
 }
 
-/// The file without the two forms that docs/hospitals.md allows beyond `COPY`: blank lines, and an integer as `7.0`.
+/// The file without the forms beyond `COPY` that arise here and docs/hospitals.md allows: blank lines, marks for
+/// NULL, and an integer as `7.0`.
 fn as_documented(body: &str, columns: &[usize], end: &str) -> String {
     let (mut is_quoted, mut lines) = (false, Vec::new());
     for line in body.split_inclusive(end) {
         if is_quoted || line != end || columns.len() == 1 {
             let mut line = line.to_owned();
+            if !is_quoted {
+                let (fields, ending) = line.split_at(line.trim_end_matches(['\r', '\n']).len());
+                let is_mark = |field: &str| field == "\"\"" || field.trim_ascii() == ".";
+                let mut fields: Vec<_> = fields.split(',').collect();
+                // The texts come last.
+                let others = fields
+                    .iter_mut()
+                    .zip(columns)
+                    .filter(|(_, column)| !COLUMNS[**column].0.contains("CHAR"));
+                others.filter(|(field, _)| is_mark(field)).for_each(|(field, _)| *field = "");
+                line = fields.join(",") + if ending.is_empty() && fields == [""] { end } else { ending };
+            }
             // The integer is the first column.
             let field = line.find([',', '\r', '\n']).unwrap_or(line.len());
             if let Some(point) = line[..field].find('.').filter(|_| !is_quoted && columns[0] == 0) {
@@ -70,6 +84,10 @@ fn an_upload_stores_what_copy_stores_or_is_refused() {
     let (mut judge, folder) = (Postgres::start().unwrap(), TempDir::new().unwrap());
     let (file, mut taken, mut differences) = (folder.path().join("t.csv"), 0, Vec::new());
     let first_seed = std::env::var("SEED").map_or(0, |seed| seed.parse().unwrap());
+    // With every doubt settled as `COPY` settles it, the most files are compared.
+    let not_nulls = ["", "\\N", "."].map(str::to_owned).to_vec();
+    let literal =
+        Dialect { keeps_empty_rows: Some(true), keeps_spaces: Some(true), not_nulls, ..Dialect::default() };
     // Each column by itself, and with the next.
     let tables = (0..COLUMNS.len()).map(|it| vec![it]).chain((1..COLUMNS.len()).map(|it| vec![it - 1, it]));
     for (columns, table) in tables.zip(0..) {
@@ -84,7 +102,9 @@ fn an_upload_stores_what_copy_stores_or_is_refused() {
             let header = format!("{}{}{end}", choices.pick(&["", "", "", "\u{feff}", end]), names.join(","));
             let body = body(&mut choices, &columns, end);
             std::fs::write(&file, [header.as_bytes(), &body].concat()).unwrap();
-            let Ok(batch) = read_batch(&schema, 1, &[("t".to_owned(), file.clone())]) else { continue };
+            let export =
+                Export { dialect: literal.clone(), ..Export::from(&[("t".to_owned(), file.clone())]) };
+            let Ok(batch) = read_batch(&schema, 1, export) else { continue };
             let cell = |(datum, name): (Datum, &&str)| match datum {
                 Datum::Null => None,
                 Datum::Text(text) if *name == "c" => Some(format!("{text:3}")),
@@ -94,6 +114,7 @@ fn an_upload_stores_what_copy_stores_or_is_refused() {
             let mut ours: Rows = rows.map(|row| row.into_iter().zip(&names).map(cell).collect()).collect();
 
             let body = String::from_utf8(body).unwrap();
+            let header = if columns.len() > 1 { header.trim_ascii_start().to_owned() } else { header };
             // A line feed after the header's carriage return is a part of its end.
             let (header, body, end) = match body.strip_prefix('\n').filter(|_| end == "\r") {
                 Some(rest) => (header + "\n", rest, "\r\n"),

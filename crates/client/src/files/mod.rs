@@ -1,250 +1,163 @@
-//! Reads a hospital's CSV and Parquet files into a batch.
+//! Reads a hospital's export, from CSV and Parquet files or from PostgreSQL, into a batch.
 //!
-//! A file must have exactly the columns of its table, in any order. Only those that a later version of the schema
-//! has added, with no `DEFAULT`, may be left out, and are then NULL.
-//! Nothing is rounded, trimmed or skipped: one bad row refuses the whole batch.
+//! What has one reading is taken. What has two is refused, with the option of the [`Dialect`] that settles it.
+//! Nothing is rounded, and one bad row refuses the whole batch.
 
 #[cfg(test)]
 mod against_copy;
+mod column;
 mod csv;
+mod dialect;
+#[cfg(test)]
+mod dialect_tests;
+mod keys;
+mod numbers;
+mod padding;
 mod parquet;
+mod postgresql;
+mod problem;
+mod sink;
 #[cfg(test)]
 mod tests;
+mod times;
 
-use std::fmt;
-use std::fs::File;
-use std::io::{self, BufRead, BufReader};
+use std::fs::{self, File};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use trefoil_ingest::{BatchBuilder, PackedRows, Violation};
-use trefoil_schema::{Column, Datum, Schema, Table, Type};
+pub(crate) use dialect::may_mark_null;
+pub use dialect::{Dialect, Encoding, TimeZone};
+use flate2::read::MultiGzDecoder;
+pub(crate) use keys::Keys;
+pub use postgresql::Database;
+pub use problem::{Problem, RowPlace};
+use sink::{Reading, Sink};
+pub use times::DateFormat;
+use trefoil_ingest::{BatchBuilder, PackedRows};
+use trefoil_schema::Schema;
 
-/// Something wrong with a file. It may quote the file, so it must stay on the hospital's machine.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub struct Problem {
-    pub file: PathBuf,
-    /// Absent if the whole file is at fault.
-    pub row: Option<RowPlace>,
-    pub column: Option<String>,
-    pub message: String,
+use crate::upload::Workspace;
+
+const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
+
+/// The rows of one batch.
+#[derive(Clone)]
+pub struct Export {
+    /// Where they are.
+    pub sources: Sources,
+    /// How they are spelled.
+    pub dialect: Dialect,
 }
 
-/// Where a row is in its file. Both numbers count from 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RowPlace {
-    /// The header is not a row.
-    pub number: u64,
-    /// The line of a CSV file on which the row starts.
-    pub line: Option<u64>,
+/// Each source comes with the name of its table.
+#[derive(Clone)]
+pub enum Sources {
+    /// Files, or folders of parts.
+    Files(Vec<(String, PathBuf)>),
+    /// Queries, which all see the database at one moment.
+    Queries(Box<Database>, Vec<(String, String)>),
 }
 
-/// Is given the builder after every [`STRIDE_ROWS`] good rows, to empty it in time.
+/// These files, with no options.
+impl<Files: AsRef<[(String, PathBuf)]> + ?Sized> From<&Files> for Export {
+    fn from(files: &Files) -> Self {
+        Export { sources: Sources::Files(files.as_ref().to_vec()), dialect: Dialect::default() }
+    }
+}
+
+/// Is given the builder after every [`STRIDE_ROWS`] rows, to empty it in time.
 pub(crate) type Relief<'a, 'schema> = &'a mut dyn FnMut(&mut BatchBuilder<'schema>) -> io::Result<()>;
 
 pub(crate) const STRIDE_ROWS: u64 = 4096;
 
-/// Adds the rows of `files`, each with the name of its table, to `builder`. Stops at the first problem.
-pub(crate) fn read_files<'schema>(
+/// Hears of a problem, and returns an error to stop the reading.
+type OnProblem<'a> = &'a mut dyn FnMut(Problem) -> Result<(), Problem>;
+
+/// Adds the rows of `export` to `builder`, and their keys to `keys`. Stops at the first problem.
+pub(crate) fn read_export<'schema>(
     schema: &Schema,
-    files: &[(String, PathBuf)],
+    export: &Export,
     builder: &mut BatchBuilder<'schema>,
+    keys: &mut Keys,
     relief: Relief<'_, 'schema>,
 ) -> Result<(), Problem> {
-    files
-        .iter()
-        .try_for_each(|(table, file)| read_file(schema, table, file, builder, relief, &mut Err).map(drop))
+    read_sources(&export.sources, &mut Reading::new(schema, &export.dialect, builder, keys, relief, &mut Err))
 }
 
-/// Reports every problem that would make an upload refuse, and returns the number of good rows.
-pub fn check_files(
+/// Reports every problem that would make an upload refuse, and returns the number of rows that are good by themselves.
+pub fn check_export(
     schema: &Schema,
     hospital: u32,
-    files: &[(String, PathBuf)],
+    export: &Export,
+    workspace: &Workspace,
     mut report: impl FnMut(Problem),
 ) -> u64 {
-    let mut good_rows = 0;
-    for (table, file) in files {
-        let mut carry_on = |problem| {
-            report(problem);
-            Ok(())
-        };
-        let mut forget = |builder: &mut BatchBuilder| {
-            builder.held().iter_mut().for_each(PackedRows::clear);
-            Ok(())
-        };
-        match read_file(
-            schema,
-            table,
-            file,
-            &mut BatchBuilder::new(schema, hospital),
-            &mut forget,
-            &mut carry_on,
-        ) {
-            Ok(rows) => good_rows += rows,
-            Err(problem) => report(problem),
-        }
-    }
+    let mut carry_on = |problem| {
+        report(problem);
+        Ok(())
+    };
+    let mut forget = |builder: &mut BatchBuilder| {
+        builder.held().iter_mut().for_each(PackedRows::clear);
+        Ok(())
+    };
+    let (mut builder, mut keys) = (BatchBuilder::new(schema, hospital), Keys::new(workspace.spool()));
+    let mut reading =
+        Reading::new(schema, &export.dialect, &mut builder, &mut keys, &mut forget, &mut carry_on);
+    let (read, good_rows) = (read_sources(&export.sources, &mut reading), reading.good_rows);
+    read.and_then(|()| keys.check(&mut carry_on)).unwrap_or_else(report);
     good_rows
 }
 
-/// Hears of a bad row, and returns an error to stop the reading.
-type OnProblem<'a> = &'a mut dyn FnMut(Problem) -> Result<(), Problem>;
+fn read_sources(sources: &Sources, reading: &mut Reading<'_, '_>) -> Result<(), Problem> {
+    match sources {
+        Sources::Files(files) => files.iter().try_for_each(|(table, path)| match parts_of(path) {
+            Ok(parts) => parts
+                .iter()
+                .try_for_each(|part| reading.take(table, part.display(), |sink| read_file(part, sink))),
+            Err(error) => reading.report(Problem::unreadable(path.display(), error)),
+        }),
+        Sources::Queries(database, queries) => {
+            let mut transaction = database.begin().map_err(|why| Problem::unreadable("the database", why))?;
+            queries.iter().try_for_each(|(table, query)| {
+                reading.take(table, format!("the query for {table}"), |sink| transaction.read(query, sink))
+            })
+        }
+    }
+}
 
-/// Returns the number of good rows.
-fn read_file<'schema>(
-    schema: &Schema,
-    table: &str,
-    file: &Path,
-    builder: &mut BatchBuilder<'schema>,
-    relief: Relief<'_, 'schema>,
-    on_problem: OnProblem<'_>,
-) -> Result<u64, Problem> {
-    let names: Vec<&str> = schema.tables.iter().map(|table| table.name.as_str()).collect();
-    let unknown =
-        || whole_file(file, format!("there is no table {table}; the tables are {}", names.join(", ")));
-    let table_number = find_name(&names, table).ok_or_else(unknown)?;
-    let table = &schema.tables[table_number];
-    let mut sink = Sink { file, table, table_number, builder, relief, on_problem, rows: 0, good_rows: 0 };
+/// The file itself, or the files of a folder without the marks and checksums that Spark leaves among them.
+fn parts_of(path: &Path) -> io::Result<Vec<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(vec![path.to_owned()]);
+    }
+    let mut parts = Vec::new();
+    for entry in fs::read_dir(path)? {
+        let (part, name) = entry.map(|entry| (entry.path(), entry.file_name()))?;
+        // Its name may hold a column's value. Or it says which parts count, as `_delta_log` and `_temporary` do.
+        if part.is_dir() {
+            let why =
+                format!("it holds the folder {}; export the table whole, with no partitions", name.display());
+            return Err(io::Error::other(why));
+        }
+        if !name.to_string_lossy().starts_with(['_', '.']) {
+            parts.push(part);
+        }
+    }
+    parts.sort();
+    if parts.is_empty() { Err(io::Error::other("it is a folder with no parts")) } else { Ok(parts) }
+}
 
-    let mut input =
-        BufReader::with_capacity(1 << 16, File::open(file).map_err(|error| sink.unreadable(error))?);
-    if input.fill_buf().map_err(|error| sink.unreadable(error))?.starts_with(parquet::MAGIC) {
-        parquet::read(input.into_inner(), &mut sink)?;
+fn read_file(path: &Path, sink: &mut Sink<'_, '_, '_>) -> Result<(), Problem> {
+    let (file, mut start) = (File::open(path).map_err(|error| sink.unreadable(error))?, Vec::new());
+    (&file)
+        .take(parquet::MAGIC.len() as u64)
+        .read_to_end(&mut start)
+        .map_err(|error| sink.unreadable(error))?;
+    if start == parquet::MAGIC {
+        parquet::read(file, sink)
+    } else if start.starts_with(GZIP_MAGIC) {
+        csv::read(&mut MultiGzDecoder::new(start.chain(file)), sink.dialect(), sink)
     } else {
-        csv::read(input, &mut sink)?;
-    }
-    Ok(sink.good_rows)
-}
-
-/// Takes the rows of one file from its reader.
-struct Sink<'a, 'schema> {
-    file: &'a Path,
-    table: &'a Table,
-    table_number: usize,
-    builder: &'a mut BatchBuilder<'schema>,
-    relief: Relief<'a, 'schema>,
-    on_problem: OnProblem<'a>,
-    rows: u64,
-    good_rows: u64,
-}
-
-impl Sink<'_, '_> {
-    /// For each column of the file, its number in the table.
-    fn match_header(&self, header: &[&str]) -> Result<Vec<usize>, Problem> {
-        let names: Vec<&str> = self.table.columns.iter().map(|column| column.name.as_str()).collect();
-        let refuse = |why: String| {
-            whole_file(
-                self.file,
-                format!("{why}; the columns of {} are {}", self.table.name, names.join(", ")),
-            )
-        };
-        let mut numbers = Vec::new();
-        for name in header {
-            let number = find_name(&names, name.trim());
-            let number =
-                number.ok_or_else(|| refuse(format!("it has an unknown column {}", quoted(name))))?;
-            if numbers.contains(&number) {
-                return Err(refuse(format!("it has the column {name} twice")));
-            }
-            numbers.push(number);
-        }
-        let is_optional = |column: &Column| column.is_added && !column.has_default;
-        let is_missing =
-            |number: &usize| !numbers.contains(number) && !is_optional(&self.table.columns[*number]);
-        match (0..names.len()).find(is_missing) {
-            Some(missing) => Err(refuse(format!("it lacks the column {}", names[missing]))),
-            None => Ok(numbers),
-        }
-    }
-
-    /// Takes the next row, with its values in the order of the table.
-    fn row(&mut self, line: Option<u64>, values: &[Datum]) -> Result<(), Problem> {
-        self.rows += 1;
-        let Err(violations) = self.builder.push(self.table_number, values) else {
-            self.good_rows += 1;
-            if self.good_rows.is_multiple_of(STRIDE_ROWS) {
-                (self.relief)(self.builder).map_err(|error| whole_file(self.file, error.to_string()))?;
-            }
-            return Ok(());
-        };
-        violations.into_iter().try_for_each(|Violation { column, rule }| {
-            let found = match &values[column] {
-                Datum::Null => "an empty value".to_owned(),
-                Datum::Text(text) => quoted(text),
-                other => other.to_string(),
-            };
-            self.report(line, Some(column), format!("{rule}, but found {found}"))
-        })
-    }
-
-    /// Takes the next row, which could not be read as values at all.
-    fn malformed_row(&mut self, line: u64, column: Option<usize>, message: String) -> Result<(), Problem> {
-        self.rows += 1;
-        self.report(Some(line), column, message)
-    }
-
-    fn report(&mut self, line: Option<u64>, column: Option<usize>, message: String) -> Result<(), Problem> {
-        (self.on_problem)(Problem {
-            row: Some(RowPlace { number: self.rows, line }),
-            column: column.map(|column| self.table.columns[column].name.clone()),
-            ..whole_file(self.file, message)
-        })
-    }
-
-    fn unreadable(&self, error: impl fmt::Display) -> Problem {
-        whole_file(self.file, format!("cannot be read: {error}"))
-    }
-}
-
-/// A text that does not plainly spell a value of its column's type is passed on as text, to be refused there.
-fn spelled(ty: Type, text: &str) -> Datum {
-    let bare = text.trim_ascii();
-    let is_plain = match ty {
-        Type::Text { .. } => true,
-        Type::Date | Type::Timestamp => is_plain_time(bare),
-        _ => bare.bytes().all(|byte| byte.is_ascii_graphic()),
-    };
-    is_plain.then(|| ty.parse(text)).flatten().unwrap_or_else(|| Datum::Text(text.to_owned()))
-}
-
-/// The calendar's library would read on past spaces, drop a tenth decimal, and take a 60th second into the next minute.
-fn is_plain_time(text: &str) -> bool {
-    let (day, time) = text.split_once([' ', 'T']).unwrap_or((text, "00:00"));
-    let (time, fraction) = time.split_once('.').unwrap_or((time, "0"));
-    let is_number =
-        |part: &str, most: usize| part.len() <= most && part.bytes().all(|byte| byte.is_ascii_digit());
-    day.split('-').all(|part| is_number(part, 4))
-        && time.split(':').all(|part| is_number(part, 2) && part != "60")
-        && is_number(fraction, 9)
-}
-
-fn whole_file(file: &Path, message: String) -> Problem {
-    Problem { file: file.to_owned(), row: None, column: None, message }
-}
-
-/// An exact match, or else one in another case.
-fn find_name(names: &[&str], wanted: &str) -> Option<usize> {
-    let exact = names.iter().position(|&name| name == wanted);
-    exact.or_else(|| names.iter().position(|name| name.eq_ignore_ascii_case(wanted)))
-}
-
-/// The start of a text, safe to print.
-fn quoted(text: &str) -> String {
-    const MAX_CHARS: usize = 40;
-    let start: String = text.chars().take(MAX_CHARS).collect();
-    format!("'{}{}'", start.escape_debug(), if start.len() < text.len() { "..." } else { "" })
-}
-
-impl fmt::Display for Problem {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.file.display())?;
-        if let Some(RowPlace { number, line }) = self.row {
-            write!(f, ", row {number}")?;
-            line.map_or(Ok(()), |line| write!(f, " (line {line})"))?;
-        }
-        if let Some(column) = &self.column {
-            write!(f, ", column {column}")?;
-        }
-        write!(f, ": {}", self.message)
+        csv::read(&mut start.chain(file), sink.dialect(), sink)
     }
 }

@@ -8,18 +8,22 @@ use tempfile::TempDir;
 use trefoil_ingest::{Batch, BatchBuilder};
 use trefoil_schema::{Datum, Schema};
 
-use super::{Problem, check_files, read_files};
+use super::{Dialect, Export, Keys, Problem, check_export, read_export};
 use crate::synth::{Format, Population, SCHEMA};
+use crate::upload::Workspace;
 
 const DDL: &str =
     "CREATE TABLE t (n SMALLINT CHECK (n < 10), s VARCHAR(4), d DATE); CREATE TABLE one (n INT);
      CREATE TABLE wide (id BIGINT, n BIGINT); CREATE TABLE exact (token BIGINT, charge DECIMAL(12, 3), at TIMESTAMP)";
+
+const HOUR: i64 = 3_600_000_000;
 
 /// One file for one table of [`DDL`].
 struct Upload {
     schema: Schema,
     folder: TempDir,
     files: Vec<(String, PathBuf)>,
+    dialect: Dialect,
 }
 
 impl Upload {
@@ -27,7 +31,21 @@ impl Upload {
         let folder = TempDir::new().unwrap();
         let file = folder.path().join("f");
         std::fs::write(&file, content).unwrap();
-        Upload { schema: Schema::parse(DDL, 1).unwrap(), folder, files: vec![(table.to_owned(), file)] }
+        Upload {
+            schema: Schema::parse(DDL, 1).unwrap(),
+            folder,
+            files: vec![(table.to_owned(), file)],
+            dialect: Dialect::default(),
+        }
+    }
+
+    fn in_zone(mut self, zone: &str) -> Upload {
+        self.dialect.time_zone = Some(zone.parse().unwrap());
+        self
+    }
+
+    fn export(&self) -> Export {
+        Export { dialect: self.dialect.clone(), ..Export::from(&self.files) }
     }
 
     fn parquet(columns: [(&str, ArrayRef); 3]) -> Upload {
@@ -44,13 +62,15 @@ impl Upload {
     fn assert_holds(&self, table: usize, rows: &[&[Datum]]) {
         let mut builder = BatchBuilder::new(&self.schema, 1);
         rows.iter().for_each(|row| builder.push(table, row).unwrap());
-        assert_same(&read_batch(&self.schema, 1, &self.files).unwrap(), &builder.finish().unwrap());
+        assert_same(&read_batch(&self.schema, 1, self.export()).unwrap(), &builder.finish().unwrap());
     }
 
     fn problems(&self) -> Vec<String> {
         let mut problems = Vec::new();
-        check_files(&self.schema, 1, &self.files, |problem| problems.push(problem.to_string()));
-        let refusal = read_batch(&self.schema, 1, &self.files).err().map(|error| error.to_string());
+        check_export(&self.schema, 1, &self.export(), &Workspace::new(self.folder.path()), |problem| {
+            problems.push(problem.to_string())
+        });
+        let refusal = read_batch(&self.schema, 1, self.export()).err().map(|error| error.to_string());
         assert_eq!(refusal.as_ref(), problems.first());
         let folder = format!("{}/", self.folder.path().display());
         problems.iter().map(|problem| problem.replace(&folder, "")).collect()
@@ -60,10 +80,12 @@ impl Upload {
 pub(super) fn read_batch(
     schema: &Schema,
     hospital: u32,
-    files: &[(String, PathBuf)],
+    export: impl Into<Export>,
 ) -> Result<Batch, Problem> {
     let mut builder = BatchBuilder::new(schema, hospital);
-    read_files(schema, files, &mut builder, &mut |_| Ok(()))?;
+    let mut keys = Keys::new(Workspace::new("unused").spool());
+    read_export(schema, &export.into(), &mut builder, &mut keys, &mut |_| Ok(()))?;
+    keys.check(&mut Err)?;
     Ok(builder.finish().unwrap())
 }
 
@@ -110,7 +132,7 @@ fn every_bad_row_is_named() {
             "f, row 2 (line 4), column s: must be at most 4 bytes long, with no zero byte, but found 'hello'",
             "f, row 2 (line 4), column d: must be of type DATE, but found '2023-02-29'",
             "f, row 3 (line 5): it has 2 fields, but the header has 3",
-            "f, row 4 (line 6), column s: must be UTF-8",
+            "f, row 4 (line 6), column s: must be UTF-8; or name another encoding, as in --encoding windows-1252",
             "f, row 5 (line 7): a field starts with a quote but does not end with one",
             "f, row 6 (line 8): a field starts with a quote but does not end with one",
         ]
@@ -148,8 +170,11 @@ fn parquet_values_convert_only_without_loss() {
             "f, row 1, column d: must be of type DATE, but found 1970-01-01 00:00:00.000001",
         ]
     );
-    let problems = upload(3.0, 0, Arc::new(BinaryArray::from(vec![&b"a"[..]]))).problems();
-    assert_eq!(problems, ["f, column s: must be of type VARCHAR(4), but the file has Binary"]);
+    let bytes = |bytes: &[u8]| upload(3.0, 0, Arc::new(BinaryArray::from(vec![bytes])));
+    bytes("é".as_bytes()).assert_holds(0, &[&[Datum::Integer(3), text("é"), Datum::Date(0)]]);
+    assert_eq!(bytes(b"\xe9").problems(), ["f, row 1, column s: must be UTF-8"]);
+    let problems = upload(3.0, 0, Arc::new(Float64Array::from(vec![1.1]))).problems();
+    assert_eq!(problems, ["f, column s: must be of type VARCHAR(4), but the file has Float64"]);
 }
 
 #[test]
@@ -364,12 +389,15 @@ fn a_parquet_float_is_taken_only_if_it_can_be_no_other_value_of_its_column() {
 }
 
 #[test]
-fn a_parquet_time_with_a_zone_is_refused() {
+fn a_parquet_time_with_a_zone_needs_the_hospitals_zone() {
     let none = || -> ArrayRef { Arc::new(Float64Array::from(vec![None])) };
     let at = Arc::new(TimestampNanosecondArray::from(vec![0]).with_timezone("+00:00"));
-    let problems =
-        Upload::parquet_for("exact", [("token", none()), ("charge", none()), ("at", at)]).problems();
+    let upload = Upload::parquet_for("exact", [("token", none()), ("charge", none()), ("at", at)]);
+    let problems = upload.problems();
     assert!(problems.len() == 1 && problems[0].contains("times with a zone"), "{problems:?}");
+    upload
+        .in_zone("America/New_York")
+        .assert_holds(3, &[&[Datum::Null, Datum::Null, Datum::Timestamp(-5 * HOUR)]]);
 }
 
 #[test]
@@ -408,14 +436,17 @@ fn a_category_of_durations_is_not_taken_for_numbers() {
 #[test]
 fn an_int96_time_is_neither_wrapped_round_nor_shifted() {
     use ::parquet::data_type::{Int64Type, Int96, Int96Type};
-    let upload = |julian_day: u32| {
+    let upload = |julian_day: u32, nanos: u32| {
         let schema = "message m { required int96 at; required int64 token; required int64 charge; }";
         let schema = Arc::new(::parquet::schema::parser::parse_message_type(schema).unwrap());
         let mut file =
             ::parquet::file::writer::SerializedFileWriter::new(Vec::new(), schema, Arc::default()).unwrap();
         let mut group = file.next_row_group().unwrap();
         let mut column = group.next_column().unwrap().unwrap();
-        column.typed::<Int96Type>().write_batch(&[Int96::from(vec![0, 0, julian_day])], None, None).unwrap();
+        column
+            .typed::<Int96Type>()
+            .write_batch(&[Int96::from(vec![nanos, 0, julian_day])], None, None)
+            .unwrap();
         column.close().unwrap();
         while let Some(mut column) = group.next_column().unwrap() {
             column.typed::<Int64Type>().write_batch(&[1], None, None).unwrap();
@@ -424,7 +455,30 @@ fn an_int96_time_is_neither_wrapped_round_nor_shifted() {
         group.close().unwrap();
         Upload::new("exact", &file.into_inner().unwrap())
     };
-    for problems in [2_440_588, 5_373_484].map(|day| upload(day).problems()) {
+    for problems in [2_440_588, 5_373_484].map(|day| upload(day, 0).problems()) {
         assert!(problems.len() == 1 && problems[0].contains("INT96"), "{problems:?}");
     }
+    for (day, zone, hours) in [(2_440_588, "Asia/Tokyo", 9), (5_373_484, "UTC", 24 * 2_932_896)] {
+        let row = [Datum::Integer(1), Datum::Integer(1), Datum::Timestamp(hours * HOUR + 2)];
+        upload(day, 2000).in_zone(zone).assert_holds(3, &[&row]);
+    }
+    // As microseconds, the second would wrap round to 1969.
+    for (day, nanos) in [(2_440_588, 1), (2_440_588 + 213_503_982, 0)] {
+        let problems = upload(day, nanos).in_zone("UTC").problems();
+        assert!(problems.len() == 1 && problems[0].contains("no whole number"), "{problems:?}");
+    }
+}
+
+#[test]
+fn a_wide_decimal_is_taken_unless_it_would_be_rounded() {
+    type Wide = <arrow_array::types::Decimal256Type as arrow_array::ArrowPrimitiveType>::Native;
+    let upload = |more: i128| {
+        let none = || -> ArrayRef { Arc::new(Float64Array::from(vec![None])) };
+        let units = Wide::from_i128(-12_345) * Wide::from_i128(10_i128.pow(37)) + Wide::from_i128(more);
+        let charge =
+            arrow_array::Decimal256Array::from(vec![units]).with_precision_and_scale(76, 38).unwrap();
+        Upload::parquet_for("exact", [("token", none()), ("charge", Arc::new(charge)), ("at", none())])
+    };
+    upload(0).assert_holds(3, &[&[Datum::Null, Datum::Decimal { units: -12_345, scale: 1 }, Datum::Null]]);
+    assert!(upload(1).problems()[0].contains("must be of type DECIMAL(12, 3), but found '-1234.4999"));
 }

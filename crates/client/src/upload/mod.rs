@@ -4,7 +4,7 @@ mod party;
 mod resume_token;
 mod sharing;
 mod sorting;
-mod spool;
+pub(crate) mod spool;
 mod stale;
 #[cfg(test)]
 mod tests;
@@ -15,17 +15,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use party::{Conversation, Outcome};
 use serde::{Deserialize, Serialize};
 use sharing::{Input, SharedBatch};
 
+use crate::files::Export;
 use crate::schema::SchemaClient;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt};
-use trefoil_store::upload::{LostSharing, SignedReceipt, Statement, check_name};
+use trefoil_store::upload::{LostSharing, SignedReceipt, Statement, TableMacs, check_name};
 use trefoil_store::{BatchName, Folder, SchemaId};
 use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature};
 
@@ -114,23 +115,25 @@ impl Acknowledgment {
     }
 }
 
-/// Uploads the rows in `files`, each a table's name and a path, as one batch. It is safe to repeat, and after
-/// an interruption sends only what the parties lack.
+/// Uploads the rows of `export` as one batch. It is safe to repeat, and after an interruption
+/// sends only what the parties lack.
 pub async fn upload(
     profile: &Profile,
     name: &str,
-    files: &[(String, PathBuf)],
+    export: impl Into<Export>,
     duplicates: Duplicates,
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Acknowledgment, Failure> {
-    try_upload(profile, name, files, duplicates, workspace, progress).await.map_err(verdict::undecided)
+    try_upload(profile, name, export.into(), duplicates, workspace, progress)
+        .await
+        .map_err(verdict::undecided)
 }
 
 async fn try_upload(
     profile: &Profile,
     name: &str,
-    files: &[(String, PathBuf)],
+    export: Export,
     duplicates: Duplicates,
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
@@ -145,7 +148,7 @@ async fn try_upload(
     let input = Input {
         profile: profile.clone(),
         name: name.clone(),
-        files: files.to_vec(),
+        export,
         workspace: workspace.clone(),
         schema_id: schema.id,
         schema: schema.version.schema,
@@ -162,16 +165,16 @@ async fn try_upload(
         }
         preparing.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     };
-    let shared = tokio::select! {
-        shared = prepared => Arc::new(shared?),
+    // The parties are asked while the files are read, so a stale export looks to them like any other bad one.
+    let (shared, earlier) = tokio::select! {
+        both = try_join(prepared, hospital.table_macs(&name)) => both?,
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
+    check_new(&input, &shared, duplicates, &earlier)?;
+    // Another batch may have come in meanwhile.
+    check_new(&input, &shared, duplicates, &hospital.table_macs(&name).await?)?;
 
-    let earlier = try_join_all(hospital.parties.iter().map(|party| party.table_macs(&name.name))).await;
-    let earlier = earlier.map_err(verdict::turned_away)?;
-    if duplicates == Duplicates::Refuse {
-        stale::check_fresh(&input, &shared.tallies, &earlier).inspect_err(|_| shared.resume_token.spend())?;
-    }
+    let shared = Arc::new(shared);
     let receipts = match hospital.submit(&shared, None, &progress).await {
         Ok(outcomes) => match verdict::lost_sharing(&outcomes) {
             Some(lost) => hospital.send_again(shared.clone(), lost, input.clone(), &progress).await,
@@ -192,6 +195,22 @@ async fn try_upload(
         return Err(other_rows(&name));
     }
     Ok(acknowledgment)
+}
+
+/// Refuses repeated keys and stale rows, unless the batch is in. Then it adds nothing, and may have to be sent again.
+fn check_new(
+    input: &Input,
+    shared: &SharedBatch,
+    duplicates: Duplicates,
+    earlier: &[TableMacs],
+) -> Result<(), Failure> {
+    let verdict = match (&shared.bad_keys, duplicates) {
+        _ if stale::is_in(&input.name.name, earlier) => Ok(()),
+        (Some(problem), _) => Err(Failure::Refused(problem.to_string())),
+        (None, Duplicates::Refuse) => stale::check_fresh(input, &shared.tallies, earlier),
+        (None, Duplicates::Allow) => Ok(()),
+    };
+    verdict.inspect_err(|_| shared.resume_token.spend())
 }
 
 fn other_rows(name: &BatchName) -> Failure {
@@ -321,6 +340,11 @@ impl Hospital {
     async fn knock(&self) -> Result<(), Failure> {
         let knocked = try_join_all(self.parties.iter().map(Conversation::knock)).await;
         knocked.map(drop).map_err(verdict::turned_away)
+    }
+
+    async fn table_macs(&self, name: &BatchName) -> Result<Vec<TableMacs>, Failure> {
+        let lists = try_join_all(self.parties.iter().map(|party| party.table_macs(&name.name))).await;
+        lists.map_err(verdict::turned_away)
     }
 
     /// Fails if a party has gone back on an `earlier` acknowledgment.

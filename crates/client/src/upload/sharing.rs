@@ -5,7 +5,6 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -24,13 +23,15 @@ use super::sorting::Runs;
 use super::spool::{Slot, Spool};
 use super::stale::table_macs;
 use super::{Failure, Progress, Workspace};
-use crate::files::{STRIDE_ROWS, read_files};
+use crate::files::{Export, Keys, Problem, STRIDE_ROWS, read_export};
 
 /// One try at an upload: its public description, and all three shares.
 pub(super) struct SharedBatch {
     pub(super) batch: Batch,
     pub(super) resume_token: ResumeToken,
     pub(super) tallies: Vec<TableTally>,
+    /// Why the rows' keys are not known to be unique. A new batch is refused for that.
+    pub(super) bad_keys: Option<Problem>,
     spool: Spool,
     /// For telling a repeat. The files may be pipes, or have changed.
     plain: Chunks,
@@ -55,7 +56,7 @@ struct Chunks {
 pub(super) struct Input {
     pub(super) profile: Profile,
     pub(super) name: BatchName,
-    pub(super) files: Vec<(String, PathBuf)>,
+    pub(super) export: Export,
     pub(super) workspace: Workspace,
     pub(super) schema_id: SchemaId,
     pub(super) schema: Arc<Schema>,
@@ -63,7 +64,9 @@ pub(super) struct Input {
 
 impl SharedBatch {
     pub(super) fn prepare(input: &Input, progress: &dyn Fn(Progress)) -> Result<Self, Failure> {
-        let (runs, sizes, tallies) = read_runs(input, progress)?;
+        let mut keys = Keys::new(input.workspace.spool());
+        let (runs, sizes, tallies) = read_runs(input, &mut keys, progress)?;
+        let bad_keys = keys.check(&mut Err).err();
         let (mut done, total) = (0, sizes.table_groups.iter().map(|extent| 2 * extent.chunks as u64).sum());
         let mut step = || {
             done += 1;
@@ -71,7 +74,10 @@ impl SharedBatch {
         };
         let chunks = Chunks::merge(input, runs, sizes, &mut step).map_err(refused)?;
         let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, chunks.contents[0]);
-        Self::share(input, chunks, tallies, resume_token, &mut step).map_err(refused)
+        Ok(Self {
+            bad_keys,
+            ..Self::share(input, chunks, tallies, resume_token, &mut step).map_err(refused)?
+        })
     }
 
     fn share(
@@ -101,9 +107,9 @@ impl SharedBatch {
             datasets.push(Dataset { folder: name.folder(&nonce), size, chunks });
         }
         let manifest = Manifest::new(input.schema_id, plain.sizes.clone(), datasets);
-        let table_macs = table_macs(input, &name.name, &tallies);
+        let table_macs = table_macs(input, &nonce, &tallies);
         let batch = Batch { name, content: plain.contents[0], nonce, manifest, table_macs };
-        Ok(Self { batch, resume_token, tallies, spool, plain, objects })
+        Ok(Self { batch, resume_token, tallies, bad_keys: None, spool, plain, objects })
     }
 
     /// Whether `content` is the MAC of these rows, which were read as `input`, under the schema of `earlier`.
@@ -156,8 +162,8 @@ impl SharedBatch {
 }
 
 impl Workspace {
-    /// Two spools are in use at a time, or one beside the rows that are being sorted.
-    fn spool(&self) -> Spool {
+    /// Two spools are in use at a time, beside the rows that are being sorted.
+    pub(crate) fn spool(&self) -> Spool {
         Spool::new(&self.folder, self.memory_bytes / 4)
     }
 
@@ -168,8 +174,8 @@ impl Workspace {
     }
 }
 
-fn read_runs(input: &Input, progress: &dyn Fn(Progress)) -> Result<Rows, Failure> {
-    let Input { schema, name, files, workspace, .. } = input;
+fn read_runs(input: &Input, keys: &mut Keys, progress: &dyn Fn(Progress)) -> Result<Rows, Failure> {
+    let Input { schema, name, export, workspace, .. } = input;
     let mut runs = Runs::new(workspace.spool(), schema.table_groups.len());
     let (mut builder, mut rows) = (BatchBuilder::new(schema, name.hospital), 0);
     let mut relief = |builder: &mut BatchBuilder| {
@@ -177,7 +183,7 @@ fn read_runs(input: &Input, progress: &dyn Fn(Progress)) -> Result<Rows, Failure
         progress(Progress::Reading { rows });
         workspace.relieve(builder, &mut runs)
     };
-    read_files(schema, files, &mut builder, &mut relief).map_err(refused)?;
+    read_export(schema, export, &mut builder, keys, &mut relief).map_err(refused)?;
     let sizes = builder.sizes().map_err(refused)?;
     runs.take(builder.held()).map_err(refused)?;
     Ok((runs, sizes, builder.tallies().to_vec()))

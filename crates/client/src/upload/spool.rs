@@ -12,7 +12,7 @@ use bytes::Bytes;
 use trefoil_bits::{Plane, Prg};
 use trefoil_wire::random_bytes;
 
-pub(super) struct Spool {
+pub(crate) struct Spool {
     folder: PathBuf,
     room_bytes: usize,
     /// Made when it is first needed.
@@ -22,13 +22,13 @@ pub(super) struct Spool {
 }
 
 /// One block, as its spool can find it again.
-pub(super) enum Slot {
+pub(crate) enum Slot {
     Held(Bytes),
     Written { offset: u64, len: usize, hash: blake3::Hash },
 }
 
 impl Slot {
-    pub(super) fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         match self {
             Self::Held(bytes) => bytes.len(),
             Self::Written { len, .. } => *len,
@@ -37,7 +37,7 @@ impl Slot {
 }
 
 impl Spool {
-    pub(super) fn new(folder: &Path, room_bytes: usize) -> Self {
+    pub(crate) fn new(folder: &Path, room_bytes: usize) -> Self {
         Self {
             folder: folder.into(),
             room_bytes,
@@ -47,7 +47,7 @@ impl Spool {
         }
     }
 
-    pub(super) fn put(&mut self, block: Bytes) -> io::Result<Slot> {
+    pub(crate) fn put(&mut self, block: Bytes) -> io::Result<Slot> {
         if let Some(left) = self.room_bytes.checked_sub(block.len()) {
             self.room_bytes = left;
             return Ok(Slot::Held(block));
@@ -55,7 +55,7 @@ impl Spool {
         self.write(block.into()).map_err(|error| self.blame(error))
     }
 
-    pub(super) fn get(&self, slot: &Slot) -> io::Result<Bytes> {
+    pub(crate) fn get(&self, slot: &Slot) -> io::Result<Bytes> {
         match *slot {
             Slot::Held(ref bytes) => Ok(bytes.clone()),
             Slot::Written { offset, len, hash } => {

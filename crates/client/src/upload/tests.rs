@@ -10,7 +10,7 @@ use trefoil_wire::{Policy, Profile, Role};
 
 use super::Workspace;
 use super::sharing::{Input, SharedBatch};
-use crate::files::read_files;
+use crate::files::{Keys, read_export};
 use crate::synth::{Format, Population, SCHEMA};
 
 struct Hospital {
@@ -34,9 +34,9 @@ impl Hospital {
     fn prepare(&self, memory_bytes: usize) -> SharedBatch {
         let workspace = Workspace { folder: self.folder.path().join("work"), memory_bytes };
         let name = BatchName { hospital: 1, name: "night".into() };
-        let (profile, files) = (self.profile.clone(), self.files.clone());
+        let (profile, export) = (self.profile.clone(), (&self.files).into());
         let schema = crate::schema::of_profile(&profile).unwrap().into();
-        let input = Input { profile, name, files, workspace, schema_id: Default::default(), schema };
+        let input = Input { profile, name, export, workspace, schema_id: Default::default(), schema };
         SharedBatch::prepare(&input, &drop).unwrap()
     }
 }
@@ -55,7 +55,8 @@ async fn shares_made_through_the_disk_add_up_to_the_rows_sorted_in_memory() {
     let hospital = Hospital::new();
     let schema = crate::schema::of_profile(&hospital.profile).unwrap();
     let mut builder = BatchBuilder::new(&schema, 1);
-    read_files(&schema, &hospital.files, &mut builder, &mut |_| Ok(())).unwrap();
+    let mut keys = Keys::new(Workspace::new(hospital.folder.path()).spool());
+    read_export(&schema, &(&hospital.files).into(), &mut builder, &mut keys, &mut |_| Ok(())).unwrap();
     let (plain, shared) = (builder.finish().unwrap(), hospital.prepare(0));
 
     let store = Shares::open(hospital.folder.path().join("store").to_str().unwrap()).unwrap();
@@ -95,6 +96,16 @@ fn masks_are_used_again_only_for_the_same_rows_in_the_same_try() {
     let second = hospital.prepare(0);
     assert_eq!(second.batch.content, first.batch.content);
     assert!(randomness(&second).is_disjoint(&randomness(&first)));
+}
+
+#[test]
+fn two_tries_under_one_name_do_not_show_which_tables_differ() {
+    let hospital = Hospital::new();
+    let (first, file) = (hospital.prepare(1 << 30).batch.table_macs, &hospital.files[0].1);
+    let text = std::fs::read_to_string(file).unwrap();
+    std::fs::write(file, text.trim_end().rsplit_once('\n').unwrap().0).unwrap();
+    let second = hospital.prepare(1 << 30).batch.table_macs;
+    assert!(second.len() == 3 && second.iter().all(|mac| !first.contains(mac)));
 }
 
 /// Whoever is party 0 of one network and party 1 of another would otherwise be sent all three shares.

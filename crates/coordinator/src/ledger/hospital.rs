@@ -327,15 +327,16 @@ impl UploadSession {
     async fn table_macs(&self, name: String) -> Result<TableMacs, Failure> {
         self.ledger.await_restored().await?;
         let history = self.ledger.log.history();
-        if history.batch(&BatchName { hospital: self.hospital, name }).is_some() {
-            return Ok(TableMacs::new());
+        let macs = |batch: &Batch| (batch.name.name.clone(), (batch.nonce, batch.table_macs.clone()));
+        if let Some((batch, _)) = history.batch(&BatchName { hospital: self.hospital, name }) {
+            return Ok([macs(batch)].into());
         }
         let is_live =
             |(batch, fate): &(&Batch, Fate)| batch.name.hospital == self.hospital && fate.withdrawn.is_none();
         let mut live: Vec<_> = history.batches().filter(is_live).collect();
         live.sort_by_key(|(_, fate)| fate.added);
         let latest = live.iter().rev().take(COMPARED_BATCHES);
-        Ok(latest.map(|(batch, _)| (batch.name.name.clone(), batch.table_macs.clone())).collect())
+        Ok(latest.map(|(batch, _)| macs(batch)).collect())
     }
 
     async fn list(&self, after: Option<String>) -> Result<Reply, Failure> {

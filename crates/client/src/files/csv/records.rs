@@ -1,94 +1,50 @@
-//! CSV with a header line, as PostgreSQL and DuckDB write it. A file is read as `COPY` reads it, or is refused.
-//!
-//! An empty field is NULL, and `""` is the empty string.
+//! Cuts text into records and fields. The libraries for this read on past a stray quote or line break, and so change rows.
 
 use std::io::{self, BufRead};
 
-use trefoil_schema::Datum;
-
-use super::{Problem, Sink, spelled, whole_file};
+use crate::files::Dialect;
 
 /// A quote that is never closed must not pull a whole file into memory.
 const LONGEST_RECORD_BYTES: usize = 1 << 24;
 /// Nor must a file with no line breaks.
 const MAX_FIELDS: usize = 1 << 16;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-
-pub(super) fn read(mut input: impl BufRead, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
-    if input.fill_buf().map_err(|error| sink.unreadable(error))?.starts_with(BYTE_ORDER_MARK) {
-        input.consume(BYTE_ORDER_MARK.len());
-    }
-    let mut records = Records { input, line: 1, line_end: None, record: Record::default() };
-    let empty = || "it is empty; even a file with no rows needs a header line".to_owned();
-    let header = records.next().map_err(|error| sink.unreadable(error))?;
-    let header = header.ok_or_else(|| whole_file(sink.file, empty()))?;
-    let names: Result<Vec<&str>, _> =
-        header.fields().map(|field| str::from_utf8(field.unwrap_or_default())).collect();
-    let names = names.map_err(|_| sink.unreadable("it is neither Parquet nor UTF-8 text"))?;
-    if let Some(why) = header.bad_quotes.or(header.is_bare("").then_some("it is blank")) {
-        return Err(whole_file(sink.file, format!("line 1 must be the header, but {why}")));
-    }
-    let columns = sink.match_header(&names)?;
-
-    let mut values = vec![Datum::Null; sink.table.columns.len()];
-    while let Some(record) = records.next().map_err(|error| sink.unreadable(error))? {
-        // With one column, a blank line is how a NULL is written. Otherwise it is no row.
-        if record.is_bare("") && columns.len() > 1 {
-            continue;
-        }
-        match parse(record, &columns, sink, &mut values) {
-            Ok(()) => sink.row(Some(record.line), &values)?,
-            Err((column, message)) => sink.malformed_row(record.line, column, message)?,
-        }
-    }
-    Ok(())
-}
-
-fn parse(
-    record: &Record,
-    columns: &[usize],
-    sink: &Sink<'_, '_>,
-    values: &mut [Datum],
-) -> Result<(), (Option<usize>, String)> {
-    let marker = "a line of \\. ends the rows for PostgreSQL; remove it, or quote it if it is a value";
-    if let Some(why) = record.bad_quotes.or(record.is_bare("\\.").then_some(marker)) {
-        return Err((None, why.to_owned()));
-    }
-    if record.ends.len() != columns.len() {
-        return Err((
-            None,
-            format!("it has {} fields, but the header has {}", record.ends.len(), columns.len()),
-        ));
-    }
-    for (field, &column) in record.fields().zip(columns) {
-        let text =
-            field.map(str::from_utf8).transpose().map_err(|_| (Some(column), "must be UTF-8".to_owned()))?;
-        values[column] = text.map_or(Datum::Null, |text| spelled(sink.table.columns[column].ty, text));
-    }
-    Ok(())
-}
+/// The first of these in a header is the file's delimiter, unless one is given.
+const DELIMITERS: [u8; 4] = *b",\t|;";
 
 #[derive(Default)]
-struct Record {
+pub(super) struct Record {
     /// The fields end to end, with their quoting undone.
     bytes: Vec<u8>,
     /// Where each field ends, and whether it was quoted.
     ends: Vec<(usize, bool)>,
-    bad_quotes: Option<&'static str>,
-    line: u64,
+    pub(super) bad_quotes: Option<&'static str>,
+    pub(super) line: u64,
 }
 
 impl Record {
-    /// `None` is NULL.
-    fn fields(&self) -> impl Iterator<Item = Option<&[u8]>> {
+    /// Each field, and whether it was quoted.
+    pub(super) fn fields(&self) -> impl Iterator<Item = (&[u8], bool)> {
         self.ends.iter().scan(0, |start, &(end, is_quoted)| {
-            let field = &self.bytes[std::mem::replace(start, end)..end];
-            Some((is_quoted || !field.is_empty()).then_some(field))
+            Some((&self.bytes[std::mem::replace(start, end)..end], is_quoted))
         })
     }
 
+    /// The number of its fields.
+    pub(super) fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// Whether its line has nothing but delimiters.
+    pub(super) fn is_empty(&self) -> bool {
+        self.ends.iter().all(|&end| end == (0, false)) && self.bad_quotes.is_none()
+    }
+
+    pub(super) fn is_all_quoted(&self) -> bool {
+        self.ends.iter().all(|&(_, is_quoted)| is_quoted)
+    }
+
     /// Whether its whole line is this text, with no quotes.
-    fn is_bare(&self, text: &str) -> bool {
+    pub(super) fn is_bare(&self, text: &str) -> bool {
         self.ends == [(text.len(), false)] && self.bytes == text.as_bytes() && self.bad_quotes.is_none()
     }
 
@@ -98,8 +54,12 @@ impl Record {
     }
 }
 
-struct Records<R> {
+pub(super) struct Records<R> {
     input: R,
+    /// Unknown until the header shows it.
+    delimiter: Option<u8>,
+    has_quoting: bool,
+    has_mixed_line_ends: bool,
     line: u64,
     /// How the header's line ends. So must all others, since a stray line break would cut a row in two.
     line_end: Option<&'static str>,
@@ -107,7 +67,38 @@ struct Records<R> {
 }
 
 impl<R: BufRead> Records<R> {
-    fn next(&mut self) -> io::Result<Option<&Record>> {
+    pub(super) fn new(input: R, dialect: &Dialect) -> Self {
+        let Dialect { delimiter, has_no_quoting, has_mixed_line_ends, .. } = *dialect;
+        let (has_quoting, record) = (!has_no_quoting, Record::default());
+        Self { input, delimiter, has_quoting, has_mixed_line_ends, line: 1, line_end: None, record }
+    }
+
+    /// The first record that is not empty, after so many lines.
+    pub(super) fn header(&mut self, skipped_lines: u64) -> io::Result<Option<&Record>> {
+        while let Some(byte) = self.peek()?.filter(|_| self.line <= skipped_lines) {
+            self.input.consume(1);
+            if let b'\r' | b'\n' = byte {
+                self.end_line(byte)?;
+                self.line_end = None;
+            }
+        }
+        while let Some(record) = self.next()? {
+            // With such a line, a file tells Excel its delimiter.
+            let is_hint = record.bytes == b"sep=" && record.ends == [(4, false); 2];
+            if !record.is_empty() && !is_hint {
+                self.delimiter = Some(self.delimiter());
+                return Ok(Some(&self.record));
+            }
+            self.line_end = None;
+        }
+        Ok(None)
+    }
+
+    pub(super) fn delimiter(&self) -> u8 {
+        self.delimiter.unwrap_or(b',')
+    }
+
+    pub(super) fn next(&mut self) -> io::Result<Option<&Record>> {
         if self.peek()?.is_none() {
             return Ok(None);
         }
@@ -117,14 +108,17 @@ impl<R: BufRead> Records<R> {
         let mut quoting = Quoting::Unknown;
         while let Some(byte) = self.peek()? {
             self.input.consume(1);
+            let is_delimiter = self.delimiter.map_or_else(|| DELIMITERS.contains(&byte), |it| it == byte);
             match byte {
-                b',' if quoting != Quoting::Open => {
+                _ if is_delimiter && quoting != Quoting::Open => {
+                    self.delimiter = Some(byte);
                     self.record.end_field(std::mem::replace(&mut quoting, Quoting::Unknown));
                 }
                 b'\r' | b'\n' if quoting != Quoting::Open => {
                     self.end_line(byte)?;
                     break;
                 }
+                b'"' if !self.has_quoting => self.record.bytes.push(byte),
                 b'"' if matches!(quoting, Quoting::Unknown | Quoting::Open) => quoting = quoting.after(byte),
                 _ => {
                     self.line += u64::from(byte == b'\n' || byte == b'\r' && self.peek()? != Some(b'\n'));
@@ -155,8 +149,11 @@ impl<R: BufRead> Records<R> {
             _ => "a line feed",
         };
         let (usual, line) = (*self.line_end.get_or_insert(end), self.line);
-        if end != usual {
-            let why = format!("line {line} has {end} outside quotes, but the header ends with {usual}");
+        if end != usual && !self.has_mixed_line_ends {
+            let why = format!(
+                "line {line} has {end} outside quotes, but the header ends with {usual}; if that ends a row, \
+                 give --mixed-line-ends"
+            );
             return Err(io::Error::other(why));
         }
         self.line += 1;
@@ -194,7 +191,9 @@ impl Quoting {
             Quoting::Open | Quoting::TextAfterClosing => {
                 Some("a field starts with a quote but does not end with one")
             }
-            Quoting::QuoteInUnquoted => Some("a field has a quote but does not start with one"),
+            Quoting::QuoteInUnquoted => Some(
+                "a field has a quote but does not start with one; if quotes are plain characters, give --no-quoting",
+            ),
             Quoting::Unknown | Quoting::Unquoted | Quoting::Closed => None,
         }
     }

@@ -1,9 +1,12 @@
-//! A hospital's commands: `upload`, `batches` and `withdraw`.
+//! A hospital's commands: `upload`, `batches`, `withdraw` and `token`.
+
+mod export;
+pub mod token;
 
 use std::io::Write;
 use std::path::PathBuf;
 
-use trefoil_client::files::check_files;
+use trefoil_client::files::{Export, check_export};
 use trefoil_client::notes::Notes;
 use trefoil_client::upload::{self, Acknowledgment, Duplicates, Progress, Receipt, Workspace};
 use trefoil_wire::{Profile, Role};
@@ -38,9 +41,11 @@ pub struct Upload {
     /// The work folder, which also lets an interrupted upload resume [default: ~/.cache/trefoil]
     #[arg(long, value_name = "DIR", env = "TREFOIL_WORK_DIR")]
     work_dir: Option<PathBuf>,
-    /// Parquet files, or CSV files with a header line
+    /// Parquet files, CSV files with a header line, or folders of such parts
     #[arg(value_name = "TABLE=FILE", required = true, value_parser = table_and_file)]
-    files: Vec<(String, PathBuf)>,
+    files: Vec<(String, String)>,
+    #[command(flatten)]
+    options: export::ExportOptions,
 }
 
 #[derive(clap::Args)]
@@ -61,7 +66,7 @@ pub struct Withdraw {
     batch: String,
 }
 
-fn table_and_file(text: &str) -> Result<(String, PathBuf), &'static str> {
+fn table_and_file(text: &str) -> Result<(String, String), &'static str> {
     let (table, file) =
         text.split_once('=').ok_or("expected TABLE=FILE, such as encounters=encounters.csv")?;
     Ok((table.to_owned(), file.into()))
@@ -69,8 +74,14 @@ fn table_and_file(text: &str) -> Result<(String, PathBuf), &'static str> {
 
 pub async fn upload(arguments: Upload) -> Result<(), Failure> {
     let profile = arguments.profile.load()?;
+    let export = arguments.options.export(arguments.files)?;
+    let cache = || std::env::home_dir().unwrap_or_else(std::env::temp_dir).join(".cache/trefoil");
+    let workspace = Workspace {
+        folder: arguments.work_dir.unwrap_or_else(cache),
+        memory_bytes: (arguments.memory_mib as usize) << 20,
+    };
     let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
-        return check(&profile, &arguments.files).await;
+        return check(&profile, &export, &workspace).await;
     };
     let receipt_file = arguments.receipt.as_deref().map(Output::json::<Acknowledgment>).transpose()?;
     let line = Line::new("Starting");
@@ -82,14 +93,8 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
         }
         Progress::Merging => line.waiting("The parties are checking and merging the batch"),
     };
-    let cache = || std::env::home_dir().unwrap_or_else(std::env::temp_dir).join(".cache/trefoil");
-    let workspace = Workspace {
-        folder: arguments.work_dir.unwrap_or_else(cache),
-        memory_bytes: (arguments.memory_mib as usize) << 20,
-    };
     let duplicates = if arguments.allow_duplicates { Duplicates::Allow } else { Duplicates::Refuse };
-    let acknowledgment =
-        upload::upload(&profile, &name, &arguments.files, duplicates, &workspace, show).await?;
+    let acknowledgment = upload::upload(&profile, &name, export, duplicates, &workspace, show).await?;
     drop(line);
     save_receipt(&arguments.profile.notes(), &acknowledgment);
     if let Some(Err(failure)) = receipt_file.map(|file| file.write(&(json(&acknowledgment) + "\n"))) {
@@ -112,16 +117,18 @@ fn warn(text: &str) {
     _ = writeln!(std::io::stderr(), "{text}");
 }
 
-async fn check(profile: &Profile, files: &[(String, PathBuf)]) -> Result<(), Failure> {
+async fn check(profile: &Profile, export: &Export, workspace: &Workspace) -> Result<(), Failure> {
     let Role::Hospital(hospital) = profile.role else {
         return Err(Failure::bad_input("this is not a hospital's profile"));
     };
     let schema = schema_of(profile).await?;
     let mut problems = 0u64;
-    let good_rows = check_files(&schema, hospital, files, |problem| {
+    let report = |problem| {
         problems += 1;
         println!("{problem}");
-    });
+    };
+    let good_rows =
+        tokio::task::block_in_place(|| check_export(&schema, hospital, export, workspace, report));
     if problems > 0 {
         return Err(Failure::bad_input(format!("problems found: {problems}; good rows: {good_rows}")));
     }

@@ -1,0 +1,134 @@
+//! What a field means in its column. Texts of CSV, of Parquet and from a database all pass through here.
+
+use trefoil_schema::{Column, Datum, Privacy, Type};
+
+use super::dialect::{is_null_mark, may_mark_null};
+use super::padding::Padding;
+use super::problem::quoted;
+use super::{Dialect, RowPlace, numbers, times};
+use crate::token::TokenKey;
+
+/// Reads one column of one file.
+pub(super) struct ColumnReader<'a> {
+    column: &'a Column,
+    dialect: &'a Dialect,
+    /// If the file has identifiers here.
+    pub(super) token_key: Option<&'a TokenKey>,
+    /// Whether the file may come from where `1.250` is over a thousand.
+    pub(super) doubts_points: bool,
+    /// The ordinals of the numbers or dates that stand for NULL.
+    nulls: Vec<i128>,
+    padding: Padding,
+}
+
+impl<'a> ColumnReader<'a> {
+    pub(super) fn new(column: &'a Column, dialect: &'a Dialect) -> Self {
+        let token_key = dialect.token_key.as_ref().filter(|_| column.privacy == Privacy::Patient);
+        let nulls = dialect.nulls.iter().filter(|_| column.ty != Type::Boolean);
+        let nulls = nulls.filter_map(|null| column.ty.ordinal(&spelled(column.ty, null, dialect)?)).collect();
+        Self { column, dialect, token_key, doubts_points: false, nulls, padding: Padding::default() }
+    }
+
+    /// The value that `text` spells, or why it is in doubt. It `is_literal` if quotes set it apart from a mark for NULL.
+    /// A text that spells no value of the column's type is passed on as text, to be refused with the row.
+    pub(super) fn read(&mut self, row: RowPlace, text: &str, is_literal: bool) -> Result<Datum, String> {
+        let (dialect, bare) = (self.dialect, text.trim());
+        let is_in = |marks: &[String]| marks.iter().any(|mark| mark == bare);
+        let is_text = matches!(self.column.ty, Type::Text { .. }) && self.token_key.is_none();
+        // An empty text cannot be written without quotes, so those do not set it apart.
+        if is_in(&dialect.nulls) && !(is_text && is_literal && !text.is_empty()) {
+            return Ok(Datum::Null);
+        }
+        if let Some(key) = self.token_key {
+            let token = key.token(text).map_err(|why| format!("{} {why}", quoted(text)))?;
+            return Ok(token.map_or(Datum::Null, Datum::Integer));
+        }
+        let text = match dialect.keeps_spaces {
+            Some(false) if bare.is_empty() && !text.is_empty() && !is_literal => return Ok(Datum::Null),
+            Some(false) => bare,
+            _ => text,
+        };
+        if !is_text {
+            return Ok(self.other_than_text(text));
+        }
+        if !is_literal && may_mark_null(bare) && !is_in(&dialect.not_nulls) {
+            return Err(null_or_text(bare));
+        }
+        if dialect.keeps_spaces.is_none() {
+            let ignores_end = self.column.is_padded && !bare.is_empty();
+            self.padding.note(row, if ignores_end { text.trim_end_matches(' ') } else { text }, bare);
+        }
+        Ok(Datum::Text(text.to_owned()))
+    }
+
+    fn other_than_text(&self, text: &str) -> Datum {
+        let bare = text.trim_ascii();
+        let is_mark = || (text.is_empty() || is_null_mark(bare)) && self.column.nullable;
+        match spelled(self.column.ty, bare, self.dialect) {
+            Some(value) if !(self.doubts_points && numbers::may_be_grouped(bare)) => self.or_null(value),
+            None if is_mark() => Datum::Null,
+            _ => Datum::Text(text.to_owned()),
+        }
+    }
+
+    /// The value, unless it stands for NULL, as -999 or a float's NaN may.
+    pub(super) fn or_null(&self, value: Datum) -> Datum {
+        let is_null = match &value {
+            _ if self.dialect.nulls.is_empty() => false,
+            Datum::Text(text) => self.dialect.nulls.contains(text),
+            _ => self.column.ty.ordinal(&value).is_some_and(|ordinal| self.nulls.contains(&ordinal)),
+        };
+        if is_null { Datum::Null } else { value }
+    }
+
+    /// The option that may help with a text that the column has refused.
+    pub(super) fn advice(&self, text: &str) -> Option<String> {
+        let (ty, bare) = (self.column.ty, text.trim());
+        let fits =
+            bare.is_empty() || self.column.domain.has_text(bare) || spelled(ty, bare, self.dialect).is_some();
+        let advice = match ty {
+            _ if may_mark_null(bare) || text.is_empty() => {
+                return self
+                    .column
+                    .nullable
+                    .then(|| format!("if that stands for NULL, give --null '{bare}'"));
+            }
+            _ if fits && bare != text => Some("--spaces trim drops the spaces around it"),
+            Type::Text { .. } | Type::Boolean => None,
+            Type::Date | Type::Timestamp => times::advice(bare, self.dialect),
+            _ => numbers::advice(bare, self.dialect),
+        };
+        advice.map(str::to_owned)
+    }
+
+    /// What only the whole file puts in doubt, with the first row that shows it.
+    pub(super) fn doubt(&self) -> Option<(RowPlace, String)> {
+        let (row, text) = self.padding.suspect()?;
+        let advice =
+            "give --spaces trim to drop the spaces around texts, or --spaces keep if they belong to them";
+        Some((
+            *row,
+            format!("{} looks padded, and would not equal {}; {advice}", quoted(text), quoted(text.trim())),
+        ))
+    }
+}
+
+pub(super) fn null_or_text(mark: &str) -> String {
+    format!(
+        "'{mark}' may stand for NULL; give --null '{mark}' if it does, or --not-null '{mark}' if it is a value"
+    )
+}
+
+/// The value that a text with no spaces around it spells, in a column that is not of text.
+fn spelled(ty: Type, bare: &str, dialect: &Dialect) -> Option<Datum> {
+    match ty {
+        Type::Text { .. } => None,
+        Type::Boolean => bare.bytes().all(|byte| byte.is_ascii_graphic()).then(|| ty.parse(bare))?,
+        Type::Timestamp => times::micros(bare, dialect).map(Datum::Timestamp),
+        Type::Date => {
+            let time = Datum::Timestamp(times::micros(bare, dialect)?);
+            ty.ordinal(&time).map_or(Some(time), |day| ty.datum(day))
+        }
+        _ => numbers::number(bare, dialect),
+    }
+}

@@ -1,0 +1,56 @@
+//! What a hospital says about its export. Whatever can mean two things, and is not settled here, is refused.
+
+pub use chrono_tz::Tz as TimeZone;
+pub use encoding_rs::Encoding;
+
+use super::DateFormat;
+use crate::token::TokenKey;
+
+/// How an export is spelled. Each field is an option of `trefoil upload`.
+#[derive(Clone, Default)]
+pub struct Dialect {
+    /// Of a text file with no byte order mark. With none, it is UTF-8.
+    pub encoding: Option<&'static Encoding>,
+    /// The lines before the header.
+    pub skipped_lines: u64,
+    /// With none, it is the first comma, tab, pipe or semicolon in the header.
+    pub delimiter: Option<u8>,
+    /// Whether a double quote is a character like any other.
+    pub has_no_quoting: bool,
+    /// Whether any line break outside quotes ends a row, however the header ends.
+    pub has_mixed_line_ends: bool,
+    /// Whether a line of delimiters alone is a row of NULLs.
+    pub keeps_empty_rows: Option<bool>,
+    /// Whether white space around a text is a part of it.
+    pub keeps_spaces: Option<bool>,
+    /// What stands for NULL, as an empty field with no quotes always does.
+    pub nulls: Vec<String>,
+    /// What looks like a mark for NULL, and is a text.
+    pub not_nulls: Vec<String>,
+    /// A point or a comma. The other may then separate thousands.
+    pub decimal_mark: Option<char>,
+    /// Whether a number with an exponent is known not to have been rounded.
+    pub has_exact_exponents: bool,
+    /// How dates and times are spelled, beside the forms that have only one reading.
+    pub date_formats: Vec<DateFormat>,
+    /// A time that has a zone is stored as the clocks of this one showed it.
+    pub time_zone: Option<TimeZone>,
+    /// Whether columns that the table lacks are skipped.
+    pub ignores_extra_columns: bool,
+    /// Whether a column that may be NULL, and has no `DEFAULT`, may be left out.
+    pub allows_missing_columns: bool,
+    /// With a key, each patient column holds an identifier, and its token is what is uploaded.
+    pub token_key: Option<TokenKey>,
+}
+
+/// Whether it is how SQL Server, Spark, R, Hive or SAS write NULL. As a number or a date it can mean nothing else.
+pub(super) fn is_null_mark(text: &str) -> bool {
+    matches!(text, "NULL" | "null" | "NA" | "\\N" | ".")
+}
+
+/// Whether some common program writes this for a missing value.
+pub(crate) fn may_mark_null(text: &str) -> bool {
+    is_null_mark(text)
+        || matches!(text, "(null)" | "[NULL]" | "<null>" | "N/A" | "n/a" | "#N/A" | "#NULL!")
+        || matches!(text, "None" | "NaN" | "nan" | "NaT" | "<NA>")
+}

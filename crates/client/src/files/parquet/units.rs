@@ -1,0 +1,89 @@
+//! Columns whose values would be read without the zone or the unit that they have.
+
+use std::error::Error;
+use std::fs::File;
+use std::sync::Arc;
+
+use arrow_schema::{DataType, FieldRef, Schema, TimeUnit};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::arrow::{ProjectionMask, parquet_to_arrow_schema};
+use parquet::basic::Type as PhysicalType;
+use parquet::column::reader::get_typed_column_reader;
+use parquet::data_type::{Int96, Int96Type};
+use parquet::file::metadata::FileMetaData;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+
+use crate::files::Dialect;
+use crate::files::times::NAME_THE_ZONE;
+
+/// Refuses durations and periods in these `fields`.
+pub(super) fn check_units(metadata: &FileMetaData, fields: &[usize]) -> Result<(), String> {
+    // Only the writer's Arrow hints tell a duration or a period of pandas from a number.
+    let hinted = parquet_to_arrow_schema(metadata.schema_descr(), metadata.key_value_metadata());
+    let has_unit = |field: &&FieldRef| {
+        // A category of pandas is a dictionary.
+        let ty =
+            if let DataType::Dictionary(_, values) = field.data_type() { values } else { field.data_type() };
+        matches!(ty, DataType::Duration(_)) || ty.is_integer() && field.extension_type_name().is_some()
+    };
+    match hinted
+        .iter()
+        .flat_map(|schema| fields.iter().filter_map(|&field| schema.fields().get(field)))
+        .find(has_unit)
+    {
+        Some(field) => Err(format!("{} has durations or periods; write plain numbers", field.name())),
+        None => Ok(()),
+    }
+}
+
+/// Has the `wanted` INT96 times read as microseconds in UTC. As nanoseconds, those after 2262 would wrap round.
+pub(super) fn with_int96_in_micros(
+    file: &File,
+    footer: ArrowReaderMetadata,
+    wanted: &ProjectionMask,
+    dialect: &Dialect,
+) -> Result<ArrowReaderMetadata, Box<dyn Error>> {
+    let (leaves, mut fields) = (footer.parquet_schema(), footer.schema().fields().to_vec());
+    let is_old = |&leaf: &usize| {
+        wanted.leaf_included(leaf) && leaves.column(leaf).physical_type() == PhysicalType::INT96
+    };
+    for leaf in (0..leaves.num_columns()).filter(is_old) {
+        let field = fields.get_mut(leaves.get_column_root_idx(leaf)).ok_or("it has a group of no columns")?;
+        let name = field.name();
+        // Spark and others move these to UTC, and nothing in the column says so.
+        if dialect.time_zone.is_none() {
+            return Err(
+                format!("{name} has INT96 times, which may have been moved to UTC; {NAME_THE_ZONE}").into()
+            );
+        }
+        if !are_whole_micros(file, leaf)? {
+            return Err(format!("{name} has an INT96 time that is no whole number of microseconds").into());
+        }
+        let ty = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
+        *field = Arc::new(field.as_ref().clone().with_data_type(ty));
+    }
+    if fields[..] == footer.schema().fields()[..] {
+        return Ok(footer);
+    }
+    let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
+    Ok(ArrowReaderMetadata::try_new(footer.metadata().clone(), options)?)
+}
+
+/// Whether the library's conversion neither cuts nor wraps any time of an INT96 column.
+fn are_whole_micros(file: &File, leaf: usize) -> Result<bool, Box<dyn Error>> {
+    let (reader, mut times) = (SerializedFileReader::new(file.try_clone()?)?, Vec::new());
+    let is_whole = |time: Int96| {
+        time.to_micros().wrapping_mul(1000) == time.to_nanos()
+            && (time.to_micros() / 1_000_000).abs_diff(time.to_seconds()) <= 1
+    };
+    for group in 0..reader.num_row_groups() {
+        let mut column =
+            get_typed_column_reader::<Int96Type>(reader.get_row_group(group)?.get_column_reader(leaf)?);
+        while column.read_records(8192, Some(&mut Vec::new()), Some(&mut Vec::new()), &mut times)?.0 > 0 {
+            if !times.drain(..).all(is_whole) {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
+}

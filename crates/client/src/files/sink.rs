@@ -1,0 +1,232 @@
+//! Takes rows from the readers, matches their columns with a table's, and passes them to the batch's builder.
+
+use std::fmt;
+
+use trefoil_ingest::{BatchBuilder, Violation};
+use trefoil_schema::{Column, Datum, HOSPITAL_COLUMN, Privacy, Schema, Table};
+
+use super::column::ColumnReader;
+use super::problem::quoted;
+use super::{Dialect, Keys, OnProblem, Problem, Relief, RowPlace, STRIDE_ROWS};
+
+/// One pass over all the sources of an export.
+pub(super) struct Reading<'a, 'schema> {
+    schema: &'a Schema,
+    dialect: &'a Dialect,
+    builder: &'a mut BatchBuilder<'schema>,
+    keys: &'a mut Keys,
+    relief: Relief<'a, 'schema>,
+    on_problem: OnProblem<'a>,
+    pushed_rows: u64,
+    pub(super) good_rows: u64,
+}
+
+impl<'a, 'schema> Reading<'a, 'schema> {
+    pub(super) fn new(
+        schema: &'a Schema,
+        dialect: &'a Dialect,
+        builder: &'a mut BatchBuilder<'schema>,
+        keys: &'a mut Keys,
+        relief: Relief<'a, 'schema>,
+        on_problem: OnProblem<'a>,
+    ) -> Self {
+        Reading { schema, dialect, builder, keys, relief, on_problem, pushed_rows: 0, good_rows: 0 }
+    }
+
+    /// Takes the rows that `read` finds in one `source` into the table of this name.
+    pub(super) fn take(
+        &mut self,
+        table: &str,
+        source: impl fmt::Display,
+        read: impl FnOnce(&mut Sink<'_, 'a, 'schema>) -> Result<(), Problem>,
+    ) -> Result<(), Problem> {
+        let taken = Sink::open(self, table, source.to_string()).and_then(|mut sink| {
+            read(&mut sink)?;
+            sink.close()
+        });
+        taken.or_else(|problem| self.report(problem))
+    }
+
+    pub(super) fn report(&mut self, problem: Problem) -> Result<(), Problem> {
+        (self.on_problem)(problem)
+    }
+}
+
+/// Takes the rows of one source from its reader, which begins each row, sets its values, and ends it.
+pub(super) struct Sink<'r, 'a, 'schema> {
+    reading: &'r mut Reading<'a, 'schema>,
+    source: String,
+    pub(super) table: &'a Table,
+    table_number: usize,
+    /// In the order of the table, like `values`.
+    pub(super) columns: Vec<ColumnReader<'a>>,
+    pub(super) row: RowPlace,
+    values: Vec<Datum>,
+    /// The columns of this row that have been reported.
+    faulty: Vec<Option<usize>>,
+}
+
+impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
+    fn open(reading: &'r mut Reading<'a, 'schema>, table: &str, source: String) -> Result<Self, Problem> {
+        let Reading { schema, dialect, .. } = *reading;
+        let names: Vec<&str> = schema.tables.iter().map(|table| table.name.as_str()).collect();
+        let Some(table_number) = find_name(&names, table) else {
+            let why = format!("there is no table {table}; the tables are {}", names.join(", "));
+            return Err(Problem::of_source(source, why));
+        };
+        let mut all_columns = schema.tables.iter().flat_map(|table| &table.columns);
+        if dialect.token_key.is_some() && !all_columns.any(|column| column.privacy == Privacy::Patient) {
+            return Err(Problem::of_source(
+                source,
+                "the schema has no patient column for --token-key".to_owned(),
+            ));
+        }
+        let table = &schema.tables[table_number];
+        reading.keys.begin(&source, table);
+        let columns = table.columns.iter().map(|column| ColumnReader::new(column, dialect)).collect();
+        let (row, values) = (RowPlace::default(), vec![Datum::Null; table.columns.len()]);
+        Ok(Sink { reading, source, table, table_number, columns, row, values, faulty: Vec::new() })
+    }
+
+    pub(super) fn dialect(&self) -> &'a Dialect {
+        self.reading.dialect
+    }
+
+    /// For each column of the source, its number in the table, unless it is skipped. One that the table lacks may be
+    /// skipped if it `is_spare`.
+    pub(super) fn match_header(
+        &self,
+        header: &[&str],
+        is_spare: fn(&str) -> bool,
+    ) -> Result<Vec<Option<usize>>, Problem> {
+        let names: Vec<&str> = self.table.columns.iter().map(|column| column.name.as_str()).collect();
+        let refuse = |why: String, advice: &str| {
+            Err(self.problem(format!(
+                "{why}; the columns of {} are {}{advice}",
+                self.table.name,
+                names.join(", ")
+            )))
+        };
+        let numbers: Vec<_> = header.iter().map(|name| find_name(&names, name.trim())).collect();
+        let is_header = numbers.iter().any(Option::is_some);
+        for (place, (name, number)) in header.iter().zip(&numbers).enumerate() {
+            let unknown = || format!("it has an unknown column {}", quoted(name));
+            match number {
+                Some(_) if numbers[..place].contains(number) => {
+                    return refuse(format!("it has the column {name} twice"), "");
+                }
+                None if !is_header => {
+                    return refuse(
+                        unknown(),
+                        "; a text file needs a header, which --skip-lines, --delimiter or --encoding may find",
+                    );
+                }
+                None if !is_spare(name.trim()) && !self.dialect().ignores_extra_columns => {
+                    return refuse(unknown(), "; --ignore-extra-columns skips all others");
+                }
+                _ => {}
+            }
+        }
+        let can_be_null =
+            |column: &Column| column.nullable && !column.has_default && column.name != HOSPITAL_COLUMN;
+        let may_lack = |column: &Column| {
+            can_be_null(column) && (column.is_added || self.dialect().allows_missing_columns)
+        };
+        let mut columns = self.table.columns.iter().enumerate();
+        match columns.find(|&(number, column)| !numbers.contains(&Some(number)) && !may_lack(column)) {
+            Some((_, missing)) => refuse(
+                format!("it lacks the column {}", missing.name),
+                if can_be_null(missing) { "; --allow-missing-columns makes it NULL" } else { "" },
+            ),
+            None => Ok(numbers),
+        }
+    }
+
+    pub(super) fn begin_row(&mut self, line: Option<u64>) {
+        self.row = RowPlace { number: self.row.number + 1, line };
+        self.faulty.clear();
+    }
+
+    /// Sets a value that came with a type.
+    pub(super) fn set(&mut self, column: usize, value: Datum) {
+        self.values[column] = self.columns[column].or_null(value);
+    }
+
+    /// Sets the value that a text spells. See [`ColumnReader::read`].
+    pub(super) fn set_text(&mut self, column: usize, text: &str, is_literal: bool) -> Result<(), Problem> {
+        match self.columns[column].read(self.row, text, is_literal) {
+            Ok(value) => self.values[column] = value,
+            Err(doubt) => self.report(Some(column), doubt)?,
+        }
+        Ok(())
+    }
+
+    pub(super) fn end_row(&mut self) -> Result<(), Problem> {
+        let Err(violations) = self.reading.builder.push(self.table_number, &self.values) else {
+            return self.count_row().map_err(|error| self.problem(error.to_string()));
+        };
+        let news = violations.into_iter().filter(|violation| !self.faulty.contains(&Some(violation.column)));
+        let messages: Vec<_> = news.map(|violation| (violation.column, self.explain(violation))).collect();
+        messages.into_iter().try_for_each(|(column, message)| self.report(Some(column), message))
+    }
+
+    fn count_row(&mut self) -> std::io::Result<()> {
+        let reading = &mut *self.reading;
+        if self.faulty.is_empty() {
+            reading.good_rows += 1;
+            reading.keys.add(self.table, self.row, &self.values)?;
+        }
+        reading.pushed_rows += 1;
+        if reading.pushed_rows.is_multiple_of(STRIDE_ROWS) {
+            (reading.relief)(reading.builder)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn explain(&self, Violation { column, rule }: Violation) -> String {
+        let found = match &self.values[column] {
+            Datum::Null => "an empty value".to_owned(),
+            Datum::Text(text) => match self.columns[column].advice(text) {
+                Some(advice) => format!("{}; {advice}", quoted(text)),
+                None => quoted(text),
+            },
+            other => other.to_string(),
+        };
+        format!("{rule}, but found {found}")
+    }
+
+    /// Reports a problem of the current row.
+    pub(super) fn report(&mut self, column: Option<usize>, message: String) -> Result<(), Problem> {
+        self.faulty.push(column);
+        if let Some(column) = column {
+            self.values[column] = Datum::Null;
+        }
+        let column = column.map(|column| self.table.columns[column].name.clone());
+        self.reading.report(Problem { row: Some(self.row), column, ..self.problem(message) })
+    }
+
+    fn close(mut self) -> Result<(), Problem> {
+        for column in 0..self.columns.len() {
+            if let Some((row, doubt)) = self.columns[column].doubt() {
+                self.row = row;
+                self.report(Some(column), doubt)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn problem(&self, message: String) -> Problem {
+        Problem::of_source(&self.source, message)
+    }
+
+    pub(super) fn unreadable(&self, error: impl fmt::Display) -> Problem {
+        Problem::unreadable(&self.source, error)
+    }
+}
+
+/// An exact match, or else one in another case.
+fn find_name(names: &[&str], wanted: &str) -> Option<usize> {
+    let exact = names.iter().position(|&name| name == wanted);
+    exact.or_else(|| names.iter().position(|name| name.eq_ignore_ascii_case(wanted)))
+}

@@ -1,0 +1,118 @@
+//! The options that say where a hospital's rows are, and how they are spelled.
+
+use std::path::PathBuf;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use trefoil_client::files::{DateFormat, Dialect, Encoding, Export, Sources, TimeZone};
+
+use super::token::read_key;
+use crate::failure::{Blame, Failure};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Reading the rows")]
+pub struct ExportOptions {
+    /// Read from this database, and take each FILE for the text of a query. The password may be in PGPASSWORD
+    #[arg(long, value_name = "URL")]
+    #[arg(conflicts_with_all = ["encoding", "skip_lines", "delimiter", "no_quoting", "mixed_line_ends"])]
+    #[arg(conflicts_with_all = ["empty_rows", "decimal_mark"])]
+    postgresql: Option<String>,
+    /// The encoding of text files that have no byte order mark, such as windows-1252 [default: UTF-8]
+    #[arg(long, value_name = "NAME", value_parser = encoding)]
+    encoding: Option<&'static Encoding>,
+    /// So many lines come before the header
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    skip_lines: u32,
+    /// What separates fields: one character, or `tab` [default: the first comma, tab, pipe or semicolon in the header]
+    #[arg(long, value_name = "CHARACTER", value_parser = delimiter)]
+    delimiter: Option<u8>,
+    /// Take a double quote for a character like any other
+    #[arg(long)]
+    no_quoting: bool,
+    /// Take any line break outside quotes for the end of a row
+    #[arg(long)]
+    mixed_line_ends: bool,
+    /// Whether a line of delimiters alone is a row of NULLs
+    #[arg(long, value_name = "HOW", value_parser = either("keep", "skip"))]
+    empty_rows: Option<bool>,
+    /// Whether white space around a text is a part of it
+    #[arg(long, value_name = "HOW", value_parser = either("keep", "trim"))]
+    spaces: Option<bool>,
+    /// What stands for NULL, such as NA or \N. May be repeated
+    #[arg(long = "null", value_name = "TEXT", allow_hyphen_values = true)]
+    nulls: Vec<String>,
+    /// What looks like a mark for NULL, such as NA, and is a real text. May be repeated
+    #[arg(long = "not-null", value_name = "TEXT")]
+    not_nulls: Vec<String>,
+    /// What comes before the decimals. The other may then separate thousands
+    #[arg(long, value_name = "MARK", value_parser = either("point", "comma").map(|is_point| if is_point { '.' } else { ',' }))]
+    decimal_mark: Option<char>,
+    /// Take a number such as 1.25E+11 for exact, and not for one that a spreadsheet has rounded
+    #[arg(long)]
+    exact_exponents: bool,
+    /// How dates or times are spelled, such as %m/%d/%Y. May be repeated
+    #[arg(long = "date-format", value_name = "PATTERN")]
+    date_formats: Vec<DateFormat>,
+    /// Store times that have a zone as the clocks of this one showed them, such as America/New_York or UTC
+    #[arg(long, value_name = "ZONE")]
+    time_zone: Option<TimeZone>,
+    /// Skip the columns that the table lacks
+    #[arg(long)]
+    ignore_extra_columns: bool,
+    /// Take the columns that a file lacks for NULL, where the table allows that
+    #[arg(long)]
+    allow_missing_columns: bool,
+    /// The patient column holds identifiers: upload their tokens under this key, as `trefoil token` makes them
+    #[arg(long, value_name = "FILE")]
+    token_key: Option<PathBuf>,
+}
+
+impl ExportOptions {
+    /// Each of the `sources` is a table's name, with a path or a query.
+    pub fn export(self, sources: Vec<(String, String)>) -> Result<Export, Failure> {
+        if let Some(mark) = self.nulls.iter().find(|mark| self.not_nulls.contains(mark)) {
+            return Err(Failure::bad_input(format!("'{mark}' is given for both --null and --not-null")));
+        }
+        let dialect = Dialect {
+            encoding: self.encoding,
+            skipped_lines: self.skip_lines.into(),
+            delimiter: self.delimiter,
+            has_no_quoting: self.no_quoting,
+            has_mixed_line_ends: self.mixed_line_ends,
+            keeps_empty_rows: self.empty_rows,
+            keeps_spaces: self.spaces,
+            nulls: self.nulls,
+            not_nulls: self.not_nulls,
+            decimal_mark: self.decimal_mark,
+            has_exact_exponents: self.exact_exponents,
+            date_formats: self.date_formats,
+            time_zone: self.time_zone,
+            ignores_extra_columns: self.ignore_extra_columns,
+            allows_missing_columns: self.allow_missing_columns,
+            token_key: self.token_key.as_deref().map(read_key).transpose()?,
+        };
+        let sources = match self.postgresql {
+            // Parsed here, since a message from the parser of options would repeat the password.
+            Some(url) => Sources::Queries(Box::new(url.parse().or_bad_input("--postgresql")?), sources),
+            None => Sources::Files(sources.into_iter().map(|(table, path)| (table, path.into())).collect()),
+        };
+        Ok(Export { sources, dialect })
+    }
+}
+
+/// Takes one of two words, and says whether it is the first.
+fn either(first: &'static str, second: &'static str) -> impl TypedValueParser<Value = bool> {
+    PossibleValuesParser::new([first, second]).map(move |word| word == first)
+}
+
+fn encoding(name: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(name.as_bytes())
+        .ok_or("expected a name such as windows-1252 or utf-16le")
+}
+
+fn delimiter(text: &str) -> Result<u8, &'static str> {
+    match text.as_bytes() {
+        b"tab" | b"\\t" => Ok(b'\t'),
+        &[byte] if !b"\"\r\n".contains(&byte) => Ok(byte),
+        _ => Err("expected one ASCII character, or `tab`"),
+    }
+}

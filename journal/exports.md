@@ -1,0 +1,35 @@
+# Exports as programs write them
+
+**The problem.** The reader agreed with `COPY`. Of two rows written in the manner of 26 ordinary exporters, it refused all 26, often with "unknown column". And it took what `COPY` takes wrongly: `NA` as a code, and padding.
+
+**The rule now.** What has one reading is taken. What has two is refused, with the option that settles it. Twenty of the 26 need no option. The others need `--time-zone` (three), `--encoding`, `--date-format` or `--mixed-line-ends`.
+All texts pass through one `ColumnReader`, whether from CSV, Parquet or a database.
+
+## Padding
+
+| rule | why not |
+| --- | --- |
+| refuse any space at an end | prose has them: TPC-H's comments and addresses would not load |
+| refuse a single word with a space | ` carefully ` is a whole comment there |
+| all values have the column's width | misses a `CHAR(6)` that is sent to a `VARCHAR(7)`, and a space after each comma |
+| **the column has only single words, or one width, or a space at the same end of all** | chosen. It misses a stray space among phrases, which stays as it was typed |
+
+## Numbers
+
+`COPY` takes any exponent in a decimal. Taking them all would have been a new wrong answer: Excel saves a twelve-digit identifier as `1.23457E+11`, which makes one patient of a million.
+So zeros that were not written are believed only in R's form, which is chosen when it is shorter and exact. `%g` can give that form too, but not for all rows of a file.
+
+Taking semicolons opened another hole. `1.000` was taken for the integer 1, as data frames write it, and between semicolons it is likely a thousand. There it needs `--decimal-mark`.
+
+## Dates
+
+The hospital's patterns come before ISO 8601. In `ed4d51c` they came after, so `%Y-%d-%m` was ignored for a day under 13. Patterns are checked against a list of allowed items: a list of forbidden ones had let two zones through.
+The library reads `2024111` as 1 November, so where numbers touch they must have their full width.
+
+## Keys
+
+| way | why not |
+| --- | --- |
+| compare neighbours while the runs are merged | rows are sorted by patient, and not by the key |
+| a hash set in memory | over 16 GB for the largest batch |
+| **128-bit hashes on 256 piles in the encrypted spool** | chosen. 40 bytes a row on disk, and a 256th of the keys in memory |
