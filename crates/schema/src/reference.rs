@@ -198,6 +198,16 @@ mod tests {
     }
 
     #[test]
+    fn a_public_table_repeats_no_key() {
+        let table =
+            "CREATE TABLE t (k INT PRIMARY KEY, v INT UNIQUE); INSERT INTO t VALUES (1, 1), (2, NULL)";
+        let with = |more: &str| rows(&format!("{table}; INSERT INTO t VALUES {more}"));
+        assert_eq!(with("(3, NULL)").unwrap().len(), 3);
+        assert!(with("(1, 2)").unwrap_err().ends_with("row 3 repeats the key (k)"));
+        assert!(with("(3, 1) ON CONFLICT (k) DO NOTHING").unwrap_err().ends_with("the key (v)"));
+    }
+
+    #[test]
     fn a_bad_row_is_named() {
         assert!(
             parse("VALUES (1, 'a'), (2, 'long')").unwrap_err().ends_with("row 2: 'long' does not fit name")

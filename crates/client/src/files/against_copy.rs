@@ -47,11 +47,11 @@ fn body(choices: &mut Choices, columns: &[usize], end: &str) -> Vec<u8> {
 }
 
 /// The file without the forms beyond `COPY` that arise here and docs/hospitals.md allows: blank lines, marks for
-/// NULL, and an integer as `7.0`.
+/// NULL, and an integer as `7.0` or `.7e1`.
 fn as_documented(body: &str, columns: &[usize], end: &str) -> String {
     let (mut is_quoted, mut lines) = (false, Vec::new());
     for line in body.split_inclusive(end) {
-        if is_quoted || line != end || columns.len() == 1 {
+        if is_quoted || !line.trim_ascii().is_empty() || columns.len() == 1 {
             let mut line = line.to_owned();
             if !is_quoted {
                 let (fields, ending) = line.split_at(line.trim_end_matches(['\r', '\n']).len());
@@ -67,7 +67,10 @@ fn as_documented(body: &str, columns: &[usize], end: &str) -> String {
             }
             // The integer is the first column.
             let field = line.find([',', '\r', '\n']).unwrap_or(line.len());
-            if let Some(point) = line[..field].find('.').filter(|_| !is_quoted && columns[0] == 0) {
+            let has_exponent = !is_quoted && columns[0] == 0 && line[..field].contains('e');
+            if let Some(number) = line[..field].trim_ascii().parse::<f64>().ok().filter(|_| has_exponent) {
+                line.replace_range(..field, &number.to_string());
+            } else if let Some(point) = line[..field].find('.').filter(|_| !is_quoted && columns[0] == 0) {
                 let zeros = line[point + 1..].bytes().take_while(|&byte| byte == b'0').count();
                 let has_digit = line[..point].ends_with(|last: char| last.is_ascii_digit());
                 line.replace_range(point..=point + zeros, if has_digit { "" } else { "0" });

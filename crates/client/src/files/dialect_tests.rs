@@ -82,7 +82,7 @@ fn what_has_one_reading_is_taken() {
     let right: Vec<_> = CLEAN.replace(",,", ",~,").lines().skip(1).map(str::to_owned).collect();
     let mut texts = vec![
         CLEAN.to_owned(),
-        format!("\n{CLEAN},,,,,\n"),
+        format!("\n{CLEAN},,,,,\n  \n"),
         format!("sep=;\n{}", CLEAN.replace(',', ";")),
         CLEAN.replace('\n', ",,\n"),
         format!("\"\",{}", CLEAN.replace("\n1", "\n\"7\",1")),

@@ -35,6 +35,8 @@ pub(super) fn micros(text: &str, dialect: &Dialect) -> Option<i64> {
 pub(super) fn advice(text: &str, dialect: &Dialect) -> Option<&'static str> {
     if instant(text).is_some() {
         Some(NAME_THE_ZONE)
+    } else if (1.0..100_000.0).contains(&text.parse::<f64>().unwrap_or(0.0)) {
+        Some("programs count days from different years, so export it as a date")
     } else if dialect.date_formats.iter().any(|format| format.micros(text).is_some()) {
         Some("two patterns of --date-format read it differently")
     } else {

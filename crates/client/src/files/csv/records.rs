@@ -34,9 +34,10 @@ impl Record {
         self.ends.len()
     }
 
-    /// Whether its line has nothing but delimiters.
+    /// Whether its line has nothing but delimiters, or nothing but white space.
     pub(super) fn is_empty(&self) -> bool {
-        self.ends.iter().all(|&end| end == (0, false)) && self.bad_quotes.is_none()
+        let text = if self.len() == 1 { self.bytes.trim_ascii() } else { &self.bytes };
+        text.is_empty() && self.ends.iter().all(|&(_, is_quoted)| !is_quoted) && self.bad_quotes.is_none()
     }
 
     pub(super) fn is_all_quoted(&self) -> bool {
