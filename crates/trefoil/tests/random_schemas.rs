@@ -78,7 +78,10 @@ impl Batch {
         let texts: Vec<String> = self.schema.tables.iter().map(file).collect();
         let files: Vec<(&str, &str)> =
             self.schema.tables.iter().zip(&texts).map(|(table, text)| (&*table.name, &**text)).collect();
-        let said = persist(|| network.upload_files(self.hospital, &self.name, &files));
+        let as_they_are = ["--allow-duplicates", "--spaces=keep", "--empty-rows=keep"];
+        let said = persist(|| {
+            Ended::of(network.upload_command(self.hospital, &self.name, &files).args(as_they_are))
+        });
         said.trim().trim_end_matches('.').rsplit(' ').next().unwrap().parse().unwrap()
     }
 }
