@@ -73,7 +73,7 @@ mod tests {
         let old = batch(3, Vec::new());
         assert_eq!(encode(&old), encode(&(&old.name, old.content, old.nonce, &old.manifest)));
 
-        let batches = vec![batch(3, vec![7, u64::MAX]), old, batch(NO_HOSPITAL, Vec::new())];
+        let batches = vec![batch(3, vec![crate::Digest([7; 32]); 2]), old, batch(NO_HOSPITAL, Vec::new())];
         assert_eq!(decode::<Vec<Batch>>(&encode(&batches)), Some(batches));
     }
 }

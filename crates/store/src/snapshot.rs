@@ -49,7 +49,7 @@ pub struct Batch {
     /// Its raw shares, and how they are encoded.
     pub manifest: Manifest,
     /// A MAC of each table's rows and the nonce, by which the hospital knows a stale export. There may be none.
-    pub table_macs: Vec<u64>,
+    pub table_macs: Vec<Digest>,
 }
 
 impl Batch {

@@ -52,7 +52,7 @@ pub enum Request {
 }
 
 /// Each batch's nonce and [`Batch::table_macs`], by its name.
-pub type TableMacs = BTreeMap<String, (Digest, Vec<u64>)>;
+pub type TableMacs = BTreeMap<String, (Digest, Vec<Digest>)>;
 
 /// A piece of a share object. The pieces of one object come in order, on one connection.
 #[derive(Serialize, Deserialize)]

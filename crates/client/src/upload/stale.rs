@@ -15,7 +15,7 @@ use super::sharing::Input;
 const TELLING_ROWS: usize = 16;
 
 /// The MAC that each table would have in a batch with this nonce.
-pub(super) fn table_macs(input: &Input, nonce: &Digest, tallies: &[TableTally]) -> Vec<u64> {
+pub(super) fn table_macs(input: &Input, nonce: &Digest, tallies: &[TableTally]) -> Vec<Digest> {
     macs_under(&input.profile.key.secret(KEY_PURPOSE), input, nonce, tallies).collect()
 }
 
@@ -26,10 +26,10 @@ fn macs_under(
     input: &Input,
     nonce: &Digest,
     tallies: &[TableTally],
-) -> impl Iterator<Item = u64> {
+) -> impl Iterator<Item = Digest> {
     input.schema.tables.iter().zip(tallies).map(move |(table, tally)| {
         let mac = blake3::keyed_hash(key, &encode(&(nonce, &table.name, tally.rows, tally.checksum)));
-        u64::from_le_bytes(mac.as_bytes().as_chunks().0[0])
+        Digest(mac.into())
     })
 }
 
