@@ -181,7 +181,8 @@ async fn stand_and_serve(
             scheduler,
         });
         tokio::select! {
-            () = coordinator.work(&endpoint, listener, schedule, &shares, monitor) => {}
+            () = coordinator.work(&endpoint, listener, schedule, monitor) => {}
+            never = coordinator.inspect_storage(&shares, &own.catalog) => match never {},
             foreign = ownership::keep_marking(&owner, &scratch) => return Err(foreign.into()),
             () = keep_alarms => unreachable!("it keeps them for ever"),
             never = revocations.keep_storing(&term, &endpoint) => match never {},
@@ -206,7 +207,6 @@ impl Coordinator {
         endpoint: &Endpoint,
         listener: TcpListener,
         schedule: impl Future,
-        shares: &Shares,
         monitor: &Monitor,
     ) {
         let coordinator = self.clone();
@@ -227,8 +227,15 @@ impl Coordinator {
             self.queries.record_resumable(&self.term),
             monitor.keep_noting(|| self.condition()),
             self.keep_testing(monitor),
-            self.store_warnings.get_or_init(|| shares.inspect()),
         );
+    }
+
+    async fn inspect_storage(&self, shares: &Shares, catalog: &str) -> std::convert::Infallible {
+        let mut warnings = shares.inspect().await;
+        warnings.extend(trefoil_store::inspect_catalog(catalog));
+        warnings.iter().for_each(|warning| tracing::warn!("the {warning}"));
+        _ = self.store_warnings.set(warnings);
+        std::future::pending().await
     }
 
     async fn serve(self: Arc<Self>, service: Service, channel: Channel) {

@@ -59,10 +59,14 @@ impl Bucket {
     /// What a file holds before its checksum, or `None` if it is lost or damaged.
     pub(crate) async fn get_checked(&self, path: &Path) -> Result<Option<Vec<u8>>, StoreError> {
         let mut file = self.get(path).await;
-        if file.is_err() && self.is_in_order().await {
+        if let Err(error) = &file
+            && self.shows_damage(error).await
+        {
             // Callers give such a file up, so one failure is not enough.
             file = self.get(path).await;
-            if file.is_err() && self.is_in_order().await {
+            if let Err(error) = &file
+                && self.shows_damage(error).await
+            {
                 return Ok(None);
             }
         }
@@ -86,8 +90,13 @@ impl Bucket {
         }
     }
 
-    /// Whether a new file can be written and read back. If so, one that cannot be read is damaged.
-    pub(crate) async fn is_in_order(&self) -> bool {
+    /// Whether a failed read is the file's fault: the store has tried to read it, and can read another.
+    pub(crate) async fn shows_damage(&self, error: &object_store::Error) -> bool {
+        !crate::s3::is_withheld(error) && self.is_in_order().await
+    }
+
+    /// Whether a new file can be written and read back.
+    async fn is_in_order(&self) -> bool {
         let path = Path::from(format!("probe/read-{:032x}", rand::random::<u128>()));
         let test = async {
             self.objects.put(&path, "sound".into()).await.ok()?;

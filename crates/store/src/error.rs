@@ -1,5 +1,6 @@
 //! What can go wrong with a party's store and catalog.
 
+use std::error::Error;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -62,4 +63,11 @@ impl StoreError {
     pub(crate) fn damaged(id: &ObjectId) -> Self {
         Self::Damaged(Box::new(*id))
     }
+}
+
+/// An error, its source, and so on.
+pub(crate) fn causes<'a>(
+    error: &'a (dyn Error + 'static),
+) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    std::iter::successors(Some(error), |&error| error.source())
 }

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutOptions};
 
-use crate::hedging::Garbled;
+use crate::file_system::FileSystem;
+use crate::s3::Garbled;
 use crate::{Shares, StoreError};
 
 const FOLDER: &str = "probe";
@@ -14,16 +15,17 @@ const FOLDER: &str = "probe";
 const TEST_BYTES: usize = 256 << 10;
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
-/// The types of Linux's file systems that a power cut or a restart empties, as `statfs` gives them.
-const VOLATILE: [(u64, &str); 3] = [
-    (0x0102_1994, "its folder is on tmpfs, which is kept in memory"),
-    (0x8584_58f6, "its folder is on ramfs, which is kept in memory"),
-    (0x794c_7630, "its folder is on an overlay file system, which usually goes with its container"),
-];
 const UNSYNCED_SERVER: &str =
     "it is SeaweedFS, which acknowledges a write before it is on the disk, unless its folder is synchronous";
 const UNCHECKED_WRITES: &str = "it stores a write that does not match its checksum, so one that is broken off may replace a \
                                 sound object; try `AWS_CHECKSUM_ALGORITHM=sha256`";
+const KEPT_VERSIONS: &str =
+    "store does not erase withdrawn batches: turn its bucket's versioning off, and delete the old versions";
+
+/// The reason to doubt that the catalog at `location` keeps what it acknowledges. It begins with "catalog".
+pub fn inspect_catalog(location: &str) -> Option<String> {
+    FileSystem::of(location.as_ref())?.volatility().map(|why| format!("catalog may lose data: {why}"))
+}
 
 impl Shares {
     /// Writes an object as a share is written, and checks that reading and listing both see it at once.
@@ -47,27 +49,35 @@ impl Shares {
         }
     }
 
-    /// The reasons to doubt that the store keeps what it acknowledges. It waits until the store takes a write.
+    /// The reasons to doubt that the store keeps what it acknowledges, or erases what it deletes. Each begins with
+    /// "store". It waits until the store takes a write.
     pub async fn inspect(&self) -> Vec<String> {
-        let mut warnings = Vec::new();
+        let mut doubts = Vec::new();
         while let Err(error) = self.test_writing("start").await {
             if let StoreError::Inconsistent(_) = error {
-                warnings.push(error.to_string());
+                doubts.push(error.to_string());
                 break;
             }
             tracing::warn!(%error, "the store takes no writes");
             tokio::time::sleep(RETRY_PAUSE).await;
         }
-        let doubts =
-            [self.volatile_file_system(), self.unsynced_server().await, self.unchecked_writes().await];
-        warnings.extend(doubts.into_iter().flatten().map(Into::into));
-        warnings.iter().for_each(|why| tracing::warn!("the store may lose data: {why}"));
+        let volatility =
+            self.0.local_root.as_deref().and_then(FileSystem::of).and_then(FileSystem::volatility);
+        let others = [volatility, self.unsynced_server().await, self.unchecked_writes().await];
+        doubts.extend(others.into_iter().flatten().map(Into::into));
+        let mut warnings = Vec::from_iter(doubts.iter().map(|why| format!("store may lose data: {why}")));
+        if self.0.origin.is_some() && self.keeps_versions().await {
+            warnings.push(KEPT_VERSIONS.into());
+        }
         warnings
     }
 
-    fn volatile_file_system(&self) -> Option<&'static str> {
-        let kind = rustix::fs::statfs(self.0.local_root.as_ref()?).ok()?.f_type as u64;
-        VOLATILE.iter().find(|(magic, _)| cfg!(target_os = "linux") && *magic == kind).map(|(_, why)| *why)
+    /// A bucket with versioning names the version of each write.
+    async fn keeps_versions(&self) -> bool {
+        let path = Path::from(format!("{FOLDER}/version"));
+        let written = self.0.objects.put(&path, "sound".into()).await;
+        _ = self.0.delete(vec![path]).await;
+        written.is_ok_and(|written| written.version.is_some_and(|version| version != "null"))
     }
 
     /// A server that does not know a kind of checksum may ignore it.

@@ -7,9 +7,9 @@ pub mod commit;
 pub mod custody;
 mod dataset;
 mod error;
+mod file_system;
 mod files;
 pub mod fork;
-mod hedging;
 mod history;
 mod inspection;
 mod location;
@@ -39,6 +39,7 @@ pub use dataset::{ChunkSize, Commitment, Dataset, Digest, Folder, ObjectId, hold
 pub use error::StoreError;
 pub use files::Files;
 pub use history::{BadSignature, Entry, Fate, History};
+pub use inspection::inspect_catalog;
 pub use location::{check_catalog, check_store};
 pub use log::{Excerpt, Log, LogError, LogParts};
 pub use log_copy::LogCopy;

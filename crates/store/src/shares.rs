@@ -82,9 +82,10 @@ impl Shares {
         match read {
             Ok(value) => Ok(value),
             Err(object_store::Error::NotFound { .. }) => Err(StoreError::damaged(id)),
+            Err(error) if crate::s3::is_withheld(&error) => Err(error.into()),
             Err(error) => match self.0.objects.head(&path(id)).await {
                 Ok(meta) if meta.size < least_bytes as u64 => Err(StoreError::damaged(id)),
-                _ if self.0.is_in_order().await => {
+                _ if self.0.shows_damage(&error).await => {
                     tracing::warn!(%id, %error, "an object cannot be read, though the store works");
                     Err(StoreError::damaged(id))
                 }

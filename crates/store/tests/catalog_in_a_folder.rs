@@ -32,6 +32,25 @@ fn a_runtime_that_is_shut_down_does_not_pass_for_a_failing_catalog() {
 }
 
 #[tokio::test]
+async fn a_new_file_that_another_coordinator_is_setting_up_is_waited_for() {
+    let folder = TempDir::new().unwrap();
+    let other = rusqlite::Connection::open(folder.path().join("catalog.db")).unwrap();
+    other.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let finish = async {
+        sleep(Duration::from_secs(1)).await;
+        drop(other);
+    };
+    assert_eq!(tokio::join!(open(folder.path()), finish).0.list("").await.unwrap(), []);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_catalog_in_memory_is_noticed() {
+    assert!(trefoil_store::inspect_catalog("/dev/shm").unwrap().contains("tmpfs"));
+    assert_eq!(trefoil_store::inspect_catalog("http://127.0.0.1:1"), None);
+}
+
+#[tokio::test]
 async fn a_file_that_is_replaced_or_deleted_is_noticed() {
     let root = TempDir::new().unwrap();
     let folder = root.path().join("catalog");

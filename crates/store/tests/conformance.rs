@@ -97,11 +97,7 @@ async fn etcd_is_a_catalog_even_with_a_member_down() {
 #[ignore = "needs etcd"]
 async fn etcd_that_is_full_of_old_values_recovers_and_stays_small() {
     let (folder, servers) = (TempDir::new().unwrap(), servers());
-    let _members = [0, 1, 2].map(|member| {
-        let mut command = servers.etcd(member, folder.path());
-        command.arg("--quota-backend-bytes=4000000");
-        Server::start(command)
-    });
+    let _members = [0, 1, 2].map(|member| small_etcd(&servers, member, &folder));
     let (catalog, value) = (open(&servers.catalog()).await, vec![7; 20_000]);
     let write = async || catalog.swap(&[], &[("pulse", Some(&value))]).await;
     until_ok(write).await;
@@ -115,6 +111,98 @@ async fn etcd_that_is_full_of_old_values_recovers_and_stays_small() {
             write().await.unwrap();
         }
     }
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn a_full_etcd_recovers_while_a_member_is_down() {
+    let (folder, servers) = (TempDir::new().unwrap(), servers());
+    let _members = [1, 2].map(|member| small_etcd(&servers, member, &folder));
+    let (catalog, value) = (open(&servers.catalog()).await, vec![7; 20_000]);
+    let write = async || catalog.swap(&[], &[("pulse", Some(&value))]).await;
+    until_ok(write).await;
+    while write().await.is_ok() {}
+    catalog.compact().await.and(write().await).unwrap();
+}
+
+fn small_etcd(servers: &Servers, member: usize, folder: &TempDir) -> Server {
+    let mut command = servers.etcd(member, folder.path());
+    command.arg("--quota-backend-bytes=4000000");
+    Server::start(command)
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn a_listing_of_etcd_is_of_one_moment_and_takes_large_values() {
+    let (folder, servers) = (TempDir::new().unwrap(), servers());
+    let _members = [0, 1].map(|member| Server::start(servers.etcd(member, folder.path())));
+    let (catalog, large) = (open(&servers.catalog()).await, vec![7; 1_000_000]);
+    for number in 0..300 {
+        let (key, value) = (format!("k/{number:03}"), if number < 20 { &large[..] } else { b"1" });
+        until_ok(async || catalog.swap(&[], &[(&key, Some(value))]).await).await;
+    }
+    let write_both_ends = async |count: u32| {
+        let value = count.to_le_bytes();
+        catalog.swap(&[], &[("k/", Some(&value)), ("k/last", Some(&value))]).await.unwrap();
+    };
+    write_both_ends(0).await;
+    let keep_writing = async {
+        for count in 1.. {
+            write_both_ends(count).await;
+        }
+    };
+    let cells = tokio::select! {
+        () = keep_writing => unreachable!(),
+        cells = catalog.list("k/") => cells.unwrap(),
+    };
+    assert_eq!((cells.len(), &cells[0].1), (302, &cells[301].1));
+}
+
+/// The variables that name the certificates belong to a process, so the test runs itself as a child.
+#[tokio::test]
+#[ignore = "needs etcd, etcdctl and openssl"]
+async fn etcd_may_know_its_clients_by_certificate_and_have_one_for_servers_only() {
+    const CATALOG: &str = "TREFOIL_TEST_CATALOG";
+    if let Ok(location) = std::env::var(CATALOG) {
+        let catalog = open(&location).await;
+        swaps_all_or_nothing(&*catalog).await;
+        return catalog.compact().await.unwrap();
+    }
+    let (folder, members) = (TempDir::new().unwrap(), servers().catalog());
+    let [url, peer, _] = members.split(',').collect::<Vec<_>>()[..] else { panic!("{members}") };
+    let url = url.replace("http:", "https:");
+    let command = |line: String| {
+        let mut words = line.split_whitespace();
+        let mut command = Command::new(words.next().unwrap());
+        command.args(words).current_dir(&folder);
+        command
+    };
+    let run = |line| assert!(command(line).output().unwrap().status.success());
+    let certify = |name, more: &str| {
+        run(format!(
+            "openssl req -x509 -newkey rsa:2048 -nodes -keyout {name} -out {name} -subj /CN={name} {more}"
+        ))
+    };
+    certify("ca", "");
+    let leaf = "-CA ca -CAkey ca -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1";
+    certify("server", &format!("{leaf} -addext extendedKeyUsage=serverAuth"));
+    certify("root", &format!("{leaf} -addext extendedKeyUsage=clientAuth"));
+    let _server = Server::start(command(format!(
+        "etcd --listen-client-urls {url} --advertise-client-urls {url} --listen-peer-urls {peer}
+         --initial-advertise-peer-urls {peer} --initial-cluster default={peer}
+         --cert-file server --key-file server --client-cert-auth --trusted-ca-file ca"
+    )));
+    for request in ["user add root:unused", "user grant-role root root", "auth enable"] {
+        run(format!(
+            "etcdctl --endpoints {url} --cacert ca --cert root --key root --command-timeout 60s {request}"
+        ));
+    }
+    let mut child = Command::new(std::env::current_exe().unwrap());
+    child.args(["--ignored", "etcd_may_know_its_clients"]).current_dir(&folder);
+    let ended =
+        child.envs([(CATALOG, &*url), ("TREFOIL_ETCD_CA", "ca"), ("TREFOIL_ETCD_IDENTITY", "root")]).output();
+    let said = String::from_utf8(ended.unwrap().stdout).unwrap();
+    assert!(said.contains("1 passed"), "{said}");
 }
 
 #[tokio::test]

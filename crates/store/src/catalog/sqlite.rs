@@ -3,18 +3,22 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior};
 
 use super::{Catalog, Cell, paused};
 use crate::StoreError;
+use crate::file_system::FileSystem;
 
 const FILE: &str = "catalog.db";
+const LOCK_FILE: &str = "catalog.db-shm";
 const PAGE_BYTES: u32 = 4096;
 const RESERVE_BYTES: u32 = 2 << 20;
 const OPENING_TRIES: usize = 5;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const OPENING_TIMEOUT: Duration = Duration::from_secs(60);
+const OPENING_PAUSE: Duration = Duration::from_millis(20);
 
 /// Two connections, so that no read waits while a write waits for the disk.
 pub(super) struct Sqlite {
@@ -36,6 +40,8 @@ type FileId = (u64, u64);
 impl Sqlite {
     pub(super) async fn open(folder: PathBuf) -> Result<Self, StoreError> {
         let opening = tokio::task::spawn_blocking(move || {
+            crate::create_folder(&folder).map_err(StoreError::catalog)?;
+            FileSystem::of(&folder).map_or(Ok(()), refuse_shared)?;
             // The first try may make the file, and an operator may be replacing it just now.
             for _ in 0..OPENING_TRIES {
                 let before = file_in(&folder)?;
@@ -66,9 +72,8 @@ impl Handle {
             if file_in(&folder)? != Some(file) {
                 return Err(StoreError::WentBack);
             }
-            let code = outcome.as_ref().err().and_then(rusqlite::Error::sqlite_error_code);
-            if matches!(code, Some(ErrorCode::DatabaseBusy | ErrorCode::FileLockingProtocolFailed)) {
-                paused::end_holders_of(&folder.join(format!("{FILE}-shm")));
+            if is_locked(&outcome) {
+                paused::end_holders_of(&folder.join(LOCK_FILE));
             }
             outcome.map_err(StoreError::catalog)
         };
@@ -78,6 +83,19 @@ impl Handle {
             ended => ended.map_err(StoreError::catalog)?,
         }
     }
+}
+
+/// SQLite keeps its locks in shared memory, which another machine does not see: two coordinators could both be in charge.
+fn refuse_shared(file_system: FileSystem) -> Result<(), StoreError> {
+    let Some(name) = file_system.name_if_shared() else { return Ok(()) };
+    Err(StoreError::Configuration(format!(
+        "the catalog's folder is on {name}, where SQLite's locks do not hold. Move it to a local disk, or use etcd"
+    )))
+}
+
+fn is_locked<T>(outcome: &rusqlite::Result<T>) -> bool {
+    let code = outcome.as_ref().err().and_then(rusqlite::Error::sqlite_error_code);
+    matches!(code, Some(ErrorCode::DatabaseBusy | ErrorCode::FileLockingProtocolFailed))
 }
 
 fn file_in(folder: &Path) -> Result<Option<FileId>, StoreError> {
@@ -92,7 +110,7 @@ fn file_in(folder: &Path) -> Result<Option<FileId>, StoreError> {
 fn open_or_replace(folder: &Path) -> Result<Connection, StoreError> {
     crate::create_folder(folder).map_err(StoreError::catalog)?;
     let file = folder.join(FILE);
-    if let Some(connection) = open_if_sound(&file).map_err(StoreError::catalog)? {
+    if let Some(connection) = open_when_free(&file)? {
         if let Err(error) = reserve_room(&connection) {
             tracing::warn!(%error, "the catalog has no room in reserve");
         }
@@ -106,8 +124,7 @@ fn open_or_replace(folder: &Path) -> Result<Connection, StoreError> {
                 .map_err(StoreError::catalog)?;
         }
     }
-    let connection = open_if_sound(&file).map_err(StoreError::catalog)?;
-    connection.ok_or_else(|| StoreError::catalog("a new catalog file is damaged at once"))
+    open_when_free(&file)?.ok_or_else(|| StoreError::catalog("a new catalog file is damaged at once"))
 }
 
 /// Leaves free pages inside the file, so that queries can still be logged when the disk is full.
@@ -117,6 +134,19 @@ fn reserve_room(connection: &Connection) -> rusqlite::Result<()> {
         connection.execute("REPLACE INTO cells VALUES ('reserve', zeroblob(?))", [RESERVE_BYTES])?;
     }
     connection.execute("DELETE FROM cells WHERE key = 'reserve'", []).map(drop)
+}
+
+/// SQLite does not wait for a lock where that could deadlock, as when a coordinator and its standby both set up a new file.
+fn open_when_free(file: &Path) -> Result<Option<Connection>, StoreError> {
+    let began = Instant::now();
+    loop {
+        let opened = open_if_sound(file);
+        if !is_locked(&opened) || began.elapsed() > OPENING_TIMEOUT {
+            return opened.map_err(StoreError::catalog);
+        }
+        paused::end_holders_of(&file.with_file_name(LOCK_FILE));
+        std::thread::sleep(OPENING_PAUSE);
+    }
 }
 
 fn open_if_sound(file: &Path) -> rusqlite::Result<Option<Connection>> {
@@ -188,5 +218,16 @@ impl Catalog for Sqlite {
                 transaction.commit().map(|()| true)
             })
             .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_network_file_system_is_refused() {
+        let [nfs, ext4] = [0x6969, 0xef53].map(|number| refuse_shared(FileSystem(number)));
+        assert!(nfs.unwrap_err().to_string().contains("on NFS") && ext4.is_ok());
     }
 }

@@ -95,9 +95,7 @@ fn within(party: usize, status: &Status) -> Vec<String> {
             _ => {}
         }
     }
-    found.extend(
-        status.store_warnings.iter().map(|why| format!("Party {party}'s store may lose data: {why}")),
-    );
+    found.extend(status.store_warnings.iter().map(|why| format!("Party {party}'s {why}")));
     found
 }
 

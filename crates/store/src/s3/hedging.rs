@@ -7,8 +7,7 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
-use object_store::{ClientConfigKey, ClientOptions};
+use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
 use reqwest::Method;
 
 /// For the head of an answer. Its body may take longer.
@@ -16,26 +15,12 @@ const SILENCE: Duration = Duration::from_secs(2);
 /// A request's own body has its time at this rate besides, so that no large one is doubled on a slow link.
 const MIN_BYTES_PER_S: f64 = 65536.0;
 
-#[derive(Debug)]
-pub(crate) struct HedgingConnector;
-
-impl HttpConnector for HedgingConnector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let allows_http =
-            options.get_config_value(&ClientConfigKey::AllowHttp).is_some_and(|it| it == "true");
-        let client = crate::s3::direct_client().https_only(!allows_http).build();
-        let client =
-            client.map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
-        Ok(HttpClient::new(Hedging(HttpClient::new(client))))
-    }
-}
-
 /// Marks a write whose body is to be replaced after its checksum has been taken, to see whether the server notices.
 #[derive(Clone)]
 pub(crate) struct Garbled;
 
 #[derive(Debug)]
-struct Hedging(HttpClient);
+pub(super) struct Hedging(pub(super) HttpClient);
 
 #[async_trait]
 impl HttpService for Hedging {
@@ -87,13 +72,13 @@ mod tests {
         "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n<ListBucketResult></ListBucketResult>";
     const BUSY: &str = "HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
 
-    /// How late the server answers a request, and with what, by the number of earlier ones and by its method.
+    /// How late the server answers a request, and with what, by the number of earlier ones and by its first line.
     type Rule = dyn Fn(usize, &str) -> (Duration, &'static str) + Send + Sync;
 
     async fn answer(stream: TcpStream, number: usize, rule: Arc<Rule>) -> std::io::Result<()> {
         let (mut stream, mut line, mut body_bytes) = (BufReader::new(stream), String::new(), 0);
         stream.read_line(&mut line).await?;
-        let (delay, answer) = rule(number, std::mem::take(&mut line).split(' ').next().unwrap());
+        let (delay, answer) = rule(number, &std::mem::take(&mut line));
         while stream.read_line(&mut line).await? > "\r\n".len() {
             if let Some(length) = std::mem::take(&mut line).strip_prefix("content-length:") {
                 body_bytes = length.trim().parse().unwrap();
@@ -126,7 +111,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_record_is_written_though_the_store_loses_the_deletion_of_its_old_file() {
-        let rule = |_, method: &str| match method {
+        let rule = |_, request: &str| match &request[..3] {
             "GET" => (Duration::ZERO, NO_FILES),
             "PUT" => (Duration::ZERO, FILE),
             _ => (NEVER, FILE),
@@ -148,7 +133,7 @@ mod tests {
                                 <DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>";
         const BAD_DIGEST: &str = "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
         for (later_writes, is_noticed) in [(FILE, true), (BAD_DIGEST, false)] {
-            let rule = move |number, method: &str| match (number, method) {
+            let rule = move |number, request: &str| match (number, &request[..3]) {
                 (0, _) => (Duration::ZERO, FILE),
                 (_, "PUT") => (Duration::ZERO, later_writes),
                 _ => (Duration::ZERO, ANYTHING),
@@ -157,6 +142,40 @@ mod tests {
             let warnings = crate::Shares::open(&location).unwrap().inspect().await;
             assert_eq!(warnings.iter().any(|why| why.contains("checksum")), is_noticed, "{warnings:?}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_bucket_that_keeps_versions_is_noticed() {
+        const VERSIONED: &str = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nx-amz-version-id: 7\r\n\
+                                 Content-Length: 60\r\n\r\n<DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>";
+        let (location, _) = server(Arc::new(|_, _| (Duration::ZERO, VERSIONED))).await;
+        let warnings = crate::Shares::open(&location).unwrap().inspect().await;
+        assert!(warnings.iter().any(|why| why.contains("versioning")), "{warnings:?}");
+    }
+
+    /// AWS throttles by prefix, so the probe of the store is answered meanwhile.
+    #[tokio::test]
+    async fn a_file_that_is_throttled_or_forbidden_is_not_damaged() {
+        const FORBIDDEN: &str = "HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+        const TOO_MANY: &str = "HTTP/1.1 429 Too Many\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+        const BROKEN: &str = "HTTP/1.1 500 Internal Error\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+        let is_damaged = async |answer| {
+            let rule = move |_, request: &str| {
+                (Duration::ZERO, if request.contains("/probe/") { FILE } else { answer })
+            };
+            let rule = move |number, request: &str| {
+                if request.starts_with("POST") { (Duration::ZERO, FILE) } else { rule(number, request) }
+            };
+            let (location, _) = server(Arc::new(rule)).await;
+            let (shares, files) =
+                (crate::Shares::open(&location).unwrap(), crate::Files::results(&location).unwrap());
+            let object = crate::Object::from_planes(0, &[1; 32], &[trefoil_bits::Plane::zeros(8)]);
+            let id = object.id_in(crate::Folder::Timelines { snapshot: 1, nonce: 0 });
+            let (share, file) = tokio::join!(shares.get(&id), files.get("a"));
+            [matches!(share, Err(crate::StoreError::Damaged(_))), matches!(file, Ok(None))]
+        };
+        let verdicts = futures::future::join_all([BUSY, TOO_MANY, FORBIDDEN, BROKEN].map(is_damaged)).await;
+        assert_eq!(verdicts, [[false; 2], [false; 2], [false; 2], [true; 2]]);
     }
 
     #[tokio::test]

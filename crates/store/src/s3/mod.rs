@@ -1,18 +1,22 @@
 //! The client of an S3 bucket. The store's address alone says where shares go, whatever the environment holds.
 
+mod hedging;
+mod transport;
+
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
-use object_store::{BackoffConfig, RetryConfig};
-use reqwest::{Client, ClientBuilder, Url, redirect};
+use object_store::client::{HttpError, HttpErrorKind};
+use object_store::{BackoffConfig, RetryConfig, RetryError};
+use reqwest::Url;
 
+pub(crate) use self::hedging::Garbled;
+pub(crate) use self::transport::direct_client;
 use crate::StoreError;
-use crate::hedging::HedgingConnector;
+use crate::error::causes;
 
 /// After this long without an answer from S3 the caller is told, and decides whether to go on.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 const ENDPOINT: &str = "AWS_ENDPOINT_URL_S3";
 const BUCKET_IN_HOST: &str = "AWS_VIRTUAL_HOSTED_STYLE_REQUEST";
@@ -53,7 +57,7 @@ pub(crate) fn open(url: &Url) -> Result<AmazonS3, StoreError> {
         .with_bucket_name(bucket)
         .with_virtual_hosted_style_request(bucket.is_empty())
         .with_allow_http(url.scheme() == "http")
-        .with_http_connector(HedgingConnector)
+        .with_http_connector(transport::Connector)
         // Objects carry their own hashes, and hashing each twice is slow.
         .with_unsigned_payload(true)
         // Without a checksum, a server may take a write that was broken off for an empty one, over what its second try stored.
@@ -66,19 +70,34 @@ pub(crate) fn open(url: &Url) -> Result<AmazonS3, StoreError> {
         }
         None => with_variables(builder, &CREDENTIALS)?,
     };
-    Ok(with_variables(builder, &SETTINGS)?.build()?)
+    let mut builder = with_variables(builder, &SETTINGS)?;
+    if let Some(region) = url.host_str().and_then(region_of) {
+        builder = builder.with_region(region);
+    }
+    Ok(builder.build()?)
 }
 
-/// A client that talks to the server in a request's URL, and to no other.
-pub(crate) fn direct_client() -> ClientBuilder {
-    Client::builder()
-        .no_proxy()
-        .redirect(redirect::Policy::none())
-        .user_agent("trefoil")
-        // Several connections carry more than one that is shared.
-        .http1_only()
-        .connect_timeout(CONNECT_TIMEOUT)
-        .timeout(REQUEST_TIMEOUT)
+/// Whether a read has failed because the server is busy, away or unwilling. That says nothing of the object.
+pub(crate) fn is_withheld(error: &object_store::Error) -> bool {
+    let is_refusal = |reply: &RetryError| {
+        reply.status().is_some_and(|status| [401, 403, 408, 429, 502, 503, 504].contains(&status.as_u16()))
+            // The service that holds a bucket's keys says so with the status 400.
+            || reply.body().is_some_and(|body| body.contains("Throttling"))
+    };
+    let is_silence =
+        |error: &HttpError| matches!(error.kind(), HttpErrorKind::Connect | HttpErrorKind::Timeout);
+    causes(error)
+        .any(|it| it.downcast_ref().is_some_and(is_refusal) || it.downcast_ref().is_some_and(is_silence))
+}
+
+/// The region in the name of one of AWS's servers, which takes no other.
+fn region_of(host: &str) -> Option<&str> {
+    let labels = Vec::from_iter(host.trim_end_matches(".cn").strip_suffix(".amazonaws.com")?.split('.'));
+    let service = labels.iter().rposition(|label| label.starts_with("s3"))?;
+    labels[service..]
+        .iter()
+        .map(|label| label.trim_start_matches("s3-"))
+        .find(|label| label.matches('-').count() >= 2)
 }
 
 fn variable(name: &str) -> Option<String> {
@@ -144,6 +163,19 @@ mod tests {
     #[test]
     fn the_library_knows_every_variable() {
         with_variables(AmazonS3Builder::new(), &[&SETTINGS[..], &CREDENTIALS].concat()).unwrap();
+    }
+
+    #[test]
+    fn the_region_is_read_from_the_name_of_the_server() {
+        for host in [
+            "s3.eu-west-2",
+            "s3-eu-west-2",
+            "s3-a-b-1.s3.dualstack.eu-west-2",
+            "b.vpce-1-2.s3.eu-west-2.vpce",
+        ] {
+            assert_eq!(region_of(&format!("{host}.amazonaws.com")), Some("eu-west-2"));
+        }
+        assert_eq!(["a-b-1.s3.amazonaws.com", "s3.a-b-1.example.org"].map(region_of), [None; 2]);
     }
 
     #[test]
