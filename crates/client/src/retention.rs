@@ -24,6 +24,8 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(90);
 /// How often a snapshot may be replaced just before it is kept.
 const MAX_KEEP_TRIES: usize = 20;
+/// More than honest parties grant.
+const MAX_RECOVERIES: usize = 5;
 const POLL: Duration = Duration::from_millis(200);
 
 /// A researcher's connections to the three parties.
@@ -155,18 +157,38 @@ impl RetentionClient {
     }
 
     /// Waits for a detached query, and puts its result together. The parties keep their shares until they expire.
+    /// If one has lost them, all three compute the result again.
     pub async fn fetch(&self, ticket: Ticket, progress: impl Fn(Progress)) -> Result<Answer, QueryError> {
+        let mut recoveries = 0..MAX_RECOVERIES;
+        loop {
+            let refusal = match self.fetch_stored(ticket, &progress).await {
+                Err(refusal @ Failure::Refused(_)) if recoveries.next().is_some() => refusal,
+                ended => return ended?,
+            };
+            if !self.all::<bool>(&RetentionRequest::Recover(ticket)).await?.contains(&true) {
+                // The parties may have recovered by themselves meanwhile.
+                return self.fetch_stored(ticket, &progress).await.or(Err(refusal))?;
+            }
+        }
+    }
+
+    /// The inner error is the query's own.
+    async fn fetch_stored(
+        &self,
+        ticket: Ticket,
+        progress: impl Fn(Progress),
+    ) -> Result<Result<Answer, QueryError>, Failure> {
         loop {
             let stages = self.all::<Stage>(&RetentionRequest::Look(ticket)).await?;
             match stages.into_iter().enumerate().min_by_key(|(_, stage)| readiness(stage)) {
                 Some((party, Stage::Failed(refusal))) => {
-                    return Err(ended_badly(QueryError::at(refusal, party)));
+                    return Ok(Err(ended_badly(QueryError::at(refusal, party))));
                 }
                 Some((_, Stage::Running(now))) => progress(now),
                 Some((_, Stage::Waiting)) => {
                     let why =
                         "the result waits in shares; ask a steward to release it (`trefoil steward waiting`)";
-                    return Err(Failure::Refused(why.into()).into());
+                    return Ok(Err(Failure::Refused(why.into()).into()));
                 }
                 _ => break,
             }
@@ -176,10 +198,10 @@ impl RetentionClient {
         let shares = self.all::<(Admission, Outcome)>(&RetentionRequest::Fetch(signed.into())).await?;
         let outcomes = shares.each_ref().map(|(_, outcome)| outcome);
         if outcomes.iter().any(|outcome| outcome.lineage != outcomes[0].lineage) {
-            let why = Failure::Unavailable("the parties kept the results of different attempts".into());
-            return Err(ended_badly(why.into()));
+            let why = "the parties kept the results of different attempts; ask the query again";
+            return Err(Failure::Refused(why.into()));
         }
-        Answer::of(alike(shares.each_ref().map(|(admission, _)| admission))?, outcomes)
+        Ok(Answer::of(alike(shares.each_ref().map(|(admission, _)| admission))?, outcomes))
     }
 
     /// Cancels a detached query, or deletes its result.

@@ -84,6 +84,12 @@ pub enum RetentionRequest {
     },
     /// For another party: gives, by name, the [`SignedTicket`] of each of these detached queries that was discarded.
     Discards(Vec<String>),
+    /// Have my result computed again, if this party lacks it. Gives whether the query now runs here.
+    Recover(Ticket),
+    /// From another party, which lacks the result with this name: compute it again.
+    Recompute(String),
+    /// From another party, which lacks the ticket with this name: gives its record, if there is a result.
+    Record(String),
 }
 
 /// What a researcher can ask of a ticket, that the parties must not forget.

@@ -11,7 +11,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{History, Manifest, Position};
 
 use super::clock::MAX_SKEW_S;
-use super::{Ledger, seconds};
+use super::{Ledger, RETRY_PAUSE, START_TIMEOUT, seconds};
 use crate::audit::now_s;
 
 /// A party's own queries can put off an erasure so many times as long as another party's word: by default, for a day.
@@ -71,9 +71,7 @@ impl Ledger {
     /// Pins the snapshot with this number, which the caller knows to be pinned somewhere or newest.
     pub async fn pin(self: &Arc<Self>, number: u64) -> Result<Pinned, Failure> {
         self.await_caught_up().await?;
-        if self.log.history().head().number < number {
-            self.level_with_peers().await?;
-        }
+        self.learn_up_to(number).await?;
         let history = self.log.history();
         let position = history.position(number);
         let position =
@@ -83,6 +81,20 @@ impl Ledger {
             return Err(Failure::Unavailable(format!("snapshot {number} has {batch}, which was withdrawn")));
         }
         Ok(self.pin_in(&history, position))
+    }
+
+    /// Fetches the log, if it ends before `number`. That needs both other parties, and one may be changing coordinators.
+    async fn learn_up_to(self: &Arc<Self>, number: u64) -> Result<(), Failure> {
+        let deadline = Instant::now() + START_TIMEOUT;
+        while self.log.history().head().number < number {
+            match self.level_with_peers().await {
+                Err(Failure::Unavailable(_)) if Instant::now() < deadline => {
+                    tokio::time::sleep(RETRY_PAUSE).await
+                }
+                ended => return ended.map(drop),
+            }
+        }
+        Ok(())
     }
 
     /// Pins the snapshot on which an earlier coordinator admitted a query, unless this log lacks it. The query goes on
@@ -100,9 +112,7 @@ impl Ledger {
         position: Position,
         was_admitted: bool,
     ) -> Result<Pinned, Refusal> {
-        if self.log.history().head().number < position.number {
-            self.level_with_peers().await?;
-        }
+        self.learn_up_to(position.number).await?;
         let pinned = self.pin_again(position).ok_or(Refusal::SnapshotGone(position.number))?;
         let (replaced_s, is_withdrawn) = {
             let history = self.log.history();
@@ -187,5 +197,25 @@ impl Ledger {
             None => self.parts.schemas.empty_manifest(),
         };
         Pinned { position, manifest, _pin: self.pins.pin(position.number, None) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::tests::cluster::Cluster;
+
+    #[tokio::test]
+    async fn a_party_that_is_behind_waits_for_another_to_change_coordinators() {
+        let cluster = Cluster::start();
+        cluster.kill_node(2, "coordinator");
+        let take_over = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            cluster.start_node(2, "coordinator");
+        };
+        let (ledger, next) = (cluster.ledger(1), Position { number: 1, ..Position::default() });
+        let (asked, offered, ()) = tokio::join!(ledger.pin(1), ledger.pin_offered(next, false), take_over);
+        assert_eq!(asked.err(), Some(Failure::Unavailable("there is no snapshot 1".into())));
+        assert!(matches!(offered, Err(Refusal::SnapshotGone(1))));
     }
 }

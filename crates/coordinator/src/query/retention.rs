@@ -21,8 +21,11 @@ impl Queries {
         while let Ok(((call, request), _held)) =
             receiver.recv_to_hold::<(u64, RetentionRequest)>(SUBMIT_TIMEOUT).await
         {
-            let is_large = matches!(request, RetentionRequest::Fetch(_) | RetentionRequest::Discards(_))
-                || matches!(request, RetentionRequest::Withdrawals) && peer.role == Role::Coordinator;
+            let is_large = matches!(
+                request,
+                RetentionRequest::Fetch(_) | RetentionRequest::Discards(_) | RetentionRequest::Record(_)
+            ) || matches!(request, RetentionRequest::Withdrawals)
+                && peer.role == Role::Coordinator;
             let _turn = if is_large { Some(sender.turn().await) } else { None };
             let reply = match &peer.role {
                 Role::Researcher(researcher) => self.run_retention_request(researcher, request).await,
@@ -33,6 +36,10 @@ impl Queries {
                     }
                     RetentionRequest::Standing(label) => Ok(encode(&self.detached.standing(label)).into()),
                     RetentionRequest::Discards(names) => Ok(encode(&self.detached.discards(names)).into()),
+                    RetentionRequest::Recompute(name) => {
+                        self.recompute(&name).await.map(|()| Default::default())
+                    }
+                    RetentionRequest::Record(name) => Ok(encode(&self.detached.finished(&name)).into()),
                     _ => return,
                 },
                 _ => return,
@@ -77,6 +84,7 @@ impl Queries {
                 encode(&detached.look(researcher, ticket)?)
             }
             RetentionRequest::Fetch(signed) => encode(&self.fetch(researcher, signed).await?),
+            RetentionRequest::Recover(ticket) => encode(&self.recover(researcher, ticket).await?),
             RetentionRequest::Discard(signed) => {
                 let (ticket, counts) =
                     (signed.ticket, signed.holds(researcher, TicketUse::Discard, ledger.endpoint()));
@@ -87,6 +95,8 @@ impl Queries {
             | RetentionRequest::WithdrawStudy(_)
             | RetentionRequest::Withdrawals
             | RetentionRequest::Discards(_)
+            | RetentionRequest::Recompute(_)
+            | RetentionRequest::Record(_)
             | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }

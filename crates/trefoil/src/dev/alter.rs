@@ -1,7 +1,7 @@
 //! `trefoil dev alter`: what three operators would do to change the schema. Each checks the new network file, and
 //! restarts its coordinators with it. The parties do the rest.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -23,6 +23,7 @@ use crate::progress::Line;
 
 /// A coordinator gets this long to see its queries out. Its successor carries on those that take longer.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const STATUS_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -36,12 +37,22 @@ pub struct Arguments {
     /// The new number of member hospitals
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     hospitals: Option<u32>,
+    /// Stop waiting after this long, with exit 3
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
+    wait_seconds: u32,
 }
 
-pub async fn run(Arguments { dir, schema, hospitals }: Arguments) -> Result<(), Failure> {
+pub async fn run(arguments: Arguments) -> Result<(), Failure> {
+    let seconds = arguments.wait_seconds;
+    let why = format!("queries do not see the change after {seconds} s; the same call carries it on");
+    let ended = tokio::time::timeout(Duration::from_secs(seconds.into()), alter(arguments)).await;
+    ended.map_err(|_| Failure::new(Exit::Unavailable, why))?
+}
+
+async fn alter(Arguments { dir, schema, hospitals, .. }: Arguments) -> Result<(), Failure> {
     let folder = existing(&dir)?;
     let ddl = schema.as_deref().map(files::read_text).transpose()?;
-    let _turn = take_turn(&folder)?;
+    let _turn = take_turn(&folder).await?;
     let before = Settings::read(&folder)?.definition();
     let wanted = Definition {
         ddl: ddl.unwrap_or(before.ddl.clone()),
@@ -77,9 +88,14 @@ pub async fn run(Arguments { dir, schema, hospitals }: Arguments) -> Result<(), 
 }
 
 /// Waits until no other change of the network file is under way.
-fn take_turn(folder: &Folder) -> Result<File, Failure> {
-    let turn = File::create(folder.0.join("alter.lock")).and_then(|file| file.lock().map(|()| file));
-    turn.or_bad_input(folder.0.display())
+async fn take_turn(folder: &Folder) -> Result<File, Failure> {
+    let turn = File::create(folder.0.join("alter.lock")).or_bad_input(folder.0.display())?;
+    loop {
+        match turn.try_lock() {
+            Err(TryLockError::WouldBlock) => tokio::time::sleep(POLL).await,
+            locked => return locked.map(|()| turn).or_bad_input(folder.0.display()),
+        }
+    }
 }
 
 /// Gives all coordinators a network file with `definition`, one at a time, and waits for what comes of it.
@@ -107,6 +123,12 @@ async fn stop(folder: &Folder, node: &Member) -> Result<(), Failure> {
     let (_lock, process, began) = (lock(folder)?, folder.process(node), Instant::now());
     process.signal(Signal::TERM).or_unavailable(node)?;
     while process.pid().or_unavailable(node)?.is_some() {
+        if began.elapsed() > STOP_TIMEOUT {
+            return Err(Failure::new(
+                Exit::Unavailable,
+                format!("{node} does not end, though it has been killed"),
+            ));
+        }
         if began.elapsed() > DRAIN_TIMEOUT {
             process.signal(Signal::KILL).or_unavailable(node)?;
         }
@@ -117,23 +139,47 @@ async fn stop(folder: &Folder, node: &Member) -> Result<(), Failure> {
 
 /// Waits for as long as the parties are at work, until no party's change is pending or one has come to nothing.
 async fn await_outcome(endpoint: &Endpoint) -> Result<SchemaChange, Failure> {
-    let (_line, mut last_ready) = (Line::new("The parties are re-encoding the data"), Instant::now());
-    while last_ready.elapsed() < READY_TIMEOUT {
+    let (_line, mut last_work) = (Line::new("The parties are re-encoding the data"), Instant::now());
+    loop {
         let statuses = join_all((0..PARTIES).map(|party| Status::ask(endpoint, party, STATUS_TIMEOUT))).await;
-        let ready = statuses.into_iter().flatten().filter(|status| status.ready);
-        let changes: Vec<SchemaChange> = ready.map(|status| status.schema_change).collect();
-        if changes.len() == PARTIES {
-            last_ready = Instant::now();
-            let is_over =
-                |change: &&SchemaChange| matches!(change, SchemaChange::Failed(_) | SchemaChange::Refused(_));
-            match changes.iter().find(is_over) {
-                Some(outcome) => return Ok(outcome.clone()),
-                None if !changes.contains(&SchemaChange::Pending) => return Ok(SchemaChange::None),
-                None => {}
+        let ready = Vec::from_iter(statuses.into_iter().flatten().filter(|status| status.ready));
+        let changes = || ready.iter().map(|status| &status.schema_change);
+        let is_over =
+            |change: &&SchemaChange| matches!(change, SchemaChange::Failed(_) | SchemaChange::Refused(_));
+        match (changes().find(is_over), obstacle(&ready)) {
+            (Some(outcome), _) if ready.len() == PARTIES => return Ok(outcome.clone()),
+            _ if changes().eq([&SchemaChange::None; PARTIES]) => return Ok(SchemaChange::None),
+            (_, None) => last_work = Instant::now(),
+            (_, Some(why)) if last_work.elapsed() > READY_TIMEOUT => {
+                return Err(Failure::new(
+                    Exit::Unavailable,
+                    format!("the change is signed, and waits: {why}"),
+                ));
             }
+            _ => {}
         }
         tokio::time::sleep(STATUS_PERIOD).await;
     }
-    let why = "some nodes are down; the change is signed, and goes on when `trefoil dev up` has started them";
-    Err(Failure::new(Exit::Unavailable, why))
+}
+
+/// Why the parties that are `ready` do not get on with a change.
+fn obstacle(ready: &[Status]) -> Option<&str> {
+    if ready.len() < PARTIES {
+        return Some("some nodes are down, and `trefoil dev up` starts them");
+    }
+    let is_idle = ready.iter().any(|status| status.background_jobs == 0);
+    let stated = ready.iter().find_map(|status| status.obstacles.first()).map(String::as_str);
+    stated.or(is_idle.then_some("no merge is running, and `trefoil status` may say why"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parties_that_are_only_ready_are_not_at_work() {
+        let with_jobs =
+            |background_jobs| [(); PARTIES].map(|()| Status { background_jobs, ..Status::default() });
+        assert!(obstacle(&with_jobs(0)).is_some() && obstacle(&with_jobs(1)).is_none());
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! The catalog and the store both have a record of each, before its ticket is given. `run` sees them through.
 
+mod recompute;
 mod run;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Files, Merge, Mirrored, StoreError, decode};
 use trefoil_wire::{Endpoint, PublicKey, Signature};
 
+use self::recompute::Recomputation;
 use self::run::{Peers, Running};
 use super::Queries;
 use super::stewards::with_key;
@@ -73,6 +75,8 @@ struct Slot {
     /// For another party, whose backup may be from before the query was discarded.
     #[serde(deserialize_with = "empty_if_absent")]
     discard: Option<Arc<SignedTicket>>,
+    #[serde(deserialize_with = "empty_if_absent")]
+    recomputation: Recomputation,
 }
 
 /// By name.
@@ -167,6 +171,14 @@ impl Detached {
         self.slots.all().into_iter().filter_map(|(name, slot)| Some((name, slot.record?)))
     }
 
+    /// This party's shares of a result, unless they are lost.
+    async fn shares(&self, name: &str, slot: &Slot) -> Result<Option<(Admission, Outcome)>, StoreError> {
+        let lineage = slot.lineages.first();
+        let file = self.result_store.get(&file_of(name, lineage)).await?;
+        let is_its = |(label, _): &(Digest, _)| slot.record.iter().any(|record| record.label == *label);
+        Ok(file.and_then(|bytes| decode_result(&bytes, lineage)).filter(is_its).map(|(_, shares)| shares))
+    }
+
     /// Changes the slot of the query with this label, unless that has been discarded.
     async fn update(
         &self,
@@ -217,7 +229,7 @@ impl Detached {
             let _turn = self.changing.lock().await;
             if self.slots.get(&name) == Some(slot) {
                 self.slots.remove(&name).await?;
-                self.running.lock().remove(&name);
+                self.cancel(&name).await;
             }
         }
         self.delete_unclaimed().await.map(|()| is_decided)
@@ -300,7 +312,7 @@ impl Detached {
         if let Some(Slot { until_s, record: Some(_), .. }) = self.slots.get(&name) {
             self.write(&name, Slot { until_s, discard, ..Slot::default() }).await?;
         }
-        self.running.lock().remove(&name);
+        self.cancel(&name).await;
         self.delete_unclaimed().await
     }
 
@@ -367,7 +379,8 @@ impl Queries {
             until_s: since_s + u64::from(detached.limits.result_days) * DAY_S,
             ending: None,
         };
-        detached.write(&name, Slot::of(record.clone())).await?;
+        let recomputation = Recomputation::of(admission.job);
+        detached.write(&name, Slot { recomputation, ..Slot::of(record.clone()) }).await?;
         trail.detach();
         self.run_detached(name, record.into(), Some(&query));
         Ok(())
@@ -392,16 +405,13 @@ impl Queries {
         let ticket = request.ticket;
         let (name, detached) = (name_of(researcher, ticket), &self.detached);
         let slot = detached.slots.get(&name).unwrap_or_default();
-        let Some(record) = slot.record.filter(|record| matches!(detached.stage(&name, record), Stage::Ready))
+        let Some(record) =
+            slot.record.clone().filter(|record| matches!(detached.stage(&name, record), Stage::Ready))
         else {
             return Err(Failure::Refused(format!("you have no released result with the ticket {ticket}")));
         };
         self.check_still_allowed(&record.basis, record.released_by.as_deref())?;
-        let lineage = slot.lineages.first();
-        let file = detached.result_store.get(&file_of(&name, lineage)).await?;
-        let Some((_, shares)) =
-            file.and_then(|bytes| decode_result(&bytes, lineage)).filter(|it| it.0 == record.label)
-        else {
+        let Some(shares) = detached.shares(&name, &slot).await? else {
             return Err(Failure::Refused("its shares of the result are lost; ask the query again".into()));
         };
         if !slot.is_fetched {
@@ -537,8 +547,12 @@ mod tests {
         for file in &stored[1].1 {
             files.put(file, other.clone()).await.unwrap();
         }
-        let error = retention.fetch(stored[1].0, drop).await.err().unwrap();
+        let party =
+            rpc::Client::<_, RetentionReply>::coordinator(&Endpoint::client(&ada).unwrap(), 1, Service::Keep);
+        let fetch = RetentionRequest::Fetch(SignedTicket::new(&ada, TicketUse::Fetch, stored[1].0).into());
+        let error = party.call(&fetch, Duration::from_secs(60)).await.unwrap().unwrap_err();
         assert!(error.to_string().contains("shares of the result are lost"), "{error}");
+        assert_eq!(retention.fetch(stored[1].0, drop).await.unwrap().rows.rows, [[Datum::Integer(2)]]);
     }
 
     #[tokio::test]
@@ -658,7 +672,7 @@ mod tests {
         Detached::open(term.into(), store.path().to_str().unwrap(), Retention::default()).await.unwrap()
     }
 
-    fn record() -> Record {
+    pub(super) fn record() -> Record {
         let key = trefoil_wire::PrivateKey::generate();
         let request = Request { nonce: Digest::default(), sql: String::new(), reading: Reading::Retained(0) };
         let (key, signature, snapshot) = (key.public(), request.sign(&key), Default::default());

@@ -22,7 +22,8 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, encode};
 use trefoil_wire::{Endpoint, PARTIES, Service, decode_untrusted, rpc};
 
-use super::{Discards, Record, Slot, file_of};
+use super::{Detached, Discards, Record, Slot, file_of};
+use crate::audit::{Audit, now_s};
 use crate::jobs::View;
 use crate::ledger::Pinned;
 use crate::query::admission::Planned;
@@ -42,7 +43,19 @@ const MAX_LINEAGES: usize = 8;
 /// Dropping it cancels the query, unless a client is attached.
 pub(super) struct Running {
     run: Arc<Run>,
-    _task: AbortOnDropHandle<()>,
+    task: AbortOnDropHandle<()>,
+    audit: Arc<Audit>,
+}
+
+impl Detached {
+    /// Stops a query that has been discarded or has expired, if it still runs.
+    pub(super) async fn cancel(&self, name: &str) {
+        let Some(Running { run, task, audit }) = self.running.lock().remove(name) else { return };
+        drop(task);
+        if let Err(failure) = audit.end_detached(run.record.question.identity(), Ending::Abandoned).await {
+            tracing::warn!(%failure, "cannot record a detached query's end");
+        }
+    }
 }
 
 impl Running {
@@ -102,7 +115,15 @@ impl Peers {
         self.call(RetentionRequest::Discards(names)).await
     }
 
-    async fn call<T: DeserializeOwned>(&self, request: RetentionRequest) -> [Option<T>; 2] {
+    /// Asks one of them to compute a result again. Returns why, if it never will.
+    async fn refusal_to_recompute(&self, which: usize, name: &str) -> Option<String> {
+        match self.0[which].call(&RetentionRequest::Recompute(name.into()), ASK_TIMEOUT).await {
+            Ok(Err(Failure::Refused(why))) => Some(why),
+            _ => None,
+        }
+    }
+
+    pub async fn call<T: DeserializeOwned>(&self, request: RetentionRequest) -> [Option<T>; 2] {
         let (one, other) =
             join(self.0[0].call(&request, ASK_TIMEOUT), self.0[1].call(&request, ASK_TIMEOUT)).await;
         [one, other].map(|reply| decode_untrusted(&reply.ok()?.ok()?).ok())
@@ -135,7 +156,7 @@ impl Queries {
         });
         let mut running = self.detached.running.lock();
         let task = tokio::spawn(self.clone().see_through(run.clone(), snapshot));
-        running.insert(name, Running { run, _task: AbortOnDropHandle::new(task) });
+        running.insert(name, Running { run, task: AbortOnDropHandle::new(task), audit: self.audit.clone() });
     }
 
     async fn see_through(self: Arc<Self>, run: Arc<Run>, mut snapshot: Option<Pinned>) {
@@ -151,6 +172,7 @@ impl Queries {
             refusal = self.keep_running(&run, &mut snapshot) => Err(refusal),
             agreed = self.await_others(&run) => agreed,
         };
+        let refusal = ending.as_ref().err().cloned();
         let ending = match (ending, self.lineages(&run).first()) {
             // The others may have stored the same, though they could not be asked.
             (Err(refusal), Some(&first)) if !matches!(refusal, Refusal::Failed(Failure::Tampered(_))) => {
@@ -159,22 +181,29 @@ impl Queries {
             (ending, _) => ending,
         };
         drop((snapshot, run.job.lock().take_if(|_| ending.is_err())));
-        while let Err(failure) = self.end(&run, &ending).await {
+        while let Err(failure) = self.end(&run, &ending, refusal.as_ref()).await {
             tracing::warn!(%failure, "cannot record a detached query's end");
             sleep(RETRY_PAUSE).await;
         }
-        self.detached.running.lock().remove(&run.name);
+        // It may have been taken up again already.
+        self.detached.running.lock().retain(|_, running| !Arc::ptr_eq(&running.run, &run));
     }
 
-    async fn end(&self, run: &Run, ending: &Result<Digest, Refusal>) -> Result<(), Failure> {
+    async fn end(
+        &self,
+        run: &Run,
+        ending: &Result<Digest, Refusal>,
+        refusal: Option<&Refusal>,
+    ) -> Result<(), Failure> {
         if let Err(refusal) = ending {
             self.audit
                 .end_detached(run.record.question.identity(), Ending::NotAnswered(refusal.to_string()))
                 .await?;
         }
         let end = |slot: &mut Slot| {
+            let ending = slot.recomputation.end(ending.clone(), refusal);
             slot.lineages = ending.iter().copied().collect();
-            slot.edit(|record| record.ending = Some(ending.clone().map(drop)));
+            slot.edit(|record| record.ending = Some(ending.map(drop)));
         };
         Ok(self.detached.update(&run.name, run.record.label, end).await?)
     }
@@ -185,8 +214,9 @@ impl Queries {
 
     /// Returns the first lineage that all three parties have stored, or fails if there can be none.
     async fn await_others(&self, run: &Run) -> Result<Digest, Refusal> {
-        let (peers, mut pause, mut last_hope) =
-            (Peers::new(self.ledger.endpoint()), RETRY_PAUSE, Instant::now());
+        let (peers, mut pause) = (Peers::new(self.ledger.endpoint()), RETRY_PAUSE);
+        let age = Duration::from_secs(now_s().saturating_sub(run.record.since_s));
+        let all_know_by = Instant::now() + DETACH_TIMEOUT.saturating_sub(age);
         loop {
             let (own, standings) = (self.lineages(run), peers.ask(run.record.label).await);
             let has = |standing: &Option<Standing>, lineage| {
@@ -195,11 +225,18 @@ impl Queries {
             if let Some(&common) = own.iter().find(|lineage| standings.iter().all(|it| has(it, lineage))) {
                 return Ok(common);
             }
-            let has_left = |it: &Standing| !it.is_running && !own.iter().any(|own| it.lineages.contains(own));
-            if !standings.iter().flatten().any(has_left) {
-                last_hope = Instant::now();
-            } else if last_hope.elapsed() > DETACH_TIMEOUT {
-                return Err(Failure::Unavailable("another party has lost it, or given it up".into()).into());
+            let has_left = |it: &Standing| {
+                let knows_of_it = it.is_current || Instant::now() >= all_know_by;
+                knows_of_it && !it.is_running && !own.iter().any(|own| it.lineages.contains(own))
+            };
+            // One that has ended on what was stored here just now has not left.
+            for which in
+                (0..2).filter(|&which| standings[which].iter().any(has_left) && own == self.lineages(run))
+            {
+                if let Some(why) = peers.refusal_to_recompute(which, &run.name).await {
+                    let party = (self.ledger.endpoint().party() + 1 + which) % PARTIES;
+                    return Err(Failure::Unavailable(why).at(party).into());
+                }
             }
             let has_stored = timeout(pause, run.has_stored.notified()).await.is_ok();
             pause = if has_stored { FIRST_PAUSE } else { RETRY_PAUSE.min(2 * pause) };
@@ -267,6 +304,7 @@ impl Queries {
             query.basis.permit_again(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
         // Nobody is there to ask it again, so it waits its turn for as long as that takes.
         let planned = self.plan(&query, pinned, permit, Duration::MAX).await?;
+        self.detached.slots.get(&run.name).unwrap_or_default().recomputation.check_job(planned.job.id)?;
         self.check_charge(run, &planned).await?;
         let view = self.jobs.reopen(&planned.job).await.map_err(Failure::from)?;
         Ok(run

@@ -1,0 +1,192 @@
+use std::fs;
+use std::process::Command;
+
+use trefoil_client::audit::{Account, Seen, audit};
+use trefoil_client::query::detach;
+use trefoil_client::retention::RetentionClient;
+use trefoil_protocol::approval::Basis;
+use trefoil_protocol::audit::Ending;
+use trefoil_schema::Datum;
+use trefoil_wire::{PARTIES, Party, Policy, Profile, Role};
+
+use super::*;
+use crate::ledger::tests::cluster::{Cluster, SCHEMA};
+use crate::testing::eventually;
+
+const SQL: &str = "SELECT COUNT(*) FROM visits";
+
+struct Scene {
+    cluster: Cluster,
+    ada: Profile,
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2)).started();
+        cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
+        Self { ada: cluster.keys.approved("ada").unwrap(), cluster }
+    }
+
+    async fn finished(&self) -> Ticket {
+        let ticket = detach(&self.ada, SQL, None).await.unwrap();
+        self.fetch(ticket).await.unwrap();
+        ticket
+    }
+
+    async fn fetch(&self, ticket: Ticket) -> Result<(), String> {
+        let answer = RetentionClient::new(&self.ada).unwrap().fetch(ticket, drop).await;
+        assert_eq!(answer.map_err(|error| error.to_string())?.rows.rows, [[Datum::Integer(3)]]);
+        Ok(())
+    }
+
+    async fn assert_refused(&self, ticket: Ticket, why: &str) {
+        let error = self.fetch(ticket).await.unwrap_err();
+        assert!(error.contains(why), "{error}");
+    }
+
+    /// Returns what they were.
+    fn lose_shares(&self, party: Party) -> Vec<u8> {
+        let results = self.cluster.path(party, "store/results");
+        let shares =
+            fs::read(fs::read_dir(&results).unwrap().next().unwrap().unwrap().path().join("content"));
+        fs::remove_dir_all(results).and(shares).unwrap()
+    }
+
+    /// Runs `script` in the party's folder, while its coordinator is down.
+    fn offline(&self, party: Party, script: &str) {
+        self.cluster.kill_node(party, "coordinator");
+        let ended =
+            Command::new("sh").args(["-ec", script]).current_dir(self.cluster.path(party, "")).status();
+        assert!(ended.unwrap().success());
+        self.cluster.start_node(party, "coordinator");
+        self.cluster.await_first_coordinators();
+    }
+
+    /// A query that has ended, and that ran when parties 1 and 2 were backed up.
+    async fn finished_after_backups(&self) -> Ticket {
+        self.cluster.kill_node(0, "worker");
+        let ticket = detach(&self.ada, SQL, None).await.unwrap();
+        [1, 2].into_iter().for_each(|party| self.offline(party, BACK_UP));
+        self.cluster.start_node(0, "worker");
+        self.fetch(ticket).await.unwrap();
+        ticket
+    }
+
+    /// What party 0 says of each query, once the audit logs agree.
+    async fn endings(&self) -> Vec<Account> {
+        let auditor = self.cluster.keys.profile(Role::Auditor("eve".into())).unwrap();
+        let report = async || audit(&auditor, &Seen::default()).await;
+        eventually(async || report().await.is_ok_and(|report| report.findings.is_empty())).await;
+        report().await.unwrap().queries.into_iter().map(|query| query.accounts[0].clone()).collect()
+    }
+}
+
+const BACK_UP: &str = "mkdir backup; cp -r store catalog backup";
+const RESTORE: &str = "rm -r store catalog; mv backup/* .";
+
+#[tokio::test]
+async fn lost_shares_are_computed_again_with_fresh_masks_but_only_so_often() {
+    let scene = Scene::new().await;
+    let (ticket, mut seen) = (scene.finished().await, std::collections::BTreeSet::new());
+    for _ in 0..MAX_TRIES {
+        assert!(seen.insert(scene.lose_shares(1)));
+        scene.fetch(ticket).await.unwrap();
+    }
+    assert_eq!(scene.endings().await, [Account::Ended(Ending::Answered)]);
+    // The others have counted too.
+    scene.offline(1, "rm -r store/* catalog");
+    scene.assert_refused(ticket, "has been done 3 times").await;
+}
+
+#[tokio::test]
+async fn a_party_with_an_empty_or_an_old_disk_gets_the_result_back() {
+    let scene = Scene::new().await;
+    let ticket = scene.finished_after_backups().await;
+    [1, 2].into_iter().for_each(|party| scene.offline(party, RESTORE));
+    scene.fetch(ticket).await.unwrap();
+
+    scene.offline(0, BACK_UP);
+    scene.offline(2, "rm -r store/* catalog");
+    scene.fetch(ticket).await.unwrap();
+    // Party 0 then has sound shares of an earlier run.
+    scene.offline(0, RESTORE);
+    scene.fetch(ticket).await.unwrap();
+    assert_eq!(scene.endings().await, [Account::Ended(Ending::Answered)]);
+}
+
+#[tokio::test]
+async fn a_result_whose_snapshot_is_gone_is_not_waited_for() {
+    let scene = Scene::new().await;
+    let ticket = scene.finished_after_backups().await;
+    let old = scene.cluster.newest(0).await.manifest.datasets[0].folder;
+    scene.cluster.upload(1, "second", &[4]).await.unwrap();
+    eventually(async || !scene.cluster.shares(0).folders().await.unwrap().contains(&old)).await;
+    scene.offline(1, RESTORE);
+    scene.assert_refused(ticket, "is gone").await;
+}
+
+#[tokio::test]
+async fn an_approval_that_has_expired_has_nothing_computed_again() {
+    let mut scene = Scene::new().await;
+    let terms = trefoil_wire::Terms { until_s: now_s() + 15, ..scene.ada.approvals[0].terms.clone() };
+    scene.ada.approvals = vec![terms.clone().sign(&scene.cluster.keys.steward().unwrap().key)];
+    let ticket = scene.finished().await;
+    eventually(async || now_s() > terms.until_s).await;
+    scene.fetch(ticket).await.unwrap();
+    scene.lose_shares(2);
+    scene.assert_refused(ticket, "has expired").await;
+}
+
+#[tokio::test]
+async fn nor_has_a_snapshot_with_a_withdrawn_batch() {
+    let scene = Scene::new().await;
+    let ticket = scene.finished().await;
+    let _still_read = scene.cluster.ledger(0).pin(1).await.unwrap();
+    trefoil_client::upload::withdraw(&scene.cluster.hospitals[&1], "first").await.unwrap();
+    scene.lose_shares(0);
+    scene.assert_refused(ticket, "has been withdrawn").await;
+}
+
+#[tokio::test]
+async fn nor_has_another_plan_and_shares_that_turn_up_again_are_good() {
+    let mut scene = Scene::new().await;
+    let ticket = scene.finished().await;
+    let Policy::Guarded(rules) = &mut scene.cluster.network.policy else { unreachable!() };
+    rules.min_cell += 1;
+    (1..PARTIES).for_each(|party| scene.offline(party, "true"));
+    scene.offline(0, "mv store/results aside");
+    scene.assert_refused(ticket, "the answer could differ").await;
+    scene.offline(0, "mv -T aside store/results");
+    scene.fetch(ticket).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_query_that_is_discarded_while_it_runs_has_an_ending_and_does_not_come_back() {
+    let scene = Scene::new().await;
+    scene.cluster.kill_node(0, "worker");
+    let ticket = detach(&scene.ada, SQL, None).await.unwrap();
+    RetentionClient::new(&scene.ada).unwrap().discard(ticket).await.unwrap();
+    assert_eq!(scene.endings().await, [Account::Ended(Ending::Abandoned)]);
+    scene.offline(1, "rm -r store/* catalog");
+    scene.assert_refused(ticket, "no query with the ticket").await;
+}
+
+#[test]
+fn one_party_adds_nothing_to_a_ticket_that_is_restored() {
+    let honest = || Finished {
+        record: Record { until_s: now_s() + 1000, ..RECORD.clone() },
+        job: Digest([1; 32]),
+        lineage: Digest([2; 32]),
+    };
+    static RECORD: std::sync::LazyLock<Record> = std::sync::LazyLock::new(super::super::tests::record);
+    let restored = |lie: fn(&mut Finished)| {
+        let mut cheat = honest();
+        lie(&mut cheat);
+        Finished::agreed(cheat, honest())?.record
+    };
+    assert!(restored(|it| it.record.basis = Basis::SelfService).is_none());
+    assert!(restored(|it| it.record.question.snapshot.number += 1).is_none());
+    assert!(restored(|it| it.job = Digest([3; 32])).is_none());
+    assert!(restored(|it| it.record.released_by = Some("sam".into())).unwrap().needs_release());
+    assert!(restored(|it| it.record.until_s = u64::MAX).unwrap().until_s < now_s() + 2000);
+}
