@@ -36,8 +36,13 @@ etcd 3.4 with one of its three members down. A check from outside this repositor
 under uploads and queries, refused none of 108 queries on etcd and S3 with standbys, and none of 69 embedded
 (20,000 encounters, one seed each).
 
+## Later: gRPC
+
+The gateway was the wrong choice ([X1071](bugs/X1071-ordinary-etcds-did-not-work.md)). `etcd-client` still needs `protoc`, and tonic would bring a second HTTP and TLS client. The six calls in use have no streams,
+so each is one POST over HTTP/2 with a prefix of five bytes. prost encodes the messages from declared structs. That added two crates, and removed two.
+
 ## What is not covered
 
 `trefoil dev` runs etcd without TLS or passwords, on loopback. Client certificates for etcd are read from
-`TREFOIL_ETCD_CA` and `TREFOIL_ETCD_IDENTITY`; that was tried once by hand, and no test covers it. A folder store is fsynced; an S3 server is trusted to be durable
+`TREFOIL_ETCD_CA` and `TREFOIL_ETCD_IDENTITY`. A folder store is fsynced; an S3 server is trusted to be durable
 when it says so, and SeaweedFS as `trefoil dev` starts it has not been tried under a power cut.

@@ -119,3 +119,11 @@ fn a_change_that_the_data_cannot_follow_is_refused_unless_nothing_is_stored() {
     network.upload_files(1, "first", &[("p", OLD_FILE)]).succeeds();
     assert_eq!(ask(&network, &[BY_TYPE]).succeeds(), AS_UPLOADED);
 }
+
+#[test]
+fn a_change_that_cannot_begin_is_not_waited_for_without_end() {
+    let network = Network::with_schema(SCHEMA, &[]);
+    let stuck_call = fs::File::create(network.path().join("alter.lock")).unwrap();
+    stuck_call.lock().unwrap();
+    alter(&network, SCHEMA, &["--wait-seconds", "1"]).fails(3, &["do not see the change after 1 s"]);
+}

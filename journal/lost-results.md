@@ -1,0 +1,26 @@
+# A lost result is computed again
+
+## The problem
+
+A party that lost its shares of a detached result made the researcher ask again, and pay again. Where it had gone back to a backup, `fetch` could wait without end
+([X1075](bugs/X1075-fetch-waited-without-end.md)).
+
+## Options
+
+- **Copy the shares from the other two.** Each share would then have one source, and nothing commits to a result's shares. A corrupt party could alter the answer, and the client's comparison would pass.
+- **Let the client ask again by itself.** That reads a newer snapshot, is charged, and needs a steward's release once more.
+- **Run the same job again.** The machinery was there: a job may end several times, and the result is the first lineage that all three have stored.
+
+## Choice
+
+The last. A ticket goes back from finished to running. The party that lacks the shares does so first, and asks the others. There is no agreement beyond the job's name.
+[security.md](../docs/security.md) has the argument.
+
+We expected to need a flag for plans whose ties a shuffle breaks. There are none: sorts are stable, and a shuffle's seeds follow from the job's name. Only another plan, after an upgrade or under another policy,
+can break ties differently, and it has another name.
+
+A first draft ended the ticket when a try failed. That would have deleted shares on a store that was only mounted late. A failed try now leaves the ticket as it was.
+
+## What is not covered
+
+A loss is noticed at a fetch, or at the start of a party whose ticket says that the query runs. The snapshot is gone after the next merge, unless somebody keeps it. A ticket that two parties have lost stays lost.
