@@ -12,6 +12,7 @@ mod files;
 pub mod fork;
 mod history;
 mod inspection;
+mod legacy;
 mod location;
 mod log;
 mod log_copy;
