@@ -59,7 +59,8 @@ impl HttpService for Transport {
         let ((mut head, body), limit) = (request.into_parts(), self.stall_timeout);
         let (moved, mut moves) = watch::channel(());
         let mut request = self.client.request(head.method, head.uri.to_string());
-        if !body.is_empty() {
+        // The library's `is_empty` has it the wrong way round.
+        if body.content_length() > 0 {
             head.headers.insert(CONTENT_LENGTH, body.content_length().into());
             let (pieces, moved) = (body.into_data_stream().map_ok(in_pieces).try_flatten(), moved.clone());
             request = request.body(Body::wrap_stream(pieces.inspect(move |_| moved.send_replace(()))));
