@@ -179,14 +179,12 @@ async fn etcd_may_know_its_clients_by_certificate_and_have_one_for_servers_only(
     };
     let run = |line| assert!(command(line).output().unwrap().status.success());
     let certify = |name, more: &str| {
-        run(format!(
-            "openssl req -x509 -newkey rsa:2048 -nodes -keyout {name} -out {name} -subj /CN={name} {more}"
-        ))
+        run(format!("openssl req -x509 -newkey rsa:2048 -nodes -out {name} -subj /CN={name} {more}"))
     };
-    certify("ca", "");
-    let leaf = "-CA ca -CAkey ca -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1";
-    certify("server", &format!("{leaf} -addext extendedKeyUsage=serverAuth"));
-    certify("root", &format!("{leaf} -addext extendedKeyUsage=clientAuth"));
+    certify("ca", "-keyout ca.key");
+    let leaf = "-CA ca -CAkey ca.key -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1";
+    certify("server", &format!("{leaf} -keyout server -addext extendedKeyUsage=serverAuth"));
+    certify("root", &format!("{leaf} -keyout root -addext extendedKeyUsage=clientAuth"));
     let _server = Server::start(command(format!(
         "etcd --listen-client-urls {url} --advertise-client-urls {url} --listen-peer-urls {peer}
          --initial-advertise-peer-urls {peer} --initial-cluster default={peer}
