@@ -27,6 +27,42 @@ fn a_sort_names_its_cause_and_a_way_out() {
 }
 
 #[test]
+fn no_advice_names_a_clause_that_the_query_lacks() {
+    let advice = |end| first_large_sort(&format!("SELECT charge FROM encounters {end}")).advice.unwrap();
+    assert!(advice("ORDER BY 1").contains("ORDER BY"));
+    assert!(!advice("").contains("ORDER BY") && !advice("LIMIT 100000").contains("ORDER BY"));
+}
+
+#[test]
+fn a_condition_with_no_rule_is_quoted() {
+    let sql = "SELECT COUNT(*) FROM encounters a JOIN encounters b
+               ON a.patient_id = b.patient_id AND a.charge * b.charge > 1000";
+    let sorts: Vec<Sort> = plan(sql).sorts().cloned().collect();
+    assert!(
+        sorts.iter().any(|sort| sort.purpose == Purpose::Join && sort.cause.contains(".charge * ")),
+        "{sorts:?}"
+    );
+}
+
+#[test]
+fn a_cohort_query_has_a_physical_plan_and_no_sort() {
+    let query = plan(
+        "SELECT COUNT(DISTINCT e.patient_id) FROM encounters e JOIN medications m USING (patient_id)
+         WHERE e.dx_group = 98 AND m.drug_id = 861 AND m.start_date - e.admit_date BETWEEN 0 AND 90",
+    );
+    assert_eq!(query.sorts().count(), 0);
+    insta::assert_snapshot!(query.physical_plans.join("\n"), @r"
+    %0 = filter (medications AND drug_id = 861)
+    %1 = scan Exists %0 in days 0..90
+    %2 = filter (encounters AND dx_group = 98 AND %1)
+    %3 = scan Exists %2
+    %4 = filter (first_of_key AND %3)
+    %5 = 1
+    Sum by 0 keys of rows %4 (%5)
+    ");
+}
+
+#[test]
 fn a_sort_for_groups_says_which_part_of_the_query_needs_it() {
     let median = "PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY charge)";
     for (sql, cause, advice) in [
@@ -62,40 +98,4 @@ fn a_sort_for_groups_says_which_part_of_the_query_needs_it() {
             "{sort:?} in {sql}"
         );
     }
-}
-
-#[test]
-fn no_advice_names_a_clause_that_the_query_lacks() {
-    let advice = |end| first_large_sort(&format!("SELECT charge FROM encounters {end}")).advice.unwrap();
-    assert!(advice("ORDER BY 1").contains("ORDER BY"));
-    assert!(!advice("").contains("ORDER BY") && !advice("LIMIT 100000").contains("ORDER BY"));
-}
-
-#[test]
-fn a_condition_with_no_rule_is_quoted() {
-    let sql = "SELECT COUNT(*) FROM encounters a JOIN encounters b
-               ON a.patient_id = b.patient_id AND a.charge * b.charge > 1000";
-    let sorts: Vec<Sort> = plan(sql).sorts().cloned().collect();
-    assert!(
-        sorts.iter().any(|sort| sort.purpose == Purpose::Join && sort.cause.contains(".charge * ")),
-        "{sorts:?}"
-    );
-}
-
-#[test]
-fn a_cohort_query_has_a_physical_plan_and_no_sort() {
-    let query = plan(
-        "SELECT COUNT(DISTINCT e.patient_id) FROM encounters e JOIN medications m USING (patient_id)
-         WHERE e.dx_group = 98 AND m.drug_id = 861 AND m.start_date - e.admit_date BETWEEN 0 AND 90",
-    );
-    assert_eq!(query.sorts().count(), 0);
-    insta::assert_snapshot!(query.physical_plans.join("\n"), @r"
-    %0 = filter (medications AND drug_id = 861)
-    %1 = scan Exists %0 in days 0..90
-    %2 = filter (encounters AND dx_group = 98 AND %1)
-    %3 = scan Exists %2
-    %4 = filter (first_of_key AND %3)
-    %5 = 1
-    Sum by 0 keys of rows %4 (%5)
-    ");
 }
