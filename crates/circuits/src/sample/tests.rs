@@ -106,9 +106,9 @@ fn what_is_opened_is_equally_likely_whatever_the_data() {
 #[test]
 fn the_places_that_are_opened_are_equally_likely_whatever_they_are() {
     let (shape, mut c) = (Shape::new(2, 2), Circuit::new());
-    let mut rows = lanes(&mut c, shape, 2);
-    rows.wires.push(rows.wires[0]);
-    let placed = place(&mut c, &rows, &Sizes::new(Default::default(), 4, 2, 2, 3));
+    let places = lanes(&mut c, shape, 2).wires;
+    let placement = Placement::within(&mut c, shape, &places, shape);
+    let placed = [placement.forward(&mut c, &places), placement.back(&mut c, &places)].concat();
     assert_opens_alike(&c.finish(&[(shape, placed)]), &[[3, 2, 1, 0], [1, 0, 3, 2], [2, 0, 3, 1]]);
 }
 

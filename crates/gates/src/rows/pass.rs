@@ -205,7 +205,7 @@ mod tests {
     fn permutation(shape: Shape, slot: usize, seed: u32) -> Result<Vec<usize>, Overflow> {
         let seed = *blake3::hash(&seed.to_le_bytes()).as_bytes();
         let moves = |deals| -> Result<Vec<Vec<u32>>, Overflow> {
-            let pass = Pass { share: 0, name: [0; 32], shape, slot, deals };
+            let pass = Pass { share: 0, name: [0; 32], shape, slot, deals, undoes: false };
             (0..shape.chunks).map(|chunk| pass.destinations(&seed, chunk)).collect()
         };
         let (dealt, taken) = (moves(true)?, moves(false)?);

@@ -51,7 +51,7 @@ pub struct Gathered {
 }
 
 /// Up to this width of a sort's key, one flag tells where the segments begin after it.
-const MAX_FLAGGED_BITS: usize = 7;
+pub(super) const MAX_FLAGGED_BITS: usize = 7;
 
 /// What must move with the rows, so that their segments can be told apart after a sort.
 pub enum Boundaries {

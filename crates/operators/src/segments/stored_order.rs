@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use trefoil_circuits::scan::Direction;
 use trefoil_circuits::sort::{Placement, StoredOrder, placement};
 use trefoil_gates::{Circuit, Wire};
 
 use super::Segments;
+use super::regroup::MAX_FLAGGED_BITS;
 
 /// The orders that a circuit can use.
 #[derive(Default)]
@@ -57,5 +59,27 @@ impl InOrder {
                 self.runs.split_by(c, &numbers)
             }
         }
+    }
+}
+
+impl Segments {
+    /// Set in each `valid` row whose `key` a scan has not met before in the segment, if a stored order has all but a
+    /// few bits of that key. Those few are told apart by scans, so the rows move only once.
+    pub fn first_in_stored_order(
+        self,
+        c: &mut Circuit,
+        direction: Direction,
+        valid: Wire,
+        key: &[Wire],
+    ) -> Option<Wire> {
+        let (order, lacking) =
+            InOrder::find(c, key, true).filter(|(_, lacking)| lacking.len() <= MAX_FLAGGED_BITS)?;
+        let (valid, kind) = (order.placement.forward(c, &[valid])[0], order.placement.forward(c, &lacking));
+        let runs = order.runs_within(c, self);
+        let firsts = match kind.len() {
+            0 => runs.first_with(c, direction, valid),
+            bits => runs.first_of_few_kinds(c, direction, valid, &kind, 1 << bits),
+        };
+        Some(order.placement.back(c, &[firsts])[0])
     }
 }

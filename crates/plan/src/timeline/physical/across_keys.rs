@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_operators::segments::{Partitions, Regrouped};
+use trefoil_operators::segments::{Partitions, Regrouped, Segments};
 use trefoil_operators::{Faults, Grouping, Table, Value, aggregate_listed_groups};
 use trefoil_sql::{Aggregate, ColumnId, ColumnIds, Frame, Scalar, Type, WindowFunction};
 
+use super::tie_breakers::first_or_second;
 use super::{Emitter, WindowAcrossKeys};
 use crate::explain::Purpose;
 use crate::timeline::logical::layers::AccessPath;
@@ -67,6 +68,14 @@ fn by_counting(c: &mut Circuit, function: &WindowFunction, inputs: &Inputs) -> O
 fn by_sorting(c: &mut Circuit, window: &WindowAcrossKeys, inputs: Inputs, order: Vec<Wire>) -> Option<Value> {
     let Inputs { shape, rows, partition, arguments } = inputs;
     let class = Regrouped::class(partition.iter().flat_map(|value| value.equality_key(c)));
+    if window.function == WindowFunction::RowNumber
+        && window.cap == Some(2)
+        && order.is_empty()
+        && let Some(firsts) =
+            Segments::new(shape, Wire::ZERO).first_in_stored_order(c, Direction::Forward, rows, &class)
+    {
+        return Some(first_or_second(firsts));
+    }
     let key = [&order[..], &class].concat();
     let payload: Vec<Wire> = arguments.iter().flat_map(Value::wires).chain([rows]).collect();
     let sort = if order.is_empty() { Regrouped::by_equality } else { Regrouped::new };

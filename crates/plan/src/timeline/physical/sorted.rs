@@ -8,7 +8,9 @@ use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::Value;
 use trefoil_operators::dated::{self, SmallTable, Timeline};
 use trefoil_operators::segments::{Boundaries, Op, Partitions, Reach, Regrouped, one_row};
+use trefoil_sql::WindowFunction;
 
+use super::tie_breakers::{first_or_second, is_first_or_not};
 use super::{Emitter, Matching, MatchingScan, RangeScan, SortedRows, WindowScan, scan};
 use crate::explain::Purpose;
 use crate::timeline::logical::form::Kind;
@@ -31,6 +33,13 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
     emitter.sorting(Purpose::Window, obstacle, |emitter| {
         let c = &mut emitter.lowering.circuit;
         let class: Vec<Wire> = classes.iter().rev().flat_map(|class| class.equality_key(c)).collect();
+        if window.function == WindowFunction::RowNumber
+            && is_first_or_not(window)
+            && ties.is_empty()
+            && let Some(firsts) = whole.first_in_stored_order(c, window.direction, rows, &class)
+        {
+            return Ok(first_or_second(firsts));
+        }
         // Peers stay together without being compared, unless their order among themselves is to change.
         let [whole_ends, peer_ends] = [whole, peers].map(|segments| match ties.is_empty() {
             true => segments.boundaries(c, &class),
