@@ -1,7 +1,6 @@
 //! Where scans in the timeline's order cost too much or cannot do it: a sort within each key, and a move back.
 
 use trefoil_gates::Checkpoint;
-use trefoil_operators::dated::TagRange;
 use trefoil_sql::{Scalar, Type};
 
 use super::{Memo, Optimizer, folds, ranges};
@@ -83,7 +82,15 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
     by_scans: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
     by_sorting: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
 ) -> Planned<NodeId> {
-    let (of_scans, scans) = match o.costed(by_scans) {
+    let room = o.memo.room();
+    let scans = o.costed(by_scans);
+    // Scans that have come to nothing must not take the room of the sort, or of what follows it.
+    let by_sorting = |o: &mut Optimizer<'o, 'a>| {
+        let limit = o.memo.emitted.max_operations;
+        o.memo.emitted.max_operations = o.memo.circuit().size() + room;
+        by_sorting(o).inspect_err(|_| o.memo.emitted.max_operations = limit)
+    };
+    let (of_scans, scans) = match scans {
         Ok(costed) => costed,
         Err(obstacle) => return by_sorting(o).map_err(|_| obstacle),
     };
@@ -207,7 +214,7 @@ pub fn matching(
 /// See [`Matching::is_source`]. The tag of the earlier table tells, so that lookups in both directions share a sort.
 fn is_source(o: &mut Optimizer<'_, '_>, source: Row, target: Row) -> Planned<Option<NodeId>> {
     let tags = [source, target].map(|row| o.form.range(row).tags);
-    if !tags[0].is_apart_from(tags[1]) || !tags.iter().all(|tags| tags.is_apart_from(TagRange::HEAD)) {
+    if !tags[0].is_apart_from(tags[1]) {
         return Ok(None);
     }
     let row = if tags[0] < tags[1] { source } else { target };
