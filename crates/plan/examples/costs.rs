@@ -15,6 +15,10 @@ use rayon::prelude::*;
 use trefoil_plan::{CostModel, Disclosure, Options, Query, compile};
 use trefoil_schema::{Schema, Sizes};
 
+/// As in `trefoil`, so that planning takes as long as it does there.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Patients, encounters and medications.
 const TABLE_ROWS: [usize; 3] = [6_000_000, 60_000_000, 9_000_000];
 
