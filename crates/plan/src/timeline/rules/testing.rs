@@ -5,6 +5,7 @@ use trefoil_sql::{Scalar, Statement};
 
 use super::Rule;
 use crate::Options;
+use crate::demand::Demand;
 use crate::lower::Lowering;
 use crate::timeline::logical::display::Names;
 use crate::timeline::logical::form::{Definition, Form};
@@ -31,7 +32,7 @@ pub fn before_and_after(rule: &dyn Rule, expression: &str) -> String {
         trefoil_sql::parse(&schema, &format!("SELECT {expression}, t.d FROM t")).unwrap();
     let mut lowering = Lowering::new(&schema, &sizes, &options, ids, Default::default());
     let mut translator = Translator::new(&mut lowering, &rel).unwrap();
-    let branch = translator.translate(&rel, &rel.columns()).unwrap().remove(0);
+    let branch = translator.translate(&rel, &Demand::all_rows(rel.columns())).unwrap().remove(0);
     let target = branch.select.only_row().unwrap();
     let terms = translator.form.conjuncts([branch.columns[&fields[0].column].clone()]);
     let terms = [branch.columns[&fields[0].column].clone()].into_iter().chain(reduce_filter(
