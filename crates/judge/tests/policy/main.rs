@@ -185,7 +185,7 @@ fn rows_do_not_leave() {
 #[test]
 fn a_small_cell_withholds_the_whole_answer() {
     for network in both_researchers() {
-        network.declines("SET small_cells = 'suppress'", &[
+        network.declines("SET small_cells = 'mark'", &[
             // Ten patients, one short.
             "SELECT zip3, COUNT(*) FROM patients GROUP BY 1",
             // Thirty rows, but of one patient.

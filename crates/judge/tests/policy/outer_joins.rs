@@ -36,7 +36,7 @@ fn a_filter_that_leaves_out_few_masks_its_own_cells_or_says_so() {
     for end in ["ORDER BY 2", "ORDER BY 2 LIMIT 1", "HAVING COUNT(*) = 19", "HAVING COUNT(*) = 18"] {
         network
             .declines("a table's filter leaves out fewer than 11", &[&format!("{SUPPRESS} {by_year} {end}")]);
-        network.declines("SET small_cells = 'suppress'", &[&format!("{by_year} {end}")]);
+        network.declines("SET small_cells = 'mark'", &[&format!("{by_year} {end}")]);
     }
 }
 
