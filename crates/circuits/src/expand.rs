@@ -7,8 +7,9 @@ use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
 
 use crate::add::subtract;
 use crate::butterfly::{Butterfly, exchange};
-use crate::compact::{Packed, compact, prefix_sum};
+use crate::compact::{Packed, prefix_sum};
 use crate::compare::{less, less_than_constant};
+use crate::sort::{compact, way_to_front};
 use crate::word::{self, bits_for, resize};
 
 /// The result of [`expand`].
@@ -16,6 +17,8 @@ use crate::word::{self, bits_for, resize};
 pub struct Expanded {
     /// Which rows are copies. They come first, in the order of their originals.
     pub valid: Wire,
+    /// Among those, the first copy of each row.
+    pub first: Wire,
     /// The copies' bits.
     pub wires: Vec<Wire>,
     /// Which copy of its original each row is, from 0.
@@ -35,28 +38,41 @@ pub fn expand(c: &mut Circuit, from: Shape, count: &[Wire], wires: &[Wire], to: 
     let originals = [&resize(&sums.before, place_width), wires].concat();
     let front = Shape::new(from.rows().div_ceil(to.len).min(to.chunks), to.len);
     let Packed { valid, wires: originals } = compact(c, from, wanted, &originals, front);
-    let mut steps = vec![valid];
+    let mut steps = Vec::new();
     for &wire in &originals {
         let previous = c.shift_rows(front, wire, 1);
         let step = c.xor(wire, previous);
         steps.push(c.and(valid, step));
     }
-    let steps = distribute(c, front, &steps, &originals[..place_width], to);
-    let copies: Vec<Wire> = steps[1..].iter().map(|&step| running_xor(c, to, step)).collect();
+    let places = &originals[..place_width];
+    let first = distribute(c, front, &[valid], places, to)[0];
+    // Once the network has marked the places, wide rows get there for less by undoing a compaction.
+    let steps = match way_to_front(c, to, first, steps.len(), to.rows()) {
+        Some(way) => {
+            let append = Route::append(&[front], to);
+            let steps = Vec::from_iter(steps.iter().map(|&step| c.route(&append, &[step])));
+            way.back(c, &steps)
+        }
+        None => distribute(c, front, &[&[valid], &steps[..]].concat(), places, to).split_off(1),
+    };
+    let copies: Vec<Wire> = steps.iter().map(|&step| running_xor(c, to, step)).collect();
 
     let place: Vec<Wire> = (0..place_width + 1).map(|bit| c.row_index_bit(to, bit as u32)).collect();
     let total = word::mask(c, !overflow, &resize(&total, place_width + 1));
-    let everywhere = |&wire: &Wire| {
-        let wire = c.replicate(wire, to.with_len(1));
-        c.spread(wire, to.len)
-    };
-    let total: Vec<Wire> = total.iter().map(everywhere).collect();
+    let total: Vec<Wire> = total.iter().map(|&wire| everywhere(c, to, wire)).collect();
     Expanded {
         valid: less(c, &place, &total),
+        first,
         copy: subtract(c, &place, &copies[..place_width], count.len().min(place_width)),
         wires: copies[place_width..].to_vec(),
         overflow,
     }
+}
+
+/// The bit of a single row, in all rows of `shape`.
+pub fn everywhere(c: &mut Circuit, shape: Shape, wire: Wire) -> Wire {
+    let wire = c.replicate(wire, shape.with_len(1));
+    c.spread(wire, shape.len)
 }
 
 /// Sends packed rows, whose first wire says that they are real, to rising `places`.
@@ -192,7 +208,7 @@ mod tests {
 
             let mut bench = Bench::default();
             let (count, wires) = (bench.number(from, 3, &counts), bench.number(from, 10, &draws));
-            let Expanded { valid, wires, copy, overflow } = expand(&mut bench.circuit, from, &count, &wires, to);
+            let Expanded { valid, wires, copy, overflow, .. } = expand(&mut bench.circuit, from, &count, &wires, to);
             let rows = bench.run(&[(to, vec![valid]), (to, wires), (to, copy), (Shape::single(1), vec![overflow])]);
             prop_assert_eq!(rows[3][0] == 1, expected.len() > to.rows());
             if expected.len() <= to.rows() {

@@ -134,32 +134,42 @@ pub fn placement(c: &mut Circuit, shape: Shape, places: &[Wire]) -> Option<Place
     Some(Placement::within(c, shape, places, sizes.shape))
 }
 
-/// As [`compact`](crate::compact::compact), if a shuffle does it in fewer gates, as it does for wide rows.
-///
-/// A kept row's place is its rank, and the others count down from the end. So the places are a permutation of all
-/// rows whatever is kept, and [`unsort`] opens nothing but that permutation under a fresh shuffle.
-pub fn compact_by_shuffle(
-    c: &mut Circuit,
-    from: Shape,
-    keep: Wire,
-    wires: &[Wire],
-    to: Shape,
-) -> Option<Packed> {
-    let (width, layers) =
-        (bits_for(from.rows() as u128 - 1), bits_for(to.rows().min(from.rows()) as u128 - 1));
-    let pays = c.shuffles == Shuffles::Always
-        || GATES_TO_PLACE * width + GATES_TO_SHUFFLE * wires.len() < wires.len() * layers / 2;
-    if !pays || !would_shuffle(c, from, width, width + USUAL_PAYLOAD_BITS) {
-        return None;
-    }
-    let (row, rank) = (sample::tags(c, from), prefix_sum(c, from, &[keep], width).before);
-    let from_end = subtract(c, &word::constant(from.rows() as u128 - 1, width), &row, width);
+/// For each row, a place that brings those with `keep` to the front, in their order. The others count down from the end,
+/// so the places are a permutation of all rows whatever is kept.
+pub fn places_at_front(c: &mut Circuit, shape: Shape, keep: Wire) -> Vec<Wire> {
+    let (last, row) = (shape.rows() as u128 - 1, sample::tags(c, shape));
+    let width = bits_for(last);
+    let rank = prefix_sum(c, shape, &[keep], width).before;
+    let from_end = subtract(c, &word::constant(last, width), &row, width);
     let from_end = word::mask(c, !keep, &from_end);
-    let places = add_rippled(c, &rank, &from_end, Wire::ZERO, width);
+    add_rippled(c, &rank, &from_end, Wire::ZERO, width)
+}
+
+/// The way to those places and back, if it costs less for so many `wires` than a network for `kept` rows does.
+pub(crate) fn way_to_front(
+    c: &mut Circuit,
+    shape: Shape,
+    keep: Wire,
+    wires: usize,
+    kept: usize,
+) -> Option<Placement> {
+    let [width, layers] = [shape.rows(), kept.min(shape.rows())].map(|rows| bits_for(rows as u128 - 1));
+    let pays = c.shuffles == Shuffles::Always
+        || GATES_TO_PLACE * width + GATES_TO_SHUFFLE * wires < wires * layers / 2;
+    let places = (pays && would_shuffle(c, shape, width, width + USUAL_PAYLOAD_BITS))
+        .then(|| places_at_front(c, shape, keep))?;
+    placement(c, shape, &places)
+}
+
+/// As [`compact`](crate::compact::compact), but by a shuffle where that takes fewer gates, as it does for wide rows.
+pub fn compact(c: &mut Circuit, from: Shape, keep: Wire, wires: &[Wire], to: Shape) -> Packed {
+    let Some(way) = way_to_front(c, from, keep, wires.len(), to.rows()) else {
+        return crate::compact::compact(c, from, keep, wires, to);
+    };
     let front = Route::packed(vec![from], Route::rows_of(0, from, 0..from.rows().min(to.rows())), to);
-    let moved = unsort(c, from, &places, &[&[keep], wires].concat());
+    let moved = way.forward(c, &[&[keep], wires].concat());
     let moved: Vec<Wire> = moved.into_iter().map(|wire| c.route(&front, &[wire])).collect();
-    Some(Packed { valid: moved[0], wires: word::mask(c, moved[0], &moved[1..]) })
+    Packed { valid: moved[0], wires: word::mask(c, moved[0], &moved[1..]) }
 }
 
 /// As [`sort`], for a table of which only the `valid` rows matter, and which has no more of them than fit in `most`.

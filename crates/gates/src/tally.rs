@@ -17,6 +17,8 @@ pub struct Tally {
     is_paid: Vec<bool>,
     /// The operations that are paid for, in the order in which they were.
     log: Vec<u32>,
+    /// Their products.
+    products: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -30,7 +32,10 @@ struct Operation {
 
 /// A state of a [`Tally`] to go back to.
 #[derive(Clone, Copy, Debug)]
-pub struct Checkpoint(usize);
+pub struct Checkpoint {
+    operations: usize,
+    products: u64,
+}
 
 impl Tally {
     /// Pays for `wires`. Returns the gates that were not paid for before, and all the rounds.
@@ -52,6 +57,7 @@ impl Tally {
             (next, steps) = (next + 1, steps + operands.len());
         }
         budget::spend(steps);
+        self.products += cost.products;
         cost
     }
 
@@ -70,14 +76,20 @@ impl Tally {
         self.is_paid.resize(c.size(), false);
     }
 
+    /// The products that are paid for.
+    pub fn products(&self) -> u64 {
+        self.products
+    }
+
     /// The present state.
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint(self.log.len())
+        Checkpoint { operations: self.log.len(), products: self.products }
     }
 
     /// Takes back the charges since `checkpoint`.
     pub fn roll_back(&mut self, checkpoint: Checkpoint) {
-        for node in self.log.drain(checkpoint.0..) {
+        self.products = checkpoint.products;
+        for node in self.log.drain(checkpoint.operations..) {
             self.is_paid[node as usize] = false;
         }
     }

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_circuits::compact::compact;
 use trefoil_circuits::expand::expand;
-use trefoil_circuits::sort::compact_by_shuffle;
+use trefoil_circuits::sort::compact;
 use trefoil_gates::{Circuit, Route, Shape, Wire};
 
 use crate::Table;
@@ -38,8 +37,7 @@ impl Table {
     /// The valid rows in their order, at the front of `to`. The caller vouches that they fit.
     pub fn compact(&self, c: &mut Circuit, to: Shape) -> Table {
         let payload = self.payload();
-        let packed = compact_by_shuffle(c, self.shape, self.valid, &payload, to)
-            .unwrap_or_else(|| compact(c, self.shape, self.valid, &payload, to));
+        let packed = compact(c, self.shape, self.valid, &payload, to);
         self.rewired(to, packed.valid, &payload, &packed.wires)
     }
 

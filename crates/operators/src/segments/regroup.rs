@@ -181,7 +181,7 @@ impl Regrouped {
         value.with_wires(&self.wires_back(c, &value.wires()))
     }
 
-    fn wires_back(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
+    pub(super) fn wires_back(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         match &self.way {
             Way::Sorted(origins) => unsort(c, self.shape, origins, wires),
             Way::Placed { stored, passes } => {

@@ -61,6 +61,8 @@ impl General<'_> {
             (self.fan_out(left, right, &by_left.keys), by_left.residual())
         } else if all_pairs <= self.room(&left, &right) && right.rows <= self.options.chunk_len {
             (self.all_pairs(&left, &right), Scalar::all(terms))
+        } else if let Some(pairs) = self.multiply_in_place(kind, &left, &right, &by_right) {
+            (pairs, by_right.residual())
         } else if *kind == JoinKind::Inner && self.is_better_repeated(&left, &right, on) {
             self.multiply(right, left, by_right)
         } else {

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use trefoil_circuits::compact::prefix_sum;
-use trefoil_circuits::word::bits_for;
+use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_operators::segments::Segments;
+use trefoil_operators::segments::{Regrouped, Segments};
 use trefoil_operators::{Ordered, Table, Value};
 use trefoil_schema::{Schema, Sizes};
-use trefoil_sql::{ColumnId, ColumnIds, Scalar, SortKey, Type};
+use trefoil_sql::{ColumnId, ColumnIds, Comparison, Scalar, SortKey, Type};
 
 use super::condition::Term;
 use super::{General, Side, unsigned};
@@ -107,6 +107,14 @@ impl Orders {
         let names: Vec<_> = plain.map_while(|(_, value)| name(value)).collect();
         let shared = |order: &Vec<Vec<Wire>>| order.iter().zip(&names).take_while(|(a, b)| a == b).count();
         self.known.iter().map(shared).max().unwrap_or(0)
+    }
+
+    /// The longest order that the table is known to have.
+    pub fn of(&self, table: &Table) -> Vec<SortKey> {
+        let mut keys = self.arrange(table, &Vec::from_iter(table.columns.keys().copied()));
+        let values = Vec::from_iter(keys.iter().map(|key| table.columns[&key.column].clone()));
+        keys.truncate(self.depth(&keys, &values));
+        keys
     }
 
     /// `columns` as keys, arranged to agree with a known order as far as they can.
@@ -319,6 +327,34 @@ impl General<'_> {
             }
         }
         (source, probe)
+    }
+
+    /// For two tables in the same rows, the segments and the bits that a probe and a source share just if they have
+    /// equal `keys`. No valid source may have a NULL that must not match. `None` if one row could need two keys.
+    pub(super) fn shared_key(
+        &mut self,
+        tables @ [probes, sources]: [&Table; 2],
+        keys: &[Term],
+    ) -> Option<(Segments, Vec<Wire>)> {
+        let (mut segments, mut bits) = (Segments::new(probes.shape, Wire::ZERO), Vec::new());
+        keys.iter().all(|key| !key.to_scalar().can_fail()).then_some(())?;
+        for key in keys {
+            let values = [(probes, &key.probe), (sources, &key.source)]
+                .map(|(table, value)| table.evaluate(self.c, self.faults, value).without_derived_columns());
+            let mut unified = Value::unify(self.c, &values);
+            let runs = self.orders.runs_of_timeline(&values[0]);
+            if let Some(runs) = runs.filter(|_| unified[0].wires() == unified[1].wires()) {
+                segments = runs;
+                continue;
+            }
+            if key.how == Comparison::Eq {
+                unified = Value::unify(self.c, &[values[0].clone(), values[1].with_null(Wire::ZERO)]);
+            }
+            let [ours, theirs] = [0, 1].map(|side| unified[side].equality_key(self.c));
+            (ours == theirs || self.orders.are_disjoint(self.c, tables)).then_some(())?;
+            bits.extend(word::mux(self.c, sources.valid, &theirs, &ours));
+        }
+        Some((segments, Regrouped::class(bits)))
     }
 
     /// If both halves of `key` are the key of one timeline, gives both sides its rank as a key.

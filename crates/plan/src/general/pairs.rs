@@ -4,8 +4,9 @@ use trefoil_circuits::add::{add, subtract};
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word::bits_for;
+use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Shape, Wire};
-use trefoil_operators::segments::{Op, Segments};
+use trefoil_operators::segments::{Listed, Op, Segments};
 use trefoil_operators::{Merged, Ordered, Table};
 use trefoil_sql::{
     Aggregate, AggregateFunction, ColumnId, ColumnSet, Function, JoinKind, Scalar, SortKey, Type,
@@ -152,6 +153,54 @@ impl General<'_> {
         let pairs =
             Pairs { table, first: heads, heads, right_columns, left_rows, rows, order: counted.source_keys };
         (pairs, condition.residual())
+    }
+
+    /// Each row of `left` is a run with all its matches, if both sides still lie in one timeline and fill most of it, and
+    /// no band narrows the matches.  An inner join may swap its sides.
+    pub(super) fn multiply_in_place(
+        &mut self,
+        kind: &JoinKind,
+        left: &Side<'_>,
+        right: &Side<'_>,
+        on: &Condition,
+    ) -> Option<Pairs> {
+        let (shape, keeps_unmatched) = (left.table.shape, *kind != JoinKind::Inner);
+        let is_dense = self.options.shuffles == Shuffles::Always
+            || !self.is_worth_compacting(shape, self.shape_for(left.rows + right.rows));
+        (on.bounds.is_empty() && right.table.shape == shape && is_dense && self.is_shuffled(shape))
+            .then_some(())?;
+        let (groups, class) = self.shared_key([&left.table, &right.table], &on.keys)?;
+        let (mut probes, mut sources) = (left.without_derived_columns(), right.without_derived_columns());
+        // A key that is a column on both sides need not be fetched.
+        let equal = on.keys.iter().filter_map(|key| Some([key.source.as_column()?, key.probe.as_column()?]));
+        let mut equal = Vec::from_iter(equal.filter(|ids| ids.iter().all(|id| id.ty() == Type::Integer)));
+        // The probes keep their order, and their columns take fewer moves.
+        let gain = |table: &Table| (self.orders.of(table).len(), table.payload().len());
+        if !keeps_unmatched && gain(&sources) > gain(&probes) {
+            std::mem::swap(&mut probes, &mut sources);
+            equal.iter_mut().for_each(|ids| ids.reverse());
+        }
+        sources.columns.retain(|id, _| equal.iter().all(|[theirs, _]| theirs != id));
+
+        let room = self.room(left, right);
+        let to = self.shape_for(room + if keeps_unmatched { left.rows } else { 0 });
+        let Listed { mut table, first, overflow } =
+            groups.pairs(self.c, &class, [&probes, &sources], keeps_unmatched, to)?;
+        self.c.note_sort(to.rows());
+        self.faults.raise(Shape::single(1), overflow, &overflow_message(self.shape_for(room).rows()));
+        for [theirs, ours] in equal {
+            table.columns.insert(theirs, table.columns[&ours].clone());
+        }
+        let order = self.orders.of(&probes);
+        Some(Pairs {
+            table,
+            first,
+            heads: first,
+            right_columns: right.columns(),
+            left_rows: left.rows,
+            rows: to.rows(),
+            order,
+        })
     }
 
     /// Of a source merged with probes: which rows are the source's, which are the probe's, and the probes

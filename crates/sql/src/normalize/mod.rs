@@ -15,6 +15,7 @@ mod public;
 mod push_down;
 mod rules;
 mod simplify;
+mod whole_numbers;
 
 pub(crate) use late_errors::without_failures;
 pub(crate) use prune::prune;

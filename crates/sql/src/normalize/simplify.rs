@@ -1,6 +1,6 @@
 //! Simplifies expressions, from the leaves up.
 
-use super::{constants, logic};
+use super::{constants, logic, whole_numbers};
 use crate::{Arithmetic, Comparison, Constant, Function, JoinKind, Pattern, Rel, Scalar, Type};
 
 /// An expression with the same value, in which constants are folded, NOT is moved inward, a lone literal is
@@ -49,7 +49,9 @@ pub(crate) fn step(node: Scalar) -> Scalar {
         Scalar::Not(term) => logic::not(*term),
         Scalar::And(terms) => logic::and(terms),
         Scalar::Or(terms) => logic::or(terms),
-        Scalar::InList(..) => logic::or(vec![node]),
+        Scalar::InList(ref tested, ref list) => {
+            logic::or(vec![whole_numbers::listed(tested, list).unwrap_or(node)])
+        }
         Scalar::IsNull(tested) => is_null(*tested),
         Scalar::Compare(how, left, right) => compare(how, *left, *right),
         Scalar::Arithmetic(operator, left, right) => arithmetic(operator, *left, *right),
@@ -80,6 +82,9 @@ fn is_null(tested: Scalar) -> Scalar {
 }
 
 fn compare(how: Comparison, left: Scalar, right: Scalar) -> Scalar {
+    if let Some([left, right]) = whole_numbers::compared([&left, &right]) {
+        return simplify(left.compare(how, right));
+    }
     match (left, right) {
         (left @ Scalar::Literal(..), right) if !matches!(right, Scalar::Literal(..)) => {
             compare(how.flipped(), right, left)

@@ -5,7 +5,7 @@
 
 use trefoil_circuits::scan::Direction;
 use trefoil_sql::{
-    AggregateFunction, Arithmetic, Comparison, Function, Scalar, Type, WindowFunction, simplify,
+    AggregateFunction, Arithmetic, Comparison, Constant, Function, Scalar, Type, WindowFunction, simplify,
 };
 
 use super::duplicates::implies;
@@ -35,6 +35,12 @@ impl Form {
             Scalar::And(more) => parts.extend(more),
             Scalar::Or(ref choices) if choices.contains(&Scalar::TRUE) && !bare.can_fail() => {}
             Scalar::Or(ref choices) if let Some(factors) = factored(choices) => parts.extend(factors),
+            Scalar::InList(ref tested, ref list)
+                if let Some(range) = as_range(tested, list)
+                    && self.free(tested).len() > 1 =>
+            {
+                parts.extend(range)
+            }
             Scalar::Compare(Comparison::Eq, a, b) if a == b => parts.push(not_null(*a)),
             Scalar::Compare(Comparison::NotDistinct, a, b) if a == b => {}
             Scalar::IsNull(of) if is_null(&of) => {}
@@ -574,4 +580,12 @@ pub fn function_of(kind: Kind) -> AggregateFunction {
         Kind::Max | Kind::Exists => AggregateFunction::Max,
         Kind::First | Kind::Last => unreachable!("no aggregate goes by the order of the rows"),
     }
+}
+
+/// `tested IN list` as two bounds, if the list is of consecutive integers.
+fn as_range(tested: &Scalar, list: &[Constant]) -> Option<[Scalar; 2]> {
+    let &[Constant::Number(low), .., Constant::Number(high)] = list else { return None };
+    let bound = |(how, end)| tested.clone().compare(how, Scalar::integer(end));
+    (tested.ty() == Type::Integer && high.abs_diff(low) < list.len() as u128)
+        .then(|| [(Comparison::Ge, low), (Comparison::Le, high)].map(bound))
 }

@@ -161,3 +161,24 @@ pub fn without_repeats(terms: Vec<Scalar>) -> Vec<Scalar> {
     };
     terms.into_iter().map(simplified).collect()
 }
+
+/// The integers that a text such as `a || '|' || b` is made of, if no two lists of them give the same text.
+pub fn joined_numbers(text: &Scalar) -> Option<Vec<Scalar>> {
+    let (mut pieces, mut numbers, mut is_ended) = (vec![text], Vec::new(), true);
+    while let Some(piece) = pieces.pop() {
+        match piece {
+            Scalar::Call(Function::Concat, halves) => pieces.extend(halves.iter().rev()),
+            Scalar::Literal(Constant::Text(mark), _) if mark.starts_with(|it: char| !it.is_ascii_digit()) => {
+                is_ended = true
+            }
+            Scalar::Cast(number, Type::Text)
+                if is_ended && number.ty() == Type::Integer && !number.can_fail() =>
+            {
+                numbers.push((**number).clone());
+                is_ended = false;
+            }
+            _ => return None,
+        }
+    }
+    (!numbers.is_empty()).then_some(numbers)
+}

@@ -21,6 +21,9 @@ use crate::timeline::{Obstacle, Planned};
 /// With fewer values than this, a scan for each costs less than one by kind.
 const MIN_KINDS: usize = 6;
 
+/// More cases than this cost more than a sort at one gate each, so they need not be counted.
+const MAX_SAMPLED_CASES: usize = 1 << 16;
+
 /// What a rule has made of a lookup.
 struct Rewritten {
     rule: &'static str,
@@ -154,14 +157,25 @@ fn enumerate(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Result<Node
         let value = enumerate_values::combine(o.form, fold, cases.to_vec());
         plan_rewritten(o, target, Rewritten { rule: "one scan for each value", value })
     };
+    let sample = |o: &mut Optimizer<'_, '_>, cases: &[Case], alike: usize| {
+        // The first pays for what all of them have in common.
+        let first = plan(o, &cases[..1])?;
+        o.memo.charge(first)?;
+        let sample = o.begin_sample(alike);
+        let (cost, _) = o.costed(|o| plan(o, &cases[cases.len() / 2..][..1]))?;
+        o.extrapolate_cost(sample, cost)
+    };
     let plan_all = |o: &mut Optimizer<'_, '_>, cases: &[Case]| {
         if cases.len() > FEW_CASES {
-            // The first pays for what all of them have in common.
-            plan(o, &cases[..1])?;
-            let sample = o.begin_sample(cases.len());
-            let middle = plan(o, &cases[cases.len() / 2..][..1])?;
-            let wires = o.memo.value(middle)?.wires();
-            o.extrapolate_wires(sample, &wires)?;
+            // Each case may go through the values of another column, and its sample then stands for all cases of both.
+            let rows = (fold.select.rows.clone(), target);
+            let outer = o.memo.sampled_cases.get(&rows).copied().unwrap_or(1);
+            o.memo
+                .sampled_cases
+                .insert(rows.clone(), outer.saturating_mul(cases.len()).min(MAX_SAMPLED_CASES));
+            let sampled = o.tentatively(|o| sample(o, cases, o.memo.sampled_cases[&rows]));
+            o.memo.sampled_cases.insert(rows, outer);
+            sampled?;
         }
         plan(o, cases)
     };

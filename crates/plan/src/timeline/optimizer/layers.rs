@@ -1,6 +1,6 @@
 //! The rows that leave the timeline: where to gather them, and whether many cases of them beat a sort.
 
-use trefoil_gates::{Circuit, Mark, Wire};
+use trefoil_gates::{Circuit, Cost, Mark};
 use trefoil_operators::{Grouping, Table, Value};
 use trefoil_sql::{ColumnId, Scalar};
 
@@ -119,6 +119,17 @@ impl Optimizer<'_, '_> {
         self.memo.table(relation).map(drop)
     }
 
+    /// Fails if layers that are cases of one will cost more than a sort. `paid` has the products that had been paid for
+    /// before each so far, and so many are `to_come`. Two early ones may each pay for what the rest have in common.
+    pub fn foresee_layers(&mut self, paid: &mut Vec<u64>, to_come: usize) -> Planned<()> {
+        paid.push(self.memo.tally.products());
+        let each = Vec::from_iter(paid.windows(2).map(|pair| pair[1].saturating_sub(pair[0])));
+        let least = each.last_chunk::<3>().and_then(|last| last.iter().min()).unwrap_or(&0);
+        let products = each.iter().sum::<u64>() + least * to_come as u64;
+        let rows = self.memo.emitted.whole().keys.shape.rows() as u64;
+        if products > GATES_TO_SORT * rows { Err(Obstacle::TooExpensive) } else { Ok(()) }
+    }
+
     /// Call this before planning one of so many alike `cases`.
     pub fn begin_sample(&mut self, cases: usize) -> Sample {
         let c = self.memo.circuit();
@@ -128,13 +139,14 @@ impl Optimizer<'_, '_> {
     /// Fails if all the cases, each like `case`, would cost more than a sort.
     pub fn extrapolate(&mut self, sample: Sample, case: &Relation) -> Planned<()> {
         let wires = self.memo.table(case)?.wires();
-        self.extrapolate_wires(sample, &wires)
+        let cost = self.memo.circuit().cost_since(sample.mark, &wires);
+        self.extrapolate_cost(sample, cost)
     }
 
-    pub(super) fn extrapolate_wires(&mut self, sample: Sample, wires: &[Wire]) -> Planned<()> {
+    pub(super) fn extrapolate_cost(&mut self, sample: Sample, cost: Cost) -> Planned<()> {
         let rows = self.memo.emitter().timeline(self.path).keys.shape.rows() as u64;
         let c = self.memo.circuit();
-        let gates = c.cost_since(sample.mark, wires).products * sample.cases as u64 / rows;
+        let gates = cost.products * sample.cases as u64 / rows;
         let operations = sample.operations + (c.size() - sample.operations) * sample.cases;
         if gates > GATES_TO_SORT || operations > self.memo.emitted.max_operations {
             return Err(Obstacle::TooExpensive);

@@ -31,6 +31,8 @@ pub struct Memo<'a> {
     pub(super) depth: usize,
     /// For some tables, a variable for all their rows.
     pub(super) table_rows: BTreeMap<usize, Row>,
+    /// For the sources and the target of a fold, how many cases the one that is being planned stands for.
+    pub(super) sampled_cases: BTreeMap<(BTreeSet<Row>, Row), usize>,
     pub(super) scratch: Lowering<'a>,
     /// The gates that the choices so far need.
     pub(super) tally: Tally,
@@ -45,8 +47,18 @@ impl<'a> Memo<'a> {
         let Scratch { lowering: mut scratch, tally } = *query.take_scratch();
         let mut emitted = Emitted::new(&mut scratch, table_group)?;
         emitted.max_operations = scratch.circuit.size() + MAX_OPERATIONS;
-        let (best, table_rows, nodes) = Default::default();
-        Some(Memo { best, depth: 0, table_rows, scratch, tally, emitted, sorts: Sorts::default(), nodes })
+        let (best, table_rows, sampled_cases, nodes) = Default::default();
+        Some(Memo {
+            best,
+            depth: 0,
+            table_rows,
+            sampled_cases,
+            scratch,
+            tally,
+            emitted,
+            sorts: Sorts::default(),
+            nodes,
+        })
     }
 
     /// The plan whose result is `root`. The scratch circuit goes back to the query.

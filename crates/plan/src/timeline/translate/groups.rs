@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_sql::{Aggregate, ColumnId, Comparison, Scalar, WindowFunction, simplify};
+use trefoil_sql::{Aggregate, ColumnId, Comparison, Scalar, Type, WindowFunction, simplify};
 
 use super::{Branch, Translator};
 use crate::demand::Demand;
@@ -15,7 +15,7 @@ use crate::timeline::logical::form::{Definition, Kind, ONWARD, Ordering, Row, Se
 use crate::timeline::logical::intervals::first_that_holds;
 use crate::timeline::logical::layers::{self, Contribution, Layer};
 use crate::timeline::logical::parts::{Part, Parts};
-use crate::timeline::logical::scalars::{is_null, not_null, unguarded};
+use crate::timeline::logical::scalars::{is_null, joined_numbers, not_null, replaced, unguarded};
 use crate::timeline::logical::thresholds::as_existence;
 use crate::timeline::{Obstacle, Planned};
 
@@ -186,17 +186,35 @@ impl Translator<'_, '_> {
         let mut contributions: Vec<_> =
             branches.iter().map(|branch| self.contribution(branch, keys, parts, None)).collect();
         for (id, argument) in &parts.distinct {
-            let mut having = Vec::new();
+            let (mut having, mut ids, mut whole) = (Vec::new(), vec![*id], Scalar::from(*id));
             for branch in branches {
                 let (guard, value) = unguarded(self.evaluate(branch, argument));
-                let conditions = guard.into_iter().chain([not_null(value.clone())]);
-                having.extend(self.restrict(branch.clone().with([(*id, value)]), conditions));
+                let values = match joined_numbers(&value).filter(|_| branches.len() == 1) {
+                    Some(numbers) => {
+                        ids = numbers.iter().map(|number| self.lowering.ids.fresh(number.ty())).collect();
+                        whole = numbers.iter().zip(&ids).fold(value, |text, (number, &id)| {
+                            replaced(
+                                text,
+                                &number.clone().cast(Type::Text),
+                                &Scalar::from(id).cast(Type::Text),
+                            )
+                        });
+                        numbers
+                    }
+                    None => vec![value],
+                };
+                let conditions =
+                    Vec::from_iter(guard.into_iter().chain(values.iter().cloned().map(not_null)));
+                having
+                    .extend(self.restrict(branch.clone().with(ids.iter().copied().zip(values)), conditions));
             }
-            let by = [keys, &[*id]].concat();
+            let by = [keys, &ids].concat();
             let are_across_keys = parts.are_across_keys && !self.has_key(&having, &by);
             let values = self.groups(&having, &by, &Parts { are_across_keys, ..Parts::default() })?;
-            contributions
-                .extend(values.iter().map(|branch| self.contribution(branch, keys, parts, Some(*id))));
+            for branch in values {
+                let value = branch.read(&whole);
+                contributions.push(self.contribution(&branch.with([(*id, value)]), keys, parts, Some(*id)));
+            }
         }
         Ok(contributions)
     }

@@ -308,7 +308,13 @@ impl Translator<'_, '_> {
     ) -> Planned<Vec<Layer>> {
         let mut layers: Vec<Layer> = Vec::new();
         for contribution in contributions {
-            for contribution in self.split_keys(contribution)? {
+            let (pieces, mut paid) = (self.split_keys(contribution)?, Vec::new());
+            let cases = pieces.len();
+            for (place, contribution) in pieces.into_iter().enumerate() {
+                if cases > FEW_CASES {
+                    self.optimizer().foresee_layers(&mut paid, cases - place)?;
+                }
+
                 let mut options = Vec::new();
                 for root in layers::roots(&self.form, &contribution) {
                     let layer = layers::layer(&mut self.form, &contribution, root, parts);
