@@ -74,6 +74,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [format-versions](format-versions.md): a test that reads the source, and a fixture that is run.
 - [audit-restoration](audit-restoration.md): copying lost queries from the other parties, and whose word to take.
 - [postgresql-catalog](postgresql-catalog.md): what clients ask before they ask anything.
+- [parameters](parameters.md): typing `$1` by the planner's rules, in PostgreSQL's order.
 - [kept-and-detached](kept-and-detached.md): snapshots that are kept for a paper, and results that wait as shares.
 - [console](console.md): a page with no build step, and a cohort builder whose SQL never sorts.
 

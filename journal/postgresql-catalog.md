@@ -25,3 +25,15 @@ extended to subqueries and inner joins. R's DBI and JDBC's `getColumns` then nee
 
 The catalog is now built for each question, since views are in it. A lasting view is kept on the researcher's machine and not at
 the parties: there it would need agreement among three catalogs, and the text in the audit log would no longer say all that was asked.
+
+## An interpreter in place of SQLite
+
+**Problem.** SQLite has no types and other scopes, so each difference became a check beside the translation: 2,500 lines, which typed columns by their
+names alone. They refused the first statements of asyncpg (a recursive query with arrays), ADBC (`regproc`, and an alias with another type than the column of its name),
+ibis, ODBC, and JDBC's `getTypeInfo`.
+
+**Options.** Recognising those statements breaks with each release of a driver. Giving the checks true scopes and types means writing a binder, and a binder
+that makes closures needs no SQLite. The planner's own binder has no arrays, recursion or OIDs, and should not gain them for this.
+
+**Choice.** `proxy/src/catalog` binds a query with PostgreSQL's scopes, casts and overloads, and runs it by nested loops, within five million steps. Each catalog has all its columns,
+as PostgreSQL 15 lists them, so no name can resolve otherwise than there. All earlier tests against PostgreSQL pass unchanged. The translator's last commit is e31de846.

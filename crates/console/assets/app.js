@@ -34,13 +34,14 @@ function firstQuery({ tables }) {
 
 function sqlTab(network, snapshot) {
   const runner = createRunner({ snapshot, cards: answerCards, mark: (span) => editor.mark(span) });
-  const editor = createEditor(network.tables, runner.run, (sql) => {
+  const relations = [...network.tables, ...network.views];
+  const editor = createEditor(relations, runner.run, (sql) => {
     sessionStorage.setItem("sql", sql);
     runner.prepare(sql.trim() ? { sql } : null);
   });
   editor.set(sessionStorage.getItem("sql") ?? firstQuery(network));
   const work = h("div.work", {}, h("section.card.flush", {}, editor.element, runner.bar), runner.output);
-  return { elements: [schemaBrowser(network.tables, editor.insert), work], load: editor.set };
+  return { elements: [schemaBrowser(relations, editor.insert), work], load: editor.set };
 }
 
 async function listSnapshots() {

@@ -25,7 +25,7 @@ export function schemaBrowser(tables, insert) {
   const draw = (search) => {
     const item = (table, index) => {
       const columns = table.columns.filter((column) => `${table.name}.${column.name}`.includes(search));
-      const title = h("summary", {}, table.name, table.isPublic && h("span.tag", {}, "public"));
+      const title = h("summary", {}, table.name, (table.isView || table.isPublic) && h("span.tag", {}, table.isView ? "view" : "public"));
       const open = search !== "" || index < 2;
       return columns.length > 0 && h("details", { open }, title, columns.map((it) => columnItem(table, it, insert)));
     };

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use trefoil_client::explain::{self, Links};
 use trefoil_client::notes::Notes;
 use trefoil_client::retention::RetentionClient;
+use trefoil_proxy::{View, WithViews};
 use trefoil_schema::Schema;
 use trefoil_wire::Profile;
 
@@ -24,6 +25,7 @@ const MAX_BODY_BYTES: u64 = 2 << 20;
 
 pub struct Api {
     pub profile: Profile,
+    notes: Notes,
     pub history: History,
     pub answers: Answers,
     schema: Schema,
@@ -38,8 +40,8 @@ struct Draft {
 
 impl Api {
     pub fn new(profile: Profile, schema: Schema, notes: Notes) -> Api {
-        let (history, answers) = (History::new(notes), Answers::default());
-        Api { profile, history, answers, schema, planning: Arc::default() }
+        let (history, answers) = (History::new(notes.clone()), Answers::default());
+        Api { profile, notes, history, answers, schema, planning: Arc::default() }
     }
 
     pub async fn answer(
@@ -50,7 +52,9 @@ impl Api {
         let (head, body) = request.into_parts();
         let path: Vec<&str> = head.uri.path().split('/').skip(1).collect();
         Ok(match (head.method.as_str(), &path[..]) {
-            ("GET", ["api", "network"]) => json(&crate::tables::describe(&self.profile, &self.schema)),
+            ("GET", ["api", "network"]) => {
+                json(&crate::tables::describe(&self.profile, &self.schema, &View::lasting(&self.notes)?))
+            }
             ("GET", ["api", "snapshots"]) => json(&self.snapshots().await?),
             ("POST", ["api", "cohort"]) => {
                 json(&read::<Cohort>(body).await?.query(&self.schema).map_err(Problem::bad_input)?)
@@ -71,13 +75,22 @@ impl Api {
         Ok(json!({"newest": retention.newest().await?, "kept": kept}))
     }
 
+    pub async fn with_views(&self, sql: &str, pinned: Option<u64>) -> Result<WithViews, Problem> {
+        WithViews::new(&self.profile, &self.notes, sql, pinned)
+            .await
+            .map_err(|error| Problem::of_query(error, sql))
+    }
+
     /// The query's cost, or what is wrong with it. Its text does not leave this machine.
     async fn plan(self: Arc<Self>, Draft { sql }: Draft) -> Result<Value, Problem> {
         // A request that is dropped while it waits costs nothing. One that has begun keeps its turn to the end.
         let turn = self.planning.clone().lock_owned().await;
         let planned = tokio::spawn(async move {
             let _turn = turn;
-            explain::run(&self.profile, &sql).await.map_err(|error| Problem::of_query(error, &sql))
+            let whole = self.with_views(&sql, None).await?;
+            explain::run(&self.profile, &whole.sql)
+                .await
+                .map_err(|error| Problem::of_query(whole.locate(error), &sql))
         });
         let forecast =
             planned.await.map_err(|_| Problem::bad_input("the planner failed on this query"))??;

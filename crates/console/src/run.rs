@@ -38,10 +38,14 @@ impl Api {
         let (mut page, body) = Body::channel();
         tokio::spawn(async move {
             let (started, progress) = (Instant::now(), Mutex::new(Progress::default()));
+            let ask = async {
+                let whole = self.with_views(&sql, snapshot).await?;
+                let ending =
+                    query::run(&self.profile, &whole.sql, snapshot, |now| *progress.lock() = now).await;
+                ending.map_err(|error| Problem::of_query(whole.locate(error), &sql))
+            };
             let ending = tokio::select! {
-                ending = query::run(&self.profile, &sql, snapshot, |now| *progress.lock() = now) => {
-                    ending.map_err(|error| Problem::of_query(error, &sql))
-                }
+                ending = ask => ending,
                 () = report_until_gone(&mut page, &progress) => Err(Problem::bad_input("cancelled")),
             };
             let seconds = started.elapsed().as_secs_f64();
@@ -70,6 +74,14 @@ async fn send(page: &mut Sender, line: &Value) -> bool {
     page.send_data(format!("{line}\n").into()).await.is_ok()
 }
 
+pub fn kind_name(kind: Kind) -> &'static str {
+    match kind {
+        Kind::Integer | Kind::Decimal { .. } | Kind::Numeric | Kind::Double => "number",
+        Kind::Date | Kind::Timestamp => "date",
+        Kind::Boolean | Kind::Text => "text",
+    }
+}
+
 /// The last few answers, by number. They are in memory alone, for export, and never answer another query.
 #[derive(Default)]
 pub struct Answers(Mutex<BTreeMap<u64, Rows>>);
@@ -77,14 +89,7 @@ pub struct Answers(Mutex<BTreeMap<u64, Rows>>);
 impl Answers {
     /// Keeps an answer, and gives what the page shows of it. Values go as text, so that no digit is lost.
     fn show(&self, Answer { rows, stats }: Answer, seconds: f64) -> Value {
-        let column = |Heading { name, kind }: &Heading| {
-            let kind = match kind {
-                Kind::Integer | Kind::Decimal { .. } | Kind::Numeric | Kind::Double => "number",
-                Kind::Date | Kind::Timestamp => "date",
-                Kind::Boolean | Kind::Text => "text",
-            };
-            json!({"name": name, "kind": kind})
-        };
+        let column = |Heading { name, kind }: &Heading| json!({"name": name, "kind": kind_name(*kind)});
         let cell = |datum: &Datum| (*datum != Datum::Null).then(|| datum.to_string());
         let shown = rows.rows.iter().take(SHOWN_ROWS).map(|row| row.iter().map(cell).collect::<Value>());
 

@@ -1,12 +1,14 @@
 //! The schema, as the page browses it and builds cohorts from it.
 
 use serde_json::{Value, json};
+use trefoil_proxy::View;
 use trefoil_schema::{Column, Domain, Schema, Table, Type};
 use trefoil_wire::{Profile, Role};
 
 use crate::cohort::{MAX_GROUPS, holds_years, is_about_patients, quoted};
+use crate::run::kind_name;
 
-pub fn describe(profile: &Profile, schema: &Schema) -> Value {
+pub fn describe(profile: &Profile, schema: &Schema, views: &[View]) -> Value {
     let researcher = if let Role::Researcher(name) = &profile.role { Some(name) } else { None };
     let min_cell = profile.network.policy.rules().map(|rules| rules.min_cell);
     json!({
@@ -14,7 +16,15 @@ pub fn describe(profile: &Profile, schema: &Schema) -> Value {
         "hospitals": profile.network.hospitals.len(),
         "minCell": min_cell,
         "tables": schema.all_tables().map(|it| table(it, schema)).collect::<Value>(),
+        "views": views.iter().map(view).collect::<Value>(),
     })
+}
+
+fn view(View { name, columns, .. }: &View) -> Value {
+    let columns = columns
+        .iter()
+        .map(|it| json!({"name": it.name, "sql": quoted(&it.name), "type": kind_name(it.kind)}));
+    json!({"name": name, "sql": quoted(name), "isView": true, "columns": columns.collect::<Value>()})
 }
 
 fn table(table: &Table, schema: &Schema) -> Value {

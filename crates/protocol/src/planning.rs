@@ -1,11 +1,12 @@
 //! From a query's text to its plan, in the one way that all parties and clients share.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_operators::Heading;
 pub use trefoil_plan::ZoneUse;
-use trefoil_plan::{CostModel, Options, PlanError, Query as Plan};
+use trefoil_plan::{CostModel, Options, Parameter, PlanError, Query as Plan};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_wire::Links;
 
@@ -75,6 +76,24 @@ impl Work for Describe {
 
     fn run(self) -> Result<(Vec<Heading>, ZoneUse), Refusal> {
         trefoil_plan::describe(&self.schema, &self.sql, self.marks_suppression)
+            .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
+    }
+}
+
+/// Finds the types of a query's parameters, beside those that are `declared`.
+#[derive(Serialize, Deserialize)]
+pub struct TypeParameters {
+    pub schema: Arc<Schema>,
+    pub sql: String,
+    pub declared: BTreeMap<usize, String>,
+}
+
+impl Work for TypeParameters {
+    const NAME: &str = "parameters";
+    type Output = BTreeMap<usize, Parameter>;
+
+    fn run(self) -> Result<Self::Output, Refusal> {
+        trefoil_plan::parameters(&self.schema, &self.sql, &self.declared)
             .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
     }
 }

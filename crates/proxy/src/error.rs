@@ -9,16 +9,25 @@ use trefoil_client::upload::Failure;
 
 /// The network is unavailable.
 pub const CONNECTION_FAILURE: &str = "08006";
+pub const PROTOCOL_VIOLATION: &str = "08P01";
 pub const NOT_SUPPORTED: &str = "0A000";
 pub const DATA_EXCEPTION: &str = "22000";
+pub const INVALID_TEXT: &str = "22P02";
+pub const ACTIVE_TRANSACTION: &str = "25001";
 pub const READ_ONLY: &str = "25006";
+pub const NO_TRANSACTION: &str = "25P01";
 pub const FAILED_TRANSACTION: &str = "25P02";
+pub const UNDEFINED_STATEMENT: &str = "26000";
 pub const LOGIN_REFUSED: &str = "28000";
 pub const DEPENDENT_OBJECTS: &str = "2BP01";
+pub const UNDEFINED_CURSOR: &str = "34000";
 /// The class "syntax error or access rule violation".
 pub const BAD_QUERY: &str = "42000";
 pub const UNDEFINED_OBJECT: &str = "42704";
+pub const DUPLICATE_CURSOR: &str = "42P03";
+pub const DUPLICATE_STATEMENT: &str = "42P05";
 pub const DUPLICATE_TABLE: &str = "42P07";
+pub const CANCELLED: &str = "57014";
 pub const IO_ERROR: &str = "58030";
 /// Tampering was detected.
 pub const DATA_CORRUPTED: &str = "XX001";
@@ -31,7 +40,7 @@ const SET_APART: &str =
     "in JDBC, execute the SET by itself first. Any client can also connect with options=-c NAME=VALUE";
 
 /// A statement's failure.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Error {
     /// Its SQLSTATE.
     pub code: &'static str,
@@ -67,6 +76,16 @@ impl Error {
         let span = span.and_then(own).filter(|span| text.get(span.clone()).is_some());
         let position = span.as_ref().map(|span| text[..span.start].chars().count() + 1);
         Error { code, message, hint: help, span, position }
+    }
+
+    /// The same error of a `part`, with its place in the `whole` text that the part was sliced from.
+    pub(crate) fn within(self, part: &str, whole: &str) -> Error {
+        let before =
+            part.as_ptr().addr().checked_sub(whole.as_ptr().addr()).and_then(|start| whole.get(..start));
+        let span =
+            self.span.zip(before).map(|(span, before)| span.start + before.len()..span.end + before.len());
+        let position = self.position.zip(before).map(|(position, before)| position + before.chars().count());
+        Error { span, position, ..self }
     }
 
     pub(crate) fn with_hint(self, hint: impl Display) -> Error {

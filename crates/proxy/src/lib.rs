@@ -5,16 +5,22 @@
 //! tables go to the three parties. Questions about the schema are answered here.
 //! A [`Session`] knows nothing of the wire, and serves `trefoil shell` too.
 
+mod answer;
 mod catalog;
+mod connection;
+mod copy;
 mod error;
 mod handlers;
+mod login;
+mod parameter;
+mod prepared;
 mod session;
 mod settings;
 mod text;
 mod transaction;
-mod untyped;
-mod values;
+mod types;
 mod views;
+mod with_views;
 mod zone;
 
 use std::io;
@@ -25,11 +31,14 @@ use std::time::Duration;
 use pgwire::api::ConnectionManager;
 use tokio::net::TcpListener;
 
+pub use answer::Answer;
 pub use error::{CONNECTION_FAILURE, DATA_CORRUPTED, Error};
-use handlers::{Handlers, Secret};
+use handlers::Queries;
+use login::{Handlers, Secret};
 pub use session::{Network, Outcome, Session};
 pub use text::Text;
 pub use views::View;
+pub use with_views::WithViews;
 
 /// A listening proxy.
 pub struct Proxy {
@@ -62,8 +71,12 @@ impl Proxy {
                 continue;
             };
             let session = Arc::new(Session::new(self.network.clone()));
-            let handlers =
-                Handlers { session, secret: self.secret.clone(), connections: connections.clone() };
+            let handlers = Handlers {
+                queries: Arc::new(Queries::new(session.clone())),
+                session,
+                secret: self.secret.clone(),
+                connections: connections.clone(),
+            };
             tokio::spawn(pgwire::tokio::process_socket(socket, None, handlers));
         }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use postgres_types::Type;
 use tokio::task::block_in_place;
 use trefoil_client::explain;
 use trefoil_client::notes::Notes;
@@ -12,15 +13,21 @@ use trefoil_client::query::{self, Progress};
 use trefoil_client::schema::SchemaClient;
 use trefoil_client::upload::Failure;
 use trefoil_operators::{Heading, Kind, Rows};
-use trefoil_protocol::planning::ZoneUse;
+use trefoil_protocol::planning::{TypeParameters, ZoneUse};
+use trefoil_protocol::sandbox;
 use trefoil_schema::{Datum, Schema};
 use trefoil_wire::{Endpoint, Profile};
 
-use crate::catalog::{self, CatalogQuery};
-use crate::error::{Error, FAILED_TRANSACTION, NOT_SUPPORTED, READ_ONLY};
+use crate::answer::Answer;
+use crate::catalog::{self, Question};
+use crate::error::{
+    ACTIVE_TRANSACTION, BAD_QUERY, CANCELLED, Error, FAILED_TRANSACTION, NOT_SUPPORTED, READ_ONLY,
+};
+use crate::parameter::Parameter;
 use crate::settings::{Settings, check_transaction};
 use crate::text::Text;
 use crate::transaction::{Status, Transaction};
+use crate::types;
 use crate::views::{self, View, Views};
 use crate::zone::Zone;
 
@@ -40,13 +47,57 @@ pub struct Network {
 /// What a statement gives.
 pub enum Outcome {
     /// A table.
-    Rows(Rows),
+    Rows(Answer),
     /// Only the command's tag.
     Done(&'static str),
-    /// A transaction has begun.
-    Began,
-    /// It has ended, with this tag.
+    /// A transaction has ended, with this tag.
     Ended(&'static str),
+}
+
+/// What a statement does, by its first words.
+enum Command {
+    Query,
+    Explain,
+    Show,
+    Set(&'static str),
+    Transaction,
+    CreateView,
+    DropView,
+    DiscardAll,
+    /// There is nothing here for it to act on. It has this tag.
+    Needless(&'static str),
+}
+
+impl Command {
+    fn of(text: &Text<'_>) -> Result<Command, Error> {
+        Ok(match (text.word(0).as_str(), text.word(1).as_str()) {
+            _ if text.is_query() => Command::Query,
+            ("explain", _) => Command::Explain,
+            ("show", _) => Command::Show,
+            ("set", _) => Command::Set("SET"),
+            ("reset", _) => Command::Set("RESET"),
+            ("begin" | "start" | "commit" | "end" | "rollback" | "abort" | "savepoint" | "release", _) => {
+                Command::Transaction
+            }
+            ("create", _) => Command::CreateView,
+            ("drop", "view") => Command::DropView,
+            ("discard", "all") => Command::DiscardAll,
+            ("discard", "plans") => Command::Needless("DISCARD PLANS"),
+            ("unlisten", _) => Command::Needless("UNLISTEN"),
+            ("insert" | "update" | "delete" | "truncate" | "alter" | "drop", _) => {
+                return Err(Error::new(
+                    READ_ONLY,
+                    "the tables are read-only; hospitals add rows with `trefoil upload`",
+                ));
+            }
+            (other, _) if sqlparser::keywords::ALL_KEYWORDS.contains(&&*other.to_uppercase()) => {
+                return Err(Error::new(NOT_SUPPORTED, format!("{} is not supported", other.to_uppercase())));
+            }
+            (other, _) => {
+                return Err(Error::new(BAD_QUERY, format!("syntax error: no statement begins with {other}")));
+            }
+        })
+    }
 }
 
 /// What can be gone back to: the settings, and the number of changes of views.
@@ -78,22 +129,61 @@ impl Session {
         Ok(())
     }
 
-    /// The columns that `statement` would return now. It is not sent to the parties.
-    pub async fn describe(&self, statement: &str) -> Result<Vec<Heading>, Error> {
+    /// The columns that `statement` would return now, if it returns rows. It is not sent to the parties.
+    pub(crate) async fn describe(&self, statement: &str) -> Result<Option<Answer>, Error> {
         let mut settings = self.settings.lock().clone();
         let text = settings.apply_leading(statement)?;
         let marks = settings.marks_suppression() && self.network.profile.network.policy.rules().is_some();
-        match text.word(0).as_str() {
-            "show" => Ok(self.show(&text)?.columns),
-            "explain" => Ok(one_column("QUERY PLAN", []).columns),
-            "" | "select" | "with" | "values" if !statement.is_empty() => {
-                match self.ask_catalog(&text).await? {
-                    Some(rows) => Ok(rows.columns),
-                    None => Ok(self.describe_query(&text, marks).await?.0),
+        let columns = match Command::of(&text)? {
+            Command::Show => self.show(&text)?.columns,
+            Command::Explain => one_column("QUERY PLAN", []).columns,
+            Command::Query => match self.ask_catalog(&text, false).await? {
+                None => {
+                    self.describe_query(&text, marks)
+                        .await
+                        .map_err(|error| error.within(text.text, statement))?
+                        .0
                 }
-            }
-            _ => Ok(Vec::new()),
+                answer => return Ok(answer),
+            },
+            _ => return Ok(None),
+        };
+        Ok(Some(Rows { columns, rows: Vec::new(), suppression: None }.into()))
+    }
+
+    /// The parameters of a `query`. Those with no type `declared` get the one that PostgreSQL would give them.
+    pub(crate) async fn parameters(
+        &self,
+        query: &Text<'_>,
+        declared: &[Option<Type>],
+    ) -> Result<Vec<Parameter>, Error> {
+        let known: BTreeMap<usize, Type> =
+            (1..).zip(declared).filter_map(|(number, ty)| Some((number, ty.clone()?))).collect();
+        if let Some(question) = self.question(query).await?
+            && let Some(mut types) = question.parameters(known.clone()).await?
+        {
+            return Ok((1..=declared.len())
+                .map(|number| Parameter::cast(types.remove(&number).unwrap_or(Type::TEXT)))
+                .collect());
         }
+        let (sql, prefix_len) = views::spelled_out(&self.views()?, query, "");
+        let names = known.into_iter().map(|(number, ty)| (number, ty.name().to_owned())).collect();
+        let found =
+            sandbox::run(&TypeParameters { schema: self.schema().await?, sql, declared: names }).await;
+        let found = found.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))?;
+        let parameter = |(number, declared): (usize, &Option<Type>)| match (declared, found.get(&number)) {
+            (Some(ty), _) => Ok(Parameter::cast(ty.clone())),
+            (None, Some(found)) if found.ty.is_some() || found.has_one_use => {
+                let ty = found.ty.as_deref().and_then(types::named).unwrap_or(Type::UNKNOWN);
+                Ok(Parameter {
+                    may_be_bare: ty == Type::TEXT || found.has_one_use && types::element_of(&ty).is_none(),
+                    ty,
+                })
+            }
+            _ => Err(Error::new(BAD_QUERY, format!("could not determine data type of parameter ${number}"))
+                .with_hint("cast its first use")),
+        };
+        (1..).zip(declared).map(parameter).collect()
     }
 
     /// The parties know no zone, so a query that may depend on it is refused here.
@@ -105,7 +195,7 @@ impl Session {
     }
 
     /// What the session's zone could change in a query of the tables. Nothing, in UTC.
-    pub(crate) async fn zone_use(&self, text: &Text<'_>) -> Result<ZoneUse, Error> {
+    async fn zone_use(&self, text: &Text<'_>) -> Result<ZoneUse, Error> {
         let sql = views::spelled_out(&self.views()?, text, "").0.to_lowercase();
         let may_depend = ["trunc", "series", "age", "to_char"].iter().any(|name| sql.contains(name));
         if !may_depend || self.zone() == Zone::Utc {
@@ -130,43 +220,63 @@ impl Session {
         statement: &str,
         progress: impl FnMut(Progress),
     ) -> Result<Outcome, Error> {
-        let text = Text::new(statement)?;
-        let ends = ["commit", "end", "rollback", "abort"].contains(&text.word(0).as_str());
-        if self.transaction.lock().status() == Status::Failed && !ends {
-            let why = "current transaction is aborted, commands ignored until end of transaction block";
-            return Err(Error::new(FAILED_TRANSACTION, why));
-        }
+        self.check_usable(statement)?;
         self.transaction.lock().enter(self.point());
         let text = self.settings.lock().apply_leading(statement)?;
-        Ok(match (text.word(0).as_str(), text.word(1).as_str()) {
-            ("" | "select" | "with" | "values", _) => Outcome::Rows(self.select(&text, progress).await?),
-            ("explain", _) => Outcome::Rows(self.explain(&Text::new(text.from(1))?).await?),
-            ("show", _) => Outcome::Rows(self.show(&text)?),
-            ("set" | "reset", _) => self.settings.lock().apply(&text).map(|()| Outcome::Done("SET"))?,
-            ("begin" | "start" | "commit" | "end" | "rollback" | "abort" | "savepoint" | "release", _) => {
-                self.control_transaction(&text)?
+        Ok(match Command::of(&text)? {
+            Command::Query => {
+                let timeout = self.settings.lock().timeout().unwrap_or(Duration::MAX);
+                let answer = tokio::time::timeout(timeout, self.select(&text, progress)).await;
+                let answer = answer
+                    .map_err(|_| Error::new(CANCELLED, "canceling statement due to statement timeout"))?;
+                Outcome::Rows(answer.map_err(|error| error.within(text.text, statement))?)
             }
-            ("deallocate", _) => Outcome::Done("DEALLOCATE"),
-            ("create", _) => {
+            Command::Explain => Outcome::Rows(self.explain(&Text::new(text.from(1))?).await?.into()),
+            Command::Show => Outcome::Rows(self.show(&text)?.into()),
+            Command::Set(tag) => self.settings.lock().apply(&text).map(|()| Outcome::Done(tag))?,
+            Command::Transaction => self.control_transaction(&text)?,
+            Command::CreateView => {
                 let schema = self.likely_schema().await;
                 block_in_place(|| self.views.create(&text, &schema))?;
                 Outcome::Done("CREATE VIEW")
             }
-            ("drop", "view") => {
+            Command::DropView => {
                 let schema = self.likely_schema().await;
                 block_in_place(|| self.views.drop(&text, &schema))?;
                 Outcome::Done("DROP VIEW")
             }
-            ("insert" | "update" | "delete" | "copy" | "truncate" | "alter" | "drop", _) => {
+            Command::DiscardAll if self.status() != Status::Implicit => {
                 return Err(Error::new(
-                    READ_ONLY,
-                    "the tables are read-only; hospitals add rows with `trefoil upload`",
+                    ACTIVE_TRANSACTION,
+                    "DISCARD ALL cannot run inside a transaction block",
                 ));
             }
-            (other, _) => {
-                return Err(Error::new(NOT_SUPPORTED, format!("{} is not supported", other.to_uppercase())));
+            Command::DiscardAll => {
+                self.views.discard_temporary();
+                self.settings.lock().reset("all").map(|()| Outcome::Done("DISCARD ALL"))?
             }
+            Command::Needless(tag) => Outcome::Done(tag),
         })
+    }
+
+    /// A failed transaction takes only the statements that end it.
+    pub(crate) fn check_usable(&self, statement: &str) -> Result<(), Error> {
+        let ends = |text: Text<'_>| {
+            statement.is_empty() || ["commit", "end", "rollback", "abort"].contains(&&*text.word(0))
+        };
+        if self.status() == Status::Failed && !ends(Text::new(statement)?) {
+            let why = "current transaction is aborted, commands ignored until end of transaction block";
+            return Err(Error::new(FAILED_TRANSACTION, why));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        self.transaction.lock().status()
+    }
+
+    pub(crate) fn reported_settings(&self) -> Vec<(String, String)> {
+        self.settings.lock().reported()
     }
 
     fn point(&self) -> Point {
@@ -200,7 +310,7 @@ impl Session {
         let (now, go_back) = (self.point(), |point| self.go_back(point));
         match words[0].as_str() {
             "begin" | "start" => {
-                check_transaction(text).map(|()| transaction.begin()).map(|()| Outcome::Began)
+                check_transaction(text).map(|()| transaction.begin()).map(|()| Outcome::Done("BEGIN"))
             }
             "savepoint" => transaction.save(last, now).map(|()| Outcome::Done("SAVEPOINT")),
             "release" => transaction.release(&last).map(|()| Outcome::Done("RELEASE")),
@@ -221,11 +331,9 @@ impl Session {
     /// The tables of the snapshot that a query would read now.
     async fn schema(&self) -> Result<Arc<Schema>, Error> {
         let pinned = self.settings.lock().snapshot();
-        let ask = async {
-            let endpoint = Endpoint::client(&self.network.profile)?;
-            Ok::<_, Failure>(SchemaClient::new(&endpoint).snapshot(pinned).await?.1.version.schema)
-        };
-        ask.await.map_err(|failure| Error::of_query(failure.into(), 0, ""))
+        schema_of(&self.network.profile, pinned)
+            .await
+            .map_err(|failure| Error::of_query(failure.into(), 0, ""))
     }
 
     /// Those tables if the parties answer soon. No answer to a query may rest on it.
@@ -236,14 +344,23 @@ impl Session {
         }
     }
 
-    /// The answer, if `text` is a question about the catalog.
-    async fn ask_catalog(&self, text: &Text<'_>) -> Result<Option<Rows>, Error> {
-        let Some(question) = CatalogQuery::of(text) else { return Ok(None) };
+    async fn question(&self, text: &Text<'_>) -> Result<Option<Question>, Error> {
+        if !catalog::may_concern(text) {
+            return Ok(None);
+        }
         let (schema, views) = (self.likely_schema().await, self.views()?);
-        let settings = self.settings.lock().clone();
-        tokio::task::spawn_blocking(move || catalog::answer(&question, &schema, &views, &settings))
-            .await
-            .unwrap_or_else(|error| Err(Error::new(NOT_SUPPORTED, error)))
+        Ok(Some(Question {
+            sql: text.text.to_owned(),
+            schema,
+            views,
+            settings: self.settings.lock().clone(),
+        }))
+    }
+
+    /// The answer, if `text` is a question about the catalog.
+    async fn ask_catalog(&self, text: &Text<'_>, with_rows: bool) -> Result<Option<Answer>, Error> {
+        let Some(question) = self.question(text).await? else { return Ok(None) };
+        question.answer(with_rows).await
     }
 
     pub(crate) fn zone(&self) -> Zone {
@@ -259,8 +376,8 @@ impl Session {
         Ok(views::spelled_out(&views, text, &self.settings.lock().as_sql()))
     }
 
-    async fn select(&self, text: &Text<'_>, progress: impl FnMut(Progress)) -> Result<Rows, Error> {
-        if let Some(rows) = self.ask_catalog(text).await? {
+    async fn select(&self, text: &Text<'_>, progress: impl FnMut(Progress)) -> Result<Answer, Error> {
+        if let Some(rows) = self.ask_catalog(text, true).await? {
             return Ok(rows);
         }
         let (sql, prefix_len) = self.spelled_out(text).await?;
@@ -268,7 +385,7 @@ impl Session {
         let pinned = self.settings.lock().snapshot();
         let answer = query::run(&self.network.profile, &sql, pinned, progress).await;
         let rows = answer.map_err(|error| Error::of_query(error, prefix_len, text.text))?.rows;
-        self.zone().check_answer(&zone_use, &rows).map(|()| rows)
+        self.zone().check_answer(&zone_use, &rows).map(|()| rows.into())
     }
 
     async fn explain(&self, text: &Text<'_>) -> Result<Rows, Error> {
@@ -285,6 +402,11 @@ impl Session {
         let name = text.words()[1..].join("_");
         Ok(one_column(&name, [self.settings.lock().show(&name)?.as_str()]))
     }
+}
+
+/// The tables of the retained snapshot `pinned`, or else of the newest.
+pub async fn schema_of(profile: &Profile, pinned: Option<u64>) -> Result<Arc<Schema>, Failure> {
+    Ok(SchemaClient::new(&Endpoint::client(profile)?).snapshot(pinned).await?.1.version.schema)
 }
 
 fn one_column<'a>(name: &str, lines: impl IntoIterator<Item = &'a str>) -> Rows {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use crate::catalog::SERVER_VERSION;
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
@@ -14,11 +15,15 @@ const QUERY_SETTINGS: [&str; 4] = ["join_rows", "small_cells", "patient_counts",
 const SNAPSHOT: &str = "snapshot";
 /// JDBC sends its machine's, so any is taken. It is not sent on: a query whose answer may depend on it is refused.
 const TIME_ZONE: &str = "timezone";
+const TIMEOUT: &str = "statement_timeout";
+/// What `SHOW` gives for these until they are set.
+const DEFAULTS: [(&str, &str); 4] =
+    [("application_name", ""), ("jit", "off"), (TIMEOUT, "0"), (TIME_ZONE, "UTC")];
 /// Each query reads its own snapshot, which is what PostgreSQL does at both of these levels.
 const ISOLATION: &[&str] = &["read committed", "read uncommitted"];
 
 /// Settings with one value: the first is shown, and the others mean the same.
-const FIXED: [(&str, &[&str]); 13] = [
+const FIXED: [(&str, &[&str]); 16] = [
     ("array_nulls", &["on", "true"]),
     // With SQL_ASCII a client asks for the bytes as they are.
     ("client_encoding", &["UTF8", "utf-8", "unicode", "sql_ascii"]),
@@ -29,8 +34,11 @@ const FIXED: [(&str, &[&str]); 13] = [
     // With fewer, PostgreSQL rounds a float to 15 digits or less.
     ("extra_float_digits", &["1", "2", "3"]),
     ("max_identifier_length", &["63"]),
+    ("max_index_keys", &["32"]),
     ("search_path", &["public", "$user, public", "public, pg_catalog", "pg_catalog, public"]),
+    ("server_encoding", &["UTF8"]),
     ("server_version", &[SERVER_VERSION]),
+    ("server_version_num", &["150000"]),
     ("standard_conforming_strings", &["on", "true"]),
     ("transaction_isolation", ISOLATION),
     ("transaction_isolation_level", ISOLATION),
@@ -39,7 +47,7 @@ const FIXED: [(&str, &[&str]); 13] = [
 
 /// Drivers and scripts set these, by these names or with these beginnings. No answer depends on them: there are no
 /// intervals or bytes in an answer, and nothing to write.
-const HARMLESS: [&str; 24] = [
+const HARMLESS: [&str; 23] = [
     "application_name",
     "bytea_output",
     "client_connection_check_interval",
@@ -58,7 +66,6 @@ const HARMLESS: [&str; 24] = [
     "max_parallel_",
     "random_page_cost",
     "row_security",
-    "statement_timeout",
     "synchronous_commit",
     "tcp_",
     "transaction_deferrable",
@@ -68,7 +75,7 @@ const HARMLESS: [&str; 24] = [
 
 #[derive(Clone, Default)]
 pub struct Settings {
-    /// Those that are honoured, by name.
+    /// Those that have been set, by name.
     values: BTreeMap<String, String>,
     /// As the connection began. `RESET` goes back to these.
     initial: BTreeMap<String, String>,
@@ -131,7 +138,9 @@ impl Settings {
             ("schema", _) => ("search_path".to_owned(), at + 1),
             (name, _) => (name.to_lowercase(), at + 2),
         };
-        if is_honoured(&name) && text.word(1) == "local" {
+        if text.word(1) == "local" && (name == TIMEOUT || is_harmless(&name)) {
+            return Ok(());
+        } else if text.word(1) == "local" && is_honoured(&name) {
             return Err(Error::new(NOT_SUPPORTED, format!("SET LOCAL is not supported; write SET {name}")));
         }
         let value = text.word(value_at);
@@ -142,21 +151,35 @@ impl Settings {
         self.assign(&name, &value.ok_or_else(|| Error::new(BAD_QUERY, format!("write SET {name} = VALUE")))?)
     }
 
-    pub fn show(&self, name: &str) -> Result<String, Error> {
-        let fixed = FIXED.iter().find(|setting| setting.0 == name).map(|setting| setting.1[0]);
-        let value =
-            fixed.or(self.values.get(name).map(String::as_str)).or((name == TIME_ZONE).then_some("UTC"));
-        let unset = || Error::new(UNDEFINED_OBJECT, format!("the setting \"{name}\" is not set"));
-        value.map(str::to_owned).ok_or_else(unset)
+    pub fn timeout(&self) -> Option<Duration> {
+        duration(self.values.get(TIMEOUT)?).filter(|timeout| !timeout.is_zero())
     }
 
-    fn reset(&mut self, name: &str) -> Result<(), Error> {
+    pub fn all(&self) -> BTreeMap<String, String> {
+        let unset = FIXED.iter().map(|(name, values)| (*name, values[0])).chain(DEFAULTS);
+        unset.map(|(name, value)| (name.to_owned(), value.to_owned())).chain(self.values.clone()).collect()
+    }
+
+    /// Those of which a client keeps a copy.
+    pub fn reported(&self) -> Vec<(String, String)> {
+        let all = self.all();
+        ["application_name", "TimeZone"]
+            .map(|name| (name.to_owned(), all[&name.to_lowercase()].clone()))
+            .into()
+    }
+
+    pub fn show(&self, name: &str) -> Result<String, Error> {
+        let unset = || Error::new(UNDEFINED_OBJECT, format!("the setting \"{name}\" is not set"));
+        self.all().remove(name).ok_or_else(unset)
+    }
+
+    pub fn reset(&mut self, name: &str) -> Result<(), Error> {
         if name == "all" {
             self.values = self.initial.clone();
-        } else if is_honoured(name) {
+        } else if is_honoured(name) || is_harmless(name) {
             self.values.remove(name);
             self.values.extend(self.initial.get(name).map(|value| (name.to_owned(), value.clone())));
-        } else if !is_harmless(name) && FIXED.iter().all(|setting| setting.0 != name) {
+        } else if FIXED.iter().all(|setting| setting.0 != name) {
             return Err(unknown(name));
         }
         Ok(())
@@ -166,7 +189,11 @@ impl Settings {
         if name == SNAPSHOT && value.parse::<u64>().is_err() {
             return Err(Error::new(BAD_QUERY, "write SET snapshot = N, or RESET snapshot"));
         }
-        if is_honoured(name) {
+        if name == TIMEOUT && duration(value).is_none() {
+            return Err(Error::new(BAD_QUERY, format!("write SET {TIMEOUT} = '30s', or 0 for none")));
+        }
+        if is_honoured(name) || is_harmless(name) {
+            let value = if name == TIME_ZONE && value == "utc" { "UTC" } else { value };
             self.values.insert(name.to_owned(), value.to_owned());
             return Ok(());
         }
@@ -174,7 +201,6 @@ impl Settings {
         match FIXED.iter().find(|setting| setting.0 == name) {
             Some((_, values)) if values.iter().any(|known| plain(known) == plain(value)) => Ok(()),
             Some((_, values)) => Err(Error::new(NOT_SUPPORTED, format!("{name} can only be {}", values[0]))),
-            None if is_harmless(name) => Ok(()),
             None => Err(unknown(name)),
         }
     }
@@ -209,15 +235,25 @@ pub fn check_transaction(text: &Text<'_>) -> Result<(), Error> {
 }
 
 fn is_honoured(name: &str) -> bool {
-    [SNAPSHOT, TIME_ZONE].contains(&name) || QUERY_SETTINGS.contains(&name)
+    [SNAPSHOT, TIME_ZONE, TIMEOUT].contains(&name) || QUERY_SETTINGS.contains(&name)
 }
 
-fn is_harmless(name: &str) -> bool {
+pub fn is_harmless(name: &str) -> bool {
     HARMLESS.iter().any(|known| name == *known || known.ends_with('_') && name.starts_with(known))
 }
 
 fn unknown(name: &str) -> Error {
     Error::new(UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+        .with_hint("Trefoil's own are small_cells, snapshot, join_rows and sort_method")
+}
+
+/// A number, and one of PostgreSQL's units.
+fn duration(text: &str) -> Option<Duration> {
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let units =
+        [("us", 1e-6), ("", 1e-3), ("ms", 1e-3), ("s", 1.0), ("min", 60.0), ("h", 3600.0), ("d", 86_400.0)];
+    let (_, unit_s) = units.into_iter().find(|(name, _)| *name == unit.trim())?;
+    Duration::try_from_secs_f64(number.trim().parse::<f64>().ok()? * unit_s).ok()
 }
 
 /// The names and values in `-c name=value` and `--name=value`. A backslash escapes a space.

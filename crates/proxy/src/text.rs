@@ -15,39 +15,20 @@ const AFTER_TABLE: [Keyword; 11] = {
     [AND, EXCEPT, HAVING, INTERSECT, JOIN, LIMIT, ON, OR, UNION, USING, WHERE]
 };
 
-/// The most items of a list whose types are compared. Each costs a plan.
-const MAX_ITEMS: usize = 8;
-
 /// A parameter's value, as SQL.
 pub(crate) struct Literal {
-    /// `None` is NULL.
-    pub value: Option<String>,
-    /// The type that it is cast to, if one was declared.
+    pub constant: String,
+    /// The type that it is cast to.
     pub ty: Option<String>,
-}
-
-impl Literal {
-    fn constant(&self) -> String {
-        self.value.as_ref().map_or("NULL".to_owned(), |value| format!("'{}'", value.replace('\'', "''")))
-    }
 }
 
 impl fmt::Display for Literal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.ty {
-            Some(ty) => write!(f, "CAST({} AS {ty})", self.constant()),
-            None => f.write_str(&self.constant()),
+            Some(ty) => write!(f, "CAST({} AS {ty})", self.constant),
+            None => f.write_str(&self.constant),
         }
     }
-}
-
-/// Where a token stands within one pair of parentheses, in the order in which PostgreSQL analyses a statement.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Level {
-    /// Counts the parts of a set operation. It is 0 in a `WITH`, and where the parentheses hold no query.
-    query: usize,
-    clause: usize,
-    token: usize,
 }
 
 /// SQL text, and the place of each token that is not space or a comment.
@@ -178,308 +159,60 @@ impl<'a> Text<'a> {
         self.placeholders().map(|(number, _)| number).max().unwrap_or(0)
     }
 
-    /// The numbers of the tokens that are `$number`.
-    pub(crate) fn places_of(&self, number: usize) -> Vec<usize> {
-        self.placeholders().filter(|(other, _)| *other == number).map(|(_, at)| at).collect()
+    /// The text of the tokens with these numbers.
+    pub(crate) fn between(&self, tokens: Range<usize>) -> &'a str {
+        let tokens = &self.tokens[tokens];
+        tokens.first().zip(tokens.last()).map_or("", |(first, last)| &self.text[first.1.start..last.1.end])
     }
 
-    /// Whether `::` and the same type follow each of these tokens.
-    pub(crate) fn have_one_cast(&self, places: &[usize]) -> bool {
-        let is_alike = |at: usize| self.word(at + 2) == self.word(places[0] + 2);
-        places.iter().all(|&at| self.token(at + 1) == Some(&Token::DoubleColon) && is_alike(at))
-    }
-
-    /// The name of the type that token number `at` is cast to, without its length or precision.
-    pub(crate) fn cast_of(&self, at: usize) -> Option<String> {
-        let (before, after) = self.around(at);
-        let is_cast = self.token(after) == Some(&Token::DoubleColon) && !self.is_call(before + 1)
-            || self.is_any_of(after, &[Keyword::AS])
-                && self.is_any_of(before.saturating_sub(1), &[Keyword::CAST]);
-        let goes_on = self.is_any_of(after + 2, &[Keyword::PRECISION, Keyword::VARYING]);
-        let words = after + 1..after + 2 + usize::from(goes_on);
-        is_cast.then(|| words.map(|it| self.word(it)).collect::<Vec<_>>().join(" "))
-    }
-
-    /// The numbers of the tokens before and after token number `at`, beyond any parentheses that hold it alone.
-    fn around(&self, at: usize) -> (usize, usize) {
-        let (mut before, mut after) = (at.saturating_sub(1), at + 1);
-        while (self.token(before), self.token(after)) == (Some(&Token::LParen), Some(&Token::RParen)) {
-            (before, after) = (before.saturating_sub(1), after + 1);
-        }
-        (before, after)
-    }
-
-    /// Whether token number `at` opens the arguments of a function.
-    fn is_call(&self, at: usize) -> bool {
-        use Keyword::{AND, BETWEEN, BY, ELSE, NOT, ON, OR, SELECT, THEN, WHEN, WHERE};
-        self.token(at) == Some(&Token::LParen)
-            && !self.word(at - 1).is_empty()
-            && !self.is_any_of(at - 1, &[AND, BETWEEN, BY, ELSE, NOT, ON, OR, SELECT, THEN, WHEN, WHERE])
-    }
-
-    /// Whether token number `at` is the whole count of a `LIMIT`, an `OFFSET` or a `FETCH`.
-    pub(crate) fn is_row_count(&self, at: usize) -> bool {
-        use Keyword::{FIRST, LIMIT, NEXT, OFFSET};
-        let (before, after) = self.around(at);
-        self.is_any_of(before, &[LIMIT, OFFSET, FIRST, NEXT])
-            && matches!(self.token(after), None | Some(Token::RParen | Token::Word(_)))
-    }
-
-    /// Whether `BETWEEN` or `NOT BETWEEN` follows token number `at`.
-    pub(crate) fn is_before_between(&self, at: usize) -> bool {
-        let after = self.around(at).1;
-        self.is_any_of(after + usize::from(self.is_any_of(after, &[Keyword::NOT])), &[Keyword::BETWEEN])
-    }
-
-    /// Whether these tokens have the same one before them or after them, as they do in twin expressions.
-    pub(crate) fn stand_alike(&self, one: usize, other: usize) -> bool {
-        let ((before, after), (also_before, also_after)) = (self.around(one), self.around(other));
-        let are_same = |a: usize, b: usize| match self.word(a) {
-            word if word.is_empty() => self.token(a) == self.token(b),
-            word => word == self.word(b),
-        };
-        are_same(before, also_before) || are_same(after, also_after)
-    }
-
-    /// Of these tokens, the one that PostgreSQL analyses first, after a key by which such tokens sort. `None` if that
-    /// cannot be told.
-    pub(crate) fn first_analysed(&self, places: &[usize]) -> Option<(Vec<Level>, usize)> {
-        use Keyword::*;
-        // The clauses of a query, in that order. The windows come last, with their ORDER BY first.
-        const CLAUSES: [Keyword; 14] = [
-            FROM, SELECT, WHERE, HAVING, ORDER, GROUP, PARTITION, DISTINCT, OFFSET, LIMIT, FETCH, ROWS,
-            RANGE, WINDOW,
-        ];
-        let rank = |keyword: Keyword| CLAUSES.iter().position(|it| *it == keyword).unwrap_or(0);
-        // For each open parenthesis or CASE, the levels that lead to it, its own, and where its term began.
-        let (mut outer, mut path, mut level, mut term) = (Vec::new(), Vec::new(), Level::default(), 0);
-        let mut keys = Vec::new();
-        for (at, (token, _)) in self.tokens.iter().enumerate() {
-            let before = at.saturating_sub(1);
-            let is_name = self.token(before) == Some(&Token::Period) || self.is_any_of(before, &[AS]);
-            let keyword = match token {
-                Token::Word(word) if !is_name => word.keyword,
-                _ => NoKeyword,
-            };
-            level.token = at;
-            match (token, keyword) {
-                (Token::LParen, _) | (_, CASE) => {
-                    outer.push((path.clone(), level, term));
-                    let inside = self.inside(at);
-                    let count = |range: &Range<usize>| places.iter().filter(|at| range.contains(at)).count();
-                    let first =
-                        inside.clone().find(|&it| self.token(it) != Some(&Token::LParen)).unwrap_or(at);
-                    // POSITION begins with its second argument.
-                    if self.is_any_of(before, &[POSITION]) && count(&inside) > 1 {
-                        return None;
-                    } else if self.is_any_of(before, &[IN, ANY, SOME, ALL])
-                        && self.is_any_of(first, &[SELECT, WITH, VALUES])
-                    {
-                        // A subquery comes before what is looked for in it. But a second parenthesis may begin a list,
-                        // and of a comparison only a part may be looked for.
-                        let sought = term..before.saturating_sub(usize::from(!self.is_any_of(before, &[IN])));
-                        let is_plain = first == at + 1 && !sought.clone().any(|it| self.is_comparison(it));
-                        if !is_plain && count(&sought) > 0 && count(&inside) > 0 {
-                            return None;
-                        } else if first == at + 1 {
-                            level.token = term;
-                        }
-                    } else if self.is_any_of(before, &[IN]) && self.is_beside_column(inside, places) {
-                        return None;
-                    } else if self.is_any_of(before, &[ON])
-                        && self.is_any_of(before.saturating_sub(1), &[DISTINCT])
-                    {
-                        level.clause = rank(DISTINCT);
-                    }
-                    path.push(std::mem::take(&mut level));
-                    term = at;
-                    if let Some(query) =
-                        path.iter_mut().rfind(|it| it.query > 0 && self.is_any_of(before, &[OVER]))
-                    {
-                        query.clause = CLAUSES.len();
+    /// If token number `at` opens parentheses: the items in them, and the number of the token after them.
+    pub(crate) fn list(&self, at: usize) -> Option<(Vec<&'a str>, usize)> {
+        self.token(at).filter(|token| **token == Token::LParen)?;
+        let (mut items, mut start, mut depth) = (Vec::new(), at + 1, 0);
+        for end in at + 1.. {
+            match self.token(end)? {
+                token @ (Token::Comma | Token::RParen) if depth == 0 => {
+                    items.push(self.between(std::mem::replace(&mut start, end + 1)..end));
+                    if *token == Token::RParen {
+                        break;
                     }
                 }
-                (Token::RParen, _) | (_, END) => (path, level, term) = outer.pop().unwrap_or_default(),
-                (Token::Comma, _) | (_, AND | OR | ON | WHEN | THEN | ELSE) => term = at,
-                (_, SELECT | UNION | INTERSECT | EXCEPT) => {
-                    (level.query, level.clause, term) = (level.query + 1, rank(SELECT), at);
-                }
-                (_, FROM) if level.query == 0 || self.is_any_of(before, &[DISTINCT]) => {}
-                (_, ORDER | GROUP | PARTITION) if !self.is_any_of(at + 1, &[BY]) => {}
-                (_, ROWS | RANGE) if level.query > 0 || level.clause == 0 || !self.may_end_value(before) => {}
-                (_, keyword) if keyword != DISTINCT && CLAUSES.contains(&keyword) => {
-                    (level.clause, term) = (rank(keyword), at);
-                }
-                _ if places.contains(&at) => keys.push(([&path[..], &[level]].concat(), at)),
+                Token::LParen | Token::LBracket => depth += 1,
+                Token::RParen | Token::RBracket => depth -= 1,
                 _ => {}
             }
         }
-        keys.into_iter().min()
+        Some((items, start))
     }
 
-    /// How tightly token number `at` binds its operands. 0 if it is no operator.
-    fn precedence(&self, at: usize) -> u8 {
-        use Keyword::{AND, BETWEEN, DISTINCT, FROM, ILIKE, IN, IS, LIKE, NOT, OR};
-        let is_list = |at: usize| self.is_any_of(at, &[BETWEEN, IN, LIKE, ILIKE]);
-        match self.token(at) {
-            Some(Token::Caret) => 9,
-            Some(Token::Mul | Token::Div | Token::Mod) => 8,
-            Some(Token::Plus | Token::Minus) => 7,
-            Some(Token::StringConcat | Token::Tilde | Token::Ampersand | Token::Pipe) => 6,
-            _ if is_list(at) || self.is_any_of(at, &[NOT]) && is_list(at + 1) => 5,
-            _ if self.is_any_of(at, &[IS]) => 3,
-            _ if self.is_any_of(at, &[FROM]) && self.is_any_of(at.saturating_sub(1), &[DISTINCT]) => 3,
-            Some(_) if self.is_comparison(at) => 4,
-            _ if self.is_any_of(at, &[NOT]) => 2,
-            _ => self.is_any_of(at, &[AND, OR]).into(),
-        }
+    /// The number of the token that holds a view's own name, if its name begins at token number `at`.
+    pub(crate) fn after_schema(&self, at: usize) -> usize {
+        let has_schema = self.word(at) == "public" && self.token(at + 1) == Some(&Token::Period);
+        if has_schema { at + 2 } else { at }
     }
 
-    /// The tokens that PostgreSQL analyses after token number `at`, but before it gives that a type: the other operand
-    /// of its operator, or the rest of its list.
-    pub(crate) fn before_typing(&self, at: usize) -> Range<usize> {
-        use Keyword::*;
-        let (before, after) = self.around(at);
-        let (left, right) = (self.precedence(before), self.precedence(after));
-        let is_item = matches!(self.token(before), Some(Token::LParen | Token::LBracket | Token::Comma))
-            || self.is_any_of(before, &[SELECT, THEN, ELSE, VALUES]);
-        let is_argument = self.is_call(before + 1) && !self.is_any_of(before, &[VALUES, IN]) && left == 0;
-        if self.cast_of(at).is_some() || is_argument || right <= left && !is_item {
-            return after..after;
-        }
-        // A column of the answer that still has no type after WHERE and HAVING is a text.
-        let is_column = right == 0 && self.select_lists()[at];
-        // An operator may have several words.
-        let is_of_operator =
-            |it: &usize| self.is_any_of(*it, &[IS, NOT, DISTINCT, FROM, IN, BETWEEN, LIKE, ILIKE]);
-        let words = (after..self.tokens.len()).take_while(is_of_operator).count().max(1);
-        let (start, mut depth) = (if right > 0 { after + words } else { after }, 0);
-        let ends = |it: &usize| {
-            let token = &self.tokens[*it].0;
-            depth +=
-                i32::from(matches!(token, Token::LParen | Token::LBracket) || self.is_any_of(*it, &[CASE]));
-            depth -=
-                i32::from(matches!(token, Token::RParen | Token::RBracket) || self.is_any_of(*it, &[END]));
-            let ends_operand = *token == Token::Comma
-                || self.is_any_of(*it, &[WHEN, THEN, ELSE, ON, JOIN])
-                || (1..=right).contains(&self.precedence(*it));
-            let ends_list =
-                self.ends_select_list(*it) && !(is_column && self.is_any_of(*it, &[FROM, WHERE, HAVING]));
-            depth < 0 || depth == 0 && (ends_list || right > 0 && ends_operand)
+    /// The text with spaces for the schema before each view's name, unless a CTE may have that name too.
+    pub(crate) fn without_schema(&self, is_view: impl Fn(&str) -> bool) -> String {
+        let (mut text, words) = (self.text.to_owned(), self.words());
+        let opens = |at| {
+            self.token(at) == Some(&Token::LParen)
+                || self.is_any_of(at, &[Keyword::NOT, Keyword::MATERIALIZED])
         };
-        start..(start..self.tokens.len()).find(ends).unwrap_or(self.tokens.len())
-    }
-
-    /// Whether token number `at` is the whole of an operator's right operand, and `left` that of its left one.
-    pub(crate) fn is_opposite(&self, left: usize, at: usize) -> bool {
-        let (before, after) = self.around(at);
-        self.precedence(self.around(left).1) > 0 && self.before_typing(left) == (before + 1..after)
-    }
-
-    /// Whether token number `at` stands where a value of any type will do, so that it gets none.
-    pub(crate) fn takes_any_type(&self, at: usize) -> bool {
-        let (before, after) = self.around(at);
-        let null_at = after + 1 + usize::from(self.is_any_of(after + 1, &[Keyword::NOT]));
-        let is_tested = self.is_any_of(after, &[Keyword::IS]) && self.is_any_of(null_at, &[Keyword::NULL]);
-        let is_concatenated = || {
-            let calls = (1..at).filter(|&it| self.word(it - 1) == "concat");
-            calls.flat_map(|it| self.items(it)).any(|item| item == (before + 1..after))
-        };
-        match self.function_of(at).as_str() {
-            "count" | "concat" => true,
-            "" => is_tested && self.precedence(before) < 3 || is_concatenated(),
-            _ => false,
+        let defined: Vec<&String> = (0..words.len())
+            .filter(|at| opens(at + 1) || self.word(at + 1) == "as" && opens(at + 2))
+            .map(|at| &words[at])
+            .collect();
+        for at in (0..words.len().saturating_sub(2)).filter(|&at| self.after_schema(at) > at) {
+            if is_view(&words[at + 2]) && !defined.contains(&&words[at + 2]) {
+                let schema = self.tokens[at].1.start..self.tokens[at + 2].1.start;
+                text.replace_range(schema.clone(), &" ".repeat(schema.len()));
+            }
         }
+        text
     }
 
-    /// The numbers of the tokens of each item of the list that token number `at` opens.
-    fn items(&self, at: usize) -> Vec<Range<usize>> {
-        let (list, mut depth) = (self.inside(at), 0);
-        let ends = |it: &usize| {
-            depth += i32::from(self.tokens[*it].0 == Token::LParen)
-                - i32::from(self.tokens[*it].0 == Token::RParen);
-            depth == 0 && self.tokens[*it].0 == Token::Comma
-        };
-        let mut start = list.start;
-        let item = |end: usize| std::mem::replace(&mut start, end + 1)..end;
-        list.clone().filter(ends).chain([list.end]).map(item).filter(|item| !item.is_empty()).collect()
-    }
-
-    /// If token number `at` is looked for in a list whose items PostgreSQL compares one by one, as it does columns, the
-    /// text with each of those in the place of the list.
-    pub(crate) fn with_each_item(&self, at: usize) -> Vec<String> {
-        let (before, after) = self.around(at);
-        let open = after + 1 + usize::from(self.is_any_of(after, &[Keyword::NOT]));
-        let is_sought = self.is_any_of(open - 1, &[Keyword::IN]) && self.precedence(before) < 5;
-        if !is_sought || !self.function_of(at).is_empty() || self.token(open) != Some(&Token::LParen) {
-            return Vec::new();
-        }
-        let items = self.items(open);
-        let constants = items.iter().filter(|item| (*item).clone().all(|it| self.word(it).is_empty()));
-        if items.len() < 2
-            || constants.count() > 1
-            || self.is_any_of(open + 1, &[Keyword::SELECT, Keyword::WITH, Keyword::VALUES])
-        {
-            return Vec::new();
-        }
-        let (start, end) = (self.tokens[open].1.end, self.tokens[self.inside(open).end].1.start);
-        let alone = |item: &Range<usize>| {
-            let item = self.tokens[item.start].1.start..self.tokens[item.end - 1].1.end;
-            [&self.text[..start], &self.text[item], &self.text[end..]].concat()
-        };
-        items.iter().take(MAX_ITEMS).map(alone).collect()
-    }
-
-    /// The numbers of the tokens in the parentheses that token number `at` opens, if it does.
-    fn inside(&self, at: usize) -> Range<usize> {
-        let mut depth = 0;
-        let closes = |it: &usize| {
-            depth += i32::from(self.tokens[*it].0 == Token::LParen)
-                - i32::from(self.tokens[*it].0 == Token::RParen);
-            depth == 0
-        };
-        at + 1..(at..self.tokens.len()).find(closes).unwrap_or(at)
-    }
-
-    /// If token number `at` cannot end a value, a `range` after it is a column, and begins no frame.
-    fn may_end_value(&self, at: usize) -> bool {
-        use Keyword::{AND, BETWEEN, BY, FROM, NOT, OR};
-        match self.tokens[at].0 {
-            Token::Word(_) => !self.is_any_of(at, &[AND, BETWEEN, BY, FROM, NOT, OR]),
-            Token::RParen | Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_) => true,
-            _ => false,
-        }
-    }
-
-    fn is_comparison(&self, at: usize) -> bool {
-        use Token::{Eq, Gt, GtEq, Lt, LtEq, Neq};
-        matches!(self.tokens[at].0, Eq | Neq | Lt | LtEq | Gt | GtEq) || self.is_any_of(at, &[Keyword::IS])
-    }
-
-    /// Whether one of these places is a whole item of this `IN` list, and another item may be a column. PostgreSQL then
-    /// finds no type for the whole list, as the planner does.
-    fn is_beside_column(&self, mut list: Range<usize>, places: &[usize]) -> bool {
-        let is_item = |at: usize| {
-            let (before, after) = self.around(at);
-            let is_edge = |it: usize| !list.contains(&it) || self.token(it) == Some(&Token::Comma);
-            list.contains(&at) && is_edge(before) && is_edge(after)
-        };
-        places.iter().any(|&at| is_item(at)) && list.any(|at| !self.word(at).is_empty())
-    }
-
-    /// The name of the function that is given token number `at` and nothing else. Empty if there is none.
-    pub(crate) fn function_of(&self, at: usize) -> String {
-        let before = self.around(at).0;
-        if self.is_call(before + 1) { self.word(before) } else { String::new() }
-    }
-
-    /// Whether it has this name before a parenthesis.
-    pub(crate) fn calls(&self, function: &str) -> bool {
-        (1..self.tokens.len()).any(|at| self.tokens[at].0 == Token::LParen && self.word(at - 1) == function)
-    }
-
-    /// The text with each `$n` replaced by `literals[n - 1]`. An exception is a token's number, and other SQL for it.
-    pub(crate) fn bound(&self, literals: &[Literal], exceptions: &[(usize, &str)]) -> Result<String, Error> {
+    /// The text with each `$n` replaced by `literals[n - 1]`.
+    pub(crate) fn bound(&self, literals: &[Literal]) -> Result<String, Error> {
         let (mut bound, mut done, is_in_list) = (String::new(), 0, self.select_lists());
         for (number, at) in self.placeholders() {
             let literal = number.checked_sub(1).and_then(|index| literals.get(index));
@@ -487,11 +220,7 @@ impl<'a> Text<'a> {
                 literal.ok_or_else(|| Error::new(BAD_QUERY, format!("there is no parameter ${number}")))?;
             // Only a plain constant may follow FETCH FIRST.
             let is_count = at >= 2 && self.is_any_of(at - 2, &[Keyword::FETCH]);
-            let sql = match exceptions.iter().find(|(place, _)| *place == at) {
-                Some(&(_, sql)) => sql.to_owned(),
-                _ if is_count => literal.constant(),
-                _ => literal.to_string(),
-            };
+            let sql = if is_count { literal.constant.clone() } else { literal.to_string() };
             let place = &self.tokens[at].1;
             bound.extend([&self.text[done..place.start], " ", &sql, " "]);
             done = place.end;
@@ -573,8 +302,7 @@ mod tests {
         let text = Text::new("SELECT 'é;$1' -- ;$3\n, $2 ; ;\nselect $1-$1;").unwrap();
         assert_eq!(text.statements().collect::<Vec<_>>(), ["SELECT 'é;$1' -- ;$3\n, $2", "select $1-$1"]);
         assert_eq!(text.parameters(), 2);
-        let bound =
-            text.bound(&["-1", "b"].map(|it| Literal { value: Some(it.into()), ty: None }), &[]).unwrap();
+        let bound = text.bound(&["'-1'", "'b'"].map(|it| Literal { constant: it.into(), ty: None })).unwrap();
         assert_eq!(bound, "SELECT 'é;$1' -- ;$3\n,  'b'  ; ;\nselect  '-1' - '-1' ;");
     }
 }

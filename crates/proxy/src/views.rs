@@ -16,7 +16,9 @@ use crate::error::{BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUP
 use crate::text::Text;
 
 const FILE: &str = "views.json";
-const MAX_NAME_BYTES: usize = 63;
+pub const MAX_NAME_BYTES: usize = 63;
+/// A query may end in a comment.
+pub const AFTER_QUERY: &str = "\n)";
 
 /// A named query.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,6 +32,20 @@ pub struct View {
     /// The columns that the tables and views which it names had when it was made.
     #[serde(default)]
     table_columns: BTreeMap<String, Vec<String>>,
+}
+
+impl View {
+    /// Those that the researcher has made for good.
+    pub fn lasting(notes: &Notes) -> std::io::Result<Vec<View>> {
+        notes.read(FILE)
+    }
+
+    /// Its definition, without its name.
+    pub(crate) fn query(&self) -> Option<&str> {
+        let text = Text::new(&self.definition).ok()?;
+        let keyword = text.words().iter().skip(1).position(|word| word == "as")?;
+        text.from(keyword + 3).strip_suffix(AFTER_QUERY)
+    }
 }
 
 /// The researcher's lasting views, which are in a file, and one connection's temporary ones.
@@ -68,6 +84,10 @@ impl Views {
         Views { notes, temporary: Mutex::default(), changes: Mutex::default() }
     }
 
+    pub fn discard_temporary(&self) {
+        self.temporary.lock().clear();
+    }
+
     pub fn changes_made(&self) -> usize {
         self.changes.lock().len()
     }
@@ -87,7 +107,7 @@ impl Views {
 
     /// The lasting views and then the temporary ones. Each may use those before it.
     pub fn all(&self) -> Result<Vec<View>, Error> {
-        let (mut views, temporary) = (self.notes.read::<Vec<View>>(FILE)?, self.temporary.lock());
+        let (mut views, temporary) = (View::lasting(&self.notes)?, self.temporary.lock());
         // Another connection may have taken a name since. As in PostgreSQL, the temporary view is the one meant.
         views.retain(|lasting| temporary.iter().all(|view| view.name != lasting.name));
         Ok([&views[..], &temporary[..]].concat())
@@ -103,10 +123,15 @@ impl Views {
         if text.word(at - 1) != "view" {
             return Err(Error::new(NOT_SUPPORTED, "only views can be created"));
         }
+        let at = text.after_schema(at);
         let keyword = words.iter().skip(at + 1).position(|word| word == "as");
         let keyword = keyword.ok_or_else(|| Error::new(BAD_QUERY, "write CREATE VIEW name AS query"))?;
         let (name, query) = (text.word(at), text.from(at + keyword + 2));
-        let definition = format!("{}({query}\n)", text.from(at).strip_suffix(query).unwrap_or_default());
+        let (head, query) = (
+            text.from(at).strip_suffix(query).unwrap_or_default(),
+            unqualified(&self.all()?, &Text::new(query)?),
+        );
+        let definition = format!("{head}({query}{AFTER_QUERY}");
 
         // Two names that begin alike would be one to the planner.
         if name.len() > MAX_NAME_BYTES {
@@ -135,7 +160,7 @@ impl Views {
     /// `DROP VIEW [IF EXISTS] name`.
     pub fn drop(&self, text: &Text<'_>, schema: &Schema) -> Result<(), Error> {
         let is_optional = text.word(2) == "if";
-        let at = if is_optional { 4 } else { 2 };
+        let at = text.after_schema(if is_optional { 4 } else { 2 });
         let name = text.word(at);
         if !text.from(at + 1).is_empty() {
             return Err(Error::new(NOT_SUPPORTED, "drop one view at a time, by its plain name"));
@@ -265,9 +290,17 @@ pub fn check(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<(), Er
 /// The query with those of the `views` that it may use, and the length of all that comes before its own text.
 pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String, usize) {
     let used: Vec<&str> = used_by(views, query).iter().map(|view| view.definition.as_str()).collect();
-    let (open, close) =
-        if used.is_empty() { (String::new(), "") } else { (format!("WITH {} (", used.join(", ")), "\n)") };
-    (format!("{settings}{open}{}{close}", query.text), settings.len() + open.len())
+    let (open, close) = if used.is_empty() {
+        (String::new(), "")
+    } else {
+        (format!("WITH {} (", used.join(", ")), AFTER_QUERY)
+    };
+    (format!("{settings}{open}{}{close}", unqualified(views, query)), settings.len() + open.len())
+}
+
+/// A view becomes a common table expression, which has no schema.
+fn unqualified(views: &[View], query: &Text<'_>) -> String {
+    query.without_schema(|name| views.iter().any(|view| view.name == name))
 }
 
 /// The columns that a query would return, and what a time zone could change in it.

@@ -23,11 +23,13 @@ mod ties;
 mod tokens;
 mod tree;
 
+use std::collections::BTreeMap;
+
 use datafusion_sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser, tokenizer};
 use trefoil_schema::Schema;
 
-pub use bind::is_reserved;
-pub use convert::ZoneUse;
+pub use bind::{array_elements, is_reserved};
+pub use convert::{Parameter, ZoneUse};
 pub use error::SqlError;
 pub use normalize::{normalize, simplify};
 pub use ties::{Ties, break_ties};
@@ -80,11 +82,28 @@ pub enum DeclaredType {
 
 /// Reads one query, and brings it to normal form (see [`normalize()`]), within the caller's budget.
 pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
+    on_large_stack(|| parse_here(schema, text))
+}
+
+/// The parameters of a prepared query, by their numbers. Types are named as in PostgreSQL's catalog.
+pub fn parameters(
+    schema: &Schema,
+    text: &str,
+    declared: &BTreeMap<usize, String>,
+) -> Result<BTreeMap<usize, Parameter>, SqlError> {
+    on_large_stack(|| {
+        let (mut query, words) = (syntax_tree(text)?, tokens::words(&tokens::read(text)?));
+        bind::bind(&mut query, schema, text, &tokens::after_as(&words), &bind::Merges::new())?;
+        convert::parameters(&query, schema, text, declared)
+    })
+}
+
+fn on_large_stack<T: Send>(work: impl FnOnce() -> Result<T, SqlError> + Send) -> Result<T, SqlError> {
     let steps = trefoil_budget::left();
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
         let parsing = thread.spawn_scoped(scope, || {
-            let parsed = trefoil_budget::within(steps, || parse_here(schema, text));
+            let parsed = trefoil_budget::within(steps, work);
             parsed.unwrap_or_else(|_| Err(SqlError::too_complex()))
         });
         let parsing =
@@ -118,6 +137,11 @@ fn typed_tree(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
         let (tokens, mut wanted) = (tokens::read(text)?, bind::Merges::new());
         let words = tokens::words(&tokens);
         let mut query = query_of(tokens, text)?;
+        if let Some(parameter) =
+            words.iter().find(|word| matches!(word.token, tokenizer::Token::Placeholder(_)))
+        {
+            return Err(SqlError::unsupported("a parameter").at(parameter.span, text));
+        }
         let bound = bind::bind(&mut query, schema, text, &tokens::after_as(&words), &merges)?;
         tokens::check_slips(&words, text)?;
         let plan = catalog::plan(query, schema).map_err(|error| SqlError::from_planner(&error, text))?;

@@ -77,7 +77,10 @@ async fn journey(arguments: &Arguments, folder: &Folder, files: &Path) -> Result
         .join("\n");
     println!("\n{sql}\n");
     let started = Instant::now();
-    let answer = query::ask(&Profile::load(&folder.profile("approved"))?, &sql, None).await?;
+    let answer = query::ask(&Profile::load(&folder.profile("approved"))?, &sql, None, |error| {
+        query::explain_failure(error, &sql)
+    })
+    .await?;
     let seconds = started.elapsed().as_secs_f64();
     output::print(&answer.rows, Format::Table)?;
     let bytes_per_row = answer.stats.bytes_sent[0] as f64 / rows as f64;

@@ -1,6 +1,7 @@
 //! `trefoil explain`.
 
 use trefoil_client::explain::{self, Links};
+use trefoil_proxy::WithViews;
 
 use crate::failure::{Blame, Failure};
 use crate::files::ProfileOption;
@@ -25,7 +26,11 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let (profile, sql) = (arguments.profile.load()?, arguments.text.read()?);
-    let forecast = explain::run(&profile, &sql).await.map_err(|error| explain_failure(error, &sql))?;
+    let whole = WithViews::new(&profile, &arguments.profile.notes(), &sql, None).await;
+    let whole = whole.map_err(|error| explain_failure(error, &sql))?;
+    let forecast = explain::run(&profile, &whole.sql)
+        .await
+        .map_err(|error| explain_failure(whole.locate(error), &sql))?;
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&forecast.explanation).or_bad_input("the plan")?);
     } else {

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use trefoil_client::query::{self, Answer, Progress, QueryError};
 use trefoil_client::retention::{RetentionClient, Ticket};
+use trefoil_proxy::WithViews;
 use trefoil_wire::Profile;
 
 use crate::failure::{Blame, Exit, Failure};
 use crate::files::{self, Output, ProfileOption};
 use crate::output::{self, Format};
 use crate::progress::Line;
+use crate::shell::Shell;
 
 /// Time for a cancel to leave this machine. If it does not, the parties stop the query two seconds later.
 const FAREWELL: Duration = Duration::from_millis(50);
@@ -85,14 +87,22 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let (profile, sql) = (arguments.profile.load()?, arguments.text.read()?);
+    let is_change =
+        |sql| trefoil_proxy::Text::new(sql).is_ok_and(|it| matches!(&*it.word(0), "create" | "drop"));
+    if trefoil_proxy::Text::new(&sql).is_ok_and(|text| is_change(&sql) && text.statements().all(is_change)) {
+        return Shell::new(&arguments.profile).await?.obey(&sql).await;
+    }
+    let whole = WithViews::new(&profile, &arguments.profile.notes(), &sql, arguments.snapshot).await;
+    let whole = whole.map_err(|error| explain_failure(error, &sql))?;
+    let failure = |error| explain_failure(whole.locate(error), &sql);
     if !arguments.detach && !arguments.for_release {
-        return arguments.destination.write(ask(&profile, &sql, arguments.snapshot)).await;
+        return arguments.destination.write(ask(&profile, &whole.sql, arguments.snapshot, failure)).await;
     }
     let detach = async |_: Show<'_>| match arguments.for_release {
-        true => query::for_release(&profile, &sql, arguments.snapshot).await,
-        false => query::detach(&profile, &sql, arguments.snapshot).await,
+        true => query::for_release(&profile, &whole.sql, arguments.snapshot).await,
+        false => query::detach(&profile, &whole.sql, arguments.snapshot).await,
     };
-    let ticket = watch(CANCELLED, detach).await?.map_err(|error| explain_failure(error, &sql))?;
+    let ticket = watch(CANCELLED, detach).await?.map_err(failure)?;
     println!("{ticket}");
     let when = if arguments.for_release {
         "gets its answer once a steward has released it"
@@ -124,9 +134,14 @@ pub async fn fetch(arguments: Fetch) -> Result<(), Failure> {
 }
 
 /// Runs a query with a progress line. Ctrl-C cancels it on the cluster.
-pub async fn ask(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Answer, Failure> {
+pub async fn ask(
+    profile: &Profile,
+    sql: &str,
+    pinned: Option<u64>,
+    failure: impl FnOnce(QueryError) -> Failure,
+) -> Result<Answer, Failure> {
     let run = async |show: Show<'_>| query::run(profile, sql, pinned, show).await;
-    watch(CANCELLED, run).await?.map_err(|error| explain_failure(error, sql))
+    watch(CANCELLED, run).await?.map_err(failure)
 }
 
 /// What Ctrl-C has done to a query that is not detached.

@@ -45,6 +45,8 @@ fn a_masked_count_is_drawn_as_masked_and_an_age_is_the_least() {
     let doses = "patient_id,week\n".to_owned() + &(0..20).flat_map(doses_in).collect::<String>();
     let files = [("patients", &*patients), ("visits", &*visits), ("doses", &*doses)];
     network.upload_files(1, "all", &files).succeeds();
+    let view = "CREATE VIEW early AS SELECT * FROM doses WHERE week < 2";
+    Ended::of(network.client("query", "researcher").arg(view)).succeeds();
     let mut console = network.client("console", "researcher").stdout(Stdio::piped()).spawn().unwrap();
     let link = BufReader::new(console.stdout.take().unwrap()).lines().next().unwrap().unwrap();
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/masked.py");

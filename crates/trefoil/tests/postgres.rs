@@ -61,6 +61,11 @@ fn psql_python_r_and_jdbc() {
     assert_eq!(proxy.psql("SELECT SUM(cost) FROM visits").succeeds(), "109.75\n");
     assert!(proxy.psql("EXPLAIN SELECT SUM(cost) FROM visits").succeeds().contains("Each party sends"));
     assert!(proxy.psql("SELECT wards FROM visits").stderr.contains("LINE 1: SELECT wards"));
+    assert!(proxy.psql("\\l").succeeds().starts_with("trefoil|"));
+    assert!(proxy.psql("\\d+ visits").succeeds().contains("day|date|"));
+    let copied = proxy.psql("\\copy (SELECT ward FROM visits ORDER BY day) TO STDOUT CSV HEADER");
+    assert_eq!(copied.succeeds(), "ward\na\n\"b,c\"\nicu\n\n");
+    proxy.psql("SET small_cell = 'suppress'").fails(1, &["unrecognized", "small_cells"]);
     let stranger = Ended::of(proxy.client("psql").env("PGPASSWORD", "guess").args(["-Xc", "\\dt"]));
     assert!(stranger.code == Some(2) && stranger.stdout.is_empty(), "{stranger:?}");
 
@@ -70,6 +75,37 @@ fn psql_python_r_and_jdbc() {
 
     network.kill(|node| node["role"] == "worker" && node["party"] == 1);
     Ended::of(proxy.client("python3").arg("cancel.py")).succeeds();
+    let impatient = ["-Xqc", "SET statement_timeout = 200; SELECT SUM(cost) FROM visits"];
+    Ended::of(proxy.client("psql").args(impatient)).fails(1, &["statement timeout"]);
+}
+
+#[test]
+fn adbc_asyncpg_ibis_odbc_and_polars() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    Ended::of(proxy.client("python3").arg("frames.py")).succeeds();
+}
+
+#[test]
+fn a_lasting_view_serves_the_command_line_and_every_driver() {
+    let network = Network::loaded(&[]);
+    let run = |verb, sql: &str| Ended::of(network.client(verb, "researcher").arg(sql));
+    run("query", "CREATE VIEW public.paid AS SELECT * FROM visits WHERE cost > 1").succeeds();
+    let count = "SET small_cells = 'mark'; SELECT COUNT(*) AS n FROM paid; -- of all hospitals";
+    assert_eq!(run("query --format csv", count).succeeds(), "n\n2\n");
+    assert_eq!(
+        run("fetch --format csv", run("query --detach", count).succeeds().trim()).succeeds(),
+        "n\n2\n"
+    );
+    assert!(run("explain", count).succeeds().contains("Each party sends"));
+    run("query", "SET join_rows = 9; SELECT wards FROM paid").fails(2, &["wards", "here"]);
+    run("query", "WITH paid AS (SELECT 1) SELECT COUNT(*) FROM public.paid").fails(2, &["no table paid"]);
+
+    let proxy = Proxy::start(&network);
+    assert!(proxy.psql("\\d+ paid").succeeds().contains("cost|numeric|"));
+    Ended::of(proxy.client("python3").arg("views.py")).succeeds();
+    run("query", "DROP VIEW paid").succeeds();
+    run("query", count).fails(2, &["no table paid"]);
 }
 
 /// Under the default policy. Half of ward a's 40 patients cost much, and 3 of the 40 in ward b,c. The ICU has 5.
@@ -195,8 +231,12 @@ fn no_statement_ends_the_proxy() {
     Ended::of(proxy.client("python3").arg("hostile.py")).succeeds();
 }
 
-/// Runs one check of `sessions.py`. The proxy's table has a fourth row after snapshot 1, if it `has_grown`.
 fn as_in_postgresql(check: &str, has_grown: bool) {
+    beside_postgresql("sessions.py", check, has_grown);
+}
+
+/// Runs one check of a `script`. The proxy's table has a fourth row after snapshot 1, if it `has_grown`.
+fn beside_postgresql(script: &str, check: &str, has_grown: bool) {
     const TABLE: &str = "CREATE TABLE t (id BIGINT NOT NULL, date DATE);";
     const ROWS: &str = "id,date\n1,2021-01-31\n2,2020-02-03\n3,2020-12-03\n";
     let network = Network::with_schema(TABLE, &["--hospitals", "1"]);
@@ -208,7 +248,7 @@ fn as_in_postgresql(check: &str, has_grown: bool) {
     let (proxy, mut judge) = (Proxy::start(&network), trefoil_judge::Postgres::start().unwrap());
     judge.load(TABLE).unwrap();
     judge.copy("t", &network.write("t.csv", ROWS)).unwrap();
-    Ended::of(proxy.client("python3").args(["sessions.py", judge.address(), check])).succeeds();
+    Ended::of(proxy.client("python3").args([script, judge.address(), check])).succeeds();
 }
 
 #[test]
@@ -443,4 +483,39 @@ fn the_catalog_tells_names_apart_by_their_case() {
 #[test]
 fn the_checks_of_types_and_groups_let_sound_statements_pass() {
     as_in_postgresql("everyday", false);
+}
+
+#[test]
+fn statements_and_portals_last_as_in_postgresql() {
+    beside_postgresql("wire.py", "lifetimes", false);
+}
+
+#[test]
+fn an_error_comes_at_the_same_message_as_in_postgresql() {
+    beside_postgresql("wire.py", "errors", false);
+}
+
+#[test]
+fn a_client_is_told_of_changed_settings() {
+    beside_postgresql("wire.py", "settings", false);
+}
+
+#[test]
+fn cursors_and_copy_send_postgresqls_messages() {
+    beside_postgresql("wire.py", "cursors", false);
+}
+
+#[test]
+fn a_parameter_may_be_binary_or_an_array() {
+    beside_postgresql("wire.py", "values", false);
+}
+
+#[test]
+fn a_parameter_is_described_with_postgresqls_type() {
+    beside_postgresql("wire.py", "types", false);
+}
+
+#[test]
+fn the_catalog_joins_groups_and_ranks_as_postgresql_does() {
+    as_in_postgresql("catalog_queries", false);
 }

@@ -1,179 +1,200 @@
-//! PostgreSQL's casts, as functions of SQLite. Each gives PostgreSQL's value, or fails.
+//! Which types PostgreSQL turns into which, and how.
 
-use std::ops::RangeInclusive;
+use postgres_types::Type;
+use trefoil_schema::Datum;
 
-use rusqlite::Connection;
-use rusqlite::functions::{Aggregate, Context, FunctionFlags};
-use rusqlite::types::Value;
-use trefoil_schema::{Datum, Type};
-
+use super::Result;
+use super::contents::Contents;
+use super::value::{Value, as_name};
 use crate::text::Text;
+use crate::types::{self, element_of};
 
-/// The casts to each type of integer, from the narrowest, and the values that it has.
-pub const INTEGERS: [(&str, RangeInclusive<i64>); 4] = [
-    ("as_smallint", i16::MIN as i64..=i16::MAX as i64),
-    ("as_integer", i32::MIN as i64..=i32::MAX as i64),
-    ("as_oid", 0..=u32::MAX as i64),
-    ("as_bigint", i64::MIN..=i64::MAX),
-];
-/// PostgreSQL cuts a longer `name`.
-pub const MAX_NAME_BYTES: usize = 63;
-/// Clients look for comments on tables by this number.
-const PG_CLASS_OID: i64 = 1259;
-/// PostgreSQL quotes a table that has one of these names.
+/// Each is turned into the later ones unasked.
+const NUMBERS: [Type; 5] = [Type::INT2, Type::INT4, Type::INT8, Type::NUMERIC, Type::FLOAT8];
+/// `OID=NAME`, for the functions that `pg_type` names.
+const FUNCTIONS: &str = include_str!("functions.txt");
+/// PostgreSQL quotes a name that is one of these, or is reserved.
 const KEYWORDS: &str = "\
-    all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both \
-    case cast char character check coalesce collate collation column concurrently constraint create cross \
-    current_catalog current_date current_role current_schema current_time current_timestamp current_user dec \
-    decimal default deferrable desc distinct do else end except exists extract false fetch float for foreign \
-    freeze from full grant greatest group grouping having ilike in initially inner inout int integer \
-    intersect interval into is isnull join lateral leading least left like limit localtime localtimestamp \
-    national natural nchar none normalize not notnull null nullif numeric offset on only or order out outer \
-    overlaps overlay placing position precision primary real references returning right row select \
-    session_user setof similar smallint some substring symmetric table tablesample then time timestamp to \
-    trailing treat trim true union unique user using values varchar variadic verbose when where window with \
-    xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize \
-    xmltable";
+    between bigint bit boolean char character coalesce dec decimal exists extract float greatest grouping inout int \
+    integer interval least national nchar none normalize nullif numeric out overlay position precision real row setof \
+    smallint substring time timestamp treat trim values varchar xmlattributes xmlconcat xmlelement xmlexists xmlforest \
+    xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
 
-pub fn failure(why: String) -> rusqlite::Error {
-    rusqlite::Error::UserFunctionError(why.into())
+fn rank(ty: &Type) -> Option<usize> {
+    NUMBERS.iter().position(|number| number == ty)
 }
 
-pub fn add_functions(database: &Connection) -> rusqlite::Result<()> {
-    for (name, range) in INTEGERS {
-        add(database, name, move |value| integer(value).filter(|it| range.contains(it)).map(Value::Integer))?;
-    }
-    add(database, "as_boolean", |value| boolean(value).map(Value::from))?;
-    add(database, "boolean_text", |value| boolean(value).map(|it| it.to_string().into()))?;
-    add(database, "as_text", |value| match value {
-        Value::Integer(number) => Some(number.to_string().into()),
-        Value::Text(_) => Some(value.clone()),
-        _ => None,
-    })?;
-
-    add(database, "as_name", |value| match value {
-        Value::Text(text) if text.len() > MAX_NAME_BYTES => None,
-        _ => Some(value.clone()),
-    })?;
-
-    let mut relations = names(database, "SELECT oid, relname FROM pg_class")?;
-    relations.push((PG_CLASS_OID, "pg_class".to_owned()));
-    add_names(database, "regclass", relations, relation_name)?;
-    let types = "SELECT oid, sql_name FROM pg_type UNION ALL SELECT oid, typname FROM pg_type";
-    let mut types = names(database, types)?;
-    types.extend([(23, "int"), (1700, "decimal")].map(|(oid, name)| (oid, name.to_owned())));
-    let (known, read) = (types.clone(), |text: &str| Some(text.trim().to_lowercase()));
-    add(database, "to_regtype", move |value| {
-        let Value::Text(text) = value else { return None };
-        let name = read(text)
-            .filter(|name| name.starts_with(|first: char| first.is_alphabetic() || first == '"'))?;
-        Some(known.iter().find(|(_, known)| *known == name).map(|(oid, _)| *oid).into())
-    })?;
-    add_names(database, "regtype", types, read)?;
-
-    // SQLAlchemy calls these on tables that have no rows here.
-    database.create_scalar_function("json_build_object", -1, FunctionFlags::empty(), |_| {
-        Err::<Value, _>(failure("json_build_object".to_owned()))
-    })?;
-    database.create_aggregate_function(
-        "array_agg",
-        1,
-        FunctionFlags::empty(),
-        AtMost(0, "array_agg; use string_agg"),
-    )?;
-    let only_row = AtMost(1, "more than one row returned by a subquery used as an expression");
-    database.create_aggregate_function("only_row", 1, FunctionFlags::empty(), only_row)
+pub fn is_integer(ty: &Type) -> bool {
+    matches!(*ty, Type::INT2 | Type::INT4 | Type::INT8)
 }
 
-/// An aggregate that gives its one value or NULL, and fails with these words if it has more rows than this.
-pub struct AtMost(pub usize, pub &'static str);
+pub fn is_oid(ty: &Type) -> bool {
+    matches!(*ty, Type::OID | Type::REGCLASS | Type::REGTYPE | Type::REGPROC | Type::REGNAMESPACE)
+}
 
-impl Aggregate<Vec<Value>, Value> for AtMost {
-    fn init(&self, _: &mut Context<'_>) -> rusqlite::Result<Vec<Value>> {
-        Ok(Vec::new())
-    }
+pub fn is_text(ty: &Type) -> bool {
+    matches!(*ty, Type::TEXT | Type::VARCHAR | Type::NAME | Type::UNKNOWN)
+}
 
-    fn step(&self, call: &mut Context<'_>, values: &mut Vec<Value>) -> rusqlite::Result<()> {
-        values.push(call.get(0)?);
-        if values.len() > self.0 { Err(failure(self.1.to_owned())) } else { Ok(()) }
-    }
-
-    fn finalize(&self, _: &mut Context<'_>, values: Option<Vec<Value>>) -> rusqlite::Result<Value> {
-        Ok(values.unwrap_or_default().pop().unwrap_or(Value::Null))
+pub fn is_implicit(from: &Type, to: &Type) -> bool {
+    match (element_of(from), element_of(to)) {
+        _ if from == to || *from == Type::UNKNOWN => true,
+        (Some(from), Some(to)) => is_implicit(from, to),
+        _ if is_oid(to) => is_integer(from) || is_oid(from) && [from, to].contains(&&Type::OID),
+        _ if is_text(to) => is_text(from) || (from, to) == (&Type::CHAR, &Type::TEXT),
+        _ => rank(from).is_some() && rank(from) < rank(to),
     }
 }
 
-/// NULL gives NULL, and `None` an error.
-fn add(
-    database: &Connection,
-    name: &str,
-    convert: impl Fn(&Value) -> Option<Value> + Send + 'static,
-) -> rusqlite::Result<()> {
-    let ty = name.trim_start_matches("as_").replace("_text", " as text");
-    database.create_scalar_function(name, 1, FunctionFlags::SQLITE_DETERMINISTIC, move |call| {
-        match call.get(0)? {
+pub fn is_explicit(from: &Type, to: &Type) -> bool {
+    match (element_of(from), element_of(to)) {
+        _ if is_implicit(from, to) || is_text(from) || is_text(to) => true,
+        (Some(from), Some(to)) => is_explicit(from, to),
+        _ if is_oid(from) => matches!(*to, Type::INT4 | Type::INT8),
+        _ => matches!((from, to), (&Type::BOOL, &Type::INT4) | (&Type::INT4, &Type::BOOL)),
+    }
+}
+
+/// The type of a choice among values of these types, as in a `CASE` or a union.
+pub fn common<'a>(types: impl IntoIterator<Item = &'a Type>) -> Result<Type> {
+    let mut known = types.into_iter().filter(|ty| **ty != Type::UNKNOWN);
+    let first = known.next().unwrap_or(&Type::TEXT);
+    let wider = |so_far: &'a Type, ty: &'a Type| match (is_implicit(ty, so_far), is_implicit(so_far, ty)) {
+        _ if (*so_far == Type::CHAR) != (*ty == Type::CHAR) => Err(format!("{so_far} beside {ty}")),
+        (true, _) => Ok(so_far),
+        (_, true) => Ok(ty),
+        _ => Err(format!("{so_far} beside {ty}")),
+    };
+    known.try_fold(first, wider).cloned()
+}
+
+/// The types in which two values are compared.
+pub fn compared(left: &Type, right: &Type) -> Result<[Type; 2]> {
+    let own = |ty: &Type, other: &Type| match if *ty == Type::UNKNOWN { other } else { ty } {
+        ty if is_oid(ty) || is_integer(ty) && is_oid(other) => Type::OID,
+        ty => ty.clone(),
+    };
+    let (left, right) = (own(left, right), own(right, left));
+    let is_string = |ty: &Type| is_text(ty) || *ty == Type::CHAR;
+    if !(is_string(&left) && is_string(&right)) {
+        check_comparable(&common([&left, &right])?)?;
+    }
+    Ok([left, right])
+}
+
+pub fn check_comparable(ty: &Type) -> Result<()> {
+    super::refuse_if(matches!(*ty, Type::JSON | Type::VOID), format_args!("comparing values of type {ty}"))
+}
+
+/// The value of a text, for the types that name none of the researcher's objects.
+pub fn read_plain(text: &str, ty: &Type) -> Option<Value> {
+    Some(match *ty {
+        Type::BOOL => (trefoil_schema::Type::Boolean.parse(text)? == Datum::Boolean(true)).into(),
+        Type::NAME => as_name(text).into(),
+        Type::CHAR => text.get(..text.len().min(1)).filter(|letter| *letter != "\\")?.into(),
+        Type::TEXT | Type::VARCHAR | Type::UNKNOWN => text.into(),
+        Type::REGPROC if text == "-" => 0.into(),
+        Type::REGPROC if let Some((oid, _)) = functions().find(|it| it.1 == unqualified(text)) => oid.into(),
+        _ => in_range(text.trim().parse().ok()?, ty).ok()?,
+    })
+}
+
+fn functions() -> impl Iterator<Item = (i64, &'static str)> {
+    let pairs = FUNCTIONS.split_whitespace().filter_map(|pair| pair.split_once('='));
+    pairs.filter_map(|(oid, name)| Some((oid.parse().ok()?, name)))
+}
+
+fn unqualified(name: &str) -> &str {
+    name.strip_prefix("pg_catalog.").unwrap_or(name)
+}
+
+/// A float holds every `integer`, and is written as one.
+pub fn in_range(number: i64, ty: &Type) -> Result<Value> {
+    let fits = match *ty {
+        Type::INT2 => i16::try_from(number).is_ok(),
+        Type::INT4 | Type::FLOAT8 => i32::try_from(number).is_ok(),
+        Type::INT8 | Type::NUMERIC => true,
+        _ => is_oid(ty) && u32::try_from(number).is_ok(),
+    };
+    if fits { Ok(number.into()) } else { Err(format!("{} out of range", types::spelling(ty))) }
+}
+
+pub fn quoted(name: &str) -> String {
+    let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
+        && name.chars().all(|it| matches!(it, 'a'..='z' | '0'..='9' | '_'));
+    let is_keyword = trefoil_sql::is_reserved(name) || KEYWORDS.split(' ').any(|word| word == name);
+    if is_plain && !is_keyword { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+impl Contents {
+    /// A cast that [`is_explicit`].
+    pub fn convert(&self, value: &Value, from: &Type, to: &Type) -> Result<Value> {
+        match value {
+            _ if from == to => Ok(value.clone()),
             Value::Null => Ok(Value::Null),
-            value => convert(&value).ok_or_else(|| match value {
-                Value::Text(text) => failure(format!("'{text}' is not a valid {ty}")),
-                _ => failure(format!("{ty} out of range")),
-            }),
+            Value::Array(elements) if let Some((from, to)) = element_of(from).zip(element_of(to)) => {
+                elements.iter().map(|it| self.convert(it, from, to)).collect::<Result<_>>().map(Value::Array)
+            }
+            &Value::Bool(truth) if *to == Type::INT4 => Ok(i64::from(truth).into()),
+            &Value::Bool(truth) if *to != Type::NAME => Ok(truth.to_string().into()),
+            &Value::Int(number) if *to == Type::BOOL => Ok((number != 0).into()),
+            &Value::Int(number) if is_oid(to) && *from != Type::INT8 => Ok(i64::from(number as u32).into()),
+            &Value::Int(number) if !is_text(to) => in_range(number, to),
+            _ => {
+                let text = self.show(value, from)?;
+                self.read(&text, to).ok_or_else(|| format!("'{text}' is not a valid {}", types::spelling(to)))
+            }
         }
-    })
-}
-
-fn names(database: &Connection, sql: &str) -> rusqlite::Result<Vec<(i64, String)>> {
-    database.prepare(sql)?.query_map([], |row| Ok((row.get(0)?, row.get(1)?)))?.collect()
-}
-
-/// The casts to and from a type whose values are numbers, and are written as `names`.
-fn add_names(
-    database: &Connection,
-    ty: &str,
-    names: Vec<(i64, String)>,
-    read: fn(&str) -> Option<String>,
-) -> rusqlite::Result<()> {
-    let (shown, is_table) = (names.clone(), ty == "regclass");
-    add(database, &format!("{ty}_text"), move |value| {
-        let oid = integer(value)?;
-        // A name that needs quotes would not read back.
-        let name = shown.iter().find(|(known, _)| *known == oid).map(|(_, name)| name.clone());
-        let is_keyword = |name: &str| is_table && KEYWORDS.split(' ').any(|word| word == name);
-        let is_plain = |name: &String| read(name).as_ref() == Some(name) && !is_keyword(name);
-        let quoted = |name: String| if is_plain(&name) { name } else { format!("\"{name}\"") };
-        Some(name.map_or_else(|| if oid == 0 { "-".to_owned() } else { oid.to_string() }, quoted).into())
-    })?;
-    add(database, &format!("as_{ty}"), move |value| match value {
-        Value::Text(text) if integer(value).is_none() => {
-            let name = read(text)?;
-            names.iter().find(|(_, known)| *known == name).map(|(oid, _)| Value::Integer(*oid))
-        }
-        number => integer(number).filter(|&oid| u32::try_from(oid).is_ok()).map(Value::Integer),
-    })
-}
-
-/// The table's own name in `t`, `public.t` or `pg_catalog.pg_class`.
-fn relation_name(text: &str) -> Option<String> {
-    match &Text::new(text).ok()?.words()[..] {
-        [name] => Some(name.clone()),
-        [schema, _, name] if schema == if name == "pg_class" { "pg_catalog" } else { "public" } => {
-            Some(name.clone())
-        }
-        _ => None,
     }
-}
 
-fn integer(value: &Value) -> Option<i64> {
-    match value {
-        Value::Integer(number) => Some(*number),
-        Value::Text(text) => text.trim().parse().ok(),
-        _ => None,
+    pub fn read(&self, text: &str, ty: &Type) -> Option<Value> {
+        if let Some(ty) = element_of(ty) {
+            let element = |text: Option<String>| text.map_or(Some(Value::Null), |text| self.read(&text, ty));
+            return trefoil_sql::array_elements(text)?
+                .into_iter()
+                .map(element)
+                .collect::<Option<_>>()
+                .map(Value::Array);
+        }
+        read_plain(text, ty).or_else(|| match *ty {
+            Type::REGCLASS => self.relation_named(text),
+            Type::REGTYPE => types::spelled(text).map(|ty| i64::from(ty.oid()).into()),
+            Type::REGNAMESPACE => self.find("pg_namespace", ("nspname", &text.into()), "oid"),
+            _ => None,
+        })
     }
-}
 
-fn boolean(value: &Value) -> Option<bool> {
-    match value {
-        Value::Integer(number) => Some(*number != 0),
-        Value::Text(text) => Some(Type::Boolean.parse(text)? == Datum::Boolean(true)),
-        _ => None,
+    fn relation_named(&self, text: &str) -> Option<Value> {
+        let of_catalog = |name: &str| self.tables.get(name).map(|table| table.oid.into());
+        let of_public = |name: &str| self.find("pg_class", ("relname", &name.into()), "oid");
+        match &Text::new(text).ok()?.words()[..] {
+            [name] => of_catalog(name).or_else(|| of_public(name)),
+            [schema, _, name] if schema == "pg_catalog" => of_catalog(name),
+            [schema, _, name] if schema == "public" => of_public(name),
+            _ => None,
+        }
+    }
+
+    /// PostgreSQL's text of a value that is not NULL.
+    pub fn show(&self, value: &Value, ty: &Type) -> Result<String> {
+        let name_in =
+            |table, column| self.find(table, ("oid", value), column).map(|name| quoted(name.text()));
+        let oid = match value {
+            Value::Array(_) => return Err("an array in the answer; use array_to_string".into()),
+            Value::Bool(truth) => return Ok(if *truth { "t" } else { "f" }.into()),
+            Value::Text(_) | Value::Null => return Ok(value.text().into()),
+            &Value::Int(number) => number,
+        };
+        let name = match *ty {
+            Type::OID => None,
+            _ if is_oid(ty) && oid == 0 => Some("-".to_owned()),
+            Type::REGCLASS => name_in("pg_class", "relname")
+                .or_else(|| self.tables.iter().find(|it| it.1.oid == oid).map(|it| it.0.to_string())),
+            Type::REGNAMESPACE => name_in("pg_namespace", "nspname"),
+            Type::REGTYPE => Type::from_oid(oid as u32).as_ref().map(types::spelling),
+            Type::REGPROC => functions().find(|it| it.0 == oid).map(|it| it.1.to_owned()),
+            _ => None,
+        };
+        Ok(name.unwrap_or_else(|| oid.to_string()))
     }
 }

@@ -75,7 +75,7 @@ fn typed_text(constant: &Expr, fit: impl Fn(&DataType) -> bool) -> Option<String
     }
 }
 
-fn as_cast(expr: &Expr) -> Option<(&Expr, &DataType)> {
+pub(super) fn as_cast(expr: &Expr) -> Option<(&Expr, &DataType)> {
     match expr {
         Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
             Some((expr, data_type))
@@ -116,7 +116,7 @@ pub(super) fn decimal(constant: &Expr) -> Option<&str> {
     }
 }
 
-fn is_null(constant: &Expr) -> bool {
+pub(super) fn is_null(constant: &Expr) -> bool {
     match bare(constant) {
         Expr::Value(value) => value.value == Value::Null,
         other => as_cast(other).is_some_and(|(value, _)| is_null(value)),
@@ -127,6 +127,9 @@ impl Binder<'_> {
     /// The count of a LIMIT or an OFFSET. NULL is as good as none.
     pub(super) fn row_count(&self, count: Option<Expr>) -> Result<Option<Expr>> {
         let Some(count) = count.filter(|count| !is_null(count)) else { return Ok(None) };
+        if let Some(parameter) = parameters::kept(&count) {
+            return Ok(Some(parameter));
+        }
         match whole_number(&count).map(|it| it.0).or_else(|| decimal(&count)?.parse().ok()) {
             Some(rows @ 0..) => Ok(Some(number(rows))),
             Some(_) => self.reject("LIMIT and OFFSET take a whole number that is not negative", count.span()),

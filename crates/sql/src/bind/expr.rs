@@ -175,12 +175,11 @@ impl Binder<'_> {
 
     fn literal(&mut self, ValueWithSpan { value, span }: ValueWithSpan) -> Result<Expr> {
         let (bytes, value) = match value {
-            Value::Null | Value::Boolean(_) => (0, value),
+            Value::Null | Value::Boolean(_) | Value::Placeholder(_) => (0, value),
             Value::Number(ref digits, false) => (digits.len(), value),
             _ if let Some(text) = constants::quoted_text(&value) => {
                 (text.len(), Value::SingleQuotedString(text.into()))
             }
-            Value::Placeholder(_) => return self.refuse("a parameter", span),
             other => return self.refuse(format!("the literal {:.60}", other.to_string()), span),
         };
         self.add_weight(bytes / BYTES_PER_WEIGHT).map(|()| Expr::Value(value.with_span(span)))
@@ -277,28 +276,38 @@ impl Binder<'_> {
     }
 
     fn like_any(&mut self, tested: Expr, patterns: Expr) -> Result<Expr> {
-        match patterns {
-            Expr::Nested(inner) => self.like_any(tested, *inner),
-            Expr::Array(Array { elem: patterns, named: true }) if !patterns.is_empty() => {
+        match arrays::elements(&patterns) {
+            Some(patterns) if !patterns.is_empty() => {
                 let tests = patterns
                     .into_iter()
                     .map(|pattern| self.call("like", [tested.clone(), pattern, text('\\')]));
                 Ok(call("or", tests.collect::<Result<Vec<_>>>()?))
             }
-            other => self.refuse("LIKE ANY of anything but an ARRAY", other.span()),
+            _ => self.refuse("LIKE ANY of anything but an ARRAY", patterns.span()),
         }
     }
 
     fn any(&mut self, left: Expr, op: &BinaryOperator, right: Expr) -> Result<Expr> {
         match right {
             Expr::Subquery(query) => self.subquery(&format!("any {op}"), *query, row(left)),
-            Expr::Array(Array { elem, named: true }) if *op == BinaryOperator::Eq => match left {
-                // PostgreSQL compares those as records, in which a NULL equals a NULL.
-                Expr::Tuple(_) => {
-                    Err(SqlError::unsupported("an ARRAY of rows").help("write IN").at(left.span(), self.text))
+            _ if *op == BinaryOperator::Eq
+                && let Some(elem) = arrays::elements(&right) =>
+            {
+                match left {
+                    // PostgreSQL compares those as records, in which a NULL equals a NULL.
+                    Expr::Tuple(_) => Err(SqlError::unsupported("an ARRAY of rows")
+                        .help("write IN")
+                        .at(left.span(), self.text)),
+                    // No value is in an empty array, not even NULL. But its type must fit.
+                    _ if elem.is_empty()
+                        && let Some(null) = arrays::null_element(&right) =>
+                    {
+                        Ok(call("and", [Expr::value(Value::Boolean(false)), self.call("=", [left, null])?]))
+                    }
+                    _ if !arrays::has_type(&right) => self.call("in", [left].into_iter().chain(elem)),
+                    _ => self.call("in array", [left].into_iter().chain(elem)),
                 }
-                _ => self.call("in array", [left].into_iter().chain(elem)),
-            },
+            }
             other => self.refuse("ANY or ALL of anything but a subquery", other.span()),
         }
     }

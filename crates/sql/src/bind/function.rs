@@ -102,7 +102,7 @@ impl Binder<'_> {
 }
 
 /// The expression, if the argument is nothing else.
-pub(super) fn plain_argument(argument: &FunctionArg) -> Option<&Expr> {
+pub(crate) fn plain_argument(argument: &FunctionArg) -> Option<&Expr> {
     match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Some(argument),
         _ => None,

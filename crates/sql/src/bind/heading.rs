@@ -65,7 +65,7 @@ impl Binder<'_> {
 }
 
 /// The name in PostgreSQL's catalog.
-fn type_name(ty: &DataType) -> &'static str {
+pub(super) fn type_name(ty: &DataType) -> &'static str {
     use DataType::*;
     match ty {
         SmallInt(_) | Int2(_) => "int2",

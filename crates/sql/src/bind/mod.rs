@@ -10,6 +10,7 @@
 //! Each of the parser's structures that is accepted is taken apart in full, with no `..`. So a field that nothing here
 //! handles is refused, and one that a new parser adds does not compile.
 
+mod arrays;
 mod constants;
 mod expr;
 mod from;
@@ -17,6 +18,7 @@ mod function;
 mod group_by_all;
 mod heading;
 mod keywords;
+mod parameters;
 mod scope;
 mod series;
 mod synonyms;
@@ -31,8 +33,11 @@ use datafusion_sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser, toke
 use trefoil_schema::Schema;
 
 use crate::{MAX_DEPTH, SqlError};
+pub use arrays::array_elements;
 use expr::{bare, call, number};
+pub(crate) use function::plain_argument;
 pub use keywords::is_reserved;
+pub(crate) use parameters::{ELEMENT_OF, SERIES_OF};
 use scope::{Scope, fold, quoted};
 
 type Result<T> = std::result::Result<T, SqlError>;

@@ -10,6 +10,9 @@ const MAX_ROWS: usize = 10_000;
 /// The rows of `generate_series`, of integers or of dates.
 pub(super) fn series(arguments: &[FunctionArg]) -> Option<Box<Query>> {
     let arguments: Vec<&Expr> = arguments.iter().map(function::plain_argument).collect::<Option<_>>()?;
+    if let Some(unbound) = parameters::series(&arguments) {
+        return Some(unbound);
+    }
     if arguments
         .iter()
         .all(|it| matches!(bare(it), Expr::Value(it) if constants::quoted_text(&it.value).is_some()))
@@ -23,11 +26,13 @@ pub(super) fn series(arguments: &[FunctionArg]) -> Option<Box<Query>> {
 
 /// The rows of `UNNEST(ARRAY[...])`.
 pub(super) fn elements(arrays: &[Expr]) -> Option<Box<Query>> {
-    let [Expr::Array(Array { elem: elements, named: true })] = arrays else { return None };
+    let [array] = arrays else { return None };
+    let elements =
+        arrays::elements(array).filter(|_| arrays::has_type(array) && !constants::is_null(array))?;
     let mut query = crate::syntax_tree("VALUES (NULL)").ok().filter(|_| !elements.is_empty())?;
     let SetExpr::Values(values) = &mut *query.body else { return None };
     values.rows = vec![values.rows[0].clone(); elements.len()];
-    values.rows.iter_mut().zip(elements).for_each(|(row, element)| row[0] = element.clone());
+    values.rows.iter_mut().zip(elements).for_each(|(row, element)| row[0] = element);
     Some(Box::new(query))
 }
 

@@ -106,7 +106,7 @@ impl Binder<'_> {
                     .map(as_text)
             }
         };
-        match spelled {
+        match spelled.or_else(|| parameters::kept(distance)) {
             Some(spelled) => Ok(Box::new(spelled)),
             None => {
                 self.refuse(format!("a frame that reaches `{:.60}`", distance.to_string()), distance.span())

@@ -275,7 +275,7 @@ fn rounded(name: &str, function: AggregateFunction, id: ColumnId, kind: Kind) ->
 }
 
 /// The function, and its argument with the kind of its result.
-fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typed)> {
+pub(super) fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typed)> {
     use AggregateFunction::*;
     if name.starts_with("percentile_") {
         let [fraction, value, descending] = exactly(arguments)?;

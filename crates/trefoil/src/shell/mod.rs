@@ -32,15 +32,14 @@ SET snapshot = N;              read a kept snapshot, until RESET snapshot
 \format table|csv|json         how to write answers
 \q                             leave, as Ctrl-D does";
 
-struct Shell {
+pub struct Shell {
     network: Arc<Network>,
     session: Session,
     format: Format,
 }
 
 pub async fn run(profile: ProfileOption) -> Result<(), Failure> {
-    let network = Arc::new(profile.network().await?);
-    let mut shell = Shell { session: Session::new(network.clone()), network, format: Format::Table };
+    let mut shell = Shell::new(&profile).await?;
     let config = Config::builder().completion_type(CompletionType::List).max_history_size(HISTORY_ENTRIES);
     let editor = config.and_then(|config| Editor::<Input, FileHistory>::with_config(config.build()));
     let mut editor = editor.or_unavailable("the terminal")?;
@@ -78,7 +77,12 @@ pub async fn run(profile: ProfileOption) -> Result<(), Failure> {
 }
 
 impl Shell {
-    async fn obey(&mut self, entry: &str) -> Result<(), Failure> {
+    pub async fn new(profile: &ProfileOption) -> Result<Shell, Failure> {
+        let network = Arc::new(profile.network().await?);
+        Ok(Shell { session: Session::new(network.clone()), network, format: Format::Table })
+    }
+
+    pub async fn obey(&mut self, entry: &str) -> Result<(), Failure> {
         let Some(command) = entry.strip_prefix('\\') else {
             for statement in Text::new(entry)?.statements() {
                 self.execute(statement).await?;
@@ -103,12 +107,11 @@ impl Shell {
         let started = Instant::now();
         let execute = async |show: Show<'_>| self.session.execute(statement, show).await;
         match watch(CANCELLED, execute).await?.map_err(|error| failure_in(statement, error))? {
-            Outcome::Rows(rows) => {
-                output::print(&rows, self.format)?;
+            Outcome::Rows(answer) => {
+                output::print(&answer.rows, self.format)?;
                 eprintln!("Time: {:.2} s", started.elapsed().as_secs_f64());
             }
             Outcome::Done(tag) | Outcome::Ended(tag) => eprintln!("{tag}"),
-            Outcome::Began => eprintln!("BEGIN"),
         }
         Ok(())
     }

@@ -33,7 +33,23 @@ public class Analysis {
                 about.getBestRowIdentifier(null, "public", "visits", 0, true), about.getProcedures(null, "public", "%"),
                 about.getFunctions(null, "public", "%"), about.getFunctionColumns(null, "public", "%", "%"),
             }) expect("" + none.next(), "false");
+            expect(column(about.getSchemas(), "TABLE_SCHEM"), "pg_catalog public ");
+            expect(column(about.getImportedKeys(null, "public", "visits"), "FK_NAME"), "");
+            expect("" + column(about.getTypeInfo(), "TYPE_NAME").contains("numeric"), "true");
+
+            connection.createStatement().execute("CREATE TEMP VIEW paid AS SELECT * FROM visits WHERE cost > 1");
+            expect(column(about.getTables(null, null, "%", new String[] {"VIEW"}), "TABLE_NAME"), "paid ");
+            PreparedStatement since = connection.prepareStatement("SELECT COUNT(*) FROM paid WHERE day > ? AND day < ?");
+            since.setDate(1, Date.valueOf("2021-03-02"));
+            since.setTimestamp(2, Timestamp.valueOf("2024-01-01 00:00:00"));
+            expect(column(since.executeQuery(), "count"), "1 ");
         }
+    }
+
+    static String column(ResultSet rows, String name) throws SQLException {
+        StringBuilder values = new StringBuilder();
+        while (rows.next()) values.append(rows.getString(name)).append(' ');
+        return values.toString();
     }
 
     static void expect(String got, String want) {

@@ -17,4 +17,12 @@ stopifnot(identical(found$n, 1))
 
 refusal <- tryCatch(dbSendQuery(connection, "SELECT wards FROM visits"), error = conditionMessage)
 stopifnot(grepl("wards", refusal))
+suppressMessages(library(dplyr))
+visits <- suppressWarnings(tbl(connection, "visits"))
+counts <- visits %>% filter(cost > 1) %>% semi_join(filter(visits, ward == "icu"), by = "person") %>%
+  count(hospital_id) %>% arrange(hospital_id) %>% collect()
+stopifnot(counts$hospital_id == c(1, 2), counts$n == c(1, 1), nrow(counts) == 2)
+
+invisible(dbExecute(connection, "CREATE TEMP VIEW paid AS SELECT * FROM visits WHERE cost > 1"))
+stopifnot(suppressWarnings(tbl(connection, "paid")) %>% count() %>% pull() == 2)
 invisible(dbDisconnect(connection))

@@ -104,3 +104,10 @@ with sync_playwright() as playwright:
     path = tab.locator("figure path").get_attribute("d")
     assert "L" not in path, path
     expect(tab.locator("figure")).to_contain_text("small groups may be left out")
+
+    expect(tab.locator("summary").last).to_have_text("earlyview")
+    tab.get_by_label("SQL").fill("SELECT COUNT(weak) FROM early")
+    expect(tab.locator(".wrong")).to_have_text("weak", timeout=120_000)
+    tab.get_by_label("SQL").fill("SELECT COUNT(week) FROM early")
+    tab.get_by_role("button", name="Run", exact=True).click()
+    expect(tab.locator(".answer td")).to_have_text(["200"], timeout=120_000)

@@ -563,8 +563,8 @@ def catalog_limits():
 
 def binary():
     # To PostgreSQL, these are the bytes of 825373492.
-    result = proxy.pgconn.exec_params(b"SELECT $1 + 0", [b"1234"], [0], [1])
-    assert b"not supported in binary" in result.error_message, result.get_value(0, 0)
+    for db in [proxy, judge]:
+        assert db.pgconn.exec_params(b"SELECT $1 + 0", [b"1234"], [0], [1]).get_value(0, 0) == b"825373492"
 
 
 def spellings():
@@ -623,6 +623,30 @@ def catalog_types():
         assert_same(f"SELECT {value} {columns} AND attnum = 1", may_refuse=True)
     assert_same(f"SELECT 1 UNION SELECT 2 INTERSECT SELECT attnum {columns} AND attnum = 2 ORDER BY 1", may_refuse=True)
     compare(f"SELECT attname::text, length(attname) {in_order}")
+
+
+def catalog_queries():
+    assert_same("CREATE VIEW v AS SELECT id, id::text AS name, id > 1 AS is_late, id::float8 AS x, date::timestamp FROM t")
+    own = "FROM pg_attribute WHERE attrelid IN ('t'::regclass, 'v'::regclass) AND attnum > 0"
+    sides = "(VALUES (1), (2), (NULL)) a (n) {} (SELECT attnum + 1 AS n FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 0) b"
+    for sql in [
+        """SELECT table_name, column_name, data_type, udt_name, is_nullable, character_maximum_length, numeric_precision,
+           numeric_precision_radix, numeric_scale, datetime_precision FROM information_schema.columns WHERE table_schema = 'public' ORDER BY 1, 2""",
+        f"SELECT attname, attlen, attbyval, attalign, attstorage, attcollation {own} ORDER BY 1, 2",
+        "SELECT * FROM pg_type WHERE oid IN (16, 1007, 1700) ORDER BY 1",
+        f"SELECT attnum, rank() OVER (ORDER BY attnum DESC), dense_rank() OVER (PARTITION BY attnum > 1 ORDER BY attnum) {own} ORDER BY 1",
+        f"SELECT DISTINCT ON (attnum) attnum, attrelid::regclass {own} ORDER BY attnum, attlen, attrelid DESC LIMIT 2 OFFSET 1",
+        f"SELECT string_agg(DISTINCT attname, ',' ORDER BY attname DESC), sum(attnum) / 2, bool_or(attnotnull), count(DISTINCT attlen) {own}",
+        f"SELECT attname FROM pg_attribute WHERE false UNION SELECT attname {own} EXCEPT SELECT 'x' ORDER BY 1",
+        f"SELECT attnum NOT IN (1, NULL), attnum <> ALL ('{{1,2}}'), attname ILIKE 'I_' {own} ORDER BY attnum",
+        "SELECT s, n, unnest(ARRAY[1, 2]), generate_series(1, 3) FROM unnest(current_schemas(true)) WITH ORDINALITY x (s, n)",
+        "SELECT array_to_string(ARRAY(SELECT nspname FROM pg_namespace WHERE oid IN (11, 2200) ORDER BY 1), '+')",
+        "WITH RECURSIVE n (i) AS (SELECT 1 FROM pg_am UNION SELECT i % 3 + 1 FROM n) SELECT sum(i) FROM n",
+        *(f"SELECT * FROM {sides.format(join)} ON a.n = b.n ORDER BY 1, 2 NULLS FIRST" for join in ["LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]),
+        f"SELECT * FROM {sides.format('RIGHT JOIN')} USING (n) ORDER BY 1",
+    ]:
+        assert answer(judge, sql), sql
+        assert_same(sql)
 
 
 def views():

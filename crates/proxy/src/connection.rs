@@ -1,0 +1,434 @@
+//! What a PostgreSQL connection has beside its [`Session`]: prepared statements, portals and cursors, and `COPY`.
+//!
+//! As in PostgreSQL, SQL and the extended protocol share their names: `DEALLOCATE` frees what a Parse has made, and a
+//! cursor is a portal.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use pgwire::api::results::FieldFormat;
+use postgres_types::Type;
+use trefoil_client::query::Progress;
+use trefoil_schema::Datum;
+
+use crate::answer::Answer;
+use crate::error::*;
+use crate::prepared::Prepared;
+use crate::session::{Outcome, Session};
+use crate::text::{Literal, Text};
+use crate::transaction::Status;
+use crate::{copy, settings, types};
+
+/// Of statements, and of portals.
+const MAX_NAMED: usize = 10_000;
+
+pub type Report<'a> = &'a (dyn Fn(Progress) + Sync);
+
+pub struct Connection {
+    session: Arc<Session>,
+    /// The unnamed one has the empty name.
+    pub statements: BTreeMap<String, Statement>,
+    pub portals: BTreeMap<String, Portal>,
+}
+
+pub struct Statement {
+    pub prepared: Arc<Prepared>,
+    /// Its columns before any parameter is known, if it gives rows.
+    columns: Result<Option<Answer>, Error>,
+    /// Whether nothing has been run, and no message group has ended, since those were found.
+    is_fresh: bool,
+}
+
+/// A statement with its parameters' values.
+pub struct Portal {
+    sql: String,
+    /// A cursor has none.
+    prepared: Option<Arc<Prepared>>,
+    columns: Option<Answer>,
+    /// One for each column.
+    pub formats: Vec<FieldFormat>,
+    /// Once it has run, the rows that are left.
+    rows: Option<VecDeque<Vec<Datum>>>,
+    outlives_transaction: bool,
+}
+
+/// What a statement gives.
+pub enum Reply {
+    Empty,
+    Done(String),
+    /// With the command's tag, unless rows may be left.
+    Rows(Answer, Option<String>),
+    Copy(Answer, copy::Options),
+}
+
+impl Connection {
+    pub fn new(session: Arc<Session>) -> Connection {
+        Connection { session, statements: BTreeMap::new(), portals: BTreeMap::new() }
+    }
+
+    /// Ends what the client sent together.
+    pub fn sync(&mut self) -> Status {
+        let status = self.session.sync();
+        self.portals.retain(|_, portal| status != Status::Implicit || portal.outlives_transaction);
+        self.statements.values_mut().for_each(|statement| statement.is_fresh = false);
+        status
+    }
+
+    pub async fn prepare(
+        &mut self,
+        name: &str,
+        text: &Text<'_>,
+        declared: Vec<Option<Type>>,
+    ) -> Result<(), Error> {
+        let sql = match settings::commands(text)?[..] {
+            [] => "",
+            [sql] => sql,
+            _ => return Err(Error::new(BAD_QUERY, "a prepared statement holds one command")),
+        };
+        self.session.check_usable(sql)?;
+        let query = query_in(sql)?;
+        let prepared = Prepared::new(&self.session, sql, &query, declared).await;
+        let prepared = prepared.map_err(|error| error.within(query.text, text.text))?;
+        let columns = self.describe_unbound(&prepared).await.map_err(|error| error.within(sql, text.text))?;
+        check_free(&self.statements, name, DUPLICATE_STATEMENT, "prepared statement")?;
+        self.statements
+            .insert(name.to_owned(), Statement { prepared: prepared.into(), columns, is_fresh: true });
+        Ok(())
+    }
+
+    /// Its columns, with NULL for each parameter, or else a sample: a percentile, for one, cannot be NULL. The outer
+    /// error is one that no values would avoid.
+    async fn describe_unbound(&self, prepared: &Prepared) -> Result<Result<Option<Answer>, Error>, Error> {
+        let with_nulls = self.describe(&prepared.with(|_, parameter| Ok(parameter.null()))?).await;
+        let error = match with_nulls {
+            Err(error)
+                if !prepared.parameters.is_empty() && [BAD_QUERY, NOT_SUPPORTED].contains(&error.code) =>
+            {
+                error
+            }
+            other => return other.map(Ok),
+        };
+        match self.describe(&prepared.with(|_, parameter| Ok(parameter.sample()))?).await {
+            Err(again) if again.message == error.message && !error.message.contains("not supported") => {
+                Err(error.without_place())
+            }
+            with_samples => Ok(with_samples.map_err(|_| error.without_place())),
+        }
+    }
+
+    pub fn statement(&self, name: &str) -> Result<&Statement, Error> {
+        let missing =
+            || Error::new(UNDEFINED_STATEMENT, format!("prepared statement \"{name}\" does not exist"));
+        self.statements.get(name).ok_or_else(missing)
+    }
+
+    pub fn portal(&mut self, name: &str) -> Result<&mut Portal, Error> {
+        self.portals
+            .get_mut(name)
+            .ok_or_else(|| Error::new(UNDEFINED_CURSOR, format!("portal \"{name}\" does not exist")))
+    }
+
+    pub fn describe_statement(&self, name: &str) -> Result<Option<Answer>, Error> {
+        let Statement { prepared, columns, .. } = self.statement(name)?;
+        columns.clone()?.map(|columns| prepared.tell(columns)).transpose()
+    }
+
+    pub fn describe_portal(&mut self, name: &str) -> Result<Option<Answer>, Error> {
+        let portal = self.portal(name)?;
+        match (portal.columns.clone(), &portal.prepared) {
+            (Some(columns), Some(prepared)) => prepared.tell(columns).map(Some),
+            (columns, _) => Ok(columns),
+        }
+    }
+
+    /// Makes the portal `name`. `sql` is the `statement` with its parameters' values.
+    pub async fn bind(
+        &mut self,
+        name: &str,
+        statement: &str,
+        sql: String,
+        result_formats: &[i16],
+    ) -> Result<(), Error> {
+        let Statement { prepared, columns, is_fresh } = self.statement(statement)?;
+        self.session.check_usable(&sql)?;
+        check_free(&self.portals, name, DUPLICATE_CURSOR, "cursor")?;
+        let columns = if *is_fresh && prepared.parameters.is_empty() {
+            columns.clone()
+        } else {
+            self.describe(&sql).await
+        };
+        let columns =
+            columns.map_err(|error| prepared.blame(error))?.map(|it| prepared.as_told(it)).transpose()?;
+        let formats = columns
+            .as_ref()
+            .map_or(Ok(Vec::new()), |it| formats(result_formats, it.types.len(), "columns"))?;
+        let portal = Portal {
+            sql,
+            prepared: Some(prepared.clone()),
+            columns,
+            formats,
+            rows: None,
+            outlives_transaction: false,
+        };
+        self.portals.insert(name.to_owned(), portal);
+        Ok(())
+    }
+
+    /// Runs a portal, unless that has been done, and takes at most `count` of its rows.
+    pub async fn execute(&mut self, name: &str, count: usize, report: Report<'_>) -> Result<Reply, Error> {
+        let portal = self.portal(name)?;
+        let (sql, unrun) = (portal.sql.clone(), portal.prepared.clone().filter(|_| portal.rows.is_none()));
+        self.session.check_usable(&sql)?;
+        if let Some(prepared) = unrun {
+            // After a savepoint, a portal that has failed must not pass for one with no rows.
+            let portal = self.portals.remove(name).expect("it was just found");
+            match self.run(&sql, report).await.map_err(|error| prepared.blame(error))? {
+                Reply::Rows(answer, _) => {
+                    self.portals.insert(name.to_owned(), portal.holding(prepared.as_told(answer)?))
+                }
+                other => return Ok(other),
+            };
+        }
+        let answer = self.portal(name)?.take(count)?;
+        let tag = (answer.rows.rows.len() < count).then(|| tag_of(&sql, &answer)).transpose()?;
+        Ok(Reply::Rows(answer, tag))
+    }
+
+    /// The columns that `sql` would give now, if it gives rows.
+    async fn describe(&self, sql: &str) -> Result<Option<Answer>, Error> {
+        let text = Text::new(sql)?;
+        match text.word(0).as_str() {
+            "declare" => {
+                let query = query_in(sql)?.text;
+                self.session.describe(query).await.map(|_| None).map_err(|error| error.within(query, sql))
+            }
+            "fetch" => Ok(text.words().last().and_then(|name| self.portals.get(name)?.columns.clone())),
+            "execute" => {
+                self.session.describe(&self.executed(&text).await?).await.map_err(Error::without_place)
+            }
+            "prepare" | "deallocate" | "move" | "close" | "copy" => Ok(None),
+            _ if sql.is_empty() => Ok(None),
+            _ => self.session.describe(sql).await,
+        }
+    }
+
+    /// Runs one command. Dropping the future cancels it on the cluster.
+    pub async fn run(&mut self, sql: &str, report: Report<'_>) -> Result<Reply, Error> {
+        let text = Text::new(sql)?;
+        self.session.check_usable(sql)?;
+        let (verb, last) = (text.word(0), text.words().pop().unwrap_or_default());
+        let tag = match (verb.as_str(), last.as_str()) {
+            _ if sql.is_empty() => return Ok(Reply::Empty),
+            ("prepare", _) => self.prepare_by_sql(&text).await.map(|()| "PREPARE")?,
+            ("execute", _) => {
+                let answer =
+                    self.answer(&self.executed(&text).await?, report).await.map_err(Error::without_place)?;
+                return all_of(sql, answer);
+            }
+            ("deallocate", "all") => {
+                self.statements.retain(|name, _| name.is_empty());
+                "DEALLOCATE ALL"
+            }
+            ("deallocate", name) => {
+                self.statement(name)?;
+                self.statements.remove(name);
+                "DEALLOCATE"
+            }
+            ("declare", _) => self.declare(&text, report).await.map(|()| "DECLARE CURSOR")?,
+            ("fetch", name) => return all_of(sql, self.portal(name)?.take(count_in(&text)?)?),
+            ("move", name) => {
+                return tag_of(sql, &self.portal(name)?.take(count_in(&text)?)?).map(Reply::Done);
+            }
+            ("close", "all") => {
+                self.portals.clear();
+                "CLOSE CURSOR ALL"
+            }
+            ("close", name) => {
+                self.portal(name)?;
+                self.portals.remove(name);
+                "CLOSE CURSOR"
+            }
+            ("copy", _) => {
+                let (query, options) = copy::parse(&text)?;
+                return Ok(Reply::Copy(
+                    self.answer(&query, report).await.map_err(Error::without_place)?,
+                    options,
+                ));
+            }
+            _ => match self.session.run(sql, report).await? {
+                Outcome::Rows(answer) => return all_of(sql, answer),
+                Outcome::Done(tag @ "DISCARD ALL") => {
+                    *self = Connection::new(self.session.clone());
+                    tag
+                }
+                Outcome::Done(tag) => tag,
+                Outcome::Ended(tag) => {
+                    self.portals.retain(|_, portal| portal.outlives_transaction);
+                    tag
+                }
+            },
+        };
+        Ok(Reply::Done(tag.to_owned()))
+    }
+
+    async fn answer(&self, query: &str, report: Report<'_>) -> Result<Answer, Error> {
+        let text = Text::new(query)?;
+        if text.is_query()
+            && let Outcome::Rows(answer) = self.session.run(query, report).await?
+        {
+            return Ok(answer);
+        }
+        Err(Error::new(BAD_QUERY, "a query is needed here"))
+    }
+
+    /// `PREPARE name [(types)] AS query`.
+    async fn prepare_by_sql(&mut self, text: &Text<'_>) -> Result<(), Error> {
+        let (names, keyword) = text.list(2).unwrap_or((Vec::new(), 2));
+        if text.word(1).is_empty() || text.word(keyword) != "as" {
+            return Err(Error::new(BAD_QUERY, "write PREPARE name [(types)] AS query"));
+        }
+        // A parameter has no length or precision.
+        let ty = |name: &str| {
+            let ty = types::spelled(name.split('(').next().unwrap_or(name));
+            ty.map(Some)
+                .ok_or_else(|| Error::new(UNDEFINED_OBJECT, format!("type \"{name}\" does not exist")))
+        };
+        let declared = names.into_iter().map(ty).collect::<Result<_, _>>()?;
+        let query = Text::new(text.from(keyword + 1))?;
+        self.prepare(&text.word(1), &query, declared)
+            .await
+            .map_err(|error| error.within(query.text, text.text))
+    }
+
+    /// What `EXECUTE name [(values)]` stands for.
+    async fn executed(&self, text: &Text<'_>) -> Result<String, Error> {
+        let (prepared, (values, end)) =
+            (&self.statement(&text.word(1))?.prepared, text.list(2).unwrap_or((Vec::new(), 2)));
+        if values.len() != prepared.parameters.len() || !text.from(end).is_empty() {
+            return Err(Error::new(
+                BAD_QUERY,
+                format!("this statement takes {} parameters", prepared.parameters.len()),
+            ));
+        }
+        // In its place, a value could name a column.
+        let tests: String = values.iter().map(|value| format!(", ({value}) IS NULL")).collect();
+        self.session.describe(&format!("SELECT 1{tests}")).await.map_err(Error::without_place)?;
+        prepared
+            .with(|index, parameter| Ok(Literal { constant: values[index].to_owned(), ..parameter.null() }))
+    }
+
+    /// `DECLARE name [options] CURSOR [WITH HOLD] FOR query`. The query runs at once.
+    async fn declare(&mut self, text: &Text<'_>, report: Report<'_>) -> Result<(), Error> {
+        let (name, query) = (text.word(1), query_in(text.text)?.text);
+        let has = |option: &str| {
+            text.words().iter().skip(2).take_while(|word| *word != "for").any(|word| word == option)
+        };
+        if has("binary") || !has("cursor") {
+            return Err(Error::new(NOT_SUPPORTED, "write DECLARE name CURSOR [WITH HOLD] FOR query"));
+        }
+        check_free(&self.portals, &name, DUPLICATE_CURSOR, "cursor")?;
+        if !has("with") && self.session.status() == Status::Implicit {
+            return Err(Error::new(NO_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks"));
+        }
+        let answer = self.answer(query, report).await.map_err(|error| error.within(query, text.text))?;
+        let (sql, formats) = (query.to_owned(), vec![FieldFormat::Text; answer.types.len()]);
+        let portal = Portal {
+            sql,
+            prepared: None,
+            columns: None,
+            formats,
+            rows: None,
+            outlives_transaction: has("with"),
+        };
+        self.portals.insert(name, portal.holding(answer));
+        Ok(())
+    }
+}
+
+impl Portal {
+    fn holding(self, mut answer: Answer) -> Portal {
+        Portal { rows: Some(std::mem::take(&mut answer.rows.rows).into()), columns: Some(answer), ..self }
+    }
+
+    /// The next rows. The first come with the notice of suppression.
+    fn take(&mut self, count: usize) -> Result<Answer, Error> {
+        let (Some(columns), Some(rows)) = (&mut self.columns, &mut self.rows) else {
+            return Err(Error::new(NOT_SUPPORTED, "this portal has not been executed"));
+        };
+        let mut answer = columns.clone();
+        (answer.rows.rows, columns.rows.suppression) = (rows.drain(..count.min(rows.len())).collect(), None);
+        Ok(answer)
+    }
+}
+
+/// One for each of `count` things. A client may name none, or one for all.
+pub fn formats(codes: &[i16], count: usize, things: &str) -> Result<Vec<FieldFormat>, Error> {
+    match *codes {
+        _ if codes.iter().any(|code| !(0..=1).contains(code)) => {
+            Err(Error::new(DATA_EXCEPTION, "unsupported format code"))
+        }
+        [] => Ok(vec![FieldFormat::Text; count]),
+        [code] => Ok(vec![FieldFormat::from(code); count]),
+        _ if codes.len() == count => Ok(codes.iter().map(|&code| FieldFormat::from(code)).collect()),
+        _ => Err(Error::new(
+            PROTOCOL_VIOLATION,
+            format!("{} formats were given for {count} {things}", codes.len()),
+        )),
+    }
+}
+
+fn check_free<T>(
+    named: &BTreeMap<String, T>,
+    name: &str,
+    code: &'static str,
+    what: &str,
+) -> Result<(), Error> {
+    match name {
+        "" => Ok(()),
+        _ if named.contains_key(name) => Err(Error::new(code, format!("{what} \"{name}\" already exists"))),
+        _ if named.len() >= MAX_NAMED => {
+            Err(Error::new(NOT_SUPPORTED, format!("{MAX_NAMED} {what}s are open already")))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The query that a command runs or explains. It is empty if there is none.
+fn query_in(sql: &str) -> Result<Text<'_>, Error> {
+    let text = Text::new(sql)?;
+    let start = match text.word(0).as_str() {
+        "explain" => Some(1),
+        "declare" => text.words().iter().skip(2).position(|word| word == "for").map(|at| at + 3),
+        _ => None,
+    };
+    let query =
+        Text::new(start.map(|start| text.from(start)).or(text.statements().last()).unwrap_or_default())?;
+    if query.is_query() { Ok(query) } else { Text::new("") }
+}
+
+/// Of `FETCH [NEXT | [FORWARD] [count | ALL]] [FROM | IN] name`.
+fn count_in(text: &Text<'_>) -> Result<usize, Error> {
+    (1..text.words().len() - 1).try_fold(1, |count, at| {
+        match text.between(at..at + 1).to_lowercase().as_str() {
+            "next" | "forward" | "from" | "in" => Ok(count),
+            "all" => Ok(usize::MAX),
+            other => other
+                .parse()
+                .ok()
+                .filter(|&count| count > 0)
+                .ok_or_else(|| Error::new(NOT_SUPPORTED, "a cursor only goes forward")),
+        }
+    })
+}
+
+fn tag_of(sql: &str, answer: &Answer) -> Result<String, Error> {
+    Ok(match Text::new(sql)?.word(0).to_uppercase().as_str() {
+        verb @ ("SHOW" | "EXPLAIN") => verb.to_owned(),
+        verb @ ("FETCH" | "MOVE") => format!("{verb} {}", answer.rows.rows.len()),
+        _ => format!("SELECT {}", answer.rows.rows.len()),
+    })
+}
+
+fn all_of(sql: &str, answer: Answer) -> Result<Reply, Error> {
+    tag_of(sql, &answer).map(|tag| Reply::Rows(answer, Some(tag)))
+}
