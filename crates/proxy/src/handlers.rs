@@ -161,11 +161,11 @@ impl Queries {
         sql: &str,
     ) -> Result<(), Error> {
         connection.statements.remove("");
-        connection.portals.remove("");
         let commands = settings::commands(&text_of(sql)?)?;
         for command in if commands.is_empty() { vec![""] } else { commands } {
             let reply = self.attend(client, connection.run(command, &self.report())).await;
             feed(client, messages(reply.map_err(|error| error.within(command, sql))?, None)?).await?;
+            connection.portals.remove("");
         }
         Ok(())
     }

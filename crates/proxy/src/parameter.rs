@@ -29,12 +29,13 @@ impl Parameter {
 
     /// Some value, for the places that take no NULL.
     pub fn sample(&self) -> Literal {
-        self.written(match self.ty {
+        let sample = self.written(match self.ty {
             Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ => "2000-01-01",
             Type::INTERVAL => "1 day",
             _ if element_of(&self.ty).is_some() => "{NULL}",
             _ => "1",
-        })
+        });
+        Literal { constant: sample.constant, ..self.null() }
     }
 
     /// Whatever its bytes, it is one literal.
@@ -67,8 +68,12 @@ impl Parameter {
     }
 
     fn written(&self, value: &str) -> Literal {
-        // A CHAR(n) would cut the spaces at the end of a bare one.
-        let is_bare = self.may_be_bare && !(self.ty == Type::TEXT && value.ends_with(' '));
+        // A CHAR(n) would cut the spaces at the end of a bare text, and only a cast drops a zone.
+        let is_bare = self.may_be_bare && match self.ty {
+            Type::TEXT => !value.ends_with(' '),
+            Type::TIMESTAMP => calendar::parse_timestamp(value.trim()).is_some(),
+            _ => true,
+        };
         Literal {
             constant: format!("'{}'", value.replace('\'', "''")),
             ty: self.null().ty.filter(|_| !is_bare),

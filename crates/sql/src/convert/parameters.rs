@@ -116,7 +116,7 @@ impl<'a> Walk<'a> {
                 let sides = vec![self.body(left, None)?, self.body(right, None)?];
                 self.united(sides)?
             }
-            SetExpr::Values(values) if values.rows[0][0].to_string() == SERIES_OF => {
+            SetExpr::Values(values) if values.rows[0][0].to_string() == format!("\"same\"({SERIES_OF})") => {
                 let arguments = self.exprs(values.rows[1..].iter().map(|row| &row[0]))?;
                 vec![self.series(arguments)?]
             }
@@ -170,6 +170,7 @@ impl<'a> Walk<'a> {
                 bound
             {
                 let distance = self.expr(distance)?;
+                self.keep_cast(&distance);
                 match order.first().filter(|_| frame.units == WindowFrameUnits::Range) {
                     Some(key) if key.typed().is_some_and(|key| key.is_time()) => {
                         self.give(distance, Some("interval"))
@@ -299,9 +300,7 @@ impl<'a> Walk<'a> {
             }
             ("between", &[value, low, high]) => {
                 let sides = self.exprs([value, low])?;
-                if let Value::Open { number, .. } = sides[0] {
-                    self.uses.entry(number).or_default().insert(Span::empty());
-                }
+                self.keep_cast(&sides[0]);
                 self.apply(">=", sides)?;
                 self.exprs([value, high]).and_then(|sides| self.apply("<=", sides))?
             }
@@ -400,6 +399,13 @@ impl<'a> Walk<'a> {
                 .help(format!("declare its type, or write the same cast after each ${number}")));
         }
         Ok(ty.map_or(Value::Unknown, Value::of))
+    }
+
+    /// Counts a second use. `BETWEEN` compares twice, and the parser takes a quoted constant in a frame for an interval.
+    fn keep_cast(&mut self, value: &Value) {
+        if let Value::Open { number, .. } = value {
+            self.uses.entry(*number).or_default().insert(Span::empty());
+        }
     }
 
     fn settled(&mut self, value: Value) -> Result<Value> {
