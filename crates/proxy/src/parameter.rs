@@ -69,11 +69,12 @@ impl Parameter {
 
     fn written(&self, value: &str) -> Literal {
         // A CHAR(n) would cut the spaces at the end of a bare text, and only a cast drops a zone.
-        let is_bare = self.may_be_bare && match self.ty {
-            Type::TEXT => !value.ends_with(' '),
-            Type::TIMESTAMP => calendar::parse_timestamp(value.trim()).is_some(),
-            _ => true,
-        };
+        let is_bare = self.may_be_bare
+            && match self.ty {
+                Type::TEXT => !value.ends_with(' '),
+                Type::TIMESTAMP => calendar::parse_timestamp(value.trim()).is_some(),
+                _ => true,
+            };
         Literal {
             constant: format!("'{}'", value.replace('\'', "''")),
             ty: self.null().ty.filter(|_| !is_bare),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use postgres_types::Type;
@@ -33,6 +33,9 @@ use crate::zone::Zone;
 
 /// How long the parties are waited for, where the schema from the proxy's start would do.
 const SCHEMA_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The messages of one statement each need the schema. A client may also wait between them for as long as it likes.
+const SCHEMA_LIFETIME: Duration = Duration::from_secs(1);
 
 /// What all connections share.
 pub struct Network {
@@ -109,13 +112,22 @@ pub struct Session {
     settings: Mutex<Settings>,
     views: Views,
     transaction: Mutex<Transaction<Point>>,
+    /// Until the next [`Session::sync`].
+    fetched: Mutex<Option<Fetched>>,
+}
+
+#[derive(Clone)]
+struct Fetched {
+    schema: Arc<Schema>,
+    pinned: Option<u64>,
+    at: Instant,
 }
 
 impl Session {
     /// With no settings and no temporary views.
     pub fn new(network: Arc<Network>) -> Session {
-        let (settings, transaction) = Default::default();
-        Session { views: Views::new(network.notes.clone()), network, settings, transaction }
+        let (settings, transaction, fetched) = Default::default();
+        Session { views: Views::new(network.notes.clone()), network, settings, transaction, fetched }
     }
 
     /// The lasting views, and this session's temporary ones.
@@ -296,6 +308,7 @@ impl Session {
 
     /// The statements that were sent together have ended, and so has an implicit transaction.
     pub(crate) fn sync(&self) -> Status {
+        self.fetched.lock().take();
         let mut transaction = self.transaction.lock();
         if transaction.status() == Status::Implicit {
             transaction.end();
@@ -331,9 +344,15 @@ impl Session {
     /// The tables of the snapshot that a query would read now.
     async fn schema(&self) -> Result<Arc<Schema>, Error> {
         let pinned = self.settings.lock().snapshot();
-        schema_of(&self.network.profile, pinned)
+        let fetched = self.fetched.lock().clone();
+        if let Some(fetched) = fetched.filter(|it| it.pinned == pinned && it.at.elapsed() < SCHEMA_LIFETIME) {
+            return Ok(fetched.schema);
+        }
+        let schema = schema_of(&self.network.profile, pinned)
             .await
-            .map_err(|failure| Error::of_query(failure.into(), 0, ""))
+            .map_err(|failure| Error::of_query(failure.into(), 0, ""))?;
+        *self.fetched.lock() = Some(Fetched { schema: schema.clone(), pinned, at: Instant::now() });
+        Ok(schema)
     }
 
     /// Those tables if the parties answer soon. No answer to a query may rest on it.

@@ -63,6 +63,7 @@ fn psql_python_r_and_jdbc() {
     assert!(proxy.psql("SELECT wards FROM visits").stderr.contains("LINE 1: SELECT wards"));
     assert!(proxy.psql("\\l").succeeds().starts_with("trefoil|"));
     assert!(proxy.psql("\\d+ visits").succeeds().contains("day|date|"));
+    assert!(proxy.psql("\\dt+").succeeds().starts_with("public|visits|table|"));
     let copied = proxy.psql("\\copy (SELECT ward FROM visits ORDER BY day) TO STDOUT CSV HEADER");
     assert_eq!(copied.succeeds(), "ward\na\n\"b,c\"\nicu\n\n");
     proxy.psql("SET small_cell = 'suppress'").fails(1, &["unrecognized", "small_cells"]);

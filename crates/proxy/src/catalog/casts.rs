@@ -50,6 +50,7 @@ pub fn is_explicit(from: &Type, to: &Type) -> bool {
     match (element_of(from), element_of(to)) {
         _ if is_implicit(from, to) || is_text(from) || is_text(to) => true,
         (Some(from), Some(to)) => is_explicit(from, to),
+        _ if rank(from).and(rank(to)).is_some() => true,
         _ if is_oid(from) => matches!(*to, Type::INT4 | Type::INT8),
         _ => matches!((from, to), (&Type::BOOL, &Type::INT4) | (&Type::INT4, &Type::BOOL)),
     }

@@ -16,7 +16,7 @@ pub enum Body {
     Strict(Scalar),
     Lenient(Scalar),
     Constant(&'static str),
-    /// It describes objects of which there are none here, and so is NULL.
+    /// It describes objects or files of which there are none here, and so is NULL.
     OfNothing,
     /// Its rows are the elements of an array.
     Set(Scalar),
@@ -72,6 +72,8 @@ pub const FUNCTIONS: &[(&str, &str, &str, Body)] = &[
         OfNothing,
     ),
     ("obj_description shobj_description", "oid ? name", "text", OfNothing),
+    ("pg_relation_size pg_table_size pg_total_relation_size", "regclass", "int8", OfNothing),
+    ("pg_size_pretty", "int8", "text", Strict(UNCOMPUTED)),
     ("col_description", "oid int4", "text", OfNothing),
     ("format_type", "oid int4", "text", Lenient(format_type)),
     ("to_regtype", "text", "regtype", Strict(|all, it| Ok(all.read(it[0].text(), &Type::REGTYPE).into()))),

@@ -150,6 +150,7 @@ fn interval(arguments: Vec<Typed>) -> Result<Typed> {
     let texts: Vec<_> = arguments.iter().map(Typed::as_text).collect();
     match texts[..] {
         [Some(text)] => intervals::parse(text),
+        [None] if matches!(arguments[0].kind, Kind::Interval { .. }) => Ok(arguments[0].clone()),
         [Some(count), Some(unit)] => intervals::parse(&Interval::spelled(count, unit)?),
         [None, Some(unit)] => so_many(arguments[0].clone(), unit),
         _ => Err(made_from_text()),

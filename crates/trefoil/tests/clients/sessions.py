@@ -640,7 +640,7 @@ def catalog_queries():
         f"SELECT attname FROM pg_attribute WHERE false UNION SELECT attname {own} EXCEPT SELECT 'x' ORDER BY 1",
         f"SELECT attnum NOT IN (1, NULL), attnum <> ALL ('{{1,2}}'), attname ILIKE 'I_' {own} ORDER BY attnum",
         "SELECT s, n, unnest(ARRAY[1, 2]), generate_series(1, 3) FROM unnest(current_schemas(true)) WITH ORDINALITY x (s, n)",
-        "SELECT array_to_string(ARRAY(SELECT nspname FROM pg_namespace WHERE oid IN (11, 2200) ORDER BY 1), '+')",
+        "SELECT array_to_string(ARRAY(SELECT nspname FROM pg_namespace WHERE oid = 11 OR nspname = 'public' ORDER BY 1), '+')",
         "WITH RECURSIVE n (i) AS (SELECT 1 FROM pg_am UNION SELECT i % 3 + 1 FROM n) SELECT sum(i) FROM n",
         *(f"SELECT * FROM {sides.format(join)} ON a.n = b.n ORDER BY 1, 2 NULLS FIRST" for join in ["LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]),
         f"SELECT * FROM {sides.format('RIGHT JOIN')} USING (n) ORDER BY 1",
