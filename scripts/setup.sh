@@ -60,7 +60,7 @@ need_cargo() {
 need_test_tools() {
   need_cargo nextest 0.9.143
   need_python
-  need etcd=etcd-server promtool=prometheus psql=postgresql-client javac=default-jdk-headless chromium=chromium \
+  need etcd=etcd-server etcdctl=etcd-client promtool=prometheus psql=postgresql-client javac=default-jdk-headless chromium=chromium \
     nft=nftables ip=iproute2
   local missing=()
   compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || command -v initdb >/dev/null || missing+=(postgresql)

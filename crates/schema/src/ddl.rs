@@ -14,7 +14,7 @@ use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
 use crate::constant::without_casts;
-use crate::reference::UniqueKey;
+use crate::unique_key::UniqueKey;
 use crate::{
     Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, TablePrivacy, Type, check, clauses, privacy,
 };
@@ -53,7 +53,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     let statements =
         Parser::parse_sql(&PostgreSqlDialect {}, ddl).map_err(|error| SchemaError(error.to_string()))?;
     let (mut tables, mut inserts) = (Vec::<Table>::new(), Vec::new());
-    let (mut creations, mut unheeded, mut misread) = (Vec::new(), Vec::new(), BTreeMap::new());
+    let (mut unheeded, mut misread) = (Vec::new(), BTreeMap::new());
     for statement in &statements {
         match statement {
             Statement::CreateTable(create) => {
@@ -72,7 +72,6 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
                     misread.extend(tables.map(|table| (table, why.clone())));
                     unheeded.push(why);
                 }
-                creations.push(create);
             }
             Statement::CreateIndex(create) => {
                 index(create, &mut tables).map_err(|why| SchemaError(format!("`{create}`: {why}")))?;
@@ -91,7 +90,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
             }
         }
     }
-    let references = references(&inserts, &creations, &mut tables)?;
+    let references = references(&inserts, &mut tables)?;
     if tables.is_empty() {
         return Err(SchemaError("there is no CREATE TABLE in it for hospitals to fill".to_owned()));
     }
@@ -129,23 +128,19 @@ fn check_depth(ddl: &str) -> Result<(), SchemaError> {
 }
 
 /// Takes out of `tables` those that `inserts` fill.
-fn references(
-    inserts: &[&Insert],
-    creations: &[&CreateTable],
-    tables: &mut Vec<Table>,
-) -> Result<Vec<Reference>, SchemaError> {
+fn references(inserts: &[&Insert], tables: &mut Vec<Table>) -> Result<Vec<Reference>, SchemaError> {
     let mut references: Vec<Reference> = Vec::new();
+    let mut taken_keys = BTreeMap::new();
     for insert in inserts {
         let name =
             if let TableObject::TableName(name) = &insert.table { last_name(name) } else { String::new() };
         let filled = tables.extract_if(.., |table| table.name == name);
         references.extend(filled.map(|table| Reference { table, rows: Vec::new(), unknown: None }));
         let reference = references.iter_mut().find(|reference| reference.table.name == name);
-        let create = creations.iter().find(|create| last_name(&create.name) == name);
-        let Some((public, create)) = reference.zip(create) else {
+        let Some(public) = reference else {
             return Err(SchemaError(format!("INSERT INTO {name}: there is no such table")));
         };
-        if let Err(why) = public.insert(insert, &unique_keys(create, &public.table)) {
+        if let Err(why) = public.insert(insert, taken_keys.entry(name.clone()).or_default()) {
             let why = format!("INSERT INTO {name}: {why}");
             if !public.was_taken(insert) {
                 return Err(SchemaError(why));
@@ -185,6 +180,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
         name: last_name(&create.name),
         columns: Vec::new(),
         rules: Vec::new(),
+        unique_keys: Vec::new(),
         table_group: 0,
         key_column: None,
         order_column: None,
@@ -208,6 +204,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
     for constraint in &create.constraints {
         constrain(constraint, &mut table)?;
     }
+    table.unique_keys = unique_keys(create, &table);
     for column in &mut table.columns {
         if column.name == HOSPITAL_COLUMN {
             cut_to_members(column, hospitals)?;
@@ -217,8 +214,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
     Ok(table)
 }
 
-/// Uniqueness and references span hospitals, so no uploader could check them. They are accepted,
-/// and nothing relies on them.
+/// References span batches, so no uploader could check them. They are accepted, and nothing relies on them.
 fn constrain(constraint: &TableConstraint, table: &mut Table) -> Result<(), String> {
     match constraint {
         TableConstraint::Check(constraint) => check::apply(&constraint.expr, table)?,
@@ -347,6 +343,10 @@ fn index(create: &CreateIndex, tables: &mut [Table]) -> Result<(), String> {
     }
     let columns =
         create.columns.iter().map(|part| indexed_column(part, table)).collect::<Result<Vec<_>, _>>()?;
+    if create.unique {
+        let nulls_are_equal = create.nulls_distinct == Some(false);
+        table.unique_keys.push(UniqueKey { columns: columns.iter().copied().collect(), nulls_are_equal });
+    }
     if table.key_column.is_none() {
         table.key_column = columns.first().copied();
         table.order_column = columns.iter().copied().find(|&column| Some(column) != table.key_column);
