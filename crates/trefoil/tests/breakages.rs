@@ -170,8 +170,13 @@ fn a_long_query_waits_for_a_store_that_is_down_and_an_upload_does_not() {
     let sorted = |rows, modulus| {
         format!("SELECT MIN(person) AS person, SUM(n) AS n FROM ({rows}) t GROUP BY person % {modulus}")
     };
-    let rows = (1_000_001..1_000_006).fold("SELECT person, 1 AS n FROM visits".to_owned(), sorted);
-    site.write("long.sql", &format!("SELECT MAX(n) AS n FROM ({rows}) t"));
+    let is_long = |sorts| {
+        let rows = (1_000_001..).take(sorts).fold("SELECT person, 1 AS n FROM visits".to_owned(), sorted);
+        site.write("long.sql", &format!("SELECT MAX(n) AS n FROM ({rows}) t"));
+        let plan = site.ok("explain --profile ada --file long.sql");
+        plan.split_once(" rounds.").unwrap().0.rsplit(' ').next().unwrap().parse::<u32>().unwrap() >= 1000
+    };
+    assert!((5..15).any(is_long));
     let query =
         site.command("query --profile ada --format csv --file long.sql").stdout(Stdio::piped()).spawn();
     site.nodes.insert("query".into(), query.unwrap());
