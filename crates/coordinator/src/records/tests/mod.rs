@@ -3,6 +3,7 @@
 mod inherited;
 mod leases;
 mod limits;
+mod one_liar;
 
 use std::fs;
 use std::time::Duration;
