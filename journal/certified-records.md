@@ -31,3 +31,11 @@ then needs one witness, since the certificate has its own signature. It costs a 
 ## Room
 
 Four kept snapshots for a whole network were too few for 200 researchers. The bound is now the room that their timelines take, counted once where snapshots share them.
+
+## Queries
+
+The offer is the vote and the confirmation the certificate. That fixed S1050 and L1051. A true charge now needs no room when it is copied, so four daily rooms for each witness became one, and no researcher is
+refused because a room is full. Countersigning no longer follows revocations, nor waits for a megabyte to gather.
+
+The plan was to put queries into the set of records too, with daily seals, and to freeze the hash chains. That was not built. A text can have a megabyte, so the set would need pages and an archive, which is what the
+chains are. And the frozen chains would keep their reader, their checks and their restoration (L120), so there would have been two mechanisms and more code.

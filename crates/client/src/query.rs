@@ -17,6 +17,7 @@ use trefoil_protocol::query::{
     Admission, Ask, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal, Reply, Request, odd_one_out,
 };
 use trefoil_protocol::retention::{RetentionRequest, Ticket};
+use trefoil_records::SignedVotes;
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
@@ -224,8 +225,9 @@ async fn send_until_agreed(
             }
             _ if !is_on_time => {}
             _ => {
+                let votes = SignedVotes(offers.iter().map(|offer| offer.vote.clone()).collect());
                 let offer = agreed(offers)?;
-                submission.confirm(profile, &offer);
+                submission.confirm(profile, &offer, votes);
                 while !submission.said.iter().all(|said| said.has_admitted) {
                     submission.hear(progress).await?;
                 }
@@ -374,11 +376,11 @@ impl Submission {
         }
     }
 
-    fn confirm(&mut self, profile: &Profile, Offer { admission, output, .. }: &Offer) {
+    fn confirm(&mut self, profile: &Profile, Offer { admission, output, .. }: &Offer, votes: SignedVotes) {
         self.question.snapshot = admission.snapshot;
         let proof = Proof::new(profile, &self.question, Some(output), self.times_s);
         self.outbox.tell(Ask::Confirm(
-            Confirmation { snapshot: admission.snapshot, job: admission.job, proof }.into(),
+            Confirmation { snapshot: admission.snapshot, job: admission.job, proof, votes }.into(),
         ));
         self.confirmed = Some(admission.clone());
     }

@@ -54,3 +54,18 @@ pub(crate) fn expired(keys: &trefoil_node::dev::DevNetwork, researcher: &str) ->
     });
     profile
 }
+
+/// The votes that the three parties would give with their offers.
+#[cfg(test)]
+pub(crate) fn votes_for(
+    keys: &trefoil_node::dev::DevNetwork,
+    id: trefoil_records::RecordId,
+) -> trefoil_records::SignedVotes {
+    let vote = |party| {
+        let Duty::Coordinator(own) = keys.coordinator(party, 0, "".as_ref()).unwrap().duty else {
+            unreachable!()
+        };
+        trefoil_records::SignedVote::new(id, party, &own.signing_key)
+    };
+    trefoil_records::SignedVotes((0..trefoil_wire::PARTIES).map(vote).collect())
+}

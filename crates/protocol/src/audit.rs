@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trefoil_records::{RecordId, SignedVotes};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, encode};
 use trefoil_wire::{
@@ -11,7 +12,7 @@ use trefoil_wire::{
 };
 
 use crate::query::Request;
-use crate::retention::{SignedTicket, is_release_signed};
+use crate::retention::{SignedTicket, is_in_force, is_release_signed};
 
 /// How many records an auditor gets at once.
 pub const PAGE_RECORDS: u64 = 64;
@@ -85,7 +86,7 @@ pub enum Event {
         /// The steward's name.
         steward: String,
     },
-    /// Some party's word on queries that have no [`Proof`], or one that no longer holds.
+    /// Some party's word on queries that have no certificate under the present keys.
     Countersigned(Box<Countersigned>),
     /// Shares of a stored result leave. An earlier release recorded that as [`Event::DetachedEnded`].
     Fetched {
@@ -102,6 +103,13 @@ pub enum Event {
         steward: String,
         /// Theirs, on its [`Question::release_name`].
         signature: Signature,
+    },
+    /// All three parties have voted for a query before it ran.
+    Certified {
+        /// The number of the record of its asking, or of its copy.
+        asked: u64,
+        /// For its [`charge_id`].
+        votes: SignedVotes,
     },
 }
 
@@ -144,7 +152,7 @@ impl Countersigned {
 }
 
 /// A researcher's signature on their name, the request and its time; and if the query is to run, on the snapshot, the
-/// study and the size of the result. With it, one party's copy of an entry is as good as two.
+/// study and the size of the result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Proof {
     /// The time by each party's clock. The job's name covers all three, and each party checks only its own. So no
@@ -174,17 +182,19 @@ impl Proof {
 
     /// Whether, besides, an honest party has certified that key for the researcher who is named.
     pub fn holds(&self, question: &Question, output: Option<&Output>, network: &Network) -> bool {
-        self.is_signed(question, output) && self.is_certified(question, network)
+        let role = Role::Researcher(question.researcher.clone());
+        self.is_signed(question, output) && network.certifies(&self.certificates, &role, question.key)
     }
 
-    /// That alone. It ceases to be so when the parties retire their roots.
-    pub fn is_certified(&self, question: &Question, network: &Network) -> bool {
-        network.certifies(&self.certificates, &Role::Researcher(question.researcher.clone()), question.key)
-    }
-
-    /// The same for all proofs with the same certificates.
-    pub fn certificates_digest(&self) -> Digest {
-        Digest::of("trefoil certificates", &self.certificates)
+    /// Whether its key could still ask a query.
+    pub fn is_in_force(&self, question: &Question, endpoint: &Endpoint, now_s: u64) -> bool {
+        is_in_force(
+            &self.certificates,
+            &Role::Researcher(question.researcher.clone()),
+            question.key,
+            endpoint,
+            now_s,
+        )
     }
 
     /// The latest time at which the query can have begun to run.
@@ -193,6 +203,11 @@ impl Proof {
         times_s.sort_unstable();
         times_s[1].saturating_add(MAX_CLOCK_ERROR_S)
     }
+}
+
+/// What a party votes for with its offer: all that the researcher's [`Proof`] then covers.
+pub fn charge_id(question: &Question, output: &Output, times_s: [u64; PARTIES]) -> RecordId {
+    RecordId(Digest::of("trefoil record of a query", &statement(question, Some(output), times_s)).0)
 }
 
 fn statement(question: &Question, output: Option<&Output>, times_s: [u64; PARTIES]) -> Vec<u8> {
@@ -213,6 +228,9 @@ pub struct Evidence {
     /// The signature of that steward. Likewise.
     #[serde(skip)]
     pub release: Option<Signature>,
+    /// The parties' votes for what the proof covers. Likewise.
+    #[serde(skip)]
+    pub votes: SignedVotes,
 }
 
 impl Evidence {
@@ -296,11 +314,13 @@ impl Entries {
     /// Takes the next older record, and gives the entry that begins with it, if one does.
     pub fn take(&mut self, record: Record) -> Option<Entry> {
         let (by_number, by_identity) = (&mut self.by_number, &mut self.by_identity);
+        let number = record.previous.number.saturating_add(1);
         match record.event {
             Event::Planned { asked, output } => by_number.entry(asked).or_default().output = Some(output),
             Event::Confirmed { asked, proof } => {
                 by_number.entry(asked).or_default().evidence.proof = Some(*proof)
             }
+            Event::Certified { asked, votes } => by_number.entry(asked).or_default().evidence.votes = votes,
             Event::Ended { asked, ending } => ending.add_to(&mut by_number.entry(asked).or_default().ending),
             Event::DetachedEnded { identity, ending } => {
                 ending.add_to(&mut by_identity.entry(identity).or_default().ending)
@@ -320,10 +340,10 @@ impl Entries {
             Event::Countersigned(_) => {}
             Event::Restored(entry) => return Some(self.complete(*entry)),
             Event::Copied(entry, evidence) => {
-                return Some(self.complete(Entry { evidence: *evidence, ..*entry }));
+                let votes = by_number.remove(&number).unwrap_or_default().evidence.votes;
+                return Some(self.complete(Entry { evidence: Evidence { votes, ..*evidence }, ..*entry }));
             }
             Event::Asked(question) => {
-                let number = record.previous.number.saturating_add(1);
                 let Later { output, ending, evidence } = by_number.remove(&number).unwrap_or_default();
                 let (question, time_s, restored_from) = (*question, record.time_s, Vec::new());
                 return Some(self.complete(Entry {

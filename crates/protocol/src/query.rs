@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_operators::ResultLayout;
+use trefoil_records::{SignedVote, SignedVotes};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 use trefoil_wire::{PARTIES, Party, PrivateKey, PublicKey, Signature};
@@ -80,6 +81,8 @@ pub struct Offer {
     pub terms: Digest,
     /// By its clock, in seconds since 1970.
     pub time_s: u64,
+    /// For the [`crate::audit::charge_id`].
+    pub vote: SignedVote,
 }
 
 /// A researcher's agreement to an offer.
@@ -91,6 +94,8 @@ pub struct Confirmation {
     pub job: JobId,
     /// For the audit log.
     pub proof: Proof,
+    /// Those of the three offers.
+    pub votes: SignedVotes,
 }
 
 /// The first party whose value is not that of another, unless all are alike.

@@ -77,47 +77,69 @@ impl SignedVote {
     }
 }
 
+/// Some parties' votes for one record.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SignedVotes(pub Vec<SignedVote>);
+
+impl SignedVotes {
+    /// Those that are true votes for `id`. At most one signature is checked for each key in the network file.
+    pub fn verified(&self, id: RecordId, network: &Network) -> Self {
+        let mut votes = Vec::new();
+        for (party, keys) in network.signing_keys().into_iter().enumerate() {
+            let claimed = |key| self.0.iter().find(|vote| (vote.party, vote.key) == (party, key));
+            let claimed = keys.0.iter().filter_map(|listed| claimed(listed.key));
+            votes.extend(claimed.filter(|it| it.key.verifies(VOTE_CONTEXT, &id.0, &it.signature)).cloned());
+        }
+        Self(votes)
+    }
+
+    /// Who has voted, if these were [`SignedVotes::verified`] when they came.
+    pub fn count(&self, network: &Network) -> Votes {
+        let of = |party| self.0.iter().filter(move |it| it.party == party).map(|it| it.weight(network));
+        Votes(std::array::from_fn(|party| of(party).max().unwrap_or_default()))
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 /// A proposal and some votes for it. With all three parties' it is a certificate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ballot {
     /// What is voted on.
     pub proposal: Proposal,
-    votes: Vec<SignedVote>,
+    votes: SignedVotes,
 }
 
 impl Ballot {
     /// The votes are not checked.
     pub fn new(proposal: Proposal, votes: Vec<SignedVote>) -> Self {
-        Self { proposal, votes }
+        Self { proposal, votes: SignedVotes(votes) }
     }
 
-    /// Leaves only the true votes. At most one signature is checked for each key in the network file.
+    /// Leaves only the true votes.
     pub fn verified(self, network: &Network) -> Self {
-        let (id, mut votes) = (self.proposal.id(), Vec::new());
-        for (party, keys) in network.signing_keys().into_iter().enumerate() {
-            let claimed = |key| self.votes.iter().find(|vote| (vote.party, vote.key) == (party, key));
-            let claimed = keys.0.iter().filter_map(|listed| claimed(listed.key));
-            votes.extend(claimed.filter(|it| it.key.verifies(VOTE_CONTEXT, &id.0, &it.signature)).cloned());
-        }
-        Self { votes, ..self }
+        Self { votes: self.votes.verified(self.proposal.id(), network), ..self }
     }
 
     /// Who has voted, by a ballot that was [`Ballot::verified`] when it came.
     pub fn votes(&self, network: &Network) -> Votes {
-        let of = |party| self.votes.iter().filter(move |it| it.party == party).map(|it| it.weight(network));
-        Votes(std::array::from_fn(|party| of(party).max().unwrap_or_default()))
+        self.votes.count(network)
     }
 
     /// Leaves only the signatures that `votes` counts.
     pub fn limited_to(mut self, votes: Votes, network: &Network) -> Self {
-        self.votes.retain(|vote| vote.weight(network) == votes.0[vote.party]);
+        self.votes.0.retain(|vote| vote.weight(network) == votes.0[vote.party]);
         self
     }
 
     /// Adds the votes of another copy.
     pub fn merge(&mut self, other: Self) {
-        self.votes.extend(other.votes);
-        self.votes.sort_by_cached_key(|vote| (vote.party, vote.key, vote.signature.to_string()));
-        self.votes.dedup_by_key(|vote| (vote.party, vote.key));
+        let votes = &mut self.votes.0;
+        votes.extend(other.votes.0);
+        votes.sort_by_cached_key(|vote| (vote.party, vote.key, vote.signature.to_string()));
+        votes.dedup_by_key(|vote| (vote.party, vote.key));
     }
 }

@@ -55,7 +55,7 @@ impl Votes {
     }
 
     /// Whether `judge` can be sure that an honest party has voted: itself, or one of two.
-    fn convince(self, judge: Party) -> bool {
+    pub fn convince(self, judge: Party) -> bool {
         let present = self.present();
         present.has(judge) || (0..PARTIES).all(|party| party == judge || present.has(party))
     }

@@ -17,13 +17,15 @@ use trefoil_protocol::audit::{
     Ending, Entries, Entry, Event, Incomplete, Output, PAGE_RECORDS, Page, Proof, Question, Record,
 };
 use trefoil_protocol::query::MAX_OUTAGE;
+use trefoil_records::SignedVotes;
 use trefoil_store::catalog::{Term, fit_in_one_write};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, StoreError, decode, encode};
+use trefoil_wire::Party;
 
 use self::pages::Pages;
 pub(crate) use self::restore::keep_restoring;
-use self::usage::{Room, Usage};
+use self::usage::Usage;
 
 pub(crate) const DAY_S: u64 = 24 * 3600;
 /// A record is one value in etcd, and must stay under 1.5 MiB.
@@ -61,10 +63,10 @@ struct State {
 
 impl State {
     /// Counts an entry of the log, and the room that it takes if it is a copy from one party.
-    fn count(&mut self, Begun { number, time_s }: Begun, entry: &Entry, room: Room) {
-        if let [witness] = entry.restored_from[..] {
+    fn count(&mut self, Begun { number, time_s }: Begun, entry: &Entry) {
+        if let Some(witness) = lone_witness(entry) {
             let usage = self.usage.entry(entry.question.researcher.clone()).or_default();
-            usage.add_lone_copy(witness, room, size_of(entry), time_s);
+            usage.add_lone_copy(witness, size_of(entry), time_s);
         }
         self.charge(number, entry);
     }
@@ -84,6 +86,14 @@ impl State {
 struct Begun {
     number: u64,
     time_s: u64,
+}
+
+/// The party from which an entry was copied, if nothing but its researcher's signature bears that party out.
+fn lone_witness(entry: &Entry) -> Option<Party> {
+    match entry.restored_from[..] {
+        [witness] if entry.evidence.votes.is_empty() => Some(witness),
+        _ => None,
+    }
 }
 
 fn size_of(entry: &Entry) -> usize {
@@ -115,7 +125,7 @@ impl Audit {
         let audit = Self { pages, quota, state, appended, found_loss, inherited: head.number, written };
         let count = |begun: Begun, entry: Entry| {
             let mut state = audit.state.lock();
-            state.count(begun, &entry, Room::of(&entry, begun.time_s));
+            state.count(begun, &entry);
             let is_recent = now_s().saturating_sub(entry.time_s) < MAX_OUTAGE.as_secs();
             if is_recent && entry.restored_from.is_empty() && entry.output.is_some() && entry.ending.is_none()
             {
@@ -125,7 +135,7 @@ impl Audit {
         read_since(now_s().saturating_sub(DAY_S), usize::MAX, |page| audit.stored_page(page), count).await?;
         let mut entries = Entries::default();
         for entry in strays.into_iter().rev().filter_map(|record| entries.take(record)) {
-            audit.add_copy(&mut audit.state.lock(), Room::of(&entry, now_s()), entry);
+            audit.add_copy(&mut audit.state.lock(), entry);
         }
         Ok(Arc::new(audit))
     }
@@ -197,17 +207,16 @@ impl Audit {
     }
 
     /// Appends the entries a few at a time, so that new queries find room between them. Returns whether all had room.
-    async fn add_restored(&self, entries: Vec<Entry>, is_hearsay: impl Fn(&Entry) -> bool) -> bool {
+    async fn add_restored(&self, entries: Vec<Entry>) -> bool {
         let mut has_room = true;
         for some in entries.chunks(RESTORED_AT_ONCE) {
             for entry in some {
                 let mut state = self.state.lock();
                 let usage = state.usage.entry(entry.question.researcher.clone()).or_default();
-                let max_queries = self.max_queries(&entry.question.researcher);
-                let room = if is_hearsay(entry) { Room::Hearsay } else { Room::of(entry, now_s()) };
-                match entry.restored_from[..] {
-                    [witness] if usage.is_full(witness, room, max_queries, now_s()) => has_room = false,
-                    _ => self.add_copy(&mut state, room, entry.clone()),
+
+                match lone_witness(entry) {
+                    Some(witness) if usage.is_full(witness, now_s()) => has_room = false,
+                    _ => self.add_copy(&mut state, entry.clone()),
                 }
             }
             self.flush().await;
@@ -215,11 +224,15 @@ impl Audit {
         has_room
     }
 
-    fn add_copy(&self, state: &mut State, room: Room, mut entry: Entry) {
-        state.count(Begun { number: state.head.number + 1, time_s: now_s() }, &entry, room);
+    fn add_copy(&self, state: &mut State, mut entry: Entry) {
+        state.count(Begun { number: state.head.number + 1, time_s: now_s() }, &entry);
         let (identity, fetch) = (entry.question.identity(), entry.evidence.fetch.take());
         let release = entry.evidence.released_by.clone().zip(entry.evidence.release.take());
-        self.append(state, entry.into());
+        let votes = std::mem::take(&mut entry.evidence.votes);
+        let asked = self.append(state, entry.into());
+        if !votes.is_empty() {
+            self.append(state, Event::Certified { asked, votes });
+        }
         if let Some((steward, signature)) = release {
             self.append(state, Event::ReleasedAndSigned { identity, steward, signature });
         }
@@ -415,7 +428,7 @@ impl Trail {
     pub fn charge(
         &self,
         output: Output,
-        proof: Option<Proof>,
+        certificate: Option<(Proof, SignedVotes)>,
         budget_bits: Option<u64>,
     ) -> Result<(), Failure> {
         let (mut progress, mut state, asked) = (self.progress.lock(), self.audit.state.lock(), self.asked);
@@ -423,8 +436,9 @@ impl Trail {
         usage.check_output(&self.question, &output, budget_bits)?;
         usage.set_output(asked, &output);
         progress.proof = None;
-        if let Some(proof) = proof {
+        if let Some((proof, votes)) = certificate {
             self.audit.append(&mut state, Event::Confirmed { asked, proof: proof.into() });
+            self.audit.append(&mut state, Event::Certified { asked, votes });
         }
         progress.last_record = self.audit.append(&mut state, Event::Planned { asked, output });
         Ok(())

@@ -1,7 +1,8 @@
 //! Copies into this party's audit log the queries that it has lost, and that the other parties' logs still have.
 //!
-//! One party may make things up. So a query is copied if both others give the same account of what it gave out, or if
-//! one has the researcher's [`Proof`] of that, or this party's own [countersignature](countersigning). Each copy names
+//! One party may make things up. So a query is copied with votes that convince, with this party's own
+//! [countersignature](countersigning), or if both others give the same account of what it gave out. One that has only
+//! the researcher's [`Proof`] is copied while that key is in force, and within a daily bound. Each copy names
 //! its witnesses. It is copied again if its result has come further by both others' account, or one has the
 //! researcher's request to fetch it. A steward is named only if both others name them, or one has their signature.
 //!
@@ -19,11 +20,12 @@ use std::time::{Duration, Instant};
 use futures::future::join;
 use parking_lot::Mutex;
 use trefoil_protocol::audit::{
-    Countersigned, Ending, Entry, Event, Incomplete, Page, Proof, Record, RemoteLog, Summary,
+    Countersigned, Ending, Entry, Event, Incomplete, Page, Proof, Record, RemoteLog, Summary, charge_id,
 };
 use trefoil_protocol::retention::TicketUse;
+use trefoil_records::SignedVotes;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, decode};
+use trefoil_store::{Digest, decode, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey, Role};
 
 use self::countersigning::{Countersigning, Found};
@@ -43,6 +45,8 @@ const ARRIVAL_S: u64 = 60;
 const MAX_PASS_BYTES: usize = 256 << 20;
 /// Far more entries than are ever open at once. A log that has so many without a beginning is made up.
 const MAX_INCOMPLETE: usize = 10_000;
+/// No vote covers the certificates in a proof, and padded ones would make a copy too large to be passed on.
+const MAX_PROOF_BYTES: usize = 6400;
 
 /// How far the comparing has come since it last began from nothing.
 struct Comparison {
@@ -75,7 +79,6 @@ pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint, key: &Pri
             if audit.pages.scrub(audit.newest_page()).await?
                 || comparison.losses != audit.state.lock().losses
                 || comparison.began.elapsed().as_secs() > DAY_S
-                || comparison.countersigning.is_outdated(endpoint)
             {
                 comparison = Comparison::new(audit);
             }
@@ -160,12 +163,14 @@ async fn restore(
     countersigned.iter().for_each(|it| missing.note_countersigned(endpoint.party(), it));
     let (judge, hearsay) = (endpoint.clone(), missing.hearsay(endpoint.party()));
     let missing = missing.without_false_signatures(endpoint.clone()).await?;
-    let entries = missing.choose(move |entry| is_proved(entry, &judge), began_s).await?;
+    let mut entries = missing.choose(move |entry| is_proved(entry, &judge), began_s).await?;
     if !entries.is_empty() {
         tracing::warn!(queries = entries.len(), "restoring the audit log from the other parties");
     }
     entries.iter().for_each(|entry| countersigning.note_entry(entry, true, endpoint));
-    let has_room = audit.add_restored(entries, |entry| hearsay.contains(&subject_of(entry))).await;
+    // Or the third party could fill an honest witness's room, with what it has had that witness copy.
+    entries.sort_by_cached_key(|entry| hearsay.contains(&subject_of(entry)));
+    let has_room = audit.add_restored(entries).await;
     countersigning.complete(audit, endpoint.party(), key, countersigned).await?;
     let too_much = || Failure::Unavailable("a party has more than one pass can take".into());
     one.ok_or_else(too_much)??;
@@ -195,11 +200,24 @@ async fn bounded_page(log: &RemoteLog, number: u64) -> Result<Page, Failure> {
     Ok(page)
 }
 
-/// The thief of a key proves nothing once it is revoked.
+/// The parties judged the key when they voted. Without votes, its thief proves nothing once it is revoked.
 fn is_proved(Entry { question, output, evidence, .. }: &Entry, endpoint: &Endpoint) -> bool {
     let holds = |proof: &Proof| proof.holds(question, output.as_ref(), endpoint.network());
-    !endpoint.revocations().is_revoked(endpoint.party(), &question.key)
-        && evidence.proof.as_ref().is_some_and(holds)
+    !evidence.votes.is_empty()
+        || !endpoint.revocations().is_revoked(endpoint.party(), &question.key)
+            && evidence.proof.as_ref().is_some_and(holds)
+}
+
+/// The true votes for an entry, if they show that an honest party has offered it, and its researcher has confirmed it.
+fn convincing_votes(
+    Entry { question, output, evidence, .. }: &Entry,
+    endpoint: &Endpoint,
+) -> Option<SignedVotes> {
+    let (output, proof, network) = (output.as_ref()?, evidence.proof.as_ref()?, endpoint.network());
+    let votes = evidence.votes.verified(charge_id(question, output, proof.times_s), network);
+    let convince = votes.count(network).convince(endpoint.party());
+    (convince && encode(proof).len() <= MAX_PROOF_BYTES && proof.is_signed(question, Some(output)))
+        .then_some(votes)
 }
 
 /// Accounts are of the same thing if they agree on all that is charged. A submission that never ran has no snapshot.
@@ -219,6 +237,8 @@ struct Missing {
     accounts: BTreeMap<Digest, BTreeMap<Party, Entry>>,
     /// What this party has once signed, and its number.
     countersigned: BTreeMap<Digest, (Party, Summary)>,
+    /// What has neither votes nor the signature of a key in force.
+    lapsed: BTreeSet<Digest>,
 }
 
 /// How much of an entry this party has.
@@ -332,16 +352,30 @@ impl Missing {
             .collect()
     }
 
+    fn drop_false_signatures(&mut self, endpoint: &Endpoint) {
+        for (subject, accounts) in &mut self.accounts {
+            let mut stands_alone = false;
+            for entry in accounts.values_mut() {
+                entry.evidence.votes = convincing_votes(entry, endpoint).unwrap_or_default();
+                let Entry { question, evidence, .. } = entry;
+                evidence.fetch.take_if(|it| !it.is_for(question, TicketUse::Fetch, endpoint, now_s()));
+                if !evidence.proves_release(question, endpoint, endpoint.party()) {
+                    evidence.release = None;
+                }
+                stands_alone |= !evidence.votes.is_empty()
+                    || evidence
+                        .proof
+                        .as_ref()
+                        .is_some_and(|proof| proof.is_in_force(question, endpoint, now_s()));
+            }
+            self.lapsed.extend((!stands_alone).then_some(subject));
+        }
+    }
+
     /// There may be many to check, and the coordinator must not fall silent meanwhile.
     async fn without_false_signatures(mut self, endpoint: Endpoint) -> Result<Self, Failure> {
         let check = move || {
-            for Entry { question, evidence, .. } in self.accounts.values_mut().flat_map(BTreeMap::values_mut)
-            {
-                evidence.fetch.take_if(|it| !it.is_for(question, TicketUse::Fetch, &endpoint, now_s()));
-                if !evidence.proves_release(question, &endpoint, endpoint.party()) {
-                    evidence.release = None;
-                }
-            }
+            self.drop_false_signatures(&endpoint);
             self
         };
         tokio::task::spawn_blocking(check).await.map_err(|error| Failure::Unavailable(error.to_string()))
@@ -377,7 +411,9 @@ impl Missing {
             let is_fetched = proved.is_some() && accounts.iter().any(|it| it.evidence.fetch.is_some());
             let is_wanted = match own {
                 _ if is_fetched && reached.is_some_and(|it| !it.has_left) => true,
-                None => has_two || proved.is_some() || countersigned.is_some(),
+                None => {
+                    has_two || countersigned.is_some() || proved.is_some() && !self.lapsed.contains(&subject)
+                }
                 Some(Own::LoneCopy) => has_two || countersigned.is_some(),
                 Some(Own::Unended) => has_two && have_ended,
                 Some(Own::Whole) => has_two && reached.is_some_and(|&it| agreed.is_beyond(it)),
@@ -440,8 +476,10 @@ fn second(copy: &mut Entry, Summary { time_s, ending, .. }: &Summary) {
 /// Where two accounts differ, takes that by which more has left the network, and more lately.
 fn combine(known: &mut Entry, other: Entry) {
     known.time_s = known.time_s.max(other.time_s);
-    let proofs = [known.evidence.proof.take(), other.evidence.proof];
-    known.evidence.proof = proofs.into_iter().flatten().max_by_key(Proof::latest_s);
+    let worth = |it: &Entry| (!it.evidence.votes.is_empty(), it.evidence.proof.as_ref().map(Proof::latest_s));
+    if worth(&other) >= worth(known) {
+        (known.evidence.proof, known.evidence.votes) = (other.evidence.proof, other.evidence.votes);
+    }
     other.ending.into_iter().for_each(|ending| ending.add_to(&mut known.ending));
     if known.evidence.released_by.is_none() || other.evidence.release.is_some() {
         (known.evidence.released_by, known.evidence.release) =

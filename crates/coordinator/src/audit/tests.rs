@@ -31,6 +31,11 @@ fn long_question(profile: &Profile, nonce: u8) -> Question {
     Question { signature: request.sign(&profile.key), request, ..short }
 }
 
+/// They are checked before they come here.
+fn votes() -> SignedVotes {
+    SignedVotes(vec![trefoil_records::SignedVote::new(trefoil_records::RecordId([0; 32]), 0, &ada().key)])
+}
+
 fn bits(bits: u64) -> Output {
     Output { study: None, bits }
 }
@@ -65,7 +70,7 @@ async fn nothing_leaves_before_its_record_is_durable_and_no_record_says_so_too_s
     let audit = open(&catalog, &store).await;
     let trail = audit.admit(question(&ada, 0)).unwrap();
     let proof = Proof::new(&ada, trail.question(), Some(&bits(1)), [now_s(); 3]);
-    trail.charge(bits(1), Some(proof.clone()), None).unwrap();
+    trail.charge(bits(1), Some((proof.clone(), SignedVotes::default())), None).unwrap();
     for ending in [None, Some(Ending::Answered)] {
         assert!(trail.clear_for_answer().now_or_never().is_none());
         write(&audit).await;
@@ -144,16 +149,6 @@ async fn each_loss_of_a_page_calls_for_one_comparison() {
 }
 
 #[test]
-fn nobody_asks_while_a_room_is_full_that_a_true_charge_may_need() {
-    let question = question(&ada(), 0);
-    for (room, is_refused) in [(Room::Charges, true), (Room::Hearsay, true), (Room::Older, false)] {
-        let mut usage = Usage::default();
-        usage.add_lone_copy(1, room, 1 << 30, DAY_S);
-        assert_eq!(usage.check_asking(&question, None, DAY_S).is_err(), is_refused);
-    }
-}
-
-#[test]
 fn yesterday_s_charge_does_not_pay_for_today() {
     let (mut usage, question) = (Usage::default(), question(&ada(), 0));
     usage.add(1, &question, DAY_S);
@@ -165,7 +160,7 @@ fn yesterday_s_charge_does_not_pay_for_today() {
 }
 
 #[tokio::test]
-async fn neither_old_nor_refused_queries_take_the_room_of_a_charge() {
+async fn neither_old_nor_refused_nor_made_up_queries_take_the_room_of_a_charge() {
     let ada = ada();
     let copy = |question, time_s, output| Entry {
         question,
@@ -175,13 +170,16 @@ async fn neither_old_nor_refused_queries_take_the_room_of_a_charge() {
         restored_from: vec![0],
         evidence: Evidence::default(),
     };
-    for (time_s, output) in [(now_s() - 9 * DAY_S, Some(bits(1))), (now_s(), None)] {
+    for (time_s, output) in [(now_s() - 9 * DAY_S, Some(bits(1))), (now_s(), None), (now_s(), Some(bits(1)))]
+    {
         let [catalog, store] = folders();
         let audit = open(&catalog, &store).await;
         let others = (0..40).map(|nonce| copy(long_question(&ada, nonce), time_s, output.clone()));
-        let all = others.chain([copy(question(&ada, 40), now_s(), Some(bits(10)))]).collect();
+        let mut charge = copy(question(&ada, 40), now_s(), Some(bits(10)));
+        charge.evidence.votes = votes();
+        let all = others.chain([charge]).collect();
         tokio::select! {
-            has_room = audit.add_restored(all, |_| false) => assert!(!has_room),
+            has_room = audit.add_restored(all) => assert!(!has_room),
             never = audit.keep_writing() => match never {},
         }
         assert!(entries(&audit).await.iter().any(|entry| entry.output == Some(bits(10))));
@@ -189,14 +187,16 @@ async fn neither_old_nor_refused_queries_take_the_room_of_a_charge() {
 }
 
 #[tokio::test]
-async fn a_query_is_countersigned_once_and_as_soon_as_its_key_is_revoked() {
+async fn a_query_is_countersigned_once_unless_it_has_a_certificate_under_the_present_keys() {
     let keys = DevNetwork::generate("CREATE TABLE t (a INT)".into(), 1, Policy::Open, 1).unwrap();
     let ([catalog, store], ada) = (folders(), keys.profile(Role::Researcher("ada".into())).unwrap());
     let earlier = open(&catalog, &store).await;
-    for nonce in [0, 1] {
+    let retired = DevNetwork::generate(String::new(), 1, Policy::Open, 1).unwrap();
+    for (nonce, voters) in [(0, None), (1, Some(&keys)), (2, Some(&retired))] {
         let trail = earlier.admit(question(&ada, nonce)).unwrap();
         let proof = Proof::new(&ada, trail.question(), Some(&bits(1)), [now_s(); 3]);
-        trail.charge(bits(1), (nonce == 1).then_some(proof), None).unwrap();
+        let id = trefoil_protocol::audit::charge_id(trail.question(), &bits(1), proof.times_s);
+        trail.charge(bits(1), voters.map(|keys| (proof, crate::testing::votes_for(keys, id))), None).unwrap();
     }
     write(&earlier).await;
 
@@ -211,15 +211,13 @@ async fn a_query_is_countersigned_once_and_as_soon_as_its_key_is_revoked() {
         };
         Vec::from_iter(audit.page(0).await.unwrap().records.iter().filter_map(size))
     };
-    let revoke = async {
+    let ask_later = async {
         crate::testing::eventually(async || sizes().await.len() == 1).await;
-        endpoint
-            .revocations()
-            .learn(vec![trefoil_wire::Revocation::new(keys.authority(0), ada.key.public())]);
+        drop(audit.admit(question(&ada, 3)).unwrap());
         crate::testing::eventually(async || sizes().await.len() > 1).await;
     };
     tokio::select! {
-        () = revoke => assert_eq!(sizes().await, [1, 1]),
+        () = ask_later => assert_eq!(sizes().await, [2, 1]),
         never = audit.keep_writing() => match never {},
         never = keep_restoring(&audit, &endpoint, &own.signing_key) => match never {},
     }
@@ -296,7 +294,7 @@ async fn restore_after_made_up_queries(audit: &Audit, ada: &Profile, time_s: u64
         (0..70).map(|nonce| copy(nonce, time_s, Output { study: Some("x".repeat(1 << 19)), bits: 1 }, 0));
     let entries = made_up.chain([copy(70, now_s(), bits(10), 2)]).collect();
     tokio::select! {
-        has_room = audit.add_restored(entries, |_| false) => has_room,
+        has_room = audit.add_restored(entries) => has_room,
         never = audit.keep_writing() => match never {},
     }
 }
@@ -322,32 +320,24 @@ async fn made_up_queries_keep_no_true_one_from_being_copied() {
     assert!(is_copied, "the true query is not copied");
 }
 
-#[test]
-fn all_that_a_researcher_can_ask_in_a_day_finds_room_whatever_else_is_copied() {
-    let (mut admitting, mut restoring, ada, now) = (Usage::default(), Usage::default(), ada(), 9 * DAY_S);
-    let (max_queries, mut admitted) = (Some(250), 0);
-    let entry = |nonce, time_s, output: Option<Output>| {
-        let mut question = question(&ada, nonce);
-        question.request.sql = "x".repeat((32 << 20) / 250);
-        let proof = Some(Proof::new(&ada, &question, output.as_ref(), [time_s; 3]));
-        let (ending, evidence) = (
-            Some(shortened(Ending::NotAnswered("é".repeat(9999)))),
-            Evidence { proof, ..Evidence::default() },
-        );
-        Entry { question, time_s, output, ending, restored_from: vec![1], evidence }
+#[tokio::test]
+async fn all_that_a_researcher_can_ask_in_a_day_finds_room_whatever_else_is_copied() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    audit.state.lock().usage.entry("ada".into()).or_default().add_lone_copy(1, 1 << 30, now_s());
+    let certified = |nonce| Entry {
+        question: long_question(&ada, nonce),
+        time_s: now_s(),
+        output: Some(bits(1)),
+        ending: None,
+        restored_from: vec![1],
+        evidence: Evidence { votes: votes(), ..Evidence::default() },
     };
-    for (witness, room) in [(1, Room::Older), (1, Room::NeverRan), (1, Room::Hearsay), (2, Room::Charges)] {
-        restoring.add_lone_copy(witness, room, 1 << 30, now);
+    tokio::select! {
+        has_room = audit.add_restored((0..34).map(certified).collect()) => assert!(has_room),
+        never = audit.keep_writing() => match never {},
     }
-    for entry in (0..=255).map(|nonce| entry(nonce, now, Some(bits(1)))) {
-        if admitting.check_asking(&entry.question, max_queries, now).is_ok() {
-            admitted += 1;
-            admitting.add_entry(admitted, &entry);
-            assert!(!restoring.is_full(1, Room::Charges, max_queries, now), "query {admitted}");
-            restoring.add_lone_copy(1, Room::Charges, size_of(&entry), now);
-        }
-    }
-    assert_eq!(admitted, 250);
+    assert_eq!(entries(&audit).await.iter().filter(|entry| !entry.evidence.votes.is_empty()).count(), 34);
 }
 
 #[tokio::test]
@@ -358,7 +348,7 @@ async fn a_query_that_is_charged_has_one_proof_on_record() {
     let [asked, charged] =
         [None, Some(&bits(1))].map(|output| Proof::new(&ada, trail.question(), output, [5; 3]));
     trail.note_proof(Some(asked));
-    trail.charge(bits(1), Some(charged.clone()), None).unwrap();
+    trail.charge(bits(1), Some((charged.clone(), SignedVotes::default())), None).unwrap();
     drop(trail);
     write(&audit).await;
     let records = audit.page(0).await.unwrap().records;
@@ -448,7 +438,7 @@ async fn one_party_s_copy_is_charged_only_with_the_researcher_s_proof() {
         let (output, evidence) = (Some(bits(6)), Evidence { proof, ..Evidence::default() });
         let copy =
             Entry { question, time_s: now_s(), output, ending: None, restored_from: vec![2], evidence };
-        audit.add_copy(&mut audit.state.lock(), Room::Charges, copy);
+        audit.add_copy(&mut audit.state.lock(), copy);
         assert_eq!(trail.check_budget(&bits(6), BUDGET).is_err(), is_proved);
     }
 }

@@ -6,55 +6,24 @@ use std::time::Instant;
 use trefoil_protocol::audit::{Entry, Output, Question};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
-
 use trefoil_wire::{PARTIES, Party};
 
-use super::{DAY_S, MAX_OTHER_BYTES};
+use super::DAY_S;
 
 /// Texts are logged before they are compiled, so without a bound one researcher could fill the log.
 const MAX_TEXT_BYTES_PER_DAY: usize = 32 << 20;
 /// How often one submission is compiled for one count: on each snapshot that it meets, and after each takeover.
 const MAX_STARTS: usize = 64;
+/// Of a researcher's queries that no party is known to have voted for. For both witnesses together, it is less than the researcher can ask.
+const MAX_LONE_COPY_BYTES_PER_DAY: usize = 15 << 20;
 
 #[derive(Default)]
 pub(super) struct Usage {
     /// By the number of the record that holds each asking.
     askings: BTreeMap<u64, Asking>,
-    /// When each entry was copied from one party alone, and its size.
-    lone_copies: BTreeMap<(Party, Room), Vec<(u64, usize)>>,
-}
-
-/// What is copied on one party's word is bounded for each day. Each witness has rooms of its own, so a corrupt one
-/// takes none from the other; and no kind of query takes any from another kind.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Room {
-    /// As large as all that the researcher can ask in a day.
-    Charges,
-    /// Far larger than what a party leaves without its countersignature.
-    Older,
-    NeverRan,
-    /// What the witness has itself only from the third party, who could otherwise fill its rooms that way.
-    Hearsay,
-}
-
-impl Room {
-    pub fn of(entry: &Entry, now_s: u64) -> Self {
-        match entry.output {
-            Some(_) if entry.time_s.saturating_add(DAY_S) > now_s => Self::Charges,
-            Some(_) => Self::Older,
-            None => Self::NeverRan,
-        }
-    }
-
-    fn bytes(self, max_queries: Option<usize>) -> usize {
-        match self {
-            Self::Charges => MAX_OTHER_BYTES
-                .saturating_mul(max_queries.unwrap_or(0))
-                .saturating_add(MAX_TEXT_BYTES_PER_DAY),
-            Self::Older => 12 << 20,
-            Self::NeverRan | Self::Hearsay => 8 << 20,
-        }
-    }
+    /// By witness, so that a corrupt one takes no room from the other: when each entry without votes was copied from
+    /// that party alone, and its size.
+    lone_copies: [Vec<(u64, usize)>; PARTIES],
 }
 
 struct Asking {
@@ -109,15 +78,15 @@ impl Usage {
         self.askings.entry(number).and_modify(|asking| asking.output = Some(output.clone()));
     }
 
-    pub fn add_lone_copy(&mut self, witness: Party, room: Room, bytes: usize, time_s: u64) {
-        self.lone_copies.entry((witness, room)).or_default().push((time_s, bytes));
+    pub fn add_lone_copy(&mut self, witness: Party, bytes: usize, time_s: u64) {
+        self.lone_copies[witness].push((time_s, bytes));
     }
 
     /// A researcher who signs whatever a corrupt party likes can put no more into the log than by asking.
-    pub fn is_full(&mut self, witness: Party, room: Room, max_queries: Option<usize>, now_s: u64) -> bool {
-        let copies = self.lone_copies.entry((witness, room)).or_default();
+    pub fn is_full(&mut self, witness: Party, now_s: u64) -> bool {
+        let copies = &mut self.lone_copies[witness];
         copies.retain(|(time_s, _)| time_s.saturating_add(DAY_S) > now_s);
-        copies.iter().map(|(_, bytes)| bytes).sum::<usize>() >= room.bytes(max_queries)
+        copies.iter().map(|(_, bytes)| bytes).sum::<usize>() >= MAX_LONE_COPY_BYTES_PER_DAY
     }
 
     /// Checks that one more question is within the quota. One that has been counted is not counted again.
@@ -132,15 +101,6 @@ impl Usage {
             asking.counts = asking.until_s() > now_s;
             asking.counts || asking.added.elapsed().as_secs() < DAY_S
         });
-        // A true charge may be among those that found no room.
-        let mut rooms =
-            (0..PARTIES).flat_map(|witness| [Room::Charges, Room::Hearsay].map(|room| (witness, room)));
-        if rooms.any(|(witness, room)| self.is_full(witness, room, max_queries, now_s)) {
-            return Err(Failure::Refused(format!(
-                "{} has more of a day's queries in another party's audit log than this one can copy; wait a day",
-                question.researcher
-            )));
-        }
         let (submission, askings) = (question.submission(), || self.askings());
         match askings().filter(|asking| asking.submission == submission).count() {
             0 => {}

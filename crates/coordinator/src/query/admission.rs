@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_protocol::approval::{Basis, Permit};
-use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Output, Proof, Question};
+use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Output, Proof, Question, charge_id};
 use trefoil_protocol::query::{Admission, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal};
 use trefoil_protocol::status::PlanningTerms;
+use trefoil_records::SignedVote;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
+use trefoil_wire::PARTIES;
 
 use super::room::Reservation;
 use super::turns::MAX_WAIT;
@@ -41,7 +43,7 @@ impl Queries {
     pub(super) async fn start(&self, query: &Query) -> Result<Started, Refusal> {
         let mut planned = self.record_and_plan(query).await?;
         query.offer.send_replace(Some(planned.offer.clone()));
-        let Confirmation { snapshot, job, proof } = query.await_confirmation().await?;
+        let Confirmation { snapshot, job, proof, votes } = query.await_confirmation().await?;
         if snapshot != planned.snapshot.position {
             // It is an earlier coordinator's offer that was confirmed.
             drop(planned);
@@ -53,12 +55,17 @@ impl Queries {
                 Failure::Unavailable("its network file has changed since the query began".into()).into()
             );
         }
-        if !proof.holds(trail.question(), Some(&offer.output), self.ledger.endpoint().network()) {
+        let network = self.ledger.endpoint().network();
+        if !proof.holds(trail.question(), Some(&offer.output), network) {
             let why = "the confirmation lacks the signature of a key that two parties have certified";
             return Err(Failure::Refused(why.into()).into());
         }
         self.check_time(query, trail.question(), &proof)?;
-        trail.charge(offer.output.clone(), Some(proof), *budget_bits)?;
+        let votes = votes.verified(charge_id(trail.question(), &offer.output, proof.times_s), network);
+        if let Some(party) = (0..PARTIES).find(|&party| !votes.count(network).has(party)) {
+            return Err(Failure::Unavailable(format!("the confirmation lacks party {party}'s vote")).into());
+        }
+        trail.charge(offer.output.clone(), Some((proof, votes)), *budget_bits)?;
         let view = self.jobs.open(&planned.job).await.map_err(Failure::from)?;
         Ok(Started {
             admission: planned.offer.admission,
@@ -112,11 +119,14 @@ impl Queries {
         let output = Output { study: permit.study, bits: layout.output_bits() };
         // The schema of snapshot 0 is the network file's.
         let terms = Digest::of("trefoil offer's terms", &(self.planning_terms(), snapshot.manifest.schema));
+        let id = charge_id(&query.question(snapshot.position), &output, query.times_s.unwrap_or_default());
+        let vote = SignedVote::new(id, self.ledger.endpoint().party(), self.ledger.signing_key());
         let offer = Offer {
             admission: Admission { snapshot: snapshot.position, job: job.id, layout },
             output,
             terms,
             time_s: now_s(),
+            vote,
         };
         Ok(Planned {
             offer,

@@ -408,9 +408,10 @@ mod tests {
                 signed.clone(),
             );
             profile.certificates[0] += &" ".repeat(padding);
-            let (snapshot, job) = Default::default();
+            let (snapshot, job, votes) = Default::default();
             let proof = Proof::new(&profile, &query.question(snapshot), None, [0; PARTIES]);
-            let ask = trefoil_store::encode(&Ask::Confirm(Confirmation { snapshot, job, proof }.into()));
+            let ask =
+                trefoil_store::encode(&Ask::Confirm(Confirmation { snapshot, job, proof, votes }.into()));
             let frame = [&(ask.len() as u32).to_le_bytes()[..], &ask].concat();
             _ = query
                 .listen(&mut trefoil_wire::fuzzing::channel(profile.role.clone(), &frame).receiver)

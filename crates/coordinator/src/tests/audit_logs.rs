@@ -364,23 +364,41 @@ async fn so_do_those_of_a_researcher_whose_key_is_revoked() {
     await_queries(&cluster, 1).await;
     let list = cluster.work_folder().with_file_name("revoked");
     std::fs::write(&list, String::from(thief.key.public())).unwrap();
-    let restart = |parties: &[Party], is_lost: bool| {
+    let restart_empty = |parties: &[Party]| {
         parties.iter().for_each(|&party| cluster.kill_party(party));
         for &party in parties {
-            if is_lost {
-                std::fs::remove_dir_all(cluster.path(party, "")).unwrap();
-            }
+            std::fs::remove_dir_all(cluster.path(party, "")).unwrap();
             let mut config = cluster.keys.coordinator(party, 0, &cluster.path(party, "")).unwrap();
             config.revoked = Some(list.clone());
             cluster.start_with(party, "coordinator", config);
         }
         cluster.await_first_coordinators();
     };
-    restart(&[0, 1, 2], false);
-    eventually(async || countersigned_in(&cluster, 2).await.len() == 3).await;
-    restart(&[0, 1], true);
-    await_queries(&cluster, 1).await;
+    // The loss comes with the revocation (journal/bugs/L1051). The second time, the witness had it from another.
+    for parties in [[0, 1], [1, 2]] {
+        restart_empty(&parties);
+        await_queries(&cluster, 1).await;
+    }
     assert_eq!(audit(&auditor(&cluster), &Seen::default()).await.unwrap().findings, [""; 0]);
+}
+
+#[tokio::test]
+async fn and_those_that_were_certified_under_keys_that_are_all_retired() {
+    let mut cluster = Cluster::start();
+    trefoil_client::query::run(&ada(&cluster), COUNT, None, drop).await.unwrap();
+    await_queries(&cluster, 1).await;
+    for party in 0..3 {
+        cluster.kill_party(party);
+        cluster.retire_signing_key(party, 0);
+    }
+    let cluster = cluster.started();
+    eventually(async || countersigned_in(&cluster, 1).await.len() == 3).await;
+    [0, 2].into_iter().for_each(|party| cluster.kill_party(party));
+    std::fs::remove_dir_all(cluster.path(0, "")).unwrap();
+    cluster.start_party(0);
+    let on_its_own_word = Account::Restored { from: vec![1, 0], ending: Some(Ending::Answered) };
+    let has_it = |report: Report| report.queries[0].accounts[0] == on_its_own_word;
+    eventually(async || audit(&auditor(&cluster), &Seen::default()).await.is_ok_and(has_it)).await;
 }
 
 #[tokio::test]
@@ -415,7 +433,11 @@ async fn nor_can_it_pad_its_signature_on_a_true_query() {
     entry.evidence.proof =
         Some(Proof::new(&profile, &entry.question, entry.output.as_ref(), [entry.time_s; 3]));
     let subject = Digest::of("trefoil charge", &(entry.question.identity(), entry.output.as_ref().unwrap()));
-    let (mut records, snapshot) = (chain_of(&[entry]), Position::default());
+    let (mut records, snapshot) = (chain_of(std::slice::from_ref(&entry)), Position::default());
+    for party in [1, 2] {
+        let archive = Files::audit_archive(cluster.path(party, "store").to_str().unwrap()).unwrap();
+        archive.put(&format!("{:020}", 0), encode(&chain_of(&vec![entry.clone(); 63]))).await.unwrap();
+    }
     for (copies, time_s) in [(100, 0), (1, 1), (1, 2)] {
         let summaries =
             vec![trefoil_protocol::audit::Summary { subject, snapshot, time_s, ending: None }; copies];
@@ -425,7 +447,13 @@ async fn nor_can_it_pad_its_signature_on_a_true_query() {
     cheat(&cluster, 2, move || Page { newest: 1, records: records.clone(), incomplete: None }).await;
     for party in [1, 2] {
         assert_eq!(
-            Vec::from_iter(countersigned_in(&cluster, party).await.iter().map(|it| it.summaries.len())),
+            Vec::from_iter(
+                countersigned_in(&cluster, party)
+                    .await
+                    .iter()
+                    .filter(|it| it.party == 0)
+                    .map(|it| it.summaries.len())
+            ),
             [1]
         );
     }

@@ -5,16 +5,16 @@ use std::time::Duration;
 use trefoil_client::query::{for_release, run};
 use trefoil_client::retention::RetentionClient;
 use trefoil_protocol::approval::Basis;
-use trefoil_protocol::audit::{Output, Proof, Question};
+use trefoil_protocol::audit::{Output, Proof, Question, charge_id};
 use trefoil_protocol::query::{Ask, Confirmation, Offer, Reading, Refusal, Reply, Request};
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
-use trefoil_records::{Author, Ballot, Body, Proposal, Record, SignedVote};
+use trefoil_records::{Author, Ballot, Body, Proposal, Record, SignedVote, SignedVotes};
 use trefoil_store::Digest;
 use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Policy, Profile, Revocation, Service, rpc};
 
 use crate::ledger::tests::cluster::{Cluster, SCHEMA};
 use crate::records::tests::{propose, show, voted_by};
-use crate::testing::eventually;
+use crate::testing::{eventually, votes_for};
 
 const COUNT: &str = "SELECT COUNT(*) FROM visits";
 
@@ -36,6 +36,8 @@ struct Offered {
     channel: Channel,
     request: Request,
     offer: Offer,
+    /// In place of all three parties' votes for what is confirmed.
+    votes: Option<SignedVotes>,
 }
 
 impl Offered {
@@ -55,7 +57,7 @@ impl Offered {
         ));
         loop {
             match channel.receiver.recv().await.unwrap() {
-                Reply::Offered(offer) => return Ok(Self { channel, request, offer }),
+                Reply::Offered(offer) => return Ok(Self { channel, request, offer, votes: None }),
                 Reply::Refused(refusal) => return Err(refusal),
                 _ => {}
             }
@@ -63,18 +65,24 @@ impl Offered {
     }
 
     /// Confirms the offer as it now stands here.
-    fn confirm(&self, profile: &Profile) {
+    fn confirm(&self, cluster: &Cluster, profile: &Profile) {
         let (Offer { admission, output, .. }, signature) = (&self.offer, self.request.sign(&profile.key));
         let (key, snapshot) = (profile.key.public(), admission.snapshot);
         let question =
             Question { researcher: "ada".into(), key, request: self.request.clone(), signature, snapshot };
         let proof = Proof::new(profile, &question, Some(output), times_s());
-        self.channel.sender.post(&Ask::Confirm(Confirmation { snapshot, job: admission.job, proof }.into()));
+        let votes = self
+            .votes
+            .clone()
+            .unwrap_or_else(|| votes_for(&cluster.keys, charge_id(&question, output, times_s())));
+        self.channel
+            .sender
+            .post(&Ask::Confirm(Confirmation { snapshot, job: admission.job, proof, votes }.into()));
     }
 
     /// Confirms it, and returns why no shares come.
-    async fn refusal(mut self, profile: &Profile) -> Refusal {
-        self.confirm(profile);
+    async fn refusal(mut self, cluster: &Cluster, profile: &Profile) -> Refusal {
+        self.confirm(cluster, profile);
         loop {
             match self.channel.receiver.recv().await.unwrap() {
                 Reply::Shares(_) => panic!("shares have left"),
@@ -90,8 +98,8 @@ async fn offers(profile: &Profile, nonce: u8) -> Vec<Offered> {
 }
 
 /// The party that refuses first may end the job for the others.
-async fn assert_refused(offers: Vec<Offered>, profile: &Profile, words: &str) {
-    let refusals = futures::future::join_all(offers.into_iter().map(|it| it.refusal(profile))).await;
+async fn assert_refused(cluster: &Cluster, offers: Vec<Offered>, profile: &Profile, words: &str) {
+    let refusals = futures::future::join_all(offers.into_iter().map(|it| it.refusal(cluster, profile))).await;
     assert!(refusals.iter().any(|refusal| refusal.to_string().contains(words)), "{refusals:?}");
 }
 
@@ -105,15 +113,25 @@ fn revoke_steward(cluster: &Cluster) {
 
 #[tokio::test]
 async fn a_query_runs_only_if_its_researcher_has_signed_what_it_gives_out() {
-    let (_cluster, ada) = start().await;
+    let (cluster, ada) = start().await;
     let mut understated = offers(&ada, 0).await;
     understated.iter_mut().for_each(|it| it.offer.output = Output { study: None, bits: 1 });
-    assert_refused(understated, &ada, "lacks the signature").await;
+    assert_refused(&cluster, understated, &ada, "lacks the signature").await;
 
     let (mut other_job, job) =
         (offers(&ada, 1).await, Offered::at(0, &ada, 2).await.unwrap().offer.admission.job);
     other_job.iter_mut().for_each(|it| it.offer.admission.job = job);
-    assert_refused(other_job, &ada, "has changed").await;
+    assert_refused(&cluster, other_job, &ada, "has changed").await;
+}
+
+#[tokio::test]
+async fn and_all_three_parties_have_voted_for_that_very_query() {
+    let (cluster, ada) = start().await;
+    let (mut offers, another) = (offers(&ada, 0).await, Offered::at(2, &ada, 1).await.unwrap());
+    let votes =
+        SignedVotes([&offers[0], &offers[1], &offers[1], &another].map(|it| it.offer.vote.clone()).into());
+    offers.iter_mut().for_each(|it| it.votes = Some(votes.clone()));
+    assert_refused(&cluster, offers, &ada, "lacks party 2's vote").await;
 }
 
 #[tokio::test]
@@ -125,7 +143,7 @@ async fn a_confirmation_does_not_reach_a_snapshot_with_a_withdrawn_batch() {
     trefoil_client::upload::withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
     let mut offered = Offered::at(1, &ada, 0).await.unwrap();
     offered.offer.admission.snapshot = query.position;
-    let refusal = offered.refusal(&ada).await;
+    let refusal = offered.refusal(&cluster, &ada).await;
     assert!(matches!(refusal, Refusal::SnapshotGone(gone) if gone == query.position.number), "{refusal}");
 }
 
@@ -144,7 +162,7 @@ async fn no_shares_leave_once_the_study_is_withdrawn() {
     let (cluster, ada) = start().await;
     let (offers, steward) = (offers(&ada, 0).await, cluster.keys.steward().unwrap());
     RetentionClient::new(&steward).unwrap().withdraw_study(&ada.approvals[0].terms.study).await.unwrap();
-    assert_refused(offers, &ada, "has withdrawn the study").await;
+    assert_refused(&cluster, offers, &ada, "has withdrawn the study").await;
     assert!(Offered::at(1, &ada, 1).await.is_err());
 }
 
@@ -160,7 +178,7 @@ async fn nor_once_the_key_of_the_steward_who_approved_or_released_is_revoked() {
 
     let offers = offers(&ada, 0).await;
     revoke_steward(&cluster);
-    assert_refused(offers, &ada, "no longer one of this network's").await;
+    assert_refused(&cluster, offers, &ada, "no longer one of this network's").await;
     let error = researcher.fetch(ticket, drop).await.err().expect("shares have left");
     assert!(error.to_string().contains("no longer one of this network's"), "{error}");
 }
@@ -170,7 +188,7 @@ async fn no_ticket_is_given_while_the_charge_is_not_in_the_store() {
     let (cluster, ada) = start().await;
     std::fs::write(cluster.path(1, "store/audit"), "no folder").unwrap();
     let mut offered = Offered::at(1, &ada, 0).await.unwrap();
-    offered.confirm(&ada);
+    offered.confirm(&cluster, &ada);
     while !matches!(offered.channel.receiver.recv().await.unwrap(), Reply::Admitted(_)) {}
     let keep =
         rpc::Client::<_, RetentionReply>::coordinator(&Endpoint::client(&ada).unwrap(), 1, Service::Keep);

@@ -1,82 +1,53 @@
-//! Queries for which no researcher has signed what they gave out, as under an earlier release, or whose
-//! researcher's key or certificates no longer count. Each party signs what its own log says of them, and copies the other two's signatures into its log.
-//!
-//! So it does for all other queries that ran, now and then. What has only the researcher's signature is copied a little
-//! each day, since that researcher may be making it up; with the party's own, years come back at once.
+//! Votes that are cast afterwards, for the queries without a certificate under the present keys: those that never ran,
+//! those of an earlier release, and all after a change of keys. Each party signs what its own log says of many at once,
+//! and copies the other two's signatures into its log.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use trefoil_protocol::audit::{Countersigned, Entry, Event, Page, Record, Summary};
+use trefoil_records::Vote;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, decode, encode};
-use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey, PublicKey};
+use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey};
 
 use super::{MAX_OTHER_BYTES, MAX_PASS_BYTES, subject_of};
-use crate::audit::{Audit, MAX_REASON_CHARS, shortened_to, size_of};
+use crate::audit::{Audit, MAX_REASON_CHARS, lone_witness, shortened_to, size_of};
 
 /// No more summaries are added to a record of this size. The rest is room for the longest.
 const SUMMARIES_BYTES: usize = MAX_OTHER_BYTES - (4 << 10);
-/// Queries with a proof are signed together, once so much of the log is unsigned. Copies from one party count, since
-/// they may be made up, and come back to crowd the true ones out.
-const MAX_UNSIGNED_BYTES: usize = 1 << 20;
-/// The summary of such a query must be far smaller than the query.
+/// The summary of a query with a proof must be far smaller than the query.
 const MAX_SIGNED_REASON_CHARS: usize = 60;
 
 /// Which queries of this party's log need whose signature.
 #[derive(Default)]
 pub(super) struct Countersigning {
-    /// By subject.
-    unproved: BTreeMap<Digest, Summary>,
-    /// By subject, the sizes of the other queries that ran.
-    proved: BTreeMap<Digest, usize>,
-    /// Those of them that this party can sign, and may not have yet.
-    signable: BTreeMap<Digest, Summary>,
+    /// By subject, each with how much of another party's signature it is worth.
+    uncertified: BTreeMap<Digest, (Summary, usize)>,
     /// The signatures that the log has.
     signed: BTreeSet<(Party, Digest)>,
-    /// Whether each key that has signed a proof, with these certificates, still counts.
-    keys: BTreeMap<(PublicKey, Digest), bool>,
 }
 
 impl Countersigning {
-    /// Takes an entry of this party's log. A proof may yet come for one that is not `settled`, and one other party's
-    /// word is never vouched for.
+    /// Takes an entry of this party's log. One that has not ended waits, unless it is an earlier coordinator's or a copy,
+    /// and so `is_settled`. One other party's word is never vouched for.
     pub fn note_entry(&mut self, entry: &Entry, is_settled: bool, endpoint: &Endpoint) {
-        let Entry { question, evidence, restored_from, .. } = entry;
-        let needs_signatures = match &evidence.proof {
-            None => is_settled && restored_from.len() != 1,
-            Some(proof) => {
-                let counts =
-                    self.keys.entry((question.key, proof.certificates_digest())).or_insert_with(|| {
-                        !is_revoked(endpoint, &question.key)
-                            && proof.is_certified(question, endpoint.network())
-                    });
-                !*counts && restored_from.len() != 1
-            }
-        };
-        let (subject, snapshot, time_s) = (subject_of(entry), entry.question.snapshot, entry.time_s);
-        let add_to = |summaries: &mut BTreeMap<_, _>, reason_chars| {
-            let summary =
-                summaries.entry(subject).or_insert(Summary { subject, snapshot, time_s, ending: None });
-            entry
-                .ending
-                .clone()
-                .into_iter()
-                .for_each(|ending| shortened_to(ending, reason_chars).add_to(&mut summary.ending));
-        };
-        if needs_signatures {
-            add_to(&mut self.unproved, MAX_REASON_CHARS);
-        } else if evidence.proof.is_some() && entry.output.is_some() {
-            self.proved.insert(subject, size_of(entry));
-            if restored_from.len() != 1 && (is_settled || entry.ending.is_some()) {
-                add_to(&mut self.signable, MAX_SIGNED_REASON_CHARS);
-            }
+        let is_certified = entry.evidence.votes.count(endpoint.network()).0 == [Vote::Present; PARTIES];
+        if is_certified || lone_witness(entry).is_some() || !is_settled && entry.ending.is_none() {
+            return;
         }
-    }
-
-    /// Whether a key has been revoked since its proofs were taken, so that the whole log must be read again.
-    pub fn is_outdated(&self, endpoint: &Endpoint) -> bool {
-        self.keys.iter().any(|((key, _), &counts)| counts && is_revoked(endpoint, key))
+        let (subject, snapshot, time_s) = (subject_of(entry), entry.question.snapshot, entry.time_s);
+        let (reason_chars, worth_bytes) = match entry.evidence.proof {
+            Some(_) => (MAX_SIGNED_REASON_CHARS, size_of(entry) / 2),
+            None => (MAX_REASON_CHARS, MAX_OTHER_BYTES),
+        };
+        let (summary, _) = self
+            .uncertified
+            .entry(subject)
+            .or_insert((Summary { subject, snapshot, time_s, ending: None }, worth_bytes));
+        if let Some(ending) = entry.ending.clone() {
+            shortened_to(ending, reason_chars).add_to(&mut summary.ending);
+        }
     }
 
     /// Takes a signature that is in this party's log.
@@ -93,7 +64,7 @@ impl Countersigning {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.unproved.keys().all(|&subject| (0..PARTIES).all(|party| !self.lacks(party, subject)))
+        self.uncertified.keys().all(|&subject| (0..PARTIES).all(|party| !self.lacks(party, subject)))
     }
 
     /// Signs as party `own` what it has not yet, and copies those of the `others`' signatures that fill a gap. So no party
@@ -105,37 +76,20 @@ impl Countersigning {
         key: &PrivateKey,
         others: Vec<Countersigned>,
     ) -> Result<(), Failure> {
-        self.signable.retain(|subject, _| !self.signed.contains(&(own, *subject)));
-        let is_due = self.unsigned_bytes(own, self.proved.keys().copied().collect()) >= MAX_UNSIGNED_BYTES;
-        let unsigned = self.unproved.values().filter(|summary| self.lacks(own, summary.subject));
-        let unsigned = unsigned.chain(self.signable.values().filter(|_| is_due));
+        let unsigned =
+            self.uncertified.values().map(|(summary, _)| summary).filter(|it| self.lacks(own, it.subject));
         let own = in_records(unsigned).into_iter().map(|summaries| Countersigned::new(own, key, summaries));
         for it in own.chain(others) {
-            let fills_gap = |Summary { subject, .. }: &Summary| {
-                self.unproved.contains_key(subject) && self.lacks(it.party, *subject)
-            };
-            let covered =
-                self.unsigned_bytes(it.party, it.summaries.iter().map(|summary| summary.subject).collect());
-            if it.summaries.iter().any(fills_gap) || covered >= 2 * encode(&it).len() {
+            let subjects = BTreeSet::from_iter(it.summaries.iter().map(|summary| summary.subject));
+            let gaps = subjects.iter().filter(|&&subject| self.lacks(it.party, subject));
+            let worth_bytes: usize = gaps.filter_map(|subject| Some(self.uncertified.get(subject)?.1)).sum();
+            if worth_bytes >= encode(&it).len() {
                 audit.record(Event::Countersigned(it.clone().into())).await?;
                 self.note_signed(&it);
             }
         }
         Ok(())
     }
-
-    /// The size of those of these queries that have a proof, and lack this party's signature.
-    fn unsigned_bytes(&self, party: Party, subjects: BTreeSet<Digest>) -> usize {
-        subjects
-            .iter()
-            .filter(|subject| self.lacks(party, **subject))
-            .filter_map(|it| self.proved.get(it))
-            .sum()
-    }
-}
-
-fn is_revoked(endpoint: &Endpoint, key: &PublicKey) -> bool {
-    endpoint.revocations().is_revoked(endpoint.party(), key)
 }
 
 fn in_records<'a>(summaries: impl Iterator<Item = &'a Summary>) -> Vec<Vec<Summary>> {
@@ -215,8 +169,8 @@ mod tests {
         let catalog = trefoil_store::catalog::open(catalog).await.unwrap();
         let term = trefoil_store::catalog::Term::win(catalog, "a", std::time::Duration::from_secs(1)).await;
         let audit = Audit::open(term.into(), store, Default::default()).await.unwrap();
-        let unproved = [(summary(1).subject, summary(1))].into();
-        let mut countersigning = Countersigning { unproved, ..Countersigning::default() };
+        let uncertified = [(summary(1).subject, (summary(1), MAX_OTHER_BYTES))].into();
+        let mut countersigning = Countersigning { uncertified, ..Countersigning::default() };
         let others = [1, 1, 2].map(|subject| Countersigned::new(1, &key, vec![summary(subject)]));
         tokio::select! {
             done = countersigning.complete(&audit, 0, &key, others.into()) => done.unwrap(),

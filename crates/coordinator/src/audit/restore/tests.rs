@@ -36,7 +36,54 @@ fn copies(keys: &DevNetwork, own: &[Entry], accounts: &[(Party, Entry)]) -> Vec<
     let mut missing = Missing::default();
     own.iter().for_each(|entry| missing.note_own(entry, true));
     accounts.iter().for_each(|(party, entry)| _ = missing.note(*party, entry.clone()));
+    missing.drop_false_signatures(&endpoint);
     missing.into_copies(|entry| is_proved(entry, &endpoint), NOW_S)
+}
+
+fn voted_by(keys: &DevNetwork, parties: &[Party], mut entry: Entry) -> Entry {
+    let times_s = entry.evidence.proof.as_ref().unwrap().times_s;
+    let all =
+        crate::testing::votes_for(keys, charge_id(&entry.question, entry.output.as_ref().unwrap(), times_s));
+    entry.evidence.votes = SignedVotes(parties.iter().map(|&party| all.0[party].clone()).collect());
+    entry
+}
+
+/// See journal/bugs/S1050.
+#[test]
+fn one_party_with_an_expired_key_makes_up_no_query() {
+    let keys = network();
+    let query = confirmed(&crate::testing::expired(&keys, "ada"), "ada");
+    let is_copied = |entry| !copies(&keys, &[], &[(2, entry)]).is_empty();
+    assert!(!is_copied(query.clone()) && !is_copied(voted_by(&network(), &[0, 1, 2], query.clone())));
+    for (voters, convince) in [(&[2, 2][..], false), (&[1], false), (&[0], true), (&[1, 2], true)] {
+        assert_eq!(is_copied(voted_by(&keys, voters, query.clone())), convince);
+    }
+}
+
+#[test]
+fn votes_count_only_for_what_was_offered_and_confirmed() {
+    let keys = network();
+    let profile = crate::testing::expired(&keys, "ada");
+    let (honest, mut padded) = (voted_by(&keys, &[0, 1, 2], confirmed(&profile, "ada")), profile.clone());
+    padded.certificates[0] += &" ".repeat(8000);
+    let larger = Entry { output: Some(Output { study: None, bits: 99 }), ..honest.clone() };
+    let asked = signed_for(&profile, [5; PARTIES], Entry { output: None, ..honest.clone() });
+    for lie in [
+        signed_for(&profile, [NOW_S; PARTIES], Entry { time_s: NOW_S, ..honest.clone() }),
+        signed_for(&profile, [5; PARTIES], larger),
+        signed_for(&padded, [5; PARTIES], honest.clone()),
+        Entry { output: honest.output.clone(), ..asked },
+    ] {
+        assert!(copies(&keys, &[], &[(2, lie.clone())]).is_empty());
+        let [copy] = &copies(&keys, &[], &[(1, honest.clone()), (2, lie)])[..] else {
+            panic!("it is not copied once")
+        };
+        assert_eq!(
+            (&copy.evidence.proof, &copy.evidence.votes),
+            (&honest.evidence.proof, &honest.evidence.votes)
+        );
+        assert!(copy.time_s <= 5 + MAX_CLOCK_ERROR_S);
+    }
 }
 
 #[test]
@@ -339,7 +386,7 @@ fn a_party_s_own_word_corrects_a_lone_copy_and_takes_back_nothing_that_has_happe
 }
 
 #[test]
-fn a_party_countersigns_only_what_nothing_proves_and_no_single_witness_has_told_it() {
+fn a_party_countersigns_only_what_lacks_a_certificate_and_no_single_witness_has_told_it() {
     let keys = network();
     let endpoint = keys.coordinator(0, 0, std::path::Path::new("")).unwrap().endpoint().unwrap();
     let is_signed = |entry: &Entry, is_settled| {
@@ -349,8 +396,10 @@ fn a_party_countersigns_only_what_nothing_proves_and_no_single_witness_has_told_
     };
     let (proved, uncertified) = (confirmed(&ada(&keys), "ada"), confirmed(&ada(&network()), "ada"));
     let unproved = Entry { evidence: Evidence::default(), ..proved.clone() };
-    assert!(!is_signed(&proved, true) && !is_signed(&unproved, false));
-    for entry in [unproved, uncertified] {
+    assert!(!is_signed(&voted_by(&keys, &[0, 1, 2], proved.clone()), true) && !is_signed(&unproved, false));
+    let under_retired_keys = voted_by(&network(), &[0, 1, 2], proved.clone());
+    assert!(is_signed(&Entry { restored_from: vec![2], ..under_retired_keys }, true));
+    for entry in [proved, unproved, uncertified] {
         assert!(is_signed(&entry, true) && !is_signed(&Entry { restored_from: vec![2], ..entry }, true));
     }
 }
@@ -422,7 +471,7 @@ fn a_witness_with_a_proof_takes_back_neither_the_time_nor_the_ending_that_this_p
 }
 
 #[tokio::test]
-async fn a_query_with_a_proof_is_countersigned_briefly_once_it_has_run_and_on_no_one_party_s_word() {
+async fn a_query_with_a_proof_is_countersigned_briefly_once_it_has_ended_and_on_no_one_party_s_word() {
     let (keys, folder) = (network(), tempfile::tempdir().unwrap());
     let endpoint = keys.coordinator(0, 0, folder.path()).unwrap().endpoint().unwrap();
     let (audit, profile, mut countersigning) =
@@ -437,7 +486,7 @@ async fn a_query_with_a_proof_is_countersigned_briefly_once_it_has_run_and_on_no
         for entry in [&lone, &refused, &running, &ended] {
             countersigning.note_entry(entry, false, &endpoint);
         }
-        subjects.push(subject_of(&ended));
+        subjects.extend(BTreeSet::from([&ended, &refused].map(subject_of)));
         tokio::select! {
             done = countersigning.complete(&audit, 0, &profile.key, Vec::new()) => done.unwrap(),
             never = audit.keep_writing() => match never {},
