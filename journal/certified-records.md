@@ -39,3 +39,9 @@ refused because a room is full. Countersigning no longer follows revocations, no
 
 The plan was to put queries into the set of records too, with daily seals, and to freeze the hash chains. That was not built. A text can have a megabyte, so the set would need pages and an archive, which is what the
 chains are. And the frozen chains would keep their reader, their checks and their restoration (L120), so there would have been two mechanisms and more code.
+
+## Tickets
+
+A discard is an ending. Unlike leases, discards can be many, and each record is a file that every start reads. So they are forgotten once their tickets must have expired.
+
+A ticket itself stays each party's own state, since it says which shares that party has stored. A steward's release and a fetch stay in the audit log, which must have them for ever. Losing a release fails safe: the result waits again.

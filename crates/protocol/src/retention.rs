@@ -15,13 +15,15 @@ use trefoil_wire::{Endpoint, PARTIES, Profile, PublicKey, Role, Signature};
 use crate::audit::Question;
 use crate::query::{Progress, Refusal, Request};
 
+/// Signed with a ticket. An earlier release signed a discard with 1.
+const FOR_A_FETCH: u8 = 0;
 const TICKET_DIGITS: usize = 12;
 const TICKET_CONTEXT: &str = "trefoil use of a ticket";
 const RELEASE_CONTEXT: &str = "trefoil release of a result";
 
 /// Names a detached query among those of its researcher. It is no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ticket(u64);
+pub struct Ticket(pub u64);
 
 impl Request {
     /// The beginning of the nonce.
@@ -66,8 +68,8 @@ pub enum RetentionRequest {
     Look(Ticket),
     /// Gives its admission and its outcome.
     Fetch(Box<SignedTicket>),
-    /// Cancel it, or delete its result.
-    Discard(Box<SignedTicket>),
+    /// Gives the party's time, in seconds since 1970.
+    Clock,
     /// For a steward: gives every result that is [`Waiting`].
     Waiting,
     /// For a steward: let the result with this [`Question::release_name`] be fetched. See [`sign_release`].
@@ -82,20 +84,9 @@ pub enum RetentionRequest {
     Summary,
     /// For another party: gives the next page of the [`Ballot`]s that would add to what it has.
     Ballots(Inventory),
-    /// For another party: gives, by name, the [`SignedTicket`] of each of these detached queries that was discarded.
-    Discards(Vec<String>),
 }
 
-/// What a researcher can ask of a ticket, that the parties must not forget.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub enum TicketUse {
-    /// As [`RetentionRequest::Fetch`].
-    Fetch,
-    /// As [`RetentionRequest::Discard`].
-    Discard,
-}
-
-/// A researcher's signature on one [`TicketUse`]. One party can pass it on to two that have forgotten it.
+/// A researcher's request to fetch a result. One party can pass it on to two whose audit logs have lost it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedTicket {
     /// Which.
@@ -107,26 +98,26 @@ pub struct SignedTicket {
 
 impl SignedTicket {
     /// Signs as the holder of `profile`.
-    pub fn new(profile: &Profile, purpose: TicketUse, ticket: Ticket) -> Self {
-        let signature = profile.key.sign(TICKET_CONTEXT, &encode(&(&profile.role, purpose, ticket)));
+    pub fn new(profile: &Profile, ticket: Ticket) -> Self {
+        let signature = profile.key.sign(TICKET_CONTEXT, &encode(&(&profile.role, FOR_A_FETCH, ticket)));
         Self { ticket, key: profile.key.public(), signature, certificates: profile.certificates.clone() }
     }
 
     /// Whether it is signed for this, with a key that an honest party has certified for the researcher, and that is not
     /// revoked.
-    pub fn holds(&self, researcher: &str, purpose: TicketUse, endpoint: &Endpoint) -> bool {
+    pub fn holds(&self, researcher: &str, endpoint: &Endpoint) -> bool {
         let role = Role::Researcher(researcher.to_owned());
-        self.key.verifies(TICKET_CONTEXT, &encode(&(&role, purpose, self.ticket)), &self.signature)
+        self.key.verifies(TICKET_CONTEXT, &encode(&(&role, FOR_A_FETCH, self.ticket)), &self.signature)
             && endpoint.network().certifies(&self.certificates, &role, self.key)
             && !endpoint.revocations().is_revoked(endpoint.party(), &self.key)
     }
 
     /// Whether it counts for this query when another party shows it. No handshake has then checked the key, so it must be
     /// the one that asked, or be in force.
-    pub fn is_for(&self, question: &Question, purpose: TicketUse, endpoint: &Endpoint, now_s: u64) -> bool {
+    pub fn is_for(&self, question: &Question, endpoint: &Endpoint, now_s: u64) -> bool {
         let role = Role::Researcher(question.researcher.clone());
         self.ticket == question.request.ticket()
-            && self.holds(&question.researcher, purpose, endpoint)
+            && self.holds(&question.researcher, endpoint)
             && (self.key == question.key || is_in_force(&self.certificates, &role, self.key, endpoint, now_s))
     }
 }

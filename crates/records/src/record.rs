@@ -82,6 +82,16 @@ pub enum Body {
     /// The end of every approval of the study with this name.
     #[n(2)]
     WithdrawStudy(#[n(0)] String),
+    /// The end of one of the author's detached queries, and of its result.
+    #[n(3)]
+    Discard {
+        /// Which.
+        #[n(0)]
+        ticket: u64,
+        /// When, in seconds since 1970. It only says for how long the record is needed.
+        #[n(1)]
+        time_s: u64,
+    },
 }
 
 /// One snapshot. Its number alone will not do, since a log that operators have cut back uses its numbers again.
@@ -131,8 +141,13 @@ impl Record {
     pub fn is_ending(&self) -> bool {
         match self.body {
             Body::Keep { .. } => false,
-            Body::EndLeases { .. } | Body::WithdrawStudy(_) => true,
+            Body::EndLeases { .. } | Body::WithdrawStudy(_) | Body::Discard { .. } => true,
         }
+    }
+
+    /// When it was made, if it is of a kind that is forgotten after a while.
+    pub fn time_s(&self) -> Option<u64> {
+        if let Body::Discard { time_s, .. } = self.body { Some(time_s) } else { None }
     }
 
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
@@ -146,7 +161,7 @@ impl Record {
         let fits = bytes.len() <= MAX_RECORD_BYTES || record.author == Author::Parties;
         let is_allowed = match (&record.author, &record.body) {
             (Author::Researcher(_), Body::Keep { .. }) => true,
-            (Author::Researcher(_), Body::EndLeases { .. })
+            (Author::Researcher(_), Body::EndLeases { .. } | Body::Discard { .. })
             | (Author::Steward(_), Body::WithdrawStudy(_)) => !record.is_inherited(),
             (Author::Parties, Body::WithdrawStudy(_)) => record.is_inherited(),
             _ => false,

@@ -77,23 +77,36 @@ pub enum AuthorKey {
 pub struct RecordSet {
     pub(crate) party: Party,
     pub(crate) records: BTreeMap<RecordId, (Record, Votes)>,
-    counts: BTreeMap<Author, usize>,
+    /// By author, and by whether they will be forgotten.
+    counts: BTreeMap<(Author, bool), usize>,
+    horizon_s: u64,
     max_claimed_snapshots: usize,
 }
 
 impl RecordSet {
     /// An empty set at `party`. Another party's inherited leases alone can save so many snapshots here.
     pub fn new(party: Party, max_claimed_snapshots: usize) -> Self {
-        Self { party, records: BTreeMap::new(), counts: BTreeMap::new(), max_claimed_snapshots }
+        Self { party, records: BTreeMap::new(), counts: BTreeMap::new(), horizon_s: 0, max_claimed_snapshots }
     }
 
     /// Adds a record, or votes for it: from this party's own disks or vote, or as [`RecordSet::judge`] allows.
     pub fn insert(&mut self, id: RecordId, record: Record, votes: Votes) {
         if !record.is_inherited() && !self.records.contains_key(&id) {
-            *self.counts.entry(record.author.clone()).or_default() += 1;
+            *self.counts.entry(account_of(&record)).or_default() += 1;
         }
         let (_, known) = self.records.entry(id).or_insert((record, votes));
         *known = known.with(votes);
+    }
+
+    /// Drops the records that have an earlier [`Record::time_s`], and takes no more such. Returns their ids.
+    pub fn forget_before(&mut self, horizon_s: u64) -> Vec<RecordId> {
+        self.horizon_s = horizon_s;
+        let old = self.records.extract_if(.., |_, (record, _)| is_before(record, horizon_s));
+        let count_out = |(id, (record, _))| {
+            self.counts.entry(account_of(&record)).and_modify(|count| *count -= 1);
+            id
+        };
+        old.map(count_out).collect()
     }
 
     /// The votes for a record, if it is here.
@@ -116,6 +129,9 @@ impl RecordSet {
         shown: Votes,
         author_key: impl FnOnce() -> AuthorKey,
     ) -> Option<Votes> {
+        if is_before(record, self.horizon_s) {
+            return None;
+        }
         let votes = shown.with(self.votes(id).unwrap_or_default());
         let is_convincing = votes.convince(self.party);
         if votes.is_certificate() && is_convincing {
@@ -138,7 +154,7 @@ impl RecordSet {
 
     /// Whether its author may add this record.
     pub fn has_room_for(&self, record: &Record) -> bool {
-        self.counts.get(&record.author).is_none_or(|&count| count < MAX_RECORDS_EACH)
+        self.counts.get(&account_of(record)).is_none_or(|&count| count < MAX_RECORDS_EACH)
             || State::of(self).is_reduced_by(record)
     }
 
@@ -185,5 +201,60 @@ impl RecordSet {
             Vote::Missing => record.is_ending() || backed.contains(id),
         });
         owed.map(|(id, _)| *id).collect()
+    }
+}
+
+fn account_of(record: &Record) -> (Author, bool) {
+    (record.author.clone(), record.time_s().is_some())
+}
+
+fn is_before(record: &Record, horizon_s: u64) -> bool {
+    record.time_s().is_some_and(|time_s| time_s < horizon_s)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SnapshotName;
+
+    fn id(number: usize) -> RecordId {
+        RecordId(*blake3::hash(&number.to_le_bytes()).as_bytes())
+    }
+
+    fn by(name: &str, body: Body) -> Record {
+        Record { author: Author::Researcher(name.into()), nonce: Some([0; 16]), body }
+    }
+
+    fn full_of(record: &Record) -> RecordSet {
+        let mut set = RecordSet::new(0, 0);
+        (0..MAX_RECORDS_EACH)
+            .for_each(|number| set.insert(id(number), record.clone(), Votes([Vote::Present; PARTIES])));
+        set
+    }
+
+    fn takes(set: &RecordSet, record: &Record) -> bool {
+        set.judge(id(usize::MAX), record, Votes::default(), || AuthorKey::InForce).is_some()
+    }
+
+    #[test]
+    fn an_author_with_too_many_records_can_only_end_what_stands() {
+        let snapshot = SnapshotName { number: 1, digest: None, made_s: 0 };
+        let keep = by("ada", Body::Keep { snapshot, until_s: 1, replaces: vec![] });
+        let (set, end) = (full_of(&keep), |lease| Body::EndLeases { snapshot: 1, leases: vec![id(lease)] });
+        assert!(!set.has_room_for(&keep) && !takes(&set, &by("ada", end(MAX_RECORDS_EACH))));
+        for record in
+            [by("ada", end(0)), by("bob", end(0)), by("ada", Body::Discard { ticket: 1, time_s: 0 })]
+        {
+            assert!(takes(&set, &record));
+        }
+    }
+
+    #[test]
+    fn a_discard_that_is_forgotten_frees_its_room_and_is_not_taken_again() {
+        let discard = |time_s| by("ada", Body::Discard { ticket: 1, time_s });
+        let mut set = full_of(&discard(5));
+        assert!(set.forget_before(5).is_empty() && !takes(&set, &discard(6)));
+        assert_eq!(set.forget_before(6).len(), MAX_RECORDS_EACH);
+        assert!(takes(&set, &discard(6)) && !takes(&set, &discard(5)));
     }
 }

@@ -11,6 +11,8 @@ pub struct State {
     pub leases: Vec<Lease>,
     /// By name.
     pub withdrawn_studies: BTreeSet<String>,
+    /// Each with its researcher.
+    pub discarded_tickets: BTreeSet<(String, u64)>,
 }
 
 /// A [`Body::Keep`] that has not been ended.
@@ -73,6 +75,9 @@ impl State {
                         until_s,
                         status,
                     });
+                }
+                (Author::Researcher(name), &Body::Discard { ticket, .. }) => {
+                    _ = state.discarded_tickets.insert((name.clone(), ticket))
                 }
                 (_, Body::WithdrawStudy(study)) => _ = state.withdrawn_studies.insert(study.clone()),
                 _ => {}

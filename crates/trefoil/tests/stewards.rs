@@ -5,7 +5,7 @@ mod support;
 use std::time::Duration;
 
 use support::{Ended, Network, SCHEMA, eventually};
-use trefoil_protocol::retention::{RetentionReply, RetentionRequest, SignedTicket, TicketUse};
+use trefoil_protocol::retention::{RetentionReply, RetentionRequest, SignedTicket};
 use trefoil_wire::{Service, rpc};
 
 const MOST: &str = "SELECT MAX(cost) AS most FROM visits WHERE ward = 'a'";
@@ -133,7 +133,7 @@ fn a_result_waits_in_shares_until_a_steward_releases_it() {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let endpoint = trefoil_wire::Endpoint::client(&profile).unwrap();
         let party = rpc::Client::<_, RetentionReply>::coordinator(&endpoint, 1, Service::Keep);
-        let signed = SignedTicket::new(&profile, TicketUse::Fetch, ticket.trim().parse().unwrap());
+        let signed = SignedTicket::new(&profile, ticket.trim().parse().unwrap());
         for request in [RetentionRequest::Fetch(signed.into()), RetentionRequest::Waiting] {
             assert!(party.call(&request, Duration::from_secs(60)).await.unwrap().is_err());
         }

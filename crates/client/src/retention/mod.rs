@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Progress};
 pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket, Waiting};
-use trefoil_protocol::retention::{RetentionReply, RetentionRequest, SignedTicket, TicketUse, sign_release};
+use trefoil_protocol::retention::{RetentionReply, RetentionRequest, SignedTicket, sign_release};
 use trefoil_records::Body;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
@@ -73,7 +73,7 @@ impl RetentionClient {
             }
             sleep(POLL).await;
         }
-        let signed = SignedTicket::new(&self.profile, TicketUse::Fetch, ticket);
+        let signed = SignedTicket::new(&self.profile, ticket);
         let shares = self.all::<(Admission, Outcome)>(&RetentionRequest::Fetch(signed.into())).await?;
         let outcomes = shares.each_ref().map(|(_, outcome)| outcome);
         if outcomes.iter().any(|outcome| outcome.lineage != outcomes[0].lineage) {
@@ -85,8 +85,12 @@ impl RetentionClient {
 
     /// Cancels a detached query, or deletes its result.
     pub async fn discard(&self, ticket: Ticket) -> Result<(), Failure> {
-        let signed = SignedTicket::new(&self.profile, TicketUse::Discard, ticket);
-        self.all::<()>(&RetentionRequest::Discard(signed.into())).await.map(drop)
+        let clocks = self.each::<u64, _>(&RetentionRequest::Clock, &certify::ALL_THERE).await;
+        let mut times_s = Vec::from_iter(clocks.iter().flatten().copied());
+        times_s.sort_unstable();
+        // The middle one, or the later of two. So no one party has the record forgotten too soon.
+        let time_s = times_s.get(times_s.len() / 2).copied().unwrap_or_default();
+        self.certify(&self.propose(Body::Discard { ticket: ticket.0, time_s })?, clocks).await
     }
 
     /// For a steward: the results that wait at two parties or more, oldest first, each with its largest stated size.

@@ -22,7 +22,6 @@ use parking_lot::Mutex;
 use trefoil_protocol::audit::{
     Countersigned, Ending, Entry, Event, Incomplete, Page, Proof, Record, RemoteLog, Summary, charge_id,
 };
-use trefoil_protocol::retention::TicketUse;
 use trefoil_records::SignedVotes;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, decode, encode};
@@ -358,7 +357,7 @@ impl Missing {
             for entry in accounts.values_mut() {
                 entry.evidence.votes = convincing_votes(entry, endpoint).unwrap_or_default();
                 let Entry { question, evidence, .. } = entry;
-                evidence.fetch.take_if(|it| !it.is_for(question, TicketUse::Fetch, endpoint, now_s()));
+                evidence.fetch.take_if(|it| !it.is_for(question, endpoint, now_s()));
                 if !evidence.proves_release(question, endpoint, endpoint.party()) {
                     evidence.release = None;
                 }

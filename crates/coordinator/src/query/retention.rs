@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trefoil_protocol::retention::{RetentionReply, RetentionRequest, TicketUse};
+use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_records::{Author, Body, Proposal, SignedVote};
 use trefoil_store::encode;
 use trefoil_store::upload::Failure;
@@ -22,10 +22,7 @@ impl Queries {
         while let Ok(((call, request), _held)) =
             receiver.recv_to_hold::<(u64, RetentionRequest)>(SUBMIT_TIMEOUT).await
         {
-            let is_large = matches!(
-                request,
-                RetentionRequest::Fetch(_) | RetentionRequest::Discards(_) | RetentionRequest::Ballots(_)
-            );
+            let is_large = matches!(request, RetentionRequest::Fetch(_) | RetentionRequest::Ballots(_));
             let _turn = if is_large { Some(sender.turn().await) } else { None };
             let reply = match &peer.role {
                 Role::Researcher(researcher) => self.run_retention_request(researcher, request).await,
@@ -36,7 +33,6 @@ impl Queries {
                         Ok(encode(&self.ledger.records().page(&inventory)).into())
                     }
                     RetentionRequest::Standing(label) => Ok(encode(&self.detached.standing(label)).into()),
-                    RetentionRequest::Discards(names) => Ok(encode(&self.detached.discards(names)).into()),
                     _ => return,
                 },
                 _ => return,
@@ -67,6 +63,12 @@ impl Queries {
             (Author::Researcher(researcher), &Body::Keep { snapshot, until_s, .. }) => {
                 self.ledger.vote_for_lease(proposal, researcher, snapshot, until_s).await
             }
+            (_, Body::Discard { .. }) => {
+                let vote = records.vote(proposal, |_| Ok(())).await;
+                // Even if the vote could not be stored, since this makes room.
+                self.apply_discards().await?;
+                vote
+            }
             _ => records.vote(proposal, |_| Ok(())).await,
         }
     }
@@ -77,6 +79,11 @@ impl Queries {
         request: RetentionRequest,
     ) -> RetentionReply {
         let (ledger, detached) = (&self.ledger, &self.detached);
+        if matches!(request, RetentionRequest::StoredResult | RetentionRequest::Fetch(_)) {
+            // An old disk may not know that a result is discarded, or its study withdrawn.
+            ledger.records().await_caught_up().await?;
+            self.apply_discards().await?;
+        }
         let encoded = match request {
             RetentionRequest::Vote(proposal) => {
                 encode(&self.vote(Author::Researcher(researcher.into()), *proposal).await?)
@@ -92,22 +99,13 @@ impl Queries {
                 detached.check_progress(researcher, ticket)?;
                 encode(&detached.look(researcher, ticket)?)
             }
-            RetentionRequest::Fetch(signed) => {
-                // An old disk may not know that the study is withdrawn.
-                ledger.records().await_caught_up().await?;
-                encode(&self.fetch(researcher, signed).await?)
-            }
-            RetentionRequest::Discard(signed) => {
-                let (ticket, counts) =
-                    (signed.ticket, signed.holds(researcher, TicketUse::Discard, ledger.endpoint()));
-                encode(&detached.discard(researcher, ticket, counts.then_some(Arc::from(signed))).await?)
-            }
+            RetentionRequest::Fetch(signed) => encode(&self.fetch(researcher, signed).await?),
+            RetentionRequest::Clock => encode(&ledger.clock().now_s()),
             RetentionRequest::Waiting
             | RetentionRequest::ReleaseResult(..)
             | RetentionRequest::Summary
             | RetentionRequest::Ballots(_)
             | RetentionRequest::Withdrawals
-            | RetentionRequest::Discards(_)
             | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }

@@ -246,6 +246,24 @@ impl Records {
         }
     }
 
+    /// Forgets the discards that are older than this by all three clocks.
+    pub(crate) async fn forget_discards(&self, age_s: u64) -> Result<(), StoreError> {
+        let forgotten = {
+            let known = &mut *self.known.lock();
+            let forgotten = known.set.forget_before(self.unanimous_time_s().saturating_sub(age_s));
+            for id in &forgotten {
+                known.ballots.remove(id);
+                known.unstored.remove(id);
+            }
+            self.settle(known);
+            forgotten
+        };
+        for id in forgotten {
+            self.stored.remove(&id.to_string()).await?;
+        }
+        Ok(())
+    }
+
     /// Writes again what the catalog or the store has lost, and reads what a store that was mounted late has brought.
     pub(crate) async fn mend(&self) -> Result<(), StoreError> {
         let mended = self.stored.mend().await;

@@ -177,16 +177,15 @@ async fn one_party_s_word_on_a_fetch_is_taken_only_with_the_researcher_s_request
     let (profile, stranger) = (ada(&keys), ada(&network()));
     let stored = reaching(&confirmed(&profile, "ada"), Ending::Stored, None);
     let (ticket, another) = (stored.question.request.ticket(), "00000000000f".parse().unwrap());
-    for (signer, purpose, ticket, is_taken) in [
-        (&profile, TicketUse::Fetch, ticket, true),
-        (&profile, TicketUse::Fetch, another, false),
-        (&profile, TicketUse::Discard, ticket, false),
-        (&stranger, TicketUse::Fetch, ticket, false),
-        (&ada(&keys), TicketUse::Fetch, ticket, true),
-        (&crate::testing::expired(&keys, "ada"), TicketUse::Fetch, ticket, false),
+    for (signer, ticket, is_taken) in [
+        (&profile, ticket, true),
+        (&profile, another, false),
+        (&stranger, ticket, false),
+        (&ada(&keys), ticket, true),
+        (&crate::testing::expired(&keys, "ada"), ticket, false),
     ] {
         let mut fetched = reaching(&stored, Ending::Answered, None);
-        fetched.evidence.fetch = Some(SignedTicket::new(signer, purpose, ticket).into());
+        fetched.evidence.fetch = Some(SignedTicket::new(signer, ticket).into());
         let mut own = vec![stored.clone()];
         for _ in 0..2 {
             let mut missing = Missing::default();
@@ -208,7 +207,7 @@ async fn a_steward_is_named_only_with_their_signature_or_by_both_witnesses() {
     let stored = reaching(&confirmed(&profile, "ada"), Ending::Stored, None);
     let fetched = |name: Option<&str>, release| {
         let mut entry = reaching(&stored, Ending::Answered, name);
-        let fetch = SignedTicket::new(&profile, TicketUse::Fetch, stored.question.request.ticket());
+        let fetch = SignedTicket::new(&profile, stored.question.request.ticket());
         (entry.evidence.fetch, entry.evidence.release) = (Some(fetch.into()), release);
         entry
     };
@@ -435,7 +434,7 @@ fn a_fetch_is_copied_once_with_its_request_and_only_beside_a_proof() {
     let stored = reaching(&confirmed(&profile, "ada"), Ending::Stored, None);
     let [mut fetched, answered] = [(); 2].map(|()| reaching(&stored, Ending::Answered, None));
     let ticket = stored.question.request.ticket();
-    fetched.evidence.fetch = Some(SignedTicket::new(&profile, TicketUse::Fetch, ticket).into());
+    fetched.evidence.fetch = Some(SignedTicket::new(&profile, ticket).into());
     let [own, released] = [None, Some("sam")].map(|steward| reaching(&stored, Ending::Stored, steward));
     let copy = copies(&keys, &[own], &[(1, released), (2, fetched.clone())]).remove(0);
     assert!(copy.ending == Some(Ending::Answered) && copy.evidence.fetch.is_some());

@@ -18,12 +18,12 @@ use trefoil_protocol::audit::{Event, Question};
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Refusal};
 use trefoil_protocol::retention::{
-    SignedTicket, Stage, Standing, StoredResult, Ticket, TicketUse, Waiting, is_release_signed,
+    SignedTicket, Stage, Standing, StoredResult, Ticket, Waiting, is_release_signed,
 };
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Files, Merge, Mirrored, StoreError, decode};
-use trefoil_wire::{Endpoint, PublicKey, Signature};
+use trefoil_wire::{PublicKey, Signature};
 
 use self::run::{Peers, Running};
 use super::Queries;
@@ -70,13 +70,10 @@ struct Slot {
     lineages: Vec<Digest>,
     /// Whether the audit log says that shares have left.
     is_fetched: bool,
-    /// For another party, whose backup may be from before the query was discarded.
+    /// An earlier release's proof of a discard. It only keeps its place in the encoding.
     #[serde(deserialize_with = "empty_if_absent")]
     discard: Option<Arc<SignedTicket>>,
 }
-
-/// By name.
-type Discards = BTreeMap<String, Arc<SignedTicket>>;
 
 impl PartialEq for Slot {
     fn eq(&self, other: &Self) -> bool {
@@ -290,46 +287,29 @@ impl Detached {
     }
 
     /// Cancels a query, or deletes its result.
-    pub async fn discard(
-        &self,
-        researcher: &str,
-        ticket: Ticket,
-        discard: Option<Arc<SignedTicket>>,
-    ) -> Result<(), StoreError> {
-        let (name, _turn) = (name_of(researcher, ticket), self.changing.lock().await);
+    async fn discard(&self, name: String) -> Result<(), StoreError> {
+        let _turn = self.changing.lock().await;
         if let Some(Slot { until_s, record: Some(_), .. }) = self.slots.get(&name) {
-            self.write(&name, Slot { until_s, discard, ..Slot::default() }).await?;
+            self.write(&name, Slot { until_s, ..Slot::default() }).await?;
         }
         self.running.lock().remove(&name);
         self.delete_unclaimed().await
     }
-
-    /// The proofs that any of these queries has been discarded.
-    pub fn discards(&self, names: Vec<String>) -> Discards {
-        names.into_iter().filter_map(|name| self.slots.get(&name)?.discard.map(|it| (name, it))).collect()
-    }
-
-    /// Discards what either other party can prove was discarded. Returns whether both were heard, if there was need.
-    async fn learn_discards(&self, peers: &Peers, endpoint: &Endpoint) -> Result<bool, StoreError> {
-        let records = Vec::from_iter(self.records());
-        if records.is_empty() {
-            return Ok(true);
-        }
-        let answers = peers.discards(records.iter().map(|(name, _)| name.clone()).collect()).await;
-        for (name, record) in records {
-            let (researcher, ticket) = (&record.question.researcher, record.question.request.ticket());
-            let mut shown = answers.iter().flatten().filter_map(|discards| discards.get(&name));
-            if let Some(signed) =
-                shown.find(|it| it.is_for(&record.question, TicketUse::Discard, endpoint, now_s()))
-            {
-                self.discard(researcher, ticket, Some(signed.clone())).await?;
-            }
-        }
-        Ok(answers.iter().all(Option::is_some))
-    }
 }
 
 impl Queries {
+    /// Discards the queries that the certified records say are discarded.
+    pub async fn apply_discards(&self) -> Result<(), StoreError> {
+        let state = self.ledger.records().state();
+        for (name, record) in Vec::from_iter(self.detached.records()) {
+            let Question { researcher, request, .. } = &record.question;
+            if state.discarded_tickets.contains(&(researcher.clone(), request.ticket().0)) {
+                self.detached.discard(name).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Lets a query that has been admitted run on without its client.
     pub async fn detach(self: &Arc<Self>, researcher: &str, ticket: Ticket) -> Result<(), Failure> {
         let (name, detached) = (name_of(researcher, ticket), &self.detached);
@@ -405,7 +385,7 @@ impl Queries {
             return Err(Failure::Refused("its shares of the result are lost; ask the query again".into()));
         };
         if !slot.is_fetched {
-            if !request.holds(researcher, TicketUse::Fetch, self.ledger.endpoint()) {
+            if !request.holds(researcher, self.ledger.endpoint()) {
                 let why = "the request lacks the signature of a key that two parties have certified";
                 return Err(Failure::Refused(why.into()));
             }
@@ -452,8 +432,17 @@ impl Queries {
     pub async fn sweep_detached(&self) -> Infallible {
         let peers = Peers::new(self.ledger.endpoint());
         loop {
-            let learnt = self.detached.learn_discards(&peers, self.ledger.endpoint()).await;
-            let swept = self.detached.sweep(&peers).await.and_then(|is_decided| Ok(learnt? && is_decided));
+            let records = self.ledger.records();
+            let is_caught_up = records.await_caught_up().await.is_ok();
+            let discarded = async {
+                self.apply_discards().await?;
+                // A ticket that a backup brings back has expired by then.
+                records.forget_discards((u64::from(self.detached.limits.result_days) + 1) * DAY_S).await
+            };
+            let swept = discarded
+                .await
+                .and(self.detached.sweep(&peers).await)
+                .map(|is_decided| is_decided && is_caught_up);
             if let Err(error) = &swept {
                 tracing::warn!(%error, "cannot delete expired or discarded results");
             }
@@ -470,7 +459,7 @@ mod tests {
     use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
     use trefoil_schema::Datum;
     use trefoil_store::{catalog, encode};
-    use trefoil_wire::{PARTIES, Policy, Revocation, Role, Service, rpc};
+    use trefoil_wire::{Endpoint, PARTIES, Policy, Role, Service, rpc};
 
     use super::*;
     use crate::ledger::tests::cluster::{Cluster, SCHEMA};
@@ -541,42 +530,6 @@ mod tests {
         assert!(error.to_string().contains("shares of the result are lost"), "{error}");
     }
 
-    #[tokio::test]
-    async fn another_party_s_discard_counts_only_if_the_researcher_has_signed_it_for_that_ticket() {
-        let cluster = Cluster::start();
-        cluster.upload(1, "first", &[1, 2]).await.unwrap();
-        let profile = |name: &str| cluster.keys.profile(Role::Researcher(name.into())).unwrap();
-        let (ada, thief, mut tickets) = (profile("ada"), profile("ada"), Vec::new());
-        for _ in 0..6 {
-            let ticket =
-                trefoil_client::query::detach(&ada, "SELECT COUNT(*) FROM visits", None).await.unwrap();
-            RetentionClient::new(&ada).unwrap().fetch(ticket, drop).await.unwrap();
-            tickets.push(ticket);
-        }
-        let mut altered = SignedTicket::new(&ada, TicketUse::Discard, tickets[4]);
-        altered.ticket = tickets[0];
-        let claims = [
-            altered,
-            SignedTicket::new(&ada, TicketUse::Discard, tickets[4]),
-            SignedTicket::new(&profile("eve"), TicketUse::Discard, tickets[2]),
-            SignedTicket::new(&thief, TicketUse::Discard, tickets[3]),
-            SignedTicket::new(&ada, TicketUse::Discard, tickets[4]),
-            SignedTicket::new(&ada, TicketUse::Fetch, tickets[5]),
-        ];
-        let cheat = open_party(&cluster, 2).await;
-        for (&ticket, claim) in tickets.iter().zip(claims) {
-            cheat.discard("ada", ticket, Some(claim.into())).await.unwrap();
-        }
-        drop(cheat);
-        let (endpoint, honest) = (cluster.ledger(0).endpoint().clone(), open_party(&cluster, 0).await);
-        endpoint.revocations().learn(vec![Revocation::new(cluster.keys.authority(0), thief.key.public())]);
-        cluster.start_node(2, "coordinator");
-        let peers = Peers::new(&endpoint);
-        eventually(async || honest.learn_discards(&peers, &endpoint).await.unwrap()).await;
-        let is_left = |&ticket: &Ticket| honest.look("ada", ticket).is_ok();
-        assert_eq!(Vec::from_iter(tickets.iter().map(is_left)), [true, true, true, true, false, true]);
-    }
-
     #[test]
     fn the_key_that_asked_counts_for_its_ticket_once_it_has_expired_but_not_if_it_was_never_certified() {
         let [cluster, other] = [(); 2].map(|()| Cluster::stopped(SCHEMA, Policy::Open));
@@ -584,13 +537,13 @@ mod tests {
         for (keys, counts) in [(&cluster.keys, true), (&other.keys, false)] {
             let ada = crate::testing::expired(keys, "ada");
             let question = Question { key: ada.key.public(), ..record().question };
-            let signed = SignedTicket::new(&ada, TicketUse::Discard, question.request.ticket());
-            assert_eq!(signed.is_for(&question, TicketUse::Discard, &endpoint, now_s()), counts);
+            let signed = SignedTicket::new(&ada, question.request.ticket());
+            assert_eq!(signed.is_for(&question, &endpoint, now_s()), counts);
         }
     }
 
     #[tokio::test]
-    async fn a_party_fetches_only_on_a_request_that_it_could_show_and_keeps_no_other_as_a_proof() {
+    async fn a_party_fetches_only_on_a_request_that_it_could_show() {
         let cluster = Cluster::start();
         cluster.upload(1, "first", &[1, 2]).await.unwrap();
         let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
@@ -598,51 +551,13 @@ mod tests {
         let client =
             rpc::Client::<_, RetentionReply>::coordinator(&Endpoint::client(&ada).unwrap(), 1, Service::Keep);
         let ask = async |request| client.call(&request, Duration::from_secs(60)).await.unwrap();
-        let signed_for = |purpose| Box::new(SignedTicket::new(&ada, purpose, ticket));
+        let eve = cluster.keys.profile(Role::Researcher("eve".into())).unwrap();
         eventually(async || {
-            let refusal = ask(RetentionRequest::Fetch(signed_for(TicketUse::Discard))).await.unwrap_err();
+            let refusal =
+                ask(RetentionRequest::Fetch(SignedTicket::new(&eve, ticket).into())).await.unwrap_err();
             refusal.to_string().contains("lacks the signature")
         })
         .await;
-        ask(RetentionRequest::Discard(signed_for(TicketUse::Fetch))).await.unwrap();
-        assert!(open_party(&cluster, 1).await.discards(vec![name_of("ada", ticket)]).is_empty());
-    }
-
-    #[tokio::test]
-    async fn nor_with_a_key_that_is_no_longer_in_force() {
-        let cluster = Cluster::start();
-        cluster.upload(1, "first", &[1, 2]).await.unwrap();
-        let profile = || cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
-        // Party 0 never certified this one, so only party 1 has reason to revoke it.
-        let mut mistaken = profile();
-        mistaken.certificates[0].clear();
-        let revocation = Revocation::new(cluster.keys.authority(1), mistaken.key.public());
-        let (ada, mut claims) = (profile(), Vec::new());
-        for signer in [crate::testing::expired(&cluster.keys, "ada"), mistaken, profile()] {
-            let ticket =
-                trefoil_client::query::detach(&ada, "SELECT COUNT(*) FROM visits", None).await.unwrap();
-            claims.push(Arc::new(SignedTicket::new(&signer, TicketUse::Discard, ticket)));
-        }
-        let endpoint = cluster.ledger(0).endpoint().clone();
-        let (honest, cheat) = (open_party(&cluster, 0).await, open_party(&cluster, 2).await);
-        for claim in &claims {
-            cheat.discard("ada", claim.ticket, Some(claim.clone())).await.unwrap();
-        }
-        drop(cheat);
-        endpoint.revocations().learn(vec![revocation]);
-        cluster.start_node(2, "coordinator");
-        let peers = Peers::new(&endpoint);
-        eventually(async || honest.learn_discards(&peers, &endpoint).await.unwrap()).await;
-        let left = Vec::from_iter(claims.iter().map(|claim| honest.look("ada", claim.ticket).is_ok()));
-        assert_eq!(left, [true, true, false]);
-    }
-
-    /// Takes the place of its coordinator.
-    async fn open_party(cluster: &Cluster, party: usize) -> Detached {
-        cluster.kill_node(party, "coordinator");
-        let [catalog, store] = ["catalog", "store"].map(|it| cluster.path(party, it).display().to_string());
-        let term = Term::win(catalog::open(&catalog).await.unwrap(), "a", Duration::from_secs(1)).await;
-        Detached::open(term.into(), &store, Retention::default()).await.unwrap()
     }
 
     #[test]

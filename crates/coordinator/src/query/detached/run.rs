@@ -22,7 +22,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, encode};
 use trefoil_wire::{Endpoint, PARTIES, Service, decode_untrusted, rpc};
 
-use super::{Discards, Record, Slot, file_of};
+use super::{Record, Slot, file_of};
 use crate::jobs::View;
 use crate::ledger::Pinned;
 use crate::query::admission::Planned;
@@ -95,11 +95,6 @@ impl Peers {
     /// How a query stands at those that answer.
     pub async fn ask(&self, label: Digest) -> [Option<Standing>; 2] {
         self.call(RetentionRequest::Standing(label)).await
-    }
-
-    /// What those that answer say has been discarded, of the queries with these names.
-    pub async fn discards(&self, names: Vec<String>) -> [Option<Discards>; 2] {
-        self.call(RetentionRequest::Discards(names)).await
     }
 
     async fn call<T: DeserializeOwned>(&self, request: RetentionRequest) -> [Option<T>; 2] {

@@ -1,5 +1,6 @@
 //! Three real parties, of which party 2 may lie, and the other two may lose their records.
 
+mod discards;
 mod inherited;
 mod leases;
 mod limits;
