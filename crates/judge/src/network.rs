@@ -31,8 +31,9 @@ impl Network {
         let network = Network::empty(trefoil, crate::SCHEMA, "--workers 2")?;
         for (hospital, files) in csv_files(schema, data) {
             let profile = format!("net/profiles/hospital-{hospital}.toml");
-            let mut arguments =
-                ["upload", "--profile", &profile, "--batch", "all"].map(str::to_owned).to_vec();
+            let mut arguments = ["upload", "--profile", &profile, "--batch", "all", "--spaces=keep"]
+                .map(str::to_owned)
+                .to_vec();
             for (table, text) in files {
                 std::fs::write(network.folder.path().join(format!("{table}.csv")), text)?;
                 arguments.push(format!("{table}={table}.csv"));

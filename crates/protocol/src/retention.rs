@@ -84,6 +84,12 @@ pub enum RetentionRequest {
     Summary,
     /// For another party: gives the next page of the [`Ballot`]s that would add to what it has.
     Ballots(Inventory),
+    /// Have my result computed again, if this party lacks it. Gives whether the query now runs here.
+    Recover(Ticket),
+    /// From another party, which lacks the result with this name: compute it again.
+    Recompute(String),
+    /// From another party, which lacks the ticket with this name: gives its record, if there is a result.
+    Record(String),
 }
 
 /// A researcher's request to fetch a result. One party can pass it on to two whose audit logs have lost it.

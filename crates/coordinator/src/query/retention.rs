@@ -22,7 +22,10 @@ impl Queries {
         while let Ok(((call, request), _held)) =
             receiver.recv_to_hold::<(u64, RetentionRequest)>(SUBMIT_TIMEOUT).await
         {
-            let is_large = matches!(request, RetentionRequest::Fetch(_) | RetentionRequest::Ballots(_));
+            let is_large = matches!(
+                request,
+                RetentionRequest::Fetch(_) | RetentionRequest::Ballots(_) | RetentionRequest::Record(_)
+            );
             let _turn = if is_large { Some(sender.turn().await) } else { None };
             let reply = match &peer.role {
                 Role::Researcher(researcher) => self.run_retention_request(researcher, request).await,
@@ -33,6 +36,10 @@ impl Queries {
                         Ok(encode(&self.ledger.records().page(&inventory)).into())
                     }
                     RetentionRequest::Standing(label) => Ok(encode(&self.detached.standing(label)).into()),
+                    RetentionRequest::Recompute(name) => {
+                        self.recompute(&name).await.map(|()| Default::default())
+                    }
+                    RetentionRequest::Record(name) => Ok(encode(&self.detached.finished(&name)).into()),
                     _ => return,
                 },
                 _ => return,
@@ -79,7 +86,10 @@ impl Queries {
         request: RetentionRequest,
     ) -> RetentionReply {
         let (ledger, detached) = (&self.ledger, &self.detached);
-        if matches!(request, RetentionRequest::StoredResult | RetentionRequest::Fetch(_)) {
+        if matches!(
+            request,
+            RetentionRequest::StoredResult | RetentionRequest::Fetch(_) | RetentionRequest::Recover(_)
+        ) {
             // An old disk may not know that a result is discarded, or its study withdrawn.
             ledger.records().await_caught_up().await?;
             self.apply_discards().await?;
@@ -100,12 +110,15 @@ impl Queries {
                 encode(&detached.look(researcher, ticket)?)
             }
             RetentionRequest::Fetch(signed) => encode(&self.fetch(researcher, signed).await?),
+            RetentionRequest::Recover(ticket) => encode(&self.recover(researcher, ticket).await?),
             RetentionRequest::Clock => encode(&ledger.clock().now_s()),
             RetentionRequest::Waiting
             | RetentionRequest::ReleaseResult(..)
             | RetentionRequest::Summary
             | RetentionRequest::Ballots(_)
             | RetentionRequest::Withdrawals
+            | RetentionRequest::Recompute(_)
+            | RetentionRequest::Record(_)
             | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }
