@@ -22,7 +22,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, encode};
 use trefoil_wire::{Endpoint, PARTIES, Service, decode_untrusted, rpc};
 
-use super::{Detached, Discards, Record, Slot, file_of};
+use super::{Detached, Record, Slot, file_of};
 use crate::audit::{Audit, now_s};
 use crate::jobs::View;
 use crate::ledger::Pinned;
@@ -108,11 +108,6 @@ impl Peers {
     /// How a query stands at those that answer.
     pub async fn ask(&self, label: Digest) -> [Option<Standing>; 2] {
         self.call(RetentionRequest::Standing(label)).await
-    }
-
-    /// What those that answer say has been discarded, of the queries with these names.
-    pub async fn discards(&self, names: Vec<String>) -> [Option<Discards>; 2] {
-        self.call(RetentionRequest::Discards(names)).await
     }
 
     /// Asks one of them to compute a result again. Returns why, if it never will.
