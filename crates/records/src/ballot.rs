@@ -30,7 +30,8 @@ impl Proposal {
     /// Signs as the holder of `profile`.
     pub fn new(record: &Record, profile: &Profile) -> Self {
         let (bytes, certificates) = (record.to_bytes(), profile.certificates.clone());
-        let (key, signature) = (profile.key.public(), profile.key.sign(AUTHOR_CONTEXT, &bytes));
+        let signature = profile.key.sign(AUTHOR_CONTEXT, &signed_by_author(&bytes, &certificates));
+        let key = profile.key.public();
         Self { bytes, authorship: Some(Authorship { key, certificates, signature }) }
     }
 
@@ -54,8 +55,15 @@ impl Proposal {
 
     /// The key that has signed it, if one has. Its certificates are not checked here.
     pub fn verify_authorship(&self) -> Option<&Authorship> {
-        self.authorship.as_ref().filter(|it| it.key.verifies(AUTHOR_CONTEXT, &self.bytes, &it.signature))
+        self.authorship.as_ref().filter(|it| {
+            it.key.verifies(AUTHOR_CONTEXT, &signed_by_author(&self.bytes, &it.certificates), &it.signature)
+        })
     }
+}
+
+/// The certificates are part of the id. If they were not signed, anybody could make new records of an old one.
+fn signed_by_author(bytes: &[u8], certificates: &[String; PARTIES]) -> Vec<u8> {
+    postcard::to_stdvec(&(bytes, certificates)).expect("plain data always encodes")
 }
 
 /// A party's signature on a [`RecordId`].

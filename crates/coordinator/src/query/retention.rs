@@ -65,6 +65,7 @@ impl Queries {
 
     pub(super) async fn vote(&self, author: Author, proposal: Proposal) -> Result<SignedVote, Failure> {
         let records = self.ledger.records();
+        records.await_revocations().await?;
         let proposal = records.authorize(&author, proposal)?;
         match (&author, &proposal.record().body) {
             (Author::Researcher(researcher), &Body::Keep { snapshot, until_s, .. }) => {

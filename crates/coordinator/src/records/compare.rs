@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::{join_all, join3};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -24,13 +25,21 @@ pub(super) const PAGE_BALLOTS: usize = 64;
 const PAGE_IDS: usize = 4096;
 const PAGE_PAUSE: Duration = Duration::from_millis(20);
 
-/// The clocks of the next party and of the one after it, at the last complete comparison with each.
 #[derive(Default)]
-pub(super) struct Peers(watch::Sender<[Option<u64>; 2]>);
+pub(super) struct Peers {
+    /// Those of the next party and of the one after it, at the last complete comparison with each.
+    clocks: watch::Sender<[Option<u64>; 2]>,
+    have_told_revocations: watch::Sender<bool>,
+}
 
 impl Peers {
+    /// Until both have, a key that seems to be in force may have been revoked since this party's disk was copied.
+    pub fn have_told_revocations(&self) -> bool {
+        *self.have_told_revocations.borrow()
+    }
+
     fn earlier_clock_s(&self) -> u64 {
-        let [one, other] = *self.0.borrow();
+        let [one, other] = *self.clocks.borrow();
         one.min(other).unwrap_or(0)
     }
 }
@@ -60,15 +69,23 @@ impl Records {
 
     /// Returns once this party has compared its records with both others' since it started.
     pub(crate) async fn await_caught_up(&self) -> Result<(), Failure> {
-        let mut clocks = self.peers.0.subscribe();
+        let mut clocks = self.peers.clocks.subscribe();
         let caught_up = timeout(CATCH_UP_TIMEOUT, clocks.wait_for(|clocks| !clocks.contains(&None))).await;
         let why = "it has yet to compare its records with both other parties'";
         caught_up.map(drop).map_err(|_| Failure::Unavailable(why.into()))
     }
 
+    /// Must return before a client's key is judged.
+    pub(crate) async fn await_revocations(&self) -> Result<(), Failure> {
+        let mut told = self.peers.have_told_revocations.subscribe();
+        let told = timeout(CATCH_UP_TIMEOUT, told.wait_for(|&told| told)).await;
+        let why = "it has yet to hear from both other parties which keys are revoked";
+        told.map(drop).map_err(|_| Failure::Unavailable(why.into()))
+    }
+
     /// A time that has come by this party's clock and by another's. So one clock that is ahead ends no term.
     pub(crate) fn seconded_time_s(&self) -> u64 {
-        self.peers.0.borrow().iter().flatten().max().map_or(u64::MAX, |&it| it).min(self.clock.now_s())
+        self.peers.clocks.borrow().iter().flatten().max().map_or(u64::MAX, |&it| it).min(self.clock.now_s())
     }
 
     /// The time by this party's clock, unless both others say that it is later.
@@ -82,7 +99,12 @@ impl Records {
     }
 
     pub(crate) async fn keep_comparing(&self) -> Infallible {
-        futures::future::join(self.keep_comparing_with(0), self.keep_comparing_with(1)).await.0
+        let learn = async {
+            let others = (0..PARTIES).filter(|&party| party != self.endpoint.party());
+            join_all(others.map(|party| self.endpoint.learn_revocations(party))).await;
+            self.peers.have_told_revocations.send_replace(true);
+        };
+        join3(self.keep_comparing_with(0), self.keep_comparing_with(1), learn).await.0
     }
 
     pub(super) fn peer(&self, index: usize) -> Peer {
@@ -93,13 +115,20 @@ impl Records {
     async fn keep_comparing_with(&self, index: usize) -> Infallible {
         let (peer, mut compared) = (self.peer(index), None);
         loop {
+            let judges_keys = self.peers.have_told_revocations();
             let clock_s = self.compare(&peer, &mut compared).await;
             self.store_all().await;
             match &clock_s {
-                Ok(clock_s) => self.peers.0.send_modify(|clocks| clocks[index] = Some(*clock_s)),
+                // It may have passed over endings that have only their authors' signatures.
+                Ok(_) if !judges_keys => {
+                    compared = None;
+                    _ = timeout(PERIOD, self.await_revocations()).await;
+                    continue;
+                }
+                Ok(clock_s) => self.peers.clocks.send_modify(|clocks| clocks[index] = Some(*clock_s)),
                 Err(failure) => tracing::debug!(%failure, "cannot compare records"),
             }
-            let has_compared = self.peers.0.borrow()[index].is_some();
+            let has_compared = self.peers.clocks.borrow()[index].is_some();
             sleep(if has_compared { PERIOD } else { RETRY_PAUSE }).await;
         }
     }

@@ -14,13 +14,15 @@ use serde::{Deserialize, Serialize};
 use trefoil_node::CoordinatorConfig;
 use trefoil_protocol::retention::is_in_force;
 use trefoil_records::{
-    Author, AuthorKey, Ballot, MAX_RECORDS_EACH, Proposal, Record, RecordId, RecordSet, SignedVote, State,
+    Author, AuthorKey, Ballot, Body, MAX_RECORDS_EACH, Proposal, Record, RecordId, RecordSet, SignedVote,
+    State, Vote,
 };
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Merge, Mirrored, StoreError};
 use trefoil_wire::{Endpoint, PrivateKey};
 
+use crate::audit::DAY_S;
 use crate::clock::Clock;
 use crate::legacy::Inheritance;
 
@@ -42,6 +44,7 @@ pub struct Records {
     endpoint: Endpoint,
     key: PrivateKey,
     clock: Clock,
+    max_lease_days: u32,
     inheritance: Inheritance,
     stored: Mirrored<StoredBallot>,
     known: Mutex<Known>,
@@ -87,6 +90,7 @@ impl Records {
             key: own.signing_key.clone(),
             inheritance: Inheritance::read(&term, store, clock.now_s()).await?,
             clock,
+            max_lease_days: own.retention.snapshot_days,
             stored: Mirrored::open(term, store, PREFIX).await?,
             known: Mutex::new(Known { set, ballots, unstored, state, fingerprint }),
             peers: compare::Peers::default(),
@@ -168,14 +172,21 @@ impl Records {
 
     /// Takes as much as the rules allow of what anybody shows.
     fn take(&self, ballots: Vec<Ballot>) {
-        let network = self.endpoint.network();
+        let (network, judges_keys) = (self.endpoint.network(), self.peers.have_told_revocations());
         let ballots = Vec::from_iter(ballots.into_iter().map(|ballot| ballot.verified(network)));
         let known = &mut *self.known.lock();
         let mut has_changed = false;
         for ballot in ballots {
             let (proposal, id, shown) = (&ballot.proposal, ballot.proposal.id(), ballot.votes(network));
             let Some(record) = proposal.record() else { continue };
-            let taken = known.set.judge(id, &record, shown, || self.author_key(proposal, &record));
+            if self.claims_too_long(&record) && shown.0[self.endpoint.party()] != Vote::Present {
+                continue;
+            }
+            let author_key = || match self.author_key(proposal, &record) {
+                AuthorKey::InForce if !judges_keys => AuthorKey::Lapsed,
+                worth => worth,
+            };
+            let taken = known.set.judge(id, &record, shown, author_key);
             if let Some(votes) = taken.filter(|votes| votes.add_to(known.set.votes(id))) {
                 self.insert(known, record, ballot.limited_to(votes, network));
                 has_changed = true;
@@ -184,6 +195,12 @@ impl Records {
         if has_changed {
             self.settle(known);
         }
+    }
+
+    /// Nobody can release a lease that a party has made up under a false name, so it must run out. A day is for the clocks.
+    fn claims_too_long(&self, record: &Record) -> bool {
+        let latest_s = self.latest_time_s().saturating_add((u64::from(self.max_lease_days) + 1) * DAY_S);
+        record.is_inherited() && matches!(record.body, Body::Keep { until_s, .. } if until_s > latest_s)
     }
 
     fn author_key(&self, proposal: &Proposal, Record { author, .. }: &Record) -> AuthorKey {

@@ -15,7 +15,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_protocol::audit::{Ending, Question};
-use trefoil_protocol::job::Outcome;
+use trefoil_protocol::job::{JobError, Outcome};
 use trefoil_protocol::query::{Admission, MAX_OUTAGE, Progress, Refusal};
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest, Standing};
 use trefoil_store::upload::Failure;
@@ -338,16 +338,11 @@ impl Queries {
         self.jobs.detach(admission.job);
         loop {
             let stored = self.lineages(run);
-            let is_stored = |outcome: &Outcome| stored.contains(&outcome.lineage);
-            let is_news =
-                |view: &View| view.ended.as_ref().is_some_and(|ended| !ended.as_ref().is_ok_and(is_stored));
-            let next = async { view.wait_for(is_news).await.ok().and_then(|view| view.ended.clone()) };
-            let outcome =
-                match timeout(if stored.is_empty() { Duration::MAX } else { MAX_OUTAGE }, next).await {
-                    Ok(Some(Ok(outcome))) if stored.len() < MAX_LINEAGES => outcome,
-                    Ok(Some(Err(error))) => return error.into(),
-                    _ => return Failure::Refused("the parties have stored no result in common".into()),
-                };
+            let outcome = match next_ending(&mut view, &stored).await {
+                Some(Ok(outcome)) if stored.len() < MAX_LINEAGES => outcome,
+                Some(Err(error)) => return error.into(),
+                _ => return Failure::Refused("the parties have stored no result in common".into()),
+            };
             let deadline = Instant::now() + MAX_OUTAGE;
             while let Err(failure) = self.store(run, admission, &outcome).await {
                 tracing::warn!(%failure, "cannot store a detached query's result");
@@ -368,5 +363,45 @@ impl Queries {
         self.detached.result_store.put(&file_of(name, Some(&lineage)), shares).await?;
         self.audit.end_detached(record.question.identity(), Ending::Stored).await?;
         Ok(self.detached.update(name, record.label, |slot| slot.lineages.push(lineage)).await?)
+    }
+}
+
+/// Waits for the job to end in a new way. Once an outcome is `stored`, it waits only while the job gets on.
+async fn next_ending(
+    view: &mut watch::Receiver<View>,
+    stored: &[Digest],
+) -> Option<Result<Outcome, JobError>> {
+    let is_stored = |outcome: &Outcome| stored.contains(&outcome.lineage);
+    let is_news = |view: &View| view.ended.as_ref().is_some_and(|ended| !ended.as_ref().is_ok_and(is_stored));
+    let (patience, mut furthest) = (if stored.is_empty() { Duration::MAX } else { MAX_OUTAGE }, 0);
+    loop {
+        let next = view.wait_for(|view| is_news(view) || view.tasks.0 > furthest);
+        let view = timeout(patience, next).await.ok()?.ok()?;
+        if is_news(&view) {
+            return view.ended.clone();
+        }
+        furthest = view.tasks.0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// K1233.
+    #[tokio::test(start_paused = true)]
+    async fn a_party_that_has_its_result_stays_in_a_long_job_unless_that_stalls() {
+        for (tasks, is_waited_for) in [([1, 2, 3, 4], true), ([1, 0, 1, 0], false)] {
+            let (job, mut view) = watch::channel(View::default());
+            let work = async {
+                for done in tasks {
+                    job.send_modify(|view| view.tasks.0 = done);
+                    sleep(MAX_OUTAGE / 3).await;
+                }
+                job.send_modify(|view| view.ended = Some(Err(JobError::Unavailable(String::new()))));
+            };
+            let (ending, ()) = join(next_ending(&mut view, &[Digest::default()]), work).await;
+            assert_eq!(ending.is_some(), is_waited_for);
+        }
     }
 }

@@ -56,6 +56,7 @@ async fn one_party_cannot_hide_a_release_from_another_that_has_missed_it() {
         let proposal = records.authorize(&Author::Researcher("ada".into()), propose(&ada, body)).unwrap();
         records.vote(proposal, |_| Ok(())).await.unwrap();
     };
+    let liar = cluster.ledger(LIAR).endpoint().clone();
     [0, LIAR].into_iter().for_each(|party| cluster.kill_party(party));
     vote_alone(1, release).await;
     // It comes only after a later request, and a restart.
@@ -64,6 +65,10 @@ async fn one_party_cannot_hide_a_release_from_another_that_has_missed_it() {
     cluster.await_first_coordinators_of(&[0]);
     vote_alone(0, Body::EndLeases { snapshot: 9, leases: vec![] }).await;
     cluster.start_party(1);
+    // Party 2 says which keys are revoked, and nothing else.
+    let listener =
+        tokio::net::TcpListener::bind(&cluster.network.parties[LIAR].coordinators[0]).await.unwrap();
+    tokio::spawn(async move { liar.listen(listener, async |_, _| ()).await });
     eventually(async || is_saved(&cluster) == [false; 2]).await;
 }
 

@@ -53,7 +53,7 @@ async fn a_revoked_key_ends_nothing_at_a_party_whose_disk_is_older_than_the_revo
     }
 }
 
-/// L1232.
+/// K1232.
 #[tokio::test]
 async fn one_party_s_claim_saves_files_for_no_longer_than_a_lease_could() {
     let (cluster, ..) = start().await;
