@@ -82,6 +82,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [parameters](parameters.md): typing `$1` by the planner's rules, in PostgreSQL's order.
 - [kept-and-detached](kept-and-detached.md): snapshots that are kept for a paper, and results that wait as shares.
 - [certified-records](certified-records.md): all three sign before an event counts, and records end each other by name.
+- [review-of-records-and-results](review-of-records-and-results.md): what a second reader broke in them, and what held.
 - [console](console.md): a page with no build step, and a cohort builder whose SQL never sorts.
 
 ## Testing and review
