@@ -147,7 +147,7 @@ fn a_renewal_keeps_limits_and_approvals() {
         &site
             .read("a")
             .replace("exceptions]\n", "exceptions]\nada = 0\n")
-            .replace("snapshots = 4", "snapshots = 1"),
+            .replace("retention]\n", "retention]\nsnapshots = 1\n"),
     );
     site.ok(settings);
     assert!(

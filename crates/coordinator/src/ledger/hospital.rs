@@ -55,6 +55,8 @@ struct Transfer {
     pending: Digest,
     wanted: HashSet<ObjectId>,
     begun: HashMap<ObjectId, (Vec<u8>, OwnedSemaphorePermit)>,
+    /// Whether the store has refused one. The parts that were on their way then fail for the same reason.
+    is_refused: bool,
 }
 
 impl Drop for UploadSession {
@@ -130,8 +132,12 @@ impl UploadSession {
         if is_arriving {
             let missing = self.lacking(batch).await?;
             let wanted = missing.iter().copied().collect();
-            *self.transfer.lock() =
-                Some(Transfer { pending: pending.digest(), wanted, begun: HashMap::new() });
+            *self.transfer.lock() = Some(Transfer {
+                pending: pending.digest(),
+                wanted,
+                begun: HashMap::new(),
+                is_refused: false,
+            });
             if !missing.is_empty() {
                 return Ok(Reply::Missing(missing));
             }
@@ -212,11 +218,12 @@ impl UploadSession {
         let object = object.ok_or_else(|| Failure::Refused(format!("{id} does not match its commitment")))?;
         if let Err(error) = self.ledger.parts.shares.put(id.folder, &object).await {
             tracing::warn!(%error, "cannot store an upload");
+            self.transfer.lock().iter_mut().for_each(|transfer| transfer.is_refused = true);
             self.ledger.note_lack_of_room();
             if self.ledger.intake.drop_if_arriving(&pending) {
                 self.ledger.discard(id.folder).await?;
             }
-            return Err(Failure::Unavailable("its store refuses the shares, and may be full".into()));
+            return Err(store_refuses());
         }
         self.ledger.lost.lock().remove(&id);
         Ok(())
@@ -232,6 +239,9 @@ impl UploadSession {
         let mut transfer = self.transfer.lock();
         let transfer =
             transfer.as_mut().filter(|it| it.wanted.contains(&part.object)).ok_or_else(unexpected)?;
+        if transfer.is_refused {
+            return Err(store_refuses());
+        }
         self.ledger.intake.touch(&transfer.pending).ok_or_else(unexpected)?;
         let (mut bytes, turn) = transfer
             .begun
@@ -361,6 +371,10 @@ impl UploadSession {
         };
         Ok(Reply::Receipts(receipts.into_iter().map(listed).collect()))
     }
+}
+
+fn store_refuses() -> Failure {
+    Failure::Unavailable("its store refuses the shares, and may be full".into())
 }
 
 /// A request may have to wait, and by then it no longer counts against its connection's room. Decoded, it can also be many
