@@ -33,3 +33,16 @@ The library reads `2024111` as 1 November, so where numbers touch they must have
 | compare neighbours while the runs are merged | rows are sorted by patient, and not by the key |
 | a hash set in memory | over 16 GB for the largest batch |
 | **128-bit hashes on 256 piles in the encrypted spool** | chosen. 40 bytes a row on disk, and a 256th of the keys in memory |
+
+## Cost
+
+Seconds for `upload --check` of `trefoil synth`'s encounters: the range of three alternating runs, on a loaded machine. `e31de846` was a release build. The new one had only the client, the schema and `ingest` fully optimised.
+
+| | `e31de846` | now | now, with a `PRIMARY KEY` |
+| --- | --- | --- | --- |
+| 1,000 rows, CSV | 0.027 | 0.039 to 0.042 | 0.039 to 0.044 |
+| 2 million, CSV | 2.3 to 3.3 | 4.0 to 4.2 | 4.2 to 5.3 |
+| 2 million, gzip | refused | 2.6 to 4.4 | 3.3 to 5.1 |
+| 2 million, Parquet | 0.7 to 1.0 | 1.0 to 1.7 | 1.7 to 2.7 |
+
+The checksum for stale exports is 17% of the time for Parquet. Hashing each column's name only once, a short cut for integers and some inlining together gained nothing that showed through the noise, and were left out. Reading uses one core.
