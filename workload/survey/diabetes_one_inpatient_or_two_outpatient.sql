@@ -1,0 +1,6 @@
+-- How many people have one inpatient or two outpatient diabetes diagnoses?
+-- weight: 16
+SELECT COUNT(*) AS n FROM (
+  SELECT patient_id FROM encounters WHERE dx_group = 309 GROUP BY patient_id
+  HAVING SUM(CASE WHEN enc_type = 'IP' THEN 1 ELSE 0 END) >= 1
+      OR COUNT(DISTINCT CASE WHEN enc_type IN ('AV', 'TH', 'ED') THEN admit_date END) >= 2) c;
