@@ -180,7 +180,7 @@ impl Conversation {
 
     async fn call(&self, request: &Request, timeout: Duration) -> Result<Reply, Failure> {
         let reply = self.client.call(request, timeout).await.map_err(|error| match request {
-            Request::Announce | Request::List(_) => Failure::from(error),
+            Request::Announce | Request::List(_) | Request::TableMacs(_) => Failure::from(error),
             // Anybody on the link can refuse a connection, and an earlier one may have carried the change.
             _ => Failure::Unavailable(error.to_string()),
         });
