@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use trefoil_protocol::approval::Basis;
-use trefoil_protocol::sandbox;
 use trefoil_protocol::status::Status;
+use trefoil_sandbox as sandbox;
+use trefoil_sandbox::permit::{Permit, basis_of};
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
 
@@ -86,7 +86,7 @@ pub async fn run_on(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result
     let cores = statuses.iter().map(cores_of).min().unwrap_or(0);
     let (Description { snapshot, sizes, .. }, schema) = SchemaClient::new(endpoint).snapshot(pinned).await?;
     let researcher = if let Role::Researcher(name) = &profile.role { name.as_str() } else { "" };
-    let permit = Basis::of(profile, sql).permit(&profile.network.policy, researcher, sql)?;
+    let permit = Permit::of(&basis_of(profile, sql), &profile.network.policy, researcher, sql)?;
     let (sql, links) = (sql.to_owned(), profile.network.links);
     let schema = schema.version.schema.clone();
     let explanation = sandbox::run(&Explain { schema, sizes, sql, permit, links }).await?;

@@ -6,13 +6,13 @@ use serde::{Deserialize, Serialize};
 use trefoil_gates::rows::RowOp;
 use trefoil_gates::{Graph, Stage};
 use trefoil_plan::{Operator, Query as Plan};
-use trefoil_protocol::approval::Permit;
 use trefoil_protocol::job::Class;
-use trefoil_protocol::planning::plan;
 use trefoil_protocol::query::Refusal;
-use trefoil_protocol::sandbox::{Limits, Work};
 use trefoil_protocol::summary::GraphSummary;
 use trefoil_protocol::work::PLACING_FLIGHTS;
+use trefoil_sandbox::permit::Permit;
+use trefoil_sandbox::planning::plan;
+use trefoil_sandbox::{Limits, Work};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_wire::Links;
 

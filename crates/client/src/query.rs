@@ -17,6 +17,7 @@ use trefoil_protocol::query::{
     Admission, Ask, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal, Reply, Request, odd_one_out,
 };
 use trefoil_protocol::retention::{RetentionRequest, Ticket};
+use trefoil_sandbox::permit::basis_of;
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
@@ -119,7 +120,7 @@ pub async fn run(
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
     let (mut submission, admission) =
-        submit(profile, sql, Basis::of(profile, sql), pinned, &mut progress).await?;
+        submit(profile, sql, basis_of(profile, sql), pinned, &mut progress).await?;
     loop {
         if let Some(outcomes) = submission.outcomes() {
             return Answer::of(&admission, outcomes);
@@ -130,7 +131,7 @@ pub async fn run(
 
 /// Starts a query as [`run`] does, and leaves it to the parties. [`crate::retention::RetentionClient::fetch`] gets its result.
 pub async fn detach(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Ticket, QueryError> {
-    detach_on(Basis::of(profile, sql), profile, sql, pinned).await
+    detach_on(basis_of(profile, sql), profile, sql, pinned).await
 }
 
 /// Detaches a query whose result stays in shares until a steward releases it.

@@ -12,7 +12,7 @@ use trefoil_client::query::{self, Progress};
 use trefoil_client::schema::SchemaClient;
 use trefoil_client::upload::Failure;
 use trefoil_operators::{Heading, Kind, Rows};
-use trefoil_protocol::planning::ZoneUse;
+use trefoil_sandbox::planning::ZoneUse;
 use trefoil_schema::{Datum, Schema};
 use trefoil_wire::{Endpoint, Profile};
 

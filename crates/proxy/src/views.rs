@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_client::notes::Notes;
 use trefoil_operators::Heading;
-use trefoil_protocol::planning::{Describe, ZoneUse};
-use trefoil_protocol::sandbox;
+use trefoil_sandbox as sandbox;
+use trefoil_sandbox::planning::{Describe, ZoneUse};
 use trefoil_schema::Schema;
 
 use crate::error::{BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use regex_lite::Regex;
 use trefoil_operators::Rows;
-use trefoil_protocol::planning::ZoneUse;
+use trefoil_sandbox::planning::ZoneUse;
 use trefoil_schema::Datum;
 
 use crate::error::{BAD_QUERY, Error};

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use trefoil_client::explain::Explain;
 use trefoil_coordinator::Compile;
-use trefoil_protocol::planning::Describe;
-use trefoil_protocol::sandbox::{self, COMMAND, Work, serve};
+use trefoil_sandbox::planning::Describe;
+use trefoil_sandbox::{self as sandbox, COMMAND, Work, serve};
 
 /// Has all planning done in copies of this program.
 pub fn enable() -> std::io::Result<()> {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use trefoil_client::retention::{RetentionClient, Waiting};
-use trefoil_protocol::approval;
+use trefoil_sandbox::permit;
 use trefoil_wire::{Approval, Budget, Profile, Role, Terms, Withdrawal};
 
 use crate::failure::{Blame, Failure};
@@ -150,7 +150,7 @@ pub fn approvals(command: Approvals) -> Result<(), Failure> {
         Approvals::List(_) => {
             let row = |approval: &Approval| {
                 let Terms { study, steward, template, until_s, budget, .. } = &approval.terms;
-                let state = approval::check(approval, rules, researcher, None)
+                let state = permit::check(approval, rules, researcher, None)
                     .map_or_else(|why| why.to_string(), |()| moment(*until_s));
                 let bits = format!("{} / {}", budget.query_bits, budget.day_bits);
                 vec![
@@ -167,7 +167,7 @@ pub fn approvals(command: Approvals) -> Result<(), Failure> {
         }
         Approvals::Add { file, .. } => {
             let approval: Approval = files::read_toml(file)?;
-            approval::check(&approval, rules, researcher, None).or_bad_input(file.display())?;
+            permit::check(&approval, rules, researcher, None).or_bad_input(file.display())?;
             profile.approvals.retain(|known| *known != approval);
             profile.approvals.push(approval);
         }

@@ -9,8 +9,8 @@ use std::process::{Child, Stdio};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use support::{Ended, Network, SCHEMA, eventually};
-use trefoil_protocol::planning::Describe;
-use trefoil_protocol::sandbox::{self, Limits, Stopped};
+use trefoil_sandbox::planning::Describe;
+use trefoil_sandbox::{self as sandbox, Limits, Stopped};
 use trefoil_schema::Schema;
 
 const COUNT: &str = "SELECT COUNT(*) FROM visits";

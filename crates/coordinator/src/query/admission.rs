@@ -5,10 +5,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trefoil_protocol::approval::{Basis, Permit};
 use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Output, Proof, Question};
 use trefoil_protocol::query::{Admission, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal};
 use trefoil_protocol::status::PlanningTerms;
+use trefoil_sandbox::permit::Permit;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 
@@ -92,7 +92,7 @@ impl Queries {
         tracing::info!(researcher = query.researcher, query = ?query.label, text_bytes = query.request.sql.len(), "asked");
         *query.trail.lock() = Some(trail.clone());
         let permit =
-            if self.is_taken_over(query, trail.question()) { Basis::permit_again } else { Basis::permit };
+            if self.is_taken_over(query, trail.question()) { Permit::of_admitted } else { Permit::of };
         let permit = permit(&query.basis, &self.policy_in_force(), &query.researcher, &query.request.sql)?;
         let planned = self.plan(query, snapshot, permit, MAX_WAIT).await?;
         // One party's refusal then costs nothing at the others.
@@ -158,6 +158,8 @@ impl Query {
 
 #[cfg(test)]
 mod tests {
+    use trefoil_protocol::approval::Basis;
+
     use trefoil_protocol::query::Request;
     use trefoil_store::catalog::{self, Term};
 

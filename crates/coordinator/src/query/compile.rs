@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use trefoil_plan::{Query as Plan, ResultLayout};
-use trefoil_protocol::approval::Permit;
 use trefoil_protocol::job::{Class, JobSpec, Sink};
-use trefoil_protocol::planning::{check_newest, plan};
 use trefoil_protocol::query::Refusal;
-use trefoil_protocol::sandbox::{Limits, Work};
+use trefoil_sandbox::permit::Permit;
+use trefoil_sandbox::planning::{check_newest, plan};
+use trefoil_sandbox::{Limits, Work};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Dataset, Digest, Manifest};

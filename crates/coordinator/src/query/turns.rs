@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::timeout;
 use trefoil_protocol::query::Refusal;
-use trefoil_protocol::sandbox::{self, Limits, Stopped, Work};
+use trefoil_sandbox::{self as sandbox, Limits, Stopped, Work};
 use trefoil_store::upload::Failure;
 
 const SMALL_LIMITS: Limits = Limits { memory_bytes: 128 << 20, processor_s: 3 };

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use trefoil_client::query::{for_release, run};
 use trefoil_client::retention::RetentionClient;
-use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{Output, Proof, Question};
 use trefoil_protocol::query::{Ask, Confirmation, Offer, Reading, Refusal, Reply, Request};
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
+use trefoil_sandbox::permit::basis_of;
 use trefoil_store::Digest;
 use trefoil_wire::{
     Channel, Endpoint, PARTIES, Party, Policy, Profile, Revocation, Service, Withdrawal, rpc,
@@ -50,7 +50,7 @@ impl Offered {
         channel.sender.post(&Ask::Submit(
             request.clone(),
             request.sign(&profile.key),
-            Basis::of(profile, COUNT),
+            basis_of(profile, COUNT),
             Proof::new(profile, &asked, None, times_s()).into(),
         ));
         loop {

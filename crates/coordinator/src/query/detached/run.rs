@@ -18,6 +18,7 @@ use trefoil_protocol::audit::{Ending, Question};
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, MAX_OUTAGE, Progress, Refusal};
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest, Standing};
+use trefoil_sandbox::permit::Permit;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, encode};
 use trefoil_wire::{Endpoint, PARTIES, Service, decode_untrusted, rpc};
@@ -263,8 +264,12 @@ impl Queries {
             snapshot.clone().ok_or_else(|| Failure::Unavailable("its snapshot is not in the log".into()))?;
         let query =
             Query::new(run.record.label, researcher, request, run.record.basis.clone(), (key, signature));
-        let permit =
-            query.basis.permit_again(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
+        let permit = Permit::of_admitted(
+            &query.basis,
+            &self.policy_in_force(),
+            &query.researcher,
+            &query.request.sql,
+        )?;
         // Nobody is there to ask it again, so it waits its turn for as long as that takes.
         let planned = self.plan(&query, pinned, permit, Duration::MAX).await?;
         self.check_charge(run, &planned).await?;

@@ -7,15 +7,15 @@ use quote::ToTokens;
 use syn::visit_mut::VisitMut;
 use trefoil_ingest::Source;
 use trefoil_plan::Disclosure;
-use trefoil_protocol::approval::Permit;
-use trefoil_protocol::planning::{STACK_BYTES, plan};
+use trefoil_sandbox::permit::Permit;
+use trefoil_sandbox::planning::{STACK_BYTES, plan};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::Digest;
 use trefoil_wire::{Links, PROTOCOL_VERSION};
 
 /// The crates that define what nodes and clients send each other.
-const CRATES: [&str; 9] =
-    ["coordinator", "gates", "mpc", "operators", "protocol", "schema", "store", "wire", "worker"];
+const CRATES: [&str; 10] =
+    ["coordinator", "gates", "mpc", "operators", "protocol", "sandbox", "schema", "store", "wire", "worker"];
 
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")

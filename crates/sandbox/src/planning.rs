@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 use trefoil_operators::Heading;
 pub use trefoil_plan::ZoneUse;
 use trefoil_plan::{CostModel, Options, PlanError, Query as Plan};
+use trefoil_protocol::query::Refusal;
 use trefoil_schema::{Schema, Sizes};
 use trefoil_wire::Links;
 
-use crate::approval::Permit;
-use crate::query::Refusal;
-use crate::sandbox::Work;
+use crate::Work;
+use crate::permit::Permit;
 
 /// Planners recurse over the query. Only the pages that are touched take memory.
 pub const STACK_BYTES: usize = 256 << 20;

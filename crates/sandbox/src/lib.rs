@@ -5,6 +5,9 @@
 //! one [`Work`] from its standard input and writes the result to its standard output. It ends as soon as its input
 //! is closed, and so cannot outlive its parent.
 
+pub mod permit;
+pub mod planning;
+
 use std::io::{self, Read, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
@@ -16,12 +19,12 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
+use trefoil_protocol::query::Refusal;
 use trefoil_schema::Sizes;
 use trefoil_store::upload::Failure;
 use trefoil_store::{decode, encode};
 
 use crate::planning::STACK_BYTES;
-use crate::query::Refusal;
 
 /// The child's first argument. The second is [`Work::NAME`].
 pub const COMMAND: &str = "plan";

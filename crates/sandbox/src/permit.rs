@@ -1,0 +1,136 @@
+//! What the basis of a query allows. Each party works this out from public facts.
+
+use serde::{Deserialize, Serialize};
+use trefoil_plan::Disclosure;
+use trefoil_policy::template;
+use trefoil_protocol::approval::Basis;
+use trefoil_store::upload::Failure;
+use trefoil_wire::{Approval, Budget, Policy, Profile, Role, Rules, Terms, Zeros};
+
+/// The study under which the audit log lists a result that waits for release. No real study has a space in its name.
+const FOR_RELEASE: &str = "for release";
+
+/// What one query is allowed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Permit {
+    /// The checks that it is compiled with. An open network has none.
+    pub disclosure: Option<Disclosure>,
+    /// An open network has none. Nor has a result that waits for release, since the steward is shown its size.
+    pub budget: Option<Budget>,
+    /// For the audit log.
+    pub study: Option<String>,
+}
+
+/// Why an approval does not allow a query.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unapproved {
+    /// It is forged, or its steward has left.
+    #[error("no steward of this network has signed it")]
+    NotSigned,
+    /// It is somebody else's.
+    #[error("it is for the researcher {0}")]
+    OtherResearcher(String),
+    /// Its time is over.
+    #[error("it has expired; ask the steward for a new one")]
+    Expired,
+    /// The text is not its template.
+    #[error("it is for another query")]
+    OtherQuery,
+}
+
+/// An approval in the profile that allows `sql`, if there is one. One for this very query goes before a study.
+pub fn basis_of(profile: &Profile, sql: &str) -> Basis {
+    let (Some(rules), Role::Researcher(researcher)) = (profile.network.policy.rules(), &profile.role) else {
+        return Basis::SelfService;
+    };
+    let fitting = profile.approvals.iter().filter(|it| check(it, rules, researcher, Some(sql)).is_ok());
+    let best = fitting.max_by_key(|approval| approval.terms.template.is_some());
+    best.map_or(Basis::SelfService, |approval| Basis::Approval(Box::new(approval.clone())))
+}
+
+impl Permit {
+    /// What `researcher` may do with `sql` on this `basis`.
+    pub fn of(basis: &Basis, policy: &Policy, researcher: &str, sql: &str) -> Result<Permit, Failure> {
+        Permit::at(basis, policy, researcher, sql, now_s())
+    }
+
+    /// The same for a query that has been admitted already, and runs on though its approval has expired since.
+    pub fn of_admitted(
+        basis: &Basis,
+        policy: &Policy,
+        researcher: &str,
+        sql: &str,
+    ) -> Result<Permit, Failure> {
+        Permit::at(basis, policy, researcher, sql, 0)
+    }
+
+    fn at(
+        basis: &Basis,
+        policy: &Policy,
+        researcher: &str,
+        sql: &str,
+        time_s: u64,
+    ) -> Result<Permit, Failure> {
+        let Some(rules) = policy.rules() else { return Ok(Permit::default()) };
+        let approved =
+            Disclosure { shows_zeros: rules.zeros != Zeros::Nobody, ..Disclosure::approved(rules.min_cell) };
+        Ok(match basis {
+            Basis::SelfService => {
+                let shows_zeros = rules.zeros == Zeros::Everybody;
+                let disclosure = Disclosure { shows_zeros, ..Disclosure::self_service(rules.min_cell) };
+                Permit { disclosure: Some(disclosure), budget: Some(rules.self_service), study: None }
+            }
+            Basis::Approval(approval) => {
+                let Terms { study, budget, .. } = &approval.terms;
+                check_at(approval, rules, researcher, Some(sql), time_s)
+                    .map_err(|why| Failure::Refused(format!("the approval {study} does not hold: {why}")))?;
+                Permit { disclosure: Some(approved), budget: Some(*budget), study: Some(study.clone()) }
+            }
+            Basis::Release => {
+                Permit { disclosure: Some(approved), budget: None, study: Some(FOR_RELEASE.to_owned()) }
+            }
+        })
+    }
+}
+
+/// Whether `approval` holds for `researcher` now, and for `sql` if that is given.
+pub fn check(
+    approval: &Approval,
+    rules: &Rules,
+    researcher: &str,
+    sql: Option<&str>,
+) -> Result<(), Unapproved> {
+    check_at(approval, rules, researcher, sql, now_s())
+}
+
+fn now_s() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(u64::MAX, |elapsed| elapsed.as_secs())
+}
+
+fn check_at(
+    approval: &Approval,
+    rules: &Rules,
+    researcher: &str,
+    sql: Option<&str>,
+    time_s: u64,
+) -> Result<(), Unapproved> {
+    let terms = &approval.terms;
+    if !rules.has_signer_of(approval) {
+        return Err(Unapproved::NotSigned);
+    }
+    if terms.researcher != researcher {
+        return Err(Unapproved::OtherResearcher(terms.researcher.clone()));
+    }
+    if terms.until_s <= time_s {
+        return Err(Unapproved::Expired);
+    }
+    match (&terms.template, sql) {
+        (Some(template), Some(sql)) if !is_instance(template, sql) => Err(Unapproved::OtherQuery),
+        _ => Ok(()),
+    }
+}
+
+fn is_instance(template: &str, sql: &str) -> bool {
+    let [template, sql] = [template, sql].map(trefoil_plan::without_settings);
+    template.zip(sql).is_some_and(|(template, sql)| template::matches(&template, &sql))
+}
