@@ -84,10 +84,11 @@ fn main() -> Result<ExitCode> {
 
 fn run_once() -> Result<ExitCode> {
     let folder = tempfile::Builder::new().prefix("simulation-").tempdir()?;
-    if isolated(folder.path())?.args(std::env::args_os().skip(1)).status()?.success() {
+    let status = isolated(folder.path())?.args(std::env::args_os().skip(1)).status()?;
+    if status.success() {
         return Ok(ExitCode::SUCCESS);
     }
-    println!("FAILED; see {}", folder.keep().display());
+    println!("FAILED ({status}); see {}", folder.keep().display());
     Ok(ExitCode::FAILURE)
 }
 
@@ -121,19 +122,17 @@ fn run_seed(options: &Faults, seed: u64) -> Result<bool> {
         .args(["faults", &format!("--seed={seed}"), &format!("--faults={}", options.faults)])
         .stdout(output.try_clone()?)
         .stderr(output);
-    let has_passed = command.status()?.success();
+    let status = command.status()?;
     let report = fs::read_to_string(report)?;
     let mut lines = vec![format!("seed {seed}: {}", report.lines().last().unwrap_or("no report"))];
     lines.extend(report.lines().filter(|line| line.starts_with("BROKEN")).map(|line| format!("  {line}")));
-    if !has_passed || options.keep {
-        lines.push(format!(
-            "  {} in {}",
-            if has_passed { "Kept" } else { "FAILED; see the logs" },
-            folder.keep().display()
-        ));
+    if !status.success() {
+        lines.push(format!("  FAILED ({status}); see the logs in {}", folder.keep().display()));
+    } else if options.keep {
+        lines.push(format!("  Kept in {}", folder.keep().display()));
     }
     println!("{}", lines.join("\n"));
-    Ok(has_passed)
+    Ok(status.success())
 }
 
 /// This program again, in `folder`, with nothing of this machine that could make two runs differ.
@@ -145,7 +144,7 @@ fn isolated(folder: &Path) -> Result<Command> {
     command.current_dir(folder).env_clear().envs(passed_on).env(ISOLATED_VARIABLE, "1");
     // A path of the same length in every run, since its length changes where later allocations fall.
     command.env("TMPDIR", "/proc/self/cwd").env("SSL_CERT_FILE", cluster::AUTHORITIES_FILE);
-    command.env("GLIBC_TUNABLES", ALLOCATOR_SETTINGS);
+    command.env("GLIBC_TUNABLES", ALLOCATOR_SETTINGS).env("RUST_MIN_STACK", env!("RUST_MIN_STACK"));
     Ok(command)
 }
 
