@@ -83,6 +83,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [postgresql-answers](postgresql-answers.md): PostgreSQL as the judge; its types, last digits and order at no cost; logarithms.
 - [analysts-queries](analysts-queries.md): what 92 queries written by hand found.
 - [fault-suite](fault-suite.md): judging clients' records by snapshot numbers, and the hangs that it found.
+- [simulation](simulation.md): whole networks in simulated time, cut at the C library.
+- [test-time](test-time.md): why the checks took half an hour, and what each remedy gained.
 - [outside-check](outside-check.md): the earlier runs of the check of all promises, and what each broke.
 - [fuzzing](fuzzing.md): four targets for an hour, and a budget of steps for the planner.
 - [cheating-party](cheating-party.md): a relay with everybody's keys, which forges messages and records traffic.

@@ -61,7 +61,7 @@ need_test_tools() {
   need_cargo nextest 0.9.143
   need_python
   need etcd=etcd-server promtool=prometheus psql=postgresql-client javac=default-jdk-headless chromium=chromium \
-    nft=nftables ip=iproute2
+    nft=nftables ip=iproute2 faketime=faketime
   local missing=()
   compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || command -v initdb >/dev/null || missing+=(postgresql)
   [[ -f /usr/share/zoneinfo/Europe/Berlin ]] || missing+=(tzdata)

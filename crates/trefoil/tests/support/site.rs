@@ -19,6 +19,8 @@ pub struct Site {
     pub fingerprints: [String; 3],
     /// Whether party 1 still issues certificates with the keys that it is replacing.
     pub uses_earlier_keys: bool,
+    /// Variables that every node and client is given.
+    pub environment: Vec<(&'static str, String)>,
 }
 
 impl Drop for Site {
@@ -44,9 +46,15 @@ impl Site {
     pub fn new() -> Self {
         // Not from the range of outgoing connections, one of which could take a port while its node restarts.
         let ports = [(); 3].map(|()| trefoil_node::dev::free_port().unwrap());
-        let (nodes, fingerprints) = Default::default();
-        let mut site =
-            Site { folder: TempDir::new().unwrap(), ports, nodes, fingerprints, uses_earlier_keys: false };
+        let (nodes, fingerprints, environment) = Default::default();
+        let mut site = Site {
+            folder: TempDir::new().unwrap(),
+            ports,
+            nodes,
+            fingerprints,
+            uses_earlier_keys: false,
+            environment,
+        };
         site.write(
             "schema.sql",
             "CREATE TABLE visits (person INT NOT NULL); CREATE INDEX ON visits (person);",
@@ -123,7 +131,7 @@ impl Site {
 
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_trefoil"));
-        command.args(line.split_whitespace()).current_dir(&self.folder);
+        command.args(line.split_whitespace()).current_dir(&self.folder).envs(self.environment.clone());
         command
     }
 

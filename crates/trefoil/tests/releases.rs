@@ -1,0 +1,123 @@
+//! What a release stored opens, whole, in this one. `releases/make` wrote each archive with that release's program.
+
+mod support;
+
+use std::fs::File;
+use std::time::UNIX_EPOCH;
+
+use serde_json::Value;
+use support::Ended;
+use support::aged::{await_status, shell, start_all};
+use support::site::Site;
+
+const POLICY: &str = "--steward sam.application --day-bits 1000 --query-bits 1000";
+const WARDS: &str = "query --format csv --file wards.sql --profile";
+/// The persons 1 to 40, of whom the odd ones are in ward `a`.
+const FIRST_BATCH: &str = "ward,n,cost\na,20,400.00\nicu,20,420.00\n";
+/// The persons 1 to 80.
+const BOTH_BATCHES: &str = "ward,n,cost\na,40,1600.00\nicu,40,1640.00\n";
+
+#[test]
+fn a_network_of_8b0ad91_opens_whole() {
+    opens_whole("8b0ad91");
+}
+
+#[test]
+fn a_network_of_e31de846_opens_whole() {
+    opens_whole("e31de846");
+}
+
+fn opens_whole(release: &str) {
+    let mut site = unpack(release);
+    // The second start reads what the first has migrated.
+    for _ in 0..2 {
+        start_all(&mut site);
+        await_status(&site, Some(0), "");
+        has_its_audit_log(&site);
+        has_its_batches(&site);
+        has_its_kept_snapshot(&site);
+        has_its_studies_and_budgets(&site);
+        has_its_view(&site);
+    }
+    has_its_results(&site);
+    takes_more(&site);
+    site.ok("audit --profile eve --heads heads");
+}
+
+/// The release's network, at addresses of its own. Its clocks go on from when it stopped, so nothing has expired.
+fn unpack(release: &str) -> Site {
+    let mut site = Site::new();
+    shell(&site, &format!("tar -xf '{}/tests/releases/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
+    let stopped_s: i64 = site.read("stopped").trim().parse().unwrap();
+    let offset_s = stopped_s + 60 - UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+    site.environment = vec![
+        ("LD_PRELOAD", shell(&site, "faketime -m now printenv LD_PRELOAD").trim().to_owned()),
+        ("FAKETIME", format!("{offset_s:+}")),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1".to_owned()),
+    ];
+    (0..3).for_each(|p| site.publish(p, &format!("move --keys keys-{p} {}", site.addresses(p))));
+    site.agree(POLICY);
+    ["1", "2", "ada", "bob", "sam", "eve"].iter().for_each(|name| site.certify(name, [9; 3]));
+    site
+}
+
+fn json(text: &str) -> Value {
+    serde_json::Deserializer::from_str(text).into_iter().next().unwrap().unwrap()
+}
+
+fn has_its_audit_log(site: &Site) {
+    let [then, now] =
+        [site.read("audit.said"), site.ok("audit --profile eve --heads heads --json")].map(|it| json(&it));
+    let queries = then["queries"].as_array().unwrap();
+    assert!(queries.len() > 2);
+    for (place, query) in queries.iter().enumerate() {
+        for field in ["time_s", "researcher", "sql", "snapshot", "output_bits"] {
+            assert_eq!(now["queries"][place][field], query[field], "{field} of query {place}");
+        }
+    }
+}
+
+fn has_its_batches(site: &Site) {
+    for hospital in 1..=2 {
+        let then = json(&site.read(&format!("batches-{hospital}.said")));
+        assert_eq!(json(&site.ok(&format!("batches --profile {hospital} --json"))), then);
+    }
+    site.expect(&format!("{WARDS} ada"), 0, BOTH_BATCHES);
+}
+
+fn has_its_kept_snapshot(site: &Site) {
+    site.expect("snapshots list --profile ada", 0, &site.read("snapshots.said"));
+    site.expect(&format!("{WARDS} ada --snapshot 1"), 0, FIRST_BATCH);
+    site.expect(&format!("{WARDS} ada --snapshot 2"), 2, "snapshot 2");
+}
+
+fn has_its_studies_and_budgets(site: &Site) {
+    site.expect(&format!("{WARDS} bob"), 2, "left of the budget");
+    for (study, code, words) in [("running", 0, BOTH_BATCHES), ("ended", 2, "withdrawn")] {
+        shell(site, &format!("cp -p ada {study}"));
+        site.ok(&format!("approvals add --profile {study} {study}.approval"));
+        site.expect(&format!("{WARDS} {study}"), code, words);
+    }
+}
+
+fn has_its_view(site: &Site) {
+    site.write("critical.sql", "SELECT SUM(cost) FROM critical;\n");
+    let input = File::open(site.folder.path().join("critical.sql")).unwrap();
+    assert!(Ended::of(site.command("shell --profile ada").stdin(input)).succeeds().contains("1640.00"));
+}
+
+fn has_its_results(site: &Site) {
+    site.expect("tickets --profile ada", 0, &site.read("tickets.said"));
+    site.ok(&format!("steward release --profile sam {}", &site.read("waiting.said")[..40]));
+    for ticket in ["detached.ticket", "waiting.ticket"] {
+        site.expect(&format!("fetch --profile ada --format csv {}", site.read(ticket)), 0, BOTH_BATCHES);
+    }
+}
+
+/// A withdrawal makes the timeline anew, from the raw batches.
+fn takes_more(site: &Site) {
+    site.ok("upload --profile 2 --work-dir work-2 --batch third visits=mistaken.csv");
+    site.expect(&format!("{WARDS} running"), 0, "a,60,3600.00\nicu,60,3660.00\n");
+    site.ok("withdraw --profile 2 --batch third");
+    site.expect(&format!("{WARDS} running"), 0, BOTH_BATCHES);
+}
