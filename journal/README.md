@@ -18,6 +18,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [one-proof](one-proof.md): one proof for a party's three roles, in half the time and always 5 flights.
 - [gate-throughput](gate-throughput.md): what a verified product costs, and where the time goes.
 - [huge-pages](huge-pages.md): the kernel's share of the wait, and a pool of planes that did not help.
+- [short-stages](short-stages.md): stages that do not wait for gates which a later stage can finish.
 - [sweeps](sweeps.md): free steps fused tile by tile, which gained little; and room in memory, which gained more.
 
 ## Circuits and operators
@@ -28,10 +29,12 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [blocks](blocks.md): patients padded to whole blocks in one timeline; what gains, what loses, and why there are no tiers. They have since been taken out.
 - [fewer-scans](fewer-scans.md): waits between scans that algebra removes, and those that it does not.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
+- [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
 - [sorting](sorting.md): the cost of the merging network, and why three general queries missed their budget.
 - [shuffle](shuffle.md): a sort that opens comparisons, in a graph that is fixed beforehand; a proof in place of MACs.
+- [faster-move](faster-move.md): a shuffle's move, proved in two rounds by tables of inner products.
 
 ## SQL and planning
 
@@ -49,11 +52,13 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 ## Uploads and storage
 
 - [batch-check](batch-check.md): what a hospital sends, and what the parties check.
+- [exports](exports.md): which spellings have one reading, how padding is told from prose, and keys in bounded memory.
 - [large-uploads](large-uploads.md): sorting on the hospital's disk, and resuming without using a mask twice.
 - [merging](merging.md): Batcher's odd-even network, in two passes over the data.
 - [share-objects](share-objects.md): objects that are checked plane by plane, of which two in three are seeds.
 - [manifests](manifests.md): stored data that says what it is, and how it follows a change of the schema.
 - [upgrades](upgrades.md): timelines and audit records that an older release wrote.
+- [lost-results](lost-results.md): why a lost detached result is computed again, and not copied.
 - [catalog](catalog.md): three calls on SQLite or etcd, and an election built on them.
 - [snapshot-commit](snapshot-commit.md): a commit that survives old disks, and the model that checks it.
 - [chained-commit](chained-commit.md): the same with a corrupt proposer, restored catalogs and old keys.

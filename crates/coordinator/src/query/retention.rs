@@ -24,7 +24,10 @@ impl Queries {
         {
             let is_large = matches!(
                 request,
-                RetentionRequest::Fetch(_) | RetentionRequest::Discards(_) | RetentionRequest::Ballots(_)
+                RetentionRequest::Fetch(_)
+                    | RetentionRequest::Discards(_)
+                    | RetentionRequest::Ballots(_)
+                    | RetentionRequest::Record(_)
             );
             let _turn = if is_large { Some(sender.turn().await) } else { None };
             let reply = match &peer.role {
@@ -37,6 +40,10 @@ impl Queries {
                     }
                     RetentionRequest::Standing(label) => Ok(encode(&self.detached.standing(label)).into()),
                     RetentionRequest::Discards(names) => Ok(encode(&self.detached.discards(names)).into()),
+                    RetentionRequest::Recompute(name) => {
+                        self.recompute(&name).await.map(|()| Default::default())
+                    }
+                    RetentionRequest::Record(name) => Ok(encode(&self.detached.finished(&name)).into()),
                     _ => return,
                 },
                 _ => return,
@@ -97,6 +104,7 @@ impl Queries {
                 ledger.records().await_caught_up().await?;
                 encode(&self.fetch(researcher, signed).await?)
             }
+            RetentionRequest::Recover(ticket) => encode(&self.recover(researcher, ticket).await?),
             RetentionRequest::Discard(signed) => {
                 let (ticket, counts) =
                     (signed.ticket, signed.holds(researcher, TicketUse::Discard, ledger.endpoint()));
@@ -108,6 +116,8 @@ impl Queries {
             | RetentionRequest::Ballots(_)
             | RetentionRequest::Withdrawals
             | RetentionRequest::Discards(_)
+            | RetentionRequest::Recompute(_)
+            | RetentionRequest::Record(_)
             | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }
