@@ -21,7 +21,7 @@ for db in [*engines, psycopg2.connect(""), psycopg.connect()]:
     try:
         raise AssertionError(pandas.read_sql(BY_WARD(50, ""), db))
     except (pandas.errors.DatabaseError, psycopg2.Error, psycopg.Error) as error:
-        advice = re.search("put `(.*?)` before the query", str(error))[1]
+        advice = re.findall("put `(.*?)` before the query", str(error))[0]
     if db not in engines:
         db.rollback()
 

@@ -182,8 +182,7 @@ impl Queries {
         if slot.lineages.is_empty() || slot.until_s <= now_s() {
             return refused("its ticket is too old".into());
         }
-        let permit =
-            Permit::of(&basis, &self.policy_in_force(), &question.researcher, &question.request.sql)?;
+        let permit = Permit::of(basis, &self.policy_in_force(), &question.researcher, &question.request.sql)?;
         self.ledger.records().await_caught_up().await?;
         self.check_not_withdrawn(permit.study.as_ref())?;
         self.ledger.pin_newest().await?;
