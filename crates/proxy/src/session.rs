@@ -13,8 +13,8 @@ use trefoil_client::query::{self, Progress};
 use trefoil_client::schema::SchemaClient;
 use trefoil_client::upload::Failure;
 use trefoil_operators::{Heading, Kind, Rows};
-use trefoil_protocol::planning::{TypeParameters, ZoneUse};
-use trefoil_protocol::sandbox;
+use trefoil_sandbox as sandbox;
+use trefoil_sandbox::planning::{TypeParameters, ZoneUse};
 use trefoil_schema::{Datum, Schema};
 use trefoil_wire::{Endpoint, Profile};
 
