@@ -17,6 +17,8 @@ use trefoil_protocol::query::{
     Admission, Ask, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal, Reply, Request, odd_one_out,
 };
 use trefoil_protocol::retention::{RetentionRequest, Ticket};
+use trefoil_records::SignedVotes;
+use trefoil_sandbox::permit::basis_of;
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
@@ -119,7 +121,7 @@ pub async fn run(
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
     let (mut submission, admission) =
-        submit(profile, sql, Basis::of(profile, sql), pinned, &mut progress).await?;
+        submit(profile, sql, basis_of(profile, sql), pinned, &mut progress).await?;
     loop {
         if let Some(outcomes) = submission.outcomes() {
             return Answer::of(&admission, outcomes);
@@ -130,7 +132,7 @@ pub async fn run(
 
 /// Starts a query as [`run`] does, and leaves it to the parties. [`crate::retention::RetentionClient::fetch`] gets its result.
 pub async fn detach(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Ticket, QueryError> {
-    detach_on(Basis::of(profile, sql), profile, sql, pinned).await
+    detach_on(basis_of(profile, sql), profile, sql, pinned).await
 }
 
 /// Detaches a query whose result stays in shares until a steward releases it.
@@ -224,8 +226,9 @@ async fn send_until_agreed(
             }
             _ if !is_on_time => {}
             _ => {
+                let votes = SignedVotes(offers.iter().map(|offer| offer.vote.clone()).collect());
                 let offer = agreed(offers)?;
-                submission.confirm(profile, &offer);
+                submission.confirm(profile, &offer, votes);
                 while !submission.said.iter().all(|said| said.has_admitted) {
                     submission.hear(progress).await?;
                 }
@@ -374,11 +377,11 @@ impl Submission {
         }
     }
 
-    fn confirm(&mut self, profile: &Profile, Offer { admission, output, .. }: &Offer) {
+    fn confirm(&mut self, profile: &Profile, Offer { admission, output, .. }: &Offer, votes: SignedVotes) {
         self.question.snapshot = admission.snapshot;
         let proof = Proof::new(profile, &self.question, Some(output), self.times_s);
         self.outbox.tell(Ask::Confirm(
-            Confirmation { snapshot: admission.snapshot, job: admission.job, proof }.into(),
+            Confirmation { snapshot: admission.snapshot, job: admission.job, proof, votes }.into(),
         ));
         self.confirmed = Some(admission.clone());
     }

@@ -1,0 +1,99 @@
+//! From a query's text to its plan, in the one way that all parties and clients share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_operators::Heading;
+pub use trefoil_plan::ZoneUse;
+use trefoil_plan::{CostModel, Options, Parameter, PlanError, Query as Plan};
+use trefoil_protocol::query::Refusal;
+use trefoil_schema::{Schema, Sizes};
+use trefoil_wire::Links;
+
+use crate::Work;
+use crate::permit::Permit;
+
+/// Planners recurse over the query. Only the pages that are touched take memory.
+pub const STACK_BYTES: usize = 256 << 20;
+
+/// The list of more could not be sent to a worker.
+const MAX_EXCHANGING_PAIRS: u64 = 1 << 26;
+
+/// Compiles `sql` as far as the `permit` allows, for a network with these `links`. It needs a stack of [`STACK_BYTES`].
+pub fn plan(
+    schema: &Schema,
+    sizes: &Sizes,
+    sql: &str,
+    permit: &Permit,
+    links: Links,
+) -> Result<Plan, Refusal> {
+    let costs = CostModel { delay_us: 1000 * u64::from(links.delay_ms.get()), ..CostModel::default() };
+    let costs = links.mbit_s.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s.get().into()));
+    let options = Options { disclosure: permit.disclosure, costs, ..Options::default() };
+    let query = trefoil_plan::compile(schema, sizes, sql, &options)
+        .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
+    if query.graph.exchanging_pairs() > MAX_EXCHANGING_PAIRS {
+        let help = Some("split it into several queries, or lower join_rows".to_owned());
+        return Err(Refusal::Sql { message: "the query is too large to plan".to_owned(), span: None, help });
+    }
+    let (bits, rows) = (query.result.output_bits(), query.result.padded_rows());
+    match permit.budget.map(|budget| budget.query_bits).filter(|&budget| bits > budget) {
+        None => Ok(query),
+        Some(budget) => Err(Refusal::Sql {
+            message: format!(
+                "refused by the disclosure policy: the result has room for {rows} rows, which take {bits} bits, \
+                 and the budget for one query is {budget}"
+            ),
+            span: None,
+            help: Some(format!(
+                "use LIMIT, fewer columns or fewer groups. Or ask a steward: to approve {bits} bits a query \
+                 (`trefoil steward approve --query-bits`), or to release the result (`trefoil query --for-release`)"
+            )),
+        }),
+    }
+}
+
+/// Refuses a query on a snapshot of `schema` that the `newest` schema's declarations forbid. It changes no plan, so the
+/// parties need not agree on which schema is the newest.
+pub fn check_newest(schema: &Schema, newest: &Schema, sql: &str, permit: &Permit) -> Result<(), Refusal> {
+    let Some(disclosure) = permit.disclosure else { return Ok(()) };
+    trefoil_plan::check_policy(schema, newest, sql, disclosure)
+        .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
+}
+
+/// Finds the columns that a query, with no settings before it, would return, and what a time zone could change in it.
+#[derive(Serialize, Deserialize)]
+pub struct Describe {
+    pub schema: Arc<Schema>,
+    pub sql: String,
+    pub marks_suppression: bool,
+}
+
+impl Work for Describe {
+    const NAME: &str = "describe";
+    type Output = (Vec<Heading>, ZoneUse);
+
+    fn run(self) -> Result<(Vec<Heading>, ZoneUse), Refusal> {
+        trefoil_plan::describe(&self.schema, &self.sql, self.marks_suppression)
+            .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
+    }
+}
+
+/// Finds the types of a query's parameters, beside those that are `declared`.
+#[derive(Serialize, Deserialize)]
+pub struct TypeParameters {
+    pub schema: Arc<Schema>,
+    pub sql: String,
+    pub declared: BTreeMap<usize, String>,
+}
+
+impl Work for TypeParameters {
+    const NAME: &str = "parameters";
+    type Output = BTreeMap<usize, Parameter>;
+
+    fn run(self) -> Result<Self::Output, Refusal> {
+        trefoil_plan::parameters(&self.schema, &self.sql, &self.declared)
+            .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
+    }
+}
