@@ -112,7 +112,7 @@ fn the_rules_that_they_called_for_still_fire() {
     }
 }
 
-/// Each of these once had its pairs listed, or all rows sorted by a wide key.
+/// Each of these once had its pairs listed, all rows sorted by a wide key, or wide numbers divided in every row.
 #[test]
 fn joins_within_a_key_keep_to_their_gates() {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
@@ -127,6 +127,13 @@ fn joins_within_a_key_keep_to_their_gates() {
         ("same_hospital_join", 700),
         ("visit_before_birth", 1800),
         ("year_to_year", 400),
+        ("../survey/copd_site_share_of_cohort", 150),
+        ("../survey/hospital_loyalty_index", 4500),
+        ("../survey/long_stay_then_death_or_return", 4200),
+        ("../survey/men_with_breast_cancer", 3000),
+        ("../survey/older_women_with_fracture", 80),
+        ("../survey/second_antidepressant_within_year", 60),
+        ("../survey/stays_two_deviations_above_mean", 7500),
     ] {
         let sql = fs::read_to_string(format!("{FOLDER}/{name}.sql")).unwrap();
         let cost = compile(&schema, &sizes, &sql, &Options::default()).unwrap().graph.cost();

@@ -320,3 +320,14 @@ fn no_pair_is_listed_and_no_row_is_sent_that_cannot_matter() {
         assert!(gates <= gates_per_row && rows <= result_rows, "{gates} gates, {rows} rows:\n{sql}");
     }
 }
+
+/// Small keys' totals are multiplied and divided in fewer bits. These have the greatest values, and lie across the blocks.
+#[test]
+fn totals_are_multiplied_rightly_whatever_the_size_of_their_key() {
+    let mut oracle = Oracle::open().unwrap();
+    let sizes = [63, 1, 64, 65, 2, 300, 1, 16, 62, 1, 1, 63, 127];
+    let visits = |(patient, rows)| vec![format!("{patient},1,1,2020-01-10,1023,IP,3,E04,5,9999999.99"); rows];
+    let visits = sizes.into_iter().enumerate().flat_map(visits).collect();
+    oracle.load(&data(&oracle.schema, &[Vec::new(), visits, Vec::new()], 256)).unwrap();
+    assert_all_right(&mut oracle, include_str!("planner/totals_of_keys.sql"));
+}

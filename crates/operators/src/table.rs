@@ -87,6 +87,14 @@ impl Table {
         Table { columns, ..*self }
     }
 
+    /// The same rows, in which some exact numbers are known to lie within these bounds.
+    pub fn narrowed_to(mut self, c: &mut Circuit, bounds: &BTreeMap<ColumnId, (i128, i128)>) -> Table {
+        for (id, &(low, high)) in bounds {
+            self.columns.insert(*id, self.columns[id].narrowed_to(c, low, high));
+        }
+        self
+    }
+
     /// The same rows with exactly these columns.
     pub fn project(&self, c: &mut Circuit, faults: &mut Faults, columns: &[(ColumnId, Scalar)]) -> Table {
         let columns = columns.iter().map(|(id, scalar)| (*id, self.evaluate(c, faults, scalar))).collect();

@@ -25,3 +25,7 @@ SELECT dx_code, COUNT(*) FROM encounters GROUP BY 1 HAVING COUNT(*) >= 10000 ORD
 -- At most 8000 gates a row, and 128 rows of result.
 SELECT * FROM (SELECT hospital_id, dx_code, COUNT(*) n, ROW_NUMBER() OVER (PARTITION BY hospital_id ORDER BY COUNT(*) DESC,
 dx_code) r FROM encounters WHERE enc_type = 'ED' GROUP BY 1,2) t WHERE r <= 5 ORDER BY 1, r;
+-- At most 6000 gates a row, and 64 rows of result.
+SELECT sex, COUNT(*), SUM(CASE WHEN nx - admit_date <= 30 THEN 1 ELSE 0 END) FROM (SELECT sex, admit_date, LEAD(admit_date) OVER
+(PARTITION BY e.patient_id ORDER BY admit_date) nx FROM encounters e JOIN patients p USING (patient_id, hospital_id) WHERE
+enc_type = 'IP') t GROUP BY 1;

@@ -118,6 +118,15 @@ impl Value {
         Value::exact(self.ty, number.within(c, 0, high.max(BigInt::ZERO))).with_null(self.null)
     }
 
+    /// The same exact number in no more bits than those from `low` to `high` take.  Any other means nothing.
+    pub fn narrowed_to(&self, c: &mut Circuit, low: i128, high: i128) -> Value {
+        let number = self.number(c);
+        let (least, greatest) = self.extremes(&number);
+        let low = least.max(low.into());
+        let high = greatest.min(high.into()).max(low.clone());
+        Value::exact(self.ty, number.within(c, low, high)).with_null(self.null)
+    }
+
     /// The same exact number, known to lie from `low` to `high` in the rows that count.
     pub(crate) fn between(&self, low: BigInt, high: BigInt) -> Value {
         match &self.form {

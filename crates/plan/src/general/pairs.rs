@@ -9,7 +9,7 @@ use trefoil_gates::{Shape, Wire};
 use trefoil_operators::segments::{Listed, Op, Segments};
 use trefoil_operators::{Merged, Ordered, Table};
 use trefoil_sql::{
-    Aggregate, AggregateFunction, ColumnId, ColumnSet, Function, JoinKind, Scalar, SortKey, Type,
+    Aggregate, AggregateFunction, ColumnId, ColumnSet, Function, JoinKind, Rel, Scalar, SortKey, Type,
 };
 
 use super::condition::{Condition, Term};
@@ -167,9 +167,17 @@ impl General<'_> {
         let (shape, keeps_unmatched) = (left.table.shape, *kind != JoinKind::Inner);
         let is_dense = self.options.shuffles == Shuffles::Always
             || !self.is_worth_compacting(shape, self.shape_for(left.rows + right.rows));
-        (on.bounds.is_empty() && right.table.shape == shape && is_dense && self.is_shuffled(shape))
-            .then_some(())?;
+        // A table with no dates has about one row for a key and any other value, so no band need save room beside those.
+        let is_undated = |side: &Side<'_>| side.rel.is_some_and(|rel| self.is_undated(rel));
+        let has_room =
+            on.keys.len() > 1 && self.options.join_rows.is_none() && (is_undated(left) || is_undated(right));
+        ((on.bounds.is_empty() || has_room)
+            && right.table.shape == shape
+            && is_dense
+            && self.is_shuffled(shape))
+        .then_some(())?;
         let (groups, class) = self.shared_key([&left.table, &right.table], &on.keys)?;
+        (on.bounds.is_empty() || groups.first != Wire::ZERO && !class.is_empty()).then_some(())?;
         let (mut probes, mut sources) = (left.without_derived_columns(), right.without_derived_columns());
         // A key that is a column on both sides need not be fetched.
         let equal = on.keys.iter().filter_map(|key| Some([key.source.as_column()?, key.probe.as_column()?]));
@@ -201,6 +209,14 @@ impl General<'_> {
             rows: to.rows(),
             order,
         })
+    }
+
+    fn is_undated(&self, rel: &Rel) -> bool {
+        match rel {
+            Rel::Scan { table, .. } => self.schema.tables[*table].order_column.is_none(),
+            Rel::Filter { input, .. } | Rel::Project { input, .. } => self.is_undated(input),
+            _ => false,
+        }
     }
 
     /// Of a source merged with probes: which rows are the source's, which are the probe's, and the probes

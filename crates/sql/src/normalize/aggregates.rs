@@ -1,7 +1,7 @@
 //! Moves the conditions hidden in an aggregate's argument to its FILTER, and from there to the input.
 
 use super::simplify::condition;
-use crate::{Aggregate, AggregateFunction, Rel, Scalar, WindowFunction};
+use crate::{Aggregate, AggregateFunction, ColumnId, Comparison, Rel, Scalar, WindowFunction};
 
 pub(super) fn simplify(node: Rel) -> Rel {
     match node {
@@ -14,7 +14,9 @@ pub(super) fn simplify(node: Rel) -> Rel {
                 return input.project(keys.into_iter().map(|key| (key, key.into())).collect());
             }
             // With keys, a filtered input would lose the groups that have no such rows.
-            let shared = if keys.is_empty() { take_shared_filter(&mut aggregates) } else { Scalar::TRUE };
+            let shared = take_shared_filter(&mut aggregates, |term| {
+                keys.is_empty() || keeps_a_row_of_each(&input, &keys, term)
+            });
             input.filter(shared).aggregate(keys, aggregates)
         }
         Rel::Window { input, partition, order, functions } => {
@@ -45,12 +47,21 @@ pub(super) fn tidy(Aggregate { function, mut argument, distinct, filter }: Aggre
     Aggregate { function, argument, distinct, filter: condition(Scalar::all(filters)) }
 }
 
+/// Whether `term` keeps the first row of each partition of a window, and those lie within the groups.
+fn keeps_a_row_of_each(input: &Rel, keys: &[ColumnId], term: &Scalar) -> bool {
+    let Rel::Window { partition, functions, .. } = input else { return false };
+    let [(number, WindowFunction::RowNumber)] = functions[..] else { return false };
+    keys.iter().all(|key| partition.contains(key))
+        && *term == Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1))
+}
+
 /// Removes and returns what every aggregate's filter demands. A term that can fail stays, or it might go on below a join.
-fn take_shared_filter<T>(aggregates: &mut [(T, Aggregate)]) -> Scalar {
+fn take_shared_filter<T>(aggregates: &mut [(T, Aggregate)], may_move: impl Fn(&Scalar) -> bool) -> Scalar {
     let Some((_, first)) = aggregates.first() else { return Scalar::TRUE };
     let mut shared = first.filter.conjuncts().to_vec();
     shared.retain(|term| {
-        !term.can_fail_unguarded()
+        may_move(term)
+            && !term.can_fail_unguarded()
             && aggregates.iter().all(|(_, aggregate)| aggregate.filter.conjuncts().contains(term))
     });
     for (_, aggregate) in aggregates {

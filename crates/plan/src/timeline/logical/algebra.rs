@@ -51,7 +51,11 @@ impl Form {
                     let (guard, of) = unguarded(*of);
                     parts.extend(guard);
                     let term = not_null(of.clone());
-                    terms.extend((!self.is_never_null(&of) && !terms.contains(&term)).then_some(term));
+                    if matches!(of, Scalar::Arithmetic(..)) && !of.can_fail() && self.free(&of).len() > 1 {
+                        parts.extend(of.children().into_iter().cloned().map(not_null));
+                    } else if !self.is_never_null(&of) && !terms.contains(&term) {
+                        terms.push(term);
+                    }
                 }
                 other => terms.push(!other),
             },

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_operators::{Faults, Value};
+use trefoil_operators::{Faults, Table, Value};
 use trefoil_sql::{Constant, Scalar};
 
 use super::{Memo, Optimizer, RowSet};
@@ -57,14 +57,16 @@ impl Optimizer<'_, '_> {
         work(&mut Context { form: self.form, domains: &mut Probe { memo: self.memo, path: self.path } })
     }
 
+    /// In the scratch circuit, the columns that an expression over one row reads.
+    pub(super) fn inputs_of(&mut self, row: Row, scalar: &Scalar) -> Planned<Table> {
+        let expression =
+            self.tentatively(|o| o.expression(&RowSet::all(row), scalar.clone(), BTreeMap::new()))?;
+        self.memo.emitter().inputs(self.path, &expression)
+    }
+
     /// Whether the domains of the columns keep an expression over one row from ever raising an error.
     pub fn never_fails(&mut self, row: Row, scalar: &Scalar) -> bool {
-        let expression =
-            self.tentatively(|o| o.expression(&RowSet::all(row), scalar.clone(), BTreeMap::new()));
-        let Ok(rows) = expression.and_then(|expression| self.memo.emitter().inputs(self.path, &expression))
-        else {
-            return false;
-        };
+        let Ok(rows) = self.inputs_of(row, scalar) else { return false };
         let mut faults = Faults::default();
         rows.evaluate(self.memo.circuit(), &mut faults, scalar);
         faults.is_empty()

@@ -35,6 +35,7 @@ pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<Node
     let Some(source) = fold.select.only_row() else {
         let nestings = nest_join::nestings(o.form, fold);
         let nested = o.cheapest(nestings, |o, nested| o.value_at(target, &nested));
+        let nested = nested.or_else(|obstacle| by_alternatives(o, fold, target).ok_or(obstacle));
         return nested.or_else(|obstacle| enumerate(o, fold, target).map_err(|_| obstacle));
     };
     let mut lookups = vec![Lookup::new(o.form, fold, source, target)];
@@ -51,6 +52,18 @@ pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<Node
         }
     }
     o.cheapest(lookups, |o, lookup| look_up(o, &lookup))
+}
+
+/// A test for several rows that an OR ties together, as a test for each of its terms.
+fn by_alternatives(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Option<NodeId> {
+    let is_tie =
+        |term: &Scalar| matches!(term, Scalar::Or(_)) && o.form.free(term).len() > 2 && !term.can_fail();
+    let place = fold.select.filter.iter().position(is_tie).filter(|_| fold.kind == Kind::Exists)?;
+    let mut select = fold.select.clone();
+    let terms = select.filter.remove(place).into_disjuncts();
+    let any =
+        Scalar::any(terms.into_iter().map(|term| is_true(Scalar::all(o.form.exists(select.and([term]))))));
+    o.value_at(target, &any).ok()
 }
 
 fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {

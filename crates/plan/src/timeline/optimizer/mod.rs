@@ -11,6 +11,7 @@ mod memo;
 mod periods;
 mod projections;
 mod ranges;
+mod small_keys;
 mod sorted;
 mod windows;
 
@@ -194,7 +195,14 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         let mut known: Vec<Scalar> = rows.known.iter().filter(is_of_input).cloned().collect();
         known.sort();
         known.dedup();
-        Ok(Expression { rows: if scalar.can_fail() { rows.valid } else { None }, scalar, inputs, known })
+        let in_small_keys = self.in_small_keys(rows.row, &scalar);
+        Ok(Expression {
+            rows: if scalar.can_fail() { rows.valid } else { None },
+            scalar,
+            inputs,
+            known,
+            in_small_keys,
+        })
     }
 
     /// The best node for a column at the rows `row`.

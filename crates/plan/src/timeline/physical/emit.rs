@@ -8,11 +8,11 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_ingest::Projection;
 use trefoil_operators::dated::{self, Interval, TagRange, Timeline};
 use trefoil_operators::segments::{Op, Segments};
-use trefoil_operators::{Table, Value};
+use trefoil_operators::{Faults, Table, Value};
 use trefoil_schema::{Column, Domain, Encoding};
 use trefoil_sql::{Scalar, Type};
 
-use super::{Cut, Expression, Node, NodeId, Nodes, Operator, Plan, Runs};
+use super::{Cut, Expression, Node, NodeId, Nodes, Operator, Plan, Runs, SMALL_KEY_ROWS};
 use crate::explain::Purpose;
 use crate::lower::Lowering;
 use crate::timeline::logical::layers::AccessPath;
@@ -141,15 +141,14 @@ impl Emitter<'_, '_> {
                 let shape = self.timeline(path).keys.shape;
                 in_every_row(&mut self.lowering.circuit, &self.emitted.parameters[number], shape)
             }
-            Operator::Compute(ref expression) => {
-                let rows = self.inputs(path, expression)?;
-                rows.evaluate(&mut self.lowering.circuit, &mut self.lowering.faults, &expression.scalar)
-            }
+            Operator::Compute(ref expression) => self.work_out(path, expression, Table::evaluate)?,
             Operator::Filter(ref expression) => {
-                let rows = self.inputs(path, expression)?;
-                let Lowering { circuit, faults, .. } = self.lowering;
-                let holds = rows.predicate(circuit, faults, &expression.scalar);
-                Value::boolean(circuit.and(rows.valid, holds))
+                let holds = self.work_out(path, expression, |rows, c, faults, condition| {
+                    Value::boolean(rows.predicate(c, faults, condition))
+                })?;
+                let valid = expression.rows.map_or(Ok(Wire::ONE), |rows| self.flag(rows))?;
+                let holds = holds.is_true(&mut self.lowering.circuit);
+                Value::boolean(self.lowering.circuit.and(valid, holds))
             }
             Operator::NotNegative(input) => self.value(input)?.not_negative(&mut self.lowering.circuit),
             Operator::NullUnless { value, present } => self.value(value)?.with_null(!self.flag(present)?),
@@ -178,6 +177,31 @@ impl Emitter<'_, '_> {
                 value?
             }
         })
+    }
+
+    /// What `evaluate` makes of an expression. Where small keys allow narrower numbers, the full width is used only for
+    /// the last key that begins in each block of rows.
+    fn work_out(
+        &mut self,
+        path: AccessPath,
+        expression: &Expression,
+        evaluate: fn(&Table, &mut Circuit, &mut Faults, &Scalar) -> Value,
+    ) -> Planned<Value> {
+        let (rows, heads) = (self.inputs(path, expression)?, self.timeline(path).keys.first);
+        let Lowering { circuit: c, faults, .. } = self.lowering;
+        if expression.in_small_keys.is_empty() {
+            return Ok(evaluate(&rows, c, faults, &expression.scalar));
+        }
+        let block = 1 << SMALL_KEY_ROWS.ilog2().min(rows.shape.len.trailing_zeros());
+        let blocks = Segments::new(rows.shape, c.each_chunk(rows.shape, |place| place % block == 0));
+        let is_last = blocks.first_with(c, Direction::Backward, heads);
+        let [small, last] = [c.xor(heads, is_last), is_last]
+            .map(|flag| Table { valid: c.and(rows.valid, flag), ..rows.clone() });
+        let small = small.narrowed_to(c, &expression.in_small_keys);
+        let last = last.with_one_row_of_each_run(c, block);
+        let [narrow, wide] = [small, last].map(|rows| evaluate(&rows, c, faults, &expression.scalar));
+        let wide = wide.map_wires(|wire| c.spread(wire, block));
+        Ok(Value::choose(c, is_last, &wide, &narrow))
     }
 
     /// The rows at which an expression counts, with the columns that it reads.

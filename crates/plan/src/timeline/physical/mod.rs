@@ -23,6 +23,12 @@ use super::logical::form::Kind;
 use super::logical::layers::AccessPath;
 pub use emit::{Emitted, Emitter};
 
+/// Most keys have no more rows than this. It is a power of two.
+pub const SMALL_KEY_ROWS: usize = 64;
+
+/// The least and the greatest value of some columns, in their units.
+pub type Bounds = BTreeMap<ColumnId, (i128, i128)>;
+
 /// The plan of one relation over one timeline.
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -129,6 +135,8 @@ pub struct Expression {
     pub rows: Option<NodeId>,
     /// What is true of the inputs in the rows that count. It narrows their domains.
     pub known: Vec<Scalar>,
+    /// The bounds of some inputs in keys of at most [`SMALL_KEY_ROWS`] rows. If there are any, only the first row of each key counts.
+    pub in_small_keys: Bounds,
 }
 
 /// For each row, a fold of `argument` over those `sources` of its key that lie in a window.

@@ -1,6 +1,7 @@
 //! Rules that turn one spelling of a relation into another that means the same. Each file has one, and its identity.
 
 mod distinct_under_idempotent;
+mod keys_of_one_row;
 mod nested_aggregates;
 mod window_as_group;
 
@@ -16,6 +17,7 @@ const RULES: &[&dyn Rule] = &[
     &window_as_group::WindowAsGroup,
     &distinct_under_idempotent::DistinctUnderIdempotent,
     &nested_aggregates::NestedAggregates,
+    &keys_of_one_row::KeysOfOneRow,
 ];
 
 /// The node after each rule that applies to it, in turn.
