@@ -2,81 +2,73 @@
 //! out: of an aggregate by its own condition, of a group by its keys, and of a table by its filter.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, Function,
-    JoinKind, Rel, Scalar, Type, WindowFunction,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, Function, JoinKind, Rel, Scalar, Type, WindowFunction,
 };
 
-use crate::cells::{Cells, weakest};
 use crate::constants::StandIn;
-use crate::counting::{Counted, Counts};
+use crate::counting::{Across, count_of, least, window};
 use crate::lineage::Gaps;
-use crate::subqueries::fed_by;
-use crate::{Guard, Outside, coalesce, unless_zero};
+use crate::support::{Set, Support, Supports};
+use crate::{Guard, coalesce, unless_zero};
 
 impl Guard<'_> {
-    /// The support of those in a group whom an aggregate leaves out, if it can leave out any.
-    pub(crate) fn complement(
-        &mut self,
-        counts: &mut Counts,
-        who: Counted<'_>,
-        id: ColumnId,
-        of: &Aggregate,
-    ) -> Option<ColumnId> {
-        let count = if who.is_counted_by(of) {
-            if of.filter == Scalar::TRUE && counts.is_never_null(&of.argument) {
-                return None;
+    /// The supports of the aggregate `id` that self-service adds to those of its contributors.
+    pub(crate) fn beside_cell(&mut self, across: &mut Across, id: ColumnId, of: &Aggregate) -> Set {
+        let mut counts = Vec::new();
+        for patient in patients_of(&across.rows) {
+            for condition in self.known.scales.last_digits(id, of) {
+                let count = self.count(across, patient, Scalar::all([of.filter.clone(), condition]));
+                counts.push(self.unless_nobody(count));
             }
-            let all = self.count(counts, who, Scalar::TRUE);
-            let others = all.arithmetic(Arithmetic::Subtract, id.into());
-            // An outer join may well match everybody.
-            if of.filter == Scalar::TRUE { self.unless_nobody(others) } else { others }
-        } else {
-            let condition = if self.chooses(of) {
-                Scalar::all(self.contributions(of).conditions())
-            } else {
-                of.filter.clone()
-            };
-            if condition == Scalar::TRUE {
-                return None;
-            }
-            self.count(counts, who, is_not_true(condition))
-        };
-        Some(self.as_support(counts, who, count))
-    }
-
-    /// Whether the argument of an aggregate is itself a condition.
-    fn chooses(&self, of: &Aggregate) -> bool {
-        of.function != AggregateFunction::Count
-            && (matches!(of.argument, Scalar::Case { .. }) || self.lineage.of(&of.argument).is_indicator)
-    }
-
-    /// The supports of those in a group who add nothing of their own to an aggregate, and of those among them who pass its
-    /// filter. It takes no notice of why. Only a NULL that is stored may leave a few out of a sum.
-    pub(crate) fn passed_over(&mut self, counts: &mut Counts, who: Counted<'_>, of: &Aggregate) -> ColumnSet {
-        let is_count = of.function == AggregateFunction::Count;
-        let mut adding = BTreeSet::from([of.filter.clone()]);
-        match self.lineage.gaps(&of.argument) {
-            _ if who.is_counted_by(of) => return ColumnSet::new(),
-            Gaps::Nowhere | Gaps::Stored => {}
-            Gaps::Anywhere => {
-                adding.extend(self.contributions(of).conditions());
-                // Even a stored zero can have been picked to stand in for a value.
-                if !is_count && of.argument.ty().is_number() {
-                    adding.insert(Scalar::all([of.filter.clone(), StandIn::Zero.is_own(&of.argument)]));
-                }
+            if !of.is_scale() {
+                counts.extend(self.complement(across, patient, id, of));
+                counts.extend(self.passed_over(across, patient, of));
             }
         }
-        let mut supports = ColumnSet::new();
+        counts.into_iter().map(|count| self.support_of(across, count)).collect()
+    }
+
+    /// The number of those in a group whom an aggregate leaves out, if it can leave out any.
+    fn complement(&mut self, across: &mut Across, patient: ColumnId, id: ColumnId, of: &Aggregate) -> Option<Scalar> {
+        if across.counted_by(of) == Some(patient) {
+            if of.filter == Scalar::TRUE && of.argument.never_null(&across.not_null) {
+                return None;
+            }
+            let others = self.count(across, patient, Scalar::TRUE).arithmetic(Arithmetic::Subtract, id.into());
+            // An outer join may well match everybody.
+            return Some(if of.filter == Scalar::TRUE { self.unless_nobody(others) } else { others });
+        }
+        let chooses = of.function != AggregateFunction::Count
+            && (matches!(of.argument, Scalar::Case { .. }) || self.known.lineage.of(&of.argument).is_indicator);
+        let condition = if chooses { Scalar::all(self.contributions(of).conditions()) } else { of.filter.clone() };
+        (condition != Scalar::TRUE).then(|| self.count(across, patient, is_not_true(condition)))
+    }
+
+    /// The numbers of those in a group who add nothing of their own to an aggregate, and of those among them who pass its
+    /// filter. It takes no notice of why. Only a NULL that is stored may leave a few out of a sum.
+    fn passed_over(&mut self, across: &mut Across, patient: ColumnId, of: &Aggregate) -> Vec<Scalar> {
+        let mut adding = BTreeSet::from([of.filter.clone()]);
+        if across.counted_by(of) == Some(patient) {
+            return Vec::new();
+        }
+        if self.known.lineage.gaps(&of.argument) == Gaps::Anywhere {
+            adding.extend(self.contributions(of).conditions());
+            // Even a stored zero can have been picked to stand in for a value.
+            if of.function != AggregateFunction::Count && of.argument.ty().is_number() {
+                adding.insert(Scalar::all([of.filter.clone(), StandIn::Zero.is_own(&of.argument)]));
+            }
+        }
+        let mut counts = Vec::new();
         for among in BTreeSet::from([Scalar::TRUE, of.filter.clone()]) {
             for inside in adding.iter().filter(|it| **it != among && **it != Scalar::TRUE) {
-                let [all, inside] = [&among, inside].map(|it| self.count(counts, who, it.clone()));
-                let others = self.unless_nobody(all.arithmetic(Arithmetic::Subtract, inside));
-                supports.insert(self.as_support(counts, who, others));
+                let [all, inside] = [&among, inside].map(|it| self.count(across, patient, it.clone()));
+                counts.push(self.unless_nobody(all.arithmetic(Arithmetic::Subtract, inside)));
             }
         }
-        supports
+        counts
     }
 
     /// The support of a complement, which is large if it is empty. After an outer join, a NULL would pass for no match.
@@ -84,127 +76,66 @@ impl Guard<'_> {
         self.capped(unless_zero(count))
     }
 
-    /// Makes each group depend on the patients of all the others too.
-    pub(crate) fn check_other_groups(&mut self, groups: Rel, cells: &mut Cells) -> Rel {
-        let (mut functions, mut others) = (Vec::new(), Vec::new());
-        for &own in &cells.row {
-            let (total, sum) =
-                (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Sum, own.into()));
-            functions.push((total, WindowFunction::Aggregate(sum, Frame::WHOLE)));
-            let rest = Scalar::from(total).arithmetic(Arithmetic::Subtract, own.into());
-            others.push((self.ids.fresh(Type::Integer), self.unless_nobody(rest)));
+    /// Makes the cells of some `groups` rest on the patients outside them: those of the other groups; those of the tables who
+    /// are not in the group, or in none; and those whom each table's filter leaves out.
+    pub(crate) fn with_outsiders(&mut self, mut across: Across, groups: &mut Supports) -> Rel {
+        let Rel::Aggregate { input, keys, .. } = &across.node else { unreachable!("it is an aggregate") };
+        let (rows, keys, patient) = ((**input).clone(), keys.clone(), patients_of(&across.rows)[0]);
+        let inside = self.count(&mut across, patient, Scalar::TRUE);
+        let (is_unique, of_rows, mut counts) = (across.is_unique(patient), across.rows.clone(), Vec::new());
+        let (mut node, mut sum) = (across.finish(), inside.clone());
+        let less = |all: &Scalar, some: Scalar| {
+            Scalar::Call(Function::Greatest, vec![all.clone().arithmetic(Arithmetic::Subtract, some), Scalar::integer(0)])
+        };
+        if !keys.is_empty() {
+            let (id, total) = (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Sum, inside.clone()));
+            (node, sum) = (window(node, Vec::new(), vec![(id, WindowFunction::Aggregate(total, Frame::WHOLE))]), id.into());
+            counts.push(less(&sum, inside.clone()));
         }
-        for supports in cells.columns.values_mut() {
-            supports.extend(others.iter().map(|(id, _)| *id));
+        // Keys are conditions too. If each patient has one row, those outside a group are in the others.
+        let shares_patients = !keys.is_empty() && !is_unique;
+        if shares_patients || has_conditions(&rows) {
+            let (everybody, of_all) = self.everybody(&rows);
+            let (everybody, all) = self.count_of(everybody, of_all);
+            let all = self.look_up(&mut node, &[], &everybody, all).into();
+            counts.push(less(&all, inside));
+            if has_conditions(&rows) {
+                if shares_patients {
+                    let mut together = self.across(rows.clone().aggregate(Vec::new(), Vec::new()), of_rows);
+                    let count = self.count(&mut together, patient, Scalar::TRUE).as_column().expect("it is an aggregate");
+                    sum = self.look_up(&mut node, &[], &together.finish(), count).into();
+                }
+                counts.push(less(&all, sum));
+            }
         }
-        Rel::Window { input: Box::new(groups), partition: Vec::new(), order: Vec::new(), functions }
-            .extend(others)
+        let outside = least(counts.iter().map(|count| self.unless_nobody(count.clone())));
+        let mut supports = self.outside_filters(&rows);
+        groups.chosen_by.extend(supports.iter().filter(|_| !self.disclosure.suppresses));
+        supports.extend((!counts.is_empty()).then(|| Support::exactly(node.materialize(outside, self.ids))));
+        groups.columns.iter_mut().filter(|(id, _)| !keys.contains(id)).for_each(|(_, own)| own.extend(&supports));
+        node
     }
 
-    /// Makes the aggregates of `groups` depend on the patients whom the filter of each table below them leaves out. If
-    /// those whom it keeps can exclude rows, also on them: `NOT IN` a few leaves out a few.
-    ///
-    /// That says nothing of the groups themselves. So where an aggregate decides which rows there are, or their order,
-    /// the answer is withheld: large rows would otherwise vanish, all at once.
-    /// So it is if a filter picks few whose groups are compared with other rows, whose masks would show their keys.
-    pub(crate) fn check_filters(&mut self, rows: &Rel, mut groups: Rel, cells: &mut Cells) -> Rel {
-        let (mut checked, mut counts) = (BTreeSet::new(), Vec::new());
-        let is_compared = self.is_compared && !cells.row.is_empty();
+    /// The patients whom the filter of each table below some `rows` leaves out. If those whom it keeps can exclude rows,
+    /// also them: `NOT IN` a few leaves out a few.
+    fn outside_filters(&mut self, rows: &Rel) -> Set {
+        let (mut checked, mut supports) = (BTreeSet::new(), Set::new());
         for_each_filter(rows, Role::Kept, &ColumnSet::new(), &mut |table, columns, filter, role| {
-            for (condition, hides_zero) in [(is_not_true(filter.clone()), false), (filter.clone(), true)] {
-                let mut ids = ColumnIds::default();
-                let names = columns.iter().map(|&(id, _)| (id, ids.fresh(id.ty()))).collect();
-                let places: Vec<usize> = columns.iter().map(|&(_, place)| place).collect();
-                let withholds = hides_zero && is_compared && role != Role::Optional;
-                if (!hides_zero || role == Role::Excluding || withholds)
-                    && checked.insert((table, places, condition.clone().rename(&names)))
-                {
-                    let count = self.patients_with(table, columns.to_vec(), condition, hides_zero);
-                    if withholds { self.withhold_if_small(count) } else { counts.push(count) }
+            let mut ids = ColumnIds::default();
+            let names = columns.iter().map(|&(id, _)| (id, ids.fresh(id.ty()))).collect();
+            let places: Vec<usize> = columns.iter().map(|&(_, place)| place).collect();
+            for is_kept in [false, true].into_iter().filter(|is_kept| !is_kept || role == Role::Excluding) {
+                let (condition, mut columns) = (if is_kept { filter.clone() } else { is_not_true(filter.clone()) }, columns.to_vec());
+                if checked.insert((table, places.clone(), condition.clone().rename(&names))) {
+                    let patient = self.patient_in(table, &mut columns);
+                    let (mut counted, count) = self.count_of(Rel::Scan { table, columns }.filter(condition), patient);
+                    let count = if is_kept && !self.disclosure.shows_zeros { self.capped(count.into()) } else { self.unless_nobody(count.into()) };
+                    let count = counted.materialize(count, self.ids);
+                    supports.insert(self.total(&Rc::new(counted), Support::exactly(count)));
                 }
             }
         });
-        if self.decide_rows(cells.columns.keys().copied().collect()) || !self.disclosure.suppresses {
-            counts.into_iter().for_each(|count| self.withhold_if_small(count));
-        } else if !counts.is_empty() {
-            let (counts, supports): (Vec<Rel>, ColumnSet) = counts.into_iter().unzip();
-            let beside = |left: Rel, right| left.join(JoinKind::Inner, right, Scalar::TRUE);
-            let mut counts = counts.into_iter().reduce(beside).expect("there is one");
-            let least = counts.materialize(self.capped(weakest(&supports)), self.ids);
-            cells.columns.values_mut().for_each(|own| _ = own.insert(least));
-            groups = beside(groups, counts);
-        }
-        groups
-    }
-
-    fn withhold_if_small(&mut self, (mut count, support): (Rel, ColumnId)) {
-        let is_small = count.materialize(self.is_small(support.into()), self.ids);
-        self.small_filters.push((count, is_small));
-    }
-
-    /// Whether some `columns` decide which rows the answer has, or their order.
-    pub(crate) fn decide_rows(&self, columns: ColumnSet) -> bool {
-        fed_by(&self.query, columns).is_none()
-    }
-
-    /// Makes the aggregates of `groups` depend on those whom all the conditions of their `rows` together leave out,
-    /// however they are spelled. Each group has so many patients `inside`.
-    pub(crate) fn check_outside(
-        &mut self,
-        rows: &Rel,
-        (who, inside): (Counted<'_>, Scalar),
-        groups: Rel,
-        cells: &mut Cells,
-    ) -> Rel {
-        let (checked, together) = if has_conditions(rows) {
-            let (checked, together) = self.together(rows, who, inside.clone(), groups.clone());
-            (checked, together.into())
-        } else {
-            (groups.clone(), inside.clone())
-        };
-        let (everybody, patient) = self.everybody(rows);
-        let (everybody, all) = self.count_of(everybody, patient);
-        let mut checked = checked.join(JoinKind::Inner, everybody, Scalar::TRUE);
-        let outside = |inside| {
-            let others = Scalar::from(all).arithmetic(Arithmetic::Subtract, inside);
-            self.unless_nobody(Scalar::Call(Function::Greatest, vec![others, Scalar::integer(0)]))
-        };
-        let least = Scalar::Call(Function::Least, [inside, together].map(outside).into());
-        let support = checked.materialize(least, self.ids);
-        if self.disclosure.suppresses && self.decide_rows(cells.columns.keys().copied().collect()) {
-            self.withhold_if_any(&checked, self.is_small(support.into()));
-            return groups;
-        }
-        cells.columns.values_mut().for_each(|own| _ = own.insert(support));
-        checked
-    }
-
-    /// Adds to the `groups` of some `rows` the number of patients in them all.
-    fn together(&mut self, rows: &Rel, who: Counted<'_>, inside: Scalar, groups: Rel) -> (Rel, ColumnId) {
-        let mut joins = Vec::new();
-        rows.walk(&mut |node| {
-            if let Rel::Join { kind: JoinKind::Inner, on, .. } = node {
-                joins.push(
-                    on.conjuncts().iter().all(|term| matches!(term, Scalar::Compare(Comparison::Eq, ..))),
-                );
-            }
-        });
-        let may_copy = self.outside == Outside::Counted || matches!(joins[..], [] | [true]);
-        if groups.is_unique_on(&ColumnSet::new()) || !may_copy {
-            let (total, sum) =
-                (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Sum, inside));
-            let functions = vec![(total, WindowFunction::Aggregate(sum, Frame::WHOLE))];
-            return (
-                Rel::Window { input: Box::new(groups), partition: Vec::new(), order: Vec::new(), functions },
-                total,
-            );
-        }
-        let mut counts = Counts::default();
-        let count = self.count(&mut counts, who, Scalar::TRUE);
-        let mut counted = counts.put_in(rows.clone().aggregate(Vec::new(), Vec::new()));
-        let count = counted.materialize(count, self.ids);
-        let (counted, names) = counted.duplicate(self.ids);
-        (groups.join(JoinKind::Inner, counted, Scalar::TRUE), names[&count])
+        supports
     }
 
     /// The patients whom some `rows` would have with no condition, and their column.
@@ -248,31 +179,18 @@ impl Guard<'_> {
 
     /// One row, and its count of the different values of `patient` in some `rows`.
     fn count_of(&mut self, rows: Rel, patient: ColumnId) -> (Rel, ColumnId) {
-        let (id, count) =
-            (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Count, patient.into()));
-        (rows.aggregate(Vec::new(), vec![(id, Aggregate { distinct: true, ..count })]), id)
-    }
-
-    /// One row, and its support: the patients who meet a `condition` in a table.
-    fn patients_with(
-        &mut self,
-        table: usize,
-        mut columns: Vec<(ColumnId, usize)>,
-        condition: Scalar,
-        hides_zero: bool,
-    ) -> (Rel, ColumnId) {
-        let patient = self.patient_in(table, &mut columns);
-        let (mut counted, id) = self.count_of(Rel::Scan { table, columns }.filter(condition), patient);
-        let support =
-            if hides_zero && !self.disclosure.shows_zeros { id.into() } else { unless_zero(id.into()) };
-        let support = counted.materialize(support, self.ids);
-        let (counted, names) = counted.duplicate(self.ids);
-        (counted, names[&support])
+        let id = self.ids.fresh(Type::Integer);
+        (rows.aggregate(Vec::new(), vec![(id, count_of(patient))]), id)
     }
 }
 
+/// The columns that say whom some `rows` are about.
+fn patients_of(rows: &Supports) -> Vec<ColumnId> {
+    rows.own.iter().filter_map(|it| it.witness()).collect()
+}
+
 /// Whether anything can leave a patient out of some `rows`.
-pub(crate) fn has_conditions(rows: &Rel) -> bool {
+fn has_conditions(rows: &Rel) -> bool {
     let mut has_any = false;
     rows.walk(&mut |node| {
         has_any |= match node {

@@ -72,7 +72,7 @@ impl Contributions {
 impl Guard<'_> {
     /// Which rows really bear on an aggregate.
     pub(crate) fn contributions(&self, of: &Aggregate) -> Contributions {
-        if let Some(count) = self.distinct_rows.iter().find(|it| it.count == *of) {
+        if let Some(count) = self.known.distinct_rows.iter().find(|it| it.count == *of) {
             let is_own = |id: &ColumnId| {
                 let member = Scalar::from(*id);
                 Scalar::all([!member.clone().is_null(), self.stand_in(&member).is_own(&member)])
@@ -119,7 +119,7 @@ impl Guard<'_> {
             Scalar::Literal(Constant::Null, _) => return StandIn::Never,
             _ if value.ty() == Type::Boolean || is_zero(value) => return StandIn::Zero,
             _ if value.columns().is_empty() => return StandIn::CONSTANT,
-            Scalar::Column(id) => self.stand_ins.get(id).cloned().unwrap_or(StandIn::Never),
+            Scalar::Column(id) => self.known.stand_ins.get(id).cloned().unwrap_or(StandIn::Never),
             Scalar::Case { branches, otherwise } => self.in_case(branches, otherwise),
             Scalar::Call(Function::Coalesce, choices) => {
                 let (last, others) = choices.split_last().expect("it has an argument");
@@ -139,20 +139,20 @@ impl Guard<'_> {
     /// Zeros are how `SUM(CASE WHEN rare THEN 1 ELSE 0 END)` would hide a small count. In an amount, a zero is a value
     /// like any other. Self-service trusts only a stored one, since arithmetic can make zeros too.
     fn has_empty_zeros(&self, value: &Scalar) -> bool {
-        let origin = self.lineage.of(value);
-        let is_amount = if self.is_self_service { origin.copy_of.is_some() } else { origin.is_amount };
+        let origin = self.known.lineage.of(value);
+        let is_amount = if self.is_self_service() { origin.copy_of.is_some() } else { origin.is_amount };
         value.ty().is_number() && (origin.is_indicator || !is_amount)
     }
 
     /// Whether some alternatives are all constants, or choices among them.
     fn are_constants(&self, values: &[&Scalar]) -> bool {
-        values.iter().all(|value| value.columns().is_empty() || self.lineage.of(value).is_indicator)
+        values.iter().all(|value| value.columns().is_empty() || self.known.lineage.of(value).is_indicator)
     }
 
     /// What can stand in for each of some alternatives. In self-service, a choice among constants that takes the place of an
     /// amount is a constant too.
     fn in_each(&self, values: &[&Scalar]) -> Vec<StandIn> {
-        let has_amount = self.is_self_service && !self.are_constants(values);
+        let has_amount = self.is_self_service() && !self.are_constants(values);
         let in_one = |value: &&Scalar| {
             if has_amount && !value.columns().is_empty() && self.are_constants(&[value]) {
                 return StandIn::Constant { is_own: Scalar::FALSE, varies: true };
@@ -212,7 +212,7 @@ impl Guard<'_> {
         let stays_zero = match value {
             // The opposite of an indicator is one too.
             Scalar::Arithmetic(Arithmetic::Subtract, one, other)
-                if **one == Scalar::integer(1) && self.lineage.of(other).is_indicator =>
+                if **one == Scalar::integer(1) && self.known.lineage.of(other).is_indicator =>
             {
                 is_zero(&each[1])
             }
@@ -282,7 +282,7 @@ impl Guard<'_> {
         for (place, (_, stand_in)) in made.iter_mut().enumerate() {
             let StandIn::Constant { is_own, .. } = stand_in else { continue };
             let flag = self.ids.fresh(Type::Boolean);
-            self.flags.insert(flag);
+            self.known.flags.insert(flag);
             columns.push((flag, define(place, std::mem::replace(is_own, flag.into()))));
         }
         made
@@ -322,7 +322,7 @@ impl Guard<'_> {
                     union,
                     each.iter().zip(&values).map(|(it, value)| it.is_own(value)).collect(),
                 );
-                self.flags.insert(flag);
+                self.known.flags.insert(flag);
                 flag.into()
             };
             (id, StandIn::of_choice(&each, add_flag))

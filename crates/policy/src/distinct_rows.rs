@@ -39,7 +39,7 @@ impl Guard<'_> {
         }
         let found =
             Vec::from_iter(aggregates.iter().filter_map(|(_, it)| self.as_distinct_rows(it, &keys, input)));
-        self.distinct_rows.extend(found);
+        self.known.distinct_rows.extend(found);
         node
     }
 
@@ -50,7 +50,7 @@ impl Guard<'_> {
         let is_count = *count == Aggregate { filter: count.filter.clone(), ..Aggregate::count_rows() };
         let is_alike = keys.is_subset(&partition) && filter.reads_only(&partition) && !filter.can_fail();
         // With the patient among the members, each has a first row already.
-        if self.is_self_service || !is_count || !is_alike || self.has_patient(&partition, rows) {
+        if self.is_self_service() || !is_count || !is_alike || self.has_patient(&partition, rows) {
             return None;
         }
         let members = &(&partition - keys) - &filter.columns();

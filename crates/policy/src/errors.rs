@@ -1,15 +1,15 @@
 //! `1 / (n - 7)` fails just if `n` is 7. So in self-service, what is computed from a masked cell, or in a row that is
 //! left out, raises no error: it is NULL where it would. Whatever reads it is masked in any case.
 
-use trefoil_sql::{ColumnSet, Function, Rel, Scalar};
+use trefoil_sql::{Function, Rel, Scalar};
 
 use crate::Guard;
-use crate::cells::Cells;
+use crate::support::{Set, Supports};
 
 impl Guard<'_> {
     /// An operator on the cells of some `inputs`, which fails only for large ones.
-    pub(crate) fn without_small_errors(&self, mut node: Rel, inputs: &[Cells]) -> Rel {
-        if !self.is_self_service || !self.disclosure.suppresses {
+    pub(crate) fn without_small_errors(&self, mut node: Rel, inputs: &[Supports]) -> Rel {
+        if !self.is_self_service() || !self.disclosure.suppresses || inputs.iter().any(|it| it.is_personal) {
             return node;
         }
         let quiet = |value: Scalar, inputs| self.quiet(std::slice::from_ref(&value), value.clone(), inputs);
@@ -44,11 +44,11 @@ impl Guard<'_> {
     }
 
     /// A `value` that does not fail where a row of the `inputs` is small, or any of the values that are `read` with it.
-    fn quiet(&self, read: &[Scalar], value: Scalar, inputs: &[Cells]) -> Scalar {
-        let mut supports = ColumnSet::new();
+    fn quiet(&self, read: &[Scalar], value: Scalar, inputs: &[Supports]) -> Scalar {
+        let mut supports = Set::new();
         for cells in inputs {
             supports.extend(
-                read.iter().flat_map(|it| self.supports_of_value(cells, it)).chain(cells.row.clone()),
+                read.iter().flat_map(|it| cells.of_value(it)).chain(cells.presence()),
             );
         }
         if supports.is_empty() || !computes(&value) {

@@ -12,9 +12,6 @@ use trefoil_sql::{
     Scalar, Type,
 };
 
-use crate::counting::{Counted, Counts};
-use crate::{Guard, unless_zero};
-
 /// Numbers of digits after the point.
 type Places = BTreeSet<u8>;
 
@@ -226,47 +223,35 @@ fn without_factors(value: &Scalar, place: u8) -> (&Scalar, u8) {
     }
 }
 
-impl Guard<'_> {
-    /// The supports of the last digits of the aggregate `id`. Nobody need go beyond a place, but a few must not.
-    pub(crate) fn supports_of_digits(
-        &mut self,
-        counts: &mut Counts,
-        who: Counted<'_>,
-        id: ColumnId,
-        of: &Aggregate,
-    ) -> Vec<ColumnId> {
-        let conditions = match of.function {
-            _ if !self.is_self_service => Vec::new(),
+impl Scales {
+    /// The conditions on a row for reaching the last digits of the aggregate `id`. Nobody need meet one, but a few must not.
+    pub fn last_digits(&self, id: ColumnId, of: &Aggregate) -> Vec<Scalar> {
+        match of.function {
             AggregateFunction::Count => Vec::new(),
             _ if of.is_scale() => self.reaching_each_scale(id, &of.argument),
             _ => self.beyond_each_place(id, &of.argument),
-        };
-        let support = |condition| {
-            let count = self.count(counts, who, Scalar::all([of.filter.clone(), condition]));
-            self.find_or_add(&mut counts.supports, unless_zero(count), Type::Integer)
-        };
-        conditions.into_iter().map(support).collect()
+        }
     }
 
     fn reaching_each_scale(&self, id: ColumnId, scale: &Scalar) -> Vec<Scalar> {
         let value = scale.children()[0];
         // A large factor would leave a mean none of its own digits after the point.
         let is_large = without_factors(value, 0).1 > FEWEST_OF_A_QUOTIENT / 2;
-        let hidden = match self.scales.shown.get(&id) {
+        let hidden = match self.shown.get(&id) {
             _ if is_large => 0,
             None => return Vec::new(),
             Some(&place) if place <= FEWEST_OF_A_QUOTIENT => return Vec::new(),
             Some(&OF_A_MEAN) => FEWEST_OF_A_QUOTIENT / 2,
             Some(_) => 0,
         };
-        let choices = self.scales.choices(scale).into_iter().skip(1).filter(|&it| it > hidden);
+        let choices = self.choices(scale).into_iter().skip(1).filter(|&it| it > hidden);
         choices.map(|it| scale.clone().compare(Comparison::Ge, Scalar::integer(it.into()))).collect()
     }
 
     fn beyond_each_place(&self, id: ColumnId, value: &Scalar) -> Vec<Scalar> {
-        let (measure, shown) = without_factors(value, self.scales.shown.get(&id).copied().unwrap_or(0));
-        let mut conditions = beyond_each_of(measure, &self.scales.ends(measure), shown);
-        if let Some(Divided { divisors, ends }) = self.scales.divided(measure)
+        let (measure, shown) = without_factors(value, self.shown.get(&id).copied().unwrap_or(0));
+        let mut conditions = beyond_each_of(measure, &self.ends(measure), shown);
+        if let Some(Divided { divisors, ends }) = self.divided(measure)
             && let Some(&scale) = ends.last()
         {
             let times = |value: Scalar, divisor| value.arithmetic(Arithmetic::Multiply, divisor);

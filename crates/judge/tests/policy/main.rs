@@ -81,7 +81,31 @@ impl Network {
     fn ask(&self, sql: &str) -> Result<Rows, String> {
         let options = Options { disclosure: Some(self.disclosure), ..Options::default() };
         let run = self.plain.run_with(&sql.replace("VICTIM", VICTIM), &options);
-        run.map(|run| run.rows).map_err(|error| error.to_string())
+        let new = run.map(|run| run.rows).map_err(|error| error.to_string());
+        let Ok(log) = std::env::var("POLICY_LOG") else { return new };
+        trefoil_plan::old::IS_ON.set(true);
+        let old = self.plain.run_with(&sql.replace("VICTIM", VICTIM), &options).map(|run| run.rows).map_err(|error| error.to_string());
+        trefoil_plan::old::IS_ON.set(false);
+        let kind = match (&old, &new) {
+            (Err(_), Err(_)) => "same",
+            (Err(_), Ok(_)) => "ANSWERS",
+            (Ok(_), Err(_)) => "fails",
+            (Ok(old), Ok(new)) => match [(new, old), (old, new)].map(|(a, b)| suppression::is_part_of(a.clone(), b.clone())) {
+                [true, true] => "same",
+                [true, false] => "less",
+                _ => "MORE",
+            },
+        };
+        let short = |it: &Result<Rows, String>| match it {
+            Ok(rows) => Vec::from_iter(rows.iter().map(|row| Vec::from_iter(row.iter().map(|it| it.as_deref().unwrap_or("?"))).join(" "))).join("; "),
+            Err(error) => error.chars().take(48).collect(),
+        };
+        let line = format!("{kind}\t{}\t{:?}/{}\t{}\t{}\t{}\n", std::thread::current().name().unwrap_or(""), self.disclosure.clearance, self.disclosure.shows_zeros, short(&old), short(&new), Vec::from_iter(sql.split_whitespace()).join(" "));
+        std::io::Write::write_all(&mut std::fs::File::options().append(true).create(true).open(log).unwrap(), line.as_bytes()).unwrap();
+        if std::env::var("POLICY_OLD").is_ok() {
+            return old.map_err(|it| it.replace("would take large rows", "would take large rows; cannot tell whether a row has 11 patients; this page has no row that may be shown; an outer join's condition; a filter picks so few; masks a window in all partitions; the conditions together; a table's filter leaves out fewer than 11"));
+        }
+        new
     }
 
     /// Asserts that each query gets the answer that PostgreSQL gives.

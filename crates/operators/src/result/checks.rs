@@ -23,8 +23,8 @@ pub enum OnSmall {
     /// A small row on the page withholds the result, and so does an empty page `if_empty`.
     Withhold { if_empty: bool, message: String },
     /// Small rows are left out of the page. Each column in `small_cells` is masked where its flag is true. A page
-    /// that then has no row withholds the result `if_empty`.
-    Suppress { small_cells: BTreeMap<ColumnId, ColumnId>, min_cell: u32, if_empty: bool },
+    /// that then has no row withholds the result `if_empty`, and so does a row whose flag is NULL.
+    Suppress { small_cells: BTreeMap<ColumnId, ColumnId>, min_cell: u32, if_empty: bool, message: String },
 }
 
 impl CellChecks {
@@ -46,11 +46,11 @@ impl CellChecks {
         if let Some(small) = self.small_row {
             let (is_unknown, small) = (page.columns[&small].null, page.columns[&small].is_true(c));
             match &self.action {
-                OnSmall::Suppress { min_cell, if_empty, .. } => {
-                    faults.raise(page.shape, c.and(page.valid, is_unknown), &untold(*min_cell));
+                OnSmall::Suppress { message, if_empty, .. } => {
+                    faults.raise(page.shape, c.and(page.valid, is_unknown), message);
                     page.valid = c.and(page.valid, !small);
                     if *if_empty {
-                        faults.raise(Shape::single(1), !any_row(c, page.shape, &[page.valid]), EMPTY_PAGE);
+                        faults.raise(Shape::single(1), !any_row(c, page.shape, &[page.valid]), message);
                     }
                 }
                 OnSmall::Withhold { if_empty, message } => {
@@ -63,16 +63,4 @@ impl CellChecks {
         }
         faults.merged()
     }
-}
-
-const EMPTY_PAGE: &str = "withheld by the disclosure policy: this page has no row that may be shown. Where a join or a \
-    window repeats cells, one small row withholds the large ones too. Leave out LIMIT and OFFSET";
-
-fn untold(min_cell: u32) -> String {
-    format!(
-        "withheld by the disclosure policy: the parties cannot tell whether a row has {min_cell} patients behind each \
-         value, since it is made of smaller groups that may have the same ones. Make the inner groups wider, or aggregate in one step. \
-         Or a subquery or a window of a few patients has decided which rows a large group has: make it wider. \
-         Or a small cell in ORDER BY would take large rows with it: order by the keys"
-    )
 }

@@ -61,7 +61,8 @@ pub fn finish(
         _ => {
             // Rows that tie must not keep their places, which would tell where they came from.
             let ascending = |column| SortKey { column, descending: false, nulls_first: false };
-            let keys = page.keys.iter().copied().chain(telling.unwrap_or(shown).into_iter().map(ascending));
+            let last = checks.and_then(|checks| checks.small_row).filter(|_| telling.is_none());
+            let keys = page.keys.iter().copied().chain(telling.unwrap_or(shown).into_iter().chain(last).map(ascending));
             (first_rows(c, &table, Page { keys: &keys.collect::<Vec<_>>(), ..page }), Vec::new())
         }
     };

@@ -21,7 +21,7 @@ const DAYS_IN_YEAR: f64 = 365.2425;
 
 /// What is public about a value. The numbers are estimates from above.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Bound {
+pub(crate) struct Bound {
     low: f64,
     high: f64,
     /// How many different values it can take.
@@ -94,7 +94,7 @@ impl Bound {
 
 /// The bounds of the columns that have been made so far.
 #[derive(Default)]
-pub(super) struct Bounds(BTreeMap<ColumnId, Bound>);
+pub(crate) struct Bounds(BTreeMap<ColumnId, Bound>);
 
 impl Bounds {
     /// Notes the columns that `node` makes, and what its filter says of the others.

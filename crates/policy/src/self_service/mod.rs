@@ -16,7 +16,7 @@ use trefoil_sql::{
 };
 
 use crate::{Result, refusal};
-use bounds::Bounds;
+pub(crate) use bounds::Bounds;
 use failures::Failures;
 pub(crate) use failures::check_faults;
 use identifiers::Identifiers;

@@ -11,10 +11,10 @@ use trefoil_sql::{
     Scalar, SortKey, Type, WindowFunction, simplify,
 };
 
-use crate::cells::as_group_join;
-use crate::counting::aggregates_of;
-use crate::rows::{Patient, Rows};
-use crate::{Guard, unless_zero};
+use crate::old::cells::as_group_join;
+use crate::old::counting::aggregates_of;
+use crate::old::rows::{Patient, Rows};
+use crate::old::{Guard, unless_zero};
 
 /// The columns that are added to a node to tell who is behind its values.
 struct Witnesses<T> {

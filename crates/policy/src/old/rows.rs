@@ -9,11 +9,11 @@ use std::rc::Rc;
 use trefoil_schema::{Schema, TablePrivacy};
 use trefoil_sql::{Arithmetic, ColumnId, ColumnSet, Function, JoinKind, Rel, Scalar, Type, WindowFunction};
 
-use crate::cells::{Cells, weakest};
-use crate::counting::columns_read_by;
-use crate::joins::equal_keys;
-use crate::lineage::is_declared;
-use crate::{Guard, Known, Place, coalesce, pass_through, unless_zero};
+use crate::old::cells::{Cells, weakest};
+use crate::old::counting::columns_read_by;
+use crate::old::joins::equal_keys;
+use crate::old::lineage::is_declared;
+use crate::old::{Guard, Known, Place, coalesce, pass_through, unless_zero};
 
 /// What is known about a relation whose rows are not aggregates.
 #[derive(Clone, Default)]

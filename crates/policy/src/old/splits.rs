@@ -5,8 +5,8 @@
 
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Rel, Scalar, Type};
 
-use crate::cells::{Cells, weakest};
-use crate::{Guard, Place};
+use crate::old::cells::{Cells, weakest};
+use crate::old::{Guard, Place};
 
 /// Some `groups` that have been split, and the `keys` that they would have otherwise.
 pub(crate) struct Split {

@@ -11,10 +11,10 @@ use trefoil_sql::{
     Scalar, SortKey, Type, WindowFunction,
 };
 
-use crate::cells::Cells;
-use crate::counting::{Counted, Counts};
-use crate::rows::Patient;
-use crate::{Guard, coalesce};
+use crate::old::cells::Cells;
+use crate::old::counting::{Counted, Counts};
+use crate::old::rows::Patient;
+use crate::old::{Guard, coalesce};
 
 /// The rows that some cells were made of. They have the ids of the query's own, so only a copy may be added to it.
 pub(crate) struct Source {

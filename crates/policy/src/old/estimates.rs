@@ -9,9 +9,9 @@ use trefoil_sql::{
     Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Function, Scalar, Type,
 };
 
-use crate::cells::weakest;
-use crate::rows::Patient;
-use crate::{Guard, coalesce};
+use crate::old::cells::weakest;
+use crate::old::rows::Patient;
+use crate::old::{Guard, coalesce};
 
 /// In place of a count. It is below any least cell.
 const UNKNOWN: i128 = -1;

@@ -13,11 +13,11 @@ use trefoil_sql::{
     JoinKind, Rel, Scalar, SortKey, Type, WindowFunction,
 };
 
-use crate::borrowed::copying;
-use crate::counting::{aggregates_of, columns_read_by};
-use crate::members::{Members, Recount};
-use crate::subqueries::fed_by;
-use crate::{Guard, Place, coalesce, pass_through};
+use crate::old::borrowed::copying;
+use crate::old::counting::{aggregates_of, columns_read_by};
+use crate::old::members::{Members, Recount};
+use crate::old::subqueries::fed_by;
+use crate::old::{Guard, Place, coalesce, pass_through};
 
 /// The supports of a relation of cells. Each is one of its columns.
 #[derive(Clone, Default)]

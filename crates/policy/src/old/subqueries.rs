@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, JoinKind, Rel, Scalar, Type};
 
-use crate::Guard;
-use crate::cells::{Cells, weakest};
+use crate::old::Guard;
+use crate::old::cells::{Cells, weakest};
 
 /// A relation of one row, with supports of the answer.
 pub(crate) struct Overall {

@@ -1,0 +1,353 @@
+//! How many values an expression can take, and whether it is a plain measure, from public domains alone.
+//!
+//! A plain measure gives no row a weight that can be seen in the text. With weights, one sum would hold one patient's
+//! value in its high digits and everybody else's in its low ones. Two sums and a subtraction still can.
+
+use std::collections::BTreeMap;
+
+use trefoil_schema::{Column, Domain, Schema};
+use trefoil_sql::{
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, Comparison, Constant, DatePart, Function, JoinKind,
+    Numeric, Rel, Scalar, Type, WindowFunction,
+};
+
+/// The most values that a stored measure may have.
+const MAX_MEASURE_VALUES: f64 = (1_u64 << 32) as f64;
+/// The most values that a measure may add up. Adding one to itself again and again would be a weight.
+const MAX_TERMS: u32 = 6;
+/// The largest constant in a measure: the days of a lifetime.
+const MAX_CONSTANT: f64 = 40_000.0;
+const DAYS_IN_YEAR: f64 = 365.2425;
+
+/// What is public about a value. The numbers are estimates from above.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Bound {
+    low: f64,
+    high: f64,
+    /// How many different values it can take.
+    pub values: f64,
+    /// If it is a plain measure, how many values are added up in it.
+    terms: Option<u32>,
+    /// Whether it has been scaled, or made zero for some rows. Added to another value, it would then be a weight.
+    is_weighed: bool,
+    /// What it has been divided by, unless it is a whole constant. A choice among values that differ in this is a weight too.
+    divisor: Option<f64>,
+}
+
+impl Bound {
+    const UNKNOWN: Bound = Bound {
+        low: f64::MIN,
+        high: f64::MAX,
+        values: f64::MAX,
+        terms: None,
+        is_weighed: false,
+        divisor: Some(1.0),
+    };
+    const NULL: Bound = Bound {
+        low: f64::MAX,
+        high: f64::MIN,
+        values: 0.0,
+        terms: Some(0),
+        is_weighed: false,
+        divisor: None,
+    };
+    const COUNT: Bound = Bound { low: 0.0, terms: Some(1), ..Bound::UNKNOWN };
+
+    fn whole(low: f64, high: f64) -> Bound {
+        Bound { low, high, values: high - low + 1.0, terms: Some(1), ..Bound::UNKNOWN }
+    }
+
+    fn either(self, other: Bound) -> Bound {
+        let are_alike = self.divisor.zip(other.divisor).is_none_or(|(a, b)| a.total_cmp(&b).is_eq());
+        Bound {
+            divisor: self.divisor.or(other.divisor),
+            low: self.low.min(other.low),
+            high: self.high.max(other.high),
+            values: self.values + other.values,
+            terms: self.terms.zip(other.terms).filter(|_| are_alike).map(|(a, b)| a.max(b)),
+            is_weighed: self.is_weighed || other.is_weighed,
+        }
+    }
+
+    /// The same, with no more values than the whole numbers in its range.
+    fn as_whole(self) -> Bound {
+        let (low, high) = (self.low.floor(), self.high.ceil());
+        Bound {
+            low,
+            high,
+            values: self.values.min(high - low + 1.0).max(0.0),
+            divisor: self.divisor.map(|divisor| divisor.min(1.0)),
+            ..self
+        }
+    }
+
+    /// Of a value that is not the same in all rows. If it is made of a constant, it is a count times that constant.
+    fn weighed(self) -> Bound {
+        let size = self.high.abs().max(self.low.abs());
+        Bound { divisor: self.divisor.or((self.values > 0.0 && size > 1.0).then(|| 1.0 / size)), ..self }
+    }
+
+    fn is_indicator(self) -> bool {
+        self.low >= 0.0 && self.high <= 1.0 && self.terms.is_some()
+    }
+}
+
+/// The bounds of the columns that have been made so far.
+#[derive(Default)]
+pub(super) struct Bounds(BTreeMap<ColumnId, Bound>);
+
+impl Bounds {
+    /// Notes the columns that `node` makes, and what its filter says of the others.
+    pub fn follow(&mut self, node: &Rel, schema: &Schema) {
+        let made: Vec<(ColumnId, Bound)> = match node {
+            Rel::Scan { table, columns } => columns
+                .iter()
+                .map(|&(id, place)| (id, stored(&schema.tables[*table].columns[place])))
+                .collect(),
+            Rel::Project { columns, .. } => columns.iter().map(|(id, value)| (*id, self.of(value))).collect(),
+            Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
+                aggregates.iter().map(|(id, aggregate)| (*id, self.of_aggregate(aggregate))).collect()
+            }
+            Rel::Window { functions, .. } => {
+                functions.iter().map(|(id, it)| (*id, self.of_window(it))).collect()
+            }
+            Rel::UnionAll { columns, .. } => {
+                let united =
+                    |sources: &[ColumnId]| self.chosen(&Vec::from_iter(sources.iter().map(|&id| id.into())));
+                columns.iter().map(|(id, sources)| (*id, united(sources))).collect()
+            }
+            Rel::Filter { predicate, .. } => {
+                return predicate.conjuncts().iter().for_each(|term| self.narrow(term));
+            }
+            Rel::Shared { .. } => unreachable!("the policy is given copies"),
+            Rel::Values { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
+        };
+        self.0.extend(made);
+    }
+
+    fn narrow(&mut self, term: &Scalar) {
+        let Some(id) = term.children().first().and_then(|tested| tested.as_column()) else { return };
+        let mut bound = self.of(&id.into());
+        match term {
+            Scalar::InList(_, list) => bound.values = bound.values.min(list.len() as f64),
+            Scalar::Compare(how, _, limit) if matches!(**limit, Scalar::Literal(..)) => match how {
+                Comparison::Eq => bound.values = 1.0,
+                Comparison::Lt | Comparison::Le => bound.high = bound.high.min(self.of(limit).high),
+                Comparison::Gt | Comparison::Ge => bound.low = bound.low.max(self.of(limit).low),
+                Comparison::Ne | Comparison::NotDistinct => {}
+            },
+            _ => {}
+        }
+        self.0.insert(id, bound);
+    }
+
+    /// Whether `value` may be summed over many patients. A factor for all rows alike, as in a percentage, is no weight.
+    pub fn is_plain_measure(&self, value: &Scalar) -> bool {
+        match value {
+            Scalar::Cast(from, _) => self.is_plain_measure(from),
+            Scalar::Call(Function::Float, of) => self.is_plain_measure(&of[0]),
+            Scalar::Arithmetic(Arithmetic::Multiply, a, b) if is_constant(a) => self.is_plain_measure(b),
+            Scalar::Arithmetic(Arithmetic::Multiply, a, b) if is_constant(b) => self.is_plain_measure(a),
+            _ => self.of(value).terms.is_some_and(|terms| terms <= MAX_TERMS),
+        }
+    }
+
+    pub fn of(&self, value: &Scalar) -> Bound {
+        let bound = match value {
+            Scalar::Literal(constant, ty) => literal(constant, *ty),
+            _ if value.ty() == Type::Boolean => Bound { is_weighed: true, ..Bound::whole(0.0, 1.0) },
+            Scalar::Column(id) => self.0.get(id).copied().unwrap_or(Bound::UNKNOWN),
+            Scalar::Cast(from, _) => self.of(from),
+            Scalar::Arithmetic(operator, a, b) => self.arithmetic(*operator, a, b),
+            Scalar::Call(Function::Float | Function::Numeric(Numeric::Mean | Numeric::OfFloat), of) => {
+                self.of(&of[0])
+            }
+            Scalar::Call(Function::Numeric(Numeric::WholePower), of) => self.of(&of[0]),
+            Scalar::Call(Function::Numeric(Numeric::Quotient), of) => {
+                self.arithmetic(Arithmetic::Divide, &of[0], &of[1])
+            }
+            Scalar::Case { branches, otherwise } => {
+                self.chosen(branches.iter().map(|(_, then)| then).chain([&**otherwise]))
+            }
+            Scalar::Call(function, arguments) => self.call(*function, arguments),
+            _ => Bound::UNKNOWN,
+        };
+        let bound = if is_constant(value) { bound } else { bound.weighed() };
+        if matches!(value.ty(), Type::Integer | Type::Date) { bound.as_whole() } else { bound }
+    }
+
+    /// One of some values, by a condition. That weighs rows unless they are alike but for zeros and NULLs.
+    fn chosen<'s>(&self, values: impl IntoIterator<Item = &'s Scalar>) -> Bound {
+        let bounds: Vec<Bound> = values.into_iter().map(|value| self.of(value)).collect();
+        let all = bounds.iter().copied().fold(Bound::NULL, Bound::either);
+        let is_weighed =
+            all.is_weighed || bounds.iter().any(|bound| bound.terms == Some(0) && bound.values > 0.0);
+        let mut nonzero = bounds.iter().filter(|bound| bound.low < 0.0 || bound.high > 0.0);
+        let first = nonzero.next();
+        let are_alike =
+            nonzero.all(|bound| first.is_some_and(|it| (it.low, it.high) == (bound.low, bound.high)));
+        Bound { terms: all.terms.filter(|_| are_alike).map(|terms| terms.max(1)), is_weighed, ..all }
+    }
+
+    fn arithmetic(&self, operator: Arithmetic, left: &Scalar, right: &Scalar) -> Bound {
+        let (a, b) = (self.of(left), self.of(right));
+        let added = a.terms.zip(b.terms).map(|(a, b)| a.saturating_add(b));
+        // Indicators may be added up to a score, or taken from 1.
+        let is_tally = |it: Bound, value: &Scalar| {
+            it.high <= f64::from(it.terms.unwrap_or(0)) && it.low >= 0.0 && value.ty() == Type::Integer
+        };
+        let is_negation =
+            operator == Arithmetic::Subtract && left.as_number() == Some(1) && left.ty() == Type::Integer;
+        let is_score = (is_tally(a, left) || is_negation) && is_tally(b, right);
+        let summed = added.filter(|_| is_score || !a.is_weighed && !b.is_weighed);
+        let corners = |of: fn(f64, f64) -> f64| {
+            let ends = [of(a.low, b.low), of(a.low, b.high), of(a.high, b.low), of(a.high, b.high)];
+            (ends.into_iter().fold(f64::MAX, f64::min), ends.into_iter().fold(f64::MIN, f64::max))
+        };
+        let ((low, high), terms) = match operator {
+            Arithmetic::Add => (corners(|a, b| a + b), summed),
+            Arithmetic::Subtract => (corners(|a, b| a - b), summed),
+            Arithmetic::Multiply => {
+                (corners(|a, b| a * b), added.filter(|_| a.is_indicator() || b.is_indicator()))
+            }
+            Arithmetic::Divide if is_constant(right) && b.low >= 1.0 => (corners(|a, b| a / b), a.terms),
+            Arithmetic::Divide => ((f64::MIN, f64::MAX), None),
+            Arithmetic::Remainder => {
+                let reach = b.high.abs().max(b.low.abs());
+                ((if a.low >= 0.0 { 0.0 } else { -reach }, reach), None)
+            }
+        };
+        let divisor = match operator {
+            Arithmetic::Divide => Some(a.divisor.unwrap_or(1.0) * b.high),
+            Arithmetic::Multiply => {
+                Some(a.weighed().divisor.unwrap_or(1.0) * b.weighed().divisor.unwrap_or(1.0))
+            }
+            _ => a.divisor.into_iter().chain(b.divisor).reduce(|a, b| a * b),
+        };
+        Bound {
+            divisor,
+            low: low.max(f64::MIN),
+            high: high.min(f64::MAX),
+            values: (a.values * b.values).min(f64::MAX),
+            terms,
+            is_weighed: a.is_weighed
+                || b.is_weighed
+                || !matches!(operator, Arithmetic::Add | Arithmetic::Subtract),
+        }
+    }
+
+    fn call(&self, function: Function, arguments: &[Scalar]) -> Bound {
+        // Scales make no more values than the numbers that have them.
+        let arguments = if let Function::Numeric(operation) = function {
+            &arguments[..operation.arguments()]
+        } else {
+            arguments
+        };
+        let bounds: Vec<Bound> = arguments.iter().map(|argument| self.of(argument)).collect();
+        let (first, any) = (bounds[0], bounds.iter().copied().fold(Bound::NULL, Bound::either));
+        // A constant caps the others, which may be NULL.
+        let constants =
+            || arguments.iter().zip(&bounds).filter(|(it, _)| is_constant(it)).map(|(_, bound)| bound);
+        let per =
+            |days: f64| Bound { values: first.values.min((first.high - first.low) / days + 2.0), ..first };
+        match function {
+            Function::Coalesce => any,
+            Function::Least => {
+                Bound { high: constants().fold(any.high, |high, it| high.min(it.high)), ..any }
+            }
+            Function::Greatest => Bound { low: constants().fold(any.low, |low, it| low.max(it.low)), ..any },
+            Function::Abs => Bound { low: 0.0, high: first.high.abs().max(first.low.abs()), ..first },
+            Function::Floor | Function::RoundHalfToEven | Function::Short => first.as_whole(),
+            Function::Extract(DatePart::Year | DatePart::AstronomicalYear) => {
+                Bound::whole(1969.0 + first.low / DAYS_IN_YEAR, 1971.0 + first.high / DAYS_IN_YEAR)
+            }
+            Function::Extract(DatePart::DayOfYear) => Bound::whole(1.0, 366.0),
+            Function::Extract(_) => Bound::whole(0.0, 31.0),
+            Function::DateTrunc(DatePart::Year) => per(365.0),
+            Function::DateTrunc(DatePart::Quarter) => per(90.0),
+            Function::DateTrunc(_) => per(28.0),
+            Function::AddMonths(months) => {
+                let days = f64::from(months) * 31.0;
+                Bound { low: first.low + days.min(0.0), high: first.high + days.max(0.0), ..first }
+            }
+            Function::Substring { take: Some(1), .. } => {
+                Bound { values: first.values.min(256.0), ..Bound::UNKNOWN }
+            }
+            _ => Bound {
+                values: bounds.iter().map(|it| it.values).product::<f64>().min(f64::MAX),
+                ..Bound::UNKNOWN
+            },
+        }
+    }
+
+    /// An aggregate within one patient.
+    fn of_aggregate(&self, aggregate: &Aggregate) -> Bound {
+        use AggregateFunction::*;
+        let argument = self.of(&aggregate.argument);
+        match aggregate.function {
+            Count if aggregate.distinct => Bound { high: argument.values, ..Bound::COUNT },
+            Count => Bound::COUNT,
+            Min | Max | PercentileDisc { .. } => argument,
+            Avg | PercentileCont { .. } => Bound { values: f64::MAX, ..argument },
+            Sum if argument.low >= 0.0 => Bound {
+                terms: argument.terms,
+                is_weighed: argument.is_weighed && argument.high > 1.0,
+                divisor: argument.weighed().divisor.or(Some(1.0)),
+                ..Bound::COUNT
+            },
+            Sum => Bound { low: f64::MIN, high: f64::MAX, values: f64::MAX, ..argument.weighed() },
+            _ => Bound::UNKNOWN,
+        }
+    }
+
+    fn of_window(&self, function: &WindowFunction) -> Bound {
+        match function {
+            WindowFunction::Aggregate(aggregate, _) => self.of_aggregate(aggregate),
+            ranking if ranking.scalars().is_empty() => Bound::COUNT,
+            copying => copying.scalars().into_iter().map(|it| self.of(it)).fold(Bound::NULL, Bound::either),
+        }
+    }
+}
+
+fn is_constant(value: &Scalar) -> bool {
+    value.columns().is_empty()
+}
+
+fn unit(ty: Type) -> f64 {
+    (0..ty.scale().unwrap_or(0)).map(|_| 10.0).product()
+}
+
+fn literal(constant: &Constant, ty: Type) -> Bound {
+    match constant {
+        Constant::Null => Bound::NULL,
+        Constant::Text(_) => Bound { values: 1.0, ..Bound::UNKNOWN },
+        Constant::Number(units) => {
+            let number = *units as f64 / unit(ty);
+            Bound {
+                low: number,
+                high: number,
+                values: 1.0,
+                terms: (number.abs() <= MAX_CONSTANT && number.fract() == 0.0).then_some(0),
+                ..Bound::NULL
+            }
+        }
+    }
+}
+
+fn stored(column: &Column) -> Bound {
+    let (low, high, values) = match &column.domain {
+        &Domain::Range { min, max } => (min as f64, max as f64, max.abs_diff(min) as f64 + 1.0),
+        Domain::Ordinals(list) => (list[0] as f64, list[list.len() - 1] as f64, list.len() as f64),
+        Domain::Strings(list) => return Bound { values: list.len() as f64, ..Bound::UNKNOWN },
+        Domain::Text { bytes: 1 } => return Bound { values: 256.0, ..Bound::UNKNOWN },
+        Domain::Text { .. } => return Bound::UNKNOWN,
+    };
+    let unit = unit(Type::of(column.ty));
+    Bound {
+        low: low / unit,
+        high: high / unit,
+        values,
+        terms: (high - low < MAX_MEASURE_VALUES).then_some(1),
+        ..Bound::UNKNOWN
+    }
+}
