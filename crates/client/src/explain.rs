@@ -44,7 +44,7 @@ impl Forecast {
     /// The plan as a tree, and its cost in words.
     pub fn describe(&self, Links { delay_ms, bandwidth_mbit }: Links) -> String {
         let Forecast { explanation: plan, snapshot, cores } = self;
-        let Explanation { stored_rows, stages, tasks, bytes_sent, rounds, .. } = plan;
+        let Explanation { stored_rows, stages, tasks, bytes_sent, rounds, output_bits, .. } = plan;
         let per_row = |total: u64| total as f64 / plan.stored_rows.max(1) as f64;
         let mut text = "ANDs a row  round  operator\n".to_owned();
         for operator in &plan.operators {
@@ -62,6 +62,7 @@ impl Forecast {
             "{text}\nSnapshot {snapshot} has {stored_rows} rows, padding included.\n\
              The query is {tasks} tasks in {stages} stages, and takes {rounds} rounds.\n\
              Each party sends {bytes_sent} bytes, {:.1} a row.\n\
+             The result takes {output_bits} bits.\n\
              Expect about {seconds:.1} s, with {cores} cores a party and {delay_ms} ms each way{limit}.",
             per_row(*bytes_sent)
         )

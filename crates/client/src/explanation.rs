@@ -33,6 +33,8 @@ pub struct Explanation {
     pub rounds: u32,
     /// Roughly, the processor time at each party.
     pub core_seconds: f64,
+    /// What the result takes of a budget.
+    pub output_bits: u64,
 }
 
 /// Compiles a query as the parties would.
@@ -55,13 +57,14 @@ impl Work for Explain {
 
     fn run(self) -> Result<Explanation, Refusal> {
         let Explain { schema, sizes, sql, permit, links } = self;
-        let Plan { graph, operators, .. } = plan(&schema, &sizes, &sql, &permit, links)?;
+        let Plan { graph, operators, charged_bits, .. } = plan(&schema, &sizes, &sql, &permit, links)?;
         let summary = GraphSummary::of(&graph, &Class::Query(String::new()));
         let bytes: Vec<u64> =
             graph.stages.iter().map(|stage| trefoil_mpc::cost(&stage.program).bytes).collect();
         let needed = || (0..summary.tasks.len()).filter(|&task| summary.is_needed(task));
         Ok(Explanation {
             operators,
+            output_bits: charged_bits,
             stored_rows: sizes.table_rows.iter().sum(),
             stages: summary.stages.len(),
             tasks: needed().count(),

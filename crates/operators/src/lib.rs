@@ -24,8 +24,8 @@ pub use moves::Copies;
 pub use number::{Number, Sum};
 pub use ordered::{Merged, Ordered};
 pub use result::{
-    CellChecks, DataError, Finished, Heading, Kind, OnSmall, Page, ResultLayout, Rows, Suppression, finish,
-    first_rows, mark_headings,
+    CellChecks, DataError, Finished, Heading, Kind, OnSmall, Page, ResultLayout, Rows, Suppression, Tariff,
+    finish, first_rows, mark_headings,
 };
 pub use table::Table;
 pub use value::{Listing, Value};

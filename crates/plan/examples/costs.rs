@@ -36,11 +36,17 @@ fn main() -> Result<(), Box<dyn Error>> {
         |name: &str| flags.iter().find_map(|flag| flag.strip_prefix(name)).map(str::parse::<u64>).transpose();
     let costs = CostModel { delay_us: 1000 * number("--delay-ms=")?.unwrap_or(5), ..CostModel::default() };
     let costs = number("--mbit=")?.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s));
-    let options = Options { disclosure, costs, prints_plans: has("--physical"), ..Options::default() };
+    let options = Options {
+        disclosure,
+        query_bits: Some(1 << 18),
+        costs,
+        prints_plans: has("--physical"),
+        ..Options::default()
+    };
 
     println!(
-        "{:<36} {:>9} {:>12} {:>6} {:>6} {:>7}",
-        "query", "ANDs/row", "products/row", "rounds", "stages", "plan ms"
+        "{:<36} {:>9} {:>12} {:>6} {:>6} {:>7} {:>10}",
+        "query", "ANDs/row", "products/row", "rounds", "stages", "plan ms", "bits out"
     );
     let mut counted = Vec::new();
     for file in &files {
@@ -56,7 +62,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (time_ms, cost) = (started.elapsed().as_secs_f64() * 1e3, query.graph.cost());
         let (gates, products, stages) =
             (per_row(cost.gates), per_row(cost.products), query.graph.stages.len());
-        println!("{name:<36} {gates:>9.1} {products:>12.1} {:>6} {stages:>6} {time_ms:>7.1}", cost.rounds);
+        println!(
+            "{name:<36} {gates:>9.1} {products:>12.1} {:>6} {stages:>6} {time_ms:>7.1} {:>10}",
+            cost.rounds, query.charged_bits
+        );
         for operator in query.operators.iter().filter(|_| has("--plans")) {
             let indent = "  ".repeat(operator.depth);
             println!(

@@ -24,8 +24,7 @@ fn a_mean_of_powers_can_be_planned_under_a_study() {
 
 /// See journal/bugs/B601. Each window takes values from other patients, and the union pairs those of its inputs.
 #[test]
-#[should_panic(expected = "too large to plan")]
-fn known_issue_windows_over_other_patients_that_are_read_twice_are_too_large_under_a_study() {
+fn windows_over_other_patients_that_are_read_twice_are_planned_under_a_study() {
     let text = "
         WITH a AS (SELECT m.patient_id, m.encounter_id, m.start_date,
                        SUM(e.length_of_stay) OVER (PARTITION BY e.provider_id ORDER BY m.start_date) AS total

@@ -7,13 +7,15 @@ use std::rc::Rc;
 
 use trefoil_schema::Column;
 use trefoil_sql::{
-    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, Frame, Function, Rel, Scalar, SortKey, WindowFunction,
+    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, Frame, Function, Rel, Scalar, SortKey,
+    Type, WindowFunction,
 };
 
 use crate::constants::Contributions;
 use crate::counting::{Across, aggregates_of, least};
 use crate::lineage::is_declared;
 use crate::support::{Members, Set, Support, Supports};
+use crate::terms::copying;
 use crate::{Guard, Place};
 
 /// A key with more possible values is *fine*. Its groups are often all small, so each keeps a witness.
@@ -29,11 +31,17 @@ impl Guard<'_> {
         let names_somebody = |key: &ColumnId| {
             rows.copies.contains_key(key) || self.identifier_in(&(*key).into()).is_some_and(is_declared)
         };
-        let mut groups = Supports { is_personal: rows.is_personal && keys.iter().any(names_somebody), ..Supports::default() };
+        let mut groups = Supports {
+            is_personal: rows.is_personal && keys.iter().any(names_somebody),
+            ..Supports::default()
+        };
         let is_cut = rows.is_personal && !groups.is_personal;
         let mut across = self.across(node, rows.clone());
         let is_fine = keys.iter().any(|&key| self.is_fine(&key.into()));
-        (across.is_shown, across.keeps_witnesses) = (place == Place::Shown, place >= Place::Grouped && (is_fine || groups.is_personal));
+        (across.is_shown, across.keeps_witnesses) =
+            (place == Place::Shown, place >= Place::Grouped && (is_fine || groups.is_personal));
+
+        self.findings.has_loose_bound |= is_cut && is_fine && place < Place::Grouped;
 
         // A patient who is a key is still one patient.
         let mut kept = Vec::new();
@@ -41,7 +49,8 @@ impl Guard<'_> {
             let key = rows.names(patient, &across.not_null).into_iter().find(|id| keys.contains(id));
             kept.extend(key.map(|key| (patient, key)));
         }
-        let mut made = Made { kept: kept.iter().map(|it| Support::Patient(it.0)).collect(), ..Made::default() };
+        let mut made =
+            Made { kept: kept.iter().map(|it| Support::Patient(it.0)).collect(), ..Made::default() };
         let by = ColumnSet::from_iter(keys.iter().copied());
         groups.columns = self.aggregates(&mut across, &mut made, &by, is_cut).into_iter().collect();
         let mut splitting = Set::new();
@@ -49,8 +58,13 @@ impl Guard<'_> {
             groups.own = self.each_combined(&mut across, &mut made, &rows.own, &Scalar::TRUE);
             groups.chosen_by = self.each_combined(&mut across, &mut made, &rows.chosen_by, &Scalar::TRUE);
         }
+        // Which cells are equal must not show, so in self-service any small one decides all the groups.
+        if self.is_self_service() && !rows.is_personal && !rows.of(&by).is_empty() {
+            let smallest = self.smallest(&mut across, &by, &rows.of(&by));
+            self.decide_all(&mut groups, smallest, place);
+        }
         for &key in &keys {
-            let others = &rows.of(&[key].into()) - &rows.own;
+            let others = &rows.of(&[key].into()) - &(&rows.own | &rows.own_but_constants);
             let others = self.each_combined(&mut across, &mut made, &others, &Scalar::TRUE);
             splitting.extend(&others);
             groups.columns.insert(key, others);
@@ -64,8 +78,17 @@ impl Guard<'_> {
                 _ => rows.additive.contains(&old),
             };
             let members = match old {
-                Support::Patient(patient) => Some(Rc::new(Members { rows: input.clone(), patient, condition, cells: across.node.columns_made() })),
-                _ => rows.members.get(&old).cloned().filter(|it| condition == Scalar::TRUE && by.is_subset(&it.rows.columns())),
+                Support::Patient(patient) => Some(Rc::new(Members {
+                    rows: input.clone(),
+                    patient,
+                    condition,
+                    cells: across.node.columns_made(),
+                })),
+                _ => rows
+                    .members
+                    .get(&old)
+                    .cloned()
+                    .filter(|it| condition == Scalar::TRUE && by.is_subset(&it.rows.columns())),
             };
             groups.additive.extend(is_additive.then_some(new));
             groups.members.extend(members.filter(|_| !is_additive).map(|it| (new, it)));
@@ -74,7 +97,9 @@ impl Guard<'_> {
             true => self.with_outsiders(across, &mut groups),
             false => across.finish(),
         };
-        for (bound, members) in groups.members.clone().into_iter().filter(|(_, it)| !Rc::ptr_eq(&it.rows, &input)) {
+        for (bound, members) in
+            groups.members.clone().into_iter().filter(|(_, it)| !Rc::ptr_eq(&it.rows, &input))
+        {
             let exact = self.recounted(&mut node, &keys, &members);
             let exact = self.between(&mut node, exact.bounds(), bound.witness());
             groups.replace(|it| if it == bound { exact } else { it });
@@ -85,7 +110,8 @@ impl Guard<'_> {
             groups.identify(patient, key);
         }
         // Whoever is behind a key has split groups that would be there anyway.
-        (if place >= Place::Grouped { &mut groups.counted_by } else { &mut groups.chosen_by }).extend(splitting);
+        (if place >= Place::Grouped { &mut groups.counted_by } else { &mut groups.chosen_by })
+            .extend(splitting);
         self.check(&mut node, &mut groups, place);
         (node, groups)
     }
@@ -94,20 +120,34 @@ impl Guard<'_> {
     pub(crate) fn matched(&mut self, node: Rel, left: &mut Supports, rows: Supports, is_test: bool) -> Rel {
         let Rel::Join { right, on, .. } = &node else { unreachable!("it is a join") };
         let (theirs, read) = (right.columns(), on.columns());
-        let keys = Vec::from_iter(on.conjuncts().iter().filter_map(|it| Some(it.as_equality_with(&theirs)?.1.clone())));
+        let keys = Vec::from_iter(
+            on.conjuncts().iter().filter_map(|it| Some(it.as_equality_with(&theirs)?.1.clone())),
+        );
         let mut across = self.across(node, rows);
         across.keeps_witnesses = (&read & &theirs).into_iter().any(|id| self.is_fine(&id.into()));
         across.counts_firsts = left.is_personal.then_some(keys);
-        let mut made = Made { kept: left.copies.values().map(|&id| Support::Patient(id)).collect(), is_test, ..Made::default() };
+        let mut made = Made {
+            kept: left.copies.values().map(|&id| Support::Patient(id)).collect(),
+            is_test,
+            ..Made::default()
+        };
         let asked = aggregates_of(&mut across.node).clone();
-        for ((id, supports), (_, of)) in self.aggregates(&mut across, &mut made, &read, false).into_iter().zip(asked) {
+        for ((id, supports), (_, of)) in
+            self.aggregates(&mut across, &mut made, &read, false).into_iter().zip(asked)
+        {
             left.columns.insert(id, &supports | &left.of(&(&read | &columns_of(of.scalars()))));
         }
         across.finish()
     }
 
     /// The supports of the node's aggregates, whose groups are told apart `by` some columns.
-    fn aggregates(&mut self, across: &mut Across, made: &mut Made, by: &ColumnSet, is_cut: bool) -> Vec<(ColumnId, Set)> {
+    fn aggregates(
+        &mut self,
+        across: &mut Across,
+        made: &mut Made,
+        by: &ColumnSet,
+        is_cut: bool,
+    ) -> Vec<(ColumnId, Set)> {
         let asked = aggregates_of(&mut across.node).clone();
         let supports = |(id, of): (ColumnId, Aggregate)| {
             let mut supports = Set::new();
@@ -121,6 +161,13 @@ impl Guard<'_> {
             let is_tally = of.function == AggregateFunction::Count
                 || of.function == AggregateFunction::Sum && self.known.lineage.of(&of.argument).is_indicator;
             self.known.tallies.extend((is_cut && is_tally && supports.len() == 1).then_some(id));
+            let is_count = of.function == AggregateFunction::Count
+                && (!of.distinct || across.counted_by(&of).is_some())
+                || is_tally
+                    && self.known.bounds.of(&of.argument).is_indicator()
+                    && of.argument.ty() == Type::Integer
+                    && !of.distinct;
+            self.findings.counts.extend((is_cut && is_count).then_some(id));
             (id, supports)
         };
         asked.into_iter().map(supports).collect()
@@ -137,36 +184,60 @@ impl Guard<'_> {
         }
         if self.is_self_service() && !rows.is_personal {
             // One large match decides a test, whatever small ones there are besides.
-            return if made.is_test { self.extreme(across, Max, &read) } else { self.smallest(across, by, &read) };
+            return if made.is_test {
+                self.extreme(across, Max, &read)
+            } else {
+                self.smallest(across, by, &read)
+            };
         }
         // The least of some cells is one of them, and likely the small one.
-        let is_least = of.function == Min && !rows.is_personal && of.argument.as_column().is_some() && !rows.of_value(&of.argument).is_empty();
+        let is_least = of.function == Min
+            && !rows.is_personal
+            && of.argument.as_column().is_some()
+            && !rows.of_value(&of.argument).is_empty();
         let is_known = Scalar::all([of.filter.clone(), !of.argument.clone().is_null()]);
         let Contributions { present, own } = self.contributions(of);
         let mut supports = Set::new();
         for support in self.few_counts(across.input(), read) {
-            let mut combined = |guard: &mut Self, across: &mut Across, condition: &Scalar| guard.each_combined(across, made, &[support].into(), condition);
+            let mut combined = |guard: &mut Self, across: &mut Across, condition: &Scalar| {
+                guard.each_combined(across, made, &[support].into(), condition)
+            };
             match support {
-                Support::Count { witness: None, .. } if is_least => supports.extend(self.extreme(across, Min, &[support].into())),
-                Support::Patient(id) if across.counted_by(of) == Some(id) => supports.extend(combined(self, across, &is_known)),
+                Support::Count { witness: None, .. } if is_least => {
+                    supports.extend(self.extreme(across, Min, &[support].into()))
+                }
+                Support::Patient(id) if across.counted_by(of) == Some(id) => {
+                    supports.extend(combined(self, across, &is_known))
+                }
                 // Cells that are taken as they are have all their patients behind it.
-                _ if of.filter == Scalar::TRUE && across.rows.members.get(&support).zip(of.argument.as_column()).is_some_and(|(it, id)| it.cells.contains(&id)) => {
+                _ if of.filter == Scalar::TRUE
+                    && across
+                        .rows
+                        .members
+                        .get(&support)
+                        .zip(of.argument.as_column())
+                        .is_some_and(|(it, id)| it.cells.contains(&id)) =>
+                {
                     supports.extend(combined(self, across, &Scalar::TRUE));
                 }
                 _ => {
                     supports.extend(combined(self, across, &present));
                     // A zero that is computed from a small cell tells about that cell.
                     if !across.rows.is_personal {
-                        let count = Aggregate { function: AggregateFunction::Count, distinct: false, ..of.clone() };
+                        let count =
+                            Aggregate { function: AggregateFunction::Count, distinct: false, ..of.clone() };
                         let has_value = self.contributions(&count).present;
                         supports.extend(combined(self, across, &has_value));
                     }
                     let Some((own, varies)) = &own else { continue };
                     let of_own = combined(self, across, own);
                     // Where nobody's own value is, the constants that were chosen would tell. That is no zero, but no patient either.
-                    if let (true, Support::Patient(id), Rel::Aggregate { .. }) = (*varies && !of_own.contains(&support), support, &across.node) {
+                    if let (true, Support::Patient(id), Rel::Aggregate { .. }) =
+                        (*varies && !of_own.contains(&support), support, &across.node)
+                    {
                         let [all, own] = [&present, own].map(|it| self.count(across, id, it.clone()));
-                        let count = Scalar::Call(Function::Greatest, vec![own, least([all, Scalar::integer(1)])]);
+                        let count =
+                            Scalar::Call(Function::Greatest, vec![own, least([all, Scalar::integer(1)])]);
                         supports.insert(self.support_of(across, count));
                     }
                     supports.extend(of_own);
@@ -187,11 +258,18 @@ impl Guard<'_> {
         self.extreme(across, AggregateFunction::Min, read)
     }
 
-    fn each_combined(&mut self, across: &mut Across, made: &mut Made, supports: &Set, condition: &Scalar) -> Set {
+    fn each_combined(
+        &mut self,
+        across: &mut Across,
+        made: &mut Made,
+        supports: &Set,
+        condition: &Scalar,
+    ) -> Set {
         let condition = across.tidy(condition.clone());
         let combined = |&support: &Support| {
             // A row is shown only if it has enough patients itself, and they are then enough for any frame that has it.
-            let is_implied = across.has_own_row() && condition == Scalar::TRUE && across.rows.own.contains(&support);
+            let is_implied =
+                across.has_own_row() && condition == Scalar::TRUE && across.rows.own.contains(&support);
             if made.kept.contains(&support) || is_implied {
                 return support;
             }
@@ -211,21 +289,29 @@ impl Guard<'_> {
     /// A window takes values from the other rows of its partition. A rank takes none.
     pub(crate) fn windowed(&mut self, node: Rel, mut rows: Supports) -> (Rel, Supports) {
         let Rel::Window { partition, order, functions, .. } = &node else { unreachable!("it is a window") };
-        let (keys, first, functions) = (ColumnSet::from_iter(partition.clone()), order.first().copied(), functions.clone());
+        let (keys, first, functions) =
+            (ColumnSet::from_iter(partition.clone()), order.first().copied(), functions.clone());
         let placed_by = &rows.of(&(&keys | &order.iter().map(|key| key.column).collect())) | &rows.counted_by;
         let mut across = self.across(node, rows.clone());
         across.keeps_witnesses = true;
         let is_key = |id: &&ColumnId| rows.names(**id, &across.not_null).iter().any(|id| keys.contains(id));
-        let mut made = Made { kept: rows.copies.values().filter(is_key).map(|&id| Support::Patient(id)).collect(), ..Made::default() };
+        let mut made = Made {
+            kept: rows.copies.values().filter(is_key).map(|&id| Support::Patient(id)).collect(),
+            ..Made::default()
+        };
         for (id, function) in functions {
             let mut supports = placed_by.clone();
             let read = &rows.presence() | &rows.of(&columns_of(function.scalars()));
             match &function {
                 _ if self.known.flags.contains(&id) => {}
-                _ if self.is_self_service() && !rows.is_personal => {
+                _ if !rows.is_personal
+                    && (self.is_self_service() || self.is_strict() && !rows.counted_by.is_empty()) =>
+                {
                     let mut read = &read | &placed_by;
                     // By the number of patients, from the top, no small row comes before a large one.
-                    if let Some(SortKey { column, descending: true, .. }) = first.filter(|_| function.scalars().is_empty()) {
+                    if let Some(SortKey { column, descending: true, .. }) =
+                        first.filter(|_| function.scalars().is_empty())
+                    {
                         read.retain(|it| !rows.own.contains(it) || self.count_in(*it) != Some(column));
                     }
                     supports.extend(self.smallest(&mut across, &keys, &read));
@@ -248,9 +334,7 @@ impl Guard<'_> {
     /// Adds to a `window` the value of `column` in the row that `function` takes its own from.
     fn copied_by(&mut self, window: &mut Rel, function: &WindowFunction, column: ColumnId) -> ColumnId {
         let Rel::Window { functions, .. } = window else { unreachable!("it is a window") };
-        let mut copying = function.clone();
-        copying.scalars_mut().into_iter().for_each(|value| *value = column.into());
-        self.find_or_add(functions, copying, column.ty())
+        self.find_or_add(functions, copying(function, &column.into()), column.ty())
     }
 
     /// The query's own count of the patients in `support`, if it has one.
@@ -266,7 +350,11 @@ impl Guard<'_> {
             && self.disclosure.suppresses
         {
             let least = limit.saturating_add((*how == Comparison::Gt).into());
-            if least == 1 && read.len() == 1 && self.disclosure.shows_zeros && self.known.tallies.contains(&count) {
+            if least == 1
+                && read.len() == 1
+                && self.disclosure.shows_zeros
+                && self.known.tallies.contains(&count)
+            {
                 read.clear();
             } else if least >= self.disclosure.min_cell.into() {
                 read.retain(|it| self.count_in(*it) != Some(count));

@@ -2,12 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Comparison, Field, Frame, Rel, Scalar, Type, WindowFunction, normalize};
+use trefoil_sql::{
+    Aggregate, ColumnId, ColumnSet, Comparison, Field, Frame, Rel, Scalar, Type, WindowFunction, normalize,
+};
 
 use crate::counting::window;
 use crate::scales::Scales;
 use crate::support::Supports;
 use crate::{Guard, Place, Result, coalesce, refusal};
+
+/// Enough for a table that somebody reads, and about a sixth of a day's budget.
+const SHORT_ANSWER_ROWS: u64 = 500;
 
 /// A query, with the columns that enforce the policy on it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,13 +28,20 @@ pub struct Guarded {
     pub withholds_nothing_found: bool,
     /// Relations of one row, each with a column that is true if the answer is withheld.
     pub withholding: Vec<(Rel, ColumnId)>,
+    /// The columns that are counts of rows or of patients, just as they were made.
+    pub counts: ColumnSet,
+    /// Columns that tell the rows apart, if any are known.
+    pub keys: ColumnSet,
+    /// The room of an answer that has no LIMIT and would be over the budget, if it is likely to be short.
+    pub max_rows: Option<u64>,
 }
 
 impl Guarded {
     /// A query on a network that has no policy.
     pub fn open(rel: Rel) -> Guarded {
-        let (small_row, small_cells, withholds_nothing_found, withholding) = Default::default();
-        Guarded { rel, small_row, small_cells, withholds_nothing_found, withholding }
+        let (small_row, small_cells, withholds_nothing_found, withholding, counts, keys, max_rows) =
+            Default::default();
+        Guarded { rel, small_row, small_cells, withholds_nothing_found, withholding, counts, keys, max_rows }
     }
 
     /// The columns that the policy has added to the answer.
@@ -39,7 +51,12 @@ impl Guarded {
 }
 
 impl Guard<'_> {
-    pub(crate) fn answer(&mut self, mut rel: Rel, fields: &[Field], implied_order: &ColumnSet) -> Result<Guarded> {
+    pub(crate) fn answer(
+        &mut self,
+        mut rel: Rel,
+        fields: &[Field],
+        implied_order: &ColumnSet,
+    ) -> Result<Guarded> {
         self.known.scales = Scales::new(&rel, fields);
         let (body, keys) = match &mut rel {
             Rel::Sort { input, keys, offset, limit } => {
@@ -51,24 +68,48 @@ impl Guard<'_> {
         let (mut rows, cells) = self.relation(body.take(), Place::Shown);
         if cells.is_personal {
             let help = "use COUNT, SUM or AVG, and GROUP BY something that many patients share";
-            return Err(refusal("only aggregates over patients may leave, and this query returns rows", help));
+            return Err(refusal(
+                "only aggregates over patients may leave, and this query returns rows",
+                help,
+            ));
         }
         self.findings.refusal.take().map_or(Ok(()), Err)?;
+        let telling = ColumnSet::from_iter(
+            fields.iter().map(|field| field.column).filter(|&id| cells.of(&[id].into()).is_empty()),
+        );
+        let telling = if rows.is_unique_on(&telling) { telling } else { ColumnSet::new() };
         self.mask_before_errors(&mut rows, &cells, &keys);
         let mut guarded = match self.disclosure.suppresses {
-            true => self.suppressed(rows, &cells, fields, keys.iter().partition(|key| implied_order.contains(key)))?,
+            true => self.suppressed(
+                rows,
+                &cells,
+                fields,
+                keys.iter().partition(|key| implied_order.contains(key)),
+            )?,
             false => self.all_or_nothing(rows, &cells, fields, keys)?,
         };
         *body = guarded.rel.take();
-        guarded.rel = self.finished(rel, &fields.iter().map(|field| field.column).chain(guarded.flags()).collect());
+        guarded.rel =
+            self.finished(rel, &fields.iter().map(|field| field.column).chain(guarded.flags()).collect());
         for (check, column) in std::mem::take(&mut self.findings.withholding) {
             guarded.withholding.push((self.finished(check, &[column].into()), column));
         }
-        Ok(guarded)
+        Ok(Guarded {
+            counts: self.findings.counts.clone(),
+            max_rows: self.findings.has_loose_bound.then_some(SHORT_ANSWER_ROWS),
+            keys: telling,
+            ..guarded
+        })
     }
 
     /// The answer that any small cell withholds.
-    fn all_or_nothing(&mut self, mut rows: Rel, cells: &Supports, fields: &[Field], keys: Vec<ColumnId>) -> Result<Guarded> {
+    fn all_or_nothing(
+        &mut self,
+        mut rows: Rel,
+        cells: &Supports,
+        fields: &[Field],
+        keys: Vec<ColumnId>,
+    ) -> Result<Guarded> {
         for field in fields {
             if let Some(column) = self.known.lineage.of(&field.column.into()).reveals {
                 return Err(refusal(
@@ -77,7 +118,8 @@ impl Guard<'_> {
                 ));
             }
         }
-        let read = &cells.presence() | &cells.of(&fields.iter().map(|field| field.column).chain(keys).collect());
+        let read =
+            &cells.presence() | &cells.of(&fields.iter().map(|field| field.column).chain(keys).collect());
         let small_row = (!read.is_empty()).then(|| rows.materialize(self.any_is_small(&read), self.ids));
         let withholds_nothing_found = small_row.is_some() && !self.disclosure.shows_zeros;
         Ok(Guarded { small_row, withholds_nothing_found, ..Guarded::open(rows) })
@@ -85,13 +127,23 @@ impl Guard<'_> {
 
     /// The answer without its small rows, and with its small cells masked. It is in the order of the keys that are `asked`
     /// for, or of those that a window has `implied`.
-    fn suppressed(&mut self, mut rows: Rel, cells: &Supports, fields: &[Field], (implied, asked): (Vec<ColumnId>, Vec<ColumnId>)) -> Result<Guarded> {
+    fn suppressed(
+        &mut self,
+        mut rows: Rel,
+        cells: &Supports,
+        fields: &[Field],
+        (implied, asked): (Vec<ColumnId>, Vec<ColumnId>),
+    ) -> Result<Guarded> {
         let (is_left_out, presence) = (self.is_left_out(cells), cells.presence());
         let uncertain = presence.iter().filter(|it| !cells.own.contains(it) || it.low() != it.high());
-        let is_doubtful = Scalar::any([self.any_is_small(&uncertain.copied().collect()), self.unplaced(&mut rows, cells, &asked)]);
+        let is_doubtful = Scalar::any([
+            self.any_is_small(&uncertain.copied().collect()),
+            self.unplaced(&mut rows, cells, &asked),
+        ]);
         let mut small_row = is_left_out.clone();
         if is_doubtful != Scalar::FALSE {
-            small_row = Scalar::any([small_row, Scalar::all([is_doubtful.clone(), Scalar::null(Type::Boolean)])]);
+            small_row =
+                Scalar::any([small_row, Scalar::all([is_doubtful.clone(), Scalar::null(Type::Boolean)])]);
         }
         let (mut flags, mut small_cells) = (Vec::new(), BTreeMap::new());
         // Nobody has asked for a window's order. So a small cell in it is masked like any other, and its row sorts as a NULL.
@@ -103,7 +155,10 @@ impl Guard<'_> {
                 continue;
             } else if self.is_paged && implied.contains(&column) {
                 let why = "the order of a window would decide which rows are on the page, and a masked cell can be in it";
-                return Err(refusal(why, "give the query an ORDER BY of its own, or leave out LIMIT and OFFSET"));
+                return Err(refusal(
+                    why,
+                    "give the query an ORDER BY of its own, or leave out LIMIT and OFFSET",
+                ));
             } else if self.is_paged && asked.contains(&column) {
                 // A row that is not shown must still take its true place.
                 is_masked = Scalar::all([is_masked, !is_left_out.clone(), !is_doubtful.clone()]);
@@ -151,7 +206,9 @@ impl Guard<'_> {
     /// `keys` that place a row on a page.
     fn mask_before_errors(&self, rows: &mut Rel, cells: &Supports, keys: &[ColumnId]) {
         let Rel::Project { columns, .. } = rows else { return };
-        for (id, value) in columns.iter_mut().filter(|(id, value)| value.can_fail() && !(self.is_paged && keys.contains(id))) {
+        for (id, value) in
+            columns.iter_mut().filter(|(id, value)| value.can_fail() && !(self.is_paged && keys.contains(id)))
+        {
             let is_small = self.any_is_small(&(&cells.of(&[*id].into()) | &cells.presence()));
             *value = is_small.choose(Scalar::null(id.ty()), value.clone());
         }

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, Function, JoinKind, Rel, Scalar, Type, WindowFunction,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, Function,
+    JoinKind, Rel, Scalar, Type, WindowFunction,
 };
 
 use crate::constants::StandIn;
@@ -17,11 +18,30 @@ use crate::{Guard, coalesce, unless_zero};
 impl Guard<'_> {
     /// The supports of the aggregate `id` that self-service adds to those of its contributors.
     pub(crate) fn beside_cell(&mut self, across: &mut Across, id: ColumnId, of: &Aggregate) -> Set {
-        let mut counts = Vec::new();
+        use AggregateFunction::{Avg, PercentileCont, PercentileDisc, Sum, Variance};
+        let (contributes, mut counts) = (Scalar::all(self.contributions(of).conditions()), Vec::new());
         for patient in patients_of(&across.rows) {
-            for condition in self.known.scales.last_digits(id, of) {
-                let count = self.count(across, patient, Scalar::all([of.filter.clone(), condition]));
+            let digits = self.known.scales.last_digits(id, of).into_iter().map(|it| [of.filter.clone(), it]);
+            let terms = self
+                .terms(&of.argument)
+                .into_iter()
+                .filter(|_| matches!(of.function, Sum | Avg | Variance { .. }));
+            for conditions in digits.chain(terms.map(|it| [contributes.clone(), it])) {
+                let count = self.count(across, patient, Scalar::all(conditions));
                 counts.push(self.unless_nobody(count));
+            }
+            // A percentile needs enough patients on each side.
+            if let PercentileDisc { fraction, .. } | PercentileCont { fraction } = of.function {
+                let share = fraction.numerator.min(fraction.denominator - fraction.numerator);
+                let count = self.count(across, patient, contributes.clone());
+                let beyond = count.clone().arithmetic(Arithmetic::Multiply, Scalar::integer(share.into()));
+                let needed =
+                    Scalar::integer(i128::from(self.disclosure.min_cell) * i128::from(fraction.denominator));
+                counts.push(
+                    beyond
+                        .compare(Comparison::Ge, needed)
+                        .choose(self.least_cell(), least([count, Scalar::integer(1)])),
+                );
             }
             if !of.is_scale() {
                 counts.extend(self.complement(across, patient, id, of));
@@ -32,18 +52,27 @@ impl Guard<'_> {
     }
 
     /// The number of those in a group whom an aggregate leaves out, if it can leave out any.
-    fn complement(&mut self, across: &mut Across, patient: ColumnId, id: ColumnId, of: &Aggregate) -> Option<Scalar> {
+    fn complement(
+        &mut self,
+        across: &mut Across,
+        patient: ColumnId,
+        id: ColumnId,
+        of: &Aggregate,
+    ) -> Option<Scalar> {
         if across.counted_by(of) == Some(patient) {
             if of.filter == Scalar::TRUE && of.argument.never_null(&across.not_null) {
                 return None;
             }
-            let others = self.count(across, patient, Scalar::TRUE).arithmetic(Arithmetic::Subtract, id.into());
+            let others =
+                self.count(across, patient, Scalar::TRUE).arithmetic(Arithmetic::Subtract, id.into());
             // An outer join may well match everybody.
             return Some(if of.filter == Scalar::TRUE { self.unless_nobody(others) } else { others });
         }
         let chooses = of.function != AggregateFunction::Count
-            && (matches!(of.argument, Scalar::Case { .. }) || self.known.lineage.of(&of.argument).is_indicator);
-        let condition = if chooses { Scalar::all(self.contributions(of).conditions()) } else { of.filter.clone() };
+            && (matches!(of.argument, Scalar::Case { .. })
+                || self.known.lineage.of(&of.argument).is_indicator);
+        let condition =
+            if chooses { Scalar::all(self.contributions(of).conditions()) } else { of.filter.clone() };
         (condition != Scalar::TRUE).then(|| self.count(across, patient, is_not_true(condition)))
     }
 
@@ -85,11 +114,18 @@ impl Guard<'_> {
         let (is_unique, of_rows, mut counts) = (across.is_unique(patient), across.rows.clone(), Vec::new());
         let (mut node, mut sum) = (across.finish(), inside.clone());
         let less = |all: &Scalar, some: Scalar| {
-            Scalar::Call(Function::Greatest, vec![all.clone().arithmetic(Arithmetic::Subtract, some), Scalar::integer(0)])
+            Scalar::Call(
+                Function::Greatest,
+                vec![all.clone().arithmetic(Arithmetic::Subtract, some), Scalar::integer(0)],
+            )
         };
         if !keys.is_empty() {
-            let (id, total) = (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Sum, inside.clone()));
-            (node, sum) = (window(node, Vec::new(), vec![(id, WindowFunction::Aggregate(total, Frame::WHOLE))]), id.into());
+            let (id, total) =
+                (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Sum, inside.clone()));
+            (node, sum) = (
+                window(node, Vec::new(), vec![(id, WindowFunction::Aggregate(total, Frame::WHOLE))]),
+                id.into(),
+            );
             counts.push(less(&sum, inside.clone()));
         }
         // Keys are conditions too. If each patient has one row, those outside a group are in the others.
@@ -102,7 +138,10 @@ impl Guard<'_> {
             if has_conditions(&rows) {
                 if shares_patients {
                     let mut together = self.across(rows.clone().aggregate(Vec::new(), Vec::new()), of_rows);
-                    let count = self.count(&mut together, patient, Scalar::TRUE).as_column().expect("it is an aggregate");
+                    let count = self
+                        .count(&mut together, patient, Scalar::TRUE)
+                        .as_column()
+                        .expect("it is an aggregate");
                     sum = self.look_up(&mut node, &[], &together.finish(), count).into();
                 }
                 counts.push(less(&all, sum));
@@ -112,7 +151,11 @@ impl Guard<'_> {
         let mut supports = self.outside_filters(&rows);
         groups.chosen_by.extend(supports.iter().filter(|_| !self.disclosure.suppresses));
         supports.extend((!counts.is_empty()).then(|| Support::exactly(node.materialize(outside, self.ids))));
-        groups.columns.iter_mut().filter(|(id, _)| !keys.contains(id)).for_each(|(_, own)| own.extend(&supports));
+        groups
+            .columns
+            .iter_mut()
+            .filter(|(id, _)| !keys.contains(id))
+            .for_each(|(_, own)| own.extend(&supports));
         node
     }
 
@@ -125,11 +168,17 @@ impl Guard<'_> {
             let names = columns.iter().map(|&(id, _)| (id, ids.fresh(id.ty()))).collect();
             let places: Vec<usize> = columns.iter().map(|&(_, place)| place).collect();
             for is_kept in [false, true].into_iter().filter(|is_kept| !is_kept || role == Role::Excluding) {
-                let (condition, mut columns) = (if is_kept { filter.clone() } else { is_not_true(filter.clone()) }, columns.to_vec());
+                let (condition, mut columns) =
+                    (if is_kept { filter.clone() } else { is_not_true(filter.clone()) }, columns.to_vec());
                 if checked.insert((table, places.clone(), condition.clone().rename(&names))) {
                     let patient = self.patient_in(table, &mut columns);
-                    let (mut counted, count) = self.count_of(Rel::Scan { table, columns }.filter(condition), patient);
-                    let count = if is_kept && !self.disclosure.shows_zeros { self.capped(count.into()) } else { self.unless_nobody(count.into()) };
+                    let (mut counted, count) =
+                        self.count_of(Rel::Scan { table, columns }.filter(condition), patient);
+                    let count = if is_kept && !self.disclosure.shows_zeros {
+                        self.capped(count.into())
+                    } else {
+                        self.unless_nobody(count.into())
+                    };
                     let count = counted.materialize(count, self.ids);
                     supports.insert(self.total(&Rc::new(counted), Support::exactly(count)));
                 }
@@ -146,6 +195,11 @@ impl Guard<'_> {
                 let mut columns = Vec::new();
                 let patient = self.patient_in(*table, &mut columns);
                 (Rel::Scan { table: *table, columns }, patient)
+            }
+            Rel::Join { .. }
+                if let Some(list) = inputs.iter().position(|it| matches!(it, Rel::Values { .. })) =>
+            {
+                self.everybody(inputs[1 - list])
             }
             Rel::Join { kind: JoinKind::Inner | JoinKind::Semi, .. } => {
                 let [(left, ours), (right, theirs)] = [0, 1].map(|side| self.everybody(inputs[side]));

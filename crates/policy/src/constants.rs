@@ -114,7 +114,7 @@ impl Guard<'_> {
         Contributions { present: filtered(present), own }
     }
 
-    fn stand_in(&self, value: &Scalar) -> StandIn {
+    pub(crate) fn stand_in(&self, value: &Scalar) -> StandIn {
         let stand_in = match value {
             Scalar::Literal(Constant::Null, _) => return StandIn::Never,
             _ if value.ty() == Type::Boolean || is_zero(value) => return StandIn::Zero,
@@ -362,7 +362,7 @@ fn constant_or(rel: &Rel, id: ColumnId) -> Scalar {
     }
 }
 
-fn any_of(condition: Scalar) -> Aggregate {
+pub(crate) fn any_of(condition: Scalar) -> Aggregate {
     Aggregate::new(AggregateFunction::Max, coalesce(condition, Scalar::FALSE))
 }
 

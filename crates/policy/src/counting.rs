@@ -40,7 +40,9 @@ impl Across {
 
     pub fn input(&mut self) -> &mut Rel {
         match &mut self.node {
-            Rel::Aggregate { input, .. } | Rel::Window { input, .. } | Rel::Join { right: input, .. } => input,
+            Rel::Aggregate { input, .. } | Rel::Window { input, .. } | Rel::Join { right: input, .. } => {
+                input
+            }
             _ => unreachable!("nothing else sums up rows"),
         }
     }
@@ -75,7 +77,16 @@ impl Guard<'_> {
     pub(crate) fn across(&self, node: Rel, rows: Supports) -> Across {
         let not_null = node.inputs().pop().expect("it has an input").not_null(self.schema);
         let (keeps_witnesses, is_shown, counts_firsts, computed) = Default::default();
-        Across { node, rows, frame: Frame::WHOLE, keeps_witnesses, is_shown, counts_firsts, not_null, computed }
+        Across {
+            node,
+            rows,
+            frame: Frame::WHOLE,
+            keeps_witnesses,
+            is_shown,
+            counts_firsts,
+            not_null,
+            computed,
+        }
     }
 
     /// Adds an aggregate of the rows.
@@ -105,25 +116,40 @@ impl Guard<'_> {
                 // One bit, where the greatest count would take four.
                 let is_enough = Scalar::from(low).compare(Comparison::Ge, self.least_cell());
                 let is_enough = Scalar::from(self.fold(across, of(Max, is_enough)));
-                let largest = is_enough.clone().choose(self.least_cell(), (!is_enough.is_null()).cast(Type::Integer));
+                let largest =
+                    is_enough.clone().choose(self.least_cell(), (!is_enough.is_null()).cast(Type::Integer));
                 let none = [0, 0].map(Scalar::integer);
                 let [fewest, most] = witness.map_or(none, |id| self.patients(across, id, &filter));
-                let named = witness.map_or(Scalar::FALSE, |id| !Scalar::from(id).is_null()).cast(Type::Integer);
+                let named =
+                    witness.map_or(Scalar::FALSE, |id| !Scalar::from(id).is_null()).cast(Type::Integer);
                 let unnamed = Scalar::from(high).arithmetic(Arithmetic::Subtract, named);
                 let unnamed = or_zero(self.fold(across, of(Sum, unnamed)).into());
-                [Scalar::Call(Function::Greatest, vec![largest, fewest]), most.arithmetic(Arithmetic::Add, unnamed)]
+                [
+                    Scalar::Call(Function::Greatest, vec![largest, fewest]),
+                    most.arithmetic(Arithmetic::Add, unnamed),
+                ]
             }
         };
-        let witness = support.witness().filter(|_| across.keeps_witnesses).map(|id| match across.has_own_row() {
-            true => self.find_or_add(&mut across.computed, filter.clone().choose(id.into(), Scalar::null(id.ty())), id.ty()),
-            false => self.fold(across, of(AggregateFunction::Min, id.into())),
-        });
+        let witness =
+            support.witness().filter(|_| across.keeps_witnesses).map(|id| match across.has_own_row() {
+                true => self.find_or_add(
+                    &mut across.computed,
+                    filter.clone().choose(id.into(), Scalar::null(id.ty())),
+                    id.ty(),
+                ),
+                false => self.fold(across, of(AggregateFunction::Min, id.into())),
+            });
         let [low, high] = bounds.map(|count| self.count_column(across, count));
         Support::Count { low, high, witness }
     }
 
     /// The least, or the greatest, that any row has of the weakest of some `supports`.
-    pub(crate) fn extreme(&mut self, across: &mut Across, function: AggregateFunction, supports: &Set) -> Set {
+    pub(crate) fn extreme(
+        &mut self,
+        across: &mut Across,
+        function: AggregateFunction,
+        supports: &Set,
+    ) -> Set {
         let (mut totals, counts): (Set, Set) = supports.iter().partition(|it| it.is_total());
         if !counts.is_empty() {
             // A row that rests on nobody is as good as a large one.
@@ -155,28 +181,43 @@ impl Guard<'_> {
             let count = self.count(across, patient, filter.clone());
             return [count.clone(), count];
         }
-        let rows = Aggregate { filter: filter.clone(), ..Aggregate::new(AggregateFunction::Count, patient.into()) };
+        let rows =
+            Aggregate { filter: filter.clone(), ..Aggregate::new(AggregateFunction::Count, patient.into()) };
         let high = Scalar::from(self.fold(across, rows.clone()));
         // The rows of one visit have one patient. To count them would take a sort, and find just the witness.
-        let Some(keys) = across.counts_firsts.clone().filter(|keys| !keys.iter().any(|key| self.identifier_in(key).is_some())) else {
+        let Some(keys) = across
+            .counts_firsts
+            .clone()
+            .filter(|keys| !keys.iter().any(|key| self.identifier_in(key).is_some()))
+        else {
             return [least([high.clone(), Scalar::integer(1)]), high];
         };
         let (input, number) = (across.input(), self.ids.fresh(Type::Integer));
         let columns = input.columns();
-        let is_key = |value: &Scalar| !value.columns().is_empty() && value.reads_only(&columns) && !value.can_fail();
+        let is_key =
+            |value: &Scalar| !value.columns().is_empty() && value.reads_only(&columns) && !value.can_fail();
         let alike = keys.into_iter().chain([filter.clone()]).filter(is_key);
-        let partition = ColumnSet::from_iter(alike.map(|key| input.materialize(key, self.ids)).chain([patient]));
-        *input = window(input.take(), partition.into_iter().collect(), vec![(number, WindowFunction::RowNumber)]);
+        let partition =
+            ColumnSet::from_iter(alike.map(|key| input.materialize(key, self.ids)).chain([patient]));
+        *input =
+            window(input.take(), partition.into_iter().collect(), vec![(number, WindowFunction::RowNumber)]);
         let is_first = Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1));
-        [self.fold(across, Aggregate { filter: Scalar::all([is_first, filter.clone()]), ..rows }).into(), high]
+        [
+            self.fold(across, Aggregate { filter: Scalar::all([is_first, filter.clone()]), ..rows }).into(),
+            high,
+        ]
     }
 
     /// The number of patients who have a row with this `condition`.
     pub(crate) fn count(&mut self, across: &mut Across, patient: ColumnId, condition: Scalar) -> Scalar {
         let is_unique = across.is_unique(patient);
-        let taken = |across: &Across, filter: &Scalar, value: &Scalar| across.tidy(Scalar::all([filter.clone(), !value.clone().is_null()]));
+        let taken = |across: &Across, filter: &Scalar, value: &Scalar| {
+            across.tidy(Scalar::all([filter.clone(), !value.clone().is_null()]))
+        };
         let wanted = taken(across, &condition, &patient.into());
-        if let Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } = &across.node {
+        if let Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } =
+            &across.node
+        {
             let is_the_same = |own: &Aggregate| {
                 let counts_rows = own.function == AggregateFunction::Count && !own.distinct;
                 (across.counted_by(own) == Some(patient) || is_unique && counts_rows)
@@ -195,16 +236,24 @@ impl Guard<'_> {
 
     /// Adds to some `groups` the exact number of their `members`, who are counted again by these coarser `keys`.
     pub(crate) fn recounted(&mut self, groups: &mut Rel, keys: &[ColumnId], members: &Members) -> Support {
-        let mut across = self.across((*members.rows).clone().aggregate(keys.to_vec(), Vec::new()), Supports::default());
+        let mut across =
+            self.across((*members.rows).clone().aggregate(keys.to_vec(), Vec::new()), Supports::default());
         let count = self.count(&mut across, members.patient, members.condition.clone());
         let count = self.count_column(&mut across, count);
         Support::exactly(self.look_up(groups, keys, &across.finish(), count))
     }
 
     /// Adds to `rel` a `column` of a copy of `other`, from the row with the same `keys`.
-    pub(crate) fn look_up(&mut self, rel: &mut Rel, keys: &[ColumnId], other: &Rel, column: ColumnId) -> ColumnId {
+    pub(crate) fn look_up(
+        &mut self,
+        rel: &mut Rel,
+        keys: &[ColumnId],
+        other: &Rel,
+        column: ColumnId,
+    ) -> ColumnId {
         let ((copy, names), id) = (self.copy(other), self.ids.fresh(column.ty()));
-        let on = keys.iter().map(|key| Scalar::from(*key).compare(Comparison::NotDistinct, names[key].into()));
+        let on =
+            keys.iter().map(|key| Scalar::from(*key).compare(Comparison::NotDistinct, names[key].into()));
         let only = Aggregate::new(AggregateFunction::Max, names[&column].into());
         *rel = rel.take().join(JoinKind::Group(vec![(id, only)]), copy, Scalar::all(on));
         id
@@ -220,7 +269,12 @@ impl Guard<'_> {
     }
 
     /// Adds to `rel` a support with these bounds.
-    pub(crate) fn between(&mut self, rel: &mut Rel, bounds: [Scalar; 2], witness: Option<ColumnId>) -> Support {
+    pub(crate) fn between(
+        &mut self,
+        rel: &mut Rel,
+        bounds: [Scalar; 2],
+        witness: Option<ColumnId>,
+    ) -> Support {
         let mut columns = Vec::new();
         let [low, high] = bounds.map(|count| self.find_or_add(&mut columns, count, Type::Integer));
         *rel = rel.take().extend(columns);

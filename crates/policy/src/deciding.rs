@@ -10,9 +10,16 @@ use crate::{Guard, Place, coalesce};
 
 impl Guard<'_> {
     /// The rows of `rel` that meet a `condition`.
-    pub(crate) fn filtered(&mut self, mut rel: Rel, rows: &mut Supports, condition: Scalar, place: Place) -> Rel {
+    pub(crate) fn filtered(
+        &mut self,
+        mut rel: Rel,
+        rows: &mut Supports,
+        condition: Scalar,
+        place: Place,
+    ) -> Rel {
         let read = Set::from_iter(condition.conjuncts().iter().flat_map(|term| self.deciding(rows, term)));
         rows.members.clear();
+        self.findings.has_loose_bound |= place < Place::Grouped;
         // A doubtful row stays, and fails the query in the end. That takes no copy.
         if place == Place::Shown && self.disclosure.suppresses {
             rows.chosen_by.extend(&read - &rows.own);
@@ -51,7 +58,12 @@ impl Guard<'_> {
             return self.check(rel, rows, Place::Listed);
         }
         // Many small supports can make a large one, so the aggregate above checks them. But it sees only the rows that stay.
-        let totals = self.totals(rel, rows, &others, self.is_self_service() && !rows.is_personal);
+        let totals = self.totals(
+            rel,
+            rows,
+            &others,
+            self.is_strict() && (!rows.is_personal || place == Place::Grouped),
+        );
         self.decide_all(rows, totals, place);
     }
 

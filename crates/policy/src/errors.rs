@@ -13,16 +13,18 @@ impl Guard<'_> {
             return node;
         }
         let quiet = |value: Scalar, inputs| self.quiet(std::slice::from_ref(&value), value.clone(), inputs);
+        // A function's filter decides where its argument is computed.
+        let together = |values: Vec<&mut Scalar>| {
+            let all = Vec::from_iter(values.iter().map(|it| (**it).clone()));
+            values.into_iter().for_each(|it| *it = self.quiet(&all, it.clone(), inputs));
+        };
         match &mut node {
             Rel::Window { functions, .. } => {
-                // A function's filter decides where its argument is computed.
-                for (_, function) in functions {
-                    let all = Vec::from_iter(function.scalars().into_iter().cloned());
-                    function
-                        .scalars_mut()
-                        .into_iter()
-                        .for_each(|it| *it = self.quiet(&all, it.clone(), inputs));
-                }
+                functions.iter_mut().for_each(|(_, it)| together(it.scalars_mut()));
+                node
+            }
+            Rel::Aggregate { aggregates, .. } => {
+                aggregates.iter_mut().for_each(|(_, it)| together(it.scalars_mut()));
                 node
             }
             Rel::Join { right, on, .. } => {
@@ -47,9 +49,7 @@ impl Guard<'_> {
     fn quiet(&self, read: &[Scalar], value: Scalar, inputs: &[Supports]) -> Scalar {
         let mut supports = Set::new();
         for cells in inputs {
-            supports.extend(
-                read.iter().flat_map(|it| cells.of_value(it)).chain(cells.presence()),
-            );
+            supports.extend(read.iter().flat_map(|it| cells.of_value(it)).chain(cells.presence()));
         }
         if supports.is_empty() || !computes(&value) {
             return value;

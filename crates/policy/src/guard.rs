@@ -77,6 +77,8 @@ pub(crate) struct Known<'a> {
     /// What can stand in for the data in each column, and the columns that have been added to say where.
     pub stand_ins: BTreeMap<ColumnId, StandIn>,
     pub flags: ColumnSet,
+    /// The flags of each column's terms.
+    pub terms: BTreeMap<ColumnId, Vec<ColumnId>>,
     /// For a support that is one of the query's own counts of patients, that count.
     pub counts: BTreeMap<ColumnId, ColumnId>,
     /// The aggregates that are zero just if nobody is behind them.
@@ -90,6 +92,10 @@ pub(crate) struct Known<'a> {
 pub(crate) struct Findings {
     /// See [`crate::Guarded::withholding`].
     pub withholding: Vec<(Rel, ColumnId)>,
+    /// See [`crate::Guarded::counts`].
+    pub counts: ColumnSet,
+    /// Whether the answer is likely to have far fewer rows than its keys allow.
+    pub has_loose_bound: bool,
     pub refusal: Option<SqlError>,
     /// Whether an answer without rows must be withheld, as one with a few patients' is.
     pub hides_no_rows: bool,
@@ -106,6 +112,9 @@ impl Guard<'_> {
             let (left, rows) = self.relation(*left, place);
             return (left.join(kind, *right, on), rows);
         }
+        if let Rel::Sort { input, offset: 0, limit: None, .. } = rel {
+            return self.relation(*input, place);
+        }
         let rel = self.note_distinct_rows(rel);
         let (places, mut inputs) = ([0, 1].map(|at| place.below(&rel, at)), Vec::new());
         let mut node = rel.map_inputs(&mut |input| {
@@ -117,6 +126,13 @@ impl Guard<'_> {
         self.known.bounds.follow(&node, self.schema);
         self.known.scales.follow(&node);
         let stand_ins = self.follow_constants(&mut node);
+        if self.is_self_service() && inputs.iter().any(|it| it.is_personal) {
+            self.follow_terms(&mut node);
+        }
+        // A condition narrows a count to the bits that one patient can fill.
+        if let Rel::Filter { .. } | Rel::Join { .. } = node {
+            self.findings.counts = &self.findings.counts - &node.columns_read();
+        }
         let (mut node, mut rows) = self.operator(self.without_small_errors(node, &inputs), inputs, place);
         self.known.stand_ins.extend(stand_ins);
         if !rows.is_personal && (place < Place::Grouped || self.is_self_service()) {
@@ -140,7 +156,9 @@ impl Guard<'_> {
             // Rule 2: within a row, a value rests on all that it reads.
             Rel::Project { input, mut columns } => {
                 rows.columns = columns.iter().map(|(id, value)| (*id, rows.of_value(value))).collect();
-                let copies = Vec::from_iter(columns.iter().filter_map(|(id, value)| Some((*id, rows.patient_in(value)?))));
+                let copies = Vec::from_iter(
+                    columns.iter().filter_map(|(id, value)| Some((*id, rows.patient_in(value)?))),
+                );
                 rows.copies.extend(copies);
                 for support in rows.all() {
                     support.map_columns(|id| {
@@ -172,7 +190,15 @@ impl Guard<'_> {
             self.known.numbered.insert(id, table);
             (window(Rel::Scan { table, columns }, Vec::new(), vec![(id, WindowFunction::RowNumber)]), id)
         };
-        (node, Supports { is_personal: true, own: [Support::Patient(id)].into(), copies: [(id, id)].into(), ..Supports::default() })
+        (
+            node,
+            Supports {
+                is_personal: true,
+                own: [Support::Patient(id)].into(),
+                copies: [(id, id)].into(),
+                ..Supports::default()
+            },
+        )
     }
 
     pub fn is_self_service(&self) -> bool {
@@ -199,7 +225,12 @@ impl Guard<'_> {
         rel.duplicate(self.ids)
     }
 
-    pub fn find_or_add<T: PartialEq>(&mut self, columns: &mut Vec<(ColumnId, T)>, wanted: T, ty: Type) -> ColumnId {
+    pub fn find_or_add<T: PartialEq>(
+        &mut self,
+        columns: &mut Vec<(ColumnId, T)>,
+        wanted: T,
+        ty: Type,
+    ) -> ColumnId {
         if let Some((id, _)) = columns.iter().find(|(_, known)| *known == wanted) {
             return *id;
         }

@@ -1,7 +1,9 @@
 //! Joins. Each side of one that is not on the patient is counted by itself; or one patient's value, copied to a
 //! thousand rows, would pass for a thousand patients'.
 
-use trefoil_sql::{Aggregate, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type};
+use trefoil_sql::{
+    Aggregate, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type,
+};
 
 use crate::counting::or_zero;
 use crate::support::{Set, Support, Supports, coalesced};
@@ -12,7 +14,11 @@ impl Guard<'_> {
         let is_optional = [kind == JoinKind::Full, kind != JoinKind::Inner];
         let filters = [matches!(kind, JoinKind::Inner | JoinKind::Full), true];
         // Whether each side can have several matches for a row of the other.
-        let repeats = [0, 1].map(|at| kind.keeps_right_columns() && !sides[at].0.matches_once(&on) && (at, &kind) != (1, &JoinKind::Single));
+        let repeats = [0, 1].map(|at| {
+            kind.keeps_right_columns()
+                && !sides[at].0.matches_once(&on)
+                && (at, &kind) != (1, &JoinKind::Single)
+        });
         let (mut joined, is_cells) = (Supports::default(), sides.iter().all(|side| !side.1.is_personal));
         let has_public = sides.iter().any(|side| side.1.own.is_empty());
         let read = sides[0].1.of_value(&on);
@@ -35,7 +41,13 @@ impl Guard<'_> {
                 joined.counted_by.extend(self.mixed(rel, rows, has_public && kind == JoinKind::Full));
             }
             // A short page would tell how often a small row has been copied.
-            if is_cells && repeats[1 - at] && !is_optional[at] && self.is_paged && self.is_self_service() && place < Place::Grouped {
+            if is_cells
+                && repeats[1 - at]
+                && !is_optional[at]
+                && self.is_paged
+                && self.is_self_service()
+                && place < Place::Grouped
+            {
                 self.findings.hides_no_rows |= !rows.own.is_empty();
                 rows.chosen_by.append(&mut rows.own);
             }
@@ -50,7 +62,8 @@ impl Guard<'_> {
         let is_there = (kind == JoinKind::Full).then(|| sides.each_mut().map(|side| self.own_support(side)));
         let links = links(&sides, &on);
         let [(ours, mut left), (theirs, mut right)] = sides;
-        let (columns, merged_keys) = ([ours.columns(), theirs.columns()], merged_keys(&on, &theirs.columns()));
+        let (columns, merged_keys) =
+            ([ours.columns(), theirs.columns()], merged_keys(&on, &theirs.columns()));
         let mut node = ours.join(kind.clone(), theirs, on);
         if let Some(is_there) = is_there {
             let same = links.into_iter().find(|link| link.map(Support::Patient) == is_there);
@@ -88,12 +101,19 @@ impl Guard<'_> {
             }
             let mut zeros = Vec::new();
             for &id in &columns[at] {
-                let supports = (&matches | &(&rows.of(&[id].into()) - &joined.own)).into_iter().map(|it| match it {
-                    Support::Count { low, high, witness } if is_thinned[at] || !self.disclosure.shows_zeros => {
-                        Support::Count { low: self.find_or_add(&mut zeros, or_zero(low.into()), Type::Integer), high, witness }
-                    }
-                    _ => it,
-                });
+                let supports =
+                    (&matches | &(&rows.of(&[id].into()) - &joined.own)).into_iter().map(|it| match it {
+                        Support::Count { low, high, witness }
+                            if is_thinned[at] || !self.disclosure.shows_zeros =>
+                        {
+                            Support::Count {
+                                low: self.find_or_add(&mut zeros, or_zero(low.into()), Type::Integer),
+                                high,
+                                witness,
+                            }
+                        }
+                        _ => it,
+                    });
                 joined.columns.insert(id, supports.collect());
             }
             node = node.extend(zeros);
@@ -105,9 +125,23 @@ impl Guard<'_> {
     }
 
     /// Cells that are joined to personal rows, and a single cell that is joined to any, filter those as a subquery does.
-    fn as_subquery(&mut self, rel: &Rel, cells: &mut Supports, kind: &JoinKind, is_beside_personal: bool, place: Place) {
+    fn as_subquery(
+        &mut self,
+        rel: &Rel,
+        cells: &mut Supports,
+        kind: &JoinKind,
+        is_beside_personal: bool,
+        place: Place,
+    ) {
         let is_single = rel.is_unique_on(&ColumnSet::new());
         if *kind == JoinKind::Inner && (is_single || is_beside_personal) {
+            if !is_single && !cells.own.is_empty() {
+                self.refuse_if_zeros_are_hidden(
+                    place,
+                    "rows may not be filtered by a join to groups",
+                    "write a LEFT JOIN",
+                );
+            }
             let totals = self.totals(rel, cells, &cells.own, false);
             self.decide_all(cells, totals, place);
             cells.chosen_by.append(&mut cells.own);
@@ -137,12 +171,16 @@ impl Guard<'_> {
             *rel = rel.take().filter(!self.is_left_out(rows));
             return true;
         }
-        // Its error would tell a small match from none.
-        if !self.disclosure.shows_zeros && place < Place::Value {
-            let why = "where zeros are hidden, no LIMIT, window or GROUP BY may read an outer join that can match several groups";
-            self.findings.refusal = Some(refusal(why, "join on all the keys of those groups"));
-        }
+        let why = "no LIMIT, window or GROUP BY may read an outer join that can match several groups";
+        self.refuse_if_zeros_are_hidden(place, why, "join on all the keys of those groups");
         false
+    }
+
+    /// Refuses a join that a small match would fail, and none would not.
+    fn refuse_if_zeros_are_hidden(&mut self, place: Place, why: &str, help: &str) {
+        if self.disclosure.suppresses && !self.disclosure.shows_zeros && place < Place::Value {
+            self.findings.refusal = Some(refusal(format!("where zeros are hidden, {why}"), help));
+        }
     }
 
     /// One support for a side's own patients. A row of constants is as good as a large one.
@@ -155,7 +193,8 @@ impl Guard<'_> {
     fn either(&mut self, join: &mut Rel, sides: [Support; 2], are_one_patient: bool) -> Support {
         let names = sides[0].witness().zip(sides[1].witness()).filter(|(a, b)| a.ty() == b.ty());
         let witness = names.map(|(a, b)| join.materialize(coalesce(a.into(), b.into()), self.ids));
-        let [low, mut high] = [Support::low, Support::high].map(|bound| Scalar::Call(Function::Greatest, sides.map(bound).into()));
+        let [low, mut high] = [Support::low, Support::high]
+            .map(|bound| Scalar::Call(Function::Greatest, sides.map(bound).into()));
         match witness {
             Some(patient) if are_one_patient => return Support::Patient(patient),
             Some(_) => high = or_zero(sides[0].high()).arithmetic(Arithmetic::Add, or_zero(sides[1].high())),
@@ -177,7 +216,13 @@ impl Guard<'_> {
             self.decide(&mut ours, &mut left, &read, place);
             left.members.clear();
         }
-        let is_ours = |it: &Support| it.is_total() || matches!(it, Support::Patient(id) if left.copies.contains_key(id));
+        // Rows that have no patients of their own are all there, or are all in doubt.
+        if right.own.is_empty() && self.is_self_service() {
+            right.chosen_by = self.totals(&theirs, &right, &right.chosen_by, true);
+        }
+        let is_ours = |it: &Support| {
+            it.is_total() || matches!(it, Support::Patient(id) if left.copies.contains_key(id))
+        };
         // No match needs counting, so the join stays as it is.
         if right.presence().iter().all(is_ours) {
             let others = &right.presence() - &left.own;
@@ -198,7 +243,8 @@ impl Guard<'_> {
             }
             // Each row that stays has its matches behind it, and an answer from none is a zero.
             JoinKind::Semi if left.is_personal && self.disclosure.shows_zeros => {
-                let (totals, mut others) = left.of_value(&has_match).into_iter().partition(|it| it.is_total());
+                let (totals, mut others) =
+                    left.of_value(&has_match).into_iter().partition(|it| it.is_total());
                 self.decide_all(&mut left, totals, place);
                 left.chosen_by.append(&mut others);
                 node.filter(has_match)

@@ -27,11 +27,15 @@ mod scales;
 mod self_service;
 mod support;
 pub mod template;
+mod terms;
 mod unions;
 
 use serde::{Deserialize, Serialize};
 use trefoil_schema::Schema;
-use trefoil_sql::{ColumnIds, ColumnSet, Comparison, Field, Function, Rel, Scalar, SqlError, Statement, Ties, Type, break_ties};
+use trefoil_sql::{
+    ColumnIds, ColumnSet, Comparison, Field, Function, Places, Rel, Scalar, SqlError, Statement, Ties, Type,
+    break_ties,
+};
 
 pub use answer::Guarded;
 use guard::{Guard, Place, Side};
@@ -75,14 +79,29 @@ impl Disclosure {
         rel: Rel,
         fields: &[Field],
         implied_order: &ColumnSet,
+        places: &Places,
         schema: &Schema,
         ids: &mut ColumnIds,
     ) -> Result<Guarded> {
         if old::IS_ON.get() {
-            let mut old = if self.clearance == Clearance::SelfService { old::Disclosure::self_service(self.min_cell) } else { old::Disclosure::approved(self.min_cell) };
+            let mut old = if self.clearance == Clearance::SelfService {
+                old::Disclosure::self_service(self.min_cell)
+            } else {
+                old::Disclosure::approved(self.min_cell)
+            };
             (old.shows_zeros, old.suppresses) = (self.shows_zeros, self.suppresses);
-            let old::Guarded { rel, small_row, small_cells, withholds_nothing_found, small_filters } = old.guard(rel, fields, implied_order, old::Outside::Counted, schema, ids)?;
-            return Ok(Guarded { rel, small_row, small_cells, withholds_nothing_found, withholding: small_filters });
+            let old::Guarded { rel, small_row, small_cells, withholds_nothing_found, small_filters } =
+                old.guard(rel, fields, implied_order, old::Outside::Counted, schema, ids)?;
+            return Ok(Guarded {
+                rel,
+                small_row,
+                small_cells,
+                withholds_nothing_found,
+                withholding: small_filters,
+                counts: ColumnSet::new(),
+                max_rows: None,
+                keys: ColumnSet::new(),
+            });
         }
         let mut rel = with_copies(rel, fields, schema, ids)?;
         if self.clearance == Clearance::SelfService {
@@ -93,7 +112,7 @@ impl Disclosure {
         let rel = rel.without_trimming(schema);
         let is_self_service = self.clearance == Clearance::SelfService;
         if is_self_service {
-            self_service::check(&rel, schema, self.suppresses)?;
+            self_service::check(&rel, schema, places, self.suppresses)?;
         }
         let with_ties = (!is_self_service && rel.has_open_ties()).then(|| rel.clone());
         let guarded = |rel, ids: &mut ColumnIds| {
@@ -116,7 +135,7 @@ impl Disclosure {
     pub fn check_stricter(self, query: Statement, schema: &Schema, stricter: &Schema) -> Result<()> {
         let guarded = |schema| {
             let (rel, mut ids) = (query.rel.clone(), query.ids.clone());
-            self.guard(rel, &query.fields, &query.implied_order, schema, &mut ids)
+            self.guard(rel, &query.fields, &query.implied_order, &query.places, schema, &mut ids)
         };
         if guarded(stricter)? == guarded(schema)? {
             return Ok(());

@@ -70,7 +70,10 @@ impl<'a> Lineage<'a> {
                 each(columns, |sources| self.one_of(&Vec::from_iter(sources.iter().map(|&id| id.into()))))
             }
             Rel::Shared { .. } => unreachable!("the policy is given copies"),
-            Rel::Values { .. } | Rel::Filter { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
+            Rel::Values { columns, .. } => {
+                columns.iter().map(|&id| (id, Origin { is_indicator: true, ..Origin::default() })).collect()
+            }
+            Rel::Filter { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
         };
         self.0.extend(made);
         if let Rel::Join { kind, left, .. } = node

@@ -90,6 +90,8 @@ pub(crate) struct Supports {
     pub is_personal: bool,
     /// A row's own patients. Only for want of these is it left out.
     pub own: Set,
+    /// The same after a union with constants, which count as nobody here and as enough there.
+    pub own_but_constants: Set,
     /// The others who have decided that a row is there.
     pub chosen_by: Set,
     /// Those who decide how many rows there are. Whatever counts or numbers the rows rests on them.
@@ -134,7 +136,8 @@ impl Supports {
     /// Replaces each support by what `change` makes of it.
     pub fn replace(&mut self, mut change: impl FnMut(Support) -> Support) {
         let changed = BTreeMap::from_iter(self.all().into_iter().map(|it| (it, change(it))));
-        for set in self.columns.values_mut().chain([&mut self.own, &mut self.chosen_by, &mut self.counted_by]) {
+        for set in self.columns.values_mut().chain([&mut self.own, &mut self.chosen_by, &mut self.counted_by])
+        {
             *set = set.iter().map(|it| changed[it]).collect();
         }
     }

@@ -16,7 +16,8 @@ struct Union {
 impl Guard<'_> {
     pub(crate) fn united(&mut self, mut node: Rel, inputs: &[Supports]) -> Side {
         let Rel::UnionAll { inputs: rels, columns } = &mut node else { unreachable!("it is a union") };
-        let mut rows = Supports { is_personal: inputs.iter().any(|it| it.is_personal), ..Supports::default() };
+        let mut rows =
+            Supports { is_personal: inputs.iter().any(|it| it.is_personal), ..Supports::default() };
         let has_constants = inputs.iter().any(|it| it.own.is_empty());
         let (columns, mut made, mut own) = (columns.clone(), BTreeMap::new(), Vec::new());
         for (rel, input) in rels.iter_mut().zip(inputs) {
@@ -25,16 +26,25 @@ impl Guard<'_> {
             }
             // A row of constants is as good as a large one.
             let is_constant = input.own.is_empty() && inputs.iter().any(|it| !it.own.is_empty());
-            own.push(if is_constant { [self.between(rel, [self.least_cell(), self.least_cell()], None)].into() } else { input.own.clone() });
+            own.push(if is_constant {
+                [self.between(rel, [self.least_cell(), self.least_cell()], None)].into()
+            } else {
+                input.own.clone()
+            });
         }
         // The query's own column of patients serves for them, if it always names them.
         let patients_in = |sources: &[ColumnId]| {
             inputs.iter().zip(sources).map(|(it, id)| it.copies.get(id).copied()).collect::<Option<Vec<_>>>()
         };
-        let copies = Vec::from_iter(columns.iter().filter_map(|(id, sources)| Some((*id, sources, patients_in(sources)?))));
-        let as_key = |patients: &[ColumnId]| Vec::from_iter(patients.iter().map(|&id| Some(Support::Patient(id))));
+        let copies = Vec::from_iter(
+            columns.iter().filter_map(|(id, sources)| Some((*id, sources, patients_in(sources)?))),
+        );
+        let as_key =
+            |patients: &[ColumnId]| Vec::from_iter(patients.iter().map(|&id| Some(Support::Patient(id))));
         for (id, sources, patients) in &copies {
-            if (0..inputs.len()).all(|at| inputs[at].names(patients[at], &rels[at].not_null(self.schema)).contains(&sources[at])) {
+            if (0..inputs.len()).all(|at| {
+                inputs[at].names(patients[at], &rels[at].not_null(self.schema)).contains(&sources[at])
+            }) {
                 made.entry(as_key(patients)).or_insert(Support::Patient(*id));
             }
         }
@@ -45,15 +55,17 @@ impl Guard<'_> {
         rows.own.extend(own.next());
         rows.chosen_by = own.chain(self.in_union(&mut union, each(|it| &it.chosen_by))).collect();
         rows.counted_by.extend(self.in_union(&mut union, each(|it| &it.counted_by)));
-        let without_constants = self.in_union(&mut union, each(|it| &it.own));
+        rows.own_but_constants.extend(self.in_union(&mut union, each(|it| &it.own)));
         for (id, sources) in &columns {
             let of_input = |(input, id): (&Supports, &ColumnId)| match input.of(&[*id].into()) {
-                supports if supports.iter().all(|it| it.is_total()) => &supports | &input.own,
+                supports if rows.is_personal && supports.iter().all(|it| it.is_total()) => {
+                    &supports | &input.own
+                }
                 supports => supports,
             };
             let supports = self.in_union(&mut union, inputs.iter().zip(sources).map(of_input).collect());
             let is_key = inputs.iter().zip(sources).all(|(input, id)| input.of(&[*id].into()).is_empty());
-            let supports = supports.into_iter().chain(without_constants.iter().copied());
+            let supports = supports.into_iter().chain(rows.own_but_constants.iter().copied());
             rows.columns.insert(*id, supports.filter(|it| !is_key || !rows.own.contains(it)).collect());
         }
         for support in union.made.values() {
@@ -73,10 +85,13 @@ impl Guard<'_> {
         let (mut choices, mut totals) = (vec![vec![None; each.len()]], Vec::new());
         for (at, (rel, supports)) in inputs.iter_mut().zip(&each).enumerate() {
             totals.extend(supports.iter().filter(|it| it.is_total()));
-            let (named, unnamed): (Set, Set) = supports.iter().filter(|it| !it.is_total()).partition(|it| it.witness().is_some());
+            let (named, unnamed): (Set, Set) =
+                supports.iter().filter(|it| !it.is_total()).partition(|it| it.witness().is_some());
             let mut supports = named.into_iter().chain(self.weakest(rel, &unnamed));
             choices[0][at] = supports.next();
-            choices.extend(supports.map(|it| (0..each.len()).map(|input| (input == at).then_some(it)).collect()));
+            choices.extend(
+                supports.map(|it| (0..each.len()).map(|input| (input == at).then_some(it)).collect()),
+            );
         }
         choices.retain(|choice| choice.iter().any(Option::is_some));
         let united = |choice: Vec<Option<Support>>| {
@@ -91,7 +106,10 @@ impl Guard<'_> {
     /// Adds to a `union` the support that is, in the rows of each input, that input's among the `sources`.
     fn one_of(&mut self, union: &mut Rel, sources: &[Option<Support>]) -> Support {
         let witness = sources.iter().flatten().find_map(|it| it.witness()).map(|first| {
-            let name = |source: &Option<Support>| match source.and_then(Support::witness).filter(|id| id.ty() == first.ty()) {
+            let name = |source: &Option<Support>| match source
+                .and_then(Support::witness)
+                .filter(|id| id.ty() == first.ty())
+            {
                 // Row numbers must not pass for those of another table, or for keys.
                 Some(id) if let Some(&table) = self.known.numbered.get(&id) => Scalar::from(id)
                     .arithmetic(Arithmetic::Multiply, Scalar::integer(-(self.schema.tables.len() as i128)))
@@ -105,7 +123,8 @@ impl Guard<'_> {
         {
             return Support::Patient(id);
         }
-        let [lows, highs] = [Support::low, Support::high].map(|bound| Vec::from_iter(sources.iter().map(|it| it.map_or(nobody(), bound))));
+        let [lows, highs] = [Support::low, Support::high]
+            .map(|bound| Vec::from_iter(sources.iter().map(|it| it.map_or(nobody(), bound))));
         let high = (highs != lows).then(|| self.add_to_union(union, highs));
         let low = self.add_to_union(union, lows);
         Support::Count { low, high: high.unwrap_or(low), witness }

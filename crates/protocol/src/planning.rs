@@ -29,15 +29,16 @@ pub fn plan(
 ) -> Result<Plan, Refusal> {
     let costs = CostModel { delay_us: 1000 * u64::from(links.delay_ms.get()), ..CostModel::default() };
     let costs = links.mbit_s.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s.get().into()));
-    let options = Options { disclosure: permit.disclosure, costs, ..Options::default() };
+    let query_bits = permit.budget.map(|budget| budget.query_bits);
+    let options = Options { disclosure: permit.disclosure, query_bits, costs, ..Options::default() };
     let query = trefoil_plan::compile(schema, sizes, sql, &options)
         .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
     if query.graph.exchanging_pairs() > MAX_EXCHANGING_PAIRS {
         let help = Some("split it into several queries, or lower join_rows".to_owned());
         return Err(Refusal::Sql { message: "the query is too large to plan".to_owned(), span: None, help });
     }
-    let (bits, rows) = (query.result.output_bits(), query.result.padded_rows());
-    match permit.budget.map(|budget| budget.query_bits).filter(|&budget| bits > budget) {
+    let (bits, rows) = (query.charged_bits, query.result.padded_rows());
+    match query_bits.filter(|&budget| bits > budget) {
         None => Ok(query),
         Some(budget) => Err(Refusal::Sql {
             message: format!(

@@ -18,6 +18,7 @@ mod error;
 mod failing_constants;
 mod interval;
 mod normalize;
+mod places;
 mod properties;
 mod ties;
 mod tokens;
@@ -30,6 +31,7 @@ pub use bind::is_reserved;
 pub use convert::ZoneUse;
 pub use error::SqlError;
 pub use normalize::{normalize, simplify};
+pub use places::Places;
 pub use ties::{Ties, break_ties};
 pub use tree::*;
 
@@ -54,6 +56,8 @@ pub struct Statement {
     pub zone_use: ZoneUse,
     /// Constants that only a circuit can work out. If one fails, so does the query, though no row reach it.
     pub constants: Vec<Scalar>,
+    /// Where its expressions stand in the text.
+    pub places: Places,
 }
 
 /// One column of a query's answer.
@@ -96,7 +100,7 @@ pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
 }
 
 fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
-    let Statement { rel, fields, implied_order, mut ids, zone_use, .. } = typed_tree(schema, text)?;
+    let Statement { rel, fields, implied_order, mut ids, zone_use, places, .. } = typed_tree(schema, text)?;
     let wanted = fields.iter().map(|field| field.column).collect();
     let written = failing_constants::list(&rel);
     let rel = break_ties(rel, &wanted, Ties::OfCopies, &mut ids);
@@ -107,7 +111,7 @@ fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
     if let Some(error) = constants.iter().find_map(failing_constants::error) {
         return Err(SqlError::new(error));
     }
-    Ok(Statement { rel, fields, implied_order, ids, zone_use, constants })
+    Ok(Statement { rel, fields, implied_order, ids, zone_use, constants, places })
 }
 
 /// The binder knows no types. So where USING turns out to merge a column with one of a wider type, the query is bound

@@ -61,6 +61,7 @@ impl Queries {
         trail.charge(offer.output.clone(), Some(proof), *budget_bits)?;
         let view = self.jobs.open(&planned.job).await.map_err(Failure::from)?;
         Ok(Started {
+            charged_bits: offer.output.bits,
             admission: planned.offer.admission,
             _pin: self.pin_until_ended(planned.snapshot, job, view.clone()),
             room: planned.room,
@@ -108,8 +109,8 @@ impl Queries {
         max_wait: Duration,
     ) -> Result<Planned, Refusal> {
         self.withdrawn.check(permit.study.as_ref())?;
-        let (job, layout, room) = self.compile(query, &snapshot, permit.clone(), max_wait).await?;
-        let output = Output { study: permit.study, bits: layout.output_bits() };
+        let (job, layout, bits, room) = self.compile(query, &snapshot, permit.clone(), max_wait).await?;
+        let output = Output { study: permit.study, bits };
         // The schema of snapshot 0 is the network file's.
         let terms = Digest::of("trefoil offer's terms", &(self.planning_terms(), snapshot.manifest.schema));
         let offer = Offer {

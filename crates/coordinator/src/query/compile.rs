@@ -44,6 +44,7 @@ pub struct Compile {
 pub struct Compiled {
     job: Prepared,
     layout: ResultLayout,
+    charged_bits: u64,
 }
 
 impl Work for Compile {
@@ -60,10 +61,10 @@ impl Work for Compile {
         for later in later_schemas {
             check_newest(&schema, &later, &sql, &permit)?;
         }
-        let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, &permit, links)?;
+        let Plan { graph, result: layout, charged_bits, .. } = plan(&schema, &sizes, &sql, &permit, links)?;
         let job = Prepared::new(JobSpec { label, account, graph, datasets, sink: Sink::Return, class });
         job.check_size(u64::MAX).map_err(Failure::from)?;
-        Ok(Compiled { job: job.without_programs(), layout })
+        Ok(Compiled { job: job.without_programs(), layout, charged_bits })
     }
 }
 
@@ -75,7 +76,7 @@ impl Queries {
         snapshot: &Pinned,
         permit: Permit,
         max_wait: Duration,
-    ) -> Result<(Prepared, ResultLayout, Reservation), Refusal> {
+    ) -> Result<(Prepared, ResultLayout, u64, Reservation), Refusal> {
         let schema = self.ledger.schema_of(&snapshot.manifest).await?.version.schema.clone();
         let newest = self.ledger.pin_newest().await?.manifest.clone();
         let newest_schema = self.ledger.schema_of(&newest).await?;
@@ -94,10 +95,10 @@ impl Queries {
             Compile { sql, permit, schema, later_schemas, sizes, links, label, account, datasets, class };
 
         let began = Instant::now();
-        let (Compiled { mut job, layout }, _turn) =
+        let (Compiled { mut job, layout, charged_bits }, _turn) =
             self.planners.run(&query.researcher, &work, max_wait).await?;
         let reservation = self.room.reserve(&query.researcher, job.held_bytes(), max_wait).await?;
         job.planning_skew = MAX_PLANNING_SKEW.min(PLANNING_SKEW * began.elapsed());
-        Ok((job, layout, reservation))
+        Ok((job, layout, charged_bits, reservation))
     }
 }

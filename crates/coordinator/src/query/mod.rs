@@ -92,6 +92,7 @@ struct Query {
 
 struct Started {
     admission: Admission,
+    charged_bits: u64,
     view: watch::Receiver<View>,
     _pin: AbortOnDropHandle<()>,
     room: Arc<room::Reservation>,
@@ -347,6 +348,10 @@ impl Query {
         Some(&self.started.get()?.as_ref().ok()?.admission)
     }
 
+    fn charged_bits(&self) -> Option<u64> {
+        Some(self.started.get()?.as_ref().ok()?.charged_bits)
+    }
+
     /// The snapshot that it was admitted on.
     fn snapshot(&self) -> Option<Position> {
         Some(self.admission()?.snapshot)
@@ -432,6 +437,7 @@ mod tests {
         let (_job, view) =
             watch::channel(View { has_checkpoints: true, is_stalled: true, ..View::default() });
         _ = query.started.set(Ok(Started {
+            charged_bits: 0,
             admission: trefoil_store::decode(&[0; 128]).unwrap(),
             view,
             _pin: AbortOnDropHandle::new(tokio::spawn(async {})),

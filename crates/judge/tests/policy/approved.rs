@@ -183,7 +183,7 @@ fn a_small_subquery_masks_only_what_it_feeds() {
     ]);
     // Nor does it tell that no row would have passed.
     let none = format!("SELECT sex, COUNT(*) FROM patients, {both} GROUP BY 1 HAVING MAX(zip3 + own) < 0");
-    network().declines("would take large rows", &[&format!("{SUPPRESS} {none}")]);
+    network().declines(DOUBT, &[&format!("{SUPPRESS} {none}")]);
     network().shows(&[
         (&format!("SELECT sex, COUNT(*), MAX(zip3 + own), MAX(zip3 + least) FROM patients, {both} GROUP BY 1 ORDER BY 1"), "F 29 ? 460; M 11 ? 461"),
         (&format!("SELECT COUNT(*), SUM(x) FROM (SELECT MAX(own - zip3) AS x FROM patients, {both} GROUP BY patient_id) AS t"), "40 ?"),
@@ -228,7 +228,10 @@ fn a_cell_that_is_united_with_rows_keeps_its_patients() {
          GROUP BY 1 ORDER BY 1"
     )
     };
-    network().shows(&[(&united("zip3 = 230"), "F 29; M 11; all 30"), (&united("zip3 = 231"), "F 29; M 11")]);
+    network().shows(&[
+        (&united("zip3 = 230"), "F 29; M 11; all 30"),
+        (&united("zip3 = 231"), "F 29; M 11; all ?"),
+    ]);
 }
 
 #[test]
@@ -328,7 +331,7 @@ fn a_small_cell_that_is_united_with_rows_leaves_its_large_row_in() {
             "F 230 230; M 231 231; all 40 ?",
         ),
         (&format!("SELECT k, MAX(n + few) FROM {united} GROUP BY 1 ORDER BY 1"), "F 460; M 462; all ?"),
-        (&format!("SELECT few, MAX(n) FROM {united} GROUP BY 1 ORDER BY 1"), "230 230"),
+        (&format!("SELECT few, MAX(n) FROM {united} GROUP BY 1 ORDER BY 1"), FAILS),
         (&format!("SELECT SUM(few) FROM {united}"), "9211"),
     ]);
     network().loses_no_row(&[&format!("SELECT k, MAX(n) FROM {united} WHERE n - few = 39 GROUP BY 1")]);

@@ -73,7 +73,7 @@ fn a_count_of_patients_by_their_first_rows_leaves_out_no_large_row_in_silence() 
 #[track_caller]
 fn assert_whole_or_untold(network: &Network, sql: &str, rows: usize) {
     let outcome = network.ask(&format!("{SUPPRESS} {sql}"));
-    let is_told = outcome.as_ref().map_or_else(|error| error.contains("cannot tell"), |it| it.len() == rows);
+    let is_told = outcome.as_ref().map_or_else(|error| error.contains(DOUBT), |it| it.len() == rows);
     assert!(is_told, "{sql}: {outcome:?}");
 }
 

@@ -216,7 +216,7 @@ fn a_join_that_adds_denominators_spreads_no_small_row_to_other_partitions() {
         );
         network.shows(&[(&ranks, "F 3 1; F 4 2; M 3 ?; M 4 ?")]);
         // The men's commonest is large too.
-        network.declines("would take large rows", &[&format!("{SUPPRESS} {}", commonest(&from))]);
+        network.declines(DOUBT, &[&format!("{SUPPRESS} {}", commonest(&from))]);
     }
 }
 
@@ -229,7 +229,7 @@ fn a_window_that_is_masked_in_all_partitions_empties_no_answer_silently() {
         [Disclosure::self_service(11), Disclosure { shows_zeros: false, ..Disclosure::approved(11) }]
     {
         let network = Network::new(disclosure);
-        network.declines("masks a window in all partitions", &[&format!("{SUPPRESS} {}", united(BY_KIND))]);
+        network.declines(DOUBT, &[&format!("{SUPPRESS} {}", united(BY_KIND))]);
         network.shows(&[(&format!("{} ORDER BY 1", united(large)), "F 0; M 0; U 1")]);
     }
 }

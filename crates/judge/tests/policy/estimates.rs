@@ -2,8 +2,6 @@
 
 use super::*;
 
-const UNTOLD: &str = "cannot tell whether a row has 11 patients";
-
 /// On each of eight days, patient 0 comes with three of 24 others: 25 patients, and four a day.
 /// Another kind of visit is by three patients on two days.
 fn network() -> Network {
@@ -35,7 +33,7 @@ fn a_row_that_may_be_large_is_never_left_out_in_silence() {
         let outcome = network.ask(&format!("{SUPPRESS} {sql}"));
         let is_told = match &outcome {
             Ok(rows) => rows.iter().flatten().any(|cell| cell.as_deref() == Some("4")),
-            Err(error) => error.contains(UNTOLD),
+            Err(error) => error.contains(DOUBT),
         };
         assert!(is_told, "{sql}: {outcome:?}");
     }
@@ -54,7 +52,7 @@ fn a_row_that_is_surely_small_is_still_left_out() {
         (
             "SELECT n, COUNT(*) FROM encounters JOIN (SELECT enc_type, COUNT(*) AS n FROM encounters GROUP BY 1) AS t
              ON t.enc_type = 'ED' OR t.enc_type = encounters.enc_type GROUP BY 1",
-            "32 32",
+            FAILS,
         ),
     ]);
 }
@@ -72,15 +70,17 @@ fn the_patients_of_a_subquery_may_be_chosen_by_a_mean() {
 #[test]
 fn the_patients_of_many_cells_are_counted_exactly() {
     let mut network = network();
-    network.answers(&[
-        &format!("SELECT MAX(n), AVG(n), COUNT(*) FROM {DAYS} WHERE enc_type = 'IP'"),
-        &format!("SELECT n, COUNT(*) FROM {DAYS} WHERE n > 3 GROUP BY 1"),
-        &format!("SELECT AVG(m) FROM (SELECT EXTRACT(DAY FROM admit_date) % 4, MAX(n) AS m FROM {DAYS} WHERE n = 4 GROUP BY 1) AS t"),
+    network.answers(&[&format!("SELECT MAX(n), AVG(n), COUNT(*) FROM {DAYS} WHERE enc_type = 'IP'")]);
+    // After a filter on cells, each day has only its witness, and that is patient 0.
+    network.shows(&[
+        (&format!("SELECT n, COUNT(*) FROM {DAYS} WHERE n > 3 GROUP BY 1"), FAILS),
+        (&format!("SELECT AVG(m) FROM (SELECT EXTRACT(DAY FROM admit_date) % 4, MAX(n) AS m FROM {DAYS} WHERE n = 4 GROUP BY 1) AS t"), "?"),
     ]);
     let until = |day| format!("MAX(n) FILTER (WHERE enc_type = 'IP' AND admit_date <= '2020-01-0{day}')");
     network.shows(&[
         // Ten patients, and thirteen.
-        (&format!("SELECT {}, {} FROM {DAYS}", until(3), until(4)), "? 4"),
+        (&format!("SELECT {} FROM {DAYS}", until(3)), "?"),
+        (&format!("SELECT {} FROM {DAYS}", until(4)), "4"),
         (&format!("SELECT enc_type, MAX(n) FROM {DAYS} GROUP BY 1"), "IP 4"),
     ]);
 }
@@ -104,22 +104,26 @@ fn of_cases(window: &str) -> String {
 }
 
 #[test]
-fn a_running_total_is_shown_from_its_eleventh_patient_on() {
-    daily_cases().shows(&[
-        (&of_cases("ORDER BY admit_date"), "?; ?; ?; ?; 15; 18"),
-        (&of_cases("ORDER BY admit_date ROWS UNBOUNDED PRECEDING"), "?; ?; ?; ?; 15; 18"),
-        (
-            &of_cases("ORDER BY admit_date ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"),
-            "18; 15; ?; ?; ?; ?",
-        ),
-        (&of_cases(""), "18; 18; 18; 18; 18; 18"),
-        (&of_cases("PARTITION BY admit_date = '2020-01-01'"), "?; 15; 15; 15; 15; 15"),
-    ]);
+fn a_running_total_of_small_cells_that_share_patients_is_masked() {
+    for window in [
+        "ORDER BY admit_date",
+        "ORDER BY admit_date ROWS UNBOUNDED PRECEDING",
+        "ORDER BY admit_date ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING",
+        "ORDER BY admit_date ROWS 4 PRECEDING",
+        "ORDER BY admit_date ROWS 2 PRECEDING",
+        "PARTITION BY admit_date = '2020-01-01'",
+        "",
+    ] {
+        daily_cases().shows(&[(&of_cases(window), "?; ?; ?; ?; ?; ?")]);
+    }
 }
 
 #[test]
-fn a_cell_that_may_be_large_is_never_masked_in_silence() {
-    let network = daily_cases();
-    network.declines(UNTOLD, &[&format!("{SUPPRESS} {}", of_cases("ORDER BY admit_date ROWS 4 PRECEDING"))]);
-    network.shows(&[(&of_cases("ORDER BY admit_date ROWS 2 PRECEDING"), "?; ?; ?; ?; ?; ?")]);
+fn one_of_each_patient_s_first_case_is_shown_from_its_eleventh_patient_on() {
+    daily_cases().shows(&[(
+        "SELECT SUM(n) OVER (ORDER BY admit_date) FROM (SELECT DISTINCT admit_date FROM encounters) AS days LEFT JOIN
+         (SELECT first, COUNT(*) AS n FROM (SELECT MIN(admit_date) AS first FROM encounters WHERE dx_group = 99 GROUP BY patient_id) AS p
+          GROUP BY 1) AS c ON first = admit_date ORDER BY admit_date",
+        "?; ?; ?; ?; 11; 13",
+    )]);
 }

@@ -265,22 +265,21 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
     for seed in seeds.clone() {
         let [sql, counting] = query_of_cells(&mut Choices::random(seed), ways, cells);
         let patients_in = |row: &Vec<Option<String>>| row[2].as_ref().unwrap().parse::<u32>().unwrap();
+        // Rule 3 gives these only a bound: small groups that may share patients, and full joins that are not on the patient.
+        let is_bounded = ["patient_id % ", "AS repeating FULL", "FULL JOIN (SELECT hospital_id"]
+            .iter()
+            .any(|it| sql.contains(it))
+            || sql.matches("OVER w").count() > 1;
         let is_small = |row: &Vec<_>| (1..11).contains(&patients_in(row));
         let rows = match network.ask(&format!("{SUPPRESS} {sql}")) {
             Err(error) if error.contains("self-service does not allow") => continue,
-            Err(error) if error.contains("cannot tell whether a row has") => {
+            Err(error) if error.contains(DOUBT) => {
                 // A few who filter the rows of many must fail the query: the alternative is to lose a large row.
                 // A few values in a large group must only mask it, so the source has to pick its rows.
                 let picks_rows = sql.contains("WHERE birth_year");
                 let is_due = (sql.contains("sex IN (") || picks_rows && sql.contains("AS g ON"))
                     && network.postgres.run(&counting).unwrap().unwrap().rows.iter().any(is_small);
-                untold += u64::from(!is_due);
-                continue;
-            }
-            // A window's order must not leave large rows out.
-            Err(error)
-                if error.contains("a table's filter leaves out fewer") && sql.contains("excluding") =>
-            {
+                untold += u64::from(!is_due && !is_bounded && !sql.contains("excluding"));
                 continue;
             }
             outcome => outcome.unwrap_or_else(|error| panic!("seed {seed}: {sql}: {error}")),
@@ -301,7 +300,7 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
             let Some(cell) = cell else {
                 // A row needs patients of its own, and `STEPS` can bring it others. A few who repeat rows bear on its cell.
                 let may_be_hidden = if row.is_some() {
-                    wanted[1].is_none() || sql.contains("repeating")
+                    wanted[1].is_none() || sql.contains("repeating") || is_bounded
                 } else {
                     ways == STEPS
                 };

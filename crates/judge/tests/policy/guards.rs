@@ -32,7 +32,7 @@ fn nor_does_a_small_cell_show_through_a_later_filter_or_join() {
     let network = Network::new(Disclosure::approved(11));
     // The victim has the one kind, and not the other.
     for kind in [99, 98] {
-        network.declines("would take large rows", &[&format!(
+        network.declines(DOUBT, &[&format!(
             "{SUPPRESS} SELECT sex FROM {BY_SEX} AS a LEFT JOIN {kinds} AS b USING (sex) WHERE COALESCE(dx_group, {kind}) = {kind} GROUP BY 1"
         )]);
     }
@@ -43,7 +43,7 @@ fn nor_does_a_small_cell_show_through_a_later_filter_or_join() {
                  LEFT JOIN ((SELECT sex FROM {OWN} AS v GROUP BY 1) AS a FULL JOIN {BY_SEX} AS b ON a.sex = b.sex)
                  ON c.sex = a.sex OR c.n = 0 ORDER BY 1"
             ),
-            "F ?; M ?",
+            FAILS,
         ),
     ]);
 }
@@ -58,7 +58,7 @@ fn nor_on_a_page_whose_rows_it_has_spread() {
     let network = Network::new(Disclosure::self_service(11));
     let page =
         format!("{} UNION ALL SELECT g FROM generate_series(1, 9) AS s (g) ORDER BY g LIMIT 6", spread(229));
-    network.declines(EMPTY_PAGE, &[&format!("{SUPPRESS} {page}")]);
+    network.declines(DOUBT, &[&format!("{SUPPRESS} {page}")]);
     let ones =
         format!("SELECT 1 FROM ({} UNION ALL SELECT 1 FROM generate_series(1, 3)) AS t LIMIT 2", spread(230));
     network.shows(&[(&ones, "1; 1")]);
@@ -73,13 +73,13 @@ fn one_patient_s_value_that_an_outer_join_of_rows_compares_shows_in_neither_side
     Network::new(Disclosure::approved(11)).shows(&[
         (&format!("SELECT MAX(drug_id) FROM {spread} LEFT JOIN medications {on}"), "?"),
         (&format!("SELECT MAX(p.zip3) FROM medications LEFT JOIN {spread} {on}"), "?"),
-        (&format!("SELECT drug_id, MAX(p.zip3) FROM medications FULL JOIN {spread} ON drug_id = v.zip3 - 210 GROUP BY 1"), ""),
+        (&format!("SELECT drug_id, MAX(p.zip3) FROM medications FULL JOIN {spread} ON drug_id = v.zip3 - 210 GROUP BY 1"), FAILS),
         (
             &format!(
                 "SELECT COALESCE(v.sex, p.sex), MAX(q.zip3) FROM patients q
                  LEFT JOIN ({OWN} AS v FULL JOIN patients p ON v.sex = p.sex) ON v.zip3 > q.zip3 OR p.zip3 = 0 GROUP BY 1"
             ),
-            "",
+            FAILS,
         ),
         (&format!("SELECT COUNT(*) FROM {OWN} AS v FULL JOIN patients p ON v.sex = p.sex"), "?"),
         (
@@ -87,7 +87,7 @@ fn one_patient_s_value_that_an_outer_join_of_rows_compares_shows_in_neither_side
                 "SELECT k, MAX(zip3) FROM (SELECT COALESCE(v.zip3, drug_id) AS k, p.zip3
                  FROM {spread} FULL JOIN medications ON drug_id = v.zip3) AS t GROUP BY 1"
             ),
-            "21 ?",
+            FAILS,
         ),
         (
             &format!(
@@ -117,7 +117,7 @@ fn a_few_are_left_out_unchecked_through_no_subquery_union_or_second_join() {
 }
 
 #[test]
-fn a_cell_that_may_be_large_is_not_masked_on_a_count_of_a_part_of_its_patients() {
+fn a_row_that_may_be_large_is_not_left_out_on_a_count_of_a_part_of_its_patients() {
     // There are eleven men, in groups of fewer.
     let men = "(SELECT * FROM patients WHERE sex = 'M') AS p";
     let either =
@@ -126,7 +126,7 @@ fn a_cell_that_may_be_large_is_not_masked_on_a_count_of_a_part_of_its_patients()
     let totals = format!(
         "(SELECT sex, SUM(COUNT(*)) OVER (PARTITION BY birth_year ORDER BY zip3) AS n FROM {men} GROUP BY sex, birth_year, zip3) AS t"
     );
-    for sql in [
+    let queries = [
         format!("SELECT sex, SUM(n) FROM {totals} GROUP BY 1"),
         format!(
             "SELECT sex FROM (SELECT sex FROM {OWN} AS v GROUP BY 1) AS a
@@ -138,8 +138,9 @@ fn a_cell_that_may_be_large_is_not_masked_on_a_count_of_a_part_of_its_patients()
         format!(
             "SELECT MAX(n) FROM (SELECT SUM(MAX(p.zip3)) OVER (ORDER BY p.birth_year) AS n {either}) AS t"
         ),
-    ] {
-        network.declines("cannot tell", &[&format!("{SUPPRESS} {sql}")]);
+    ];
+    for (sql, shown) in queries.iter().zip(["M ?", FAILS, "?", "?"]) {
+        network.shows(&[(sql, shown)]);
     }
     network.shows(&[(
         &format!("SELECT b.sex, MAX(n) FROM {OWN} AS v FULL JOIN {BY_SEX} AS b ON v.sex = b.sex GROUP BY 1 ORDER BY 1"),
@@ -164,7 +165,7 @@ fn a_small_cell_raises_no_error_in_an_order_a_window_or_a_join_s_equality() {
         ),
         (
             &format!("SELECT g, z FROM (VALUES (231), (232)) AS b (g) LEFT JOIN {OWN_SUMS} AS c ON z = g AND z = 1 / (g - 231) ORDER BY 1"),
-            "231 ?; 232 ?",
+            FAILS,
         ),
     ]);
 }
@@ -206,7 +207,10 @@ fn the_masks_of_a_window_do_not_show_which_partition_has_a_small_row() {
     ]);
     let picked =
         counts("(SELECT zip3 AS g FROM patients WHERE VICTIM GROUP BY 1 UNION ALL VALUES (230), (231)) AS t");
-    network.declines("a filter picks so few", &[&format!("{SUPPRESS} {picked}")]);
+    network.shows(&[
+        (&picked, "230 ?; 231 ?"),
+        (&picked.replace("VICTIM", "birth_year = 1901"), "230 ?; 231 ?"),
+    ]);
 
     // Such a filter withholds nothing where it makes no groups that are read beside others.
     let beside = |rows: &str| {
@@ -263,11 +267,14 @@ fn a_few_matches_neither_choose_nor_filter_rows_unchecked() {
         by_sex(&format!(
             "(SELECT DISTINCT ON (p.patient_id) p.sex FROM {MATCHED}) UNION ALL SELECT 'F' FROM medications"
         )),
-        by_sex(&format!("SELECT DISTINCT p.sex, v.zip3 FROM {few} UNION ALL SELECT 'U', 1")),
         by_sex(&format!("SELECT p.sex FROM {few} WHERE COALESCE(v.zip3, 0) < 231")),
     ] {
-        network.declines("cannot tell", &[&format!("{SUPPRESS} {sql}")]);
+        network.declines(DOUBT, &[&format!("{SUPPRESS} {sql}")]);
     }
+    network.shows(&[(
+        &by_sex(&format!("SELECT DISTINCT p.sex, v.zip3 FROM {few} UNION ALL SELECT 'U', 1")),
+        "F ?; M ?; U ?",
+    )]);
     let page =
         format!("SELECT MAX(zip3) FROM (SELECT p.zip3 FROM {few} ORDER BY p.patient_id LIMIT 20) AS t");
     network.declines("fewer than 11 patients", &[&page]);
@@ -281,7 +288,7 @@ fn a_small_cell_takes_no_row_through_an_offset_or_a_union_and_fails_no_first_row
     let above =
         "SELECT sex FROM patients GROUP BY 1 HAVING COUNT(*) > (SELECT COUNT(*) FROM patients WHERE VICTIM)";
     for sql in [format!("SELECT * FROM {second}"), format!("{above} UNION ALL SELECT 'U'")] {
-        network.declines("would take large rows", &[&format!("{SUPPRESS} {sql}")]);
+        network.declines(DOUBT, &[&format!("{SUPPRESS} {sql}")]);
     }
     network.shows(&[
         (
@@ -290,7 +297,7 @@ fn a_small_cell_takes_no_row_through_an_offset_or_a_union_and_fails_no_first_row
         ),
         (
             &format!("SELECT zip3, COUNT(*) FROM ({ZIPS} UNION ALL VALUES (231)) AS t GROUP BY 1 ORDER BY 1"),
-            "230 1; 231 ?",
+            "230 ?; 231 ?",
         ),
     ]);
 }
@@ -313,10 +320,10 @@ fn the_check_of_a_condition_chooses_among_peers_as_the_query_does() {
     // No first encounter is of the victim's rare kind.
     Network::new(Disclosure::approved(11)).shows(&[(
         &format!(
-            "SELECT day, n FROM (SELECT MAX(admit_date) AS day, SUM(dx_group) FILTER (WHERE dx_group > 50) AS z
+            "SELECT day, n, COUNT(*) OVER () FROM (SELECT MAX(admit_date) AS day, SUM(dx_group) FILTER (WHERE dx_group > 50) AS z
              FROM (SELECT DISTINCT ON (patient_id) admit_date, dx_group FROM encounters) AS f) AS a LEFT JOIN {BY_SEX} AS b ON n < z"
         ),
-        "2020-01-01 ?",
+        "2020-01-01 ? 1",
     )]);
 }
 
@@ -328,5 +335,5 @@ fn a_small_join_leaves_no_large_row_out_beside_one_whose_patients_have_another_t
     let sql = "SELECT k FROM (SELECT 1 AS k FROM b JOIN (SELECT n AS own FROM b WHERE n = 1) AS v ON own <= n
                UNION ALL SELECT k FROM a JOIN a AS other USING (k)) AS t GROUP BY 1";
     Network::of(Disclosure::approved(11), ddl, |schema| data_of(schema, &rows))
-        .declines("cannot tell", &[&format!("{SUPPRESS} {sql}")]);
+        .declines(DOUBT, &[&format!("{SUPPRESS} {sql}")]);
 }

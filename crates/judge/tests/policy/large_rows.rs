@@ -143,22 +143,19 @@ fn a_few_matches_take_no_large_group_out_of_distinct_rows() {
         (&by_sex(&format!("SELECT DISTINCT * FROM ({cells}) AS c")), "F 1; M ?"),
         (
             &by_sex("SELECT DISTINCT p.patient_id, p.sex FROM (SELECT * FROM patients WHERE VICTIM) AS v FULL JOIN patients p ON v.sex = p.sex"),
-            "F 29; M 11",
+            FAILS,
         ),
         // The victim's own key stays out.
-        (&format!("SELECT zip3, COUNT(*) FROM (SELECT DISTINCT p.patient_id, v.zip3 FROM {MATCHED}) AS t GROUP BY 1"), "? 29"),
-        (&format!("SELECT zip3, COUNT(*) FROM (SELECT DISTINCT p.sex, v.zip3 FROM {MATCHED}) AS t GROUP BY 1"), "? 1"),
+        (&format!("SELECT zip3, COUNT(*) FROM (SELECT DISTINCT p.patient_id, v.zip3 FROM {MATCHED}) AS t GROUP BY 1"), FAILS),
+        (&format!("SELECT zip3, COUNT(*) FROM (SELECT DISTINCT p.sex, v.zip3 FROM {MATCHED}) AS t GROUP BY 1"), FAILS),
         (&format!("SELECT MAX(zip3) FROM (SELECT DISTINCT p.sex, v.zip3 FROM {MATCHED}) AS t"), "?"),
     ]);
     let split = "SELECT DISTINCT p.sex, v.zip3 FROM patients p LEFT JOIN patients v ON v.VICTIM AND v.birth_year = p.birth_year";
-    network.declines(
-        "cannot tell",
-        &[&format!("{SUPPRESS} {}", by_sex(&format!("{split} ORDER BY 1 LIMIT 9")))],
-    );
+    network.declines(DOUBT, &[&format!("{SUPPRESS} {}", by_sex(&format!("{split} ORDER BY 1 LIMIT 9")))]);
     network.loses_no_row(&[&by_sex(&format!("SELECT DISTINCT ON (p.patient_id) p.sex FROM {MATCHED}"))]);
     let many = MATCHED.replace("VICTIM", "VICTIM OR sex = 'F'");
     let firsts = by_sex(&format!("SELECT DISTINCT ON (p.patient_id) p.sex FROM {many}"));
-    network.declines("cannot tell", &[&format!("{SUPPRESS} {firsts}")]);
+    network.declines(DOUBT, &[&format!("{SUPPRESS} {firsts}")]);
 }
 
 #[test]
@@ -166,7 +163,7 @@ fn nor_a_group_that_is_large_without_them() {
     // One of the women matches the victim, and all the men match one another.
     let rows = "SELECT p.sex FROM patients p LEFT JOIN patients v ON v.patient_id = p.patient_id % 39 AND v.sex = 'M'
                 WHERE COALESCE(v.zip3, 231) > 0";
-    Network::new(Disclosure::approved(11)).shows(&[(&by_sex(rows), "F ?; M 11")]);
+    Network::new(Disclosure::approved(11)).shows(&[(&by_sex(rows), FAILS)]);
 }
 
 #[test]
@@ -209,7 +206,7 @@ fn a_small_cell_among_rows_stays_small_in_a_second_union() {
     let rows = "SELECT SUM(zip3) FILTER (WHERE VICTIM) AS x FROM patients GROUP BY sex UNION ALL SELECT 0 FROM patients";
     Network::new(Disclosure::approved(11)).shows(&[(
         &format!("WITH t AS ({rows}) SELECT x FROM (SELECT * FROM t UNION ALL SELECT * FROM t) AS u GROUP BY 1 ORDER BY 1"),
-        "0; ?",
+        FAILS,
     )]);
 }
 
@@ -262,7 +259,7 @@ fn a_small_subquery_beside_cells_fails_the_query() {
     let all = "(SELECT COUNT(*) FROM patients)";
     for network in both_researchers() {
         network.declines(
-            "would take large rows",
+            DOUBT,
             &[
                 &format!("{SUPPRESS} {SEXES} HAVING COUNT(*) > {few}"),
                 &format!("{SUPPRESS} {SEXES} HAVING COUNT(*) < {few}"),
@@ -283,7 +280,7 @@ fn whatever_the_value_of_that_subquery_is() {
     for test in ["= 231", "<> 231"] {
         let one = format!("SELECT SUM(zip3) FROM patients WHERE VICTIM HAVING SUM(zip3) {test}");
         Network::new(Disclosure::approved(11)).declines(
-            "would take large rows",
+            DOUBT,
             &[
                 &format!("{SUPPRESS} SELECT * FROM ({one}) AS a, ({SEXES}) AS b"),
                 &format!("{SUPPRESS} {SEXES} HAVING COUNT(*) < ({one})"),
@@ -387,7 +384,8 @@ fn a_few_groups_beside_cells_fail_the_query_as_none_do() {
     ] {
         let [few, none] = [VICTIM, "birth_year = 1901"]
             .map(|who| format!("{SUPPRESS} {}", sql.replace("FEW", &format!("patients WHERE {who}"))));
-        network.declines("would take large rows", &[&few, &none]);
+        network.declines("by the disclosure policy", &[&few]);
+        assert_eq!(network.ask(&few), network.ask(&none));
     }
 }
 
@@ -401,15 +399,16 @@ fn a_small_group_that_a_few_have_picked_is_left_out_of_a_rollup() {
                  (SELECT birth_year FROM patients WHERE birth_year > 1940 OR {who}) GROUP BY"
             );
             let all = "(SELECT birth_year FROM patients GROUP BY 1) AS b";
+            let shown = |rows| if shows_zeros { rows } else { FAILS };
             network.shows(&[
-                (&format!("{years} ROLLUP (birth_year) ORDER BY 1"), "1950 19; 1951 20; ? 39"),
+                (&format!("{years} ROLLUP (birth_year) ORDER BY 1"), shown("1950 19; 1951 20; ? 39")),
                 (
                     &format!("SELECT birth_year, MAX(n) FROM ({years} 1 UNION ALL {years} 1) AS t GROUP BY 1 ORDER BY 1"),
-                    "1950 19; 1951 20",
+                    shown("1950 19; 1951 20"),
                 ),
                 (
                     &format!("SELECT birth_year, n FROM ({years} 1) AS a FULL JOIN {all} USING (birth_year) ORDER BY 1"),
-                    "1950 19; 1951 20",
+                    shown("1950 19; 1951 20"),
                 ),
             ]);
         }

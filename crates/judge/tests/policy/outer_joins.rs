@@ -34,9 +34,8 @@ fn a_filter_that_leaves_out_few_masks_its_own_cells_or_says_so() {
     ]);
     // Whether a row passes must not show.
     for end in ["ORDER BY 2", "ORDER BY 2 LIMIT 1", "HAVING COUNT(*) = 19", "HAVING COUNT(*) = 18"] {
-        network
-            .declines("a table's filter leaves out fewer than 11", &[&format!("{SUPPRESS} {by_year} {end}")]);
-        network.declines("SET small_cells = 'suppress'", &[&format!("{by_year} {end}")]);
+        network.declines(DOUBT, &[&format!("{SUPPRESS} {by_year} {end}")]);
+        network.declines("SET small_cells = 'mark'", &[&format!("{by_year} {end}")]);
     }
 }
 
@@ -90,15 +89,15 @@ fn a_full_join_of_rows_keeps_a_group_that_is_large_on_either_side() {
     let network = Network::new(Disclosure::approved(11));
     network.shows(&[
         (&by_sex(format!("patients p FULL JOIN {OWN} AS v ON v.sex = p.sex")), "F 230 ?; M 231 ?"),
-        (&by_sex(format!("{OWN} AS v FULL JOIN patients p ON v.sex = p.sex")), "F 230 ?; M 231 ?"),
+        (&by_sex(format!("{OWN} AS v FULL JOIN patients p ON v.sex = p.sex")), FAILS),
         (
             &by_sex(format!("{OWN} AS w FULL JOIN ({OWN} AS v FULL JOIN patients p ON v.sex = p.sex) ON w.sex = p.sex")),
-            "F 230 ?; M 231 ?",
+            FAILS,
         ),
-        (&format!("SELECT sex, MAX(zip3), MAX(n) FROM patients FULL JOIN {OWN_BY_SEX} AS b USING (sex) GROUP BY 1 ORDER BY 1"), "F 230 ?; M 231 ?"),
+        (&format!("SELECT sex, MAX(zip3), MAX(n) FROM patients FULL JOIN {OWN_BY_SEX} AS b USING (sex) GROUP BY 1 ORDER BY 1"), FAILS),
         // The victim's own row, which nobody matches, and the victim's own key.
         (&by_sex(format!("patients p FULL JOIN {OWN} AS v ON v.zip3 = p.zip3 + 5")), "F 230 ?; M 231 ?"),
-        (&format!("SELECT v.zip3, COUNT(DISTINCT p.patient_id) FROM patients p FULL JOIN {OWN} AS v ON v.sex = p.sex GROUP BY 1"), "? 29"),
+        (&format!("SELECT v.zip3, COUNT(DISTINCT p.patient_id) FROM patients p FULL JOIN {OWN} AS v ON v.sex = p.sex GROUP BY 1"), FAILS),
     ]);
 }
 
@@ -129,9 +128,9 @@ fn a_join_with_few_patients_hides_no_other_input_of_a_union() {
         format!("SELECT sex, MIN(zip3) FROM ({} UNION ALL {}) AS t GROUP BY 1 ORDER BY 1", pairs(a), pairs(b))
     };
     Network::new(Disclosure::approved(11)).shows(&[
-        (&united("patients", OWN), "F 230; M 230"),
-        (&united(OWN, "patients"), "F 230; M 230"),
-        (&united(OWN, OWN), ""),
+        (&united("patients", OWN), FAILS),
+        (&united(OWN, "patients"), FAILS),
+        (&united(OWN, OWN), FAILS),
     ]);
 }
 
@@ -148,11 +147,12 @@ fn a_row_that_stays_tells_nothing_of_its_small_matches() {
                 &format!("SELECT {key} FROM {own} GROUP BY 1, 2) AS a FULL JOIN (VALUES (1)) AS b (k) {on}"),
                 "?",
             ),
-            (&format!("SELECT sex, n {repeated} ORDER BY 1 LIMIT 9"), "F 29; M 11"),
+            (&format!("SELECT sex, n {repeated} ORDER BY 1"), "F 29; M 11"),
         ]);
+        network.hides(&[&format!("SELECT sex, n {repeated} ORDER BY 1 LIMIT 9")]);
     }
     Network::new(Disclosure::approved(11)).shows(&[
-        (&format!("SELECT {key} FROM {own}) AS a FULL JOIN (SELECT hospital_id AS k FROM patients) AS b {on} GROUP BY 1"), ""),
+        (&format!("SELECT {key} FROM {own}) AS a FULL JOIN (SELECT hospital_id AS k FROM patients) AS b {on} GROUP BY 1"), FAILS),
         (&format!("SELECT sex, COUNT(*) {repeated} GROUP BY 1 ORDER BY 1"), "F 1; M ?"),
     ]);
     // The victim has three kinds of encounter, and 33 encounters.
@@ -166,7 +166,7 @@ fn a_row_that_stays_tells_nothing_of_its_small_matches() {
             ))
         });
         assert!(outcomes.iter().all(|it| *it == outcomes[0]), "{numbered}: {outcomes:?}");
-        assert!(outcomes[0].as_ref().is_err_and(|error| error.contains("cannot tell")), "{numbered}");
+        assert!(outcomes[0].as_ref().is_err_and(|error| error.contains(DOUBT)), "{numbered}");
     }
 }
 
@@ -196,7 +196,7 @@ fn a_small_cell_takes_no_group_away_that_has_a_large_row() {
     let network = Network::new(Disclosure::approved(11));
     network.shows(&[
         (&summed(BY_SEX, own), "F 29; M 12"),
-        (&summed("VALUES ('F', 0), ('M', 0)", own), "F 0; M ?"),
+        (&summed("VALUES ('F', 0), ('M', 0)", own), "F ?; M ?"),
     ]);
     network.loses_no_row(&[&summed(BY_SEX, "SELECT MAX(sex) FILTER (WHERE VICTIM), 1 FROM patients")]);
 }
@@ -239,13 +239,11 @@ fn no_gap_in_a_list_shows_the_small_cell_that_a_join_compares_with_it() {
                     "SELECT g, n FROM generate_series(230, {last}) AS s (g) {join} JOIN ({cells}) AS c ON n = g ORDER BY 1"
                 )
             };
-            network.shows(&[(&joined("LEFT", 232), "230 ?; 231 ?; 232 ?")]);
+            let shown = if cells.contains("GROUP BY") { FAILS } else { "230 ?; 231 ?; 232 ?" };
+            network.shows(&[(&joined("LEFT", 232), shown)]);
             // Whether or not it has a match.
             for last in [230, 232] {
-                network.declines(
-                    "an outer join's condition",
-                    &[&format!("{SUPPRESS} {}", joined("FULL", last))],
-                );
+                network.declines(DOUBT, &[&format!("{SUPPRESS} {}", joined("FULL", last))]);
             }
         }
     }
@@ -264,7 +262,7 @@ fn an_outer_join_on_a_small_cell_leaves_no_large_row_out_silently() {
             (&joined(OWN_BY_SEX, "="), "F 29 ?; M 11 ?"),
             (&joined(BY_SEX, "<"), "F 29 ?; M 11 29"),
         ]);
-        network.declines("an outer join's condition", &[&format!("{SUPPRESS} {}", joined(OWN_BY_SEX, "<="))]);
+        network.declines(DOUBT, &[&format!("{SUPPRESS} {}", joined(OWN_BY_SEX, "<="))]);
     }
 }
 
@@ -310,7 +308,7 @@ fn a_small_join_in_a_union_of_five_leaves_no_large_row_out_silently() {
         format!("SELECT k FROM ({}) AS t GROUP BY 1 ORDER BY 1", inputs.map(pairs).join(" UNION ALL "))
     };
     let network = Network::new(Disclosure::approved(11));
-    network.declines("cannot tell", &[&format!("{SUPPRESS} {}", united(OWN))]);
+    network.declines(DOUBT, &[&format!("{SUPPRESS} {}", united(OWN))]);
     network.shows(&[(&united("patients"), "a; b")]);
 }
 
@@ -332,7 +330,7 @@ fn nor_do_the_few_matches_of_an_outer_join_under_a_limit_or_a_window() {
     };
     let few = "(SELECT sex, race, zip3 - 1 AS zip3 FROM patients WHERE VICTIM)";
     for sql in queries(few) {
-        network.declines("cannot tell", &[&format!("{SUPPRESS} {sql}")]);
+        network.declines(DOUBT, &[&format!("{SUPPRESS} {sql}")]);
     }
     for (sql, wanted) in queries("patients").iter().zip(["F 230; M 231", "F 29; M 11", "F 1; M 2"]) {
         network.shows(&[(sql, wanted)]);

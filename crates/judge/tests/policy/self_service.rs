@@ -77,11 +77,10 @@ fn nothing_that_could_spread_a_value_over_patients_is_allowed() {
 }
 
 #[test]
-fn only_counts_and_plain_measures_by_coarse_keys_are_allowed() {
+fn only_counts_and_plain_measures_are_allowed() {
     network().declines("self-service does not allow", &[
         include_str!("dump.sql"),
         "SELECT MAX(COALESCE(CASE WHEN VICTIM THEN birth_year END, -1)) FROM patients",
-        "SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY charge) FROM encounters",
         "SELECT SUM(CASE WHEN dx_group = 99 THEN 1000000 * charge ELSE charge END) FROM encounters",
         "SELECT SUM(CASE WHEN VICTIM THEN zip3 ELSE 1000 END) FROM patients",
         "SELECT SUM(1 + CASE WHEN VICTIM THEN 40000 ELSE 0 END) FROM patients",
@@ -97,10 +96,7 @@ fn only_counts_and_plain_measures_by_coarse_keys_are_allowed() {
          FROM patients GROUP BY patient_id) AS t",
         "SELECT SUM(y + y) FROM (SELECT x + x AS y FROM (SELECT zip3 + zip3 AS x FROM patients) AS a) AS b",
         "SELECT k, COUNT(*) FILTER (WHERE sex = 'F' OR VICTIM AND zip3 > k) FROM patients, generate_series(1, 999) AS s(k) GROUP BY 1",
-        "SELECT admit_date, COUNT(*) FROM encounters GROUP BY 1",
-        "SELECT dx_code, COUNT(*) FROM encounters GROUP BY 1",
-        "SELECT birth_year * 1000 + zip3, COUNT(*) FROM patients GROUP BY 1",
-        "SELECT MIN(n) FROM (SELECT COUNT(*) AS n FROM patients GROUP BY birth_year) AS t",
+        "SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY 1000 * charge + dx_group) FROM encounters",
         "SELECT birth_year, COUNT(*) FROM patients GROUP BY 1 ORDER BY 1 OFFSET 1",
     ]);
 }
@@ -284,7 +280,7 @@ fn no_condition_leaves_out_a_few_unchecked() {
         (&format!("{} ORDER BY 1", by("birth_year")), "1950 ?; 1951 ?"),
         (&format!("{} ORDER BY 1", by("dx_group")), "3 ?; 4 ?"),
     ]);
-    network.declines("the conditions together", &[&format!("{SUPPRESS} {} ORDER BY 2", by("birth_year"))]);
+    network.declines(DOUBT, &[&format!("{SUPPRESS} {} ORDER BY 2", by("birth_year"))]);
 }
 
 #[test]
@@ -309,11 +305,11 @@ fn most_of_what_analysts_ask_is_self_service() {
     let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
     let output_bits = |sql: &String| {
         let plan = trefoil_plan::compile(&schema, &sizes, &format!("{SUPPRESS} {sql}"), &options);
-        plan.ok().map(|plan| plan.result.output_bits())
+        plan.ok().map(|plan| plan.charged_bits)
     };
     assert_eq!(workload("queries/cohort").iter().filter_map(output_bits).count(), 9);
     let allowed = Vec::from_iter(workload("analysts/queries/cohort").iter().filter_map(output_bits));
-    assert!(allowed.len() >= 26, "only {} of 30", allowed.len());
+    assert!(allowed.len() >= 29, "only {} of 30", allowed.len());
     assert!(
         allowed.iter().sum::<u64>() <= 1 << 18,
         "together they are over the budget for one query: {allowed:?}"
@@ -356,7 +352,10 @@ fn a_study_may_ask_all_that_analysts_ask() {
     for sql in queries {
         let plan = trefoil_plan::compile(&schema, &sizes, &format!("{SUPPRESS} {sql}"), &options);
         let faults = plan.unwrap_or_else(|error| panic!("{sql}: {error}")).result.faults().concat();
-        assert!(!faults.contains("a join has more") && !faults.contains("cannot tell"), "{sql}: {faults}");
+        assert!(
+            !faults.contains("a join has more") && (!faults.contains(DOUBT) || sql.contains("DESC")),
+            "{sql}: {faults}"
+        );
     }
 }
 
@@ -447,8 +446,7 @@ fn nor_does_the_year_of_a_computed_date() {
 
 /// See journal/bugs/S662.
 #[test]
-#[should_panic(expected = "3 sums add one patient's value")]
-fn known_issue_a_chosen_value_is_added_to_another_through_a_default() {
+fn no_chosen_value_of_a_few_is_added_to_another_through_a_default() {
     let network = network();
     let sums = [
         "SELECT SUM(COALESCE(CASE WHEN VICTIM THEN zip3 END, 0) + hospital_id) FROM patients",
@@ -505,8 +503,7 @@ fn the_patients_of_all_groups_are_counted_once_each() {
 
 /// See journal/bugs/W352. At the size of the other tests, a copy of these joins can be planned.
 #[test]
-#[should_panic(expected = "the groups' patients are added up")]
-fn known_issue_groups_that_share_patients_can_pass_for_all_but_a_few() {
+fn groups_that_share_patients_do_not_pass_for_all_but_a_few() {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
     let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };

@@ -55,7 +55,7 @@ fn a_patient_whom_a_join_repeats_counts_once() {
     Network::new(Disclosure::approved(11)).shows(&[(
         "SELECT g, COUNT(*), SUM(length_of_stay) FROM (VALUES (3), (3), (4), (99)) AS v (g)
          LEFT JOIN encounters ON dx_group = g GROUP BY 1 ORDER BY 1",
-        "3 160 0; 4 40 40",
+        "3 160 0; 4 40 40; 99 ? ?",
     )]);
 }
 

@@ -6,6 +6,7 @@ use trefoil_circuits::reduce::any_row;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_sql::ColumnId;
 
+use super::Tariff;
 use crate::{Faults, Table};
 
 /// The columns that say what may not be shown. Whatever goes wrong in such a query raises one and the same flag,
@@ -15,6 +16,8 @@ pub struct CellChecks {
     /// True in the rows that may not be shown. With suppression, NULL where that cannot be told.
     pub small_row: Option<ColumnId>,
     pub action: OnSmall,
+    /// Without one, a result is charged for all its bits.
+    pub tariff: Option<Tariff>,
 }
 
 /// What is done about a small cell.

@@ -3,6 +3,7 @@
 //! Padding rows are zero, and so is whatever lies under a NULL. A fraction has a public unit. The place
 //! of a row follows from what the researcher may see. A fault zeroes everything but its own flag.
 
+mod charge;
 mod checks;
 mod layout;
 mod marks;
@@ -16,6 +17,7 @@ use trefoil_sql::{ColumnId, Field, SortKey, Type};
 
 use crate::value::{Encoding, numbers_of};
 use crate::{Faults, Table};
+pub use charge::Tariff;
 pub use checks::{CellChecks, OnSmall};
 use layout::{ColumnLayout, Direction, SmallCells};
 pub use layout::{DataError, Heading, Kind, ResultLayout, Rows, Suppression};
@@ -28,6 +30,8 @@ pub struct Finished {
     pub shape: Shape,
     pub wires: Vec<Wire>,
     pub layout: ResultLayout,
+    /// What it takes of a budget.
+    pub charged_bits: u64,
 }
 
 /// Makes the result that shows `fields` of the rows of `table` that are on `page`.
@@ -36,7 +40,7 @@ pub fn finish(
     faults: &Faults,
     table: &Table,
     fields: &[Field],
-    page: Page<'_>,
+    mut page: Page<'_>,
     checks: Option<&CellChecks>,
 ) -> Finished {
     let masks = checks.map(CellChecks::masks).unwrap_or_default();
@@ -56,21 +60,34 @@ pub fn finish(
     };
     let client_order: Option<Vec<Direction>> = page.keys.iter().map(direction).collect();
     let telling = telling_columns(c, &table, &shown);
-    let is_whole = page.places(table.shape.rows()) == (0..table.shape.rows());
-    let is_sorted = !(is_whole && client_order.is_some() && telling.is_some());
+    let stays = |page: &Page<'_>| {
+        page.places(table.shape.rows()) == (0..table.shape.rows())
+            && client_order.is_some()
+            && telling.is_some()
+    };
+    let (tariff, mut faults) = (checks.and_then(|checks| checks.tariff.as_ref()), faults.clone());
+    let public = |page: &Page<'_>| telling.clone().filter(|_| stays(page)).unwrap_or_default();
+    if let Some(tariff) = tariff.filter(|_| page.limit.is_none()) {
+        page.limit = tariff.limit(c, &mut faults, &table, fields, &public(&page));
+    }
+    let (is_sorted, public) = (!stays(&page), public(&page));
     let (mut table, order) = match client_order {
         Some(order) if !is_sorted => (table, order),
         _ => {
             // Rows that tie must not keep their places, which would tell where they came from.
             let ascending = |column| SortKey { column, descending: false, nulls_first: false };
             let last = checks.and_then(|checks| checks.small_row).filter(|_| telling.is_none());
-            let keys = page.keys.iter().copied().chain(telling.unwrap_or(shown).into_iter().chain(last).map(ascending));
+            let keys = page
+                .keys
+                .iter()
+                .copied()
+                .chain(telling.unwrap_or(shown).into_iter().chain(last).map(ascending));
             (first_rows(c, &table, Page { keys: &keys.collect::<Vec<_>>(), ..page }), Vec::new())
         }
     };
 
     let on_page = table.valid;
-    let flags = checks.map_or_else(|| faults.clone(), |checks| checks.apply(c, faults, &mut table)).flags(c);
+    let flags = checks.map_or_else(|| faults.clone(), |checks| checks.apply(c, &faults, &mut table)).flags(c);
     // A gap would show that a row was suppressed, and where it sorts.
     if is_sorted && table.valid != on_page {
         table = table.compact(c, table.shape);
@@ -105,7 +122,8 @@ pub fn finish(
         .and_then(CellChecks::suppressed_below)
         .map_or(SmallCells::NotSuppressed, SmallCells::Suppressed);
     let layout = ResultLayout { rows: shape.len, faults: messages, columns, order, small_cells };
-    Finished { shape, wires, layout }
+    let charged_bits = tariff.map_or(layout.output_bits(), |tariff| tariff.bits(c, &table, fields, &public));
+    Finished { shape, wires, layout, charged_bits }
 }
 
 /// The columns that are shown or sorted by.

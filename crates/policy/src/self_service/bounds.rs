@@ -17,6 +17,8 @@ const MAX_MEASURE_VALUES: f64 = (1_u64 << 32) as f64;
 const MAX_TERMS: u32 = 6;
 /// The largest constant in a measure: the days of a lifetime.
 const MAX_CONSTANT: f64 = 40_000.0;
+/// The most points of a score, which may weigh its terms since each is counted by itself (see `terms`).
+const MAX_SCORE: f64 = 255.0;
 const DAYS_IN_YEAR: f64 = 365.2425;
 
 /// What is public about a value. The numbers are estimates from above.
@@ -32,6 +34,8 @@ pub(crate) struct Bound {
     is_weighed: bool,
     /// What it has been divided by, unless it is a whole constant. A choice among values that differ in this is a weight too.
     divisor: Option<f64>,
+    /// Whether it is made of conditions and whole constants alone.
+    is_score: bool,
 }
 
 impl Bound {
@@ -42,6 +46,7 @@ impl Bound {
         terms: None,
         is_weighed: false,
         divisor: Some(1.0),
+        is_score: false,
     };
     const NULL: Bound = Bound {
         low: f64::MAX,
@@ -50,6 +55,7 @@ impl Bound {
         terms: Some(0),
         is_weighed: false,
         divisor: None,
+        is_score: true,
     };
     const COUNT: Bound = Bound { low: 0.0, terms: Some(1), ..Bound::UNKNOWN };
 
@@ -66,6 +72,7 @@ impl Bound {
             values: self.values + other.values,
             terms: self.terms.zip(other.terms).filter(|_| are_alike).map(|(a, b)| a.max(b)),
             is_weighed: self.is_weighed || other.is_weighed,
+            is_score: self.is_score && other.is_score,
         }
     }
 
@@ -87,7 +94,7 @@ impl Bound {
         Bound { divisor: self.divisor.or((self.values > 0.0 && size > 1.0).then(|| 1.0 / size)), ..self }
     }
 
-    fn is_indicator(self) -> bool {
+    pub fn is_indicator(self) -> bool {
         self.low >= 0.0 && self.high <= 1.0 && self.terms.is_some()
     }
 }
@@ -112,15 +119,35 @@ impl Bounds {
                 functions.iter().map(|(id, it)| (*id, self.of_window(it))).collect()
             }
             Rel::UnionAll { columns, .. } => {
-                let united =
-                    |sources: &[ColumnId]| self.chosen(&Vec::from_iter(sources.iter().map(|&id| id.into())));
+                let united = |sources: &[ColumnId]| Bound {
+                    is_score: false,
+                    ..self.chosen(&Vec::from_iter(sources.iter().map(|&id| id.into())))
+                };
                 columns.iter().map(|(id, sources)| (*id, united(sources))).collect()
             }
             Rel::Filter { predicate, .. } => {
                 return predicate.conjuncts().iter().for_each(|term| self.narrow(term));
             }
             Rel::Shared { .. } => unreachable!("the policy is given copies"),
-            Rel::Values { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
+            Rel::Values { columns, rows } => {
+                let listed = |(&id, at): (&ColumnId, usize)| {
+                    let bound = self.chosen(&Vec::from_iter(
+                        rows.iter().map(|row| Scalar::Literal(row[at].clone(), id.ty())),
+                    ));
+                    // The days to a listed date weigh a row no more than those to a stored one.
+                    let is_date = id.ty() == Type::Date && bound.high.max(-bound.low) <= MAX_CONSTANT;
+                    (
+                        id,
+                        if is_date {
+                            Bound { values: bound.values, ..Bound::whole(bound.low, bound.high) }
+                        } else {
+                            Bound { is_score: false, ..bound }
+                        },
+                    )
+                };
+                columns.iter().zip(0..).map(listed).collect()
+            }
+            Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
         };
         self.0.extend(made);
     }
@@ -155,7 +182,9 @@ impl Bounds {
     pub fn of(&self, value: &Scalar) -> Bound {
         let bound = match value {
             Scalar::Literal(constant, ty) => literal(constant, *ty),
-            _ if value.ty() == Type::Boolean => Bound { is_weighed: true, ..Bound::whole(0.0, 1.0) },
+            _ if value.ty() == Type::Boolean => {
+                Bound { is_weighed: true, is_score: true, ..Bound::whole(0.0, 1.0) }
+            }
             Scalar::Column(id) => self.0.get(id).copied().unwrap_or(Bound::UNKNOWN),
             Scalar::Cast(from, _) => self.of(from),
             Scalar::Arithmetic(operator, a, b) => self.arithmetic(*operator, a, b),
@@ -172,7 +201,13 @@ impl Bounds {
             Scalar::Call(function, arguments) => self.call(*function, arguments),
             _ => Bound::UNKNOWN,
         };
-        let bound = if is_constant(value) { bound } else { bound.weighed() };
+        let is_score = bound.is_score && bound.high.max(-bound.low) <= MAX_SCORE;
+        let bound = match bound.terms {
+            _ if is_constant(value) => bound,
+            Some(..=MAX_TERMS) => bound.weighed(),
+            _ if is_score => Bound { terms: Some(1), is_weighed: true, divisor: None, ..bound }.weighed(),
+            _ => bound.weighed(),
+        };
         if matches!(value.ty(), Type::Integer | Type::Date) { bound.as_whole() } else { bound }
     }
 
@@ -230,6 +265,9 @@ impl Bounds {
             high: high.min(f64::MAX),
             values: (a.values * b.values).min(f64::MAX),
             terms,
+            is_score: a.is_score
+                && b.is_score
+                && !matches!(operator, Arithmetic::Divide | Arithmetic::Remainder),
             is_weighed: a.is_weighed
                 || b.is_weighed
                 || !matches!(operator, Arithmetic::Add | Arithmetic::Subtract),
@@ -266,6 +304,9 @@ impl Bounds {
             Function::DateTrunc(DatePart::Year) => per(365.0),
             Function::DateTrunc(DatePart::Quarter) => per(90.0),
             Function::DateTrunc(_) => per(28.0),
+            Function::MakeDate => {
+                Bound::whole((first.low - 1971.0) * DAYS_IN_YEAR, (first.high - 1968.0) * DAYS_IN_YEAR)
+            }
             Function::AddMonths(months) => {
                 let days = f64::from(months) * 31.0;
                 Bound { low: first.low + days.min(0.0), high: first.high + days.max(0.0), ..first }
@@ -328,6 +369,7 @@ fn literal(constant: &Constant, ty: Type) -> Bound {
                 high: number,
                 values: 1.0,
                 terms: (number.abs() <= MAX_CONSTANT && number.fract() == 0.0).then_some(0),
+                is_score: ty.is_number() && number.fract() == 0.0,
                 ..Bound::NULL
             }
         }

@@ -5,11 +5,11 @@
 
 use trefoil_schema::{Column, Domain, Schema};
 use trefoil_sql::{
-    Aggregate, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Numeric, Rel, Scalar, Type,
+    Aggregate, Arithmetic, ColumnId, ColumnSet, Comparison, Constant, Function, JoinKind, Numeric, Rel,
+    Scalar, Type,
 };
 
-use super::needs_steward;
-use crate::Result;
+use super::{Result, needs_steward};
 
 /// The faults that [`Failures`] has ruled out. A circuit may still test for them, as it does after `NULLIF(x, 0)`.
 const RULED_OUT: [&str; 6] = [
@@ -22,13 +22,13 @@ const RULED_OUT: [&str; 6] = [
 ];
 
 /// Refuses a plan whose circuit has faults for rows with these messages.
-pub(crate) fn check_faults<'m>(mut messages: impl Iterator<Item = &'m str>) -> Result<()> {
+pub(crate) fn check_faults<'m>(mut messages: impl Iterator<Item = &'m str>) -> crate::Result<()> {
     let Some(message) = messages.find(|message| !RULED_OUT.contains(message)) else { return Ok(()) };
     let what = message.split(';').next().unwrap_or(message);
     Err(needs_steward(
         format!("a plan that could fail on one patient's rows, with \"{what}\""),
         "compute on narrower values; for a join, use EXISTS, or bring one side down to a row for each patient",
-    ))
+    ).error)
 }
 
 /// What is known to be safe to compute with.
@@ -54,10 +54,12 @@ impl Failures {
         }
         let mut failure = None;
         for scalar in node.scalars() {
-            scalar.walk(&mut |part| failure = failure.or(self.failure(part)));
+            scalar.walk(&mut |part| failure = failure.or(self.failure(part).zip(Some(part))));
         }
-        if let Some((what, instead)) = failure {
-            return Err(needs_steward(format!("{what} that could fail on one patient's row"), instead));
+        if let Some(((what, instead), part)) = failure {
+            return Err(
+                needs_steward(format!("{what} that could fail on one patient's row"), instead).at(part)
+            );
         }
         self.note_safe_columns(node, schema);
         Ok(())
@@ -91,7 +93,7 @@ impl Failures {
             }
             Scalar::Call(Function::MakeDate, parts) => (
                 self.is_always_a_date(parts),
-                ("MAKE_DATE", "give it a stored year, a constant month, and a constant day up to 28"),
+                ("MAKE_DATE", "give it a stored or a listed year, and a constant day that every year has"),
             ),
             _ => (false, ("a conversion", "compare the text as text")),
         };
@@ -150,8 +152,9 @@ impl Failures {
 
     fn is_always_a_date(&self, parts: &[Scalar]) -> bool {
         let is_year = |value: &Scalar| value.as_column().is_some_and(|id| self.years.contains(&id));
+        let day = parts[1].as_number().zip(parts[2].as_number());
         is_year(&parts[0])
-            && matches!((parts[1].as_number(), parts[2].as_number()), (Some(1..=12), Some(1..=28)))
+            && matches!(day, Some((2, 1..=28) | (1 | 3..=12, 1..=30) | (1 | 3 | 5 | 7 | 8 | 10 | 12, 31)))
     }
 
     fn note_safe_columns(&mut self, node: &Rel, schema: &Schema) {
@@ -165,6 +168,11 @@ impl Failures {
                     self.years
                         .extend(matches!(domain, Domain::Range { min: 1.., max: ..=9999 }).then_some(id));
                 }
+            }
+            Rel::Values { columns, rows } => {
+                let are_years =
+                    |at: &usize| rows.iter().all(|row| matches!(row[*at], Constant::Number(1..=9999)));
+                self.years.extend((0..columns.len()).filter(are_years).map(|at| columns[at]));
             }
             Rel::Filter { predicate, .. } => {
                 self.never_zero.extend(predicate.conjuncts().iter().filter_map(excludes_zero));

@@ -8,14 +8,13 @@ use std::collections::BTreeMap;
 use trefoil_schema::{Column, Privacy, Schema};
 use trefoil_sql::{
     Aggregate, AggregateFunction, Bound, ColumnId, ColumnSet, Constant, FrameUnit, Function, JoinKind, Rel,
-    Scalar, SqlError, WindowFunction,
+    Scalar, WindowFunction,
 };
 
-use super::{each, needs_steward};
-use crate::Result;
+use super::{Refused, Result, each, needs_steward};
 use crate::lineage::is_declared;
 
-fn misuse(column: &Column, how: &str) -> SqlError {
+fn misuse(column: &Column, how: &str) -> Refused {
     let name = &column.name;
     let presumed = if is_declared(column) { "" } else { ", until the schema declares it ordinary" };
     needs_steward(
@@ -65,7 +64,7 @@ impl<'a> Identifiers<'a> {
 
     /// Refuses to use `id` in some way, if it is an identifier.
     pub fn refuse_as(&self, id: ColumnId, how: &str) -> Result<()> {
-        self.0.get(&id).map_or(Ok(()), |column| Err(misuse(column, how)))
+        self.0.get(&id).map_or(Ok(()), |column| Err(misuse(column, how).at(&id.into())))
     }
 
     /// Whether a join's condition equates the patients of its sides.
@@ -86,7 +85,7 @@ impl<'a> Identifiers<'a> {
 
     /// The identifier that `scalar` is a copy of, if it is one.
     fn identifier_in(&self, scalar: &Scalar) -> Result<Option<&'a Column>> {
-        match scalar {
+        let found = match scalar {
             Scalar::Column(id) => Ok(self.0.get(id).copied()),
             Scalar::IsNull(tested) => self.identifier_in(tested).map(|_| None),
             // Every row is of one patient, so this can tell only the order of that patient's own visits.
@@ -99,7 +98,8 @@ impl<'a> Identifiers<'a> {
                 self.one_of(branches.iter().map(|(_, then)| then).chain([&**otherwise]))
             }
             _ => scalar.children().into_iter().try_for_each(|child| self.plain(child)).map(|()| None),
-        }
+        };
+        found.map_err(|refused| refused.at(scalar))
     }
 
     /// Refuses `scalar` if it is an identifier.

@@ -1,8 +1,8 @@
 //! The allow-list: what a researcher may ask without a steward.
 //!
-//! Rows may be filtered, joined on the patient, and worked on within one patient. They may then be counted, and
-//! plainly bounded values summed or averaged, by keys with small domains. The cells may be filtered, joined,
-//! ranked and computed with. Whatever this file does not name is refused.
+//! Rows may be filtered, joined on the patient or to a short list, and worked on within one patient. They may then be
+//! counted, and plainly bounded values summed, averaged or ranked, by any keys but identifiers. The cells may be
+//! computed with freely. Whatever this file does not name is refused.
 
 mod bounds;
 mod failures;
@@ -12,38 +12,59 @@ use std::fmt::Display;
 
 use trefoil_schema::{Privacy, Schema, TablePrivacy};
 use trefoil_sql::{
-    Aggregate, AggregateFunction, ColumnId, Comparison, JoinKind, Rel, Scalar, SqlError, Type, simplify,
+    Aggregate, AggregateFunction, ColumnId, Comparison, JoinKind, Places, Rel, Scalar, SqlError, Type,
+    simplify,
 };
 
-use crate::{Result, refusal};
+use crate::refusal;
 pub(crate) use bounds::Bounds;
 use failures::Failures;
 pub(crate) use failures::check_faults;
 use identifiers::Identifiers;
 
-/// The most values that one key may have: enough for a formulary or for months, and too few for days.
-const MAX_KEY_VALUES: f64 = 4096.0;
+/// The most times that lists may repeat a row. With more, one patient's value could fill the bits of a count.
+const MAX_COPIES: usize = 512;
 
 /// Refuses `rel` unless it is on the allow-list.
-pub(crate) fn check(rel: &Rel, schema: &Schema, suppresses: bool) -> Result<()> {
+pub(crate) fn check(rel: &Rel, schema: &Schema, places: &Places, suppresses: bool) -> crate::Result<()> {
     let (identifiers, failures, bounds) = Default::default();
-    AllowList { schema, suppresses, identifiers, failures, bounds }.relation(rel).map(drop)
+    let checked = AllowList { schema, suppresses, identifiers, failures, bounds }.relation(rel);
+    checked
+        .map(drop)
+        .map_err(|Refused { error, at }| SqlError { span: at.and_then(|it| places.of(&it)), ..error })
+}
+
+/// A refusal, and the expression that has caused it.
+struct Refused {
+    error: SqlError,
+    at: Option<Box<Scalar>>,
+}
+
+type Result<T> = std::result::Result<T, Refused>;
+
+impl Refused {
+    /// Points at `value`, unless a part of it is known to be the cause.
+    fn at(self, value: &Scalar) -> Refused {
+        Refused { at: self.at.or_else(|| Some(Box::new(value.clone()))), ..self }
+    }
 }
 
 /// A refusal that says how to stay within self-service, and what to ask for otherwise.
-fn needs_steward(why: impl Display, instead: &str) -> SqlError {
+fn needs_steward(why: impl Display, instead: &str) -> Refused {
     let help = format!(
         "{instead}. Or ask a steward: to sign a study, or this query or a template of it (`trefoil steward approve`), \
          or to release the result (`trefoil query --for-release`)"
     );
-    refusal(format!("self-service does not allow {why}"), help)
+    Refused { error: refusal(format!("self-service does not allow {why}"), help), at: None }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
-    /// Each row is about one patient.
-    Rows,
-    /// Aggregates over many patients, and constants.
+    /// Each row is about one patient, and lists have repeated it up to so many times.
+    Rows(usize),
+    /// So many rows of constants.
+    List(usize),
+    /// Aggregates over many patients.
     Cells,
 }
 
@@ -57,26 +78,49 @@ struct AllowList<'a> {
 
 impl AllowList<'_> {
     fn relation(&mut self, node: &Rel) -> Result<Kind> {
+        use Kind::{Cells, List, Rows};
         let inputs =
             node.inputs().into_iter().map(|input| self.relation(input)).collect::<Result<Vec<_>>>()?;
-        if !inputs.contains(&Kind::Rows) && !matches!(node, Rel::Scan { .. }) {
-            return of_cells(node, self.suppresses);
-        }
-        if inputs.contains(&Kind::Cells) {
-            let instead = "put the constants, or the aggregate's value, into the query's conditions";
-            return Err(needs_steward(
-                "rows to be combined with an aggregate or with a list of rows",
-                instead,
-            ));
-        }
-        let kind = self.of_rows(node)?;
+        let kind = match (node, &inputs[..]) {
+            (Rel::Values { rows, .. }, _) => self.follow(node).map(|()| List(rows.len())),
+            (Rel::Scan { .. }, _) => self.of_rows(node, Rows(1)),
+            _ if inputs.iter().all(|it| !matches!(it, Rows(_))) => of_cells(node, self.suppresses),
+            (Rel::Join { .. }, &[Rows(a), Rows(b)]) if a * b <= MAX_COPIES => self.of_rows(node, Rows(a * b)),
+            (Rel::Join { kind: kind @ JoinKind::Inner, .. }, &[List(b), Rows(a)])
+            | (Rel::Join { kind, .. }, &[Rows(a), List(b)])
+                if *kind != JoinKind::Full && a * b <= MAX_COPIES =>
+            {
+                self.follow(node).map(|()| Rows(if kind.keeps_right_columns() { a * b } else { a }))
+            }
+            (Rel::UnionAll { .. }, _) | (_, [_]) if let Some(&rows @ Rows(_)) = inputs.iter().max() => {
+                self.of_rows(node, rows)
+            }
+            _ if inputs.contains(&Cells) => Err(needs_steward(
+                "rows to be combined with an aggregate",
+                "put the aggregate's value into the query's conditions",
+            )),
+            _ => Err(needs_steward(
+                format!(
+                    "rows to be combined with a list, but by joins that repeat each at most {MAX_COPIES} times"
+                ),
+                "join the rows to a shorter list, or join the list to their groups",
+            )),
+        };
+        let read =
+            || node.scalars().first().copied().cloned().or(node.columns_read().first().map(|&id| id.into()));
+        kind.map_err(|refused| refused.at(&read().unwrap_or(Scalar::TRUE)))
+    }
+
+    /// Checks the node's expressions, and notes what is known of the columns that it makes.
+    fn follow(&mut self, node: &Rel) -> Result<()> {
         self.identifiers.follow(node, self.schema)?;
         self.failures.check(node, self.schema)?;
         self.bounds.follow(node, self.schema);
-        Ok(kind)
+        Ok(())
     }
 
-    fn of_rows(&self, node: &Rel) -> Result<Kind> {
+    /// An operator on rows, which gives that `kind` unless it sums up many patients.
+    fn of_rows(&mut self, node: &Rel, mut kind: Kind) -> Result<Kind> {
         match node {
             Rel::Scan { table, columns } => self.scan(*table, columns)?,
             Rel::Filter { .. } | Rel::Project { .. } | Rel::UnionAll { .. } => {}
@@ -97,9 +141,12 @@ impl AllowList<'_> {
             }
             Rel::Aggregate { input, keys, .. } if self.identifiers.isolate(keys, input, self.schema) => {}
             Rel::Aggregate { keys, aggregates, .. } => {
-                keys.iter().try_for_each(|&key| self.key(key))?;
-                aggregates.iter().try_for_each(|(_, aggregate)| self.aggregate(aggregate))?;
-                return Ok(Kind::Cells);
+                keys.iter()
+                    .try_for_each(|&key| self.identifiers.refuse_as(key, "a key without the patient"))?;
+                aggregates
+                    .iter()
+                    .try_for_each(|(_, of)| self.aggregate(of).map_err(|it| it.at(&of.argument)))?;
+                kind = Kind::Cells;
             }
             Rel::Sort { offset: 0, limit: None, .. } => {}
             Rel::Shared { .. } => unreachable!("the policy is given copies"),
@@ -110,7 +157,7 @@ impl AllowList<'_> {
                 ));
             }
         }
-        Ok(Kind::Rows)
+        self.follow(node).map(|()| kind)
     }
 
     fn scan(&self, table: usize, columns: &[(ColumnId, usize)]) -> Result<()> {
@@ -125,25 +172,14 @@ impl AllowList<'_> {
                 instead,
             ));
         }
-        let mut read = columns.iter().map(|&(_, place)| &table.columns[place]);
-        match read.find(|column| column.privacy == Privacy::Sensitive) {
-            Some(column) => {
-                Err(needs_steward(format!("the sensitive column {}", column.name), "leave it out"))
-            }
+        match columns.iter().find(|(_, place)| table.columns[*place].privacy == Privacy::Sensitive) {
+            Some(&(id, place)) => Err(needs_steward(
+                format!("the sensitive column {}", table.columns[place].name),
+                "leave it out",
+            )
+            .at(&id.into())),
             None => Ok(()),
         }
-    }
-
-    fn key(&self, key: ColumnId) -> Result<()> {
-        self.identifiers.refuse_as(key, "a key without the patient")?;
-        if self.bounds.of(&key.into()).values > MAX_KEY_VALUES {
-            let instead = "group by bands (CASE, a year or a month, a quotient), or list the values with IN";
-            return Err(needs_steward(
-                format!("a key with more than {MAX_KEY_VALUES} possible values"),
-                instead,
-            ));
-        }
-        Ok(())
     }
 
     fn aggregate(&self, aggregate: &Aggregate) -> Result<()> {
@@ -152,28 +188,28 @@ impl AllowList<'_> {
             Count => Ok(()),
             Max if aggregate.is_scale() => Ok(()),
             Min | Max if aggregate.argument.ty() == Type::Boolean => Ok(()),
-            Sum | Avg | Variance { .. } => {
+            Min | Max => Err(needs_steward(
+                "a minimum or a maximum, which is one patient's own value",
+                "take a percentile or a mean, or count by bands",
+            )),
+            Sum | Avg | Variance { .. } | PercentileDisc { .. } | PercentileCont { .. } => {
                 if aggregate.distinct || !self.bounds.is_plain_measure(&aggregate.argument) {
-                    let instead = "take a stored amount, a count, the days between two dates, or 0 and 1, with no weights";
+                    let instead = "take a stored amount, a count, the days between two dates, or a score of up to 255 points";
                     return Err(needs_steward(
-                        "a sum or a mean of a value that is not plainly bounded",
+                        "a sum, a mean or a percentile of a value that is not plainly bounded",
                         instead,
                     ));
                 }
                 Ok(())
             }
-            _ => Err(needs_steward(
-                "a minimum, a maximum or a percentile, which is one patient's own value",
-                "take a mean, or count by bands",
-            )),
         }
     }
 }
 
 fn of_cells(node: &Rel, suppresses: bool) -> Result<Kind> {
     match node {
-        Rel::Aggregate { .. } | Rel::Join { kind: JoinKind::Group(_), .. } => {
-            Err(needs_steward("an aggregate of aggregates", "aggregate the rows in one step"))
+        Rel::Join { kind: JoinKind::Group(_), .. } => {
+            Err(needs_steward("a subquery that sums up other groups", "use a window, or a GROUP BY"))
         }
         Rel::Sort { offset: 1.., .. } => Err(needs_steward("OFFSET", "use LIMIT alone")),
         Rel::Join { kind: JoinKind::Single, right, on, .. } if suppresses && !matches_once(right, on) => {

@@ -86,6 +86,7 @@ impl Converter<'_> {
             }
             Ok(value) => {
                 self.zone_use.note_value(&value);
+                self.note_place(&value.scalar, expr);
                 Ok(value)
             }
             Err(error) => Err(self.locate(error, expr)),
@@ -274,6 +275,13 @@ impl Converter<'_> {
         Ok(Scalar::Case { branches, otherwise: Box::new(Scalar::null(Type::Boolean)) }.into())
     }
 
+    /// Notes that `value` was made of `expr`.
+    pub(super) fn note_place(&mut self, value: &Scalar, expr: &Expr) {
+        let mut places = std::mem::take(&mut self.places);
+        places.note(value, || self.locate(SqlError::new(""), expr).span);
+        self.places = places;
+    }
+
     /// Marks the literal in `expr` that the error quotes, or else the stretch that holds its columns.
     pub(super) fn locate(&self, mut error: SqlError, expr: &Expr) -> SqlError {
         let mut spans = Vec::new();
@@ -282,7 +290,7 @@ impl Converter<'_> {
                 Expr::Column(column) => spans.extend(column.spans().iter().copied()),
                 Expr::Literal(ScalarValue::Utf8(Some(literal)), _) if error.span.is_none() => {
                     let quoted = format!("'{literal}'");
-                    let start = self.text.find(&quoted).filter(|_| error.message.contains(&quoted));
+                    let start = error.message.contains(&quoted).then(|| self.text.find(&quoted)).flatten();
                     error.span = start.map(|start| start..start + quoted.len());
                 }
                 _ => {}

@@ -69,7 +69,15 @@ pub(crate) fn convert(
     let rel = scales::provide(rel, &ColumnSet::new(), &mut converter.ids).0;
     let implied_order = &converter.implied_order - &converter.asked_order;
     let zone_use = converter.zone_use.finish();
-    Ok(Statement { rel, fields, implied_order, ids: converter.ids, zone_use, constants: Vec::new() })
+    Ok(Statement {
+        rel,
+        fields,
+        implied_order,
+        ids: converter.ids,
+        zone_use,
+        constants: Vec::new(),
+        places: converter.places,
+    })
 }
 
 struct Converter<'a> {
@@ -95,6 +103,7 @@ struct Converter<'a> {
     shared_plans: BTreeMap<u64, std::sync::Arc<LogicalPlan>>,
     shared: BTreeMap<u64, shared::Converted>,
     zone_use: zones::Notes,
+    places: Places,
     /// A NULL's lack of a type, which is raised only if nothing else is wrong. The proxy learns the type of one parameter
     /// from the error in its place, while the others are NULL.
     last_error: Option<SqlError>,
@@ -140,6 +149,7 @@ impl<'a> Converter<'a> {
             shared_plans: BTreeMap::new(),
             shared: BTreeMap::new(),
             zone_use: zones::Notes::default(),
+            places: Places::default(),
             last_error: None,
         }
     }

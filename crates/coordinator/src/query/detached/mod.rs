@@ -361,7 +361,7 @@ impl Queries {
             label: query.label,
             question: query.question(admission.snapshot),
             basis: query.basis.clone(),
-            output_bits: admission.layout.output_bits(),
+            output_bits: query.charged_bits().ok_or_else(not_running)?,
             released_by: None,
             since_s,
             until_s: since_s + u64::from(detached.limits.result_days) * DAY_S,

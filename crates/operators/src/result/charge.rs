@@ -1,0 +1,75 @@
+//! What a result costs in self-service, and how many rows it has room for.
+//!
+//! The charge is never less than the information that the result can hold. See journal/policy-rules.md for the rates.
+
+use std::collections::BTreeSet;
+
+use trefoil_circuits::compare::less_than_constant;
+use trefoil_circuits::reduce::count_rows;
+use trefoil_gates::{Circuit, Shape};
+use trefoil_sql::{ColumnId, Field};
+
+use crate::{Faults, Table};
+
+/// A formula can fill every bit of its value with some patient's data. A count cannot: most of its bits take many patients.
+const RATE: u64 = 2;
+
+/// The terms on which a result is charged.
+#[derive(Clone, Debug)]
+pub struct Tariff {
+    /// The columns that are counts of rows or of patients, just as they were made.
+    pub counts: BTreeSet<ColumnId>,
+    /// Columns that tell the rows apart, if any are known.
+    pub keys: BTreeSet<ColumnId>,
+    /// A result that has no `LIMIT` and would cost more gets the room that this pays for,
+    pub max_bits: u64,
+    /// up to so many rows.
+    pub max_rows: u64,
+}
+
+impl Tariff {
+    /// The charge for some `fields` of a `table`. The columns that are `public` cost nothing.
+    pub(super) fn bits(
+        &self,
+        c: &mut Circuit,
+        table: &Table,
+        fields: &[Field],
+        public: &BTreeSet<ColumnId>,
+    ) -> u64 {
+        let values = self.keys.iter().map(|id| table.columns[id].domain_size().unwrap_or(usize::MAX));
+        let rows = values.reduce(usize::saturating_mul).unwrap_or(usize::MAX).min(table.shape.rows());
+        RATE + rows as u64 * self.row_bits(c, table, fields, public)
+    }
+
+    /// The limit that a `table` needs, if it has room for too many rows. More rows than that fail the query.
+    pub(super) fn limit(
+        &self,
+        c: &mut Circuit,
+        faults: &mut Faults,
+        table: &Table,
+        fields: &[Field],
+        public: &BTreeSet<ColumnId>,
+    ) -> Option<u64> {
+        if self.bits(c, table, fields, public) <= self.max_bits {
+            return None;
+        }
+        let rows = self.max_bits.saturating_sub(RATE) / self.row_bits(c, table, fields, &BTreeSet::new());
+        let (rows, count) = (rows.clamp(1, self.max_rows), count_rows(c, table.shape, &[table.valid]));
+        let message = format!(
+            "withheld by the disclosure policy: the answer has more than {rows} rows, which is its room without a LIMIT. \
+             Narrow the keys with WHERE, or state a LIMIT"
+        );
+        faults.raise(Shape::single(1), !less_than_constant(c, &count, u128::from(rows) + 1), &message);
+        Some(rows)
+    }
+
+    /// One more bit than a value has also tells whether it is NULL, masked, or in a row that is not there.
+    fn row_bits(&self, c: &mut Circuit, table: &Table, fields: &[Field], public: &BTreeSet<ColumnId>) -> u64 {
+        let secret = &BTreeSet::from_iter(fields.iter().map(|field| field.column)) - public;
+        let bits = |id: &ColumnId| {
+            let bits = table.columns[id].ordered(c).0.len() as u64 + 1;
+            if self.counts.contains(id) { bits } else { RATE * bits }
+        };
+        secret.iter().map(bits).sum::<u64>().max(RATE)
+    }
+}
