@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use support::{Ended, Network, SCHEMA, eventually};
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest, SignedTicket, TicketUse};
-use trefoil_wire::{Service, Withdrawal, rpc};
+use trefoil_wire::{Service, rpc};
 
 const MOST: &str = "SELECT MAX(cost) AS most FROM visits WHERE ward = 'a'";
 const NOT_SELF_SERVICE: [&str; 3] =
@@ -49,7 +49,7 @@ fn withdrawals_at(network: &Network, party: usize) -> usize {
         party.call(&RetentionRequest::Withdrawals, Duration::from_secs(60)).await
     });
     let withdrawals =
-        reply.ok().and_then(Result::ok).and_then(|reply| trefoil_store::decode::<Vec<Withdrawal>>(&reply));
+        reply.ok().and_then(Result::ok).and_then(|reply| trefoil_store::decode::<Vec<String>>(&reply));
     withdrawals.map_or(0, |withdrawals| withdrawals.len())
 }
 
@@ -106,12 +106,20 @@ fn output_is_bounded_for_each_query_and_each_day() {
     let wide = format!("SELECT {} FROM visits GROUP BY day - DATE '2020-01-01', ward", wide.join(", "));
     let many_rows: String = (31..2000).map(|person| format!("{person},1,2021-03-01,icu,1\n")).collect();
     network.upload(1, "second", &many_rows).succeeds();
-    ask(&network, "researcher", &wide).fails(2, &["the budget for one query is 262144", "--query-bits"]);
+    ask(&network, "researcher", &format!("{wide} LIMIT 2000"))
+        .fails(2, &["the budget for one query is 262144", "--query-bits"]);
 
     approve(&network, "small", &["--query-bits", "30", "--day-bits", "50"]);
     ask(&network, "researcher", "SELECT ward, MAX(cost) FROM visits GROUP BY 1")
         .fails(2, &["one query is 30"]);
+    let explained = || run(&network, "explain", "researcher", &[MOST]).succeeds();
+    let bits = |text: String| {
+        let line = text.lines().find(|line| line.starts_with("The result takes")).unwrap();
+        Vec::from_iter(line.split(' ').filter_map(|word| word.parse::<u64>().ok()))
+    };
+    let [charge, 50, 24] = bits(explained())[..] else { panic!("{}", explained()) };
     ask(&network, "researcher", MOST).succeeds();
+    assert_eq!(bits(explained()), [charge, 50 - charge, 24]);
     ask(&network, "researcher", MOST).succeeds();
     restart_without_catalog(&network, 0);
     ask(&network, "researcher", MOST).fails(2, &["budget for 24 hours"]);

@@ -28,17 +28,15 @@ pub struct Tariff {
 }
 
 impl Tariff {
-    /// The charge for some `fields` of a `table`. The columns that are `public` cost nothing.
-    pub(super) fn bits(
-        &self,
-        c: &mut Circuit,
-        table: &Table,
-        fields: &[Field],
-        public: &BTreeSet<ColumnId>,
-    ) -> u64 {
-        let values = self.keys.iter().map(|id| table.columns[id].domain_size().unwrap_or(usize::MAX));
-        let rows = values.reduce(usize::saturating_mul).unwrap_or(usize::MAX).min(table.shape.rows());
-        RATE + rows as u64 * self.row_bits(c, table, fields, public)
+    /// The charge for some `fields` of a `table`. If its order `is_shown`, it is a list of cells by key, and the keys are free.
+    pub(super) fn bits(&self, c: &mut Circuit, table: &Table, fields: &[Field], is_shown: bool) -> u64 {
+        let values =
+            self.keys.iter().map(|id| table.columns[id].domain_size().map_or(u64::MAX, |it| it as u64));
+        let groups = values.reduce(u64::saturating_mul).unwrap_or(u64::MAX);
+        let by_row =
+            groups.min(table.shape.rows() as u64) * self.row_bits(c, table, fields, &BTreeSet::new());
+        let by_key = groups.saturating_mul(self.row_bits(c, table, fields, &self.keys));
+        RATE + if is_shown { by_row.min(by_key) } else { by_row }
     }
 
     /// The limit that a `table` needs, if it has room for too many rows. More rows than that fail the query.
@@ -48,9 +46,9 @@ impl Tariff {
         faults: &mut Faults,
         table: &Table,
         fields: &[Field],
-        public: &BTreeSet<ColumnId>,
+        is_shown: bool,
     ) -> Option<u64> {
-        if self.bits(c, table, fields, public) <= self.max_bits {
+        if self.bits(c, table, fields, is_shown) <= self.max_bits {
             return None;
         }
         let rows = self.max_bits.saturating_sub(RATE) / self.row_bits(c, table, fields, &BTreeSet::new());
@@ -64,8 +62,8 @@ impl Tariff {
     }
 
     /// One more bit than a value has also tells whether it is NULL, masked, or in a row that is not there.
-    fn row_bits(&self, c: &mut Circuit, table: &Table, fields: &[Field], public: &BTreeSet<ColumnId>) -> u64 {
-        let secret = &BTreeSet::from_iter(fields.iter().map(|field| field.column)) - public;
+    fn row_bits(&self, c: &mut Circuit, table: &Table, fields: &[Field], free: &BTreeSet<ColumnId>) -> u64 {
+        let secret = &BTreeSet::from_iter(fields.iter().map(|field| field.column)) - free;
         let bits = |id: &ColumnId| {
             let bits = table.columns[id].ordered(c).0.len() as u64 + 1;
             if self.counts.contains(id) { bits } else { RATE * bits }

@@ -60,17 +60,13 @@ pub fn finish(
     };
     let client_order: Option<Vec<Direction>> = page.keys.iter().map(direction).collect();
     let telling = telling_columns(c, &table, &shown);
-    let stays = |page: &Page<'_>| {
-        page.places(table.shape.rows()) == (0..table.shape.rows())
-            && client_order.is_some()
-            && telling.is_some()
-    };
     let (tariff, mut faults) = (checks.and_then(|checks| checks.tariff.as_ref()), faults.clone());
-    let public = |page: &Page<'_>| telling.clone().filter(|_| stays(page)).unwrap_or_default();
+    let is_order_shown = client_order.is_some();
     if let Some(tariff) = tariff.filter(|_| page.limit.is_none()) {
-        page.limit = tariff.limit(c, &mut faults, &table, fields, &public(&page));
+        page.limit = tariff.limit(c, &mut faults, &table, fields, is_order_shown);
     }
-    let (is_sorted, public) = (!stays(&page), public(&page));
+    let is_whole = page.places(table.shape.rows()) == (0..table.shape.rows());
+    let is_sorted = !(is_whole && is_order_shown && telling.is_some());
     let (mut table, order) = match client_order {
         Some(order) if !is_sorted => (table, order),
         _ => {
@@ -122,7 +118,8 @@ pub fn finish(
         .and_then(CellChecks::suppressed_below)
         .map_or(SmallCells::NotSuppressed, SmallCells::Suppressed);
     let layout = ResultLayout { rows: shape.len, faults: messages, columns, order, small_cells };
-    let charged_bits = tariff.map_or(layout.output_bits(), |tariff| tariff.bits(c, &table, fields, &public));
+    let charged_bits =
+        tariff.map_or(layout.output_bits(), |tariff| tariff.bits(c, &table, fields, is_order_shown));
     Finished { shape, wires, layout, charged_bits }
 }
 
