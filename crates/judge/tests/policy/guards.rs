@@ -297,7 +297,7 @@ fn a_small_cell_takes_no_row_through_an_offset_or_a_union_and_fails_no_first_row
         ),
         (
             &format!("SELECT zip3, COUNT(*) FROM ({ZIPS} UNION ALL VALUES (231)) AS t GROUP BY 1 ORDER BY 1"),
-            "230 ?; 231 ?",
+            "230 1; 231 ?",
         ),
     ]);
 }

@@ -3,6 +3,7 @@
 mod approved;
 mod borrowed;
 mod channels;
+mod costs;
 mod declarations;
 mod estimates;
 mod generated;

@@ -1,0 +1,89 @@
+//! The policy costs little: under a study, each query of `workload/` takes at most 1.3 times its open gates, and 100 more a row.
+
+use std::path::PathBuf;
+
+use trefoil_schema::Sizes;
+
+use super::*;
+
+/// See journal/bugs/X1021.
+const STILL_DEAR: &[&str] = &[
+    "admissions_by_age_sex",
+    "codes_listed_twice",
+    "comorbidity",
+    "cost_by_exposure",
+    "distinct_demographics",
+    "e62_subcodes",
+    "ed_prescribing_by_hospital",
+    "ed_return_72_hours",
+    "encounters_by_site_and_type",
+    "observed_expected_stay",
+    "overlapping_pairs",
+    "persistence_islands",
+    "prescribing_by_visit",
+    "readmission_by_diagnosis",
+    "same_day_pairs",
+    "standardised_inpatient_mortality",
+    "telehealth_monthly_share",
+    "top_admission_reasons_by_site",
+    "top_codes",
+    "top_inpatient_diagnoses",
+    "top_inpatient_groups",
+    "top_three_a_hospital",
+    "years_counting_star",
+];
+
+fn queries_in(folder: &Path) -> Vec<PathBuf> {
+    let paths = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { queries_in(&path) } else { vec![path] }).collect()
+}
+
+fn assert_little_is_added(sets: &[&str], is_dear: bool) {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workload");
+    for path in sets.iter().flat_map(|set| queries_in(&root.join(set))) {
+        if path.extension().is_none_or(|it| it != "sql")
+            || STILL_DEAR.iter().any(|name| path.file_stem().unwrap() == *name) != is_dear
+        {
+            continue;
+        }
+        let sql = format!("{SUPPRESS} {}", std::fs::read_to_string(&path).unwrap());
+        let gates = |disclosure| {
+            let plan =
+                trefoil_plan::compile(&schema, &sizes, &sql, &Options { disclosure, ..Options::default() });
+            plan.map(|plan| plan.graph.cost().gates as f64 / 75e6)
+        };
+        let guarded = match gates(Some(Disclosure::approved(11))) {
+            Err(error) if error.message.contains("this query returns rows") => continue,
+            planned => planned.unwrap(),
+        };
+        let open = if guarded > 100.0 { gates(None).unwrap() } else { 0.0 };
+        assert!(
+            guarded <= 1.3 * open + 100.0,
+            "the policy is dear: {}: {guarded:.0} for {open:.0}",
+            path.display()
+        );
+    }
+}
+
+#[test]
+fn the_policy_adds_little_to_the_analysts_queries() {
+    assert_little_is_added(&["queries", "analysts/queries"], false);
+}
+
+#[test]
+fn nor_much_to_those_of_first_sight() {
+    assert_little_is_added(&["first-sight"], false);
+}
+
+#[test]
+fn nor_much_to_any_other() {
+    assert_little_is_added(&["more"], false);
+}
+
+#[test]
+#[should_panic(expected = "the policy is dear")]
+fn known_issue_some_counts_of_patients_cost_more_than_their_query() {
+    assert_little_is_added(&["more", "first-sight", "queries", "analysts/queries"], true);
+}
