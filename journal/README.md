@@ -43,6 +43,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [sorting-within-keys](sorting-within-keys.md): a patient's rows in another order for a while, and totals of totals.
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
 - [joins-by-sorting](joins-by-sorting.md): the other joins; which list their pairs, and which only sum them.
+- [policy-rules](policy-rules.md): four rules in place of special cases, what self-service takes, and what a result is charged.
 - [disclosure-policy](disclosure-policy.md): why there are two sets of rules with a steward between them, and how cells are masked.
 - [counting-patients](counting-patients.md): a lower bound on the patients in each cell. It hid large groups, and has been taken out.
 

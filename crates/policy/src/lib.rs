@@ -22,7 +22,6 @@ mod errors;
 mod guard;
 mod joins;
 mod lineage;
-pub mod old;
 mod scales;
 mod self_service;
 mod support;
@@ -83,26 +82,6 @@ impl Disclosure {
         schema: &Schema,
         ids: &mut ColumnIds,
     ) -> Result<Guarded> {
-        if old::IS_ON.get() {
-            let mut old = if self.clearance == Clearance::SelfService {
-                old::Disclosure::self_service(self.min_cell)
-            } else {
-                old::Disclosure::approved(self.min_cell)
-            };
-            (old.shows_zeros, old.suppresses) = (self.shows_zeros, self.suppresses);
-            let old::Guarded { rel, small_row, small_cells, withholds_nothing_found, small_filters } =
-                old.guard(rel, fields, implied_order, old::Outside::Counted, schema, ids)?;
-            return Ok(Guarded {
-                rel,
-                small_row,
-                small_cells,
-                withholds_nothing_found,
-                withholding: small_filters,
-                counts: ColumnSet::new(),
-                max_rows: None,
-                keys: ColumnSet::new(),
-            });
-        }
         let mut rel = with_copies(rel, fields, schema, ids)?;
         if self.clearance == Clearance::SelfService {
             rel = without_guards(rel, fields, schema, ids);

@@ -86,53 +86,7 @@ impl Network {
     fn ask(&self, sql: &str) -> Result<Rows, String> {
         let options = Options { disclosure: Some(self.disclosure), ..Options::default() };
         let run = self.plain.run_with(&sql.replace("VICTIM", VICTIM), &options);
-        let new = run.map(|run| run.rows).map_err(|error| error.to_string());
-        let Ok(log) = std::env::var("POLICY_LOG") else { return new };
-        trefoil_plan::old::IS_ON.set(true);
-        let old = self
-            .plain
-            .run_with(&sql.replace("VICTIM", VICTIM), &options)
-            .map(|run| run.rows)
-            .map_err(|error| error.to_string());
-        trefoil_plan::old::IS_ON.set(false);
-        let kind = match (&old, &new) {
-            (Err(_), Err(_)) => "same",
-            (Err(_), Ok(_)) => "ANSWERS",
-            (Ok(_), Err(_)) => "fails",
-            (Ok(old), Ok(new)) => {
-                match [(new, old), (old, new)].map(|(a, b)| suppression::is_part_of(a.clone(), b.clone())) {
-                    [true, true] => "same",
-                    [true, false] => "less",
-                    _ => "MORE",
-                }
-            }
-        };
-        let short = |it: &Result<Rows, String>| match it {
-            Ok(rows) => Vec::from_iter(
-                rows.iter()
-                    .map(|row| Vec::from_iter(row.iter().map(|it| it.as_deref().unwrap_or("?"))).join(" ")),
-            )
-            .join("; "),
-            Err(error) => error.chars().take(48).collect(),
-        };
-        let line = format!(
-            "{kind}\t{}\t{:?}/{}\t{}\t{}\t{}\n",
-            std::thread::current().name().unwrap_or(""),
-            self.disclosure.clearance,
-            self.disclosure.shows_zeros,
-            short(&old),
-            short(&new),
-            Vec::from_iter(sql.split_whitespace()).join(" ")
-        );
-        std::io::Write::write_all(
-            &mut std::fs::File::options().append(true).create(true).open(log).unwrap(),
-            line.as_bytes(),
-        )
-        .unwrap();
-        if std::env::var("POLICY_OLD").is_ok() {
-            return old.map_err(|it| it.replace("would take large rows", "would take large rows; cannot tell whether a row has 11 patients; this page has no row that may be shown; an outer join's condition; a filter picks so few; masks a window in all partitions; the conditions together; a table's filter leaves out fewer than 11"));
-        }
-        new
+        run.map(|run| run.rows).map_err(|error| error.to_string())
     }
 
     /// Asserts that each query gets the answer that PostgreSQL gives.
@@ -157,7 +111,7 @@ impl Network {
                 Err(error) if error.contains(DOUBT) => FAILS.to_owned(),
                 Err(error) => error,
             };
-            soft(shown == *wanted, format!("{shown:.60} FOR {wanted}: {sql}"));
+            assert_eq!(shown, *wanted, "{sql}");
         }
     }
 
@@ -187,23 +141,8 @@ impl Network {
     fn declines(&self, why: &str, queries: &[&str]) {
         for sql in queries {
             let outcome = self.ask(sql);
-            soft(
-                outcome.as_ref().is_err_and(|error| error.contains(why)),
-                format!("{:.90} FOR {why}: {sql}", format!("{outcome:?}")),
-            );
+            assert!(outcome.as_ref().is_err_and(|error| error.contains(why)), "{sql}: {outcome:?}");
         }
-    }
-}
-
-#[track_caller]
-fn soft(holds: bool, what: String) {
-    if !holds {
-        let line = format!(
-            "\nSOFT {} {}\n",
-            std::panic::Location::caller().to_string().replace("crates/judge/tests/policy/", ""),
-            Vec::from_iter(what.replace(SUPPRESS, "").split_whitespace()).join(" ")
-        );
-        std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
     }
 }
 
@@ -476,39 +415,4 @@ fn a_suppressed_row_leaves_no_gap_in_the_result() {
         opened.iter().all(|(_, planes)| *planes == opened[0].1),
         "the rows' places show the one patient's amount"
     );
-}
-
-#[test]
-#[ignore]
-fn workloads_side_by_side() {
-    let folder = std::env::var("POLICY_DATA").unwrap();
-    let read = |name: &str| {
-        Vec::from_iter(
-            std::fs::read_to_string(format!("{folder}/{name}")).unwrap().lines().map(str::to_owned),
-        )
-    };
-    let tables = ["patients.csv", "encounters.csv", "medications.csv"].map(read);
-    let files = read("files");
-    std::thread::scope(|scope| {
-        for (disclosure, half) in [Disclosure::approved(11), Disclosure::self_service(11)]
-            .into_iter()
-            .flat_map(|it| [(it, 0), (it, 1)])
-        {
-            let (tables, files) = (&tables, &files);
-            scope.spawn(move || {
-                let schema = Schema::parse(SCHEMA, 18).unwrap();
-                let plain =
-                    Plain::new(&schema, &Data { padding: 0, chunk_len: 1 << 16, ..data_of(&schema, tables) })
-                        .unwrap();
-                let network = Network { plain, postgres: Postgres::start().unwrap(), disclosure };
-                for file in files.iter().skip(half).step_by(2) {
-                    _ = network.ask(&format!(
-                        "{SUPPRESS} /* {} */ {}",
-                        file.rsplit('/').next().unwrap(),
-                        std::fs::read_to_string(file).unwrap()
-                    ));
-                }
-            });
-        }
-    });
 }

@@ -1,0 +1,7 @@
+# X1021 (open). Some counts of patients cost more than their query
+
+**How it shows.** Under a study a query should cost at most 1.3 times its open gates, and 100 more a row. Those in `STILL_DEAR` cost more.
+
+**Cause.** The policy asks for nothing but `COUNT(DISTINCT patient)` there. That is dear by hundreds of groups, after a join that sorts, and where a join would otherwise fold its pairs.
+
+**Test.** `known_issue_some_counts_of_patients_cost_more_than_their_query` in `judge/tests/policy/costs.rs`. The others in that file hold every other query of `workload/` to the bound.
