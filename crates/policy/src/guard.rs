@@ -9,6 +9,7 @@ use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, JoinKind, Rel, Scalar, SqlErro
 use crate::constants::StandIn;
 use crate::counting::{least, window};
 use crate::distinct_rows::DistinctRows;
+use crate::joins::can_repeat;
 use crate::lineage::Lineage;
 use crate::scales::Scales;
 use crate::self_service::Bounds;
@@ -47,7 +48,7 @@ impl Place {
             Rel::Aggregate { keys, .. } if keys.is_empty() => Place::Value,
             Rel::Aggregate { .. } => self.max(Place::Grouped),
             Rel::Window { .. } | Rel::Sort { .. } => self.max(Place::Listed),
-            Rel::Join { kind, right, on, .. } if at == 1 => self.on_the_right(kind, !right.matches_once(on)),
+            Rel::Join { kind, right, on, .. } if at == 1 => self.on_the_right(kind, can_repeat(right, on)),
             _ => self,
         }
     }

@@ -16,7 +16,7 @@ impl Guard<'_> {
         // Whether each side can have several matches for a row of the other.
         let repeats = [0, 1].map(|at| {
             kind.keeps_right_columns()
-                && !sides[at].0.matches_once(&on)
+                && can_repeat(&sides[at].0, &on)
                 && (at, &kind) != (1, &JoinKind::Single)
         });
         let (mut joined, is_cells) = (Supports::default(), sides.iter().all(|side| !side.1.is_personal));
@@ -254,6 +254,15 @@ impl Guard<'_> {
         };
         (node, left)
     }
+}
+
+/// Whether a `side` of a join can have several matches for a row of the other.
+pub(crate) fn can_repeat(side: &Rel, on: &Scalar) -> bool {
+    let as_equality = |term: &Scalar| match term.clone() {
+        Scalar::Compare(Comparison::NotDistinct, a, b) => Scalar::Compare(Comparison::Eq, a, b),
+        term => term,
+    };
+    !side.matches_once(&Scalar::all(on.conjuncts().iter().map(as_equality)))
 }
 
 /// The patients, one of each side, that a join equates.

@@ -203,6 +203,12 @@ impl Rel {
     pub fn is_unique_on(&self, columns: &ColumnSet) -> bool {
         match self {
             Rel::Aggregate { keys, .. } if keys.iter().all(|key| columns.contains(key)) => true,
+            Rel::Aggregate { input, keys, .. }
+                if keys.iter().any(|key| columns.contains(key))
+                    && keys.iter().all(|key| columns.contains(key) || input.is_fixed_by(*key, columns)) =>
+            {
+                true
+            }
             Rel::Sort { limit: Some(0 | 1), .. } => true,
             Rel::Filter { input, predicate } if let Some(partition) = one_of_each(input, predicate) => {
                 partition.iter().all(|key| columns.contains(key)) || input.is_unique_on(columns)
@@ -232,6 +238,24 @@ impl Rel {
                 input.is_unique_on(&copied.collect())
             }
             _ => self.inputs()[0].is_unique_on(columns),
+        }
+    }
+
+    /// Whether rows that agree on `columns` agree on `id` too, as those of one patient do on their index date.
+    fn is_fixed_by(&self, id: ColumnId, columns: &ColumnSet) -> bool {
+        match self {
+            Rel::Aggregate { .. } => {
+                self.columns().contains(&id) && self.is_unique_on(&(columns & &self.columns()))
+            }
+            Rel::Project { input, columns: made } => made.iter().any(|(own, value)| {
+                *own == id && value.columns().into_iter().all(|read| input.is_fixed_by(read, columns))
+            }),
+            Rel::Join { kind: JoinKind::Full, .. } => false,
+            Rel::Join { kind: JoinKind::Inner, right, .. } if right.is_fixed_by(id, columns) => true,
+            Rel::Join { left: input, .. } | Rel::Filter { input, .. } | Rel::Window { input, .. } => {
+                input.is_fixed_by(id, columns)
+            }
+            _ => false,
         }
     }
 

@@ -361,3 +361,19 @@ fn a_full_join_of_cells_keeps_a_row_that_is_large_on_either_side() {
     Network::new(Disclosure::self_service(11))
         .shows(&[(&joined("sex, a.n, b.n", "TRUE", "birth_year = 1951"), "F 29 ?; M 11 ?")]);
 }
+
+#[test]
+fn small_groups_add_up_in_a_cohort_that_is_grouped_by_its_index_date_too() {
+    network().answers(&["WITH i AS (SELECT patient_id, MIN(charge) AS day FROM encounters GROUP BY 1),
+        cohort AS (SELECT day, MAX((drug_id = 21)::integer) AS event FROM i JOIN medications USING (patient_id) GROUP BY patient_id, day),
+        life AS (SELECT SUM(event) AS events, SUM(COUNT(*)) OVER (ORDER BY day DESC) AS at_risk FROM cohort GROUP BY day)
+        SELECT ROUND(SUM(1.0 * events / at_risk), 3) FROM life"]);
+}
+
+#[test]
+fn an_empty_band_shows_its_zero() {
+    network().answers(&[
+        "SELECT band, COUNT(patient_id) FROM (VALUES ('short', 0, 1), (NULL, 2, 9)) AS b (band, low, high)
+        LEFT JOIN encounters ON length_of_stay BETWEEN low AND high GROUP BY 1 LIMIT 5",
+    ]);
+}
