@@ -203,11 +203,11 @@ impl Rel {
     pub fn is_unique_on(&self, columns: &ColumnSet) -> bool {
         match self {
             Rel::Aggregate { keys, .. } if keys.iter().all(|key| columns.contains(key)) => true,
-            Rel::Aggregate { input, keys, .. }
-                if keys.iter().any(|key| columns.contains(key))
-                    && keys.iter().all(|key| columns.contains(key) || input.is_fixed_by(*key, columns)) =>
-            {
-                true
+            Rel::Aggregate { input, keys, .. } => {
+                let (given, others): (ColumnSet, ColumnSet) =
+                    keys.iter().partition(|key| columns.contains(key));
+                !given.is_empty() && others.into_iter().all(|key| input.is_fixed_by(key, &given))
+                    || input.is_unique_on(columns)
             }
             Rel::Sort { limit: Some(0 | 1), .. } => true,
             Rel::Filter { input, predicate } if let Some(partition) = one_of_each(input, predicate) => {
