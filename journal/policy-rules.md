@@ -40,9 +40,9 @@ All was already open to subtraction: for any condition, "women, or this one man"
 | | argument |
 | --- | --- |
 | any key | A fine key is several coarse ones: a date was a year and a day, and a code its letters. Each shown key still has 11 patients |
-| percentiles | The value is some patient's, but with 11 patients' share on each side nobody knows whose. To aim it takes two known groups of decoys, or a patient who has most of the rows. It pays the higher rate |
+| percentiles | The value is some patient's, but with 11 patients' share on each side nobody knows whose. To aim it takes two known groups of decoys, or a patient who has most of the rows, as unions can arrange. It pays the higher rate |
 | scores | A sum of weighted conditions is a formula of filtered counts. Each term is now counted as such a cell would be ([S662](bugs/S662-a-chosen-value-is-added-through-a-default.md)) |
-| lists | A row for each of 512 constants is 512 columns with a `FILTER`, or a union of as many copies. A listed number is no measure, and counts as a default |
+| lists | A group for each of 256 constants is 256 columns with a `FILTER`. Nothing may count the copies within a group. A listed number is no measure, and counts as a default |
 | aggregates of cells | Each is a window over the whole group, and is masked as that is. A key that reads a cell makes it rest on all rows |
 
 ## The charge
@@ -50,6 +50,12 @@ All was already open to subtraction: for any condition, "women, or this one man"
 **A wrong belief.** We took [63 bits a row](policy-attack.md) for the best attack. A better one needs no Bloom table: it packs the differences of two sums into one number, and uses `HAVING` and `LIMIT` so that each row of the result
 holds one encounter. That cost 45 bits a row, or 11,600 rows a day. Widths never mattered to it, since a formula narrows them at will.
 
-So self-service now pays twice for each bit that a formula, a sum, a percentile or a key can fill. The same attack pays 86 bits, or about 6,100 rows a day (`a_day_s_budget_takes_out_fewer_than_8000_rows`).
-A count pays once. Its upper bits take many patients: one patient's value reaches only the 9 that lists can add, of 26 or more. One that a condition has narrowed pays twice.
-Padding, flags that follow from the value, and the keys of a complete list of groups carry nothing, and are free. A column that an attacker fixes by `WHERE` is free under any charge, so the true bound is in bits: 2^18 a day of chosen data.
+So self-service now pays three times for each bit that a formula, a sum, a percentile or a key can fill. We first took twice. But a row's place in a hidden order can tell its date and hospital, and a filter its diagnosis, which leaves 21 bits.
+That attack got about 22,000 rows a day at the old charge, 11,900 at twice, and gets 7,940 now (`a_day_s_budget_takes_out_fewer_than_8000_rows`).
+A count pays once, since its upper bits take many patients. One that a condition has narrowed pays the full rate. Padding, and the keys of a complete list of groups, carry nothing and are free.
+Each further column that an attacker fixes by `WHERE` is free under any charge, so the true bound is in bits: a third of the budget.
+
+## What an attack on this found
+
+All are mended, and are in `neither_a_score_nor_a_list_nor_a_join_weighs_one_patient`. Any choice among small numbers passed for a score, though only added terms were counted, and a term had no complement.
+A list repeated one patient's row as often as their value, so that one count told it. A median of a self-join was the value of the patient with the most rows. And a column of no bits was charged for fewer states than it has.

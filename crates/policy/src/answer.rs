@@ -11,7 +11,7 @@ use crate::scales::Scales;
 use crate::support::Supports;
 use crate::{Guard, Place, Result, coalesce, refusal};
 
-/// Enough for a table that somebody reads, and about a sixth of a day's budget.
+/// Enough for a table that somebody reads.
 const SHORT_ANSWER_ROWS: u64 = 500;
 
 /// A query, with the columns that enforce the policy on it.

@@ -21,14 +21,21 @@ impl Guard<'_> {
         use AggregateFunction::{Avg, PercentileCont, PercentileDisc, Sum, Variance};
         let (contributes, mut counts) = (Scalar::all(self.contributions(of).conditions()), Vec::new());
         for patient in patients_of(&across.rows) {
-            let digits = self.known.scales.last_digits(id, of).into_iter().map(|it| [of.filter.clone(), it]);
-            let terms = self
+            for condition in self.known.scales.last_digits(id, of) {
+                let count = self.count(across, patient, Scalar::all([of.filter.clone(), condition]));
+                counts.push(self.unless_nobody(count));
+            }
+            for term in self
                 .terms(&of.argument)
                 .into_iter()
-                .filter(|_| matches!(of.function, Sum | Avg | Variance { .. }));
-            for conditions in digits.chain(terms.map(|it| [contributes.clone(), it])) {
-                let count = self.count(across, patient, Scalar::all(conditions));
-                counts.push(self.unless_nobody(count));
+                .filter(|_| matches!(of.function, Sum | Avg | Variance { .. }))
+            {
+                let [all, having] = [Scalar::TRUE, term]
+                    .map(|it| self.count(across, patient, Scalar::all([contributes.clone(), it])));
+                counts.extend(
+                    [having.clone(), all.arithmetic(Arithmetic::Subtract, having)]
+                        .map(|it| self.unless_nobody(it)),
+                );
             }
             // A percentile needs enough patients on each side.
             if let PercentileDisc { fraction, .. } | PercentileCont { fraction } = of.function {

@@ -60,6 +60,29 @@ fn a_score_may_have_weights_if_each_term_has_enough_patients() {
 }
 
 #[test]
+fn neither_a_score_nor_a_list_nor_a_join_weighs_one_patient() {
+    let (many, list) = (
+        "(birth_year = 1951)::integer",
+        "FROM patients JOIN generate_series(0, 250) AS s (g) ON g = 0 OR VICTIM",
+    );
+    let median = "SELECT PERCENTILE_DISC(0.5) WITHIN GROUP";
+    network().hides(&[
+        &format!("SELECT SUM(CASE WHEN VICTIM THEN 200 ELSE {many} END) FROM patients"),
+        &format!("SELECT SUM(GREATEST(200 * (VICTIM)::integer, {many})) FROM patients"),
+        &format!("SELECT SUM(COALESCE(CASE WHEN VICTIM THEN 200 END, {many})) FROM patients"),
+        &format!("SELECT SUM(200 * (NOT VICTIM)::integer + {many}) FROM patients"),
+        "SELECT SUM(200 * (NOT VICTIM)::integer + (sex = 'M')::integer) FROM patients",
+        "SELECT SUM(x) FROM (SELECT MIN(CASE WHEN dx_group = 3 OR charge < 11 THEN 200 ELSE 1 END) AS x FROM encounters GROUP BY patient_id) AS t",
+        &format!("SELECT COUNT(*) {list} AND g <= zip3"),
+        &format!("SELECT SUM(n) FROM (SELECT COUNT(*) AS n {list} AND g <= zip3 GROUP BY patient_id) AS t"),
+        &format!("SELECT COUNT(*) FROM (SELECT DISTINCT patient_id, g / 2 {list} AND g <= zip3) AS t"),
+        &format!("SELECT COUNT(DISTINCT g + 1) {list} AND g <= zip3"),
+        &format!("{median} (ORDER BY birth_year) {list}"),
+        &format!("{median} (ORDER BY a.charge) FROM encounters a JOIN encounters b USING (patient_id)"),
+    ]);
+}
+
+#[test]
 fn rows_may_be_joined_to_a_short_list() {
     network().answers(&[
         "SELECT y, SUM(LEAST(last, MAKE_DATE(y, 12, 31)) - GREATEST(first, MAKE_DATE(y, 1, 1)) + 1)
@@ -68,7 +91,7 @@ fn rows_may_be_joined_to_a_short_list() {
         "SELECT h, COUNT(*) FILTER (WHERE charge > h) FROM encounters, (VALUES (25), (30)) AS v (h) GROUP BY 1",
     ]);
     network().hides(&[
-        "SELECT g, COUNT(*) FROM patients JOIN generate_series(1, 300) AS s (g) ON g <= zip3 WHERE VICTIM GROUP BY 1",
+        "SELECT g, COUNT(*) FROM patients JOIN generate_series(1, 250) AS s (g) ON g <= zip3 WHERE VICTIM GROUP BY 1",
         "SELECT SUM(COALESCE(CASE WHEN VICTIM THEN zip3 END, g)) FROM patients, (VALUES (1), (1)) AS v (g)",
         "SELECT SUM(w) FROM patients JOIN (VALUES (1), (1), (40000)) AS v (w) ON w = 1 OR VICTIM",
     ]);
@@ -107,7 +130,7 @@ fn an_answer_without_a_limit_gets_the_room_that_the_budget_pays_for() {
     assert!(charged_bits("SELECT LEFT(dx_code, 3), COUNT(*) FROM encounters GROUP BY 1") <= 1 << 17);
     let (network, sql) =
         (network(), format!("{SUPPRESS} SELECT dx_group, COUNT(*) FROM encounters GROUP BY 1 ORDER BY 1"));
-    let [enough, too_few] = [70, 40].map(|bits| {
+    let [enough, too_few] = [90, 50].map(|bits| {
         let options =
             Options { disclosure: Some(network.disclosure), query_bits: Some(bits), ..Options::default() };
         network.plain.run_with(&sql, &options).map(|run| run.rows.len()).map_err(|error| error.to_string())
@@ -138,9 +161,13 @@ fn a_day_s_budget_takes_out_fewer_than_8000_rows() {
     );
     let row = ((((51_u64 * 1000 + 230) * 531 + 4) * 5844 + 3653) * 11 + 1).to_string();
     network().shows(&[(&sql, &row)]);
-    // Those ranges make a row of 41.6 bits.
-    let rows_a_day = (1 << 19) * 500 / charged_bits(&sql);
-    assert!(rows_a_day < 8000, "{rows_a_day}");
+    // Those ranges make a row of 41.6 bits. Half of them need not be shown, if the row's place and the filter tell them.
+    let by_place = format!(
+        "SELECT ({packed}) % 2097152 FROM patients JOIN encounters e USING (patient_id) GROUP BY admit_date ORDER BY admit_date LIMIT 500"
+    );
+    for rows_a_day in [sql, by_place].map(|sql| (1 << 19) * 500 / charged_bits(&sql)) {
+        assert!(rows_a_day < 8000, "{rows_a_day}");
+    }
 }
 
 #[test]

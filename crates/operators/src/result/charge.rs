@@ -12,7 +12,7 @@ use trefoil_sql::{ColumnId, Field};
 use crate::{Faults, Table};
 
 /// A formula can fill every bit of its value with some patient's data. A count cannot: most of its bits take many patients.
-const RATE: u64 = 2;
+const RATE: u64 = 3;
 
 /// The terms on which a result is charged.
 #[derive(Clone, Debug)]
@@ -65,7 +65,7 @@ impl Tariff {
     fn row_bits(&self, c: &mut Circuit, table: &Table, fields: &[Field], free: &BTreeSet<ColumnId>) -> u64 {
         let secret = &BTreeSet::from_iter(fields.iter().map(|field| field.column)) - free;
         let bits = |id: &ColumnId| {
-            let bits = table.columns[id].ordered(c).0.len() as u64 + 1;
+            let bits = table.columns[id].ordered(c).0.len().max(2) as u64 + 1;
             if self.counts.contains(id) { bits } else { RATE * bits }
         };
         secret.iter().map(bits).sum::<u64>().max(RATE)

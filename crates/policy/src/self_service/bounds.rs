@@ -19,6 +19,8 @@ const MAX_TERMS: u32 = 6;
 const MAX_CONSTANT: f64 = 40_000.0;
 /// The most points of a score, which may weigh its terms since each is counted by itself (see `terms`).
 const MAX_SCORE: f64 = 255.0;
+/// In place of the divisor of a weighted score, so that it is like no other value.
+const OF_A_SCORE: f64 = 0.0;
 const DAYS_IN_YEAR: f64 = 365.2425;
 
 /// What is public about a value. The numbers are estimates from above.
@@ -34,7 +36,7 @@ pub(crate) struct Bound {
     is_weighed: bool,
     /// What it has been divided by, unless it is a whole constant. A choice among values that differ in this is a weight too.
     divisor: Option<f64>,
-    /// Whether it is made of conditions and whole constants alone.
+    /// Whether it adds up conditions, each with a whole weight, or choices among whole constants.
     is_score: bool,
 }
 
@@ -72,7 +74,8 @@ impl Bound {
             values: self.values + other.values,
             terms: self.terms.zip(other.terms).filter(|_| are_alike).map(|(a, b)| a.max(b)),
             is_weighed: self.is_weighed || other.is_weighed,
-            is_score: self.is_score && other.is_score,
+            // `terms` does not count the sides of any other choice.
+            is_score: [self, other].iter().all(|it| it.is_score && it.low >= 0.0 && it.high <= 1.0),
         }
     }
 
@@ -205,7 +208,7 @@ impl Bounds {
         let bound = match bound.terms {
             _ if is_constant(value) => bound,
             Some(..=MAX_TERMS) => bound.weighed(),
-            _ if is_score => Bound { terms: Some(1), is_weighed: true, divisor: None, ..bound }.weighed(),
+            _ if is_score => Bound { terms: Some(1), is_weighed: true, divisor: Some(OF_A_SCORE), ..bound },
             _ => bound.weighed(),
         };
         if matches!(value.ty(), Type::Integer | Type::Date) { bound.as_whole() } else { bound }
@@ -221,7 +224,13 @@ impl Bounds {
         let first = nonzero.next();
         let are_alike =
             nonzero.all(|bound| first.is_some_and(|it| (it.low, it.high) == (bound.low, bound.high)));
-        Bound { terms: all.terms.filter(|_| are_alike).map(|terms| terms.max(1)), is_weighed, ..all }
+        let is_score = all.is_score || bounds.iter().all(|it| it.is_score && it.terms == Some(0));
+        Bound {
+            terms: all.terms.filter(|_| are_alike).map(|terms| terms.max(1)),
+            is_weighed,
+            is_score,
+            ..all
+        }
     }
 
     fn arithmetic(&self, operator: Arithmetic, left: &Scalar, right: &Scalar) -> Bound {
@@ -267,7 +276,13 @@ impl Bounds {
             terms,
             is_score: a.is_score
                 && b.is_score
-                && !matches!(operator, Arithmetic::Divide | Arithmetic::Remainder),
+                && match operator {
+                    Arithmetic::Add | Arithmetic::Subtract => true,
+                    Arithmetic::Multiply => {
+                        is_constant(left) || is_constant(right) || a.is_indicator() && b.is_indicator()
+                    }
+                    _ => false,
+                },
             is_weighed: a.is_weighed
                 || b.is_weighed
                 || !matches!(operator, Arithmetic::Add | Arithmetic::Subtract),
@@ -328,8 +343,14 @@ impl Bounds {
         match aggregate.function {
             Count if aggregate.distinct => Bound { high: argument.values, ..Bound::COUNT },
             Count => Bound::COUNT,
+            // A row that is not the one chosen would lend it its terms.
+            Min | Max | PercentileDisc { .. } | PercentileCont { .. }
+                if argument.divisor == Some(OF_A_SCORE) =>
+            {
+                Bound { terms: None, is_score: false, ..argument }
+            }
             Min | Max | PercentileDisc { .. } => argument,
-            Avg | PercentileCont { .. } => Bound { values: f64::MAX, ..argument },
+            Avg | PercentileCont { .. } => Bound { values: f64::MAX, is_score: false, ..argument },
             Sum if argument.low >= 0.0 => Bound {
                 terms: argument.terms,
                 is_weighed: argument.is_weighed && argument.high > 1.0,

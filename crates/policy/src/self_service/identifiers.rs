@@ -79,7 +79,7 @@ impl<'a> Identifiers<'a> {
         keys.iter().any(|key| self.is_patient(*key) && not_null.contains(key))
     }
 
-    fn is_patient(&self, id: ColumnId) -> bool {
+    pub fn is_patient(&self, id: ColumnId) -> bool {
         self.0.get(&id).is_some_and(|column| column.privacy == Privacy::Patient)
     }
 

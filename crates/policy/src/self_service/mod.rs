@@ -7,6 +7,7 @@
 mod bounds;
 mod failures;
 mod identifiers;
+mod repeats;
 
 use std::fmt::Display;
 
@@ -21,9 +22,7 @@ pub(crate) use bounds::Bounds;
 use failures::Failures;
 pub(crate) use failures::check_faults;
 use identifiers::Identifiers;
-
-/// The most times that lists may repeat a row. With more, one patient's value could fill the bits of a count.
-const MAX_COPIES: usize = 512;
+use repeats::{MAX_LIST_ROWS, Repeats};
 
 /// Refuses `rel` unless it is on the allow-list.
 pub(crate) fn check(rel: &Rel, schema: &Schema, places: &Places, suppresses: bool) -> crate::Result<()> {
@@ -58,13 +57,13 @@ fn needs_steward(why: impl Display, instead: &str) -> Refused {
     Refused { error: refusal(format!("self-service does not allow {why}"), help), at: None }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
-    /// Each row is about one patient, and lists have repeated it up to so many times.
-    Rows(usize),
-    /// So many rows of constants.
-    List(usize),
-    /// Aggregates over many patients.
+    /// Each row is about one patient.
+    Rows,
+    /// A few rows of constants.
+    List,
+    /// Aggregates over many patients, and any other constants.
     Cells,
 }
 
@@ -77,38 +76,42 @@ struct AllowList<'a> {
 }
 
 impl AllowList<'_> {
-    fn relation(&mut self, node: &Rel) -> Result<Kind> {
+    fn relation(&mut self, node: &Rel) -> Result<(Kind, Repeats)> {
         use Kind::{Cells, List, Rows};
-        let inputs =
-            node.inputs().into_iter().map(|input| self.relation(input)).collect::<Result<Vec<_>>>()?;
+        let (inputs, repeats): (Vec<_>, Vec<_>) =
+            node.inputs().into_iter().map(|input| self.relation(input)).collect::<Result<_>>()?;
         let kind = match (node, &inputs[..]) {
-            (Rel::Values { rows, .. }, _) => self.follow(node).map(|()| List(rows.len())),
-            (Rel::Scan { .. }, _) => self.of_rows(node, Rows(1)),
-            _ if inputs.iter().all(|it| !matches!(it, Rows(_))) => of_cells(node, self.suppresses),
-            (Rel::Join { .. }, &[Rows(a), Rows(b)]) if a * b <= MAX_COPIES => self.of_rows(node, Rows(a * b)),
-            (Rel::Join { kind: kind @ JoinKind::Inner, .. }, &[List(b), Rows(a)])
-            | (Rel::Join { kind, .. }, &[Rows(a), List(b)])
-                if *kind != JoinKind::Full && a * b <= MAX_COPIES =>
+            (Rel::Values { rows, .. }, _) => {
+                self.follow(node).map(|()| if rows.len() <= MAX_LIST_ROWS { List } else { Cells })
+            }
+            _ if inputs.iter().all(|it| *it == Rows) => self.of_rows(node),
+            _ if !inputs.contains(&Rows) => of_cells(node, self.suppresses),
+            (Rel::Join { kind: kind @ JoinKind::Inner, .. }, [List, Rows])
+            | (Rel::Join { kind, .. }, [Rows, List])
+                if *kind != JoinKind::Full =>
             {
-                self.follow(node).map(|()| Rows(if kind.keeps_right_columns() { a * b } else { a }))
+                self.follow(node).map(|()| Rows)
             }
-            (Rel::UnionAll { .. }, _) | (_, [_]) if let Some(&rows @ Rows(_)) = inputs.iter().max() => {
-                self.of_rows(node, rows)
-            }
-            _ if inputs.contains(&Cells) => Err(needs_steward(
-                "rows to be combined with an aggregate",
-                "put the aggregate's value into the query's conditions",
-            )),
             _ => Err(needs_steward(
                 format!(
-                    "rows to be combined with a list, but by joins that repeat each at most {MAX_COPIES} times"
+                    "rows to be combined with an aggregate, or with a list unless they are joined to it and it has at most {MAX_LIST_ROWS} rows"
                 ),
-                "join the rows to a shorter list, or join the list to their groups",
+                "put the aggregate's value into the query's conditions, or join the list to the groups",
             )),
+        };
+        let with_repeats = |kind| {
+            Ok((
+                kind,
+                if inputs.contains(&Rows) {
+                    Repeats::of(node, repeats, &self.identifiers)?
+                } else {
+                    Repeats::default()
+                },
+            ))
         };
         let read =
             || node.scalars().first().copied().cloned().or(node.columns_read().first().map(|&id| id.into()));
-        kind.map_err(|refused| refused.at(&read().unwrap_or(Scalar::TRUE)))
+        kind.and_then(with_repeats).map_err(|refused| refused.at(&read().unwrap_or(Scalar::TRUE)))
     }
 
     /// Checks the node's expressions, and notes what is known of the columns that it makes.
@@ -119,8 +122,8 @@ impl AllowList<'_> {
         Ok(())
     }
 
-    /// An operator on rows, which gives that `kind` unless it sums up many patients.
-    fn of_rows(&mut self, node: &Rel, mut kind: Kind) -> Result<Kind> {
+    fn of_rows(&mut self, node: &Rel) -> Result<Kind> {
+        let mut kind = Kind::Rows;
         match node {
             Rel::Scan { table, columns } => self.scan(*table, columns)?,
             Rel::Filter { .. } | Rel::Project { .. } | Rel::UnionAll { .. } => {}
