@@ -20,7 +20,9 @@ unite the sets (within a row), combine over many rows, and decide. A row's own s
 Gates are counted by `costs --guarded` at 75 million rows, with the planner of e31de846, on `workload/` and the fourth and fifth sets of first sight in ed4d51c.
 The mean went from 1,993 to 1,632, against 1,222 with no policy. [X1021](bugs/X1021-some-counts-of-patients-are-dear.md) has what is left.
 
-**Side by side.** Commit aa8e3eb0 has both policies, and its tests run both on each query if `POLICY_LOG` names a file. SIDE
+**Side by side.** Commit aa8e3eb0 has both policies, and its tests run both on each query if `POLICY_LOG` names a file. On 326 queries of the workloads and 100,000 of the analysts' encounters, self-service answered 27 more, and the rest alike.
+A study showed less in three: two survival curves and an empty band. The policy had not seen that an index date is fixed by its patient, or that a calendar matches once.
+On 2,185 queries of the old tests, most of them attacks, it failed 81 that had been answered and masked more in 19.
 The first runs found three cases in which the new one showed more, all mended: a constant in a union of cells lent its patients to another input's small cell;
 and where a study sees no zeros, one patient could empty a group by `EXCEPT`, and a window's masks showed the partition of a small cell. What it still shows beyond the old:
 
@@ -31,7 +33,7 @@ and where a study sees no zeros, one patient could empty a group by `EXCEPT`, an
 5. Under a study, a public table can be read by itself.
 6. Where a study sees no zeros, a key that comes from a few matches of an outer join fails the query, and so differs from no match. Its group was left out, however large.
 
-**The judge** (`judge/tests/policy/oracle.rs`) works out the masks from PostgreSQL's rows, for one aggregate and one step above it. ORACLE
+**The judge** (`judge/tests/policy/oracle.rs`) works out the masks from PostgreSQL's rows, for one aggregate and one step above it.
 
 ## What self-service takes now, and why that is no more
 

@@ -32,7 +32,7 @@ pub struct Guarded {
     pub counts: ColumnSet,
     /// Columns that tell the rows apart, if any are known.
     pub keys: ColumnSet,
-    /// The room of an answer that has no LIMIT and would be over the budget, if it is likely to be short.
+    /// The room of an answer that has no LIMIT and would take over half the budget, if it is likely to be short.
     pub max_rows: Option<u64>,
 }
 

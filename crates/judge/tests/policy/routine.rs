@@ -130,7 +130,7 @@ fn an_answer_without_a_limit_gets_the_room_that_the_budget_pays_for() {
     assert!(charged_bits("SELECT LEFT(dx_code, 3), COUNT(*) FROM encounters GROUP BY 1") <= 1 << 17);
     let (network, sql) =
         (network(), format!("{SUPPRESS} SELECT dx_group, COUNT(*) FROM encounters GROUP BY 1 ORDER BY 1"));
-    let [enough, too_few] = [90, 50].map(|bits| {
+    let [enough, too_few] = [120, 50].map(|bits| {
         let options =
             Options { disclosure: Some(network.disclosure), query_bits: Some(bits), ..Options::default() };
         network.plain.run_with(&sql, &options).map(|run| run.rows.len()).map_err(|error| error.to_string())

@@ -103,7 +103,7 @@ impl AllowList<'_> {
             Ok((
                 kind,
                 if inputs.contains(&Rows) {
-                    Repeats::of(node, repeats, &self.identifiers)?
+                    Repeats::of(node, repeats, &self.identifiers, self.schema)?
                 } else {
                     Repeats::default()
                 },

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use trefoil_schema::Schema;
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, JoinKind, Rel};
 
 use super::{Identifiers, Result, needs_steward};
@@ -15,13 +16,18 @@ pub(super) const MAX_LIST_ROWS: usize = 256;
 pub(super) struct Repeats {
     /// For each list, the columns that tell its rows apart.
     lists: Vec<ColumnSet>,
-    /// Whether a join has paired several rows of a patient with several others.
+    /// Whether a join has paired several events of a patient with several others.
     has_pairs: bool,
 }
 
 impl Repeats {
     /// Those of a `node` on rows, given those of its `inputs`.
-    pub fn of(node: &Rel, mut inputs: Vec<Repeats>, identifiers: &Identifiers<'_>) -> Result<Repeats> {
+    pub fn of(
+        node: &Rel,
+        mut inputs: Vec<Repeats>,
+        identifiers: &Identifiers<'_>,
+        schema: &Schema,
+    ) -> Result<Repeats> {
         for (input, repeats) in node.inputs().into_iter().zip(&mut inputs) {
             if let Rel::Values { columns, rows } = input {
                 let is_key =
@@ -50,8 +56,8 @@ impl Repeats {
             }
             Rel::Window { partition, .. } => all.check(&Aggregate::count_rows(), partition)?,
             Rel::Join { kind, left, right, on } if kind.keeps_right_columns() => {
-                let is_list = |side: &Rel| matches!(side, Rel::Values { .. });
-                all.has_pairs |= [left, right].iter().all(|side| !is_list(side) && can_repeat(side, on));
+                all.has_pairs |=
+                    [left, right].iter().all(|side| has_events(side, schema) && can_repeat(side, on));
             }
             Rel::Join { kind, .. } => {
                 if let JoinKind::Group(aggregates) = kind {
@@ -84,4 +90,12 @@ impl Repeats {
             };
         Err(needs_steward(why, instead))
     }
+}
+
+/// Whether `rel` reads a table in which a patient has a series of rows.
+fn has_events(rel: &Rel, schema: &Schema) -> bool {
+    rel.fold(&|node, inputs| match node {
+        Rel::Scan { table, .. } => schema.tables[*table].order_column.is_some(),
+        _ => inputs.contains(&true),
+    })
 }
