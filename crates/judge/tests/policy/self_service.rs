@@ -302,7 +302,11 @@ fn the_schema_says_which_columns_are_for_self_service() {
 fn most_of_what_analysts_ask_is_self_service() {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
-    let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
+    let options = Options {
+        disclosure: Some(Disclosure::self_service(11)),
+        query_bits: Some(1 << 18),
+        ..Options::default()
+    };
     let output_bits = |sql: &String| {
         let plan = trefoil_plan::compile(&schema, &sizes, &format!("{SUPPRESS} {sql}"), &options);
         plan.ok().map(|plan| plan.charged_bits)
