@@ -31,6 +31,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
+- [stored-ranks](stored-ranks.md): an order for each further index, kept as ranks and used through a fresh shuffle.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
 - [sorting](sorting.md): the cost of the merging network, and why three general queries missed their budget.
 - [shuffle](shuffle.md): a sort that opens comparisons, in a graph that is fixed beforehand; a proof in place of MACs.
@@ -44,6 +45,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [between-rows](between-rows.md): bands, tournaments and skipped peers: the conditions between two rows that used to sort.
 - [spelling](spelling.md): queries that mean the same, and a grammar that checks that they cost the same; CTEs planned once.
 - [sorting-within-keys](sorting-within-keys.md): a patient's rows in another order for a while, and totals of totals.
+- [joins-within-a-key](joins-within-a-key.md): rules beside equalities, a sort of the projection alone, and the first pair of a join.
+- [no-listed-pairs](no-listed-pairs.md): duplicates that cannot matter, joins across keys as folds, and tight bounds on results.
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
 - [joins-by-sorting](joins-by-sorting.md): the other joins; which list their pairs, and which only sum them.
 - [policy-rules](policy-rules.md): four rules in place of special cases, what self-service takes, and what a result is charged.

@@ -25,6 +25,22 @@ fn check(shape: Shape, sizes: &Sizes, key: impl Fn(usize) -> u128) {
     assert!(bench.run(&[(shape, sorted.wires)])[0] == expected);
 }
 
+#[test]
+fn rows_go_to_their_places_and_back() {
+    for shape in [Shape::single(7), Shape::new(3, 100), Shape::new(5, 2048)] {
+        let (mut bench, rows) = (Bench::default(), shape.rows() as u128);
+        bench.circuit.shuffles = Shuffles::Always;
+        let places = Vec::from_iter((0..rows).map(|row| (11 * row + 3) % rows));
+        let ranks = bench.number(shape, word::bits_for(rows - 1), &places);
+        let numbers = bench.number(shape, 16, &Vec::from_iter(0..rows));
+        let c = &mut bench.circuit;
+        let placement = crate::sort::placement(c, shape, &ranks).unwrap();
+        let came_back = placement.back(c, &numbers);
+        let went_again = placement.forward(c, &came_back);
+        assert_eq!(bench.run(&[(shape, came_back), (shape, went_again)]), [places, Vec::from_iter(0..rows)]);
+    }
+}
+
 /// Levels that double, which only far larger tables would be given.
 fn doubling(rows: usize) -> Vec<Level> {
     let sorted = (0..).map(|power| (1 << power) - 1).take_while(|&sorted| sorted < rows);
@@ -90,9 +106,9 @@ fn what_is_opened_is_equally_likely_whatever_the_data() {
 #[test]
 fn the_places_that_are_opened_are_equally_likely_whatever_they_are() {
     let (shape, mut c) = (Shape::new(2, 2), Circuit::new());
-    let mut rows = lanes(&mut c, shape, 2);
-    rows.wires.push(rows.wires[0]);
-    let placed = place(&mut c, &rows, &Sizes::new(Default::default(), 4, 2, 2, 3));
+    let places = lanes(&mut c, shape, 2).wires;
+    let placement = Placement::within(&mut c, shape, &places, shape);
+    let placed = [placement.forward(&mut c, &places), placement.back(&mut c, &places)].concat();
     assert_opens_alike(&c.finish(&[(shape, placed)]), &[[3, 2, 1, 0], [1, 0, 3, 2], [2, 0, 3, 1]]);
 }
 

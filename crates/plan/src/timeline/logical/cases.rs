@@ -13,6 +13,9 @@ use super::scalars::{not_null, replaced};
 /// More cases than this cost more than a sort.
 pub const MAX_CASES: usize = 600;
 
+/// Likewise if each case is moved through a sort.
+const MAX_CASES_ACROSS_KEYS: usize = 40;
+
 /// An expression is worked out for at most so many values of a sum, to find at most so many bands.
 const MAX_TABULATED: i128 = 1 << 12;
 const MAX_BANDS: usize = 72;
@@ -65,6 +68,11 @@ pub fn cases(
     filter: &[Scalar],
 ) -> Option<Vec<Case>> {
     let rows = form.free_in(scalars);
+    // Nothing can be gathered at a row of any key, so that is the one to be rid of.
+    if let Some(&row) = rows.iter().find(|&&row| form.is_of_any_key(row)) {
+        return cases_of(form, domains, scalars, filter, row)
+            .filter(|cases| cases.len() <= MAX_CASES_ACROSS_KEYS);
+    }
     rows.into_iter().filter_map(|row| cases_of(form, domains, scalars, filter, row)).min_by_key(Vec::len)
 }
 
@@ -75,6 +83,14 @@ fn cases_of(
     filter: &[Scalar],
     row: Row,
 ) -> Option<Vec<Case>> {
+    // A case may have no rows, and what fails on its values would fail all the same.
+    let mut fails_by_row = false;
+    for scalar in scalars {
+        scalar.walk(&mut |part| fails_by_row |= part.can_fail_itself() && form.reads(part, row));
+    }
+    if fails_by_row {
+        return None;
+    }
     let mut pieces = Vec::new();
     scalars.iter().try_for_each(|scalar| find_pieces(form, scalar, row, &mut pieces))?;
     let is_own = |term: &&Scalar| form.free(term) == [row].into() && !term.can_fail();

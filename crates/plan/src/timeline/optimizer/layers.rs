@@ -30,16 +30,19 @@ pub struct Sample {
 impl Optimizer<'_, '_> {
     /// The rows of a layer, with its keys as `columns`, and its terms as the parts' columns.
     pub fn layer(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<Relation> {
+        if self.form.is_of_any_key(layer.row) {
+            return Err(Obstacle::JoinOffKey);
+        }
         let mut o = self.on(layer.path);
         let rows = o.rows(layer.row, &layer.filter)?;
         let ids = columns.iter().copied().chain(parts.parts.iter().map(|part| part.id));
         let columns = ids
             .zip(layer.keys.iter().chain(&layer.terms))
             .map(|(id, scalar)| Ok((id, o.value(&rows, scalar)?)));
-        Ok(Relation::Rows {
-            columns: columns.collect::<Planned<_>>()?,
-            valid: rows.valid.expect("a filter has a node"),
-        })
+        let (columns, valid) = (columns.collect::<Planned<_>>()?, rows.valid.expect("a filter has a node"));
+        let min_distance =
+            if layer.path == AccessPath::Timeline { self.form.range(layer.row).min_distance } else { 1 };
+        Ok(Relation::Rows { columns, valid, min_distance })
     }
 
     /// The projections that hold all the rows of a layer. At the first row of a key, those whose table the key must

@@ -4,7 +4,7 @@
 //! just as the query's own circuit will. So there is no formula to drift from the operators. The same circuit tells
 //! the domain of each value, and whether an operator can do what is asked of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_gates::{Checkpoint, Circuit, Cost, Shape, Tally, Wire};
 use trefoil_operators::{Table, Value};
@@ -80,7 +80,18 @@ impl<'a> Memo<'a> {
         let [is_key_nullable, is_date_nullable] = [&layout.key, &layout.order]
             .map(|field| field.as_ref().is_some_and(|field| field.null.is_some()));
         let place = |table: usize| (table, (timeline.tags_of(table), self.scratch.sizes.table_rows[table]));
+        let mut ordered = BTreeSet::new();
+        for (order, member) in self
+            .scratch
+            .sizes
+            .orders_of(self.table_group())
+            .flat_map(|it| layout.tables.iter().map(move |member| (it, member)))
+        {
+            let column = member.columns.iter().position(|field| order.columns == [field.value.clone()]);
+            ordered.extend(column.map(|column| (member.table, column)));
+        }
         Storage {
+            ordered,
             is_key_nullable,
             is_date_nullable,
             first_of_key: layout.first_of_key.expect("a timeline has a key"),
@@ -114,6 +125,11 @@ impl<'a> Memo<'a> {
             self.emitted.max_operations += self.scratch.circuit.size() - size;
         }
         Ok(id)
+    }
+
+    /// The operations that scans may still add.
+    pub(super) fn room(&self) -> usize {
+        self.emitted.max_operations.saturating_sub(self.scratch.circuit.size())
     }
 
     /// Counts work that makes no operations, as over an empty timeline, and fails once there is too much of either.

@@ -6,8 +6,10 @@
 use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar};
 
 use super::{Branch, MAX_BRANCHES, Translator};
-use crate::timeline::logical::form::{Kind, Select};
-use crate::timeline::logical::lookup::nearest_day;
+use crate::demand::Demand;
+use crate::lower::is_summary;
+use crate::timeline::logical::form::Select;
+
 use crate::timeline::logical::scalars::{guarded, is_true};
 use crate::timeline::{Obstacle, Planned};
 
@@ -15,71 +17,130 @@ use crate::timeline::{Obstacle, Planned};
 const MAX_CONSTANT_ROWS: usize = 64;
 
 /// One side of a join.
-struct Side {
-    branches: Vec<Branch>,
-    columns: ColumnSet,
+#[derive(Clone)]
+pub(super) struct Side {
+    pub branches: Vec<Branch>,
+    pub columns: ColumnSet,
     /// Whether each row belongs to one key. If not, every key sees all the rows.
-    is_keyed: bool,
+    pub is_keyed: bool,
+}
+
+impl Side {
+    /// Every pair of a row of each that a key sees.
+    pub fn times(self, other: &Side) -> Planned<Side> {
+        if self.branches.len() * other.branches.len() > MAX_BRANCHES {
+            return Err(Obstacle::TooExpensive);
+        }
+        let pairs =
+            self.branches.iter().flat_map(|left| other.branches.iter().map(|right| paired(left, right)));
+        Ok(Side {
+            branches: pairs.collect(),
+            columns: &self.columns | &other.columns,
+            is_keyed: self.is_keyed,
+        })
+    }
 }
 
 impl Translator<'_, '_> {
     /// A join, or a filter over one.
-    pub fn join(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Vec<Branch>> {
-        let Rel::Join { kind, left, right, on } = rel else { return self.inner_join(rel, needed) };
+    pub fn join(&mut self, rel: &Rel, demand: &Demand) -> Planned<Vec<Branch>> {
+        let Rel::Join { kind, left, right, on } = rel else { return self.inner_join(rel, demand) };
         if *kind == JoinKind::Inner {
-            return self.inner_join(rel, needed);
+            return self.inner_join(rel, demand);
         }
-        let needed = needed | &rel.columns_read();
-        let left = Side { branches: self.translate(left, &needed)?, columns: left.columns(), is_keyed: true };
-        let right = match kind {
-            JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_) if on.reads_only(&right.columns()) => {
-                return self.join_if_any(kind, left, right.as_ref().clone().filter(on.clone()));
+        let read = demand.below(rel);
+        let left = Side { branches: self.translate(left, &read)?, columns: left.columns(), is_keyed: true };
+        if matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_))
+            && on.reads_only(&right.columns())
+        {
+            return self.join_if_any(kind, left, right.as_ref().clone().filter(on.clone()));
+        }
+        let read = read.beside(kind);
+        let side = match self.side(right, &read) {
+            Err(Obstacle::GroupOffKey | Obstacle::WindowOffKey) if self.lowering.may_cross_keys() => {
+                self.side_across_keys(right, &read)?
             }
-            _ => self.side(right, &needed)?,
+            side => side?,
         };
-        if right.is_keyed && !self.are_linked(&left, &right, on.conjuncts()) {
-            return Err(Obstacle::JoinOffKey);
+        let has_no_pairs = *on == Scalar::FALSE || left.branches.is_empty() || side.branches.is_empty();
+        if side.is_keyed && !has_no_pairs && !self.are_linked(&left, &side, on.conjuncts()) {
+            return self.outer_join_across_keys(rel, left, side, demand);
         }
-        self.outer_join(kind, &left, &right, on)
+        self.outer_join(kind, &left, &side, on)
     }
 
     /// A subquery that is true for all rows or for none.
     fn join_if_any(&mut self, kind: &JoinKind, left: Side, right: Rel) -> Planned<Vec<Branch>> {
         let count = self.lowering.ids.fresh(trefoil_sql::Type::Integer);
-        let right = self
-            .side(&right.aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]), &ColumnSet::new())?;
+        let right = self.side(
+            &right.aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]),
+            &Demand::all_rows(ColumnSet::new()),
+        )?;
         self.outer_join(kind, &left, &right, &Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0)))
     }
 
     /// A whole tree of inner joins and filters, since the equalities that link its leaves may lie anywhere.
-    fn inner_join(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Vec<Branch>> {
+    fn inner_join(&mut self, rel: &Rel, demand: &Demand) -> Planned<Vec<Branch>> {
         let (mut leaves, mut conditions) = (Vec::new(), Vec::new());
         flatten(rel, &mut leaves, &mut conditions);
-        let needed = needed.iter().copied().chain(conditions.iter().flat_map(Scalar::columns)).collect();
-        let mut sides =
-            leaves.into_iter().map(|leaf| self.side(leaf, &needed)).collect::<Planned<Vec<_>>>()?;
-        let mut joined =
-            sides.remove(sides.iter().position(|side| side.is_keyed).ok_or(Obstacle::JoinOffKey)?);
-        while !sides.is_empty() {
-            let is_next = |side: &Side| !side.is_keyed || self.are_linked(&joined, side, &conditions);
-            let next = sides.remove(sides.iter().position(is_next).ok_or(Obstacle::JoinOffKey)?);
-            if joined.branches.len() * next.branches.len() > MAX_BRANCHES {
-                return Err(Obstacle::TooExpensive);
-            }
-            joined.branches = joined
-                .branches
-                .iter()
-                .flat_map(|left| next.branches.iter().map(|right| paired(left, right)))
-                .collect();
-            joined.columns.extend(next.columns);
+        let read = demand.with(conditions.iter().flat_map(Scalar::columns));
+        let mut sides = self.sides(&leaves, &read)?;
+        if conditions.contains(&Scalar::FALSE) || sides.iter().any(|side| side.branches.is_empty()) {
+            return Ok(Vec::new());
         }
-        Ok(self.filter(joined.branches, &Scalar::all(conditions)))
+        let mut joined = self.take_linked(&mut sides, &conditions)?;
+        if !sides.is_empty() {
+            let mut sets = vec![joined];
+            while !sides.is_empty() {
+                sets.push(self.take_linked(&mut sides, &conditions)?);
+            }
+            joined = self.join_across_keys(sets, &leaves, &mut conditions, demand)?;
+        }
+        let branches = self.filter(joined.branches, &Scalar::all(conditions));
+        Ok(branches
+            .into_iter()
+            .map(|branch| self.without_single_matches(with_lists_passed_on(branch, &[])))
+            .collect())
     }
 
-    fn side(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Side> {
+    /// The leaves of an inner join. Groups across keys count only beside rows that stay in the timeline.
+    fn sides(&mut self, leaves: &[&Rel], demand: &Demand) -> Planned<Vec<Side>> {
+        let (mut sides, mut grouped) = (Vec::new(), Vec::new());
+        for leaf in leaves {
+            match self.side(leaf, demand) {
+                Err(obstacle @ (Obstacle::GroupOffKey | Obstacle::WindowOffKey))
+                    if !leaves.iter().all(|leaf| is_summary(leaf)) =>
+                {
+                    grouped.push((leaf, obstacle))
+                }
+                side => sides.push(side?),
+            }
+        }
+        for (leaf, obstacle) in grouped {
+            if !sides.iter().any(|side| side.is_keyed) || !self.lowering.may_cross_keys() {
+                return Err(obstacle);
+            }
+            sides.push(self.side_across_keys(leaf, demand)?);
+        }
+        Ok(sides)
+    }
+
+    /// Takes out the first side that has keys, and all that the conditions link to it. Returns their combinations.
+    fn take_linked(&self, sides: &mut Vec<Side>, conditions: &[Scalar]) -> Planned<Side> {
+        let mut joined =
+            sides.remove(sides.iter().position(|side| side.is_keyed).ok_or(Obstacle::JoinOffKey)?);
+        while let Some(next) =
+            sides.iter().position(|side| !side.is_keyed || self.are_linked(&joined, side, conditions))
+        {
+            joined = joined.times(&sides.remove(next))?;
+        }
+        Ok(joined)
+    }
+
+    pub(super) fn side(&mut self, rel: &Rel, demand: &Demand) -> Planned<Side> {
         let (branches, is_keyed) = match self.keyless(rel)? {
             Some(branches) => (branches, false),
-            None => (self.translate(rel, needed)?, true),
+            None => (self.translate(rel, demand)?, true),
         };
         Ok(Side { branches, columns: rel.columns(), is_keyed })
     }
@@ -123,7 +184,7 @@ impl Translator<'_, '_> {
         })
     }
 
-    fn outer_join(
+    pub(super) fn outer_join(
         &mut self,
         kind: &JoinKind,
         left: &Side,
@@ -137,7 +198,7 @@ impl Translator<'_, '_> {
         for branch in &left.branches {
             let mut matches = self.matches(branch, right, on);
             if let ([only], JoinKind::Left | JoinKind::Single) = (&mut matches[..], kind) {
-                self.asked_by(branch, |this| this.look_up_if_single(only, &right.columns));
+                *only = self.without_single_matches(only.clone());
             }
             match kind {
                 JoinKind::Left => joined.extend(self.left_join(branch, &matches, &right.columns)),
@@ -164,31 +225,11 @@ impl Translator<'_, '_> {
     }
 
     /// The rows of `right` that match a row of `left`, which stays free. They have the columns of both.
-    fn matches(&mut self, left: &Branch, right: &Side, on: &Scalar) -> Vec<Branch> {
+    pub(super) fn matches(&mut self, left: &Branch, right: &Side, on: &Scalar) -> Vec<Branch> {
         let beside = |branch: &Branch| branch.clone().with(left.columns.clone());
-        self.asked_by(left, |this| this.filter(right.branches.iter().map(beside).collect(), on))
-    }
-
-    /// If the matches are one row a day, on a day that the left row names, makes their `columns` lookups.
-    fn look_up_if_single(&mut self, matches: &mut Branch, columns: &ColumnSet) {
-        let (select, Some(row)) = (matches.select.clone(), matches.select.only_row()) else { return };
-        let is_daily = |term: &Scalar| {
-            let window = self.form.first_of_groups(term).filter(|window| window.row == row);
-            window
-                .is_some_and(|window| window.partition.iter().all(|value| self.form.date_of(value).is_some()))
-        };
-        if !select.filter.iter().any(is_daily)
-            || !select.filter.iter().any(|term| nearest_day(&self.form, term, row).is_some())
-        {
-            return;
-        }
-        for id in columns {
-            let value = self.evaluate(matches, &(*id).into());
-            if self.form.reads(&value, row) {
-                matches.columns.insert(*id, self.form.define_fold(select.clone(), Kind::Last, value));
-            }
-        }
-        matches.select = Select::default().and(self.form.exists(select));
+        let matches =
+            self.asked_by(left, |this| this.filter(right.branches.iter().map(beside).collect(), on));
+        matches.into_iter().map(|branch| with_lists_passed_on(branch, &left.select.filter)).collect()
     }
 
     /// Whether the branches have any row. It is never NULL.
@@ -197,7 +238,12 @@ impl Translator<'_, '_> {
         is_true(Scalar::any(branches.iter().map(&mut exists).collect::<Vec<_>>()))
     }
 
-    fn left_join(&mut self, left: &Branch, matches: &[Branch], columns: &ColumnSet) -> Vec<Branch> {
+    pub(super) fn left_join(
+        &mut self,
+        left: &Branch,
+        matches: &[Branch],
+        columns: &ColumnSet,
+    ) -> Vec<Branch> {
         if let [only] = matches
             && only.select.rows.is_empty()
         {
@@ -209,7 +255,12 @@ impl Translator<'_, '_> {
     }
 
     /// The rows of `branch` that have no match, with NULL in `columns`.
-    fn unmatched(&mut self, branch: &Branch, matches: &[Branch], columns: &ColumnSet) -> Option<Branch> {
+    pub(super) fn unmatched(
+        &mut self,
+        branch: &Branch,
+        matches: &[Branch],
+        columns: &ColumnSet,
+    ) -> Option<Branch> {
         let none = !self.any(matches);
         self.restrict(branch.clone().with(columns.iter().map(|&id| (id, Scalar::null(id.ty())))), [none])
     }
@@ -252,8 +303,26 @@ fn flatten<'a>(rel: &'a Rel, leaves: &mut Vec<&'a Rel>, conditions: &mut Vec<Sca
     }
 }
 
+/// `a = b AND a IN (list)` says `b IN (list)`, and then there are only those values to go through. What is `known` counts
+/// as one of the branch's conditions.
+fn with_lists_passed_on(mut branch: Branch, known: &[Scalar]) -> Branch {
+    let (filter, mut lists) = (&branch.select.filter, Vec::new());
+    for term in filter {
+        let Scalar::Compare(Comparison::Eq, a, b) = term else { continue };
+        for other in filter.iter().chain(known) {
+            let Scalar::InList(listed, values) = other else { continue };
+            let equal = [(a, b), (b, a)].into_iter().find(|(own, _)| *own == listed);
+            let equal = equal.filter(|(own, other)| other.as_column().is_some() && own.ty() == other.ty());
+            lists.extend(equal.map(|(_, other)| Scalar::InList(other.clone(), values.clone())));
+        }
+    }
+    lists.retain(|list| !filter.contains(list) && !known.contains(list));
+    branch.select.filter.extend(lists);
+    branch
+}
+
 /// Every pair of a row of each that share their key.
-fn paired(left: &Branch, right: &Branch) -> Branch {
+pub(super) fn paired(left: &Branch, right: &Branch) -> Branch {
     let mut both = left.clone().with(right.columns.clone());
     both.select.rows.extend(&right.select.rows);
     both.select.filter.extend_from_slice(&right.select.filter);

@@ -6,32 +6,51 @@ use trefoil_sql::{
 };
 
 use super::{Branch, Translator};
+use crate::demand::Demand;
 use crate::timeline::logical::form::{Ordering, Row, Select};
-use crate::timeline::logical::layers::{common, overlay};
+use crate::timeline::logical::layers::{Overlay, common, overlay};
 use crate::timeline::logical::linear::difference_in;
 use crate::timeline::logical::scalars::guarded;
 use crate::timeline::rules::skip_peers::rejects_peers;
 use crate::timeline::{Obstacle, Planned};
 
 impl Translator<'_, '_> {
-    /// The rows of a window node. Only those for which `wanted` is true, and the columns `needed`, must
-    /// be right.
-    pub fn windows(&mut self, rel: &Rel, needed: &ColumnSet, wanted: &Scalar) -> Planned<Vec<Branch>> {
+    /// The rows of a window node. The `demand` is for those for which `wanted` is true.
+    pub fn windows(&mut self, rel: &Rel, demand: &Demand, wanted: &Scalar) -> Planned<Vec<Branch>> {
         let Rel::Window { input, partition, order, functions } = rel else {
             unreachable!("the caller has matched a window")
         };
-        let read = &(needed | &rel.columns_read()) & &input.columns();
-        let mut branches = self.translate(input, &read)?;
+        let (needed, below) = (&demand.columns, demand.below_window(rel, wanted));
+        let (mut branches, read) = (self.translate(input, &below)?, below.columns);
+        if !below.counts_rows {
+            branches = branches.into_iter().map(|branch| self.without_repeats(branch, &read)).collect();
+            branches = self.without_overlaps(branches, &read);
+        }
         if branches.is_empty() {
             return Ok(branches);
         }
         if !self.has_key(&branches, partition) {
-            return Err(Obstacle::WindowOffKey);
+            return self.across_keys(branches, rel, needed);
         }
-        if let [(number, WindowFunction::RowNumber)] = functions[..]
-            && wanted.conjuncts().contains(&Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1)))
+        let number =
+            if let [(number, WindowFunction::RowNumber)] = functions[..] { Some(number) } else { None };
+        let is_one = |number: ColumnId| Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1));
+        let first = number.filter(|&number| wanted.conjuncts().contains(&is_one(number)));
+        if first.is_some() {
+            branches = self.candidates_for_first(branches, partition, order, &read);
+        }
+        if let [only] = &branches[..]
+            && only.select.rows.is_empty()
         {
-            branches = branches.into_iter().map(|branch| self.without_repeats(branch, &read)).collect();
+            return self.over_one_row(only, functions).map(|branch| vec![branch]);
+        }
+        if let Some(number) = first
+            && branches.iter().all(|branch| partition.iter().all(|id| self.is_key(branch, &(*id).into())))
+            && let sets = self.disjoint_sets(branches.clone())
+            && sets.len() > 1
+        {
+            let firsts = self.first_of_sets(sets, partition, order, &read)?;
+            return Ok(firsts.into_iter().map(|first| first.with([(number, Scalar::integer(1))])).collect());
         }
         let mut seen = needed & &read;
         seen.extend(functions.iter().flat_map(|(_, function)| function.scalars()).flat_map(Scalar::columns));
@@ -49,6 +68,58 @@ impl Translator<'_, '_> {
         self.functions_over(branches, partition, order, functions, &seen)
     }
 
+    /// Fewer rows, or rows of fewer variables, among which each partition has the same first.
+    fn candidates_for_first(
+        &mut self,
+        branches: Vec<Branch>,
+        partition: &[ColumnId],
+        order: &[SortKey],
+        read: &ColumnSet,
+    ) -> Vec<Branch> {
+        if let [pairs] = &branches[..]
+            && pairs.select.rows.len() > 1
+            && let Some(rows) = self.first_pair(pairs, partition, order, read)
+        {
+            return vec![rows];
+        }
+        self.nearest_matches(&branches, partition, order, read).map_or(branches, |rows| vec![rows])
+    }
+
+    /// Window functions over a branch that has one row for each key at most.
+    fn over_one_row(&mut self, branch: &Branch, functions: &[(ColumnId, WindowFunction)]) -> Planned<Branch> {
+        let mut columns = Vec::new();
+        for (id, function) in functions {
+            let has_own_row = |frame: &Frame| match (frame.start, frame.end, frame.unit) {
+                (Bound::Unbounded | Bound::Offset(..=0), Bound::Unbounded | Bound::Offset(0..), _) => {
+                    Ok(true)
+                }
+                (.., FrameUnit::Rows) => Ok(false),
+                _ => Err(Obstacle::WindowFrame),
+            };
+            let value = match function {
+                WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => {
+                    Scalar::integer(1)
+                }
+                WindowFunction::Shift { argument, offset, default } => {
+                    self.evaluate(branch, if *offset == 0 { argument } else { default })
+                }
+                WindowFunction::FirstValue(value, frame) | WindowFunction::LastValue(value, frame) => {
+                    if has_own_row(frame)? {
+                        self.evaluate(branch, value)
+                    } else {
+                        Scalar::null(id.ty())
+                    }
+                }
+                WindowFunction::Aggregate(aggregate, frame) => {
+                    let rows = Vec::from_iter(has_own_row(frame)?.then(|| branch.clone()));
+                    self.aggregates(rows, &[(*id, aggregate.clone())])?.remove(0).1
+                }
+            };
+            columns.push((*id, value));
+        }
+        Ok(branch.clone().with(columns))
+    }
+
     /// If the branch is the distinct rows of each date, and has nothing but their values: all those rows.
     fn with_daily_duplicates(&self, branch: &Branch) -> Option<Branch> {
         let (groups, select) = self.form.before_distinct(&branch.select)?;
@@ -61,14 +132,25 @@ impl Translator<'_, '_> {
     }
 
     /// If the columns `read` come from one row, that row once however many combinations it is in.
-    fn without_repeats(&mut self, mut branch: Branch, read: &ColumnSet) -> Branch {
-        if let [row] = Vec::from_iter(self.form.free_in(read.iter().map(|id| &branch.columns[id])))[..] {
-            for (id, value) in branch.columns.iter_mut().filter(|(id, _)| !read.contains(id)) {
-                *value = Scalar::null(id.ty());
-            }
+    pub(super) fn without_repeats(&mut self, mut branch: Branch, read: &ColumnSet) -> Branch {
+        if let [row] = Vec::from_iter(self.form.free_in(read.iter().map(|id| &branch.columns[id])))[..]
+            && !self.form.is_of_any_key(row)
+        {
+            branch = branch.with_only(read);
             branch.select = Select::of(row, self.form.exists(branch.select.given(row)));
         }
         branch
+    }
+
+    /// Branches that may hold the same row of the timeline as one, if that row has the same columns `read` in each.
+    fn without_overlaps(&mut self, branches: Vec<Branch>, read: &ColumnSet) -> Vec<Branch> {
+        if self.disjoint_sets(branches.clone()).len() <= 1 {
+            return branches;
+        }
+        match self.overlaid(&Vec::from_iter(branches.iter().map(|branch| branch.clone().with_only(read)))) {
+            Some((_, one)) => vec![one],
+            None => branches,
+        }
     }
 
     /// `seen` are the input's columns that anything reads beside the order.
@@ -83,12 +165,7 @@ impl Translator<'_, '_> {
         let (row, branch) = self.side_by_side(branches)?;
         let partition: Vec<_> =
             partition.iter().map(|&column| self.evaluate(&branch, &column.into())).collect();
-        let ordering = |key: &SortKey| Ordering {
-            value: self.evaluate(&branch, &key.column.into()),
-            descending: key.descending,
-            nulls_first: key.nulls_first,
-        };
-        let mut order: Vec<_> = order.iter().map(ordering).collect();
+        let mut order = self.orderings(&branch, order);
         if functions.iter().all(|(_, function)| ignores_peers(function)) {
             let of_number = |at| self.form.order_of_number(row, &partition, &order[..=at]);
             order = (0..order.len()).find_map(of_number).unwrap_or(order);
@@ -109,19 +186,35 @@ impl Translator<'_, '_> {
                 columns.push((*id, value));
                 continue;
             }
-            let mut function = function.clone();
-            if let WindowFunction::Aggregate(call, _) = &mut function
-                && call.argument.can_fail_unguarded()
-            {
-                call.argument = guarded(call.filter.conjuncts().to_vec(), call.argument.clone());
-            }
-            function.scalars_mut().into_iter().for_each(|scalar| *scalar = self.evaluate(&branch, scalar));
+            let function = self.evaluate_function(&branch, function);
             columns.push((
                 *id,
                 self.form.window(row, &branch.select.filter, partition.clone(), order.clone(), function),
             ));
         }
         Ok(vec![branch.with(columns)])
+    }
+
+    /// The keys of an order, in a branch's rows.
+    pub(super) fn orderings(&mut self, branch: &Branch, order: &[SortKey]) -> Vec<Ordering> {
+        let ordering = |&SortKey { column, descending, nulls_first }: &SortKey| Ordering {
+            value: self.evaluate(branch, &column.into()),
+            descending,
+            nulls_first,
+        };
+        order.iter().map(ordering).collect()
+    }
+
+    /// [`Translator::evaluate`], for the arguments of a function.
+    pub(super) fn evaluate_function(&mut self, branch: &Branch, function: &WindowFunction) -> WindowFunction {
+        let mut function = function.clone();
+        if let WindowFunction::Aggregate(call, _) = &mut function
+            && call.argument.can_fail_unguarded()
+        {
+            call.argument = guarded(call.filter.conjuncts().to_vec(), call.argument.clone());
+        }
+        function.scalars_mut().into_iter().for_each(|scalar| *scalar = self.evaluate(branch, scalar));
+        function
     }
 
     /// A function that is the same in all of a key's rows, as the GROUP BY or the pick that would also give it.
@@ -153,30 +246,30 @@ impl Translator<'_, '_> {
     }
 
     /// The branches as one, each of whose rows is a row of the timeline.
-    fn side_by_side(&mut self, mut branches: Vec<Branch>) -> Planned<(Row, Branch)> {
-        let rows = branches
-            .iter()
-            .map(|branch| branch.select.only_row())
-            .collect::<Option<Vec<_>>>()
-            .ok_or(Obstacle::ListsPairs)?;
-        if let [row] = rows[..] {
+    pub(super) fn side_by_side(&mut self, mut branches: Vec<Branch>) -> Planned<(Row, Branch)> {
+        if let [only] = &branches[..]
+            && let Some(row) = only.select.only_row()
+        {
             return Ok((row, branches.remove(0)));
         }
-        let overlay = overlay(
-            &mut self.form,
-            rows.into_iter().zip(branches.iter().map(|branch| &branch.select.filter[..])).collect(),
-        );
+        let (overlay, joined) = self
+            .overlaid(&branches)
+            .filter(|(overlay, _)| overlay.is_disjoint())
+            .ok_or(Obstacle::ListsPairs)?;
+        Ok((overlay.row, joined))
+    }
+
+    /// Each row of the timeline that is in any of the branches, once. `None` if it may have other values in another.
+    fn overlaid(&mut self, branches: &[Branch]) -> Option<(Overlay, Branch)> {
+        let parts =
+            branches.iter().map(|branch| Some((branch.select.only_row()?, &branch.select.filter[..])));
+        let overlay = overlay(&mut self.form, parts.collect::<Option<_>>()?);
         let mut joined = Branch { select: Select::of(overlay.row, Vec::new()), ..Branch::default() };
         for &id in branches[0].columns.keys() {
             let values = branches.iter().map(|branch| branch.columns[&id].clone()).collect();
-            joined.columns.insert(
-                id,
-                common(&mut self.form, &overlay, values)
-                    .filter(|_| overlay.is_disjoint)
-                    .ok_or(Obstacle::ListsPairs)?,
-            );
+            joined.columns.insert(id, common(&mut self.form, &overlay, values)?);
         }
-        Ok((overlay.row, joined))
+        Some((overlay, joined))
     }
 
     /// If a frame is a range of days, its rows as those of a self-join.
