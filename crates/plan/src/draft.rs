@@ -9,7 +9,7 @@ use trefoil_sql::{ColumnIds, ColumnSet, Field, Rel};
 
 use crate::lower::{Lowering, NeedsRewriting, Strategy};
 use crate::timeline::{LEAST_GATES_TO_SORT, Obstacle};
-use crate::{Options, PlanError, Purpose, Query, rewrite};
+use crate::{Clearance, Options, PlanError, Purpose, Query, rewrite};
 
 /// To pick so few first rows costs less than to bring all the valid ones together.
 const FEW_FIRST_ROWS: u64 = 256;
