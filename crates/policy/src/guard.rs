@@ -130,9 +130,9 @@ impl Guard<'_> {
         if self.is_self_service() && inputs.iter().any(|it| it.is_personal) {
             self.follow_terms(&mut node);
         }
-        // A condition narrows a count to the bits that one patient can fill.
+        // A condition can pick the count that spells one patient's value.
         if let Rel::Filter { .. } | Rel::Join { .. } = node {
-            self.findings.counts = &self.findings.counts - &node.columns_read();
+            self.findings.counts = &self.findings.counts - &node.columns();
         }
         let (mut node, mut rows) = self.operator(self.without_small_errors(node, &inputs), inputs, place);
         self.known.stand_ins.extend(stand_ins);

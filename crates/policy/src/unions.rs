@@ -65,7 +65,7 @@ impl Guard<'_> {
             };
             let supports = self.in_union(&mut union, inputs.iter().zip(sources).map(of_input).collect());
             let is_key = inputs.iter().zip(sources).all(|(input, id)| input.of(&[*id].into()).is_empty());
-            let supports = supports.into_iter().chain(rows.own_but_constants.iter().copied());
+            let supports = supports.into_iter().chain(&rows.own_but_constants - &rows.own);
             rows.columns.insert(*id, supports.filter(|it| !is_key || !rows.own.contains(it)).collect());
         }
         for support in union.made.values() {

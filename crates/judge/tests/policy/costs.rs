@@ -9,27 +9,18 @@ use super::*;
 /// See journal/bugs/X1021.
 const STILL_DEAR: &[&str] = &[
     "admissions_by_age_sex",
-    "codes_listed_twice",
     "comorbidity",
     "cost_by_exposure",
     "distinct_demographics",
-    "e62_subcodes",
-    "ed_prescribing_by_hospital",
     "ed_return_72_hours",
     "encounters_by_site_and_type",
+    "long_stays",
     "observed_expected_stay",
-    "overlapping_pairs",
-    "persistence_islands",
     "prescribing_by_visit",
     "readmission_by_diagnosis",
-    "same_day_pairs",
     "standardised_inpatient_mortality",
     "telehealth_monthly_share",
-    "top_admission_reasons_by_site",
-    "top_codes",
-    "top_inpatient_diagnoses",
     "top_inpatient_groups",
-    "top_three_a_hospital",
     "years_counting_star",
 ];
 

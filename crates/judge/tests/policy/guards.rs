@@ -337,3 +337,14 @@ fn a_small_join_leaves_no_large_row_out_beside_one_whose_patients_have_another_t
     Network::of(Disclosure::approved(11), ddl, |schema| data_of(schema, &rows))
         .declines(DOUBT, &[&format!("{SUPPRESS} {sql}")]);
 }
+
+#[test]
+fn a_constant_in_two_unions_lends_no_patients_to_a_small_cell() {
+    Network::new(Disclosure::approved(11)).shows(&[(
+        &format!(
+            "WITH t AS (SELECT * FROM {OWN_SUMS} AS a UNION ALL SELECT sex, 0 FROM {BY_SEX} AS b)
+             SELECT sex, COUNT(*) FROM (SELECT * FROM t UNION SELECT * FROM t) AS u GROUP BY 1 ORDER BY 1"
+        ),
+        "F 2; M ?",
+    )]);
+}
