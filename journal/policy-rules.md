@@ -29,10 +29,9 @@ and where a study sees no zeros, one patient could empty a group by `EXCEPT`, an
 1. A row of constants, or of an aggregate without keys, stays with its cells masked. The old one left it out after a union or an outer join with personal rows.
 2. Queries that failed as "cannot tell" are answered where the row's own patients are enough, with the doubtful cells masked.
 3. In self-service, a window over a union with groups of a few is masked, as it is with none. It failed the query.
-4. In self-service, a large row whose sort key is masked for its complement fails the query only if it is on the page.
-5. Under a study, a public table can be read by itself.
-6. A maximum, or a key, that does not read a small column is shown though that column has split its inner groups.
-7. Where a study sees no zeros, a key that comes from a few matches of an outer join fails the query, and so differs from no match. Its group was left out, however large.
+4. Under a study, a public table can be read by itself.
+5. A maximum, or a key, that does not read a small column is shown though that column has split its inner groups.
+6. Where a study sees no zeros, a key that comes from a few matches of an outer join fails the query, and so differs from no match. Its group was left out, however large.
 
 **The judge** (`judge/tests/policy/oracle.rs`) works out the masks from PostgreSQL's rows, for one aggregate and one step above it.
 
@@ -55,10 +54,13 @@ holds one encounter. That cost 45 bits a row, or 11,600 rows a day. Widths never
 
 So self-service now pays three times for each bit that a formula, a sum, a percentile or a key can fill. We first took twice. But a row's place in a hidden order can tell its date and hospital, and a filter its diagnosis, which leaves 21 bits.
 That attack got about 22,000 rows a day at the old charge, 11,900 at twice, and gets 7,940 now (`a_day_s_budget_takes_out_fewer_than_8000_rows`).
-A count pays once, since its upper bits take many patients. One that has passed a filter or a join of cells pays the full rate, since those can pick it from a table of counts. Padding, and the keys of a complete list of groups, carry nothing and are free.
+A count pays once, since its upper bits take many patients. One that has passed any later step, or a hidden order, pays the full rate, since those can pick it from a table of counts. Padding, and the keys of a complete list of groups, carry nothing and are free.
 Each further column that an attacker fixes by `WHERE` is free under any charge, so the true bound is in bits: a third of the budget.
 
 ## What an attack on this found
 
-All are mended, and are in `neither_a_score_nor_a_list_nor_a_join_weighs_one_patient`. Any choice among small numbers passed for a score, though only added terms were counted, and a term had no complement.
+These are mended, and are in `judge/tests/policy/routine.rs`. Any choice among small numbers passed for a score, though only added terms were counted, and a term had no complement.
 A list repeated one patient's row as often as their value, so that one count told it. A median of a self-join was the value of the patient with the most rows. And a column of no bits was charged for fewer states than it has.
+A second round found more. A listed date, and the lesser of two scores, were weights. `COALESCE` put one patient between two groups, as the median. A `GROUP BY` over united cells told a few from none. And a page bisected a cell that was masked for its complement.
+
+**What stays.** A percentile is by rows, and is checked by patients. In a group of 22 or more, one patient who has most of the rows is the median. To count the patients on each side would take a second pass.

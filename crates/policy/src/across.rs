@@ -16,7 +16,7 @@ use crate::counting::{Across, aggregates_of, least};
 use crate::lineage::is_declared;
 use crate::support::{Members, Set, Support, Supports};
 use crate::terms::copying;
-use crate::{Guard, Place};
+use crate::{Guard, Place, refusal};
 
 /// A key with more possible values is *fine*. Its groups are often all small, so each keeps a witness.
 const MAX_COARSE_VALUES: f64 = 4096.0;
@@ -57,6 +57,14 @@ impl Guard<'_> {
         if !keys.is_empty() {
             groups.own = self.each_combined(&mut across, &mut made, &rows.own, &Scalar::TRUE);
             groups.chosen_by = self.each_combined(&mut across, &mut made, &rows.chosen_by, &Scalar::TRUE);
+        }
+        if self.is_self_service() && !rows.is_personal && !keys.is_empty() {
+            self.findings.hides_no_rows |= !rows.own.is_empty();
+            // Whether a small row is merged with another would tell its keys.
+            if !rows.counted_by.is_empty() {
+                let why = "self-service does not allow a GROUP BY of groups that a union or a join has put together";
+                self.findings.refusal = Some(refusal(why, "unite or join the rows, and then group them"));
+            }
         }
         // Which cells are equal must not show, so in self-service any small one decides all the groups.
         if self.is_self_service() && !rows.is_personal && !rows.of(&by).is_empty() {
@@ -154,6 +162,9 @@ impl Guard<'_> {
             // A scale is never read without the aggregate that it rounds.
             if !self.known.flags.contains(&id) && !of.is_scale() {
                 supports = self.behind(across, made, by, &of);
+                if is_cut || !self.is_self_service() {
+                    self.known.contributors.extend(&supports);
+                }
             }
             if self.is_self_service() && is_cut && !self.known.flags.contains(&id) {
                 supports.extend(self.beside_cell(across, id, &of));

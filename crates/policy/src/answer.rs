@@ -6,6 +6,7 @@ use trefoil_sql::{
     Aggregate, ColumnId, ColumnSet, Comparison, Field, Frame, Rel, Scalar, Type, WindowFunction, normalize,
 };
 
+use crate::constants::any_of;
 use crate::counting::window;
 use crate::scales::Scales;
 use crate::support::Supports;
@@ -78,6 +79,7 @@ impl Guard<'_> {
             fields.iter().map(|field| field.column).filter(|&id| cells.of(&[id].into()).is_empty()),
         );
         let telling = if rows.is_unique_on(&telling) { telling } else { ColumnSet::new() };
+        let is_order_shown = keys.iter().all(|key| fields.iter().any(|field| field.column == *key));
         self.mask_before_errors(&mut rows, &cells, &keys);
         let mut guarded = match self.disclosure.suppresses {
             true => self.suppressed(
@@ -95,7 +97,7 @@ impl Guard<'_> {
             guarded.withholding.push((self.finished(check, &[column].into()), column));
         }
         Ok(Guarded {
-            counts: self.findings.counts.clone(),
+            counts: if is_order_shown { self.findings.counts.clone() } else { ColumnSet::new() },
             max_rows: self.findings.has_loose_bound.then_some(SHORT_ANSWER_ROWS),
             keys: telling,
             ..guarded
@@ -136,14 +138,23 @@ impl Guard<'_> {
     ) -> Result<Guarded> {
         let (is_left_out, presence) = (self.is_left_out(cells), cells.presence());
         let uncertain = presence.iter().filter(|it| !cells.own.contains(it) || it.low() != it.high());
-        let is_doubtful = Scalar::any([
-            self.any_is_small(&uncertain.copied().collect()),
-            self.unplaced(&mut rows, cells, &asked),
-        ]);
+        let [is_unplaced, by_others] = self.unplaced(&mut rows, cells, &asked);
+        let is_doubtful = Scalar::any([self.any_is_small(&uncertain.copied().collect()), is_unplaced]);
         let mut small_row = is_left_out.clone();
         if is_doubtful != Scalar::FALSE {
             small_row =
                 Scalar::any([small_row, Scalar::all([is_doubtful.clone(), Scalar::null(Type::Boolean)])]);
+        }
+        // Whether such a row is on the page would tell its cell bit by bit, so it fails the query wherever it sorts.
+        if self.is_paged && by_others != Scalar::FALSE {
+            let (any, of_row) =
+                (self.ids.fresh(Type::Boolean), Scalar::all([by_others, !is_left_out.clone()]));
+            rows = window(
+                rows,
+                Vec::new(),
+                vec![(any, WindowFunction::Aggregate(any_of(of_row), Frame::WHOLE))],
+            );
+            small_row = Scalar::from(any).choose(Scalar::null(Type::Boolean), small_row);
         }
         let (mut flags, mut small_cells) = (Vec::new(), BTreeMap::new());
         // Nobody has asked for a window's order. So a small cell in it is masked like any other, and its row sorts as a NULL.
@@ -175,12 +186,13 @@ impl Guard<'_> {
         Ok(Guarded { small_row, small_cells, withholds_nothing_found, ..Guarded::open(rows.extend(flags)) })
     }
 
-    /// Where one of the `keys` that some `rows` are sorted by is a small cell, and those before it leave the row's place open.
-    fn unplaced(&mut self, rows: &mut Rel, cells: &Supports, keys: &[ColumnId]) -> Scalar {
+    /// Where one of the `keys` that some `rows` are sorted by is a small cell, and those before it leave the row's place open;
+    /// and where that cell is small for want of others than its contributors.
+    fn unplaced(&mut self, rows: &mut Rel, cells: &Supports, keys: &[ColumnId]) -> [Scalar; 2] {
         // A row that is left out still has its place on a page.
         let filter = if self.is_paged { Scalar::TRUE } else { !self.is_left_out(cells) };
         let count = WindowFunction::Aggregate(Aggregate { filter, ..Aggregate::count_rows() }, Frame::WHOLE);
-        let (mut checked, mut ways) = (cells.presence(), Vec::new());
+        let (mut checked, mut ways) = (cells.presence(), [Vec::new(), Vec::new()]);
         for (at, &key) in keys.iter().enumerate() {
             let supports = &cells.of(&[key].into()) - &checked;
             if supports.is_empty() || rows.is_unique_on(&keys[..at].iter().copied().collect()) {
@@ -191,10 +203,14 @@ impl Guard<'_> {
                 *rows = window(rows.take(), keys[..at].to_vec(), vec![(peers, count.clone())]);
                 Scalar::from(peers).compare(Comparison::Gt, Scalar::integer(1))
             });
-            ways.push(Scalar::all(has_peers.into_iter().chain([self.any_is_small(&supports)])));
+            for (ways, supports) in ways.iter_mut().zip([&supports, &(&supports - &self.known.contributors)])
+            {
+                let is_small = (!supports.is_empty()).then(|| self.any_is_small(supports));
+                ways.extend(is_small.map(|it| Scalar::all(has_peers.clone().into_iter().chain([it]))));
+            }
             checked.extend(supports);
         }
-        Scalar::any(ways)
+        ways.map(Scalar::any)
     }
 
     fn finished(&mut self, rel: Rel, wanted: &ColumnSet) -> Rel {

@@ -13,7 +13,7 @@ use crate::joins::can_repeat;
 use crate::lineage::Lineage;
 use crate::scales::Scales;
 use crate::self_service::Bounds;
-use crate::support::{Support, Supports};
+use crate::support::{Set, Support, Supports};
 use crate::{Clearance, Disclosure};
 
 /// A relation, and what its rows rest on.
@@ -82,6 +82,8 @@ pub(crate) struct Known<'a> {
     pub terms: BTreeMap<ColumnId, Vec<ColumnId>>,
     /// For a support that is one of the query's own counts of patients, that count.
     pub counts: BTreeMap<ColumnId, ColumnId>,
+    /// The supports that count those who contribute to an aggregate.
+    pub contributors: Set,
     /// The aggregates that are zero just if nobody is behind them.
     pub tallies: ColumnSet,
     /// The row numbers that stand for patients, each with its table.
@@ -130,8 +132,8 @@ impl Guard<'_> {
         if self.is_self_service() && inputs.iter().any(|it| it.is_personal) {
             self.follow_terms(&mut node);
         }
-        // A condition can pick the count that spells one patient's value.
-        if let Rel::Filter { .. } | Rel::Join { .. } = node {
+        // Any other step can help to pick the count that spells one patient's value.
+        if !matches!(node, Rel::Project { .. }) {
             self.findings.counts = &self.findings.counts - &node.columns();
         }
         let (mut node, mut rows) = self.operator(self.without_small_errors(node, &inputs), inputs, place);

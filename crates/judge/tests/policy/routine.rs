@@ -65,6 +65,7 @@ fn neither_a_score_nor_a_list_nor_a_join_weighs_one_patient() {
         "(birth_year = 1951)::integer",
         "FROM patients JOIN generate_series(0, 250) AS s (g) ON g = 0 OR VICTIM",
     );
+    let sex = "(sex = 'F')::integer + 2 * (sex = 'M')::integer";
     let median = "SELECT PERCENTILE_DISC(0.5) WITHIN GROUP";
     network().hides(&[
         &format!("SELECT SUM(CASE WHEN VICTIM THEN 200 ELSE {many} END) FROM patients"),
@@ -78,6 +79,13 @@ fn neither_a_score_nor_a_list_nor_a_join_weighs_one_patient() {
         &format!("SELECT COUNT(*) FROM (SELECT DISTINCT patient_id, g / 2 {list} AND g <= zip3) AS t"),
         &format!("SELECT COUNT(DISTINCT g + 1) {list} AND g <= zip3"),
         &format!("{median} (ORDER BY birth_year) {list}"),
+        &format!(
+            "{median} (ORDER BY COALESCE(CASE WHEN VICTIM THEN zip3 END, CASE WHEN birth_year = 1951 THEN birth_year END, hospital_id))
+             FROM patients"
+        ),
+        &format!("SELECT SUM(LEAST(200 * (birth_year <> 1950)::integer + {sex}, 200 * (birth_year <> 1951)::integer + {sex})) FROM patients"),
+        "SELECT SUM(x) FROM (SELECT MAX(d) - DATE '2020-01-01' AS x FROM patients
+         JOIN (VALUES (DATE '2020-01-02'), (DATE '2070-01-01')) AS v (d) ON d < '2021-01-01' OR VICTIM GROUP BY patient_id) AS t",
         &format!("{median} (ORDER BY a.charge) FROM encounters a JOIN encounters b USING (patient_id)"),
     ]);
 }
@@ -107,6 +115,31 @@ fn an_aggregate_of_cells_rests_on_the_smallest() {
         network().shows(&[(&of("birth_year", cell), "?")]);
     }
     network().loses_no_row(&[&format!("{} GROUP BY 1", of("birth_year", "n % 2, COUNT(*)"))]);
+}
+
+#[test]
+fn no_group_of_groups_tells_a_few_from_none() {
+    for sql in [
+        "SELECT zip3 FROM (SELECT zip3 FROM patients WHERE WHO GROUP BY 1) AS t, generate_series(1, 20) AS s (g) GROUP BY 1",
+        "SELECT k, COUNT(*) FROM (SELECT zip3 AS k FROM patients WHERE WHO GROUP BY 1 UNION ALL VALUES (7), (231)) AS t GROUP BY 1",
+        "SELECT zip3 FROM (SELECT zip3, g FROM patients, generate_series(1, 20) AS s (g) WHERE WHO GROUP BY 1, 2 HAVING COUNT(*) < 5) AS t GROUP BY 1",
+    ] {
+        let [few, none] = [VICTIM, "birth_year = 1901"]
+            .map(|who| network().ask(&format!("{SUPPRESS} {}", sql.replace("WHO", who))));
+        assert_eq!(few, none, "{sql}");
+    }
+}
+
+#[test]
+fn no_page_bisects_a_cell_that_a_few_are_outside_of() {
+    for guess in [8978, 8980] {
+        network().shows(&[(
+            &format!(
+                "SELECT SUM(zip3) FROM patients WHERE NOT VICTIM UNION ALL SELECT {guess} ORDER BY 1 LIMIT 1"
+            ),
+            FAILS,
+        )]);
+    }
 }
 
 fn charged_bits(sql: &str) -> u64 {

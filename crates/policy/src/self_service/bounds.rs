@@ -38,6 +38,8 @@ pub(crate) struct Bound {
     divisor: Option<f64>,
     /// Whether it adds up conditions, each with a whole weight, or choices among whole constants.
     is_score: bool,
+    /// Whether a condition has chosen among several values that vary. It could put one patient's between two groups'.
+    pub is_mixed: bool,
 }
 
 impl Bound {
@@ -49,6 +51,7 @@ impl Bound {
         is_weighed: false,
         divisor: Some(1.0),
         is_score: false,
+        is_mixed: false,
     };
     const NULL: Bound = Bound {
         low: f64::MAX,
@@ -58,6 +61,7 @@ impl Bound {
         is_weighed: false,
         divisor: None,
         is_score: true,
+        is_mixed: false,
     };
     const COUNT: Bound = Bound { low: 0.0, terms: Some(1), ..Bound::UNKNOWN };
 
@@ -66,7 +70,8 @@ impl Bound {
     }
 
     fn either(self, other: Bound) -> Bound {
-        let are_alike = self.divisor.zip(other.divisor).is_none_or(|(a, b)| a.total_cmp(&b).is_eq());
+        let are_alike =
+            self.divisor.zip(other.divisor).is_none_or(|(a, b)| a.total_cmp(&b).is_eq() && a > OF_A_SCORE);
         Bound {
             divisor: self.divisor.or(other.divisor),
             low: self.low.min(other.low),
@@ -74,6 +79,7 @@ impl Bound {
             values: self.values + other.values,
             terms: self.terms.zip(other.terms).filter(|_| are_alike).map(|(a, b)| a.max(b)),
             is_weighed: self.is_weighed || other.is_weighed,
+            is_mixed: self.is_mixed || other.is_mixed || self.terms != Some(0) && other.terms != Some(0),
             // `terms` does not count the sides of any other choice.
             is_score: [self, other].iter().all(|it| it.is_score && it.low >= 0.0 && it.high <= 1.0),
         }
@@ -274,6 +280,7 @@ impl Bounds {
             high: high.min(f64::MAX),
             values: (a.values * b.values).min(f64::MAX),
             terms,
+            is_mixed: a.is_mixed || b.is_mixed,
             is_score: a.is_score
                 && b.is_score
                 && match operator {

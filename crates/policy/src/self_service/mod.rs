@@ -195,6 +195,12 @@ impl AllowList<'_> {
                 "a minimum or a maximum, which is one patient's own value",
                 "take a percentile or a mean, or count by bands",
             )),
+            PercentileDisc { .. } | PercentileCont { .. } if self.bounds.of(&aggregate.argument).is_mixed => {
+                Err(needs_steward(
+                    "a percentile of a choice among several values",
+                    "take a mean, or count by bands",
+                ))
+            }
             Sum | Avg | Variance { .. } | PercentileDisc { .. } | PercentileCont { .. } => {
                 if aggregate.distinct || !self.bounds.is_plain_measure(&aggregate.argument) {
                     let instead = "take a stored amount, a count, the days between two dates, or a score of up to 255 points";

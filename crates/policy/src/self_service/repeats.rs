@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use trefoil_schema::Schema;
-use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, JoinKind, Rel};
+use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, JoinKind, Rel, Type};
 
 use super::{Identifiers, Result, needs_steward};
 use crate::joins::can_repeat;
@@ -73,7 +73,7 @@ impl Repeats {
     /// Refuses an aggregate by some `keys` that the repeats would weigh.
     fn check(&self, of: &Aggregate, keys: &[ColumnId]) -> Result<()> {
         use AggregateFunction::{Max, Min, PercentileCont, PercentileDisc};
-        let counts_repeats = !matches!(of.function, Min | Max);
+        let counts_repeats = !matches!(of.function, Min | Max) || of.argument.ty() == Type::Date;
         let (why, instead) =
             if counts_repeats && self.lists.iter().any(|list| !keys.iter().any(|key| list.contains(key))) {
                 (
