@@ -86,6 +86,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [parameters](parameters.md): typing `$1` by the planner's rules, in PostgreSQL's order.
 - [kept-and-detached](kept-and-detached.md): snapshots that are kept for a paper, and results that wait as shares.
 - [certified-records](certified-records.md): all three sign before an event counts, and records end each other by name.
+- [review-of-records-and-results](review-of-records-and-results.md): what a second reader broke in them, and what held.
 - [console](console.md): a page with no build step, and a cohort builder whose SQL never sorts.
 
 ## Testing and review
@@ -94,6 +95,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [postgresql-answers](postgresql-answers.md): PostgreSQL as the judge; its types, last digits and order at no cost; logarithms.
 - [analysts-queries](analysts-queries.md): what 92 queries written by hand found.
 - [fault-suite](fault-suite.md): judging clients' records by snapshot numbers, and the hangs that it found.
+- [simulation](simulation.md): whole networks in simulated time, cut at the C library.
+- [test-time](test-time.md): why the checks took half an hour, and what each remedy gained.
 - [outside-check](outside-check.md): the earlier runs of the check of all promises, and what each broke.
 - [fuzzing](fuzzing.md): four targets for an hour, and a budget of steps for the planner.
 - [cheating-party](cheating-party.md): a relay with everybody's keys, which forges messages and records traffic.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use trefoil_protocol::approval::Basis;
-use trefoil_protocol::sandbox;
 use trefoil_protocol::status::Status;
+use trefoil_sandbox as sandbox;
+use trefoil_sandbox::permit::{Permit, basis_of};
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
 
@@ -91,7 +91,7 @@ pub async fn run_on(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result
     let cores = statuses.iter().map(cores_of).min().unwrap_or(0);
     let (Description { snapshot, sizes, .. }, schema) = SchemaClient::new(endpoint).snapshot(pinned).await?;
     let researcher = if let Role::Researcher(name) = &profile.role { name.as_str() } else { "" };
-    let permit = Basis::of(profile, sql).permit(&profile.network.policy, researcher, sql)?;
+    let permit = Permit::of(&basis_of(profile, sql), &profile.network.policy, researcher, sql)?;
     let spent =
         statuses.iter().flat_map(|status| &status.spent_bits).filter(|(study, _)| *study == permit.study);
     let spent = spent.map(|(_, bits)| *bits).max().unwrap_or(0);

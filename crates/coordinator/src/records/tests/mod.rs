@@ -1,8 +1,10 @@
 //! Three real parties, of which party 2 may lie, and the other two may lose their records.
 
+mod discards;
 mod inherited;
 mod leases;
 mod limits;
+mod one_liar;
 
 use std::fs;
 use std::time::Duration;
