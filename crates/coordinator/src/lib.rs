@@ -247,7 +247,13 @@ impl Coordinator {
 
     async fn serve(self: Arc<Self>, service: Service, channel: Channel) {
         match (service, &self.scheduler) {
-            (Service::Status, _) => channel.sender.post(&self.status(None)),
+            (Service::Status, _) => {
+                let mut status = self.status(None);
+                if let trefoil_wire::Role::Researcher(name) = &channel.peer.role {
+                    status.spent_bits = self.audit.spent_bits(name);
+                }
+                channel.sender.post(&status);
+            }
             (Service::SelfTest, _) => channel.sender.post(&self.status(Some(self.test().await))),
             (Service::Ping, _) => self.prober.serve(channel, &self.jobs).await,
             (Service::Schema, _) => {

@@ -50,7 +50,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     let number = |name: &str| option(name).map(str::parse::<u64>).transpose();
     let costs = CostModel { delay_us: 1000 * number("--delay-ms=")?.unwrap_or(5), ..CostModel::default() };
     let costs = number("--mbit=")?.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s));
-    let options = Options { disclosure, costs, prints_plans: has("--physical"), ..Options::default() };
+    let options = Options {
+        disclosure,
+        query_bits: Some(1 << 18),
+        costs,
+        prints_plans: has("--physical"),
+        ..Options::default()
+    };
 
     let count = |(file, text): (&String, &String)| {
         let (name, started) =
@@ -62,9 +68,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (gates, products, stages) =
             (per_row(cost.gates), per_row(cost.products), query.graph.stages.len());
         let mut lines = vec![format!(
-            "{name:<36} {gates:>9.1} {products:>12.1} {:>6} {stages:>6} {time_ms:>7.1} {:>11}",
+            "{name:<36} {gates:>9.1} {products:>12.1} {:>6} {stages:>6} {time_ms:>7.1} {:>11} {:>11}",
             cost.rounds,
-            query.result.padded_rows()
+            query.result.padded_rows(),
+            query.charged_bits
         )];
         lines.extend(has("--plans").then(|| steps(&query)).into_iter().flatten());
         lines.extend(query.physical_plans.iter().map(|plan| format!("{plan}\n")));
@@ -75,7 +82,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let outcomes: Vec<Result<Counted, String>> =
         files.par_iter().zip(&texts).with_max_len(1).map(count).collect();
 
-    println!("{:<36}  ANDs/row products/row rounds stages plan ms result rows", "query");
+    println!("{:<36}  ANDs/row products/row rounds stages plan ms result rows result bits", "query");
     for outcome in &outcomes {
         println!("{}", outcome.as_ref().map_or_else(String::clone, |query| query.lines.join("\n")));
     }

@@ -2,14 +2,14 @@
 
 use trefoil_budget as budget;
 use trefoil_gates::Tally;
-use trefoil_operators::{CellChecks, Finished, OnSmall, Page, finish};
+use trefoil_operators::{CellChecks, Finished, OnSmall, Page, Tariff, finish};
 use trefoil_policy::Guarded;
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnIds, ColumnSet, Field, Rel};
 
 use crate::lower::{Lowering, NeedsRewriting, Strategy};
 use crate::timeline::{LEAST_GATES_TO_SORT, Obstacle};
-use crate::{Options, PlanError, Purpose, Query, rewrite};
+use crate::{Clearance, Options, PlanError, Purpose, Query, rewrite};
 
 /// To pick so few first rows costs less than to bring all the valid ones together.
 const FEW_FIRST_ROWS: u64 = 256;
@@ -56,7 +56,7 @@ impl<'a> Drafter<'a> {
         let result = build(&mut lowering, query, fields).unwrap_or_else(|NeedsRewriting(obstacle)| {
             let mut query = query.clone();
             for rel in
-                [&mut query.rel].into_iter().chain(query.small_filters.iter_mut().map(|(count, _)| count))
+                [&mut query.rel].into_iter().chain(query.withholding.iter_mut().map(|(count, _)| count))
             {
                 *rel = rewrite::rewrite(rel.take(), &mut ids, schema, sizes);
             }
@@ -81,13 +81,15 @@ impl Draft<'_> {
     }
 
     fn into_query(self) -> Query {
-        let Draft { lowering, result: Finished { shape, wires, layout } } = self;
+        let Draft { mut lowering, result: Finished { shape, wires, layout, charged_bits } } = self;
         let sorted_rows = lowering.circuit.sorted_rows();
+        lowering.circuit.shortens_stages = true;
         let graph = lowering.circuit.finish(&[(shape, wires)]);
         Query {
             operators: lowering.steps.in_graph(&graph, &sorted_rows, lowering.sizes.table_rows.iter().sum()),
             graph,
             result: layout,
+            charged_bits,
             physical_plans: lowering.printed_plans,
         }
     }
@@ -97,10 +99,17 @@ fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resu
     let rel = &query.rel;
     let checks = lowering.options.disclosure.map(|disclosure| CellChecks {
         small_row: query.small_row,
+        tariff: (disclosure.clearance == Clearance::SelfService).then(|| Tariff {
+            counts: query.counts.clone(),
+            keys: query.keys.clone(),
+            max_rows: query.max_rows.unwrap_or(u64::MAX),
+            max_bits: lowering.options.query_bits.unwrap_or(u64::MAX) >> u32::from(query.max_rows.is_some()),
+        }),
         action: match disclosure.suppresses {
             true => OnSmall::Suppress {
                 small_cells: query.small_cells.clone(),
                 min_cell: disclosure.min_cell,
+                message: disclosure.doubt_message(),
                 if_empty: query.withholds_nothing_found,
             },
             false => OnSmall::Withhold {
@@ -121,12 +130,12 @@ fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resu
     let table = lowering.lower(rows, &needed.chain(query.flags()).collect())?;
     let is_picked = page.limit.is_some_and(|limit| limit.saturating_add(page.offset) <= FEW_FIRST_ROWS);
     let table = if is_picked { table } else { lowering.general().tightened(rows, table) };
-    for (count, is_small) in &query.small_filters {
+    for (count, is_small) in &query.withholding {
         let count = lowering.lower(count, &[*is_small].into())?;
         let is_small = count.columns[is_small].is_true(&mut lowering.circuit);
         let is_small = lowering.circuit.and(count.valid, is_small);
         let disclosure = lowering.options.disclosure.expect("only the policy checks filters");
-        lowering.faults.raise(count.shape, is_small, &disclosure.small_filter_message());
+        lowering.faults.raise(count.shape, is_small, &disclosure.doubt_message());
     }
     let result = finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, checks.as_ref());
     lowering.end(step, result.wires.iter().copied());

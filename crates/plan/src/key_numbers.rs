@@ -23,7 +23,7 @@ pub fn tokens(
 ) -> Option<(Guarded, ColumnSet)> {
     let mut uses = Uses { schema, tokens: ColumnSet::new(), contents: BTreeMap::new() };
     let mut query = query.clone();
-    for rel in query.small_filters.iter_mut().map(|(count, _)| count).chain([&mut query.rel]) {
+    for rel in query.withholding.iter_mut().map(|(count, _)| count).chain([&mut query.rel]) {
         *rel = rel.take().rewrite(&mut |node| uses.with_token(node, ids));
         uses.relation(rel)?;
     }

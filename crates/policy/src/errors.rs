@@ -1,28 +1,30 @@
 //! `1 / (n - 7)` fails just if `n` is 7. So in self-service, what is computed from a masked cell, or in a row that is
 //! left out, raises no error: it is NULL where it would. Whatever reads it is masked in any case.
 
-use trefoil_sql::{ColumnSet, Function, Rel, Scalar};
+use trefoil_sql::{Function, Rel, Scalar};
 
 use crate::Guard;
-use crate::cells::Cells;
+use crate::support::{Set, Supports};
 
 impl Guard<'_> {
     /// An operator on the cells of some `inputs`, which fails only for large ones.
-    pub(crate) fn without_small_errors(&self, mut node: Rel, inputs: &[Cells]) -> Rel {
-        if !self.is_self_service || !self.disclosure.suppresses {
+    pub(crate) fn without_small_errors(&self, mut node: Rel, inputs: &[Supports]) -> Rel {
+        if !self.is_self_service() || !self.disclosure.suppresses || inputs.iter().any(|it| it.is_personal) {
             return node;
         }
         let quiet = |value: Scalar, inputs| self.quiet(std::slice::from_ref(&value), value.clone(), inputs);
+        // A function's filter decides where its argument is computed.
+        let together = |values: Vec<&mut Scalar>| {
+            let all = Vec::from_iter(values.iter().map(|it| (**it).clone()));
+            values.into_iter().for_each(|it| *it = self.quiet(&all, it.clone(), inputs));
+        };
         match &mut node {
             Rel::Window { functions, .. } => {
-                // A function's filter decides where its argument is computed.
-                for (_, function) in functions {
-                    let all = Vec::from_iter(function.scalars().into_iter().cloned());
-                    function
-                        .scalars_mut()
-                        .into_iter()
-                        .for_each(|it| *it = self.quiet(&all, it.clone(), inputs));
-                }
+                functions.iter_mut().for_each(|(_, it)| together(it.scalars_mut()));
+                node
+            }
+            Rel::Aggregate { aggregates, .. } => {
+                aggregates.iter_mut().for_each(|(_, it)| together(it.scalars_mut()));
                 node
             }
             Rel::Join { right, on, .. } => {
@@ -44,12 +46,10 @@ impl Guard<'_> {
     }
 
     /// A `value` that does not fail where a row of the `inputs` is small, or any of the values that are `read` with it.
-    fn quiet(&self, read: &[Scalar], value: Scalar, inputs: &[Cells]) -> Scalar {
-        let mut supports = ColumnSet::new();
+    fn quiet(&self, read: &[Scalar], value: Scalar, inputs: &[Supports]) -> Scalar {
+        let mut supports = Set::new();
         for cells in inputs {
-            supports.extend(
-                read.iter().flat_map(|it| self.supports_of_value(cells, it)).chain(cells.row.clone()),
-            );
+            supports.extend(read.iter().flat_map(|it| cells.of_value(it)).chain(cells.presence()));
         }
         if supports.is_empty() || !computes(&value) {
             return value;

@@ -23,6 +23,8 @@ pub struct Status {
     /// Whether nothing is known to be in the way: the scheduler hears from all three parties, they have workers that
     /// reach each other, every probe is answered, and the self-test, if there is one, has passed.
     pub ready: bool,
+    /// What the researcher who asks has spent in 24 hours: under each study, and in self-service.
+    pub spent_bits: Vec<(Option<String>, u64)>,
     /// The number of the party's newest snapshot.
     pub snapshot: u64,
     /// When that was made, in seconds since 1970.
