@@ -9,12 +9,12 @@ So `costs --obstacles` now ranks the causes by their part of the mean, and each 
 Figures are AND gates for each of 75 million rows, from `costs --guarded`, before and after that mechanism. Named queries are in `workload/`.
 The others are probes. A model wrote those, after it had read the planner, so they show that a mechanism works and not how often it is needed.
 
-| over all 325 queries | weighted mean | p95 | worst | geometric mean |
+| over the 325 queries outside `survey` | weighted mean | p95 | worst | geometric mean |
 | --- | --- | --- | --- | --- |
 | `e31de846` | 1,690 | 9,186 | 130,953 | 288 |
 | with [joins within a key](joins-within-a-key.md) | 1,250 | 4,616 | 47,972 | 242 |
 | and the counting sort | 1,140 | 4,286 | 46,655 | 229 |
-| and this page | 917 | 4,206 | 40,399 | 221 |
+| and this page | 870 | 4,206 | 39,222 | 220 |
 
 ## Duplicates that cannot matter
 
@@ -76,6 +76,35 @@ for 4 gates a bit, where the network took one for every two of its 27 layers. Th
 
 A quotient is compared by multiplying, where its rounding cannot change the outcome. That took 9,086 from `high_cost_persistence`, and the mechanisms above another 11,400.
 
+## Pairs without a sort
+
+No key is taken to be unique, so a join of visits with `patients` can still need its pairs. Listing them took two sorts and a network. If both sides lie in one timeline, counts alone give each
+pair its place: one side is repeated where it lies, and fetches the other through one shuffle. The pairs keep the timeline's order, so a window above them needs no sort either.
+
+| probes, with stored orders | before | after |
+| --- | --- | --- |
+| `ROW_NUMBER() = 2` above a join on patient and hospital | 11,805 | 2,519 |
+| `LEAD` above it | 11,971 | 4,950 |
+| the median age at a visit | 9,022 | 5,242 |
+| `ed_charges_by_race` | 10,743 | 6,376 |
+
+## What the survey showed
+
+`workload/survey` was written by a model that had not seen the planner. Its first 200 queries had a weighted mean of 390 when first counted, under the open policy and with three stored orders.
+After the first rule below all 603 had 681, and after the others about 500. Only the first of these is a figure at first sight.
+
+| cause | what is done now | query | before | after |
+| --- | --- | --- | --- | --- |
+| `365.0` and `DATE_PART` hid an integer from every rule | they are compared as integers | `second_antidepressant_within_year`; `older_women_with_fracture` | 3,752; 855 | 37; 49 |
+| i2b2 counts distinct texts that are made of numbers | the numbers are counted | `uti_occurrence_panel` | 5,290 | 464 |
+| one key may have every row, so its totals are wide | only the last key of each 64 rows gets the full width | `hospital_loyalty_index`; `bice_boxerman_continuity` | 25,530; 47,607 | 3,634; 15,381 |
+| a window's deviation took a root in every row | once for each partition | `stays_two_deviations_above_mean` | 96,095 | 6,229 |
+| an `OR` tied three rows together | a test for each term | `long_stay_then_death_or_return` | 26,967 | 3,494 |
+| `COUNT(DISTINCT (a, b))` counted a join's duplicates first | its filter moves below the groups | `men_with_breast_cancer` | 7,221 | 324 |
+| a grand total was a key of the groups | it is joined to them afterwards | `copd_site_share_of_cohort` | 5,303 | 87 |
+
+A sample of one case in many now stands for the cases within it too. That gives up on 18 hospitals times 80 years after four scans, not 160.
+
 ## What failed, or was not built
 
 - **Costing the sort first,** so that a sample of cases could end a hopeless enumeration early. It gained nothing, planned slower, and made one query a tenth dearer.
@@ -85,5 +114,6 @@ A quotient is compared by multiplying, where its rounding cannot change the outc
 
 ## What is left
 
-Pairs are still listed where a group or a window reads wide columns of both rows (`transfers_between_hospitals`, `new_drugs_after_discharge`, `LAG` above a join).
+Pairs are still listed where a group or a window reads wide columns of both rows and a window of days ties them (`transfers_between_hospitals`, `new_drugs_after_discharge`).
+Groups by a piece of a text still have a result of millions of rows, and `SELECT DISTINCT *` sorts.
 A quarter of the queries take more than 0.3 s to plan, as before: every alternative is costed by emitting its gates.

@@ -6,7 +6,8 @@
 //! | the right side has few rows | show each to all left rows | the left side |
 //! | one side is unique on the keys | sort, merge, carry it to the other | both sides |
 //! | only a summary of the matches is wanted | sort, merge, running totals | both sides |
-//! | otherwise | count the matches, and repeat rows that often | a public bound |
+//! | both sides lie in one timeline | count the matches, repeat one side, and fetch the other | a public bound |
+//! | otherwise | the same, with a sort for each step | a public bound |
 
 use trefoil_operators::{Table, Value};
 use trefoil_sql::{ColumnId, ColumnSet, Comparison, Constant, JoinKind, Scalar};

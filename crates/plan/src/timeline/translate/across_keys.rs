@@ -2,6 +2,7 @@
 
 use trefoil_sql::{ColumnId, ColumnSet, Comparison, Rel, Scalar, WindowFunction};
 
+use super::apart::is_fraction;
 use super::groups::{results, taking};
 use super::{Branch, Translator};
 use crate::timeline::logical::duplicates::apart;
@@ -24,6 +25,11 @@ impl Translator<'_, '_> {
         };
         let is_of_keys = matches!(&branches[..], [only] if only.select.rows.is_empty());
         if !self.groups_across_keys && !self.has_key(&branches, &Vec::from_iter(needed & &input.columns())) {
+            return Err(Obstacle::WindowOffKey);
+        }
+        // Outside the timeline, a mean is rounded once for each partition.
+        let is_mean = |(_, function): &(ColumnId, WindowFunction)| matches!(function, WindowFunction::Aggregate(call, _) if is_fraction(call));
+        if functions.iter().any(is_mean) && !self.lowering.may_cross_keys() {
             return Err(Obstacle::WindowOffKey);
         }
         let (row, branch) = match is_of_keys {

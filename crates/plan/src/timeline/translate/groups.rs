@@ -53,7 +53,22 @@ impl Translator<'_, '_> {
         let is_free = branches.iter().all(|branch| {
             branch.columns == branches[0].columns && self.form.free_in(branch.columns.values()).is_empty()
         });
-        if is_free && self.has_key(&branches, keys) { self.group(branches, keys, &[]) } else { Ok(branches) }
+        if is_free && self.has_key(&branches, keys) {
+            return self.group(branches, keys, &[]);
+        }
+        // A union of dates is one set of rows, and a join with it then takes one scan.
+        let is_date = |value: &Scalar| self.form.date_of(value).is_some() || self.form.free(value).is_empty();
+        let has_dates = |branch: &Branch| {
+            branch.columns.values().all(is_date)
+                && !self.has_pairs(branch)
+                && !branch.select.filter.iter().any(Scalar::can_fail)
+        };
+        let as_one = if branches.len() > 1 && branches.iter().all(has_dates) {
+            self.overlaid(&branches)
+        } else {
+            None
+        };
+        Ok(as_one.map_or(branches, |(_, branch)| vec![branch]))
     }
 
     /// The aggregates over all rows of `branches` that have one key. They may read free rows.

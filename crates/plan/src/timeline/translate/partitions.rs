@@ -260,7 +260,7 @@ impl Translator<'_, '_> {
     }
 
     /// Each row of the timeline that is in any of the branches, once. `None` if it may have other values in another.
-    fn overlaid(&mut self, branches: &[Branch]) -> Option<(Overlay, Branch)> {
+    pub(super) fn overlaid(&mut self, branches: &[Branch]) -> Option<(Overlay, Branch)> {
         let parts =
             branches.iter().map(|branch| Some((branch.select.only_row()?, &branch.select.filter[..])));
         let overlay = overlay(&mut self.form, parts.collect::<Option<_>>()?);
