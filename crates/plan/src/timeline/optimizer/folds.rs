@@ -172,11 +172,11 @@ fn enumerate(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Result<Node
     };
     let sample = |o: &mut Optimizer<'_, '_>, cases: &[Case], alike: usize| {
         // The first pays for what all of them have in common.
-        let first = plan(o, &cases[..1])?;
-        o.memo.charge(first)?;
+        plan(o, &cases[..1])?;
         let sample = o.begin_sample(alike);
-        let (cost, _) = o.costed(|o| plan(o, &cases[cases.len() / 2..][..1]))?;
-        o.extrapolate_cost(sample, cost)
+        let middle = plan(o, &cases[cases.len() / 2..][..1])?;
+        let wires = o.memo.value(middle)?.wires();
+        o.extrapolate_wires(sample, &wires)
     };
     let plan_all = |o: &mut Optimizer<'_, '_>, cases: &[Case]| {
         if cases.len() > FEW_CASES {
@@ -186,7 +186,7 @@ fn enumerate(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Result<Node
             o.memo
                 .sampled_cases
                 .insert(rows.clone(), outer.saturating_mul(cases.len()).min(MAX_SAMPLED_CASES));
-            let sampled = o.tentatively(|o| sample(o, cases, o.memo.sampled_cases[&rows]));
+            let sampled = sample(o, cases, o.memo.sampled_cases[&rows]);
             o.memo.sampled_cases.insert(rows, outer);
             sampled?;
         }

@@ -1,6 +1,6 @@
 //! The rows that leave the timeline: where to gather them, and whether many cases of them beat a sort.
 
-use trefoil_gates::{Circuit, Cost, Mark};
+use trefoil_gates::{Circuit, Mark, Wire};
 use trefoil_operators::{Grouping, Table, Value};
 use trefoil_sql::{ColumnId, Scalar};
 
@@ -139,14 +139,13 @@ impl Optimizer<'_, '_> {
     /// Fails if all the cases, each like `case`, would cost more than a sort.
     pub fn extrapolate(&mut self, sample: Sample, case: &Relation) -> Planned<()> {
         let wires = self.memo.table(case)?.wires();
-        let cost = self.memo.circuit().cost_since(sample.mark, &wires);
-        self.extrapolate_cost(sample, cost)
+        self.extrapolate_wires(sample, &wires)
     }
 
-    pub(super) fn extrapolate_cost(&mut self, sample: Sample, cost: Cost) -> Planned<()> {
+    pub(super) fn extrapolate_wires(&mut self, sample: Sample, wires: &[Wire]) -> Planned<()> {
         let rows = self.memo.emitter().timeline(self.path).keys.shape.rows() as u64;
         let c = self.memo.circuit();
-        let gates = cost.products * sample.cases as u64 / rows;
+        let gates = c.cost_since(sample.mark, wires).products * sample.cases as u64 / rows;
         let operations = sample.operations + (c.size() - sample.operations) * sample.cases;
         if gates > GATES_TO_SORT || operations > self.memo.emitted.max_operations {
             return Err(Obstacle::TooExpensive);
