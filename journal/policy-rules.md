@@ -22,7 +22,7 @@ The mean went from 1,993 to 1,632, against 1,222 with no policy. [X1021](bugs/X1
 
 **Side by side.** Commit aa8e3eb0 has both policies, and its tests run both on each query if `POLICY_LOG` names a file. On 326 queries of the workloads and 100,000 of the analysts' encounters, self-service answered 27 more, and the rest alike.
 A study showed less in three: two survival curves and an empty band. The policy had not seen that an index date is fixed by its patient, or that a calendar matches once.
-On 2,185 queries of the old tests, most of them attacks, it failed 81 that had been answered and masked more in 19.
+On 2,185 queries of the old tests, most of them attacks, it failed 81 that had been answered and masked more in 19. On 3,714 generated ones it failed 245, masked more in 17, answered 158 that had failed, and showed more in 11.
 The first runs found three cases in which the new one showed more, all mended: a constant in a union of cells lent its patients to another input's small cell;
 and where a study sees no zeros, one patient could empty a group by `EXCEPT`, and a window's masks showed the partition of a small cell. What it still shows beyond the old:
 

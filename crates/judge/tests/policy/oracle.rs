@@ -288,7 +288,8 @@ fn uneven(schema: &Schema, seed: u64) -> Data {
 
 fn has_the_judge_s_masks(disclosure: Disclosure) {
     let (mut wrong, mut outcomes) = (Vec::new(), [0; 3]);
-    for batch in Vec::from_iter(seeds(110)).chunks(250) {
+    let first = std::env::var("POLICY_SEED").map_or(0, |seed| seed.parse().unwrap());
+    for batch in Vec::from_iter(seeds(110).map(|seed| first + seed)).chunks(250) {
         let mut network = Network::of(disclosure, SCHEMA, |schema| uneven(schema, batch[0]));
         for &seed in batch {
             let (sql, wanted) =

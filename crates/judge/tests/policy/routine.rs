@@ -222,3 +222,39 @@ fn a_refusal_points_at_its_expression() {
         assert_eq!(error.span, Some(marked.find('[').unwrap()..marked.find(']').unwrap() - 1), "{marked}");
     }
 }
+
+#[test]
+fn groups_by_an_omop_concept_fit_in_the_budget() {
+    let schema = Schema::parse(include_str!("../../../../presets/omop/clinical.sql"), 18).unwrap();
+    let options = Options {
+        disclosure: Some(Disclosure::self_service(11)),
+        query_bits: Some(1 << 18),
+        ..Options::default()
+    };
+    let sql = format!("{SUPPRESS} SELECT race_concept_id, COUNT(*) FROM person GROUP BY 1");
+    let plan = trefoil_plan::compile(
+        &schema,
+        &Sizes::new(&schema, vec![1 << 16; schema.tables.len()]),
+        &sql,
+        &options,
+    );
+    assert!(plan.unwrap().charged_bits <= 1 << 16);
+}
+
+#[test]
+fn the_worked_answer_of_the_policy_s_page_is_right() {
+    let ddl = "CREATE TABLE visits (person INT NOT NULL, ward SMALLINT NOT NULL CHECK (ward BETWEEN 1 AND 4), died BOOLEAN NOT NULL);
+               CREATE INDEX ON visits (person);";
+    let wards = [(1, 100, 20), (2, 60, 3), (3, 36, 30), (4, 4, 0)].into_iter();
+    let visits = [wards
+        .flat_map(|(ward, all, dead)| (0..all).map(move |at| format!("{ward}{at},{ward},{}", at < dead)))
+        .collect()];
+    let sql = "SELECT ward, COUNT(*) AS n, COUNT(*) FILTER (WHERE died) AS deaths, ROUND(100 * COUNT(*) / SUM(COUNT(*)) OVER ()) AS share
+               FROM visits GROUP BY 1 ORDER BY n DESC, deaths";
+    for (disclosure, shown) in [
+        (Disclosure::self_service(11), "1 100 20 ?; 2 60 ? ?; 3 36 ? ?"),
+        (Disclosure::approved(11), "1 100 20 50; 2 60 ? 30; 3 36 30 18"),
+    ] {
+        Network::of(disclosure, ddl, |schema| data_of(schema, &visits)).shows(&[(sql, shown)]);
+    }
+}
