@@ -341,11 +341,9 @@ fn a_small_join_leaves_no_large_row_out_beside_one_whose_patients_have_another_t
 #[test]
 fn a_constant_in_two_unions_lends_no_patients_to_a_small_cell() {
     Network::new(Disclosure::approved(11)).shows(&[(
-        &format!(
-            "WITH c AS (SELECT sex, COUNT(*) AS n, SUM(zip3) FILTER (WHERE VICTIM) FROM patients GROUP BY 1),
+        "WITH c AS (SELECT sex, COUNT(*) AS n, SUM(zip3) FILTER (WHERE VICTIM) FROM patients GROUP BY 1),
              t AS (SELECT * FROM c UNION ALL SELECT sex, n, 0 FROM c)
-             SELECT sex, COUNT(*) FROM (SELECT * FROM t UNION SELECT * FROM t) AS u GROUP BY 1 ORDER BY 1"
-        ),
+             SELECT sex, COUNT(*) FROM (SELECT * FROM t UNION SELECT * FROM t) AS u GROUP BY 1 ORDER BY 1",
         "F 2; M ?",
     )]);
 }
