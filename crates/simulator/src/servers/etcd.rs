@@ -1,57 +1,79 @@
-//! The JSON gateway of an etcd member. A party's members share one disk, which makes them linearizable.
+//! The gRPC calls of an etcd member. A party's members share one disk, which makes them linearizable.
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
-use serde_json::{Value, json};
+use prost::Message;
+use trefoil_store::catalog::etcd_messages::{
+    Call, Compaction, Equality, Expected, Header, Operation, Pair, Range, RangeReply, Status, StatusReply,
+    Transaction, TransactionReply,
+};
 
 use super::{Contents, Request, Response};
 
+/// A status of gRPC, and its message.
+type Refusal = (u8, &'static str);
+
+const NO_SPACE: Refusal = (8, "etcdserver: mvcc: database space exceeded");
+const COMPACTED: Refusal = (11, "etcdserver: mvcc: required revision has been compacted");
+/// Older ones are compacted by the server itself.
+const KEPT_REVISIONS: i64 = 1000;
+
 pub fn handle(request: &Request, contents: &mut Contents) -> Response {
-    let body: Value = serde_json::from_slice(&request.body).expect("a request is JSON");
-    let reply = match request.url.path() {
-        "/v3/kv/range" => range(&body, contents),
-        "/v3/kv/txn" if contents.is_full => return Response::new(429, "database space exceeded"),
-        "/v3/kv/txn" => json!({ "succeeded": transact(&body, contents) }),
-        // No old revision is kept, so there is never one to compact.
-        "/v3/maintenance/status" => json!({ "header": {} }),
+    match request.url.path() {
+        Range::METHOD => answer(request, |call| range(call, contents)),
+        Transaction::METHOD => answer(request, |call| transact(call, contents)),
+        Status::METHOD => answer(request, |Status {}| Ok(StatusReply::default())),
+        Compaction::METHOD => answer(request, |Compaction { .. }| Ok(())),
         other => unimplemented!("{other} in etcd"),
-    };
-    Response::new(200, reply.to_string())
-}
-
-fn bytes(field: &Value) -> Option<Vec<u8>> {
-    STANDARD.decode(field.as_str()?).ok()
-}
-
-fn text(field: &Value) -> Option<String> {
-    String::from_utf8(bytes(field)?).ok()
-}
-
-fn range(request: &Value, contents: &Contents) -> Value {
-    let first = text(&request["key"]).expect("a range has a key");
-    let end = text(&request["range_end"]).unwrap_or_else(|| format!("{first}\0"));
-    let mut found = contents.values.range(first..end);
-    let page = found.by_ref().take(request["limit"].as_u64().map_or(usize::MAX, |limit| limit as usize));
-    let pairs: Value = page
-        .map(|(key, value)| json!({ "key": STANDARD.encode(key), "value": STANDARD.encode(value) }))
-        .collect();
-    json!({ "kvs": pairs, "more": found.next().is_some() })
-}
-
-fn transact(request: &Value, contents: &mut Contents) -> bool {
-    let items = |name: &str| request[name].as_array().into_iter().flatten();
-    let key = |item: &Value| text(&item["key"]).expect("it names a key");
-    let holds = |test: &Value| {
-        contents.values.get(&key(test)).map(|value| &**value) == bytes(&test["value"]).as_deref()
-    };
-    if !items("compare").all(holds) {
-        return false;
     }
-    for operation in items("success") {
-        match bytes(&operation["request_put"]["value"]) {
-            Some(value) => contents.values.insert(key(&operation["request_put"]), value.into()),
-            None => contents.values.remove(&key(&operation["request_delete_range"])),
-        };
+}
+
+fn answer<C: Call + Default>(
+    request: &Request,
+    run: impl FnOnce(C) -> Result<C::Reply, Refusal>,
+) -> Response {
+    let call = C::decode(&request.body[5..]).expect("a message follows its flag and its length");
+    let ((status, message), body) = match run(call).map(|reply| reply.encode_to_vec()) {
+        Ok(reply) => ((0, "OK"), [&[0][..], &(reply.len() as u32).to_be_bytes(), &reply].concat()),
+        Err(refusal) => (refusal, Vec::new()),
+    };
+    Response { status: 200, headers: format!("grpc-status: {status}\r\ngrpc-message: {message}\r\n"), body }
+}
+
+/// Only the first of several pages makes a revision, since nothing else is ever read again.
+fn range(
+    Range { key, range_end, limit, mut revision }: Range,
+    contents: &mut Contents,
+) -> Result<RangeReply, Refusal> {
+    let values =
+        if revision == 0 { &contents.values } else { contents.revisions.get(&revision).ok_or(COMPACTED)? };
+    let end = if range_end.is_empty() { format!("{key}\0") } else { range_end };
+    let found = values.range(key..end);
+    let page = found.clone().take(if limit == 0 { usize::MAX } else { limit as usize });
+    let pairs =
+        Vec::from_iter(page.map(|(key, value)| Pair { key: key.clone().into(), value: value.to_vec() }));
+    let more = found.clone().nth(pairs.len()).is_some();
+    if more && revision == 0 {
+        let found = found.map(|(key, value)| (key.clone(), value.clone())).collect();
+        revision = contents.revisions.keys().next_back().unwrap_or(&0) + 1;
+        contents.revisions.insert(revision, found);
+        contents.revisions.remove(&(revision - KEPT_REVISIONS));
     }
-    true
+    Ok(RangeReply { header: Header { revision }, pairs, more })
+}
+
+fn transact(
+    Transaction { compare, success }: Transaction,
+    contents: &mut Contents,
+) -> Result<TransactionReply, Refusal> {
+    if contents.is_full {
+        return Err(NO_SPACE);
+    }
+    let succeeded = compare.iter().all(|Equality { key, expected, .. }| match expected {
+        Some(Expected::Value(value)) => contents.values.get(key).is_some_and(|found| **found == **value),
+        _ => !contents.values.contains_key(key),
+    });
+    for Operation { put, delete } in success.into_iter().filter(|_| succeeded) {
+        contents.values.extend(put.map(|put| (put.key, put.value.into())));
+        delete.map(|key| contents.values.remove(&key));
+    }
+    Ok(TransactionReply { succeeded })
 }

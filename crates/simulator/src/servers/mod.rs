@@ -4,23 +4,37 @@ pub mod etcd;
 pub mod s3;
 
 use std::collections::BTreeMap;
-use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::io;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
+use anyhow::Result;
+use http_body_util::{BodyExt, Full};
+use hyper::body::{Bytes, Incoming};
+use hyper::server::conn::{http1, http2};
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
+use tokio::net::TcpListener;
 use url::Url;
 
 pub const PORT: u16 = 80;
 
 /// What a server keeps. It outlasts the server's process, and every write is durable at once.
 pub type Disk = Arc<Mutex<Contents>>;
-/// How a server answers.
-pub type Handler = fn(&Request, &mut Contents) -> Response;
+type Values = BTreeMap<String, Arc<[u8]>>;
+
+#[derive(Clone, Copy)]
+pub enum Server {
+    S3,
+    Etcd,
+}
 
 #[derive(Clone, Default)]
 pub struct Contents {
-    pub values: BTreeMap<String, Arc<[u8]>>,
+    pub values: Values,
+    /// The old revisions at which an etcd can still be read.
+    revisions: BTreeMap<i64, Values>,
     /// Whether the server refuses to store more.
     pub is_full: bool,
 }
@@ -45,43 +59,42 @@ impl Response {
     }
 }
 
-/// Serves HTTP for ever.
-pub fn serve(disk: Disk, handle: Handler) -> io::Result<()> {
-    for connection in TcpListener::bind((Ipv4Addr::UNSPECIFIED, PORT))?.incoming() {
-        let (connection, disk) = (connection?, disk.clone());
-        std::thread::spawn(move || converse(&connection, &disk, handle));
-    }
-    Ok(())
-}
-
-fn converse(mut connection: &TcpStream, disk: &Disk, handle: Handler) -> io::Result<()> {
-    let mut reader = BufReader::new(connection);
+/// Serves for ever.
+#[tokio::main(flavor = "current_thread")]
+pub async fn serve(disk: Disk, server: Server) -> io::Result<()> {
+    let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, PORT)).await?;
     loop {
-        let request = read_request(&mut reader)?;
-        let Response { status, headers, body } = handle(&request, &mut disk.lock());
-        let head = format!("HTTP/1.1 {status} \r\n{headers}content-length: {}\r\n\r\n", body.len());
-        connection
-            .write_all(&[head.as_bytes(), if request.method == "HEAD" { &[] } else { &body }].concat())?;
+        let (connection, disk) = (TokioIo::new(listener.accept().await?.0), disk.clone());
+        let service = service_fn(move |request| answer(request, disk.clone(), server));
+        match server {
+            Server::S3 => {
+                tokio::spawn(http1::Builder::new().half_close(true).serve_connection(connection, service))
+            }
+            Server::Etcd => {
+                tokio::spawn(http2::Builder::new(TokioExecutor::new()).serve_connection(connection, service))
+            }
+        };
     }
 }
 
-fn read_request(reader: &mut BufReader<&TcpStream>) -> io::Result<Request> {
-    let mut head = Vec::new();
-    while !head.ends_with(b"\r\n\r\n") {
-        if reader.read_until(b'\n', &mut head)? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-    }
-    let mut headers = [httparse::EMPTY_HEADER; 32];
-    let mut parsed = httparse::Request::new(&mut headers);
-    parsed.parse(&head).map_err(io::Error::other)?;
-    let header = |name: &str| {
-        let found = parsed.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name))?;
-        String::from_utf8(found.value.into()).ok()
+async fn answer(
+    request: hyper::Request<Incoming>,
+    disk: Disk,
+    server: Server,
+) -> Result<hyper::Response<Full<Bytes>>> {
+    let request = Request {
+        method: request.method().to_string(),
+        url: Url::parse("http://server")?.join(&request.uri().to_string())?,
+        range: request.headers().get("range").and_then(|range| range.to_str().ok()).map(str::to_owned),
+        body: request.collect().await?.to_bytes().into(),
     };
-    let mut body = vec![0; header("content-length").and_then(|length| length.parse().ok()).unwrap_or(0)];
-    reader.read_exact(&mut body)?;
-    let url =
-        Url::parse(&format!("http://server{}", parsed.path.unwrap_or("/"))).map_err(io::Error::other)?;
-    Ok(Request { method: parsed.method.unwrap_or_default().into(), url, range: header("range"), body })
+    let Response { status, headers, body } = match server {
+        Server::S3 => s3::handle(&request, &mut disk.lock()),
+        Server::Etcd => etcd::handle(&request, &mut disk.lock()),
+    };
+    let mut response = hyper::Response::builder().status(status).header("content-length", body.len());
+    for (name, value) in headers.lines().filter_map(|line| line.split_once(": ")) {
+        response = response.header(name, value);
+    }
+    Ok(response.body(body.into())?)
 }

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use checked::Checked;
 pub use election::Term;
 
+pub use self::etcd::messages as etcd_messages;
 use crate::StoreError;
 
 /// A write is one transaction of etcd, which takes 1.5 MiB and 128 values.

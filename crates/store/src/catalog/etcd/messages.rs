@@ -80,15 +80,15 @@ pub struct TransactionReply {
 #[derive(Message)]
 pub struct Equality {
     #[prost(int32, tag = 2)]
-    target: i32,
+    pub target: i32,
     #[prost(string, tag = 3)]
-    key: String,
+    pub key: String,
     #[prost(oneof = "Expected", tags = "4, 7")]
-    expected: Option<Expected>,
+    pub expected: Option<Expected>,
 }
 
 #[derive(Oneof)]
-enum Expected {
+pub enum Expected {
     #[prost(int64, tag = 4)]
     Version(i64),
     #[prost(bytes, tag = 7)]
@@ -110,18 +110,18 @@ impl From<&super::Cell<'_>> for Equality {
 #[derive(Message)]
 pub struct Operation {
     #[prost(message, tag = 2)]
-    put: Option<Put>,
+    pub put: Option<Put>,
     /// A message whose only field is the key.
     #[prost(message, tag = 3)]
-    delete: Option<String>,
+    pub delete: Option<String>,
 }
 
 #[derive(Message)]
-struct Put {
+pub struct Put {
     #[prost(string, tag = 1)]
-    key: String,
+    pub key: String,
     #[prost(bytes, tag = 2)]
-    value: Vec<u8>,
+    pub value: Vec<u8>,
 }
 
 impl From<&super::Cell<'_>> for Operation {

@@ -1,7 +1,7 @@
 //! A catalog in etcd, through gRPC. Its JSON gateway would hide the name in a client's certificate.
 
 mod grpc;
-mod messages;
+pub mod messages;
 
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering};
 use std::time::Duration;
