@@ -29,7 +29,6 @@ async fn a_folder_is_a_store() {
 }
 
 #[tokio::test]
-#[ignore = "needs SeaweedFS"]
 async fn s3_is_a_store() {
     let (folder, servers) = (TempDir::new().unwrap(), servers());
     let _server = Server::start(servers.s3(folder.path()));
@@ -60,7 +59,6 @@ async fn lose_the_first_body(listener: tokio::net::TcpListener, server: &str) ->
 }
 
 #[tokio::test]
-#[ignore = "needs SeaweedFS"]
 async fn a_write_that_is_broken_off_does_not_empty_what_its_second_copy_has_stored() {
     let (folder, servers) = (TempDir::new().unwrap(), servers());
     let (_server, location) = (Server::start(servers.s3(folder.path())), servers.store());
@@ -84,7 +82,6 @@ async fn sqlite_is_a_catalog() {
 }
 
 #[tokio::test]
-#[ignore = "needs etcd"]
 async fn etcd_is_a_catalog_even_with_a_member_down() {
     let (folder, servers) = (TempDir::new().unwrap(), servers());
     let _members = [1, 2].map(|member| Server::start(servers.etcd(member, folder.path())));
@@ -94,7 +91,6 @@ async fn etcd_is_a_catalog_even_with_a_member_down() {
 }
 
 #[tokio::test]
-#[ignore = "needs etcd"]
 async fn etcd_that_is_full_of_old_values_recovers_and_stays_small() {
     let (folder, servers) = (TempDir::new().unwrap(), servers());
     let _members = [0, 1, 2].map(|member| small_etcd(&servers, member, &folder));
@@ -114,7 +110,6 @@ async fn etcd_that_is_full_of_old_values_recovers_and_stays_small() {
 }
 
 #[tokio::test]
-#[ignore = "needs etcd"]
 async fn a_full_etcd_recovers_while_a_member_is_down() {
     let (folder, servers) = (TempDir::new().unwrap(), servers());
     let _members = [1, 2].map(|member| small_etcd(&servers, member, &folder));
@@ -132,7 +127,6 @@ fn small_etcd(servers: &Servers, member: usize, folder: &TempDir) -> Server {
 }
 
 #[tokio::test]
-#[ignore = "needs etcd"]
 async fn a_listing_of_etcd_is_of_one_moment_and_takes_large_values() {
     let (folder, servers) = (TempDir::new().unwrap(), servers());
     let _members = [0, 1].map(|member| Server::start(servers.etcd(member, folder.path())));
@@ -160,7 +154,6 @@ async fn a_listing_of_etcd_is_of_one_moment_and_takes_large_values() {
 
 /// The variables that name the certificates belong to a process, so the test runs itself as a child.
 #[tokio::test]
-#[ignore = "needs etcd, etcdctl and openssl"]
 async fn etcd_may_know_its_clients_by_certificate_and_have_one_for_servers_only() {
     const CATALOG: &str = "TREFOIL_TEST_CATALOG";
     if let Ok(location) = std::env::var(CATALOG) {

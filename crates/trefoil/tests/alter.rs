@@ -1,11 +1,9 @@
 //! Changes of the schema, against real processes.
 
-mod support;
-
 use std::fs;
 use std::path::Path;
 
-use support::{Ended, Network};
+use crate::support::{Ended, Network};
 
 const SCHEMA: &str = "
     CREATE TABLE p (
@@ -51,7 +49,7 @@ fn a_new_network_file_relabels_nothing() {
         Ended::of(&mut network.dev("up")).succeeds();
         assert_eq!(ask(&network, &[BY_TYPE]).succeeds(), AS_UPLOADED, "with {to}");
         let status = || Ended::of(&mut network.client("status", "researcher")).stdout;
-        support::eventually(|| !status().contains("The data follows once"));
+        crate::support::eventually(|| !status().contains("The data follows once"));
         assert_eq!(status().contains("stored rows may hold 'DC'"), to.is_empty());
         assert_eq!(ask(&network, &[BY_TYPE]).succeeds(), AS_UPLOADED, "with {to}");
     }

@@ -1,8 +1,6 @@
 //! The rows of "When things break" in `docs/operators.md`, and the other guides' procedures, with real processes and
 //! a log of 130 snapshots. Those of links and of a full disk are in `links.rs`, and that of S3 in `services.rs`.
 
-mod support;
-
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
@@ -13,12 +11,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, UNIX_EPOCH};
 
+use crate::support::aged::*;
+use crate::support::eventually;
+use crate::support::link::{Link, Quality};
+use crate::support::relays::{Relays, endpoint_of, work_message};
+use crate::support::site::{COUNT, Site, stop};
 use rustix::process::Signal;
-use support::aged::*;
-use support::eventually;
-use support::link::{Link, Quality};
-use support::relays::{Relays, endpoint_of, work_message};
-use support::site::{COUNT, Site, stop};
 use trefoil_client::upload::Acknowledgment;
 use trefoil_protocol::work::{Command, Source, WorkerEvent};
 use trefoil_store::upload::Failure;

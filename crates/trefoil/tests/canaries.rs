@@ -1,14 +1,12 @@
 //! No row, share or key shows in a log, a metric, a status or an error, with logging at its most talkative.
 
-mod support;
-
 use std::collections::HashSet;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 
-use support::{Ended, Network};
+use crate::support::{Ended, Network};
 
 /// So many bytes of a secret in a row count as a leak.
 const WINDOW: usize = 12;

@@ -1,9 +1,7 @@
 //! The command line, against real processes.
 
-mod support;
-
+use crate::support::{Ended, Network, trefoil};
 use serde_json::Value;
-use support::{Ended, Network, trefoil};
 
 const COUNT: &str = "SELECT COUNT(*) AS n FROM visits";
 
@@ -83,6 +81,6 @@ fn timelines_are_merged_anew_on_request_and_when_all_copies_are_lost() {
         std::fs::remove_dir_all(network.path().join(format!("party-{party}/store/timelines"))).unwrap();
     }
     Ended::of(&mut network.dev("up")).succeeds();
-    support::eventually(|| Ended::of(&mut network.client("status", "researcher")).code == Some(0));
+    crate::support::eventually(|| Ended::of(&mut network.client("status", "researcher")).code == Some(0));
     assert_eq!(query(&network, COUNT).succeeds(), "n\n4\n");
 }

@@ -1,12 +1,10 @@
 //! `trefoil console`, in a real Chromium. `scripts/test` installs it.
 
-mod support;
-
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
+use crate::support::{Ended, Network, trefoil};
 use rustix::process::{Pid, Signal, kill_process};
-use support::{Ended, Network, trefoil};
 
 #[test]
 fn a_researcher_builds_a_cohort_and_writes_sql() {

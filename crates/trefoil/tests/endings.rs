@@ -1,13 +1,11 @@
 //! How the program's processes end, and what must not end them.
 
-mod support;
-
 use std::fs::{self, File};
 use std::net::TcpListener;
 use std::process::Child;
 
+use crate::support::{Ended, Network, eventually, trefoil};
 use rustix::process::{Pid, Signal, kill_process};
-use support::{Ended, Network, eventually, trefoil};
 
 /// It is killed when the test ends.
 struct Node(Child);

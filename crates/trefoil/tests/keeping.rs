@@ -1,11 +1,9 @@
 //! Retained snapshots and detached queries, against real processes.
 
-mod support;
-
 use std::path::Path;
 use std::process::Command;
 
-use support::{Ended, Network, eventually};
+use crate::support::{Ended, Network, eventually};
 
 const COUNT: &str = "SELECT COUNT(*) AS n FROM visits";
 

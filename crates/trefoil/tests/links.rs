@@ -2,14 +2,12 @@
 //!
 //! Each test runs itself again in namespaces of its own, where it may filter packets and mount a small disk.
 
-mod support;
-
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 
+use crate::support::{Ended, Network, eventually};
 use serde_json::Value;
-use support::{Ended, Network, eventually};
 
 const INSIDE: &str = "TREFOIL_TEST_IN_NAMESPACE";
 const COUNT: &str = "SELECT COUNT(DISTINCT person) AS n FROM visits";
@@ -239,7 +237,7 @@ fn a_full_disk_refuses_uploads_and_shows_in_status_while_queries_go_on() {
 
 #[test]
 fn a_long_log_outlasts_dead_links_and_a_full_disk() {
-    use support::aged::*;
+    use crate::support::aged::*;
 
     if !is_inside() {
         return;
@@ -279,7 +277,7 @@ fn a_long_log_outlasts_dead_links_and_a_full_disk() {
 
 #[test]
 fn a_long_log_outlasts_lossy_and_slow_links_between_workers() {
-    use support::aged::*;
+    use crate::support::aged::*;
 
     if !is_inside() {
         return;
@@ -296,7 +294,7 @@ fn a_long_log_outlasts_lossy_and_slow_links_between_workers() {
         impair(port);
         let is_named = |line: &str| line.contains("The link between") && line.contains(&format!(":{port}"));
         eventually(|| once(&site, "status --profile eve").stdout.lines().any(is_named));
-        once(&site, &format!("{} ada", support::site::COUNT)).succeeds();
+        once(&site, &format!("{} ada", crate::support::site::COUNT)).succeeds();
         assert_recovered(&site, NIGHTS + done + 1);
         heal();
     }

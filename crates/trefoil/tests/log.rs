@@ -1,13 +1,11 @@
 //! Catalogs that go back in time, and forks, with the real binary.
 
-mod support;
-
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use support::aged::{CLIENTS, OPEN, assert_recovered, offline, shell, start_all, upload};
-use support::site::{COUNT, Site, stop};
-use support::{Ended, Network, eventually, trefoil};
+use crate::support::aged::{CLIENTS, OPEN, assert_recovered, offline, shell, start_all, upload};
+use crate::support::site::{COUNT, Site, stop};
+use crate::support::{Ended, Network, eventually, trefoil};
 use trefoil_node::{Config, Duty};
 use trefoil_store::{Entry, Snapshot, catalog, decode, encode};
 
@@ -125,7 +123,6 @@ async fn embedded_catalogs_that_are_restored_under_running_coordinators_lose_not
 }
 
 #[tokio::test]
-#[ignore = "needs etcd and SeaweedFS"]
 async fn etcds_that_are_restored_under_running_coordinators_lose_nothing() {
     restored_catalogs_lose_nothing(Network::loaded(&["--etcd-and-s3", "--standby"])).await;
 }

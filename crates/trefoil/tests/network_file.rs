@@ -1,8 +1,6 @@
 //! Party 0 is corrupt, and drafts the network file. The other two take only the steps of `docs/operators.md`.
 
-mod support;
-
-use support::site::{DRAFT, Site};
+use crate::support::site::{DRAFT, Site};
 
 const ENTRIES: &str = "party-0 party-1 party-2";
 

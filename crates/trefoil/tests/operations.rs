@@ -1,15 +1,13 @@
 //! What an operator sees of a real local network, and its drain under load.
 
-mod support;
-
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use crate::support::{Ended, Network, eventually};
 use serde_json::Value;
-use support::{Ended, Network, eventually};
 
 const COUNT: &str = "SELECT COUNT(DISTINCT person) AS n FROM visits";
 const ALERTS: &str = include_str!("../../../deploy/prometheus/alerts.yml");
@@ -98,7 +96,7 @@ fn draining_fails_no_query() {
     let (network, over, answers) = (watched(), AtomicBool::new(false), AtomicUsize::new(0));
     let drain = |party: usize, node: &str| {
         let config = network.path().join(format!("party-{party}/config/{node}.toml"));
-        Ended::of(support::trefoil().args(["drain", "--config"]).arg(config)).succeeds();
+        Ended::of(crate::support::trefoil().args(["drain", "--config"]).arg(config)).succeeds();
         assert!(log(&network, party, node).iter().any(|line| line["message"] == "drained"));
         // The network goes on without it.
         let before = answers.load(Ordering::Relaxed);

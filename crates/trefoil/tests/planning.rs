@@ -2,13 +2,11 @@
 
 #![cfg(target_os = "linux")]
 
-mod support;
-
 use std::process::{Child, Stdio};
 
+use crate::support::{Ended, Network, SCHEMA, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use support::{Ended, Network, SCHEMA, eventually};
 use trefoil_sandbox::planning::Describe;
 use trefoil_sandbox::{self as sandbox, Limits, Stopped};
 use trefoil_schema::Schema;
@@ -187,7 +185,7 @@ fn a_new_coordinator_plans_its_detached_queries_in_turn() {
     network.kill(|node| node["party"] == 1 && node["role"] == "coordinator");
     let (settings, log) =
         (network.path().join("party-1/config/coordinator-0.toml"), network.write("log", ""));
-    let mut start = support::trefoil();
+    let mut start = crate::support::trefoil();
     start.args(["node", "--config"]).arg(settings).stderr(std::fs::File::create(&log).unwrap());
     let coordinator = Client(start.spawn().unwrap());
     let opened = || std::fs::read_to_string(&log).unwrap().matches("class=Query(\"researcher").count();

@@ -1,11 +1,9 @@
 //! Real PostgreSQL clients, through `trefoil proxy`. `scripts/test` installs them.
 
-mod support;
-
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 
-use support::{Ended, Network};
+use crate::support::{Ended, Network};
 
 const PASSWORD: &str = "open sesame";
 
@@ -463,7 +461,7 @@ fn a_change_of_views_that_waits_holds_up_no_other_connection() {
     };
     let waiting = ["a", "b", "c"].map(create);
     let is_waiter = |line: &&str| line.contains("->") && line.contains(&format!(" {} ", proxy.process.id()));
-    support::eventually(|| {
+    crate::support::eventually(|| {
         std::fs::read_to_string("/proc/locks").unwrap().lines().filter(is_waiter).count() == 3
     });
     proxy.psql("SHOW timezone").succeeds();

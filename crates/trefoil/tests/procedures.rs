@@ -1,8 +1,6 @@
 //! The procedures of `docs/operators.md` for keys and files, and the slips that people make in them.
 
-mod support;
-
-use support::site::{COUNT, DRAFT, Site};
+use crate::support::site::{COUNT, DRAFT, Site};
 
 const ENTRIES: &str = "party-0 party-1 party-2";
 const UPLOAD: &str = "upload --profile 1 --work-dir work --batch first visits=visits.csv";
@@ -86,7 +84,7 @@ fn a_bad_line_hides_no_revocation_and_is_named() {
     false_line.replace_range(at..=at, if &false_line[at..=at] == "0" { "1" } else { "0" });
     site.write("revoked-1", &false_line);
     site.ok(&format!("party revoke --keys keys-1 --revoked revoked-1 {key}"));
-    support::eventually(|| {
+    crate::support::eventually(|| {
         let statuses = site.command("status --profile ada --json").output().unwrap().stdout;
         let statuses: serde_json::Value = serde_json::from_slice(&statuses).unwrap();
         statuses[2]["revoked_keys"] == serde_json::json!([0, 1, 0])

@@ -3,18 +3,16 @@
 
 #[path = "../../ingest/tests/timeline/evolution.rs"]
 mod evolution;
-mod support;
-
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use crate::support::{Ended, Network};
 use evolution::{Evolution, Row, random_row, values_under};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
-use support::{Ended, Network};
 use trefoil_schema::{Column, Datum, Definition, Schema, Table, Type, calendar};
 
 const CHANGES: usize = 50;

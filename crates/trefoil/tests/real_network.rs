@@ -1,12 +1,10 @@
 //! Sets up a network by the steps of `docs/operators.md`, with the real binary, and then works it.
 
-mod support;
-
 use std::fs;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use support::site::{COUNT, Site, stop};
+use crate::support::site::{COUNT, Site, stop};
 
 const OPEN: &str = "--min-cell 0";
 
@@ -53,7 +51,7 @@ fn a_party_replaces_its_root_while_queries_go_on(site: &mut Site) {
             for role in ["coordinator", "worker"] {
                 site.start(party, role);
                 // Once, and with no second try after exit 3.
-                support::Ended::of(&mut site.command(&format!("{COUNT} {asker}"))).succeeds();
+                crate::support::Ended::of(&mut site.command(&format!("{COUNT} {asker}"))).succeeds();
             }
         }
     };
@@ -167,7 +165,7 @@ fn a_query_outlasts_an_old_disk_at_each_party_in_turn(site: &mut Site) {
                 "rm -r catalog-# store-#; mv old-catalog-# catalog-#; mv old-store-# store-#",
             );
         }
-        support::eventually(|| {
+        crate::support::eventually(|| {
             let (code, report) = site.run("audit --profile eve --researcher recent");
             code == 0
                 && report.contains("FROM visits")

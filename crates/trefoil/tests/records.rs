@@ -1,11 +1,9 @@
 //! What a researcher or a steward has been told outlasts lost disks and restarts, and the audit tells it truly.
 
-mod support;
-
 use std::fs;
 use std::process::Command;
 
-use support::{Ended, Network, eventually};
+use crate::support::{Ended, Network, eventually};
 
 const COUNT: &str = "SELECT COUNT(*) AS n FROM visits";
 const MOST: &str = "SELECT MAX(cost) AS most FROM visits";
@@ -136,7 +134,8 @@ fn a_hold_comes_back_to_two_parties_that_must_repair_its_timeline() {
     offline(&network, &[0, 2], BACK_UP);
     run(&network, "researcher", "snapshots keep", &["2"]).succeeds();
     // A later snapshot that moves no share, so that none is lost with the two disks.
-    let ddl = format!("{} CREATE TABLE notes (n SMALLINT); INSERT INTO notes VALUES (1);", support::SCHEMA);
+    let ddl =
+        format!("{} CREATE TABLE notes (n SMALLINT); INSERT INTO notes VALUES (1);", crate::support::SCHEMA);
     Ended::of(network.dev("alter").arg("--schema").arg(network.write("schema.sql", &ddl))).succeeds();
     run(&network, "researcher", "snapshots release", &["3"]).succeeds();
     let lose_one = "for folder in store/timelines/*; do for object in $folder/*; do

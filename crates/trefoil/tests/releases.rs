@@ -1,14 +1,12 @@
 //! What a release stored opens, whole, in this one. `releases/make` wrote each archive with that release's program.
 
-mod support;
-
 use std::fs::File;
 use std::time::UNIX_EPOCH;
 
+use crate::support::Ended;
+use crate::support::aged::{await_status, shell, start_all};
+use crate::support::site::Site;
 use serde_json::Value;
-use support::Ended;
-use support::aged::{await_status, shell, start_all};
-use support::site::Site;
 
 const POLICY: &str = "--steward sam.application --day-bits 1000 --query-bits 1000";
 const WARDS: &str = "query --format csv --file wards.sql --profile";

@@ -1,13 +1,11 @@
 //! Stores that are lost, restored or mixed up, and the ways out that `docs/operators.md` gives for each.
 
-mod support;
-
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use support::site::{COUNT, Site, stop};
-use support::{Ended, eventually};
+use crate::support::site::{COUNT, Site, stop};
+use crate::support::{Ended, eventually};
 
 const NODES: [&str; 6] =
     ["coordinator-0", "coordinator-1", "coordinator-2", "worker-0", "worker-1", "worker-2"];

@@ -1,21 +1,18 @@
 //! A network whose catalogs are in etcd and whose shares are in S3.
 
-mod support;
-
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Stdio;
 use std::sync::{Arc, Mutex};
 use std::{fs, thread};
 
-use support::aged::*;
-use support::link::{Link, Quality};
-use support::site::{COUNT, Site, stop};
-use support::{Ended, Network, eventually};
+use crate::support::aged::*;
+use crate::support::link::{Link, Quality};
+use crate::support::site::{COUNT, Site, stop};
+use crate::support::{Ended, Network, eventually};
 use trefoil_store::Servers;
 
 #[test]
-#[ignore = "needs etcd and SeaweedFS"]
 fn acknowledged_batches_outlive_every_process() {
     let network = Network::loaded(&["--etcd-and-s3", "--standby"]);
     Ended::of(&mut network.dev("down")).succeeds();
@@ -106,7 +103,6 @@ fn aged_with_lossy_s3() -> (Site, Arc<Mutex<Loss>>) {
 }
 
 #[test]
-#[ignore = "needs SeaweedFS"]
 fn an_s3_server_loses_one_request() {
     let (mut site, loss) = aged_with_lossy_s3();
     *loss.lock().unwrap() = Loss::Due("GET /shares/log-pages/");
@@ -125,7 +121,6 @@ fn an_s3_server_loses_one_request() {
 }
 
 #[test]
-#[ignore = "needs SeaweedFS"]
 fn an_s3_server_loses_a_large_write() {
     let (site, loss) = aged_with_lossy_s3();
     site.write("visits.csv", &format!("person\n{}", "7\n".repeat(600_000)));
@@ -136,7 +131,6 @@ fn an_s3_server_loses_a_large_write() {
 }
 
 #[test]
-#[ignore = "needs SeaweedFS"]
 fn an_s3_server_loses_a_deletion() {
     let (site, loss) = aged_with_lossy_s3();
     let settings: trefoil_node::Config = toml::from_str(&site.read("coordinator-1")).unwrap();
@@ -156,7 +150,6 @@ fn an_s3_server_loses_a_deletion() {
 }
 
 #[test]
-#[ignore = "needs SeaweedFS"]
 fn a_worker_s_or_a_coordinator_s_link_to_the_store_is_dead_or_slow() {
     let (mut site, standbys) = aged();
     let ((store, server), standby) = (start_s3(&mut site), make_standby(&site, 1, standbys[1]));
@@ -185,7 +178,6 @@ fn a_worker_s_or_a_coordinator_s_link_to_the_store_is_dead_or_slow() {
 }
 
 #[test]
-#[ignore = "needs etcd"]
 fn a_coordinator_s_link_to_the_catalog_is_dead_or_slow() {
     let (mut site, standbys) = aged();
     let (servers, standby) =

@@ -1,10 +1,8 @@
 //! Self-service, approvals, budgets and release, against real processes.
 
-mod support;
-
 use std::time::Duration;
 
-use support::{Ended, Network, SCHEMA, eventually};
+use crate::support::{Ended, Network, SCHEMA, eventually};
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest, SignedTicket};
 use trefoil_wire::{Service, rpc};
 

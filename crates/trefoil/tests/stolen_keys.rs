@@ -1,10 +1,8 @@
 //! Rehearses the remedy in `docs/stolen-keys.md` for each kind of key, with the real binary.
 
-mod support;
-
+use crate::support::site::{COUNT, Site, stop};
+use crate::support::{Ended, eventually};
 use serde_json::Value;
-use support::site::{COUNT, Site, stop};
-use support::{Ended, eventually};
 
 const OPEN: &str = "--min-cell 0";
 const CLIENTS: [(&str, &str); 3] = [("hospital", "1"), ("researcher", "ada"), ("auditor", "eve")];
@@ -209,7 +207,7 @@ fn a_stolen_root_opens_nothing_once_retired() {
     site.ok(&format!(
         "party init --party 1 {addresses} --keys thiefs-keys --replaces stolen-keys --out false"
     ));
-    site.ok(&format!("{} --replaces network --out draft party-0 false party-2", support::site::DRAFT));
+    site.ok(&format!("{} --replaces network --out draft party-0 false party-2", crate::support::site::DRAFT));
     site.expect(&site.review("keys-2", "draft"), 2, "party 1's entry");
     site.expect(
         "enrol finish --key 1.key --network old-network --out x from-0 from-1 from-2",

@@ -1,12 +1,10 @@
 //! What an upload's exit code says is true, against real processes.
 
-mod support;
-
 use std::fs::File;
 use std::io::Write;
 use std::process::Stdio;
 
-use support::{Ended, Network};
+use crate::support::{Ended, Network};
 
 const SCHEMA: &str = "CREATE TABLE t (id BIGINT NOT NULL, day DATE, code VARCHAR(3) CHECK (code IN ('b', 'c')), note VARCHAR(9));";
 const ROWS: &str = "id,day,code,note\n-1,2020-01-01,c,é x\n2,,,\n3,2021-02-03,b,\"\"\n";
@@ -101,7 +99,7 @@ fn a_file_and_a_database_link_one_patient_by_the_token() {
     let ddl = "CREATE TABLE t (id BIGINT NOT NULL, at TIMESTAMP, code VARCHAR(6)); CREATE INDEX ON t (id);";
     let network = Network::with_schema(ddl, &["--hospitals", "2"]);
     let key = network.path().join("token.key");
-    let token = |word| Ended::of(support::trefoil().args(["token", word, "--key"]).arg(&key));
+    let token = |word| Ended::of(crate::support::trefoil().args(["token", word, "--key"]).arg(&key));
     token("--new-key").succeeds();
     token("--new-key").fails(2, &["exists"]);
     token("NULL").fails(2, &["identifier 1 is a mark for NULL"]);

@@ -1,7 +1,5 @@
 //! A real local network, driven through the binary as a user would.
 
-#![allow(dead_code, reason = "each test binary uses a part of it")]
-
 pub mod aged;
 pub mod link;
 pub mod relays;

@@ -1,0 +1,15 @@
+//! Answers, judged by PostgreSQL. They are one binary, which is linked once.
+
+mod analysts;
+mod behaviour;
+mod groups;
+mod numbers;
+mod planner;
+mod policy;
+mod precision;
+mod random;
+mod reproductions;
+mod scans;
+mod sorting;
+mod spellings;
+mod tpch;

@@ -1,0 +1,5 @@
+//! The tests of the public interface. They are one binary, which is linked once.
+
+mod explain;
+mod hostile;
+mod steps;

@@ -1,0 +1,29 @@
+//! The program, used as its users do. They are one binary, which is linked once.
+
+mod alter;
+mod breakages;
+mod canaries;
+mod commands;
+mod console;
+mod endings;
+mod faults;
+mod faults_in_turn;
+mod keeping;
+mod links;
+mod log;
+mod network_file;
+mod omop;
+mod operations;
+mod planning;
+mod postgres;
+mod procedures;
+mod random_schemas;
+mod real_network;
+mod records;
+mod releases;
+mod restores;
+mod services;
+mod stewards;
+mod stolen_keys;
+mod support;
+mod uploads;
