@@ -61,3 +61,8 @@ test, 71 queries were sent 87 times, and charged 71 times.
 Old pages are deleted only after a record that has their last digest, so the chain stays checkable and the auditor is told. The auditor's own list of answered
 queries had no dates, and would have reported every expiry as a loss. A coordinator whose clock jumped ten years would have emptied its log, so
 it goes by the earlier of its own time and the newest query in another party's log.
+
+## A run that ended without a word
+
+One run left no verdict, and its seed passed when replayed. A panic and an error both write one, and no simulated code calls `exit`, so a signal had ended it. Since the replay
+passed, the signal probably came from outside, on a machine that was overloaded. That is not proved: the exit status was thrown away. It is printed now.

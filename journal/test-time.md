@@ -11,6 +11,10 @@ control code was fully optimised.
 | constant counts of random queries | nothing on 32 cores, whose counts they are. A smaller machine used to check less |
 | the aged network in a file | with a process for each test, each of 52 would have spent 85 processor seconds on making it |
 | the crate `sandbox` | an edit of `plan` or `policy` no longer builds `protocol`, `node`, `scheduler` and `worker` |
+| one binary of integration tests in each crate | 42 binaries in place of 89 |
+
+With all of them, on four cores of a loaded machine, a new function in the coordinator reaches a unit test in 12 s and an end-to-end test in 11 s. One in `plan` reaches
+a test of the judge in 32 s. Each was timed once.
 
 **Wrong guesses.** Fixed sleeps were no cause: the longest is 15 s. Incremental caches were thought small, and are 3.4 GB for all tests.
 

@@ -189,7 +189,7 @@ async fn etcd_may_know_its_clients_by_certificate_and_have_one_for_servers_only(
         ));
     }
     let mut child = Command::new(std::env::current_exe().unwrap());
-    child.args(["--ignored", "etcd_may_know_its_clients"]).current_dir(&folder);
+    child.arg("etcd_may_know_its_clients").current_dir(&folder);
     let ended =
         child.envs([(CATALOG, &*url), ("TREFOIL_ETCD_CA", "ca"), ("TREFOIL_ETCD_IDENTITY", "root")]).output();
     let said = String::from_utf8(ended.unwrap().stdout).unwrap();
