@@ -41,7 +41,7 @@ use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc, vital};
 use crate::audit::Audit;
 use crate::clock::Clock;
 use crate::jobs::Jobs;
-use crate::ledger::{Ledger, Parts, Pinned, Schemas};
+use crate::ledger::{Ledger, Parts, Pinned, Schemas, Storage};
 use crate::probes::{Challenger, Prober};
 pub use crate::query::Compile;
 use crate::query::{Detached, Queries};
@@ -66,6 +66,7 @@ struct Coordinator {
     store_warnings: OnceCell<Vec<String>>,
     jobs: Jobs,
     ledger: Arc<Ledger>,
+    storage: Arc<Storage>,
     queries: Arc<Queries>,
     audit: Arc<Audit>,
     /// In the party that schedules.
@@ -164,7 +165,7 @@ async fn stand_and_serve(
             records,
             clock,
         };
-        let ledger = Ledger::open(parts, &config.store).await?;
+        let storage = Storage::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
         let listener = trefoil_node::asynchronous(listen_when_free(own.listen).await?)?;
         prober.note_listening();
@@ -172,7 +173,7 @@ async fn stand_and_serve(
 
         let (inbox, schedule) = scheduling::start(jobs.clone());
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(inbox);
-        let queries = Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, &config.network);
+        let queries = Queries::new(jobs.clone(), &storage, audit.clone(), detached, &config.network);
         queries.resume_detached();
         queries.inherit_resumable(&term).await?;
         let coordinator = Arc::new(Coordinator {
@@ -182,7 +183,8 @@ async fn stand_and_serve(
             self_tests: SelfTests::default(),
             store_warnings: OnceCell::new(),
             jobs: jobs.clone(),
-            ledger,
+            ledger: storage.ledger.clone(),
+            storage,
             queries,
             audit,
             scheduler,
@@ -223,7 +225,7 @@ impl Coordinator {
             self.jobs.keep_records(&self.term),
             self.jobs.watch_store_room(self.queries.retention().checkpoints_mib),
             schedule,
-            self.ledger.run(),
+            self.storage.run(),
             self.audit.keep_writing(),
             self.audit.keep_archiving(),
             self.audit.keep_counting(),
@@ -254,16 +256,16 @@ impl Coordinator {
                 rpc::serve(channel, |request| self.ledger.clone().describe(request)).await
             }
             (Service::Remerge, _) => {
-                rpc::serve(channel, |after| self.ledger.clone().remerge_for_auditor(after)).await
+                rpc::serve(channel, |after| self.storage.commit.clone().remerge_for_auditor(after)).await
             }
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
-            (Service::Storage, _) => self.ledger.clone().serve(channel).await,
+            (Service::Storage, _) => self.storage.clone().serve(channel).await,
             (Service::Work, _) => vital::task(self.jobs.serve_worker(channel)).await,
             (Service::Repair, _) => {
                 let repair = |object: ObjectId| {
-                    let ledger = self.ledger.clone();
-                    async move { ledger.repair(object).await }
+                    let repair = self.storage.repair.clone();
+                    async move { repair.repair(object).await }
                 };
                 rpc::serve(channel, repair).await;
             }
@@ -279,7 +281,7 @@ impl Coordinator {
 
     async fn audit_page(self: Arc<Self>, number: u64) -> Result<Page, Failure> {
         let mut page = self.audit.complete_page(number).await?;
-        if page.is_lost(number) && self.ledger.lacks_newest().await? {
+        if page.is_lost(number) && self.storage.repair.lacks_newest().await? {
             page.incomplete = Some(Incomplete::StoreAway);
         }
         Ok(page)
@@ -293,7 +295,7 @@ impl Coordinator {
     }
 
     async fn test(&self) -> SelfTest {
-        self.self_tests.run(&self.ledger, &self.term, self.status(None).ready).await
+        self.self_tests.run(&self.storage, &self.term, self.status(None).ready).await
     }
 
     async fn keep_testing(&self, monitor: &Monitor) {
@@ -318,7 +320,7 @@ impl Coordinator {
         let Pinned { position, manifest, .. } = self.ledger.newest_known();
         let is_tested = self_test.as_ref().is_none_or(SelfTest::has_passed);
         let ready = status.ready && self.ledger.is_caught_up() && probes.are_answered() && is_tested;
-        let (uploads, upload_wait) = self.ledger.backlog();
+        let (uploads, upload_wait) = self.storage.uploads.backlog();
         Status {
             coordinator: self.name.clone(),
             release: RELEASE.into(),
@@ -332,8 +334,8 @@ impl Coordinator {
             planning_terms: self.queries.planning_terms(),
             revoked_keys: self.ledger.endpoint().revocations().counts(),
             revocation_faults: self.ledger.endpoint().revocations().faults(),
-            lent_objects: self.ledger.lent_objects(),
-            losses: self.ledger.losses(),
+            lent_objects: self.storage.repair.lent_objects(),
+            losses: self.storage.repair.losses(),
             upload_wait_s: upload_wait.as_secs(),
             probes,
             standbys: self.prober.standbys(),

@@ -11,7 +11,7 @@ use trefoil_protocol::status::{Probe, SelfTest};
 use trefoil_store::catalog::Term;
 use trefoil_wire::random_bytes;
 
-use crate::ledger::Ledger;
+use crate::ledger::Storage;
 use crate::probes::withheld;
 
 /// A test is not made again sooner than this, however many ask.
@@ -31,7 +31,7 @@ impl SelfTests {
     }
 
     /// Makes a test, or shares one that began after this call. The query is left out if it is known not to get through.
-    pub async fn run(&self, ledger: &Arc<Ledger>, term: &Term, can_take_work: bool) -> SelfTest {
+    pub async fn run(&self, storage: &Arc<Storage>, term: &Term, can_take_work: bool) -> SelfTest {
         let asked = Instant::now();
         let _turn = self.one_at_a_time.lock().await;
         let last = self.last.lock().clone();
@@ -44,12 +44,12 @@ impl SelfTests {
         let query = async {
             match can_take_work {
                 true => {
-                    timed(async { ledger.test_query().await.map_err(|failure| failure.to_string()) }).await
+                    timed(async { storage.test_query().await.map_err(|failure| failure.to_string()) }).await
                 }
                 false => None,
             }
         };
-        let store = timed(async { ledger.test_store().await.map_err(withheld) });
+        let store = timed(async { storage.test_store().await.map_err(withheld) });
         let catalog =
             timed(async { term.write(&[("probe", Some(&random_bytes::<8>()))]).await.map_err(withheld) });
         let (query, store, catalog) = tokio::join!(query, store, catalog);

@@ -10,9 +10,10 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, Digest};
 use trefoil_wire::PARTIES;
 
+use super::blocking;
 use super::intake::{PendingChange, Stage};
 use super::parties::Request;
-use super::{Ledger, blocking};
+use super::uploads::Uploads;
 
 /// The proposer's word to check a batch.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -52,7 +53,7 @@ fn open(shares: &[BitShares; PARTIES]) -> Result<bool, Failure> {
     Ok(bit.get(0))
 }
 
-impl Ledger {
+impl Uploads {
     pub(super) async fn poll_check(
         self: &Arc<Self>,
         order: CheckCommand,
@@ -78,8 +79,8 @@ impl Ledger {
         &self,
         order: &CheckCommand,
     ) -> Result<Option<(PendingChange, Arc<Batch>)>, Failure> {
-        let arrived = self.intake.await_arrival(&order.pending).await;
-        let Some((pending, _)) = arrived.and_then(|()| self.intake.look_up(&order.pending)) else {
+        let arrived = self.ledger.intake.await_arrival(&order.pending).await;
+        let Some((pending, _)) = arrived.and_then(|()| self.ledger.intake.look_up(&order.pending)) else {
             return Ok(None);
         };
         let batch =
@@ -88,7 +89,7 @@ impl Ledger {
     }
 
     async fn check(self: Arc<Self>, order: CheckCommand, batch: Arc<Batch>) -> Result<BitShares, Failure> {
-        let schema = self.schema_of_batch(&batch).await?.version.schema.clone();
+        let schema = self.ledger.schema_of_batch(&batch).await?.version.schema.clone();
         let (hospital, sizes) = (batch.name.hospital, batch.manifest.sizes.clone());
         let graph = blocking(move || trefoil_ingest::check_graph(&schema, hospital, &sizes)).await?;
         let datasets = batch.manifest.datasets.clone();
@@ -100,7 +101,7 @@ impl Ledger {
             sink: Sink::Return,
             class: Class::Background,
         };
-        let outcome = self.parts.jobs.run(job).await?;
+        let outcome = self.ledger.parts.jobs.run(job).await?;
         BitShares::of(&outcome).ok_or_else(|| Failure::Unavailable("a batch's check gave no bit".into()))
     }
 
@@ -112,18 +113,18 @@ impl Ledger {
         batch: Arc<Batch>,
     ) -> Result<(), Failure> {
         // A batch can have passed before a restart, under a first schema that has since been replaced.
-        self.schema_of_batch(&batch).await?;
-        if self.intake.look_up(&order.pending).is_some_and(|(_, stage)| stage == Stage::Passed) {
+        self.ledger.schema_of_batch(&batch).await?;
+        if self.ledger.intake.look_up(&order.pending).is_some_and(|(_, stage)| stage == Stage::Passed) {
             return Ok(());
         }
-        if open(&self.poll_all(&Request::Check { order, round }).await?)? {
-            return Ok(self.intake.pass(&pending).await?);
+        if open(&self.ledger.poll_all(&Request::Check { order, round }).await?)? {
+            return Ok(self.ledger.intake.pass(&pending).await?);
         }
         tracing::warn!(batch = %batch.name, "a batch has failed its check");
         let failure =
             Failure::Refused(format!("{} breaks the schema's rules, or is wrongly encoded", batch.name));
-        self.intake.fail(&order.pending, failure.clone());
-        self.discard(batch.folder()).await?;
+        self.ledger.intake.fail(&order.pending, failure.clone());
+        self.collector.discard(batch.folder()).await?;
         Err(failure)
     }
 }

@@ -9,6 +9,7 @@ use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
 
+use super::merge::Commit;
 use super::parties::Request;
 use super::{Ledger, POLL};
 
@@ -17,15 +18,6 @@ pub(super) const MAX_SKEW_S: u64 = 300;
 impl Ledger {
     pub(super) fn clock_s(&self) -> u64 {
         self.clock().now_s()
-    }
-
-    /// For the proposer: the middle one of the three parties' clocks.
-    pub(super) async fn median_time_s(self: &Arc<Self>) -> Result<u64, Failure> {
-        let [one, other] = self.peers().map(|peer| self.ask(peer, &Request::Clock));
-        let (one, other) = join(one, other).await;
-        let mut times = [self.clock_s(), one?, other?];
-        times.sort_unstable();
-        Ok(times[1])
     }
 
     /// By how much this party's clock is ahead of both others, if it is clearly so. It takes the word of both: one alone,
@@ -73,12 +65,24 @@ impl Ledger {
         };
         self.clock_s() > time_s && try_join_all(self.peers().map(denial)).await.is_err()
     }
+}
+
+impl Commit {
+    /// For the proposer: the middle one of the three parties' clocks.
+    pub(super) async fn median_time_s(self: &Arc<Self>) -> Result<u64, Failure> {
+        let [one, other] = self.ledger.peers().map(|peer| self.ledger.ask(peer, &Request::Clock));
+        let (one, other) = join(one, other).await;
+        let mut times = [self.ledger.clock_s(), one?, other?];
+        times.sort_unstable();
+        Ok(times[1])
+    }
 
     /// For a follower: fails unless this is the time by its own clock, or by the other follower's.
     pub(super) async fn check_time(self: &Arc<Self>, time_s: u64) -> Result<(), Failure> {
         let is_near = |clock_s: u64| clock_s.abs_diff(time_s) <= MAX_SKEW_S;
-        let other = self.peers().into_iter().find(|&peer| peer != PROPOSER).expect("there are two followers");
-        if is_near(self.clock_s()) || is_near(self.ask(other, &Request::Clock).await?) {
+        let other =
+            self.ledger.peers().into_iter().find(|&peer| peer != PROPOSER).expect("there are two followers");
+        if is_near(self.ledger.clock_s()) || is_near(self.ledger.ask(other, &Request::Clock).await?) {
             return Ok(());
         }
         Err(Failure::Unavailable(

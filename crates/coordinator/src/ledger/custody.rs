@@ -16,7 +16,8 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Folder, Merge, Mirrored, Position, StoreError, Versioned};
 
 use super::Ledger;
-use super::merge::MergeCommand;
+use super::collect::Collector;
+use super::merge::{Commit, MergeCommand};
 
 const KEY: &str = "signed/folders";
 const CUT_KEY: &str = "cut/log";
@@ -132,6 +133,13 @@ impl Ledger {
         Ok(rules)
     }
 
+    /// The number that the next entry will have.
+    pub(super) fn next_number(&self) -> u64 {
+        self.log.history().head().number + 1
+    }
+}
+
+impl Commit {
     /// Keeps a proposer from filling the disk with merges that it never commits. This job of one is about to write, and
     /// leaves so many batches to later jobs, if there are any.
     pub(super) async fn ration_drafts(
@@ -140,7 +148,7 @@ impl Ledger {
         left: Option<usize>,
     ) -> Result<(), Failure> {
         let earlier = {
-            let mut drafts = self.custodian.drafts.lock();
+            let mut drafts = self.ledger.custodian.drafts.lock();
             if drafts.parent != order.parent {
                 *drafts = Drafts { parent: order.parent, ..Drafts::default() };
             }
@@ -155,24 +163,9 @@ impl Ledger {
         };
         for displaced in earlier {
             self.abandon(&displaced).await?;
-            self.custodian.drafts.lock().open.retain(|other| other.folder() != displaced.folder());
+            self.ledger.custodian.drafts.lock().open.retain(|other| other.folder() != displaced.folder());
         }
         Ok(())
-    }
-
-    /// The shares of snapshots that an operator has dropped are kept, in case a backup of the log turns up. But they may
-    /// have the rows of any batch, so a later withdrawal, in the entries up to number `erasable`, outranks that.
-    pub(super) async fn release_what_was_cut(&self, erasable: u64) {
-        let Some(Cut { head, highest }) = self.custodian.cut else { return };
-        let is_outranked = {
-            let history = self.log.history();
-            let mut later = history.after(head).take(erasable.saturating_sub(head) as usize);
-            later.any(|entry| !entry.snapshot.change.withdrawn.is_empty())
-        };
-        if is_outranked {
-            let mut rules = self.custodian.lock().await;
-            rules.give_up(highest + 1, self.next_number());
-        }
     }
 
     /// Makes sure that `folders` stay until all three parties hold an entry with this number, even after a restart.
@@ -185,39 +178,51 @@ impl Ledger {
             // It has to be possible on a full disk, since an empty entry is what makes room.
             return Ok(());
         }
-        let mut rules = self.custodian.lock().await;
+        let mut rules = self.ledger.custodian.lock().await;
         if let Err(failure) = check_room_for_draft(&rules, number, &folders) {
             drop(rules);
-            self.ask_for_empty_entry(number).await;
+            self.ledger.ask_for_empty_entry(number).await;
             return Err(failure);
         }
         folders.iter().for_each(|&folder| rules.note_signed(folder, number));
         drop(rules);
-        Ok(self.custodian.record.put("", Signed { number, folders }).await?)
+        Ok(self.ledger.custodian.record.put("", Signed { number, folders }).await?)
     }
 
     /// Fails before a merge is run that this party would not sign. But if an empty entry has been tried in vain, the merge
     /// is the way to one: a party that rations those signs another once it has been asked to sign a merge.
     pub(super) async fn check_signable(self: &Arc<Self>, order: &MergeCommand) -> Result<(), Failure> {
         let number = order.parent.number + 1;
-        if self.empty_entries.was_tried(number) {
+        if self.ledger.empty_entries.was_tried(number) {
             return Ok(());
         }
-        let mut rules = self.custodian.lock().await;
+        let mut rules = self.ledger.custodian.lock().await;
         // The first sweep may be yet to come.
-        let present = self.parts.shares.folders().await?.into_iter();
+        let present = self.ledger.parts.shares.folders().await?.into_iter();
         present.filter(|&it| is_draft(it, number)).for_each(|it| rules.note_found(it, number));
         let room = check_room_for_draft(&rules, number, &[order.folder()].into());
         drop(rules);
         if room.is_err() {
-            self.ask_for_empty_entry(number).await;
+            self.ledger.ask_for_empty_entry(number).await;
         }
         room
     }
+}
 
-    /// The number that the next entry will have.
-    pub(super) fn next_number(&self) -> u64 {
-        self.log.history().head().number + 1
+impl Collector {
+    /// The shares of snapshots that an operator has dropped are kept, in case a backup of the log turns up. But they may
+    /// have the rows of any batch, so a later withdrawal, in the entries up to number `erasable`, outranks that.
+    pub(super) async fn release_what_was_cut(&self, erasable: u64) {
+        let Some(Cut { head, highest }) = self.ledger.custodian.cut else { return };
+        let is_outranked = {
+            let history = self.ledger.log.history();
+            let mut later = history.after(head).take(erasable.saturating_sub(head) as usize);
+            later.any(|entry| !entry.snapshot.change.withdrawn.is_empty())
+        };
+        if is_outranked {
+            let mut rules = self.ledger.custodian.lock().await;
+            rules.give_up(highest + 1, self.ledger.next_number());
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep_until};
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
 
+use super::merge::Commit;
 use super::parties::Request;
 use super::{Ledger, seconds};
 
@@ -73,10 +74,18 @@ impl Ledger {
         _ = self.ask::<()>(PROPOSER, &Request::EmptyEntry(number)).await;
     }
 
+    pub(super) fn note_empty_entry_wanted(&self, number: u64) {
+        if number == self.next_number() {
+            self.empty_entries.wanted.send_replace(number);
+        }
+    }
+}
+
+impl Commit {
     /// Empty entries cost the proposer nothing, so a party signs few enough that they cannot fill its log.
     pub(super) fn ration_empty_entries(&self, number: u64, is_empty: bool) -> Result<(), Failure> {
         let (mut last, pause) =
-            (self.empty_entries.last_signed.lock(), seconds(self.parts.timers.grace_s) / 2);
+            (self.ledger.empty_entries.last_signed.lock(), seconds(self.ledger.parts.timers.grace_s) / 2);
         if is_empty && last.is_some_and(|(signed, at)| signed != number && at.elapsed() < pause) {
             return Err(Failure::Unavailable(
                 "it has only just signed another entry that changes nothing".into(),
@@ -84,11 +93,5 @@ impl Ledger {
         }
         *last = is_empty.then(|| (number, Instant::now()));
         Ok(())
-    }
-
-    pub(super) fn note_empty_entry_wanted(&self, number: u64) {
-        if number == self.next_number() {
-            self.empty_entries.wanted.send_replace(number);
-        }
     }
 }

@@ -25,6 +25,7 @@ use trefoil_wire::Sender;
 use super::intake::{PendingChange, Stage};
 use super::room::OBSTACLE_AFTER;
 use super::running::Running;
+use super::uploads::Uploads;
 use super::{Ledger, POLL, blocking};
 
 /// A batch's sizes take a few bytes for each table.
@@ -38,6 +39,7 @@ const MAX_SILENCE: Duration = Duration::from_secs(10);
 /// One connection from a hospital, whose number comes from its certificate.
 pub(super) struct UploadSession {
     ledger: Arc<Ledger>,
+    uploads: Arc<Uploads>,
     hospital: u32,
     sender: Sender,
     connection: u64,
@@ -64,10 +66,11 @@ impl Drop for UploadSession {
 }
 
 impl UploadSession {
-    pub(super) fn new(ledger: Arc<Ledger>, hospital: u32, sender: Sender) -> Self {
+    pub(super) fn new(uploads: Arc<Uploads>, hospital: u32, sender: Sender) -> Self {
         static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
         Self {
-            ledger,
+            ledger: uploads.ledger.clone(),
+            uploads,
             hospital,
             sender,
             connection: CONNECTIONS.fetch_add(1, Ordering::Relaxed),
@@ -120,7 +123,7 @@ impl UploadSession {
             if matches!(pending, PendingChange::Resend { .. }) && !self.may_replace(batch).await? {
                 return Ok(Reply::Noted);
             }
-            ledger.check_room(batch).await?;
+            self.uploads.check_room(batch).await?;
         }
         let is_arriving = !is_settled && {
             let _claimed = ledger.claim(batch.folder()).await?;
@@ -165,7 +168,7 @@ impl UploadSession {
         if self.inspect(old.manifest.datasets).await?.is_none() {
             return Ok(false);
         }
-        match self.ledger.batches_lost_anywhere().await.contains(&new.name) {
+        match self.uploads.repair.batches_lost_anywhere().await.contains(&new.name) {
             true => Ok(true),
             false => {
                 Err(Failure::Unavailable(format!("the shares of {} are not known to be lost", new.name)))
@@ -177,7 +180,7 @@ impl UploadSession {
     async fn inspect(&self, datasets: Vec<Dataset>) -> Result<Option<BTreeSet<Folder>>, Failure> {
         let name = Digest::of("trefoil inspection", &datasets);
         self.inspections.stop_neglected();
-        let ending = self.inspections.poll(name, 0, self.ledger.clone().inspect(datasets)).await;
+        let ending = self.inspections.poll(name, 0, self.uploads.repair.clone().inspect(datasets)).await;
         let mut failure = self.inspection_failure.lock();
         if ending == Ok(None) {
             return failure.clone().map_or(ending, Err);
@@ -195,7 +198,7 @@ impl UploadSession {
         for (_, id) in objects {
             // The planes were checked before the object was written; the header says that it is this one.
             match self.ledger.parts.shares.read(&id, &[]).await {
-                Ok(_) if self.ledger.lost.lock().contains(&id) => lacking.push(id),
+                Ok(_) if self.uploads.repair.lost.lock().contains(&id) => lacking.push(id),
                 Ok(_) => {}
                 Err(StoreError::Damaged(_)) => lacking.push(id),
                 Err(error) => return Err(error),
@@ -212,13 +215,13 @@ impl UploadSession {
         let object = object.ok_or_else(|| Failure::Refused(format!("{id} does not match its commitment")))?;
         if let Err(error) = self.ledger.parts.shares.put(id.folder, &object).await {
             tracing::warn!(%error, "cannot store an upload");
-            self.ledger.note_lack_of_room();
+            self.uploads.note_lack_of_room();
             if self.ledger.intake.drop_if_arriving(&pending) {
-                self.ledger.discard(id.folder).await?;
+                self.uploads.collector.discard(id.folder).await?;
             }
             return Err(Failure::Unavailable("its store refuses the shares, and may be full".into()));
         }
-        self.ledger.lost.lock().remove(&id);
+        self.uploads.repair.lost.lock().remove(&id);
         Ok(())
     }
 
@@ -277,7 +280,7 @@ impl UploadSession {
         };
         // Or a call whose connections keep breaking would never have waited long. A new one still has a grace.
         let since = since.min(self.ledger.intake.note_awaited(&digest, since) + OBSTACLE_AFTER);
-        let check_writable = || self.ledger.check_writable(since.elapsed());
+        let check_writable = || self.uploads.check_writable(since.elapsed());
         let settled = async { history.wait_for(|history| pending.is_settled_in(history)).await.map(drop) };
         tokio::select! {
             biased;
@@ -285,7 +288,7 @@ impl UploadSession {
             failure = self.ledger.intake.await_failure(&digest) => Err(failure),
             () = tokio::time::sleep(POLL) => match self.ledger.parts.jobs.status().ready {
                 true if pending.batch().is_none() => {
-                    check_writable().and(self.ledger.check_withdrawable()).map(|()| Reply::Noted)
+                    check_writable().and(self.uploads.repair.check_withdrawable()).map(|()| Reply::Noted)
                 }
                 true => check_writable().map(|()| Reply::Noted),
                 false => Err(Failure::Unavailable("some party is out of reach, or has no worker".into())),
@@ -315,8 +318,8 @@ impl UploadSession {
         }
         // Lost timelines are made anew only when every lost batch is back, which no one hospital can bring about.
         let is_resent = matches!(pending, PendingChange::Resend { .. });
-        if !is_resent && !ledger.restore(&newest.manifest.datasets).await? {
-            return match ledger.batches_lost_anywhere().await.contains(name) {
+        if !is_resent && !self.uploads.repair.restore(&newest.manifest.datasets).await? {
+            return match self.uploads.repair.batches_lost_anywhere().await.contains(name) {
                 true => Ok(Reply::Lost(sharing)),
                 false => Err(Failure::Unavailable("some shares of the newest timelines are lost".into())),
             };
@@ -325,7 +328,7 @@ impl UploadSession {
     }
 
     async fn table_macs(&self, name: String) -> Result<TableMacs, Failure> {
-        self.ledger.await_restored().await?;
+        self.uploads.repair.await_restored().await?;
         let history = self.ledger.log.history();
         let macs = |batch: &Batch| (batch.name.name.clone(), (batch.nonce, batch.table_macs.clone()));
         if let Some((batch, _)) = history.batch(&BatchName { hospital: self.hospital, name }) {
@@ -340,7 +343,7 @@ impl UploadSession {
     }
 
     async fn list(&self, after: Option<String>) -> Result<Reply, Failure> {
-        self.ledger.await_restored().await?;
+        self.uploads.repair.await_restored().await?;
         let (mut receipts, mut raw, mut newest) = (Vec::new(), Vec::new(), 0);
         {
             let history = self.ledger.log.history();

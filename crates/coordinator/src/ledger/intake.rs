@@ -15,7 +15,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, BatchName, Dataset, Digest, Folder, History, StoreError, decode, encode};
 
 use super::POLL;
-use crate::audit::now_s;
+use crate::clock::Clock;
 
 const PREFIX: &str = "passed/";
 /// Withdrawals do not count: each names a batch in the log, and those of lost batches must all wait together.
@@ -107,9 +107,9 @@ impl Waiting {
         Self { pending, stage, touched: Instant::now(), since: Instant::now(), awaited: None, recorded: None }
     }
 
-    /// For what had passed under an earlier coordinator, and was last known to be asked for at `asked_s`.
-    fn resume(pending: PendingChange, asked_s: u64, abandon_after: Duration) -> Self {
-        let age = Duration::from_secs(now_s().saturating_sub(asked_s)).min(abandon_after + POLL);
+    /// For what had passed under an earlier coordinator, and was last known to be asked for `age_s` ago.
+    fn resume(pending: PendingChange, age_s: u64, abandon_after: Duration) -> Self {
+        let age = Duration::from_secs(age_s).min(abandon_after + POLL);
         let stage = if age < abandon_after { Stage::Passed } else { Stage::Arriving };
         let touched = Instant::now().checked_sub(age).unwrap_or_else(Instant::now);
         Self { touched, ..Self::new(pending, stage) }
@@ -141,6 +141,7 @@ pub(super) struct PendingChanges {
 
 pub(super) struct Intake {
     term: Arc<Term>,
+    clock: Clock,
     /// A pending change whose hospital has not asked about it for this long is abandoned, and is neither merged nor
     /// signed. Until then its upload can be resumed. Nothing that the proposer says counts towards that.
     abandon_after: Duration,
@@ -148,20 +149,24 @@ pub(super) struct Intake {
 }
 
 impl Intake {
-    pub(super) async fn open(term: Arc<Term>, abandon_after: Duration) -> Result<Self, StoreError> {
+    pub(super) async fn open(
+        term: Arc<Term>,
+        abandon_after: Duration,
+        clock: Clock,
+    ) -> Result<Self, StoreError> {
         let cells = term.catalog().list(PREFIX).await?;
         // The key holds the pending change's digest, so damage cannot turn one batch into another.
         let sound = |(key, bytes): &(String, Vec<u8>)| {
             decode(bytes).filter(|(it, _): &(PendingChange, u64)| *key == key_of(&it.digest()))
         };
         let passed = |(pending, time_s): (PendingChange, u64)| {
-            (pending.digest(), Waiting::resume(pending, time_s, abandon_after))
+            (pending.digest(), Waiting::resume(pending, clock.now_s().saturating_sub(time_s), abandon_after))
         };
         let pending_changes = PendingChanges {
             waiting: cells.iter().filter_map(sound).map(passed).collect(),
             ..PendingChanges::default()
         };
-        Ok(Self { term, abandon_after, pending_changes: watch::Sender::new(pending_changes) })
+        Ok(Self { term, clock, abandon_after, pending_changes: watch::Sender::new(pending_changes) })
     }
 
     fn is_abandoned(&self, waiting: &Waiting) -> bool {
@@ -256,7 +261,7 @@ impl Intake {
 
     async fn record(&self, pending: &PendingChange) -> Result<(), StoreError> {
         let digest = pending.digest();
-        self.term.write(&[(&key_of(&digest), Some(&encode(&(pending, now_s()))))]).await?;
+        self.term.write(&[(&key_of(&digest), Some(&encode(&(pending, self.clock.now_s()))))]).await?;
         self.pending_changes.send_if_modified(|pending_changes| {
             pending_changes.waiting.entry(digest).and_modify(|it| it.recorded = Some(Instant::now()));
             false
@@ -399,6 +404,7 @@ fn key_of(digest: &Digest) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::audit::now_s;
 
     const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
@@ -416,18 +422,22 @@ mod tests {
         let (folder, pending) = (tempfile::tempdir().unwrap(), withdrawal("night"));
         let (term, long_ago) = (term_in(&folder).await, now_s() - 2 * ABANDONED_AFTER.as_secs());
         term.write(&[(&key_of(&pending.digest()), Some(&encode(&(&pending, long_ago))))]).await.unwrap();
-        let intake = Intake::open(term.clone(), ABANDONED_AFTER).await.unwrap();
+        let intake = Intake::open(term.clone(), ABANDONED_AFTER, Clock::default()).await.unwrap();
         assert!(intake.enter(pending.clone(), Stage::Passed) == Ok(Stage::Passed));
         intake.renew(&pending).await.unwrap();
         assert!(
-            Intake::open(term, ABANDONED_AFTER).await.unwrap().not_passed(vec![pending.digest()]).is_empty()
+            Intake::open(term, ABANDONED_AFTER, Clock::default())
+                .await
+                .unwrap()
+                .not_passed(vec![pending.digest()])
+                .is_empty()
         );
     }
 
     #[tokio::test]
     async fn no_failure_of_a_withdrawal_lasts_and_any_number_may_wait() {
         let (folder, pending) = (tempfile::tempdir().unwrap(), withdrawal("night"));
-        let intake = Intake::open(term_in(&folder).await, ABANDONED_AFTER).await.unwrap();
+        let intake = Intake::open(term_in(&folder).await, ABANDONED_AFTER, Clock::default()).await.unwrap();
         tokio::time::pause();
         intake.enter(pending.clone(), Stage::Passed).unwrap();
         intake.fail(&pending.digest(), Failure::Tampered("a signature".into()));
@@ -449,7 +459,7 @@ mod tests {
         for (age_s, is_passed) in [(2 * ABANDONED_AFTER.as_secs(), false), (0, true)] {
             term.write(&[(&key_of(&digest), Some(&encode(&(&pending, now_s() - age_s))))]).await.unwrap();
             assert_eq!(
-                Intake::open(term.clone(), ABANDONED_AFTER)
+                Intake::open(term.clone(), ABANDONED_AFTER, Clock::default())
                     .await
                     .unwrap()
                     .not_passed(vec![digest])
@@ -458,7 +468,7 @@ mod tests {
             );
         }
 
-        let intake = Intake::open(term, ABANDONED_AFTER).await.unwrap();
+        let intake = Intake::open(term, ABANDONED_AFTER, Clock::default()).await.unwrap();
         tokio::time::pause();
         tokio::time::advance(ABANDONED_AFTER + POLL).await;
         assert_eq!(intake.not_passed(vec![digest]), [digest]);
@@ -470,7 +480,7 @@ mod tests {
     #[tokio::test]
     async fn what_was_abandoned_does_not_come_back_as_passed() {
         let (folder, pending) = (tempfile::tempdir().unwrap(), withdrawal("night"));
-        let intake = Intake::open(term_in(&folder).await, ABANDONED_AFTER).await.unwrap();
+        let intake = Intake::open(term_in(&folder).await, ABANDONED_AFTER, Clock::default()).await.unwrap();
         intake.enter(pending.clone(), Stage::Passed).unwrap();
         tokio::time::pause();
         tokio::time::advance(ABANDONED_AFTER + POLL).await;

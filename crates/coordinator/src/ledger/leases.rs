@@ -15,7 +15,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Dataset, Digest, History};
 
 use super::room::{MIB, least_bytes};
-use super::{Ledger, Pinned};
+use super::{Ledger, Pinned, Repair};
 use crate::audit::DAY_S;
 use crate::records::Authorized;
 
@@ -86,10 +86,18 @@ impl Ledger {
             .flat_map(|snapshot| snapshot.manifest.datasets.clone())
             .collect()
     }
+}
 
+/// Serves researchers' leases, and the snapshots under them.
+pub(crate) struct Leases {
+    pub(super) ledger: Arc<Ledger>,
+    pub(super) repair: Arc<Repair>,
+}
+
+impl Leases {
     /// Everybody's leases, for a client.
     pub(crate) async fn list_leases(&self) -> Result<Vec<retention::Lease>, Failure> {
-        self.await_caught_up().await?;
+        self.ledger.await_caught_up().await?;
         let listed = |Lease { researcher, snapshot, until_s, status, .. }| retention::Lease {
             snapshot: snapshot.number,
             digest: snapshot.digest.map(Digest),
@@ -98,13 +106,13 @@ impl Ledger {
             until_s,
             is_granted: status == LeaseStatus::Granted,
         };
-        Ok(self.leases(LeaseStatus::Claimed).into_iter().map(listed).collect())
+        Ok(self.ledger.leases(LeaseStatus::Claimed).into_iter().map(listed).collect())
     }
 
     /// What a researcher has to name to end their leases on a number, the granted ones first.
     pub(crate) async fn lease_ids(&self, researcher: &str, number: u64) -> Result<Vec<RecordId>, Failure> {
-        self.records().await_caught_up().await?;
-        let mut leases = self.records().state().leases.clone();
+        self.ledger.records().await_caught_up().await?;
+        let mut leases = self.ledger.records().state().leases.clone();
         leases.retain(|lease| lease.researcher == researcher && lease.snapshot.number == number);
         leases.sort_by_key(|lease| (lease.status, lease.until_s));
         Ok(leases.iter().rev().map(|lease| lease.id).collect())
@@ -113,9 +121,9 @@ impl Ledger {
     /// What a researcher needs to propose a lease on this snapshot, if it can be kept.
     pub(crate) async fn lease_terms(self: &Arc<Self>, number: u64) -> Result<LeaseTerms, Failure> {
         self.pin_to_keep(number).await?;
-        let snapshot = self.snapshot_name(number);
+        let snapshot = self.ledger.snapshot_name(number);
         let snapshot = snapshot.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
-        Ok(LeaseTerms { snapshot, time_s: self.clock_s() })
+        Ok(LeaseTerms { snapshot, time_s: self.ledger.clock_s() })
     }
 
     /// Votes for a researcher's `proposal` to keep `snapshot` until `until_s`, within this party's limits.
@@ -128,17 +136,18 @@ impl Ledger {
     ) -> Result<SignedVote, Failure> {
         // The pin outlasts the vote, so there is no moment at which neither protects the snapshot.
         let _pinned = self.pin_to_keep(snapshot.number).await?;
-        if self.snapshot_name(snapshot.number) != Some(snapshot) {
+        if self.ledger.snapshot_name(snapshot.number) != Some(snapshot) {
             return Err(Failure::Unavailable(format!("it has another snapshot {}", snapshot.number)));
         }
-        let most = self.parts.retention.snapshot_days;
+        let most = self.ledger.parts.retention.snapshot_days;
         // To the nearest day, since the clocks differ.
-        if until_s.saturating_sub(self.records().latest_time_s()) > u64::from(most) * DAY_S + DAY_S / 2 {
+        if until_s.saturating_sub(self.ledger.records().latest_time_s()) > u64::from(most) * DAY_S + DAY_S / 2
+        {
             return Err(Failure::Refused(format!("a snapshot is kept for at most {most} days at a time")));
         }
-        let free_bytes = self.parts.jobs.scratch().free_bytes().await;
+        let free_bytes = self.ledger.parts.jobs.scratch().free_bytes().await;
         let check = |state: &State| self.check_room_for_lease(state, researcher, snapshot.number, free_bytes);
-        self.records().vote(proposal, check).await
+        self.ledger.records().vote(proposal, check).await
     }
 
     /// Each kept snapshot costs a copy of the timelines that have changed since. A second lease on it costs nothing.
@@ -149,8 +158,9 @@ impl Ledger {
         number: u64,
         free_bytes: Option<u64>,
     ) -> Result<(), Failure> {
-        let limits = &self.parts.retention;
-        let mut own = self.leases_in(state, LeaseStatus::Voted, self.records().seconded_time_s());
+        let limits = &self.ledger.parts.retention;
+        let mut own =
+            self.ledger.leases_in(state, LeaseStatus::Voted, self.ledger.records().seconded_time_s());
         own.retain(|lease| lease.researcher == researcher && lease.snapshot.number != number);
         let own = BTreeSet::from_iter(own.iter().map(|lease| lease.snapshot.number)).len();
         if own >= limits.snapshots_each {
@@ -158,14 +168,14 @@ impl Ledger {
                 "you keep {own} snapshots, which is the most; release one first"
             )));
         }
-        let mut saved = self.saved_numbers(state);
+        let mut saved = self.ledger.saved_numbers(state);
         let (is_saved, others) = (saved.remove(&number), saved.len());
         if limits.snapshots.is_some_and(|most| others >= most) {
             return Err(Failure::Refused(format!(
                 "{others} snapshots are kept, which is the most; use one of those"
             )));
         }
-        let timelines = self.timelines_of(saved.into_iter().chain([number]));
+        let timelines = self.ledger.timelines_of(saved.into_iter().chain([number]));
         let distinct = timelines.iter().enumerate().filter(|&(at, it)| !timelines[..at].contains(it));
         let mib = distinct.map(|(_, timeline)| least_bytes(timeline)).sum::<u64>().div_ceil(MIB).max(1);
         let takes = format!("with this one, the kept snapshots take {mib} MiB");
@@ -184,36 +194,36 @@ impl Ledger {
     /// A snapshot that only empty entries have followed is as good as the newest. And one whose files a lease has saved
     /// can be kept, though that lease has no certificate.
     async fn pin_to_keep(self: &Arc<Self>, number: u64) -> Result<Pinned, Failure> {
-        let newest = self.pin_newest().await?;
+        let newest = self.ledger.pin_newest().await?;
         let refusal = match self.pin_retained(number).await {
             Err(refusal @ Failure::Refused(_)) => refusal,
             pinned => return pinned,
         };
-        let timelines = self.timelines_of([number]);
+        let timelines = self.ledger.timelines_of([number]);
         let is_saved = || {
             timelines == newest.manifest.datasets
-                || self.saved_numbers(&self.records().state()).contains(&number)
+                || self.ledger.saved_numbers(&self.ledger.records().state()).contains(&number)
         };
         if !is_saved() || timelines.is_empty() || self.why_dropped(number).is_some() {
             return Err(refusal);
         }
-        let pinned = self.for_own_work(self.pin(number).await?);
+        let pinned = self.ledger.for_own_work(self.ledger.pin(number).await?);
         let is_whole = is_saved()
             && !self.has_deleted(&timelines).await?
-            && self.restore(&timelines).await.unwrap_or(false);
+            && self.repair.restore(&timelines).await.unwrap_or(false);
         if is_whole { Ok(pinned) } else { Err(refusal) }
     }
 
     /// Whether nothing is left of a folder of these timelines, here and at another party. Otherwise it can be repaired.
     async fn has_deleted(self: &Arc<Self>, timelines: &[Dataset]) -> Result<bool, Failure> {
-        let missing: HashSet<_> = self.missing(timelines).await?.into_iter().collect();
-        let objects = timelines.iter().flat_map(|timeline| timeline.objects_of_party(self.party));
+        let missing: HashSet<_> = self.ledger.missing(timelines).await?.into_iter().collect();
+        let objects = timelines.iter().flat_map(|timeline| timeline.objects_of_party(self.ledger.party));
         let left =
             BTreeSet::from_iter(objects.filter(|(_, id)| !missing.contains(id)).map(|(_, id)| id.folder));
         let gone = missing.into_iter().filter(|id| !left.contains(&id.folder));
         // One object of each share tells a folder that was lost here from one that the parties have deleted.
         for id in BTreeMap::from_iter(gone.map(|id| ((id.folder, id.share), id))).into_values() {
-            if self.borrow(self.other_holder(&id)?, id).await?.is_none() {
+            if self.repair.borrow(self.repair.other_holder(&id)?, id).await?.is_none() {
                 return Ok(true);
             }
         }
@@ -222,25 +232,25 @@ impl Ledger {
 
     /// Pins the snapshot with this number, if it is kept or is the newest.
     pub async fn pin_retained(self: &Arc<Self>, number: u64) -> Result<Pinned, Failure> {
-        let newest = self.pin_newest().await?;
+        let newest = self.ledger.pin_newest().await?;
         if newest.position.number < number {
-            self.level_with_peers().await?;
+            self.ledger.level_with_peers().await?;
         }
         if let Some(why) = self.why_dropped(number) {
             return Err(Failure::Refused(why));
         }
         let (head, withdrawn) = {
-            let history = self.log.history();
+            let history = self.ledger.log.history();
             (history.head().number, history.withdrawn_from(number).cloned())
         };
         let refusal = match withdrawn {
             Some(batch) => format!("snapshot {number} is erased: it had {batch}, which was withdrawn"),
             None if number > head => format!("there is no snapshot {number}; the newest is {head}"),
-            None if number < head && self.is_lost_for_good(number).await? => why_lost(number),
-            None if number >= newest.position.number || self.retained_numbers().contains(&number) => {
-                return self.pin(number).await;
+            None if number < head && self.repair.is_lost_for_good(number).await? => why_lost(number),
+            None if number >= newest.position.number || self.ledger.retained_numbers().contains(&number) => {
+                return self.ledger.pin(number).await;
             }
-            None if self.saved_numbers(&self.records().state()).contains(&number) => format!(
+            None if self.ledger.saved_numbers(&self.ledger.records().state()).contains(&number) => format!(
                 "snapshot {number} is not kept, but its files are still there; `trefoil snapshots keep {number}` renews it"
             ),
             None => format!("snapshot {number} is not kept; `trefoil snapshots list` shows those that are"),
@@ -251,7 +261,7 @@ impl Ledger {
     /// Why this number must not be read, if it was kept for a snapshot that the log no longer has. This party must have
     /// caught up.
     fn why_dropped(&self, number: u64) -> Option<String> {
-        let (leases, history) = (self.leases(LeaseStatus::Granted), self.log.history());
+        let (leases, history) = (self.ledger.leases(LeaseStatus::Granted), self.ledger.log.history());
         leases.iter().any(|it| it.snapshot.number == number && !is_in(&history, it.snapshot)).then(|| {
             format!(
                 "the snapshot {number} that was kept is lost: the log has gone back. No other is read or kept by that \
@@ -262,10 +272,10 @@ impl Ledger {
 
     /// The kept snapshots that cannot be read here, each with the reason.
     pub async fn unreadable_snapshots(self: &Arc<Self>) -> Vec<(u64, String)> {
-        let (mut unreadable, leases) = (Vec::new(), self.leases(LeaseStatus::Granted));
-        if self.is_caught_up() {
+        let (mut unreadable, leases) = (Vec::new(), self.ledger.leases(LeaseStatus::Granted));
+        if self.ledger.is_caught_up() {
             for number in BTreeSet::from_iter(leases.iter().map(|lease| lease.snapshot.number)) {
-                let lost = match self.is_lost_for_good(number).await {
+                let lost = match self.repair.is_lost_for_good(number).await {
                     Ok(is_lost) => is_lost.then(|| why_lost(number)),
                     Err(failure) => Some(failure.to_string()),
                 };

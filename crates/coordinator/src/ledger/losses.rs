@@ -14,15 +14,15 @@ use trefoil_store::{BatchName, Dataset, Folder, ObjectId};
 
 use super::parties::Request;
 use super::repair::Condition;
-use super::{Ledger, POLL};
+use super::{POLL, Repair};
 
 const MAX_NAMED: usize = 20;
 
-impl Ledger {
+impl Repair {
     /// What `status` reports.
     pub(crate) fn losses(&self) -> Losses {
-        let mut numbers = self.retained_numbers();
-        numbers.insert(self.next_number() - 1);
+        let mut numbers = self.ledger.retained_numbers();
+        numbers.insert(self.ledger.next_number() - 1);
         let snapshots = numbers.into_iter().filter(|&number| self.has_lost_snapshot(number)).collect();
         Losses { batches: self.lost_batches().into_iter().collect(), snapshots }
     }
@@ -30,7 +30,7 @@ impl Ledger {
     /// The batches of the newest snapshot of which this party has found raw shares to be lost.
     pub(super) fn lost_batches(&self) -> BTreeSet<BatchName> {
         let folders: BTreeSet<Folder> = self.lost.lock().iter().map(|id| id.folder).collect();
-        let history = self.log.history();
+        let history = self.ledger.log.history();
         let batches =
             folders.into_iter().filter_map(|folder| history.sharing_since(folder, history.head().number));
         batches.map(|batch| batch.name.clone()).collect()
@@ -38,7 +38,10 @@ impl Ledger {
 
     /// Those, and the ones that both other parties have lost a share of. One party's word alone is not taken.
     pub(super) async fn batches_lost_anywhere(self: &Arc<Self>) -> BTreeSet<BatchName> {
-        let asking = self.peers().map(|peer| self.ask::<BTreeSet<BatchName>>(peer, &Request::LostBatches));
+        let asking = self
+            .ledger
+            .peers()
+            .map(|peer| self.ledger.ask::<BTreeSet<BatchName>>(peer, &Request::LostBatches));
         let theirs: Vec<_> = join_all(asking).await.into_iter().map(Result::unwrap_or_default).collect();
         &self.lost_batches() | &(&theirs[0] & &theirs[1])
     }
@@ -50,9 +53,14 @@ impl Ledger {
             return Ok(false);
         }
         let raw = || {
-            self.log.history().live_batches().flat_map(|it| it.manifest.datasets.clone()).collect::<Vec<_>>()
+            self.ledger
+                .log
+                .history()
+                .live_batches()
+                .flat_map(|it| it.manifest.datasets.clone())
+                .collect::<Vec<_>>()
         };
-        let newest = self.newest_known().manifest.datasets;
+        let newest = self.ledger.newest_known().manifest.datasets;
         let has_the_rows = !self.has_lost(&newest) && self.restore(&newest).await?
             || self.lost_batches().is_empty() && self.restore(&raw()).await?;
         if !has_the_rows {
@@ -61,11 +69,11 @@ impl Ledger {
             )));
         }
         // They may have been mounted since the last look.
-        let timelines = self.log.history().snapshot(number).map(|it| it.manifest.datasets.clone());
+        let timelines = self.ledger.log.history().snapshot(number).map(|it| it.manifest.datasets.clone());
         for id in timelines
             .iter()
             .flatten()
-            .flat_map(|it| it.objects_of_party(self.party))
+            .flat_map(|it| it.objects_of_party(self.ledger.party))
             .map(|(_, id)| id)
             .collect::<Vec<_>>()
         {
@@ -79,23 +87,24 @@ impl Ledger {
 
     /// Whether the store lacks the newest snapshot, or this party cannot tell which that is.
     pub(crate) async fn lacks_newest(&self) -> Result<bool, Failure> {
-        Ok(!self.is_caught_up() || !self.missing(&self.newest_known().manifest.datasets).await?.is_empty())
+        Ok(!self.ledger.is_caught_up()
+            || !self.ledger.missing(&self.ledger.newest_known().manifest.datasets).await?.is_empty())
     }
 
     pub(crate) fn has_lost_snapshot(&self, number: u64) -> bool {
-        let snapshot = self.log.history().snapshot(number).cloned();
+        let snapshot = self.ledger.log.history().snapshot(number).cloned();
         snapshot.is_some_and(|snapshot| self.has_lost(&snapshot.manifest.datasets))
     }
 
     pub(super) fn has_lost(&self, datasets: &[Dataset]) -> bool {
         let lost = self.lost.lock();
-        let mut objects = datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.party));
+        let mut objects = datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.ledger.party));
         !lost.is_empty() && objects.any(|(_, id)| lost.contains(&id))
     }
 
     /// Likewise, after another look: a backup may have been put in its place.
     pub(super) async fn has_still_lost(self: &Arc<Self>, datasets: &[Dataset]) -> bool {
-        let objects = datasets.iter().flat_map(|it| it.objects_of_party(self.party)).map(|(_, id)| id);
+        let objects = datasets.iter().flat_map(|it| it.objects_of_party(self.ledger.party)).map(|(_, id)| id);
         let lost: Vec<ObjectId> = objects.filter(|id| self.lost.lock().contains(id)).collect();
         for id in lost {
             if matches!(self.examine(id).await, Ok(Condition::Lost)) {
@@ -114,7 +123,7 @@ impl Ledger {
 
     /// A withdrawal merges all other batches anew. So it waits while any is lost that is not being withdrawn too.
     pub(super) fn check_withdrawable(&self) -> Result<(), Failure> {
-        let in_the_way = &self.lost_batches() - &self.intake.withdrawals();
+        let in_the_way = &self.lost_batches() - &self.ledger.intake.withdrawals();
         if in_the_way.is_empty() {
             return Ok(());
         }

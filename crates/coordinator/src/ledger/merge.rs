@@ -19,8 +19,11 @@ use trefoil_store::{
 };
 use trefoil_wire::{Party, Signature};
 
+use super::collect::Collector;
 use super::intake::{PendingChange, Stage};
-use super::{Ledger, Pinned, blocking};
+use super::remerge::Remerges;
+use super::running::Running;
+use super::{Ledger, Pinned, Repair, blocking};
 
 /// The proposer's word to make a snapshot. It names the pending changes and the schema, but cannot make any up.
 #[derive(Clone, Serialize, Deserialize)]
@@ -201,7 +204,33 @@ fn timelines_after(merge: &Merge, sources: &[Dataset], folder: Folder) -> Vec<Da
     merge.origins.iter().zip(&merge.sizes.table_groups).map(timeline).collect()
 }
 
-impl Ledger {
+/// The merges that are under way, or have lately ended.
+pub(super) type Merges = Running<Arc<Draft>, JobName>;
+
+/// Makes and signs snapshots. At one party it also proposes them.
+pub(crate) struct Commit {
+    pub(super) ledger: Arc<Ledger>,
+    pub(super) repair: Arc<Repair>,
+    collector: Arc<Collector>,
+    pub(super) merges: Arc<Merges>,
+    pub(super) remerges: Remerges,
+    /// The number for which this party last began to merge anew, and when.
+    pub(super) last_remerge: parking_lot::Mutex<Option<(u64, tokio::time::Instant)>>,
+    /// The snapshot after which an auditor has last asked this party for a merge anew.
+    pub(super) auditor_asked_after: parking_lot::Mutex<Option<u64>>,
+}
+
+impl Commit {
+    pub(super) fn new(
+        ledger: Arc<Ledger>,
+        repair: Arc<Repair>,
+        collector: Arc<Collector>,
+        merges: Arc<Merges>,
+    ) -> Self {
+        let (remerges, last_remerge, auditor_asked_after) = Default::default();
+        Self { ledger, repair, collector, merges, remerges, last_remerge, auditor_asked_after }
+    }
+
     pub(super) async fn poll_merge(
         self: &Arc<Self>,
         order: MergeCommand,
@@ -212,21 +241,17 @@ impl Ledger {
         Ok(draft.map(|draft| draft.own.clone()))
     }
 
-    /// Whether a merge that the proposer has lately asked about writes to `folder`, or has written to it.
-    pub(super) fn is_merging_into(&self, folder: Folder) -> bool {
-        self.merges.any(|name| name.0 == folder)
-    }
-
     async fn merge(self: Arc<Self>, order: MergeCommand) -> Result<Arc<Draft>, Failure> {
         // A party that is being rebuilt would not sign, however well the merge went.
-        while self.await_restored().await.is_err() {}
-        let parent = self.for_own_work(self.pin(order.parent.number).await?);
+        while self.repair.await_restored().await.is_err() {}
+        let parent = self.ledger.for_own_work(self.ledger.pin(order.parent.number).await?);
         let (change, changes_no_row) = self.change_for(&order, &parent)?;
         if order.is_empty(&parent.manifest) {
-            self.empty_entries.note_tried(order.parent.number + 1);
+            self.ledger.empty_entries.note_tried(order.parent.number + 1);
         }
         if changes_no_row {
-            let (schema, manifest) = (self.schema_of(&parent.manifest).await?, parent.manifest.clone());
+            let (schema, manifest) =
+                (self.ledger.schema_of(&parent.manifest).await?, parent.manifest.clone());
             let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };
             return Ok(Arc::new(Draft {
                 snapshot,
@@ -250,10 +275,10 @@ impl Ledger {
         let remainder = rest.map(|sources| Remainder { merge: order.first_label(), sources });
         let datasets = sources.datasets();
         let lost = || Failure::Unavailable("some shares that the merge reads are lost".into());
-        if !self.restore(&datasets).await? || self.has_still_lost(&datasets).await {
+        if !self.repair.restore(&datasets).await? || self.repair.has_still_lost(&datasets).await {
             return Err(lost());
         }
-        drop(self.claim(order.folder()).await?);
+        drop(self.ledger.claim(order.folder()).await?);
         let merge = blocking(move || sources.merge_into(&target)).await?;
         let timelines = timelines_after(&merge, &datasets, order.folder());
         let is_written = |&number: &usize| matches!(merge.origins[number], Origin::Output(_));
@@ -270,9 +295,9 @@ impl Ledger {
             Vec::new()
         } else {
             self.ration_drafts(&order, remainder.as_ref().map(|rest| rest.sources.batches.len())).await?;
-            let loss = self.await_loss_in(job.datasets.clone());
+            let loss = self.repair.await_loss_in(job.datasets.clone());
             tokio::select! {
-                outcome = self.parts.jobs.run(job) => commitments_in(outcome?),
+                outcome = self.ledger.parts.jobs.run(job) => commitments_in(outcome?),
                 () = loss => return Err(lost()),
             }
         };
@@ -293,7 +318,7 @@ impl Ledger {
         let draft = self.merges.result(&(order.folder(), *label)).ok_or_else(unknown)?;
         let remainder = draft.remainder.as_ref().filter(|it| it.merge == order.first_label());
         let mut sources = remainder.ok_or_else(unknown)?.sources.clone();
-        let part = draft.complete(self.party, commitments.clone()).ok_or_else(unknown)?;
+        let part = draft.complete(self.ledger.party, commitments.clone()).ok_or_else(unknown)?;
         sources.batches.push((part.manifest.into(), draft.schema.clone()));
         Ok(sources)
     }
@@ -306,7 +331,7 @@ impl Ledger {
     /// The tries at merges count together until a hospital's change is committed. A proposer can have any number of
     /// other entries made, and must not get new guesses at a proof with each.
     fn account_for(&self, mut parent: Position) -> Digest {
-        let history = self.log.history();
+        let history = self.ledger.log.history();
         while let Some(snapshot) = history.snapshot(parent.number).filter(|it| it.change == Change::default())
         {
             parent = snapshot.parent;
@@ -320,7 +345,7 @@ impl Ledger {
         order: &MergeCommand,
         parent: &Pinned,
     ) -> Result<Arc<RecordedSchema>, Failure> {
-        let targets = self.targets_after(&parent.manifest).await?;
+        let targets = self.ledger.targets_after(&parent.manifest).await?;
         let why =
             || format!("a merge was proposed into {}, which this party has not agreed to", order.schema);
         targets
@@ -335,8 +360,8 @@ impl Ledger {
         let stale = |why: &str| Err(Failure::Unavailable(format!("a merge was proposed {why}")));
         let (mut change, mut names, mut resent) = (Change::default(), BTreeSet::new(), 0);
         let pending_changes: Vec<_> =
-            order.pending_changes.iter().map(|digest| self.intake.look_up(digest)).collect();
-        let history = self.log.history();
+            order.pending_changes.iter().map(|digest| self.ledger.intake.look_up(digest)).collect();
+        let history = self.ledger.log.history();
         if history.head() != order.parent {
             return stale("on another snapshot than the newest");
         }
@@ -373,14 +398,14 @@ impl Ledger {
     ) -> Result<Sources, Failure> {
         let mut manifests = vec![parent.manifest.clone()];
         // Before the first batch, the schema need not follow from the parent's.
-        if anew || !change.withdrawn.is_empty() || !self.has_had_a_batch() {
-            let history = self.log.history();
+        if anew || !change.withdrawn.is_empty() || !self.ledger.has_had_a_batch() {
+            let history = self.ledger.log.history();
             let kept = history.live_batches().filter(|batch| !change.withdrawn.contains(&batch.name));
             manifests =
                 [Manifest::empty(target)].into_iter().chain(kept.map(|it| it.manifest.clone())).collect();
         }
         for batch in &change.added {
-            self.schema_of_batch(batch).await?;
+            self.ledger.schema_of_batch(batch).await?;
             manifests.push(batch.manifest.clone());
         }
         // Years of batches take turns among their versions, and each version is parsed once.
@@ -389,7 +414,7 @@ impl Ledger {
         for manifest in manifests {
             let schema = match schemas.entry((manifest.format, manifest.schema)) {
                 Entry::Occupied(known) => known.get().clone(),
-                Entry::Vacant(new) => new.insert(self.schema_of(&manifest).await?).clone(),
+                Entry::Vacant(new) => new.insert(self.ledger.schema_of(&manifest).await?).clone(),
             };
             sources.push((manifest.into(), schema));
         }
@@ -406,10 +431,10 @@ impl Ledger {
         let unavailable = |why: &str| Failure::Unavailable(why.into());
         let draft = self.merges.result(&order.job_name()).filter(|draft| draft.remainder.is_none());
         let draft = draft.ok_or_else(|| unavailable("that merge has not ended here"))?;
-        let snapshot = draft.complete(self.party, commitments).map(|it| Snapshot { time_s, ..it });
+        let snapshot = draft.complete(self.ledger.party, commitments).map(|it| Snapshot { time_s, ..it });
         let snapshot =
             snapshot.ok_or_else(|| unavailable("the proposal lists other shares than were merged here"))?;
-        if !self.intake.not_passed(order.pending_changes.clone()).is_empty() {
+        if !self.ledger.intake.not_passed(order.pending_changes.clone()).is_empty() {
             return Err(unavailable("a hospital has abandoned what that merge was for"));
         }
         let raw = snapshot.change.added.iter().flat_map(|batch| &batch.manifest.datasets);
@@ -419,11 +444,11 @@ impl Ledger {
         let number = snapshot.position().number;
         self.ration_empty_entries(number, draft.changes_no_row && snapshot.change.added.is_empty())?;
         self.record_signature(number, folders).await?;
-        self.await_restored().await?;
-        self.restore_schemas().await?;
-        self.parts.schemas.store(&draft.schema).await?;
+        self.repair.await_restored().await?;
+        self.ledger.restore_schemas().await?;
+        self.ledger.parts.schemas.store(&draft.schema).await?;
         let timelines = if draft.changes_no_row { &[][..] } else { &snapshot.manifest.datasets };
-        if !self.restore(&raw.chain(timelines).cloned().collect::<Vec<_>>()).await? {
+        if !self.repair.restore(&raw.chain(timelines).cloned().collect::<Vec<_>>()).await? {
             return Err(unavailable("some shares of the proposed snapshot are lost"));
         }
         Ok(snapshot)
@@ -436,23 +461,23 @@ impl Ledger {
         time_s: u64,
     ) -> Result<Signature, Failure> {
         self.check_time(time_s).await?;
-        Ok(self.log.sign(&self.vouch_for(order, commitments, time_s).await?).await?)
+        Ok(self.ledger.log.sign(&self.vouch_for(order, commitments, time_s).await?).await?)
     }
 
     /// Whether a merge has ended here, and some of what it stored is gone. Nothing can fetch that again, since no
     /// signed snapshot lists it.
     pub(super) async fn has_lost_draft(&self, order: &MergeCommand) -> Result<bool, Failure> {
         let Some(draft) = self.merges.result(&order.job_name()) else { return Ok(false) };
-        let present = self.parts.shares.list(order.folder()).await?;
+        let present = self.ledger.parts.shares.list(order.folder()).await?;
         Ok(draft.own.iter().flatten().flatten().any(|commitment| !present.contains(commitment)))
     }
 
     /// Frees the disk of a merge that has failed. What may have been signed stays until its number
     /// is taken, since a signature cannot be called back.
     pub(super) async fn abandon(&self, order: &MergeCommand) -> Result<(), Failure> {
-        self.parts.jobs.end_merges(|folder| folder == order.folder());
+        self.ledger.parts.jobs.end_merges(|folder| folder == order.folder());
         self.merges.stop_all(|name| name.0 == order.folder());
-        Ok(self.discard(order.folder()).await?)
+        Ok(self.collector.discard(order.folder()).await?)
     }
 }
 
@@ -529,8 +554,10 @@ mod tests {
         });
         for (order, goes_on) in [(&own, true), (&other, false)] {
             let made = || std::future::ready(Ok(part.clone()));
-            while ledger.merges.poll((order.folder(), own.label()), 0, made()).await.unwrap().is_none() {}
-            assert_eq!(ledger.sources_after(order, &own.label(), &vec![]).is_ok(), goes_on);
+            while ledger.commit.merges.poll((order.folder(), own.label()), 0, made()).await.unwrap().is_none()
+            {
+            }
+            assert_eq!(ledger.commit.sources_after(order, &own.label(), &vec![]).is_ok(), goes_on);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What the three coordinators say to each other.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, decode_untruste
 use super::check::CheckCommand;
 use super::merge::{AllCommitments, MergeCommand, bounded_commitments};
 use super::test_query::TestCommand;
-use super::{Ledger, POLL, RETRY_PAUSE};
+use super::{Ledger, POLL, RETRY_PAUSE, Storage};
 
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Enough for a part of an object on a slow, busy link.
@@ -87,57 +87,63 @@ pub(super) fn decoded<T: DeserializeOwned>(reply: Reply) -> Result<T, Failure> {
 }
 
 pub(super) struct Parties {
+    /// A party asks itself without a connection.
+    own: Weak<Storage>,
     clients: [rpc::Client<Request, Reply>; PARTIES],
     /// Objects go on connections of their own, so that nothing urgent queues behind them.
     bulk_clients: [rpc::Client<Request, Reply>; PARTIES],
 }
 
 impl Parties {
-    pub(super) fn new(endpoint: &Endpoint) -> Self {
+    pub(super) fn new(endpoint: &Endpoint, own: Weak<Storage>) -> Self {
         let clients =
             || std::array::from_fn(|party| rpc::Client::coordinator(endpoint, party, Service::Storage));
-        Self { clients: clients(), bulk_clients: clients() }
+        Self { own, clients: clients(), bulk_clients: clients() }
     }
 }
 
-impl Ledger {
+impl Storage {
     pub(super) fn answer(self: Arc<Self>, asker: Party, request: Request) -> BoxFuture<'static, Reply> {
         fn reply(answer: Result<impl Serialize, Failure>) -> Reply {
             answer.map(|answer| encode(&answer).into())
         }
         let answer = async move {
             match request {
-                Request::Log(question) => reply(self.standing(question).await),
-                Request::Fetch { object, offset } => reply(self.lend(asker, object, offset).await),
-                Request::Check { order, round } => reply(self.poll_check(order, round).await),
+                Request::Log(question) => reply(self.ledger.standing(question).await),
+                Request::Fetch { object, offset } => reply(self.repair.lend(asker, object, offset).await),
+                Request::Check { order, round } => reply(self.uploads.poll_check(order, round).await),
                 Request::TestQuery(command) => reply(self.run_test_query(asker, command).await),
-                Request::SchemaRecord(id) => reply(self.parts.schemas.record(id).await),
-                Request::Remerge(snapshot) => reply(self.clone().remerge(snapshot).await),
-                Request::NewestHeld => reply(self.poll_newest_held().await),
-                Request::Clock => reply(Ok(self.clock_s())),
-                Request::LostBatches => reply(Ok(self.lost_batches())),
-                Request::HasLostSnapshot(number) => reply(Ok(self.has_lost_snapshot(number))),
+                Request::SchemaRecord(id) => reply(self.ledger.parts.schemas.record(id).await),
+                Request::Remerge(snapshot) => reply(self.commit.clone().remerge(snapshot).await),
+                Request::NewestHeld => reply(self.repair.poll_newest_held().await),
+                Request::Clock => reply(Ok(self.ledger.clock_s())),
+                Request::LostBatches => reply(Ok(self.repair.lost_batches())),
+                Request::HasLostSnapshot(number) => reply(Ok(self.repair.has_lost_snapshot(number))),
                 Request::EmptyEntry(number) => {
-                    self.note_empty_entry_wanted(number);
+                    self.ledger.note_empty_entry_wanted(number);
                     reply(Ok(()))
                 }
                 _ if asker != PROPOSER => Err(Failure::Refused("only the proposer may ask for that".into())),
-                Request::Leases(pending) => reply(Ok(self.intake.await_arrival(&pending).await)),
-                Request::Judge { order, round } => reply(self.poll_verdict(order, round).await),
-                Request::Merge { order, round } => reply(self.poll_merge(order, round).await),
+                Request::Leases(pending) => reply(Ok(self.ledger.intake.await_arrival(&pending).await)),
+                Request::Judge { order, round } => reply(self.uploads.poll_verdict(order, round).await),
+                Request::Merge { order, round } => reply(self.commit.poll_merge(order, round).await),
                 Request::Sign { order, commitments, time_s } => {
-                    reply(self.sign(&order, commitments, time_s).await)
+                    reply(self.commit.sign(&order, commitments, time_s).await)
                 }
-                Request::NotPassed(pending_changes) => reply(Ok(self.intake.not_passed(pending_changes))),
-                Request::HasLost(order) => reply(self.has_lost_draft(&order).await),
-                Request::Abandon(order) => reply(self.abandon(&order).await),
-                Request::WantedSchema => reply(self.wanted_schema().await),
-                Request::Learn => reply(self.fetch_log().await.map(drop)),
+                Request::NotPassed(pending_changes) => {
+                    reply(Ok(self.ledger.intake.not_passed(pending_changes)))
+                }
+                Request::HasLost(order) => reply(self.commit.has_lost_draft(&order).await),
+                Request::Abandon(order) => reply(self.commit.abandon(&order).await),
+                Request::WantedSchema => reply(self.ledger.wanted_schema().await),
+                Request::Learn => reply(self.ledger.fetch_log().await.map(drop)),
             }
         };
         answer.boxed()
     }
+}
 
+impl Ledger {
     /// Asks one party, which may be this one. The outer error means that it could not be reached.
     async fn reach<T: DeserializeOwned>(
         self: &Arc<Self>,
@@ -146,7 +152,10 @@ impl Ledger {
     ) -> Result<Result<T, Failure>, WireError> {
         let reply = match request {
             _ if party == self.party => {
-                return Ok(decoded(self.clone().answer(party, request.clone()).await));
+                let Some(own) = self.parties.own.upgrade() else {
+                    return Ok(Err(Failure::Unavailable("the coordinator is stopping".into())));
+                };
+                return Ok(decoded(own.answer(party, request.clone()).await));
             }
             _ if request.has_large_answer() => {
                 self.parties.bulk_clients[party].call(request, FETCH_TIMEOUT).await?

@@ -12,7 +12,6 @@ use trefoil_store::{History, Manifest, Position};
 
 use super::clock::MAX_SKEW_S;
 use super::{Ledger, RETRY_PAUSE, START_TIMEOUT, seconds};
-use crate::audit::now_s;
 
 /// A party's own queries can put off an erasure so many times as long as another party's word: by default, for a day.
 const OWN_QUERIES_FACTOR: u32 = 24 * 60;
@@ -122,7 +121,7 @@ impl Ledger {
         let is_readable = match replaced_s {
             None => true,
             Some(replaced_s) => {
-                let is_recent = now_s().abs_diff(replaced_s) < MAX_OUTAGE.as_secs();
+                let is_recent = self.clock_s().abs_diff(replaced_s) < MAX_OUTAGE.as_secs();
                 (was_admitted || is_recent && !is_withdrawn)
                     && self.missing(&pinned.manifest.datasets).await.map_err(Failure::from)?.is_empty()
             }

@@ -1,22 +1,20 @@
 //! The party that says when: it has each batch checked, gathers those that come close together into
 //! one merge, and leads the commit.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join};
-use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Change, Digest, SchemaId, decode, encode};
 use trefoil_wire::{PARTIES, Signature, random_bytes};
 
-use super::check::CheckCommand;
 use super::intake::{PendingChange, PendingChanges, Stage};
-use super::merge::{AllCommitments, MergeCommand, OwnCommitments};
+use super::merge::{AllCommitments, Commit, MergeCommand, OwnCommitments};
 use super::parties::Request;
 use super::{Ledger, POLL, Pinned, seconds};
 
@@ -64,65 +62,27 @@ enum Ending {
     Spoiled(Failure),
 }
 
-impl Ledger {
-    /// Has each wish that arrives checked at all three parties, many at once.
-    pub(super) async fn admit_pending_changes(self: &Arc<Self>) -> Infallible {
-        let (mut pending_changes, mut tasks, mut admitting) =
-            (self.intake.subscribe(), JoinSet::new(), HashMap::<Digest, AbortHandle>::new());
-        loop {
-            let due: BTreeMap<Digest, PendingChange> = (pending_changes.borrow_and_update().waiting.iter())
-                .filter(|(_, waiting)| matches!(waiting.stage, Stage::Arrived | Stage::Passed))
-                .map(|(digest, waiting)| (*digest, waiting.pending.clone()))
-                .collect();
-            let over = admitting.extract_if(|digest, task| !due.contains_key(digest) || task.is_finished());
-            over.for_each(|(_, task)| task.abort());
-            for (digest, pending) in due {
-                admitting.entry(digest).or_insert_with(|| tasks.spawn(self.clone().admit(pending)));
-            }
-            while tasks.try_join_next().is_some() {}
-            pending_changes.changed().await.expect("the intake outlives this call");
-        }
-    }
-
-    async fn admit(self: Arc<Self>, pending: PendingChange) {
-        let order = CheckCommand { pending: pending.digest(), nonce: random_number() };
-        let admitted = self.persevere("a batch's check", || async {
-            self.poll_all::<()>(&Request::Leases(order.pending)).await?;
-            if pending.batch().is_some() {
-                self.poll_all::<()>(&Request::Judge { order, round: random_number() }).await?;
-            }
-            Ok(())
-        });
-        match admitted.await {
-            Ok(()) => self.intake.advance(
-                &order.pending,
-                |it| *it == Stage::Passed,
-                Stage::Admitted(Instant::now()),
-            ),
-            Err(failure) => self.intake.fail(&order.pending, failure),
-        }
-    }
-
+impl Commit {
     /// Makes one snapshot after another, for as long as hospitals or the network file ask for any.
     pub(super) async fn propose_snapshots(self: &Arc<Self>) -> Infallible {
         let (mut interrupted, mut schema_failed_at) = (self.interrupted_order().await, None);
-        let (mut spoiled, mut head_since) = (0, (self.next_number(), Instant::now()));
+        let (mut spoiled, mut head_since) = (0, (self.ledger.next_number(), Instant::now()));
         let mut called_off = CalledOff::new();
         loop {
             self.remerge_if_in_blocks();
-            if head_since.0 != self.next_number() {
-                head_since = (self.next_number(), Instant::now());
+            if head_since.0 != self.ledger.next_number() {
+                head_since = (self.ledger.next_number(), Instant::now());
                 called_off.clear();
             }
             let order = match interrupted.take() {
                 Some(order) => order,
                 None => self.next_order(schema_failed_at, head_since.1, &called_off).await,
             };
-            let (began, is_empty) = (Instant::now(), order.is_empty(&self.newest_known().manifest));
-            let ending = self.persevere("a merge", || self.try_order(&order, is_empty)).await;
+            let (began, is_empty) = (Instant::now(), order.is_empty(&self.ledger.newest_known().manifest));
+            let ending = self.ledger.persevere("a merge", || self.try_order(&order, is_empty)).await;
             match ending {
                 Ok(Ending::Committed) if is_empty => {
-                    self.empty_entries.note_made(seconds(self.parts.timers.grace_s));
+                    self.ledger.empty_entries.note_made(seconds(self.ledger.parts.timers.grace_s));
                     tracing::info!(snapshot = order.parent.number + 1, "made an empty entry, to free shares");
                     tokio::spawn(self.clone().tell_followers());
                 }
@@ -142,14 +102,14 @@ impl Ledger {
                 }
                 Err(failure) if is_empty => {
                     self.give_up(order, failure).await;
-                    self.empty_entries.note_failed();
+                    self.ledger.empty_entries.note_failed();
                 }
                 Ok(Ending::Spoiled(failure)) | Err(failure) => {
                     spoiled = 0;
                     self.remerges.note_ending(&order, Err(failure.clone()));
                     if order.pending_changes.is_empty() && !order.anew {
                         schema_failed_at = Some(Instant::now());
-                        self.parts.schemas.note_failure(Some(failure.clone()));
+                        self.ledger.parts.schemas.note_failure(Some(failure.clone()));
                     }
                     self.give_up(order, failure).await;
                 }
@@ -160,12 +120,13 @@ impl Ledger {
     /// One try, and after a failure a look at whether the same order is worth another.
     async fn try_order(self: &Arc<Self>, order: &MergeCommand, is_empty: bool) -> Result<Ending, Failure> {
         // What is abandoned meanwhile leaves the intake.
-        let (mut last_job, hospitals) = (order.clone(), self.intake.hospitals());
+        let (mut last_job, hospitals) = (order.clone(), self.ledger.intake.hospitals());
         let failure = match self.commit(&mut last_job).await {
             Err(failure @ Failure::Unavailable(_)) if !is_empty => failure,
             ending => return ending.map(|()| Ending::Committed),
         };
-        let pending_changes = order.pending_changes.iter().filter_map(|digest| self.intake.look_up(digest));
+        let pending_changes =
+            order.pending_changes.iter().filter_map(|digest| self.ledger.intake.look_up(digest));
         let pending_changes: Vec<_> = pending_changes.map(|(pending, _)| pending).collect();
         if self.remerges.is_wanted() && !order.anew {
             Ok(Ending::Postponed)
@@ -173,7 +134,7 @@ impl Ledger {
             Ok(Ending::Forgotten(forgotten.iter().filter_map(|it| hospitals.get(it).copied()).collect()))
         } else if self.are_withdrawals_blocked(pending_changes.iter()).await {
             Ok(Ending::Postponed)
-        } else if self.empty_entries.is_wanted(order.parent.number + 1) {
+        } else if self.ledger.empty_entries.is_wanted(order.parent.number + 1) {
             Ok(Ending::Spoiled(failure))
         } else {
             self.lost_draft(&last_job).await.map(Ending::Spoiled).ok_or(failure)
@@ -183,24 +144,26 @@ impl Ledger {
     fn announce(self: &Arc<Self>, order: &MergeCommand, began: Instant) {
         count(&EVENTS.merges, "made");
         self.remerges.note_ending(order, Ok(()));
-        let (snapshot, pending_changes) = (self.log.history().head().number, order.pending_changes.len());
+        let (snapshot, pending_changes) =
+            (self.ledger.log.history().head().number, order.pending_changes.len());
         tracing::info!(snapshot, pending_changes, seconds = began.elapsed().as_secs_f32(), "made a snapshot");
         tokio::spawn(self.clone().tell_followers());
     }
 
     /// Only a hint, in the order of the chain: the followers also ask every second.
     async fn tell_followers(self: Arc<Self>) {
-        for follower in self.peers() {
-            _ = self.ask::<()>(follower, &Request::Learn).await;
+        for follower in self.ledger.peers() {
+            _ = self.ledger.ask::<()>(follower, &Request::Learn).await;
         }
     }
 
     async fn interrupted_order(&self) -> Option<MergeCommand> {
-        let stored = self.parts.term.catalog().get(ORDER_KEY).await.ok()??;
+        let stored = self.ledger.parts.term.catalog().get(ORDER_KEY).await.ok()??;
         // An earlier release's order has other fields, and could be misread.
         let order = decode::<MergeCommand>(&stored).filter(|order| encode(order) == stored)?;
-        let is_known = order.pending_changes.iter().all(|pending| self.intake.look_up(pending).is_some());
-        (is_known && order.parent == self.log.history().head()).then_some(order)
+        let is_known =
+            order.pending_changes.iter().all(|pending| self.ledger.intake.look_up(pending).is_some());
+        (is_known && order.parent == self.ledger.log.history().head()).then_some(order)
     }
 
     /// Waits for the next merge to be due. A change of the schema gets a merge of its own, so that no upload fails
@@ -212,8 +175,8 @@ impl Ledger {
         called_off: &CalledOff,
     ) -> MergeCommand {
         let (parent, stored_schema, targets) = loop {
-            let Pinned { position, manifest, .. } = self.newest_known();
-            match self.targets_after(&manifest).await {
+            let Pinned { position, manifest, .. } = self.ledger.newest_known();
+            match self.ledger.targets_after(&manifest).await {
                 Ok(targets) => break (position, manifest.schema, targets),
                 Err(failure) => tracing::error!(%failure, "nothing can be merged"),
             }
@@ -229,11 +192,11 @@ impl Ledger {
         };
         let (pending_changes, schema, anew) = tokio::select! {
             biased;
-            () = self.empty_entries.await_due(parent.number + 1) => (Vec::new(), stored_schema, false),
+            () = self.ledger.empty_entries.await_due(parent.number + 1) => (Vec::new(), stored_schema, false),
             () = self.remerges.await_request() => (Vec::new(), targets.unchanged.id, true),
             schema = self.await_agreement_on(next_version, schema_failed_at, head_since) => (Vec::new(), schema, false),
             pending_changes = gathered => {
-                let is_resent = |it| matches!(self.intake.look_up(it), Some((PendingChange::Resend { .. }, _)));
+                let is_resent = |it| matches!(self.ledger.intake.look_up(it), Some((PendingChange::Resend { .. }, _)));
                 let schema = if pending_changes.iter().any(is_resent) { stored_schema } else { targets.unchanged.id };
                 (pending_changes, schema, false)
             }
@@ -245,10 +208,10 @@ impl Ledger {
     /// The uploads and withdrawals that go with a merge anew, so that no number of those can keep them waiting.
     async fn taken_along(self: &Arc<Self>, called_off: &CalledOff) -> Vec<Digest> {
         let deadline = Instant::now() + LONGEST_WAIT_FOR_CHECKS;
-        while is_checking(&self.intake.subscribe().borrow()) && Instant::now() < deadline {
+        while is_checking(&self.ledger.intake.subscribe().borrow()) && Instant::now() < deadline {
             sleep(POLL / 10).await;
         }
-        let mut ready = admitted(&self.intake.subscribe().borrow());
+        let mut ready = admitted(&self.ledger.intake.subscribe().borrow());
         ready.retain(|(.., pending)| {
             !matches!(pending, PendingChange::Resend { .. }) && !gives_way(pending, called_off)
         });
@@ -258,11 +221,11 @@ impl Ledger {
     /// Whether hospitals wait, and the newest entry has done nothing for any.
     async fn is_hospitals_turn(self: &Arc<Self>) -> bool {
         let is_idle = {
-            let history = self.log.history();
+            let history = self.ledger.log.history();
             history.snapshot(history.head().number).is_some_and(|it| it.change == Change::default())
         };
         let (ready, is_checking) = {
-            let pending_changes = self.intake.subscribe();
+            let pending_changes = self.ledger.intake.subscribe();
             let pending_changes = pending_changes.borrow();
             (admitted(&pending_changes), is_checking(&pending_changes))
         };
@@ -279,15 +242,15 @@ impl Ledger {
         let Some(next) = next else { return std::future::pending().await };
         loop {
             // Only what is ready to be merged goes first, and only for as long as gathering it can take.
-            let is_ready = !admitted(&self.intake.subscribe().borrow()).is_empty();
+            let is_ready = !admitted(&self.ledger.intake.subscribe().borrow()).is_empty();
             let pause = SCHEMA_RETRY_PAUSE + if is_ready { LONGEST_GATHERING } else { Duration::ZERO };
             let is_due = failed_at.is_none_or(|at| at.elapsed() > pause);
             let gives_way = head_since.elapsed() < LONGEST_GATHERING && self.is_hospitals_turn().await;
             if is_due && !gives_way {
-                let asking = self.peers().map(|peer| self.ask(peer, &Request::WantedSchema));
+                let asking = self.ledger.peers().map(|peer| self.ledger.ask(peer, &Request::WantedSchema));
                 if join_all(asking).await.iter().all(|wanted| *wanted == Ok(Some(next))) {
                     tracing::info!("all three parties ask for {next}, so the data is brought to it");
-                    self.parts.schemas.note_failure(None);
+                    self.ledger.parts.schemas.note_failure(None);
                     return next;
                 }
             }
@@ -297,9 +260,9 @@ impl Ledger {
 
     /// Waits until there is something to merge, and nothing more is about to come.
     async fn gather(self: &Arc<Self>, called_off: &CalledOff) -> Vec<Digest> {
-        let stored_rows = self.newest_known().manifest.rows();
+        let stored_rows = self.ledger.newest_known().manifest.rows();
         let lull = LULL_PER_ROW.mul_f64(stored_rows as f64).min(LONGEST_LULL);
-        let mut pending_changes = self.intake.subscribe();
+        let mut pending_changes = self.ledger.intake.subscribe();
         loop {
             let (admitted, more_to_come) = {
                 let pending_changes = pending_changes.borrow_and_update();
@@ -340,7 +303,7 @@ impl Ledger {
         self: &Arc<Self>,
         mut admitted: Vec<(Instant, Digest, PendingChange)>,
     ) -> Vec<(Instant, Digest, PendingChange)> {
-        admitted.retain(|(.., pending)| !pending.is_settled_in(&self.log.history()));
+        admitted.retain(|(.., pending)| !pending.is_settled_in(&self.ledger.log.history()));
         let is_resent =
             |(.., pending): &(_, _, PendingChange)| matches!(pending, PendingChange::Resend { .. });
         if admitted.iter().any(is_resent) {
@@ -359,19 +322,19 @@ impl Ledger {
     ) -> bool {
         let withdrawn: BTreeSet<_> =
             changes.filter(|it| it.batch().is_none()).map(|it| it.name().clone()).collect();
-        !withdrawn.is_empty() && !self.batches_lost_anywhere().await.is_subset(&withdrawn)
+        !withdrawn.is_empty() && !self.repair.batches_lost_anywhere().await.is_subset(&withdrawn)
     }
 
     /// One try at the merge and at both phases of the commit. It leaves `order` at the last job that was begun.
     async fn commit(self: &Arc<Self>, order: &mut MergeCommand) -> Result<(), Failure> {
-        if self.log.history().head() != order.parent {
+        if self.ledger.log.history().head() != order.parent {
             // An earlier try, or an earlier coordinator, got further than it knew.
             return Ok(());
         }
-        self.parts.term.write(&[(ORDER_KEY, Some(&encode(&*order)))]).await?;
+        self.ledger.parts.term.write(&[(ORDER_KEY, Some(&encode(&*order)))]).await?;
         let round = random_number();
         let commitments = loop {
-            let own = self.poll_all(&Request::Merge { order: order.clone(), round }).await?;
+            let own = self.ledger.poll_all(&Request::Merge { order: order.clone(), round }).await?;
             let commitments = assemble(&own).ok_or_else(|| {
                 Failure::Unavailable("two holders of a share have merged different things".into())
             })?;
@@ -382,26 +345,27 @@ impl Ledger {
         };
         let time_s = self.median_time_s().await?;
         let request = Request::Sign { order: order.clone(), commitments: commitments.clone(), time_s };
-        let [first, second] = self.peers();
-        let signatures = try_join(self.ask(first, &request), self.ask(second, &request));
+        let [first, second] = self.ledger.peers();
+        let signatures = try_join(self.ledger.ask(first, &request), self.ledger.ask(second, &request));
         let collect = async {
             // The others are asked even if this party refuses at once, since they then sign its empty entry.
             let (signatures, snapshot) =
                 try_join(signatures, self.vouch_for(order, commitments, time_s)).await?;
             Ok((snapshot, <[Signature; 2]>::from(signatures)))
         };
-        self.log.propose(collect).await
+        self.ledger.log.propose(collect).await
     }
 
     /// A party that has lost a batch's shares, or the catalog that says it was checked, will never merge
     /// it. Sends such pending changes back to be checked again, and returns them.
     async fn readmit_forgotten(self: &Arc<Self>, order: &MergeCommand) -> Vec<Digest> {
         let request = Request::NotPassed(order.pending_changes.clone());
-        let replies = join_all((0..PARTIES).map(|party| self.ask::<Vec<Digest>>(party, &request))).await;
+        let replies =
+            join_all((0..PARTIES).map(|party| self.ledger.ask::<Vec<Digest>>(party, &request))).await;
         let forgotten: Vec<Digest> = replies.into_iter().flatten().flatten().collect();
         for pending in &forgotten {
             tracing::warn!(%pending, "a party has forgotten a wish, so it is checked again");
-            self.intake.advance(pending, |it| matches!(it, Stage::Admitted(_)), Stage::Passed);
+            self.ledger.intake.advance(pending, |it| matches!(it, Stage::Admitted(_)), Stage::Passed);
         }
         forgotten
     }
@@ -409,7 +373,7 @@ impl Ledger {
     /// Says which party, if any, has lost its new timeline before the signing, so that only a new merge will do.
     async fn lost_draft(self: &Arc<Self>, order: &MergeCommand) -> Option<Failure> {
         let request = Request::HasLost(order.clone());
-        let replies = join_all((0..PARTIES).map(|party| self.ask::<bool>(party, &request))).await;
+        let replies = join_all((0..PARTIES).map(|party| self.ledger.ask::<bool>(party, &request))).await;
         let party = replies.iter().position(|reply| *reply == Ok(true))?;
         tracing::warn!(party, "a new timeline is lost");
         Some(Failure::Unavailable("its store lacks what its workers have just merged".into()).at(party))
@@ -427,26 +391,32 @@ impl Ledger {
             // An upload's own merge reads no other raw batch, so it may well succeed.
             let has_own_merge = order.anew
                 && matches!(failure, Failure::Unavailable(_))
-                && matches!(self.intake.look_up(digest), Some((PendingChange::Add(_), _)));
+                && matches!(self.ledger.intake.look_up(digest), Some((PendingChange::Add(_), _)));
             if !has_own_merge {
-                self.intake.fail(digest, failure.clone());
+                self.ledger.intake.fail(digest, failure.clone());
             }
         }
         self.call_off(order).await;
     }
 
     async fn call_off(self: &Arc<Self>, order: MergeCommand) {
-        self.empty_entries.allow_at_once();
+        self.ledger.empty_entries.allow_at_once();
         let request = Request::Abandon(order);
-        join_all((0..PARTIES).map(|party| self.ask::<()>(party, &request))).await;
-        if let Err(error) = self.parts.term.write(&[(ORDER_KEY, None)]).await {
+        join_all((0..PARTIES).map(|party| self.ledger.ask::<()>(party, &request))).await;
+        if let Err(error) = self.ledger.parts.term.write(&[(ORDER_KEY, None)]).await {
             tracing::warn!(%error, "cannot forget the merge that was given up");
         }
     }
+}
 
+impl Ledger {
     /// Tries again after a crash or a timeout, and after nothing else. A try counts only once all
     /// three parties are back, so an outage alone never costs the work done so far.
-    async fn persevere<T, F>(self: &Arc<Self>, what: &str, attempt: impl Fn() -> F) -> Result<T, Failure>
+    pub(super) async fn persevere<T, F>(
+        self: &Arc<Self>,
+        what: &str,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>>,
     {
@@ -521,7 +491,7 @@ pub(crate) fn assemble(own: &[OwnCommitments; PARTIES]) -> Option<AllCommitments
     agree.then(|| own[0].iter().zip(&own[1]).map(timeline).collect())
 }
 
-fn random_number() -> u64 {
+pub(super) fn random_number() -> u64 {
     u64::from_le_bytes(random_bytes())
 }
 
@@ -540,7 +510,7 @@ mod tests {
             PendingChange::Resend { lost: old.folder(), batch: old },
         ];
         let admitted = changes.iter().map(|it| (Instant::now(), it.digest(), it.clone())).collect();
-        let merged = cluster.ledger(0).mergeable(admitted).await;
+        let merged = cluster.ledger(0).commit.mergeable(admitted).await;
         assert!(merged.iter().map(|(_, digest, _)| *digest).eq([changes[1].digest()]));
     }
 
@@ -554,7 +524,7 @@ mod tests {
             MergeCommand { parent, pending_changes: vec![], schema, anew: true, nonce: 0, after: None };
         for (stored, is_own) in [(encode(&order), true), (encode(&(&order, 7_u8)), false)] {
             ledger.parts.term.write(&[(ORDER_KEY, Some(&stored))]).await.unwrap();
-            assert_eq!(ledger.interrupted_order().await.is_some(), is_own);
+            assert_eq!(ledger.commit.interrupted_order().await.is_some(), is_own);
         }
     }
 }

@@ -15,9 +15,9 @@ use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Change, Folder};
 
-use super::merge::MergeCommand;
+use super::merge::{Commit, MergeCommand};
 use super::parties::Request;
-use super::{Ledger, POLL, seconds};
+use super::{POLL, Repair, seconds};
 
 /// After a failure, requests get that failure for this long. So a raw batch that is lost too does not keep the
 /// proposer from all else.
@@ -77,19 +77,19 @@ impl Remerges {
     }
 }
 
-impl Ledger {
+impl Commit {
     /// An auditor asks all three parties. Only the proposer has an answer.
     pub(crate) async fn remerge_for_auditor(self: Arc<Self>, after: u64) -> Result<Option<u64>, Failure> {
         *self.auditor_asked_after.lock() = Some(after);
-        if self.party == PROPOSER { self.remerge(after).await } else { Ok(None) }
+        if self.ledger.party == PROPOSER { self.remerge(after).await } else { Ok(None) }
     }
 
     /// Asks for a snapshot after number `after` that is made anew, and waits a moment for its number.
     pub(crate) async fn remerge(self: Arc<Self>, after: u64) -> Result<Option<u64>, Failure> {
-        if self.party != PROPOSER {
+        if self.ledger.party != PROPOSER {
             return Err(Failure::Refused(format!("party {PROPOSER} decides on merges")));
         }
-        if after > self.pin_newest().await?.position.number {
+        if after > self.ledger.pin_newest().await?.position.number {
             return Err(Failure::Unavailable(format!("there is no snapshot {after} yet")));
         }
         let state = &self.remerges.0;
@@ -102,7 +102,7 @@ impl Ledger {
         self.remerges.want_after(after);
         _ = timeout(POLL, state.subscribe().wait_for(|state| state.answer(after).is_some())).await;
         let answer = state.borrow().answer(after).transpose()?;
-        if answer.is_none() && !self.parts.jobs.status().ready {
+        if answer.is_none() && !self.ledger.parts.jobs.status().ready {
             return Err(Failure::Unavailable("some party is out of reach, or has no worker".into()));
         }
         Ok(answer)
@@ -124,8 +124,8 @@ impl Ledger {
         let (is_asked_for, request) =
             (self.auditor_asked_after.lock().is_some_and(is_it), Request::HasLostSnapshot(number - 1));
         is_asked_for
-            || self.has_lost_snapshot(number - 1)
-            || join_all(self.peers().map(|peer| self.ask(peer, &request)))
+            || self.repair.has_lost_snapshot(number - 1)
+            || join_all(self.ledger.peers().map(|peer| self.ledger.ask(peer, &request)))
                 .await
                 .iter()
                 .all(|it| *it == Ok(true))
@@ -133,11 +133,11 @@ impl Ledger {
 
     fn take_turn_to_remerge(&self, number: u64) -> bool {
         let is_idle = {
-            let history = self.log.history();
+            let history = self.ledger.log.history();
             let first = history.head().number.checked_sub(MAX_IDLE_ENTRIES);
             first.is_some_and(|first| history.after(first).all(|it| it.snapshot.change == Change::default()))
         };
-        let (mut last, pause) = (self.last_remerge.lock(), seconds(self.parts.timers.grace_s) / 2);
+        let (mut last, pause) = (self.last_remerge.lock(), seconds(self.ledger.parts.timers.grace_s) / 2);
         if is_idle && last.is_some_and(|(begun, at)| begun != number && at.elapsed() < pause) {
             return false;
         }
@@ -147,17 +147,19 @@ impl Ledger {
 
     /// At the proposer. If that fails, queries still read the spare rows, and the next upload's merge takes them out.
     pub(super) fn remerge_if_in_blocks(&self) {
-        let newest = self.newest_known();
+        let newest = self.ledger.newest_known();
         if newest.manifest.sizes.has_spare_rows() {
             self.remerges.want_after(newest.position.number);
         }
     }
+}
 
+impl Repair {
     /// Both copies of an object in `folder` are lost. If queries need it, they need not wait for an operator.
     pub(super) fn remerge_if_newest(self: &Arc<Self>, folder: Folder) {
-        let newest = self.newest_known();
+        let newest = self.ledger.newest_known();
         if newest.manifest.datasets.iter().any(|timeline| timeline.folder == folder) {
-            let (ledger, request) = (self.clone(), Request::Remerge(newest.position.number));
+            let (ledger, request) = (self.ledger.clone(), Request::Remerge(newest.position.number));
             // If it does not get through, the next reader of the object asks again.
             tokio::spawn(async move { ledger.ask::<Option<u64>>(PROPOSER, &request).await });
         }
@@ -173,7 +175,7 @@ mod tests {
         let cluster = Cluster::start();
         cluster.upload(1, "base", &[1]).await.unwrap();
         let cheat = cluster.ledger(2);
-        cheat.lost.lock().insert(cheat.newest_known().manifest.datasets[0].object(0, 2));
-        assert!(!cluster.ledger(1).has_reason_to_remerge(2).await);
+        cheat.repair.lost.lock().insert(cheat.newest_known().manifest.datasets[0].object(0, 2));
+        assert!(!cluster.ledger(1).commit.has_reason_to_remerge(2).await);
     }
 }

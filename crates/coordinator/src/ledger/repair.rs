@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Dataset, Digest, Folder, Object, ObjectId, StoreError, holders_of, shares_of};
-use trefoil_wire::Party;
+use trefoil_wire::{PARTIES, Party};
 
 use super::parties::Request;
-use super::{Ledger, POLL, blocking, seconds};
+use super::running::Running;
+use super::{Ledger, POLL, await_flag, blocking, seconds};
 
 /// Each is held in memory whole.
 pub(super) const OBJECTS_AT_ONCE: usize = 4;
@@ -26,7 +27,7 @@ const INSPECTION_STALL: Duration = Duration::from_secs(60);
 const SCRUB_BYTES_PER_S: f64 = 70e6;
 
 /// The repairs in progress, so that many tasks which stumble on one object fetch it once.
-pub(super) struct Repairing {
+struct Repairing {
     turns: parking_lot::Mutex<HashMap<ObjectId, Weak<tokio::sync::Mutex<()>>>>,
     room: Semaphore,
 }
@@ -61,7 +62,46 @@ pub(super) enum Condition {
     Lost,
 }
 
-impl Ledger {
+/// Keeps this party's objects sound, lends them to their other holders, and knows which are lost.
+pub(crate) struct Repair {
+    pub(super) ledger: Arc<Ledger>,
+    /// The reading of the newest timelines, before the ones that they replace are deleted.
+    pub(super) inspections: Running<()>,
+    /// The objects of which neither holder had a sound copy when this party last looked.
+    pub(super) lost: parking_lot::Mutex<BTreeSet<ObjectId>>,
+    /// Whether the objects that the log lists have been looked for, and fetched if missing.
+    restored: watch::Sender<bool>,
+    repairing: Repairing,
+    /// Bounds the memory of objects on their way to a peer.
+    pub(super) lending: Semaphore,
+    /// How many objects, or parts of large ones, it has lent to each party.
+    lent: parking_lot::Mutex<[u64; PARTIES]>,
+    pub(super) damage_found: Notify,
+}
+
+impl Repair {
+    pub(super) fn new(ledger: Arc<Ledger>) -> Self {
+        let (inspections, lost, restored, repairing, lent, damage_found) = Default::default();
+        Self {
+            ledger,
+            inspections,
+            lost,
+            restored,
+            repairing,
+            lending: Semaphore::new(OBJECTS_AT_ONCE),
+            lent,
+            damage_found,
+        }
+    }
+
+    pub(crate) fn lent_objects(&self) -> [u64; PARTIES] {
+        *self.lent.lock()
+    }
+
+    pub(super) async fn await_restored(&self) -> Result<(), Failure> {
+        await_flag(&self.restored, "it is still comparing its data with the other parties'").await
+    }
+
     /// Makes sure that this party has a sound copy of an object that a worker could not read.
     pub async fn repair(self: &Arc<Self>, id: ObjectId) -> Result<(), Failure> {
         self.damage_found.notify_one();
@@ -84,13 +124,13 @@ impl Ledger {
             tracing::error!(%id, "an object is damaged, and its other holder has no sound copy");
             count(&EVENTS.damaged_objects, "lost");
         }
-        self.intake.await_again(id.folder);
+        self.ledger.intake.await_again(id.folder);
         self.remerge_if_newest(id.folder);
         Ok(condition)
     }
 
     async fn read_or_fetch(self: &Arc<Self>, id: ObjectId) -> Result<Condition, Failure> {
-        match self.parts.shares.get(&id).await {
+        match self.ledger.parts.shares.get(&id).await {
             Ok(object) => return Ok(Condition::Sound(object.bytes().len())),
             Err(StoreError::Damaged(_)) => {}
             Err(error) => return Err(error.into()),
@@ -103,14 +143,14 @@ impl Ledger {
             }
             return Ok(Condition::Lost);
         };
-        self.parts.shares.put(id.folder, &object).await?;
+        self.ledger.parts.shares.put(id.folder, &object).await?;
         tracing::warn!(%id, holder, "repaired a missing or damaged object");
         count(&EVENTS.damaged_objects, "repaired");
         Ok(Condition::Repaired)
     }
 
     pub(super) fn other_holder(&self, id: &ObjectId) -> Result<Party, Failure> {
-        let holder = self.peers().into_iter().find(|&peer| self.is_held_with(peer, id));
+        let holder = self.ledger.peers().into_iter().find(|&peer| self.is_held_with(peer, id));
         holder.ok_or_else(|| Failure::Unavailable(format!("{id} is in no snapshot or batch")))
     }
 
@@ -122,7 +162,9 @@ impl Ledger {
         let mut bytes = Vec::new();
         while bytes.len() < id.size.object_bytes() {
             let request = Request::Fetch { object: id, offset: bytes.len() };
-            let Some(part) = self.ask::<Option<Bytes>>(holder, &request).await? else { return Ok(None) };
+            let Some(part) = self.ledger.ask::<Option<Bytes>>(holder, &request).await? else {
+                return Ok(None);
+            };
             bytes.extend_from_slice(&part);
             if part.len() < PART_BYTES {
                 break;
@@ -138,13 +180,13 @@ impl Ledger {
         id: ObjectId,
         offset: usize,
     ) -> Result<Option<Bytes>, Failure> {
-        if asker == self.party || !self.is_held_with(asker, &id) {
+        if asker == self.ledger.party || !self.is_held_with(asker, &id) {
             return Err(Failure::Unavailable(format!(
                 "{id} is not known as a share that party {asker} holds"
             )));
         }
         let _room = self.lending.acquire().await;
-        match self.parts.shares.get(&id).await {
+        match self.ledger.parts.shares.get(&id).await {
             Ok(object) => {
                 let start = offset.min(object.bytes().len());
                 let part = object.bytes().slice(start..object.bytes().len().min(start + PART_BYTES));
@@ -160,9 +202,9 @@ impl Ledger {
                     && self.is_needed(&id)
                     && let Some(turn) = self.repairing.first_turn(id)
                 {
-                    let ledger = self.clone();
+                    let repair = self.clone();
                     tokio::spawn(async move {
-                        _ = ledger.examine(id).await;
+                        _ = repair.examine(id).await;
                         drop(turn);
                     });
                 }
@@ -175,24 +217,18 @@ impl Ledger {
     /// Whether the signed log, or a hospital's own description of its batch, lists `id` as the one
     /// share that this party has in common with `peer`. This alone keeps the third share from it.
     fn is_held_with(&self, peer: Party, id: &ObjectId) -> bool {
-        let common = shares_of(self.party).into_iter().find(|&share| holders_of(share).contains(&peer));
+        let common =
+            shares_of(self.ledger.party).into_iter().find(|&share| holders_of(share).contains(&peer));
         let share = common.expect("any two parties have a share in common");
         let lists =
             |set: &Dataset| set.folder == id.folder && set.objects_of_share(share).any(|it| it == *id);
-        self.intake.datasets().iter().any(lists) || self.log.history().datasets_in(id.folder, 0).any(lists)
-    }
-
-    /// This party's objects of `datasets` that have no file. The files are not read.
-    pub(super) async fn missing(&self, datasets: &[Dataset]) -> Result<Vec<ObjectId>, StoreError> {
-        let wanted =
-            || datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.party)).map(|(_, id)| id);
-        let present = self.parts.shares.list_all(wanted().map(|id| id.folder).collect()).await?;
-        Ok(wanted().filter(|id| !present.contains(&(id.folder, id.commitment))).collect())
+        self.ledger.intake.datasets().iter().any(lists)
+            || self.ledger.log.history().datasets_in(id.folder, 0).any(lists)
     }
 
     /// Fetches the objects of `datasets` that have no file. Returns whether all could be had.
     pub(super) async fn restore(self: &Arc<Self>, datasets: &[Dataset]) -> Result<bool, Failure> {
-        let examined = futures::stream::iter(self.missing(datasets).await?).map(|id| self.examine(id));
+        let examined = futures::stream::iter(self.ledger.missing(datasets).await?).map(|id| self.examine(id));
         let conditions: Vec<_> = examined.buffer_unordered(OBJECTS_AT_ONCE).try_collect().await?;
         Ok(!conditions.iter().any(|condition| matches!(condition, Condition::Lost)))
     }
@@ -203,11 +239,11 @@ impl Ledger {
         datasets: Vec<Dataset>,
     ) -> Result<BTreeSet<Folder>, Failure> {
         // A deletion that was decided before the log listed these ends first.
-        drop(self.custodian.lock().await);
-        let objects = datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.party));
-        let (objects, ledger): (Vec<_>, _) = (objects.map(|(_, id)| id).collect(), &self);
+        drop(self.ledger.custodian.lock().await);
+        let objects = datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.ledger.party));
+        let (objects, repair): (Vec<_>, _) = (objects.map(|(_, id)| id).collect(), &self);
         let folder_if_lost = |id: ObjectId| async move {
-            Ok::<_, Failure>(matches!(ledger.examine(id).await?, Condition::Lost).then_some(id.folder))
+            Ok::<_, Failure>(matches!(repair.examine(id).await?, Condition::Lost).then_some(id.folder))
         };
         let mut examined =
             futures::stream::iter(objects).map(folder_if_lost).buffer_unordered(OBJECTS_AT_ONCE);
@@ -221,16 +257,16 @@ impl Ledger {
 
     /// The number of the newest snapshot, once this party has read its timelines and still has all of them.
     pub(super) async fn poll_newest_held(self: &Arc<Self>) -> Result<Option<u64>, Failure> {
-        let newest = self.pin_newest().await?;
+        let newest = self.ledger.pin_newest().await?;
         let (timelines, lost) =
             (&newest.manifest.datasets, || Failure::Unavailable("a timeline is lost".into()));
         if self.has_lost(timelines) || !self.restore(timelines).await? {
             return Err(lost());
         }
-        let (name, ledger, pinned) =
+        let (name, repair, pinned) =
             (Digest::of("trefoil inspection", timelines), self.clone(), newest.clone());
         let inspect = async move {
-            if ledger.inspect(pinned.manifest.datasets.clone()).await?.is_empty() {
+            if repair.inspect(pinned.manifest.datasets.clone()).await?.is_empty() {
                 Ok(())
             } else {
                 Err(lost())
@@ -248,13 +284,14 @@ impl Ledger {
             sleep(POLL).await;
         }
         self.restored.send_replace(true);
-        let (mut due, mut failed) = (Instant::now() + seconds(self.parts.timers.first_scrub_s), Vec::new());
+        let (mut due, mut failed) =
+            (Instant::now() + seconds(self.ledger.parts.timers.first_scrub_s), Vec::new());
         loop {
             let until = if failed.is_empty() { due } else { due.min(Instant::now() + 10 * POLL) };
             let is_damaged = timeout_at(until, self.damage_found.notified()).await.is_ok();
             if is_damaged || Instant::now() >= due {
                 failed = self.scrub_all().await;
-                due = Instant::now() + seconds(self.parts.timers.scrub_s);
+                due = Instant::now() + seconds(self.ledger.parts.timers.scrub_s);
             } else {
                 failed = self.scrub(failed).await;
             }
@@ -262,12 +299,12 @@ impl Ledger {
     }
 
     async fn scrub_all(self: &Arc<Self>) -> Vec<ObjectId> {
-        self.log_scrub_due.notify_one();
-        if let Err(error) = self.custodian.mend_record().await {
+        self.ledger.log_scrub_due.notify_one();
+        if let Err(error) = self.ledger.custodian.mend_record().await {
             tracing::warn!(%error, "cannot check the record of this party's signatures");
         }
         let datasets = self.needed_datasets();
-        let objects = datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.party));
+        let objects = datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.ledger.party));
         self.scrub(objects.map(|(_, id)| id).collect()).await
     }
 
@@ -292,7 +329,7 @@ impl Ledger {
     /// Returns how many bytes were read and found sound.
     async fn scrub_object(self: &Arc<Self>, id: ObjectId) -> Result<usize, Failure> {
         // Pinned object by object, so that a long scrub keeps no replaced timeline alive.
-        let _pinned = self.pin_newest().await?;
+        let _pinned = self.ledger.pin_newest().await?;
         if !self.is_needed(&id) {
             return Ok(0);
         }
@@ -301,7 +338,7 @@ impl Ledger {
 
     /// What the newest snapshot and the kept ones consist of.
     fn needed_datasets(&self) -> Vec<Dataset> {
-        let (retained, history) = (self.retained_timelines(), self.log.history());
+        let (retained, history) = (self.ledger.retained_timelines(), self.ledger.log.history());
         history.datasets_since(history.head().number).cloned().chain(retained).collect()
     }
 
@@ -309,10 +346,20 @@ impl Ledger {
     pub(super) fn is_needed(&self, id: &ObjectId) -> bool {
         let lists =
             |set: &Dataset| set.folder == id.folder && set.objects_of_share(id.share).any(|it| it == *id);
-        let in_use = self.oldest_in_use();
-        self.intake.datasets().iter().any(lists)
-            || self.retained_timelines().iter().any(lists)
-            || self.log.history().datasets_in(id.folder, in_use).any(lists)
+        let in_use = self.ledger.oldest_in_use();
+        self.ledger.intake.datasets().iter().any(lists)
+            || self.ledger.retained_timelines().iter().any(lists)
+            || self.ledger.log.history().datasets_in(id.folder, in_use).any(lists)
+    }
+}
+
+impl Ledger {
+    /// This party's objects of `datasets` that have no file. The files are not read.
+    pub(super) async fn missing(&self, datasets: &[Dataset]) -> Result<Vec<ObjectId>, StoreError> {
+        let wanted =
+            || datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.party)).map(|(_, id)| id);
+        let present = self.parts.shares.list_all(wanted().map(|id| id.folder).collect()).await?;
+        Ok(wanted().filter(|id| !present.contains(&(id.folder, id.commitment))).collect())
     }
 }
 
@@ -328,11 +375,11 @@ mod tests {
         let (id, [own, asker]) = (cluster.newest(0).await.manifest.datasets[0].object(0, 0), holders_of(0));
         let ledger = cluster.ledger(own);
         // As while the asker puts off its own answer to the first repair.
-        let turn = ledger.repairing.turn(id);
+        let turn = ledger.repair.repairing.turn(id);
         let _stalled = turn.lock().await;
         cluster.shares(own).retain(id.folder, &BTreeSet::new()).await.unwrap();
         for _ in 0..100 {
-            assert_eq!(ledger.lend(asker, id, 0).await, Ok(None));
+            assert_eq!(ledger.repair.lend(asker, id, 0).await, Ok(None));
         }
         assert!(Arc::strong_count(&turn) < 10, "{} repairs wait", Arc::strong_count(&turn));
     }

@@ -7,16 +7,17 @@ use std::time::Duration;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, Dataset};
 
-use super::{Ledger, POLL};
+use super::POLL;
+use super::uploads::Uploads;
 
 pub(super) const MIB: u64 = 1 << 20;
 pub(super) const OBSTACLE_AFTER: Duration = Duration::from_secs(30);
 
-impl Ledger {
+impl Uploads {
     /// Refuses a new batch if the store is known not to have room for it and for the timelines that it would replace.
     pub(super) async fn check_room(&self, batch: &Batch) -> Result<(), Failure> {
-        let Some(free_bytes) = self.parts.jobs.scratch().free_bytes().await else { return Ok(()) };
-        let newest = self.newest_known();
+        let Some(free_bytes) = self.ledger.parts.jobs.scratch().free_bytes().await else { return Ok(()) };
+        let newest = self.ledger.newest_known();
         let touched = batch.manifest.datasets.iter().enumerate().filter(|(_, raw)| !raw.chunks.is_empty());
         let with_timeline =
             |(group, raw)| 2 * least_bytes(raw) + newest.manifest.datasets.get(group).map_or(0, least_bytes);
@@ -33,19 +34,20 @@ impl Ledger {
 
     /// Has the collector free what it can, even at the price of an empty entry.
     pub(super) fn note_lack_of_room(&self) {
-        self.custodian.lacks_room.store(true, Ordering::Relaxed);
+        self.ledger.custodian.lacks_room.store(true, Ordering::Relaxed);
     }
 
     /// Fails if no snapshot can be stored here at present, for a call that has `waited` so long.
     pub(super) fn check_writable(&self, waited: Duration) -> Result<(), Failure> {
         let faults = [
-            (self.parts.term.is_failing(), "its catalog takes no writes"),
-            (self.parts.jobs.lacks_store(), "its store does not answer"),
+            (self.ledger.parts.term.is_failing(), "its catalog takes no writes"),
+            (self.ledger.parts.jobs.lacks_store(), "its store does not answer"),
             (*self.refuses_writes.borrow(), "its store refuses writes, and may be full"),
         ];
         let fault = faults.into_iter().find(|(is_present, _)| *is_present);
         // A new call gets a try of its own: the cause may have gone.
-        let obstacle = || self.parts.jobs.obstacle_to_uploads(waited).filter(|_| waited > OBSTACLE_AFTER);
+        let obstacle =
+            || self.ledger.parts.jobs.obstacle_to_uploads(waited).filter(|_| waited > OBSTACLE_AFTER);
         let why = fault.map(|(_, why)| why.to_owned()).or_else(obstacle);
         why.map_or(Ok(()), |why| Err(Failure::Unavailable(why)))
     }
@@ -54,8 +56,11 @@ impl Ledger {
     pub(super) async fn watch_writes(&self) -> Infallible {
         loop {
             let (_, longest_wait) = self.backlog();
-            let written =
-                if longest_wait > POLL { self.parts.shares.test_writing("upload").await } else { Ok(()) };
+            let written = if longest_wait > POLL {
+                self.ledger.parts.shares.test_writing("upload").await
+            } else {
+                Ok(())
+            };
             let refusal = written.inspect_err(|error| tracing::warn!(%error, "the store refuses writes"));
             self.refuses_writes.send_replace(refusal.inspect_err(|_| self.note_lack_of_room()).is_err());
             tokio::time::sleep(POLL).await;

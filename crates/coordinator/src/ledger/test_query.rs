@@ -14,7 +14,7 @@ use trefoil_store::{Dataset, Digest, StoreError};
 use trefoil_wire::{PARTIES, Party, random_bytes};
 
 use super::parties::{CALL_TIMEOUT, Request};
-use super::{Ledger, Pinned};
+use super::{Pinned, Storage};
 use crate::self_test::MIN_PERIOD;
 
 /// Any party's word to run the query.
@@ -38,16 +38,17 @@ impl Pace {
     }
 }
 
-impl Ledger {
+impl Storage {
     /// Has all three parties run the query, and looks whether this one has all of the newest snapshot.
     pub(crate) async fn test_query(self: &Arc<Self>) -> Result<(), Failure> {
-        let newest = self.pin_newest().await?;
+        let newest = self.ledger.pin_newest().await?;
         let command =
             TestCommand { snapshot: newest.position.number, nonce: u64::from_le_bytes(random_bytes()) };
-        self.schema_of(&newest.manifest).await?;
+        self.ledger.schema_of(&newest.manifest).await?;
         let request = Request::TestQuery(command);
-        try_join_all((0..PARTIES).map(|party| self.ask::<()>(party, &request))).await?;
+        try_join_all((0..PARTIES).map(|party| self.ledger.ask::<()>(party, &request))).await?;
         let is_whole = self
+            .repair
             .restore(&newest.manifest.datasets)
             .await
             .map_err(|_| unavailable("its store cannot be read"))?;
@@ -56,7 +57,7 @@ impl Ledger {
 
     /// Writes an object as durably as a share, and reads it back.
     pub(crate) async fn test_store(&self) -> Result<(), StoreError> {
-        self.parts.shares.test_writing("self-test").await
+        self.ledger.parts.shares.test_writing("self-test").await
     }
 
     pub(super) async fn run_test_query(
@@ -66,12 +67,12 @@ impl Ledger {
     ) -> Result<(), Failure> {
         self.test_paces[asker].await_turn().await;
         // The asker's log may be one entry behind. No older snapshot is sure to be stored.
-        if command.snapshot.saturating_add(1) < self.pin_newest().await?.position.number {
+        if command.snapshot.saturating_add(1) < self.ledger.pin_newest().await?.position.number {
             return Err(unavailable("that snapshot has been replaced"));
         }
-        let snapshot = self.pin(command.snapshot).await?;
+        let snapshot = self.ledger.pin(command.snapshot).await?;
         // An asker that never joins in would otherwise keep the snapshot from being erased.
-        let ended = timeout(CALL_TIMEOUT, self.parts.jobs.run(job(&snapshot, command))).await;
+        let ended = timeout(CALL_TIMEOUT, self.ledger.parts.jobs.run(job(&snapshot, command))).await;
         ended.map_err(|_| unavailable("the test query has not ended in time"))??;
         Ok(())
     }

@@ -146,7 +146,7 @@ impl Queries {
             return self.ledger.pin_offered(position, true).await;
         }
         match (query.request.reading, confirmed) {
-            (Reading::Retained(number), _) => Ok(self.ledger.pin_retained(number).await?),
+            (Reading::Retained(number), _) => Ok(self.leases.pin_retained(number).await?),
             (Reading::Newest { .. }, Some(position)) => self.ledger.pin_offered(position, false).await,
             (Reading::Newest { at_least }, None) if newest.position.number >= at_least => {
                 Ok(self.ledger.for_a_query(newest))
@@ -199,7 +199,7 @@ mod tests {
         let (ledger, audit) = (cluster.ledger(1), open_audit().await);
         let jobs = Jobs::new(ledger.endpoint(), store).unwrap();
         let detached = Detached::open(term.clone(), store, Default::default()).await.unwrap();
-        let mut queries = Queries::new(jobs, ledger, audit, detached, &cluster.network);
+        let mut queries = Queries::new(jobs, &ledger, audit, detached, &cluster.network);
         assert!(queries.is_taken_over(&query, &question));
         Arc::get_mut(&mut queries).unwrap().in_charge_since -= MAX_OUTAGE;
         assert!(!queries.is_taken_over(&query, &question));

@@ -35,7 +35,7 @@ pub use self::compile::Compile;
 pub(crate) use self::detached::Detached;
 use crate::audit::{Audit, Trail};
 use crate::jobs::{Jobs, View};
-use crate::ledger::{Ledger, Pinned};
+use crate::ledger::{Leases, Ledger, Pinned, Repair, Storage};
 
 /// The most queries that run or wait, of all researchers and of one. More are refused as unavailable.
 const MAX_QUERIES: usize = 512;
@@ -57,6 +57,8 @@ const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) struct Queries {
     jobs: Jobs,
     ledger: Arc<Ledger>,
+    leases: Arc<Leases>,
+    repair: Arc<Repair>,
     audit: Arc<Audit>,
     detached: Detached,
     policy: Policy,
@@ -98,7 +100,7 @@ struct Started {
 impl Queries {
     pub fn new(
         jobs: Jobs,
-        ledger: Arc<Ledger>,
+        storage: &Storage,
         audit: Arc<Audit>,
         detached: Detached,
         network: &Network,
@@ -106,7 +108,9 @@ impl Queries {
         let planners = turns::Planners::new(std::thread::available_parallelism().map_or(1, usize::from));
         Arc::new(Self {
             jobs,
-            ledger,
+            ledger: storage.ledger.clone(),
+            leases: storage.leases.clone(),
+            repair: storage.repair.clone(),
             audit,
             detached,
             policy: network.policy.clone(),

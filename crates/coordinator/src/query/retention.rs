@@ -68,7 +68,7 @@ impl Queries {
         let proposal = records.authorize(&author, proposal)?;
         match (&author, &proposal.record().body) {
             (Author::Researcher(researcher), &Body::Keep { snapshot, until_s, .. }) => {
-                self.ledger.vote_for_lease(proposal, researcher, snapshot, until_s).await
+                self.leases.vote_for_lease(proposal, researcher, snapshot, until_s).await
             }
             (_, Body::Discard { .. }) => {
                 let vote = records.vote(proposal, |_| Ok(())).await;
@@ -99,10 +99,10 @@ impl Queries {
                 encode(&self.vote(Author::Researcher(researcher.into()), *proposal).await?)
             }
             RetentionRequest::Deliver(ballot) => encode(&ledger.records().deliver(*ballot).await?),
-            RetentionRequest::LeaseTerms(number) => encode(&ledger.lease_terms(number).await?),
-            RetentionRequest::OwnLeases(number) => encode(&ledger.lease_ids(researcher, number).await?),
-            RetentionRequest::Leases => encode(&ledger.list_leases().await?),
-            RetentionRequest::Unreadable => encode(&ledger.unreadable_snapshots().await),
+            RetentionRequest::LeaseTerms(number) => encode(&self.leases.lease_terms(number).await?),
+            RetentionRequest::OwnLeases(number) => encode(&self.leases.lease_ids(researcher, number).await?),
+            RetentionRequest::Leases => encode(&self.leases.list_leases().await?),
+            RetentionRequest::Unreadable => encode(&self.leases.unreadable_snapshots().await),
             RetentionRequest::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
             RetentionRequest::StoredResult => encode(&detached.list(researcher)),
             RetentionRequest::Look(ticket) => {

@@ -7,6 +7,7 @@ use trefoil_store::catalog::{self, Term};
 use trefoil_store::{Batch, Digest, Snapshot};
 
 use super::*;
+use crate::ledger::Storage;
 use crate::ledger::intake::Stage;
 use crate::ledger::merge::MergeCommand;
 use crate::ledger::tests::cluster::Cluster;
@@ -25,7 +26,7 @@ async fn with_a_withdrawal() -> (Cluster, Vec<Snapshot>) {
 }
 
 /// Party 1's ledger, which does nothing by itself any more.
-fn halted(cluster: &Cluster) -> Arc<Ledger> {
+fn halted(cluster: &Cluster) -> Arc<Storage> {
     let ledger = cluster.ledger(1);
     cluster.kill_node(1, "coordinator");
     ledger
@@ -46,8 +47,8 @@ fn evidence(stored: u64, oldest_needed: u64, erasable: u64) -> Evidence {
     Evidence { stored, oldest_needed, erasable }
 }
 
-async fn is_condemned(ledger: &Ledger, folder: Folder, evidence: Evidence) -> bool {
-    match ledger.verdict_on(folder, evidence, &mut *ledger.custodian.lock().await) {
+async fn is_condemned(ledger: &Storage, folder: Folder, evidence: Evidence) -> bool {
+    match ledger.collector.verdict_on(folder, evidence, &mut *ledger.custodian.lock().await) {
         Verdict::KeepOnly(objects) => objects.is_empty(),
         Verdict::Unwanted => true,
         Verdict::Keep | Verdict::Undecided => false,
@@ -88,10 +89,10 @@ async fn one_party_s_word_keeps_one_old_timeline_and_its_silence_frees_none() {
     for name in ["second", "third"] {
         cluster.upload(1, name, &[2]).await.unwrap();
     }
-    eventually(async || ledger.may_drop(2, 3).await).await;
-    assert!(!ledger.may_drop(2, 4).await, "nobody has said that it holds snapshot 4");
+    eventually(async || ledger.collector.may_drop(2, 3).await).await;
+    assert!(!ledger.collector.may_drop(2, 4).await, "nobody has said that it holds snapshot 4");
     let weigh = async |stored, oldest_in_use| {
-        let it = Collector::default().weigh(&ledger, Agreement { stored, oldest_in_use }, 3).await;
+        let it = Sweeps::default().weigh(&ledger.collector, Agreement { stored, oldest_in_use }, 3).await;
         (it.stored, it.oldest_needed, it.erasable)
     };
     assert_eq!(weigh(3, 1).await, (3, 1, 3));
@@ -110,11 +111,14 @@ async fn an_upload_that_is_not_signed_stays_while_it_waits_and_for_a_while_after
     batch.manifest.datasets.iter_mut().for_each(|dataset| dataset.folder = folder);
     drop(ledger.claim(folder).await.unwrap());
     let path = put_folder(&cluster, folder);
-    assert!(matches!(ledger.sweep_folder(folder, evidence(1, 1, 1)).await.unwrap(), Verdict::Unwanted));
+    assert!(matches!(
+        ledger.collector.sweep_folder(folder, evidence(1, 1, 1)).await.unwrap(),
+        Verdict::Unwanted
+    ));
     assert!(path.exists(), "it can no longer be resumed");
 
     ledger.intake.enter(PendingChange::Add(batch.into()), Stage::Arrived).unwrap();
-    ledger.discard(folder).await.unwrap();
+    ledger.collector.discard(folder).await.unwrap();
     assert!(path.exists(), "it is deleted while it waits");
 }
 
@@ -125,9 +129,9 @@ async fn nothing_grows_old_while_a_party_is_silent() {
     let (ledger, folder) = (halted(&cluster), Folder::Upload(Digest::default()));
     drop(ledger.claim(folder).await.unwrap());
     put_folder(&cluster, folder);
-    ledger.has_long_been_unclaimed(folder);
+    ledger.collector.has_long_been_unclaimed(folder);
     let before = ledger.custodian.unclaimed.lock()[&folder];
-    Collector::default().collect(&ledger, None).await.unwrap();
+    Sweeps::default().collect(&ledger.collector, None).await.unwrap();
     assert!(ledger.custodian.unclaimed.lock().get(&folder).is_none_or(|since| *since > before));
 }
 
@@ -142,8 +146,11 @@ async fn a_party_that_finds_itself_below_its_word_answers_and_deletes_nothing() 
     ledger.log.check_vouched().await.unwrap_err();
 
     assert!(ledger.pin_newest().await.is_err());
-    ledger.discard(begun).await.unwrap();
-    Collector::default().collect(&ledger, Some(Agreement { stored: 1, oldest_in_use: 1 })).await.unwrap();
+    ledger.collector.discard(begun).await.unwrap();
+    Sweeps::default()
+        .collect(&ledger.collector, Some(Agreement { stored: 1, oldest_in_use: 1 }))
+        .await
+        .unwrap();
     assert!(paths.iter().all(|path| path.exists()));
 }
 
@@ -154,7 +161,7 @@ async fn a_coordinator_that_has_been_replaced_deletes_nothing() {
     let (ledger, path) = (halted(&cluster), put_folder(&cluster, RIVAL));
     let catalog = catalog::open(cluster.path(1, "catalog").to_str().unwrap()).await.unwrap();
     let _successor = Term::seize(catalog, crate::ELECTION_TIMEOUT).await;
-    assert!(matches!(ledger.sweep_folder(RIVAL, evidence(1, 1, 1)).await, Err(StoreError::Fenced)));
+    assert!(matches!(ledger.collector.sweep_folder(RIVAL, evidence(1, 1, 1)).await, Err(StoreError::Fenced)));
     assert!(path.exists());
 }
 
@@ -165,8 +172,8 @@ async fn a_merge_that_is_asked_about_does_not_grow_old() {
     let (parent, schema) = (cluster.newest(1).await.position(), cluster.first_schema);
     let order = MergeCommand { parent, pending_changes: vec![], schema, anew: true, nonce: 0, after: None };
     let ledger = cluster.ledger(1);
-    ledger.poll_merge(order.clone(), 0).await.unwrap();
-    assert!((0..2).all(|_| !ledger.has_long_been_unclaimed(order.folder())));
+    ledger.commit.poll_merge(order.clone(), 0).await.unwrap();
+    assert!((0..2).all(|_| !ledger.collector.has_long_been_unclaimed(order.folder())));
 }
 
 #[tokio::test]
@@ -177,7 +184,7 @@ async fn a_folder_that_was_there_before_its_upload_is_not_taken_for_unsigned() {
     let object = put_folder(&cluster, folder).join(Digest::default().to_string());
     fs::write(&object, "shares").unwrap();
     drop(ledger.claim(folder).await.unwrap());
-    ledger.discard(folder).await.unwrap();
+    ledger.collector.discard(folder).await.unwrap();
     assert!(object.exists());
 }
 
@@ -189,8 +196,8 @@ async fn a_query_keeps_a_snapshot_whose_hold_ends_as_it_is_judged() {
     let query = ledger.newest_known();
     crate::records::tests::client(&cluster, "ada").keep(1, 1).await.unwrap();
     cluster.upload(1, "second", &[2]).await.unwrap();
-    eventually(async || ledger.in_use().any == 2).await;
-    let (in_use, history) = (ledger.in_use(), ledger.log.history());
+    eventually(async || ledger.collector.in_use().any == 2).await;
+    let (in_use, history) = (ledger.collector.in_use(), ledger.log.history());
     assert!(
         timelines_needed(&history, 1, evidence(2, 2, 2), &in_use).any(|it| *it == query.manifest.datasets[0])
     );
@@ -242,9 +249,9 @@ async fn no_party_holds_the_collector_up_by_sending_without_end() {
     // So that no call fails at once, on a connection of the halted coordinator's.
     while timeout(CALL_TIMEOUT / 5, ledger.ask::<u64>(0, &Request::Clock)).await.is_ok() {}
 
-    let mut collector = Collector { held_by_all: 1, ..Collector::default() };
-    let collecting = collector.collect(&ledger, Some(Agreement { stored: 1, oldest_in_use: 1 }));
-    let both = timeout(12 * CALL_TIMEOUT, futures::future::join(collecting, ledger.may_drop(1, 2)));
+    let mut sweeps = Sweeps { held_by_all: 1, ..Sweeps::default() };
+    let collecting = sweeps.collect(&ledger.collector, Some(Agreement { stored: 1, oldest_in_use: 1 }));
+    let both = timeout(12 * CALL_TIMEOUT, futures::future::join(collecting, ledger.collector.may_drop(1, 2)));
     both.await.expect("it is held up").0.unwrap();
 }
 
@@ -263,7 +270,7 @@ async fn nor_does_it_keep_a_party_from_finding_itself_below_its_word() {
     }
     vouch_for_more(&cluster);
     tokio::select! {
-        never = ledger.keep_level_and_collect() => match never {},
+        never = ledger.collector.keep_level_and_collect() => match never {},
         () = eventually(async || !ledger.is_caught_up()) => {}
     }
 }
@@ -278,7 +285,7 @@ async fn a_party_that_is_below_its_word_erases_nothing_while_it_starts() {
     let path = put_folder(&cluster, folder);
     vouch_for_more(&cluster);
     tokio::select! {
-        never = ledger.keep_erasing() => match never {},
+        never = ledger.collector.keep_erasing() => match never {},
         () = eventually(async || !ledger.is_caught_up() || !path.exists()) => assert!(path.exists()),
     }
 }
@@ -290,7 +297,10 @@ async fn under_an_alarm_no_party_s_word_is_a_ground() {
     let (ledger, rival) = (halted(&cluster), put_folder(&cluster, RIVAL));
     for conflict in [Some("a fork".into()), None] {
         ledger.conflict.send_replace(conflict.clone());
-        Collector::default().collect(&ledger, Some(Agreement { stored: 1, oldest_in_use: 1 })).await.unwrap();
+        Sweeps::default()
+            .collect(&ledger.collector, Some(Agreement { stored: 1, oldest_in_use: 1 }))
+            .await
+            .unwrap();
         assert_eq!(rival.exists(), conflict.is_some());
     }
 }
@@ -311,7 +321,7 @@ async fn a_party_that_has_not_caught_up_erases_only_what_its_log_lists() {
         }
     };
     tokio::select! {
-        never = ledger.keep_erasing() => match never {},
+        never = ledger.collector.keep_erasing() => match never {},
         () = two_passes => assert!(rival.exists()),
     }
 }

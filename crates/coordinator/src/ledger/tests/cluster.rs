@@ -19,7 +19,7 @@ use trefoil_store::{
 };
 use trefoil_wire::{Network, PARTIES, Party, Policy, PrivateKey, Profile, PublicKey, Role};
 
-use crate::ledger::{Ledger, resolve};
+use crate::ledger::{Ledger, Storage, resolve};
 use crate::testing::{Node, eventually};
 
 pub const HOSPITALS: u32 = 4;
@@ -29,7 +29,16 @@ pub const SCHEMA: &str = "
     CREATE TABLE notes (note INT NOT NULL CHECK (note BETWEEN 0 AND 1000));";
 
 /// Every ledger that runs in this process.
-pub static LEDGERS: parking_lot::Mutex<Vec<Weak<Ledger>>> = parking_lot::Mutex::new(Vec::new());
+pub static LEDGERS: parking_lot::Mutex<Vec<Weak<Storage>>> = parking_lot::Mutex::new(Vec::new());
+
+/// Most tests ask only the ledger.
+impl std::ops::Deref for Storage {
+    type Target = Arc<Ledger>;
+
+    fn deref(&self) -> &Arc<Ledger> {
+        &self.ledger
+    }
+}
 
 /// The signing keys of the parties whose deletions are slow, as on a busy S3.
 pub static SLOW_TO_DELETE: parking_lot::Mutex<Vec<PublicKey>> = parking_lot::Mutex::new(Vec::new());
@@ -98,7 +107,7 @@ impl Cluster {
     pub fn await_ready(&self) {
         self.await_first_coordinators();
         let deadline = Instant::now() + Duration::from_secs(120);
-        let is_ready = |ledger: Arc<Ledger>| ledger.is_caught_up() && ledger.parts.jobs.status().ready;
+        let is_ready = |ledger: Arc<Storage>| ledger.is_caught_up() && ledger.parts.jobs.status().ready;
         while !(0..PARTIES).all(|party| self.running_ledger(party).is_some_and(is_ready)) {
             assert!(Instant::now() < deadline, "a party never became ready");
             std::thread::sleep(Duration::from_millis(10));
@@ -153,7 +162,7 @@ impl Cluster {
     }
 
     /// The ledger of a party's coordinator, which may just have been started.
-    pub fn ledger(&self, party: Party) -> Arc<Ledger> {
+    pub fn ledger(&self, party: Party) -> Arc<Storage> {
         let deadline = Instant::now() + Duration::from_secs(120);
         loop {
             if let Some(ledger) = self.running_ledger(party) {
@@ -164,8 +173,8 @@ impl Cluster {
         }
     }
 
-    pub fn running_ledger(&self, party: Party) -> Option<Arc<Ledger>> {
-        let is_wanted = |ledger: &Arc<Ledger>| {
+    pub fn running_ledger(&self, party: Party) -> Option<Arc<Storage>> {
+        let is_wanted = |ledger: &Arc<Storage>| {
             ledger.parts.signing_key.public() == self.network.parties[party].signing_key
         };
         LEDGERS.lock().iter().rev().filter_map(Weak::upgrade).find(is_wanted)

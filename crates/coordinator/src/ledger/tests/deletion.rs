@@ -225,7 +225,7 @@ async fn nor_by_drawing_out_a_repair_that_began_before_the_withdrawal() {
     let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 2, ..Timers::DEFAULT }).await;
     let (ledger, cheat) = (cluster.ledger(1), cluster.ledger(2));
     let _never_lends =
-        cheat.lending.acquire_many(super::super::repair::OBJECTS_AT_ONCE as u32).await.unwrap();
+        cheat.repair.lending.acquire_many(super::super::repair::OBJECTS_AT_ONCE as u32).await.unwrap();
     let lost = with_it.manifest.datasets[0].object(0, 2);
     fs::remove_file(cluster.path(1, &format!("store/{lost}"))).unwrap();
     let erased = async {
@@ -391,8 +391,8 @@ async fn nor_can_it_call_another_s_clock_ahead_or_keep_that_one_asking() {
     let lead_s = ledger.clock_lead_s();
     // Party 0 is heard at least once before the time runs out.
     let hurry = async {
-        _ = ledger.median_time_s().await;
-        _ = ledger.median_time_s().await;
+        _ = ledger.commit.median_time_s().await;
+        _ = ledger.commit.median_time_s().await;
         tokio::time::pause();
     };
     assert_eq!(tokio::join!(lead_s, hurry).0, 0);

@@ -134,7 +134,7 @@ async fn an_auditor_s_merges_anew_are_not_rationed_and_let_no_party_flood_the_lo
 
     // The proposer claims that the auditor asks on and on.
     let refused = loop {
-        match cluster.ledger(0).remerge_for_auditor(newest).await {
+        match cluster.ledger(0).commit.clone().remerge_for_auditor(newest).await {
             Ok(made) => newest = made.unwrap_or(newest),
             Err(failure) => break failure,
         }
@@ -162,7 +162,7 @@ async fn a_lost_timeline_is_merged_anew_at_once_however_many_such_merges_there_h
                 others.remove(&id.commitment);
                 cluster.shares(holder).retain(id.folder, &others).await.unwrap();
             }
-            cluster.ledger(holders[0]).repair(id).await.is_err()
+            cluster.ledger(holders[0]).repair.repair(id).await.is_err()
         })
         .await;
         eventually(async || cluster.newest(0).await.position().number > number).await;
@@ -229,7 +229,8 @@ async fn a_merge_that_a_party_would_not_sign_is_not_run() {
         eventually(async || cluster.log(0).await.len() == 2).await;
         cluster.start_node(1, "worker");
     };
-    let remerge = eventually(async || matches!(cluster.ledger(0).remerge(1).await, Ok(Some(3))));
+    let remerge =
+        eventually(async || matches!(cluster.ledger(0).commit.clone().remerge(1).await, Ok(Some(3))));
     tokio::join!(make_room, remerge);
     for party in 0..PARTIES {
         eventually(async || cluster.log(party).await.len() == 3).await;
@@ -242,7 +243,7 @@ async fn merges_that_were_called_off_before_they_began_do_not_count_as_signed() 
     let cluster = Cluster::start();
     cluster.upload(1, "base", &[1]).await.unwrap();
     for nonce in 0..2 {
-        cluster.ledger(1).abandon(&order_anew(&cluster, nonce).await).await.unwrap();
+        cluster.ledger(1).commit.abandon(&order_anew(&cluster, nonce).await).await.unwrap();
     }
     cluster.upload(1, "later", &[2]).await.unwrap();
     assert_eq!(cluster.log(0).await.len(), 2, "an empty entry was needed");
@@ -252,10 +253,11 @@ async fn merges_that_were_called_off_before_they_began_do_not_count_as_signed() 
 async fn it_is_run_after_all_if_another_party_signs_no_empty_entry() {
     let cluster = Cluster::start();
     cluster.upload(1, "base", &[1]).await.unwrap();
-    cluster.ledger(2).ration_empty_entries(1, true).unwrap();
+    cluster.ledger(2).commit.ration_empty_entries(1, true).unwrap();
     for nonce in [1, 2] {
         cluster
             .ledger(1)
+            .commit
             .record_signature(2, [Folder::Timelines { snapshot: 2, nonce }].into())
             .await
             .unwrap();
@@ -270,17 +272,18 @@ async fn a_withdrawal_does_not_wait_for_a_merge_anew_and_then_repeat_it() {
     cluster.upload(1, "kept", &[1]).await.unwrap();
     cluster.upload(2, "taken", &[2]).await.unwrap();
     cluster.kill_node(1, "worker");
-    let is_merging =
-        async || cluster.ledger(0).merges.any(|name| name.0 > Folder::Timelines { snapshot: 3, nonce: 0 });
+    let is_merging = async || {
+        cluster.ledger(0).commit.merges.any(|name| name.0 > Folder::Timelines { snapshot: 3, nonce: 0 })
+    };
     let fault = async {
         eventually(is_merging).await;
-        _ = cluster.ledger(0).remerge(2).await;
+        _ = cluster.ledger(0).commit.clone().remerge(2).await;
         // The withdrawal's first try fails.
         cluster.ledger(0).parts.jobs.end_merges(|_| true);
         cluster.start_node(1, "worker");
     };
     tokio::join!(fault, eventually(async || withdraw(&cluster.hospitals[&2], "taken").await.is_ok()));
-    eventually(async || matches!(cluster.ledger(0).remerge(2).await, Ok(Some(_)))).await;
+    eventually(async || matches!(cluster.ledger(0).commit.clone().remerge(2).await, Ok(Some(_)))).await;
     assert_eq!(cluster.log(0).await.len(), 3);
     cluster.assert_holds(&[1]).await;
 }
@@ -315,9 +318,9 @@ async fn it_waits_for_a_withdrawal_that_a_party_has_forgotten() {
     let (ledger, name) = (cluster.ledger(0), cluster.newest(0).await.change.added[0].name.clone());
     // Only the proposer knows of it, and its hospital has yet to ask the others again.
     ledger.intake.enter(PendingChange::Withdraw(name), Stage::Passed).unwrap();
-    _ = ledger.clone().remerge(2).await;
+    _ = ledger.commit.clone().remerge(2).await;
     withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
-    eventually(async || matches!(ledger.clone().remerge(2).await, Ok(Some(_)))).await;
+    eventually(async || matches!(ledger.commit.clone().remerge(2).await, Ok(Some(_)))).await;
     assert_eq!(cluster.log(0).await.len(), 3, "the merge anew went first, and alone");
     cluster.assert_holds(&[1]).await;
 }
@@ -338,11 +341,11 @@ async fn a_hospital_that_keeps_abandoning_its_changes_puts_off_neither_a_merge_a
             pending.wait_for(|it| it.waiting[&bait.digest()].stage == Stage::Passed).await.unwrap();
             // Only the merges that keep somebody waiting are counted.
             let has_upload = || ledger.intake.arrived().iter().any(|(it, _)| it.name().name == "night");
-            eventually(async || ledger.remerges.is_wanted() || has_upload()).await;
+            eventually(async || ledger.commit.remerges.is_wanted() || has_upload()).await;
         }
     };
     let waiting = async {
-        eventually(async || matches!(ledger.clone().remerge(2).await, Ok(Some(_)))).await;
+        eventually(async || matches!(ledger.commit.clone().remerge(2).await, Ok(Some(_)))).await;
         cluster.upload(3, "night", &[3]).await.unwrap();
     };
     tokio::select! {

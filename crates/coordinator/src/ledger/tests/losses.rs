@@ -232,10 +232,10 @@ async fn a_party_reports_only_what_its_store_lacks_now() {
     let timelines = ledger.newest_known().manifest.datasets;
     let id = timelines[0].object(0, 1);
     // A backup has been put in its place since.
-    ledger.lost.lock().insert(id);
-    assert!(!ledger.has_still_lost(&timelines).await && !ledger.lacks_newest().await.unwrap());
+    ledger.repair.lost.lock().insert(id);
+    assert!(!ledger.repair.has_still_lost(&timelines).await && !ledger.repair.lacks_newest().await.unwrap());
     fs::remove_file(file_of(&cluster, 1, &id)).unwrap();
-    assert!(ledger.lacks_newest().await.unwrap());
+    assert!(ledger.repair.lacks_newest().await.unwrap());
 }
 
 #[tokio::test]

@@ -66,7 +66,7 @@ async fn assert_every_try_may_run(cluster: &Cluster) {
         loop {
             let own = cluster.ledger(0).poll_all(&Request::Merge { order: order.clone(), round }).await;
             let commitments = assemble(&own.unwrap()).unwrap();
-            if !cluster.ledger(0).has_made_part(&order) {
+            if !cluster.ledger(0).commit.has_made_part(&order) {
                 break;
             }
             order = order.followed_up(commitments);

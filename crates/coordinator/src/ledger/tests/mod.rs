@@ -56,7 +56,7 @@ async fn remerge_while_waiting<T>(
         })
         .await;
         loop {
-            match ledger.clone().remerge(after).await.transpose() {
+            match ledger.commit.clone().remerge(after).await.transpose() {
                 // On a busy machine a worker may be suspected for a moment.
                 Some(Err(failure)) if failure.to_string().contains("has no worker") => {}
                 Some(ending) => return ending,

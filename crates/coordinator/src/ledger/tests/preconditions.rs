@@ -94,9 +94,9 @@ async fn one_party_cannot_have_a_batch_called_lost() {
     let [honest, liar] = [1, 2].map(|party| cluster.ledger(party));
     // The liar's own ledger soon finds the object sound.
     eventually(async || {
-        liar.lost.lock().insert(batch.manifest.datasets[0].object(0, 2));
-        assert!(honest.batches_lost_anywhere().await.is_empty());
-        !liar.lost_batches().is_empty()
+        liar.repair.lost.lock().insert(batch.manifest.datasets[0].object(0, 2));
+        assert!(honest.repair.batches_lost_anywhere().await.is_empty());
+        !liar.repair.lost_batches().is_empty()
     })
     .await;
 }
@@ -112,9 +112,9 @@ async fn a_merge_is_not_signed_once_its_shares_are_lost_or_its_hospital_has_gone
     let commitments = merge(&cluster, &order).await;
 
     cluster.ledger(1).intake.fail(&pending.digest(), Failure::Unavailable("given up".into()));
-    assert_fails(cluster.ledger(1).sign(&order, commitments.clone(), now_s()).await, "abandoned");
+    assert_fails(cluster.ledger(1).commit.sign(&order, commitments.clone(), now_s()).await, "abandoned");
     fs::remove_dir_all(cluster.path(2, &format!("store/{}", order.folder()))).unwrap();
-    assert!(cluster.ledger(2).sign(&order, commitments, now_s()).await.is_err());
+    assert!(cluster.ledger(2).commit.sign(&order, commitments, now_s()).await.is_err());
 }
 
 #[tokio::test]
@@ -123,10 +123,10 @@ async fn a_signature_is_remembered_in_this_run_and_the_next() {
     let (ledger, store) = (cluster.ledger(1), cluster.path(1, "store"));
     let [signed, also_signed, found] = [1, 2, 3].map(|byte| Folder::Upload(Digest([byte; 32])));
     drop(ledger.claim(signed).await.unwrap());
-    ledger.record_signature(5, [signed].into()).await.unwrap();
-    ledger.record_signature(5, [also_signed].into()).await.unwrap();
+    ledger.commit.record_signature(5, [signed].into()).await.unwrap();
+    ledger.commit.record_signature(5, [also_signed].into()).await.unwrap();
     // A late request for an earlier number takes nothing back.
-    ledger.record_signature(3, [signed].into()).await.unwrap();
+    ledger.commit.record_signature(3, [signed].into()).await.unwrap();
     assert!(!ledger.custodian.lock().await.is_released(signed, 4));
 
     for (present, last) in [(vec![], 5), (vec![Folder::Timelines { snapshot: 8, nonce: 0 }], 8)] {
@@ -173,7 +173,7 @@ async fn a_party_signs_no_third_merge_for_one_number() {
     let ledger = cluster.ledger(1);
     cluster.kill_party(0);
     let sign = async |nonce| {
-        ledger.record_signature(2, BTreeSet::from([Folder::Timelines { snapshot: 2, nonce }])).await
+        ledger.commit.record_signature(2, BTreeSet::from([Folder::Timelines { snapshot: 2, nonce }])).await
     };
     for nonce in [0, 1, 0] {
         sign(nonce).await.unwrap();
@@ -221,7 +221,7 @@ async fn an_old_snapshot_can_be_kept_only_if_a_hold_has_saved_it() {
     let ledger = cluster.ledger(1);
     let query = ledger.newest_known();
     cluster.upload(2, "second", &[2]).await.unwrap();
-    assert_fails(ledger.lease_terms(1).await, "is not kept");
+    assert_fails(ledger.leases.lease_terms(1).await, "is not kept");
 
     // Party 2's word for a hold comes too late for both others.
     let claim = cluster.ledger(2).newest_known();
@@ -230,7 +230,7 @@ async fn an_old_snapshot_can_be_kept_only_if_a_hold_has_saved_it() {
     cluster.upload(3, "third", &[3]).await.unwrap();
     drop(query);
     [0, 1].into_iter().for_each(|party| _ = fs::remove_dir_all(cluster.path(party, &folder)));
-    assert_fails(ledger.lease_terms(2).await, "is not kept");
+    assert_fails(ledger.leases.lease_terms(2).await, "is not kept");
 }
 
 #[tokio::test]
@@ -253,24 +253,24 @@ async fn nothing_is_signed_for_a_batch_of_which_both_holders_lack_a_share() {
     let _hold = super::log::hold_the_proposer(&cluster).await;
     (0..PARTIES).for_each(|party| _ = cluster.ledger(party).intake.enter(pending.clone(), Stage::Passed));
     let commitments = merge(&cluster, &order).await;
-    assert_fails(cluster.ledger(1).sign(&order, commitments, now_s()).await, "are lost");
+    assert_fails(cluster.ledger(1).commit.sign(&order, commitments, now_s()).await, "are lost");
 }
 
 #[tokio::test]
 async fn a_timeline_that_is_lost_after_it_was_read_gets_no_receipt_and_frees_no_other() {
     let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
     let (ledger, folder) = (cluster.ledger(1), cluster.newest(0).await.manifest.datasets[0].folder);
-    eventually(async || ledger.poll_newest_held().await == Ok(Some(1))).await;
+    eventually(async || ledger.repair.poll_newest_held().await == Ok(Some(1))).await;
     // So it is not merged anew.
     cluster.kill_node(0, "worker");
     let path = |party| cluster.path(party, &format!("store/{folder}"));
     // A party may fetch its shares again before their other holder has lost them.
     eventually(async || {
         (0..PARTIES).for_each(|party| _ = fs::remove_dir_all(path(party)));
-        ledger.restore(&ledger.newest_known().manifest.datasets).await == Ok(false)
+        ledger.repair.restore(&ledger.newest_known().manifest.datasets).await == Ok(false)
     })
     .await;
-    assert_fails(ledger.poll_newest_held().await, "is lost");
+    assert_fails(ledger.repair.poll_newest_held().await, "is lost");
     assert_fails(answer_to(&cluster, upload::Request::Submit(batch)).await, "are lost");
 }
 
@@ -279,7 +279,7 @@ async fn no_share_is_found_sound_while_a_deletion_is_under_way() {
     let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
     let ledger = cluster.ledger(1);
     let _deletion = ledger.custodian.lock().await;
-    assert!(ledger.clone().inspect(Vec::new()).now_or_never().is_none());
+    assert!(ledger.repair.clone().inspect(Vec::new()).now_or_never().is_none());
 }
 
 #[tokio::test]
@@ -313,7 +313,7 @@ async fn the_shares_of_dropped_snapshots_stay_while_nothing_is_withdrawn() {
     eventually(async || cluster.upload(2, "second", &[2]).await.is_ok()).await;
     let ledger = cluster.ledger(1);
     drop(ledger.claim(dropped).await.unwrap());
-    ledger.release_what_was_cut(2).await;
+    ledger.collector.release_what_was_cut(2).await;
     assert!(!ledger.custodian.lock().await.is_released(dropped, 6));
 }
 
@@ -339,15 +339,15 @@ async fn a_kept_snapshot_is_not_called_lost_without_another_look() {
     let kept = ledger.newest_known();
     cluster.upload(2, "second", &[2]).await.unwrap();
     // As if its store had been mounted since.
-    ledger.lost.lock().insert(kept.manifest.datasets[0].object(0, 1));
-    assert_eq!(ledger.is_lost_for_good(1).await, Ok(false));
+    ledger.repair.lost.lock().insert(kept.manifest.datasets[0].object(0, 1));
+    assert_eq!(ledger.repair.is_lost_for_good(1).await, Ok(false));
 }
 
 #[tokio::test]
 async fn another_party_s_large_answers_wait_for_a_turn_and_its_small_ones_do_not() {
     let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
     let (ledger, asker) = (cluster.ledger(1), cluster.ledger(0));
-    let lending = ledger.lending.acquire_many(crate::ledger::repair::OBJECTS_AT_ONCE as u32).await;
+    let lending = ledger.repair.lending.acquire_many(crate::ledger::repair::OBJECTS_AT_ONCE as u32).await;
     let mut channel = asker.endpoint().connect_coordinator(1, Service::Storage).await.unwrap();
     let fetch = Request::Fetch { object: batch.manifest.datasets[0].object(0, 1), offset: 0 };
     (0..100_u64).for_each(|id| channel.sender.post(&(id, &fetch)));
@@ -366,7 +366,7 @@ async fn another_party_s_large_answers_wait_for_a_turn_and_its_small_ones_do_not
 async fn so_do_the_pages_of_the_audit_log() {
     let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
     let (ledger, asker) = (cluster.ledger(1), cluster.ledger(0));
-    let lending = ledger.lending.acquire_many(crate::ledger::repair::OBJECTS_AT_ONCE as u32).await;
+    let lending = ledger.repair.lending.acquire_many(crate::ledger::repair::OBJECTS_AT_ONCE as u32).await;
     let connect = async |service| asker.endpoint().connect_coordinator(1, service).await.unwrap();
     let (mut storage, mut audit) = (connect(Service::Storage).await, connect(Service::Audit).await);
     let fetch = Request::Fetch { object: batch.manifest.datasets[0].object(0, 1), offset: 0 };

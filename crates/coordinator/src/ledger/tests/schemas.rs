@@ -180,7 +180,7 @@ async fn a_change_that_has_failed_does_not_wait_for_an_upload_that_was_given_up(
     eventually(async || matches!(status(&cluster, 0).await.schema_change, SchemaChange::Failed(_))).await;
     // The upload reaches the proposer, and not all three.
     block(&paths[1]);
-    let has_arrived = async || cluster.ledger(0).backlog().0 > 0;
+    let has_arrived = async || cluster.ledger(0).uploads.backlog().0 > 0;
     tokio::select! {
         () = async { loop { cluster.upload(2, "second", &[20]).await.unwrap_err(); } } => {}
         () = eventually(has_arrived) => {}
@@ -275,9 +275,9 @@ async fn a_withdrawal_that_has_waited_for_a_merge_anew_goes_before_a_change_of_t
     cluster.upload(1, "kept", &[10]).await.unwrap();
     cluster.upload(2, "taken", &[20]).await.unwrap();
     cluster.kill_node(1, "worker");
-    _ = cluster.ledger(0).remerge(2).await;
+    _ = cluster.ledger(0).commit.clone().remerge(2).await;
     let is_merging = |name: &(Folder, Digest)| name.0 > Folder::Timelines { snapshot: 3, nonce: 0 };
-    eventually(async || cluster.ledger(0).merges.any(is_merging)).await;
+    eventually(async || cluster.ledger(0).commit.merges.any(is_merging)).await;
     restart_with(&mut cluster, &[0, 1, 2], &wider());
     cluster.await_first_coordinators();
     let resume = async {

@@ -245,11 +245,11 @@ impl Queries {
             sleep(RETRY_PAUSE).await;
             // It may read none of what is lost.
             let done = run.progress().done;
-            if done > furthest || !self.ledger.has_lost_snapshot(number) {
+            if done > furthest || !self.repair.has_lost_snapshot(number) {
                 (furthest, last_hope) = (furthest.max(done), Instant::now());
             }
             let is_stuck = last_hope.elapsed() >= LOSS_TIMEOUT;
-            let is_lost = if is_stuck { self.ledger.is_lost_for_good(number).await } else { Ok(false) };
+            let is_lost = if is_stuck { self.repair.is_lost_for_good(number).await } else { Ok(false) };
             if is_lost == Ok(true) {
                 return Failure::Unavailable(format!(
                     "both holders of a share of snapshot {number} have lost it"

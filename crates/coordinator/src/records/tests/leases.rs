@@ -200,11 +200,11 @@ async fn a_party_that_has_nothing_left_of_a_kept_snapshot_never_refuses_it() {
         restore(&cluster, party, &Backup::new()).await;
     }
     let rebuilt = cluster.ledger(0);
-    let (listed, pinned) = tokio::join!(rebuilt.list_leases(), rebuilt.pin_retained(1));
+    let (listed, pinned) = tokio::join!(rebuilt.leases.list_leases(), rebuilt.leases.pin_retained(1));
     assert!(matches!(listed, Err(Failure::Unavailable(_))), "it lists an old disk's holds");
     assert!(matches!(pinned, Err(Failure::Unavailable(_))));
     cluster.start_party(2);
-    eventually(async || match rebuilt.pin_retained(1).await {
+    eventually(async || match rebuilt.leases.pin_retained(1).await {
         Err(Failure::Refused(why)) => panic!("{why}"),
         pinned => pinned.is_ok(),
     })

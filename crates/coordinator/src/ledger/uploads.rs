@@ -1,0 +1,86 @@
+//! Hospitals' batches and withdrawals, from their arrival until they have passed at all three parties.
+
+use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::Instant;
+use trefoil_store::Digest;
+
+use super::check::{BitShares, CheckCommand};
+use super::collect::Collector;
+use super::intake::{PendingChange, Stage};
+use super::parties::Request;
+use super::proposer::random_number;
+use super::running::Running;
+use super::{Ledger, Repair};
+
+pub(crate) struct Uploads {
+    pub(super) ledger: Arc<Ledger>,
+    pub(super) repair: Arc<Repair>,
+    pub(super) collector: Arc<Collector>,
+    pub(super) checks: Running<BitShares, CheckCommand>,
+    pub(super) verdicts: Running<(), CheckCommand>,
+    /// Whether the store has just refused a write, while uploads wait.
+    pub(super) refuses_writes: watch::Sender<bool>,
+}
+
+impl Uploads {
+    pub(super) fn new(ledger: Arc<Ledger>, repair: Arc<Repair>, collector: Arc<Collector>) -> Self {
+        let (checks, verdicts, refuses_writes) = Default::default();
+        Self { ledger, repair, collector, checks, verdicts, refuses_writes }
+    }
+
+    /// Has each wish that arrives checked at all three parties, many at once.
+    pub(super) async fn admit_pending_changes(self: &Arc<Self>) -> Infallible {
+        let (mut pending_changes, mut tasks, mut admitting) =
+            (self.ledger.intake.subscribe(), JoinSet::new(), HashMap::<Digest, AbortHandle>::new());
+        loop {
+            let due: BTreeMap<Digest, PendingChange> = (pending_changes.borrow_and_update().waiting.iter())
+                .filter(|(_, waiting)| matches!(waiting.stage, Stage::Arrived | Stage::Passed))
+                .map(|(digest, waiting)| (*digest, waiting.pending.clone()))
+                .collect();
+            let over = admitting.extract_if(|digest, task| !due.contains_key(digest) || task.is_finished());
+            over.for_each(|(_, task)| task.abort());
+            for (digest, pending) in due {
+                admitting.entry(digest).or_insert_with(|| tasks.spawn(self.clone().admit(pending)));
+            }
+            while tasks.try_join_next().is_some() {}
+            pending_changes.changed().await.expect("the intake outlives this call");
+        }
+    }
+
+    async fn admit(self: Arc<Self>, pending: PendingChange) {
+        let order = CheckCommand { pending: pending.digest(), nonce: random_number() };
+        let admitted = self.ledger.persevere("a batch's check", || async {
+            self.ledger.poll_all::<()>(&Request::Leases(order.pending)).await?;
+            if pending.batch().is_some() {
+                self.ledger.poll_all::<()>(&Request::Judge { order, round: random_number() }).await?;
+            }
+            Ok(())
+        });
+        match admitted.await {
+            Ok(()) => self.ledger.intake.advance(
+                &order.pending,
+                |it| *it == Stage::Passed,
+                Stage::Admitted(Instant::now()),
+            ),
+            Err(failure) => self.ledger.intake.fail(&order.pending, failure),
+        }
+    }
+
+    /// The batches and withdrawals that have arrived and are in no snapshot, and the longest wait among them.
+    pub(crate) fn backlog(&self) -> (usize, Duration) {
+        let arrived = self.ledger.intake.arrived();
+        let history = self.ledger.log.history();
+        let waits: Vec<_> = arrived
+            .iter()
+            .filter(|(pending, _)| !pending.is_settled_in(&history))
+            .map(|(_, wait)| *wait)
+            .collect();
+        (waits.len(), waits.into_iter().max().unwrap_or_default())
+    }
+}
