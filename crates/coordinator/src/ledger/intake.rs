@@ -485,6 +485,6 @@ mod tests {
         tokio::time::pause();
         tokio::time::advance(ABANDONED_AFTER + POLL).await;
         assert!(intake.touch(&pending.digest()).is_none());
-        assert!(Waiting::resume(pending, 0, ABANDONED_AFTER).stage == Stage::Arriving);
+        assert!(Waiting::resume(pending, now_s(), ABANDONED_AFTER).stage == Stage::Arriving);
     }
 }
