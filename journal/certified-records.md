@@ -45,3 +45,8 @@ chains are. And the frozen chains would keep their reader, their checks and thei
 A discard is an ending. Unlike leases, discards can be many, and each record is a file that every start reads. So they are forgotten once their tickets must have expired.
 
 A ticket itself stays each party's own state, since it says which shares that party has stored. A steward's release and a fetch stay in the audit log, which must have them for ever. Losing a release fails safe: the result waits again.
+
+## Size
+
+The goal was 60% of the code. Without tests, the leases, studies, tickets, budgets and audit had 5,965 lines, and have about 5,950. The audit is 2,530 of them.
+So the gain is one rule and one store in place of eight stores with a rule each, and not length.
