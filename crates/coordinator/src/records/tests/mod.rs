@@ -4,6 +4,7 @@ mod discards;
 mod inherited;
 mod leases;
 mod limits;
+mod one_liar;
 
 use std::fs;
 use std::time::Duration;
