@@ -29,5 +29,4 @@ The reviewer was a model that had written none of this code. It read each argume
 
 - A ticket of 0.1.0 does not name its job. If both honest parties lose its shares, they run today's plan, with no new charge.
 - The thief of a key in force can fill its holder's room for records, and revoking the key does not free it.
-- Audit logs are compared without waiting for revocations. So a party on an old disk can copy, and charge, a query that a revoked key has signed.
 - A liar can have a party vote for 4,096 shorter copies of an inherited lease. Another party that never inherited a second lease may then have no room to take it from that witness.

@@ -9,3 +9,5 @@ It voted, and the two votes convinced the third party. The confirmed lease ended
 So `one_party_cannot_hide_a_release_from_another_that_has_missed_it` now has its third party give that list. Without it, the party that has restarted serves nobody.
 
 **Test.** `a_revoked_key_ends_nothing_at_a_party_whose_disk_is_older_than_the_revocation` in `coordinator/src/records/tests/one_liar.rs`.
+
+The comparison of audit logs had the same gap. Its test is `a_party_that_has_yet_to_hear_the_revocations_copies_only_what_has_votes`. In `made_up_queries_that_an_honest_party_has_copied_do_not_crowd_out_its_own`, too, the silent party now says which keys are revoked.

@@ -219,6 +219,7 @@ impl Coordinator {
         monitor: &Monitor,
     ) {
         let coordinator = self.clone();
+        let knows_revocations = || self.ledger.records().knows_revocations();
         tokio::join!(
             endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel)),
             self.jobs.attend(endpoint),
@@ -229,7 +230,7 @@ impl Coordinator {
             self.audit.keep_writing(),
             self.audit.keep_archiving(),
             self.audit.keep_counting(),
-            audit::keep_restoring(&self.audit, endpoint, self.ledger.signing_key()),
+            audit::keep_restoring(&self.audit, endpoint, self.ledger.signing_key(), knows_revocations),
             self.queries.sweep_detached(),
             self.queries.keep_mending(),
             self.ledger.records().keep_comparing(),

@@ -70,8 +70,13 @@ impl Comparison {
     }
 }
 
-/// Keeps the log whole, for ever.
-pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint, key: &PrivateKey) -> Infallible {
+/// Keeps the log whole, for ever. Until it `knows_revocations`, no client's signature is enough for a copy.
+pub(crate) async fn keep_restoring(
+    audit: &Audit,
+    endpoint: &Endpoint,
+    key: &PrivateKey,
+    knows_revocations: impl Fn() -> bool,
+) -> Infallible {
     let (mut pause, mut period, mut comparison) = (RETRY_PAUSE, RETRY_PAUSE, Comparison::new(audit));
     loop {
         let pass = async {
@@ -81,7 +86,7 @@ pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint, key: &Pri
             {
                 comparison = Comparison::new(audit);
             }
-            restore(audit, endpoint, key, &mut comparison).await
+            restore(audit, endpoint, key, &mut comparison, &knows_revocations).await
         };
         match pass.await {
             Ok(()) => {
@@ -109,6 +114,7 @@ async fn restore(
     endpoint: &Endpoint,
     key: &PrivateKey,
     comparison: &mut Comparison,
+    knows_revocations: impl Fn() -> bool,
 ) -> Result<(), Failure> {
     let (began_s, since_s) = (now_s(), comparison.compared_s.saturating_sub(SLACK_S));
     let (mut missing, own_since_s) = (Missing::default(), since_s.saturating_sub(SLACK_S));
@@ -161,7 +167,8 @@ async fn restore(
     }
     countersigned.iter().for_each(|it| missing.note_countersigned(endpoint.party(), it));
     let (judge, hearsay) = (endpoint.clone(), missing.hearsay(endpoint.party()));
-    let missing = missing.without_false_signatures(endpoint.clone()).await?;
+    let doubts_keys = !knows_revocations();
+    let missing = Missing { doubts_keys, ..missing }.without_false_signatures(endpoint.clone()).await?;
     let mut entries = missing.choose(move |entry| is_proved(entry, &judge), began_s).await?;
     if !entries.is_empty() {
         tracing::warn!(queries = entries.len(), "restoring the audit log from the other parties");
@@ -176,6 +183,9 @@ async fn restore(
     other.ok_or_else(too_much)??;
     if !has_room {
         return Err(too_much());
+    }
+    if doubts_keys {
+        return Err(Failure::Unavailable("it has yet to hear which keys are revoked".into()));
     }
     if is_unwritten.into_inner() {
         return Err(Failure::Unavailable("a party has records that it cannot write".into()));
@@ -238,6 +248,8 @@ struct Missing {
     countersigned: BTreeMap<Digest, (Party, Summary)>,
     /// What has neither votes nor the signature of a key in force.
     lapsed: BTreeSet<Digest>,
+    /// Whether any key may have been revoked since this party's disk was copied.
+    doubts_keys: bool,
 }
 
 /// How much of an entry this party has.
@@ -357,15 +369,16 @@ impl Missing {
             for entry in accounts.values_mut() {
                 entry.evidence.votes = convincing_votes(entry, endpoint).unwrap_or_default();
                 let Entry { question, evidence, .. } = entry;
-                evidence.fetch.take_if(|it| !it.is_for(question, endpoint, now_s()));
-                if !evidence.proves_release(question, endpoint, endpoint.party()) {
+                evidence.fetch.take_if(|it| self.doubts_keys || !it.is_for(question, endpoint, now_s()));
+                if self.doubts_keys || !evidence.proves_release(question, endpoint, endpoint.party()) {
                     evidence.release = None;
                 }
                 stands_alone |= !evidence.votes.is_empty()
-                    || evidence
-                        .proof
-                        .as_ref()
-                        .is_some_and(|proof| proof.is_in_force(question, endpoint, now_s()));
+                    || !self.doubts_keys
+                        && evidence
+                            .proof
+                            .as_ref()
+                            .is_some_and(|proof| proof.is_in_force(question, endpoint, now_s()));
             }
             self.lapsed.extend((!stands_alone).then_some(subject));
         }

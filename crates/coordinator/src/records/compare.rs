@@ -75,6 +75,10 @@ impl Records {
         caught_up.map(drop).map_err(|_| Failure::Unavailable(why.into()))
     }
 
+    pub(crate) fn knows_revocations(&self) -> bool {
+        self.peers.have_told_revocations()
+    }
+
     /// Must return before a client's key is judged.
     pub(crate) async fn await_revocations(&self) -> Result<(), Failure> {
         let mut told = self.peers.have_told_revocations.subscribe();

@@ -350,6 +350,10 @@ async fn made_up_queries_that_an_honest_party_has_copied_do_not_crowd_out_its_ow
         Vec::from_iter([proved(COUNT.into(), now_s() - 600, Vec::new())].into_iter().chain(made_up));
     let archive = Files::audit_archive(cluster.path(2, "store").to_str().unwrap()).unwrap();
     archive.put(&format!("{:020}", 0), encode(&chain_of(&entries))).await.unwrap();
+    // Party 0 says which keys are revoked, and nothing else.
+    let liar = cluster.keys.coordinator(0, 0, Path::new("")).unwrap().endpoint().unwrap();
+    let listener = TcpListener::bind(&cluster.network.parties[0].coordinators[0]).await.unwrap();
+    tokio::spawn(async move { liar.listen(listener, async |_, _| ()).await });
     [1, 2].into_iter().for_each(|party| cluster.start_node(party, "coordinator"));
     let has_it =
         |report: Report| report.queries.iter().any(|it| it.sql == COUNT && it.accounts[1].is_answered());

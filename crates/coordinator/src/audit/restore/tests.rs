@@ -60,6 +60,19 @@ fn one_party_with_an_expired_key_makes_up_no_query() {
     }
 }
 
+/// As L1231.
+#[test]
+fn a_party_that_has_yet_to_hear_the_revocations_copies_only_what_has_votes() {
+    let keys = network();
+    let endpoint = keys.coordinator(0, 0, std::path::Path::new("")).unwrap().endpoint().unwrap();
+    for voters in [&[2][..], &[0]] {
+        let mut missing = Missing { doubts_keys: true, ..Missing::default() };
+        missing.note(2, voted_by(&keys, voters, confirmed(&ada(&keys), "ada")));
+        missing.drop_false_signatures(&endpoint);
+        assert_eq!(missing.into_copies(|entry| is_proved(entry, &endpoint), NOW_S).is_empty(), voters == [2]);
+    }
+}
+
 #[test]
 fn votes_count_only_for_what_was_offered_and_confirmed() {
     let keys = network();
@@ -612,7 +625,7 @@ async fn a_pass_is_incomplete_if_a_party_has_too_many_signatures_that_are_new() 
         // Party 2 is down, and comes second.
         let failure = tokio::select! {
             () = cheat.listen(listener, serve) => unreachable!(),
-            ended = restore(&audit, &endpoint, &key, &mut comparison) => ended.unwrap_err().to_string(),
+            ended = restore(&audit, &endpoint, &key, &mut comparison, || true) => ended.unwrap_err().to_string(),
         };
         assert_eq!(failure.contains("more than one pass"), is_too_much, "{failure}");
     }
