@@ -599,6 +599,18 @@ mod tests {
         Outcome { groups, lineage: Digest::default(), traffic: Default::default() }
     }
 
+    fn offer() -> Offer {
+        let (admission, output, terms, time_s) = trefoil_store::decode(&[0; 256]).unwrap();
+        let key = trefoil_wire::PrivateKey::generate();
+        Offer {
+            admission,
+            output,
+            terms,
+            time_s,
+            vote: trefoil_records::SignedVote::new(trefoil_records::RecordId([0; 32]), 0, &key),
+        }
+    }
+
     /// Each party sends its `replies` after `delay`, and signs of life for ever.
     fn submission(delay: Duration, replies: [Vec<Reply>; PARTIES]) -> Submission {
         let party = |(party, replies): (Party, Vec<Reply>)| {
@@ -620,7 +632,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn one_party_that_only_gives_signs_of_life_holds_no_query_for_two_minutes() {
-        let offer: Offer = trefoil_store::decode(&[0; 256]).unwrap();
+        let offer = offer();
         let admitted = Reply::Admitted(offer.admission.clone());
         let shares = |lineage| {
             Reply::Shares(Outcome {
@@ -672,7 +684,7 @@ mod tests {
 
         submission.confirmed = None;
         for party in [0, 2] {
-            submission.said[party].offer = trefoil_store::decode(&[0; 256]);
+            submission.said[party].offer = Some(offer());
         }
         submission.waited.for_the_last = submission.time_for_the_last();
         submission.replies =
@@ -685,7 +697,7 @@ mod tests {
         let ddl = "CREATE TABLE t (n INT)".into();
         let network = trefoil_node::dev::DevNetwork::generate(ddl, 1, trefoil_wire::Policy::Open, 1).unwrap();
         let ada = network.profile(Role::Researcher("ada".into())).unwrap();
-        let offer: Offer = trefoil_store::decode(&[0; 256]).unwrap();
+        let offer = offer();
         let mut other = offer.clone();
         other.admission.snapshot.number += 1;
         // Each time party 1 is just in time, and offers another snapshot.
