@@ -4,6 +4,7 @@ mod analysts;
 mod behaviour;
 mod groups;
 mod numbers;
+mod orders;
 mod planner;
 mod policy;
 mod precision;

@@ -14,6 +14,7 @@ mod log;
 mod network_file;
 mod omop;
 mod operations;
+mod orders;
 mod planning;
 mod postgres;
 mod procedures;

@@ -1,10 +1,8 @@
 //! Stored orders against real processes, at the least size that has them.
 
-mod support;
-
 use std::ops::Range;
 
-use support::{Ended, Network};
+use crate::support::{Ended, Network};
 
 const SCHEMA: &str = "
     CREATE TABLE visits (person INT NOT NULL CHECK (person BETWEEN 0 AND 1023), visit INT NOT NULL CHECK (visit BETWEEN 0 AND 1000000));
