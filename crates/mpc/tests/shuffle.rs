@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use trefoil_bits::{Isa, Plane, Prg};
-use trefoil_circuits::sort::{Rows, sort};
+use trefoil_circuits::sort::{Rows, placement, sort};
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Plain, Shape, Wire, plain};
 use trefoil_mpc::testing::{Envelope, Outcome, SEEDS, World};
@@ -125,6 +125,54 @@ fn the_counter_predicts_every_byte_of_each_party_whatever_the_data() {
     assert!(sent == sizes(&|_, _, _| Plane::zeros(shape.len)));
     for party in Party::ALL {
         assert_eq!(sent.iter().filter(|(at, _)| at.from == party).map(|(_, len)| len).sum::<u64>(), counted);
+    }
+}
+
+/// The first planes are stored ranks. Each of two others goes there and back by itself, so every pass serves five moves.
+fn there_and_back(shape: Shape) -> Graph {
+    graph(shape, RANK_BITS + 2, |c, wires| {
+        c.shuffles = Shuffles::Always;
+        let placement = placement(c, shape, &wires[..RANK_BITS]).unwrap();
+        let trip = |last: Wire, &wire: &Wire| {
+            let sum = c.xor(last, wire);
+            let there = placement.forward(c, &[sum]);
+            placement.back(c, &there)[0]
+        };
+        vec![wires[RANK_BITS..].iter().fold(Wire::ZERO, trip)]
+    })
+}
+
+const RANK_BITS: usize = 10;
+
+fn with_ranks(shape: Shape, plane: usize, chunk: usize) -> Plane {
+    let rank = |row| (11 * (chunk * shape.len + row) + 3) % shape.rows();
+    match plane {
+        ..RANK_BITS => Plane::from_fn(shape.len, |row| rank(row) >> plane & 1 == 1),
+        _ => secret(plane, chunk, shape.len),
+    }
+}
+
+#[test]
+fn shares_go_to_their_ranks_and_back_through_slots_with_padding() {
+    let shape = Shape::new(4, 255);
+    let stored = |_, plane, chunk| with_ranks(shape, plane, chunk);
+    let sums = [0, 1, 2, 3].map(|chunk| &stored(0, RANK_BITS, chunk) ^ &stored(0, RANK_BITS + 1, chunk));
+    let expected = vec![vec![Plane::concat(&sums.each_ref())]];
+    assert_eq!(World::default().evaluate(&there_and_back(shape), stored), Ok(expected));
+}
+
+#[test]
+fn a_pass_that_serves_several_moves_repeats_no_mask_and_lets_no_false_message_through() {
+    let graph = there_and_back(ONE_TASK);
+    let input = |_, plane| Shared::public(with_ranks(ONE_TASK, plane, 0));
+    let attempt = |world: &World| world.attempt(&graph.stages[0].program, 0, input);
+    let (world, log) = recording(|_, _| {});
+    assert!(graph.stages.len() == 1 && attempt(&world).iter().all(Result::is_ok));
+    let mut seen = HashSet::from([[0; 8]]);
+    for (target, bytes) in log.lock().unwrap().clone().into_iter().filter(|(at, _)| at.index >= 2) {
+        assert!(bytes.as_chunks().0.iter().all(|&word| seen.insert(word)), "{target:?}");
+        let outcomes = attempt(&World::with_hook(move |at, bytes| bytes[0] ^= u8::from(at == target)));
+        assert!(others(target.from, &outcomes).any(is_tampering), "{target:?}");
     }
 }
 

@@ -7,19 +7,15 @@
 use futures::future::{try_join, try_join_all};
 use trefoil_gates::rows::Seed;
 use trefoil_protocol::work::Fault;
-use trefoil_store::{Digest, shares_of};
+use trefoil_store::{Dataset, Digest, shares_of};
 
 use crate::attempt::Run;
 
 /// For each of this party's two shares, a secret of its holders that serves this job alone.
 pub fn of_job(run: &Run) -> Result<[Seed; 2], Fault> {
-    let datasets = || run.plan.spec.datasets.iter().filter(|dataset| dataset.has_secret_salts());
-    if datasets().next().is_none() && run.plan.spec.datasets.iter().any(|dataset| !dataset.chunks.is_empty())
-    {
-        return Err(Fault::broken("a job that reads uploads alone cannot shuffle"));
-    }
+    let datasets = with_secret_salts(&run.plan.spec.datasets)?;
     let [first, second] = shares_of(run.worker.endpoint.party()).map(|share| {
-        let objects: Vec<_> = datasets().map(|dataset| dataset.object(0, share)).collect();
+        let objects: Vec<_> = datasets.iter().map(|dataset| dataset.object(0, share)).collect();
         let (worker, job) = (run.worker.clone(), run.attempt.job);
         run.spawn(async move {
             // With no stored row there is no salt, and nothing to hide.
@@ -28,4 +24,29 @@ pub fn of_job(run: &Run) -> Result<[Seed; 2], Fault> {
         })
     });
     Ok(run.wait(try_join(first, second))?.into())
+}
+
+/// A hospital knows all three salts of its upload, and with those alone would know every pass.
+fn with_secret_salts(datasets: &[Dataset]) -> Result<Vec<&Dataset>, Fault> {
+    let secret = Vec::from_iter(datasets.iter().filter(|dataset| dataset.has_secret_salts()));
+    if secret.is_empty() && datasets.iter().any(|dataset| !dataset.chunks.is_empty()) {
+        return Err(Fault::broken("a job that reads uploads alone cannot shuffle"));
+    }
+    Ok(secret)
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_store::Folder;
+
+    use super::*;
+
+    #[test]
+    fn uploads_give_no_seed_even_beside_an_empty_timeline() {
+        let timeline = Dataset { chunks: vec![Default::default()], ..Dataset::empty() };
+        let upload = Dataset { folder: Folder::Upload(Digest::default()), ..timeline.clone() };
+        let datasets = [upload, Dataset::empty(), timeline];
+        assert!(with_secret_salts(&datasets[..1]).is_err() && with_secret_salts(&datasets[..2]).is_err());
+        assert_eq!(with_secret_salts(&datasets).unwrap(), [&datasets[2]]);
+    }
 }

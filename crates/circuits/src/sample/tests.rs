@@ -8,7 +8,7 @@ use trefoil_gates::{Graph, Plain};
 
 use super::*;
 use crate::counting_sort::{self, ChunkSort, Passes, Reach};
-use crate::sort::{Rows, smallest, sort_stably, unsort};
+use crate::sort::{Rows, compact_by_shuffle, counting_passes, smallest, sort_stably, unsort};
 
 fn lanes(c: &mut Circuit, shape: Shape, key_bits: usize) -> Lanes {
     Lanes { shape, wires: (0..key_bits).map(|plane| c.stored(0, plane, shape)).collect(), key_bits }
@@ -128,6 +128,45 @@ fn what_a_counting_sort_opens_is_equally_likely_whatever_the_data() {
     let sorted = sort.pass(&mut c, &key, 3, &key);
     let back = sort.undo(&mut c, &sorted);
     assert_opens_alike(&c.finish(&[(shape, back)]), &others);
+}
+
+#[test]
+fn what_a_compaction_opens_is_equally_likely_whatever_is_kept() {
+    let (from, to, mut c) = (Shape::new(2, 2), Shape::single(2), Circuit::new());
+    c.shuffles = Shuffles::Always;
+    let wires = lanes(&mut c, from, 2).wires;
+    let packed = compact_by_shuffle(&mut c, from, !wires[0], &wires[1..], to).unwrap();
+    // In two of these, more rows are kept than fit.
+    assert_opens_alike(&c.finish(&[(to, packed.wires)]), &[[0; 4], [3; 4], [2, 0, 1, 2]]);
+}
+
+proptest! {
+    /// Folding must not make two rows share a place, since the places are opened.
+    #[test]
+    fn places_are_a_permutation_if_wires_repeat_or_are_complemented_public_or_constant(
+        (chunks, len) in (1..6usize, prop_oneof![2..70usize, Just(128), Just(700)]),
+        choices in prop::collection::vec((0..6usize, any::<bool>()), 1..8),
+        values in prop::collection::vec(0..8u128, 3500),
+    ) {
+        let (shape, mut bench) = (Shape::new(chunks, len), Bench::default());
+        let rows = Vec::from_iter(0..shape.rows() as u128);
+        let (mut wires, numbers) = (bench.number(shape, 3, &values), bench.number(shape, 12, &rows));
+        let c = &mut bench.circuit;
+        c.shuffles = Shuffles::Always;
+        wires.extend([c.row_index_bit(shape, 0), c.rows_below(shape, 5), Wire::ZERO]);
+        let key = Vec::from_iter(choices.iter().map(|&(at, flips)| if flips { !wires[at] } else { wires[at] }));
+        let passes = counting_passes(c, shape, &key).unwrap();
+        let sorted = passes.iter().fold(numbers.clone(), |wires, pass| pass.forward(c, &wires));
+        let back = passes.iter().rfold(sorted.clone(), |wires, pass| pass.back(c, &wires));
+        let packed = compact_by_shuffle(c, shape, key[0], &numbers, shape).unwrap().wires;
+        let got = bench.run(&[key, sorted, back, packed].map(|wires| (shape, wires)));
+
+        let (mut sorted, mut packed) = (rows.clone(), rows.clone());
+        sorted.sort_by_key(|&row| got[0][row as usize]);
+        packed.retain(|&row| got[0][row as usize] & 1 == 1);
+        packed.resize(rows.len(), 0);
+        prop_assert!(got[1..] == [sorted, rows, packed]);
+    }
 }
 
 /// For a graph over four keys of two bits: what it opens has one distribution for `0, 1, 2, 3` and for the `others`.
