@@ -15,7 +15,7 @@ mod rows;
 mod simd;
 
 pub use field::Element;
-pub use plane::{Assembly, Plane};
+pub use plane::{Assembly, Bits, New, Plane, Room};
 pub use prg::Prg;
 pub use rows::{RowVector, advance, fold_pieces, gather, scatter};
 pub use simd::{Isa, Line};

@@ -65,25 +65,15 @@ impl Graph {
 /// One stage, with the life of each of its values.
 struct Cutter<'a> {
     stage: &'a Stage,
-    /// Without the releases.
-    steps: Vec<&'a Step>,
+    steps: &'a [Step],
     lens: Vec<usize>,
-    /// For each slot, from the step that writes it to the last that reads it. An output lives beyond the last step.
     lives: Vec<Range<usize>>,
 }
 
 impl<'a> Cutter<'a> {
     fn new(stage: &'a Stage) -> Self {
         let program = &stage.program;
-        let steps: Vec<_> = program.steps().iter().filter(|step| !matches!(step, Step::Release(_))).collect();
-        let lens = program.slot_lens();
-        let mut lives = vec![0..0; lens.len()];
-        for (at, step) in steps.iter().enumerate() {
-            step.reads().iter().for_each(|&slot| lives[slot as usize].end = at);
-            step.writes().iter().for_each(|&slot| lives[slot as usize] = at..at);
-        }
-        program.outputs().iter().for_each(|&slot| lives[slot as usize].end = steps.len());
-        Self { stage, steps, lens, lives }
+        Self { stage, steps: program.steps(), lens: program.slot_lens(), lives: program.lives() }
     }
 
     fn boundaries(&self) -> Vec<Boundary> {
@@ -132,13 +122,13 @@ impl<'a> Cutter<'a> {
     fn piece(&self, steps: Range<usize>, (number, handed_over): (usize, &[Slot]), outputs: &[Slot]) -> Stage {
         let (mut own_steps, mut inputs) = (Vec::new(), Vec::new());
         for (index, &to) in handed_over.iter().enumerate() {
-            own_steps.push(Step::Input { to, index });
+            own_steps.push(Step::Input { to, index, len: self.lens[to as usize] });
             let origins = vec![Origin::Output { stage: number - 1, index }];
             inputs.push(Input { origins, route: None, len: self.lens[to as usize] });
         }
-        for &step in &self.steps[steps] {
-            if let Step::Input { to, index } = *step {
-                own_steps.push(Step::Input { to, index: inputs.len() });
+        for step in &self.steps[steps] {
+            if let Step::Input { to, index, len } = *step {
+                own_steps.push(Step::Input { to, index: inputs.len(), len });
                 inputs.push(self.stage.inputs[index].clone());
             } else {
                 own_steps.push(step.clone());

@@ -1,7 +1,9 @@
 //! What a party computes alone.
 
 use serde::{Deserialize, Serialize};
-use trefoil_bits::Plane;
+use smallvec::SmallVec;
+use trefoil_bits::lines::{self, Output};
+use trefoil_bits::{Bits, New, Plane};
 
 /// An operation that needs no message: doing it to each share does it to the secret.
 ///
@@ -17,44 +19,51 @@ pub enum Linear {
     Mask,
     /// The first operand as it is. The second only holds it back.
     After,
-    /// See [`Plane::slice`].
+    /// See [`Bits::slice`].
     Slice { start: usize, len: usize },
-    /// See [`Plane::concat`].
+    /// See [`Bits::concat`].
     Concat,
-    /// See [`Plane::unzip`].
+    /// See [`Bits::unzip`].
     Unzip { block: usize, odd: bool },
-    /// See [`Plane::zip`].
+    /// See [`Bits::zip`].
     Zip { block: usize },
-    /// See [`Plane::spread`].
+    /// See [`Bits::spread`].
     Spread { times: usize },
-    /// See [`Plane::tile`].
+    /// See [`Bits::tile`].
     Tile { times: usize },
-    /// See [`Plane::reverse`].
+    /// See [`Bits::reverse`].
     Reverse,
-    /// See [`Plane::prefix_xor`].
+    /// See [`lines::prefix_xor`].
     PrefixXor,
-    /// See [`Plane::parity`].
+    /// See [`Bits::parity`].
     Parity { block: usize },
 }
 
 impl Linear {
-    /// Applies the operation to plain bits, or to one share of each operand.
-    pub fn apply(self, operands: &[&Plane]) -> Plane {
-        let first = operands[0];
+    /// Applies the operation to plain bits.
+    pub(crate) fn apply(self, operands: &[&Plane]) -> Plane {
+        let lens: SmallVec<[_; 8]> = operands.iter().map(|plane| plane.len()).collect();
+        self.write(New(self.result_len(&lens)), operands.iter().map(|plane| plane.bits()))
+    }
+
+    /// Applies the operation to plain bits, or to one share of each operand, and gives the result to `out`.
+    #[inline]
+    pub fn write<'a, O: Output>(self, out: O, mut operands: impl Iterator<Item = Bits<'a>>) -> O::Made {
+        let mut next = || operands.next().expect("an operation has its operands");
         match self {
-            Linear::Xor => Plane::xor_all(operands),
-            Linear::Not => !first,
-            Linear::After => first.clone(),
-            Linear::Mask => first & operands[1],
-            Linear::Slice { start, len } => first.slice(start, len),
-            Linear::Concat => Plane::concat(operands),
-            Linear::Unzip { block, odd } => first.unzip(block, odd),
-            Linear::Zip { block } => Plane::zip(first, operands[1], block),
-            Linear::Spread { times } => first.spread(times),
-            Linear::Tile { times } => first.tile(times),
-            Linear::Reverse => first.reverse(),
-            Linear::PrefixXor => first.prefix_xor(),
-            Linear::Parity { block } => first.parity(block),
+            Linear::Xor => lines::xor(out, &operands.map(Bits::lines).collect::<SmallVec<[_; 10]>>()),
+            Linear::Not => lines::not(out, next().lines()),
+            Linear::After => next().slice(out, 0),
+            Linear::Mask => lines::and(out, next().lines(), next().lines()),
+            Linear::Slice { start, .. } => next().slice(out, start),
+            Linear::Concat => Bits::concat(out, operands.map(|part| (part, false))),
+            Linear::Unzip { block, odd } => next().unzip(out, block, odd),
+            Linear::Zip { block } => next().zip(out, next(), block),
+            Linear::Spread { times } => next().spread(out, times),
+            Linear::Tile { times } => next().tile(out, times),
+            Linear::Reverse => next().reverse(out),
+            Linear::PrefixXor => lines::prefix_xor(out, next().lines()),
+            Linear::Parity { block } => next().parity(out, block),
         }
     }
 

@@ -1,11 +1,9 @@
 //! The gates on plain bits, for fast differential tests.
 
-use std::convert::Infallible;
-
 use trefoil_bits::Plane;
 
 use crate::rows::{RowOp, Seed};
-use crate::{Circuit, Factor, Gates, Graph, Linear, Origin, Piece, Shape, Wire};
+use crate::{Circuit, Graph, Origin, Piece, Program, Shape, Slot, Step, Wire};
 
 /// Computes in the clear.
 #[derive(Default)]
@@ -17,43 +15,57 @@ pub struct Plain {
     round: Vec<Plane>,
 }
 
-impl Gates for Plain {
-    type Value = Plane;
-    type Error = Infallible;
-
-    fn public(&mut self, plane: Plane) -> Plane {
-        plane
-    }
-
-    fn linear(&mut self, op: Linear, operands: &[&Plane]) -> Plane {
-        op.apply(operands)
-    }
-
-    fn multiply(&mut self, products: &[[Factor<'_, Plane>; 2]]) -> Result<(), Infallible> {
-        let word = |factor: &Factor<'_, Plane>, w| {
-            factor.value.words()[w] ^ u64::from(factor.inverted).wrapping_neg()
-        };
-        let sum = |w: usize| products.iter().fold(0, |sum, [a, b]| sum ^ word(a, w) & word(b, w));
-        self.round.push(Plane::from_word_fn(products[0][0].value.len(), sum));
-        Ok(())
-    }
-
-    fn finish_round(&mut self) -> Result<Vec<Plane>, Infallible> {
-        Ok(std::mem::take(&mut self.round))
-    }
-
-    fn on_rows(
-        &mut self,
-        op: &RowOp,
-        chunk: usize,
-        controls: &[&Plane],
-        planes: &[&Plane],
-    ) -> Result<Vec<Plane>, Infallible> {
-        if *op == RowOp::Open {
-            self.opened.extend(planes.iter().copied().cloned());
+impl Plain {
+    /// Runs `program` on one chunk, and returns its outputs.
+    fn run(&mut self, program: &Program, chunk: usize, input: impl Fn(usize) -> Plane) -> Vec<Plane> {
+        let (mut slots, lives) = (vec![None; program.slots()], program.lives());
+        for (at, step) in program.steps().iter().enumerate() {
+            let reads = step.reads();
+            let results = self.step(step, chunk, &Vec::from_iter(read(&slots, &reads)), &input);
+            step.writes().iter().zip(results).for_each(|(&slot, plane)| slots[slot as usize] = Some(plane));
+            for slot in reads.into_iter().filter(|&slot| lives[slot as usize].end == at) {
+                slots[slot as usize] = None;
+            }
         }
-        Ok(op.apply(&self.seeds, chunk, controls, planes).expect("a bound was passed, against all odds"))
+        read(&slots, program.outputs()).cloned().collect()
     }
+
+    fn step(
+        &mut self,
+        step: &Step,
+        chunk: usize,
+        operands: &[&Plane],
+        input: impl Fn(usize) -> Plane,
+    ) -> Vec<Plane> {
+        match step {
+            Step::Input { index, .. } => vec![input(*index)],
+            Step::Public { pattern, len, .. } => vec![pattern.plane(chunk, *len)],
+            Step::Linear { op, .. } => vec![op.apply(operands)],
+            Step::Multiply { factors, len, .. } => {
+                let flips = factors.iter().map(|&(_, is_flipped)| u64::from(is_flipped).wrapping_neg());
+                let factors: Vec<_> = operands.iter().map(|plane| plane.words()).zip(flips).collect();
+                let (products, _) = factors.as_chunks();
+                let sum =
+                    |w: usize| products.iter().fold(0, |sum, [(x, i), (y, j)]| sum ^ (x[w] ^ i) & (y[w] ^ j));
+                self.round.push(Plane::from_word_fn(*len, sum));
+                Vec::new()
+            }
+            Step::FinishRound { .. } => std::mem::take(&mut self.round),
+            Step::Rows(step) => {
+                let (controls, planes) = operands.split_at(step.controls.len());
+                if *step.op == RowOp::Open {
+                    self.opened.extend(planes.iter().copied().cloned());
+                }
+                step.op
+                    .apply(&self.seeds, chunk, controls, planes)
+                    .expect("a bound was passed, against all odds")
+            }
+        }
+    }
+}
+
+fn read<'a>(slots: &'a [Option<Plane>], wanted: &[Slot]) -> impl Iterator<Item = &'a Plane> {
+    wanted.iter().map(|&slot| slots[slot as usize].as_ref().expect("a slot is written before it is read"))
 }
 
 /// Runs every task of `graph` in turn. `stored(dataset, plane, chunk)` reads the store.
@@ -82,9 +94,9 @@ pub fn evaluate_on(
                 },
             };
             let pieces: Vec<Plane> = stage.pieces(index, task.chunk).map(read).collect();
-            Ok::<_, Infallible>(Plane::concat(&pieces.iter().collect::<Vec<_>>()))
+            Plane::concat(&pieces.iter().collect::<Vec<_>>())
         };
-        let Ok(outputs) = stage.program.run(plain, task.chunk, input);
+        let outputs = plain.run(&stage.program, task.chunk, input);
         made[task.stage].push(outputs);
     }
     let joined =

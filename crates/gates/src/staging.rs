@@ -301,7 +301,7 @@ impl<'a> Emitter<'a> {
             Op::Dot | Op::Rows(_) => unreachable!("a gate's round comes before its uses"),
         };
         let origins = sources.into_iter().map(|source| self.origin(source)).collect();
-        self.steps.push(Step::Input { to, index: self.inputs.len() });
+        self.steps.push(Step::Input { to, index: self.inputs.len(), len });
         self.inputs.push(Input { origins, route, len });
     }
 

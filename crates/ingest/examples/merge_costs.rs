@@ -70,7 +70,7 @@ fn report(name: &str, compile: impl Fn() -> Graph) {
         let (tasks, rounds, gates) =
             (stage.chunks, stage.program.rounds(), stage.program.gates() / 1_000_000);
         let megabytes = |bits: usize| 2 * bits / 8_000_000;
-        let peak = megabytes(stage.program.peak_bits());
+        let peak = trefoil_mpc::cost(&stage.program).peak_memory_bytes / 1_000_000;
         let output = megabytes(tasks * stage.program.output_lens().iter().sum::<usize>());
         let read = graph.dependencies(Task { stage: number, chunk: tasks / 2 }).len();
         let pieces = if stage.inputs.is_empty() { 0 } else { stage.pieces(0, tasks / 2).count() };

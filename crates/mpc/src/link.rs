@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use trefoil_bits::{Element, Plane};
 
 use crate::{Error, LinkError, Party, Peer, Tampering};
 
-/// The number of lanes: one for the gates, and one for each proof that can be under way at once.
-pub const LANES: usize = 4;
+/// The number of lanes: one for the gates, and one for their proofs.
+pub const LANES: usize = 2;
 /// No message is longer.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
-/// Planes share a message until it has this many bits. Every message costs system calls and wakes two threads, but
-/// a plane that goes alone is never copied.
+/// Planes share a message until it has this many bits. Every message costs system calls and wakes threads, but
+/// stays in memory as long as any of its planes does.
 pub(crate) const MESSAGE_BITS: usize = 1 << 20;
 
 /// Private, authenticated channels to the two other workers of one attempt.
@@ -21,23 +22,16 @@ pub(crate) const MESSAGE_BITS: usize = 1 << 20;
 /// All that comes from a peer, on any lane, must come from one link of that peer's. The handshake proves only
 /// that its own messages are fresh, and an old "accept" looks like a new one.
 ///
-/// Each lane keeps its own order, and several threads use different lanes at once. Whoever owns the
-/// link must cancel it when the attempt ends in an error: threads of the attempt may still be waiting.
+/// Each lane keeps its own order.
 pub trait Link: Send + Sync {
-    /// Queues a message. It must not wait for the peer to call `recv`.
-    fn send(&self, to: Peer, lane: u8, message: Bytes) -> Result<(), LinkError>;
+    /// Sends `parts`, end to end, as one message. It must not wait for the peer to call `recv`.
+    fn send(&self, to: Peer, lane: u8, parts: &[&[u8]]) -> Result<(), LinkError>;
 
     /// Waits for the next message. It must fail once the peer is lost or the attempt is cancelled.
     fn recv(&self, from: Peer, lane: u8) -> Result<Bytes, LinkError>;
 
-    /// The calling thread is about to wait for another thread of the attempt, and has no use for a processor.
-    fn pause(&self) {}
-
-    /// The calling thread is about to compute. This may wait while more urgent work has the processors.
-    fn resume(&self) {}
-
-    /// A proof has failed. Its thread tells of it here, since the attempt may have ended with a broken link by then.
-    fn alarm(&self, _: Tampering) {}
+    /// The attempt is about to compute for a while. This may wait while more urgent work has the processors.
+    fn give_way(&self) {}
 }
 
 /// One lane of a link. Both ends know the length of every message beforehand, and it is checked.
@@ -55,33 +49,13 @@ impl Lane {
         Lane { party, link, number: 0, sent_bytes: Arc::default() }
     }
 
-    /// Another lane of the same link.
-    pub fn sibling(&self, number: usize) -> Lane {
-        assert!(number < LANES);
-        Lane { number: number as u8, ..self.clone() }
+    /// The other lane of the same link. Whatever may hold a challenge of the gates' proofs goes there.
+    pub fn for_proofs(&self) -> Lane {
+        Lane { number: 1, ..self.clone() }
     }
 
-    /// Runs `wait`, which blocks on another thread of the attempt.
-    pub fn paused<T>(&self, wait: impl FnOnce() -> T) -> T {
-        self.link.pause();
-        let result = wait();
-        self.link.resume();
-        result
-    }
-
-    /// Runs `compute` on a thread that is otherwise idle.
-    pub fn resumed<T>(&self, compute: impl FnOnce() -> T) -> T {
-        self.link.resume();
-        let result = compute();
-        self.link.pause();
-        result
-    }
-
-    /// Raises the alarm if `verdict` calls for it.
-    pub fn heed(&self, verdict: &Result<(), Error>) {
-        if let Err(Error::Tampering(tampering)) = verdict {
-            self.link.alarm(*tampering);
-        }
+    pub fn give_way(&self) {
+        self.link.give_way();
     }
 
     /// The bytes sent so far, on all lanes.
@@ -89,18 +63,31 @@ impl Lane {
         self.sent_bytes.load(Ordering::Relaxed)
     }
 
-    /// Sends `bytes` in as many messages as they need: none if there are none.
-    pub fn send(&self, to: Peer, bytes: impl AsRef<[u8]> + Send + 'static) -> Result<(), Error> {
-        let mut rest = Bytes::from_owner(bytes);
-        self.sent_bytes.fetch_add(rest.len() as u64, Ordering::Relaxed);
-        while !rest.is_empty() {
-            self.link.send(to, self.number, rest.split_to(rest.len().min(MAX_MESSAGE_BYTES)))?;
+    pub fn send(&self, to: Peer, bytes: impl AsRef<[u8]>) -> Result<(), Error> {
+        self.send_joined(to, &[bytes.as_ref()])
+    }
+
+    /// Sends `parts`, end to end, in as many messages as they need: none if they are empty.
+    pub fn send_joined(&self, to: Peer, parts: &[&[u8]]) -> Result<(), Error> {
+        let (mut message, mut room) = (SmallVec::<[&[u8]; 8]>::new(), MAX_MESSAGE_BYTES);
+        for mut rest in parts.iter().copied() {
+            self.sent_bytes.fetch_add(rest.len() as u64, Ordering::Relaxed);
+            while let Some(last) = rest.split_off(..room) {
+                message.push(last);
+                self.link.send(to, self.number, &std::mem::take(&mut message))?;
+                room = MAX_MESSAGE_BYTES;
+            }
+            message.push(rest);
+            room -= rest.len();
+        }
+        if room < MAX_MESSAGE_BYTES {
+            self.link.send(to, self.number, &message)?;
         }
         Ok(())
     }
 
     pub fn send_elements(&self, to: Peer, elements: &[Element]) -> Result<(), Error> {
-        self.send(to, bytemuck::cast_slice::<Element, u8>(elements).to_vec())
+        self.send(to, bytemuck::cast_slice::<Element, u8>(elements))
     }
 
     /// Sends several planes, in few messages.
@@ -108,12 +95,7 @@ impl Lane {
         while !planes.is_empty() {
             let sharing;
             (sharing, planes) = planes.split_at(sharing_a_message(planes.iter().map(|plane| plane.len())));
-            match sharing {
-                [only] => self.send(to, (*only).clone())?,
-                _ => {
-                    self.send(to, sharing.iter().map(|plane| plane.as_bytes()).collect::<Vec<_>>().concat())?
-                }
-            }
+            self.send_joined(to, &Vec::from_iter(sharing.iter().map(|plane| plane.as_bytes())))?;
         }
         Ok(())
     }

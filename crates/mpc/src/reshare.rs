@@ -49,7 +49,7 @@ pub fn reshare(
 /// Trades differences with the other holder of this party's share on `side`, and checks them.
 fn exchange(lane: &Lane, side: usize, ours: &[Plane]) -> Result<Vec<Plane>, Error> {
     let (partner, witness) = (Peer::BOTH[side], Peer::BOTH[1 - side]);
-    ours.iter().try_for_each(|plane| lane.send(partner, plane.clone()))?;
+    ours.iter().try_for_each(|plane| lane.send(partner, plane))?;
     let theirs =
         ours.iter().map(|like| lane.recv_plane(partner, like.len())).collect::<Result<Vec<_>, _>>()?;
     if lane.recv_array(witness)? != hash(theirs.iter().cloned()) {

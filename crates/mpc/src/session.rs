@@ -4,15 +4,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_bits::Isa;
-use trefoil_gates::Program;
 use trefoil_gates::rows::Seed;
 use zeroize::Zeroizing;
 
 use crate::keys::{Key, Keys, Purpose, random_bytes};
 use crate::link::Lane;
 use crate::protocol::Protocol;
-use crate::sweep::{Deferring, Value};
-use crate::{Error, Link, Party, Peer, Shared};
+use crate::tape::arena::Arena;
+use crate::{Error, Link, Party, Peer, Shared, Tape};
 
 /// What a party sends to each peer before the gates: a nonce, its half of their key, and the attempt's id.
 pub(crate) const SETUP_BYTES: u64 = 3 * 32;
@@ -98,29 +97,29 @@ impl Session {
         self.0.rows.inputs_are_verified = true;
     }
 
-    /// Runs the gates of `program` on one chunk: see [`Program::run`]. The outputs are not yet verified.
+    /// Runs the gates of `tape` on one chunk. The outputs are not yet verified.
+    ///
+    /// `input` is asked for each of the stage's inputs once, in order, when it is first needed.
     pub fn run<E: From<Error>>(
         mut self,
-        program: &Program,
+        tape: &Tape,
         chunk: usize,
-        mut input: impl FnMut(usize) -> Result<Shared, E>,
+        input: impl FnMut(usize) -> Result<Shared, E>,
     ) -> Result<(Vec<Shared>, Proving), E> {
-        let mut gates = Deferring::new(&mut self.0);
-        let outputs = program.run(&mut gates, chunk, |index| input(index).map(Value::Ready))?;
-        let outputs = gates.finish(outputs);
-        Ok((outputs, Proving(self.0)))
+        let (outputs, arena) = tape.run(&mut self.0, chunk, input)?;
+        Ok((outputs, Proving(self.0, arena)))
     }
 }
 
 /// An attempt whose gates are done. The peers wait for it, so finish it soon.
 #[must_use = "the outputs are not verified until `finish` returns"]
-pub struct Proving(Protocol);
+pub struct Proving(Protocol, Arena);
 
 impl Proving {
     /// Proves the gates that are left, and waits for all three verdicts on every gate.
     pub fn finish(self) -> Result<Verified, Error> {
         let id = self.0.id;
-        Ok(Verified { id, lane: self.0.finish()? })
+        Ok(Verified { id, lane: self.0.finish(&self.1)? })
     }
 }
 

@@ -1,8 +1,6 @@
 //! Replicated shares: a secret is the XOR of three shares, of which each party holds two.
 
-use smallvec::SmallVec;
 use trefoil_bits::{Plane, Prg};
-use trefoil_gates::Linear;
 
 use crate::keys::random_bytes;
 
@@ -50,13 +48,9 @@ impl Shared {
 
     /// The parts one after another.
     pub fn concat(parts: &[&Shared]) -> Shared {
-        if parts.is_empty() { Shared::public(Plane::zeros(0)) } else { Shared::linear(Linear::Concat, parts) }
-    }
-
-    pub(crate) fn linear(op: Linear, operands: &[&Shared]) -> Shared {
-        let apply =
-            |side: usize| op.apply(&operands.iter().map(|x| x.shares()[side]).collect::<SmallVec<[_; 8]>>());
-        Shared::new([0, 1].map(apply))
+        let share =
+            |side: usize| Plane::concat(&Vec::from_iter(parts.iter().map(|part| part.shares()[side])));
+        Shared::new([0, 1].map(share))
     }
 }
 

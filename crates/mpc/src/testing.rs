@@ -7,11 +7,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use trefoil_bits::{Isa, Plane};
+use trefoil_bits::{Assembly, Isa, Plane};
 use trefoil_gates::rows::Seed;
 use trefoil_gates::{Graph, Origin, Piece, Program, Task};
 
-use crate::{Error, Handshake, LANES, Link, LinkError, Party, Peer, Shared, Verified, reconstruct, split};
+use crate::{
+    Error, Handshake, LANES, Link, LinkError, Party, Peer, Shared, Tape, Verified, reconstruct, split,
+};
 
 /// The seeds of every world's shuffles.
 pub const SEEDS: [Seed; 3] = [[1; 32], [2; 32], [3; 32]];
@@ -23,7 +25,7 @@ pub struct Envelope {
     pub from: Party,
     /// The receiver.
     pub to: Party,
-    /// Lane 0 has the handshake and the gates; the others have proofs.
+    /// Lane 0 has the handshake and the gates; lane 1 has their proofs.
     pub lane: u8,
     /// How many messages went this way on this lane before.
     pub index: usize,
@@ -79,14 +81,23 @@ impl World {
         chunk: usize,
         input: impl Fn(Party, usize) -> Shared + Sync,
     ) -> [Outcome; 3] {
+        self.play(&Tape::new(program), chunk, input)
+    }
+
+    /// The same for a program that has been compiled.
+    pub fn play(
+        &self,
+        tape: &Tape,
+        chunk: usize,
+        input: impl Fn(Party, usize) -> Shared + Sync,
+    ) -> [Outcome; 3] {
         self.each_party(|party, link| {
             let mut session =
                 Handshake::exchange(party, link)?.with_isa(self.isas[party.index()]).start(b"test")?;
             session.set_seeds([party, party.peer(Peer::Next)].map(|share| SEEDS[share.index()]));
             // An attempt ends, with its proofs, before the next begins.
             session.vouch_for_inputs();
-            let (outputs, proving) =
-                session.run(program, chunk, |index| Ok::<_, Error>(input(party, index)))?;
+            let (outputs, proving) = session.run(tape, chunk, |index| Ok::<_, Error>(input(party, index)))?;
             Ok((outputs, proving.finish()?))
         })
     }
@@ -186,21 +197,31 @@ impl MemoryLink {
     }
 }
 
+/// A message in aligned memory, as a worker's link gives it.
+fn assemble(parts: &[&[u8]]) -> Bytes {
+    let mut assembly = Assembly::new(parts.iter().map(|part| part.len()).sum());
+    parts.iter().for_each(|part| assembly.push(part));
+    assembly.finish()
+}
+
 fn hung_up() -> LinkError {
     LinkError("a party has hung up".into())
 }
 
 impl Link for MemoryLink {
-    fn send(&self, to: Peer, lane: u8, mut message: Bytes) -> Result<(), LinkError> {
+    fn send(&self, to: Peer, lane: u8, parts: &[&[u8]]) -> Result<(), LinkError> {
         let (from, to) = (self.party, self.party.peer(to));
         let pipe = &self.pipes[from.index()][to.index()][usize::from(lane)];
         let mut sender = pipe.sender.lock().expect("no holder panics");
         let (sender, sent) = sender.as_mut().ok_or_else(hung_up)?;
-        if let Some(hook) = &self.world.hook {
-            let mut bytes = message.to_vec();
-            hook(Envelope { from, to, lane, index: *sent }, &mut bytes);
-            message = bytes.into();
-        }
+        let message = match &self.world.hook {
+            Some(hook) => {
+                let mut bytes = parts.concat();
+                hook(Envelope { from, to, lane, index: *sent }, &mut bytes);
+                assemble(&[&bytes])
+            }
+            None => assemble(parts),
+        };
         *sent += 1;
         sender.send((Instant::now() + self.world.delay, message)).map_err(|_| hung_up())
     }

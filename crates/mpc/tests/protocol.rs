@@ -6,7 +6,7 @@ use std::time::Duration;
 use trefoil_bits::{Isa, Plane, Prg};
 use trefoil_gates::{Circuit, Graph, Shape, Wire, plain};
 use trefoil_mpc::testing::{Envelope, Outcome, World};
-use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, cost, reconstruct, reshare, split};
+use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, Tape, cost, reconstruct, reshare, split};
 
 /// Two rounds of gates and sums of products, with complemented factors, on planes of each length.
 struct Case {
@@ -70,7 +70,7 @@ impl Case {
 const SMALL: &[usize] = &[1, 77, 40_001];
 /// One segment whose proof has the largest groups.
 const MEDIUM: &[usize] = &[5, 1_300_000];
-/// More segments than lanes, and messages that have to be cut.
+/// A segment for each round, and messages that have to be cut.
 const LARGE: &[usize] = &[100, 9_000_001, 1 << 23, 1 << 22];
 
 fn flip(plane: &Plane, bit: usize) -> Plane {
@@ -104,7 +104,7 @@ fn parties_on_different_instruction_sets_agree() {
 
 #[test]
 fn the_counter_predicts_every_byte() {
-    for (lens, proofs) in [(&[3][..], 1), (SMALL, 1), (MEDIUM, 1), (LARGE, 4)] {
+    for (lens, proofs) in [(&[3][..], 1), (SMALL, 1), (MEDIUM, 1), (LARGE, 2)] {
         let case = Case::new(lens);
         let cost = cost(&case.graph.stages[0].program);
         assert_eq!((cost.rounds, cost.proofs, cost.proof_flights), (2, proofs, 5));
@@ -256,10 +256,10 @@ fn every_element_of_a_proof_is_masked() {
 }
 
 /// A mask that is used twice gives right answers, and gives shares away. Here each gate has a factor whose shares are
-/// zero, so its message is its masks alone: for packed, whole and swept gates, in two rounds and several segments.
+/// zero, so its message is its masks alone: for packed gates, those in the arena and those apart, in two rounds and several segments.
 #[test]
 fn no_mask_pad_or_coin_is_used_twice_in_an_attempt() {
-    let (mut c, lens) = (Circuit::new(), vec![128, 40_064, 1 << 16, 1 << 23]);
+    let (mut c, lens) = (Circuit::new(), vec![128, 40_064, 1 << 16, 1 << 22, 1 << 23]);
     let group = |(dataset, &len)| {
         let shape = Shape::new(1, len);
         let zeros: [Wire; 5] = std::array::from_fn(|plane| c.stored(dataset, plane, shape));
@@ -323,7 +323,7 @@ fn parties_on_different_tasks_disagree_even_with_no_gates() {
         let outcomes = World::default().each_party(|party, link| {
             let session = Handshake::exchange(party, link)?.start(&[u8::from(party == Party::Two)])?;
             let input = |_| Ok::<_, Error>(Shared::public(Plane::zeros(8)));
-            session.run(&graph.stages[0].program, 0, input)?.1.finish().map(|_| ())
+            session.run(&Tape::new(&graph.stages[0].program), 0, input)?.1.finish().map(|_| ())
         });
         assert!(
             outcomes.iter().all(|outcome| matches!(outcome, Err(Error::Disagreement(_) | Error::Link(_))))

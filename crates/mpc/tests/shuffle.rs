@@ -9,7 +9,7 @@ use trefoil_circuits::sort::{Rows, sort};
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Plain, Shape, Wire, plain};
 use trefoil_mpc::testing::{Envelope, Outcome, SEEDS, World};
-use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, cost, reconstruct, split};
+use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, Tape, cost, reconstruct, split};
 
 fn secret(plane: usize, chunk: usize, len: usize) -> Plane {
     Prg::new(&[chunk as u8; 16]).plane(plane as u64, len)
@@ -228,7 +228,7 @@ fn a_mover_that_alters_its_share_or_uses_another_seed_is_caught() {
             let seeds = [0, 1].map(|side| SEEDS[(party.index() + side) % 3]);
             session.set_seeds(if party == cheat { [seeds[0], [9; 32]] } else { seeds });
             let input = |plane| Ok::<_, Error>(Shared::public(secret(plane, 0, ONE_TASK.len)));
-            let (outputs, proving) = session.run(&graph.stages[0].program, 0, input)?;
+            let (outputs, proving) = session.run(&Tape::new(&graph.stages[0].program), 0, input)?;
             Ok((outputs, proving.finish()?))
         });
         let partner = &outcomes[(cheat.index() + 1) % 3];

@@ -23,7 +23,7 @@ use crate::inputs::Inputs;
 use crate::link::MeshLink;
 use crate::settled::{Settled, SettledInputs};
 use crate::sharing::JobShare;
-use crate::{OpenJob, Worker, checkpoint, seeds};
+use crate::{OpenJob, Unpacked, Worker, checkpoint, seeds};
 
 /// A task of so little work need not wait for more urgent jobs.
 const CHEAP_TASK_WORK: u64 = 1 << 21;
@@ -32,7 +32,7 @@ const GATES_NICENESS: i32 = 1;
 /// A younger attempt's moves are no sign that its job gets on. One that fails again and again makes a few each time.
 const LONG_ATTEMPT: Duration = Duration::from_secs(15);
 
-/// What an attempt's threads have to tell.
+/// What an attempt's thread has to tell.
 pub enum Report {
     State(Arc<Attempt>, AttemptState),
     /// See [`WorkerEvent::NoGuess`].
@@ -134,7 +134,7 @@ impl Attempt {
         WorkerEvent::Attempt { job: self.job, name: self.placement.name, state, sent_bytes }
     }
 
-    /// Wakes the attempt's threads, and all who wait for its outputs, with an error.
+    /// Wakes the attempt's thread, and all who wait for its outputs, with an error.
     pub fn cancel(&self) {
         self.cancelled.cancel();
         if let Some(link) = self.link.get().and_then(Weak::upgrade) {
@@ -170,8 +170,9 @@ pub fn spawn(worker: Arc<Worker>, attempt: Arc<Attempt>, plan: Arc<OpenJob>, ass
         move || {
             let run = || {
                 let share = &plan.share;
-                let plan = worker.runtime.block_on(plan.get(&worker.scratch))?;
-                Run { worker: &worker, attempt: &attempt, plan, share, assignment }.run()
+                let unpacked = worker.runtime.block_on(plan.get(&worker.scratch))?;
+                Run { worker: &worker, attempt: &attempt, plan: &unpacked.plan, share, assignment }
+                    .run(unpacked)
             };
             let outcome = catch_unwind(AssertUnwindSafe(run))
                 .unwrap_or_else(|_| Err(Fault::Worker("it panicked".into())));
@@ -197,18 +198,18 @@ pub struct Run<'a> {
     pub assignment: Assignment,
 }
 
-/// Closes a link, so that no proof's thread outlives its attempt.
+/// Closes a link, and gives up the attempt's processor.
 struct Hangup(Arc<MeshLink>);
 
 impl Drop for Hangup {
     fn drop(&mut self) {
         self.0.line.close();
-        self.0.pause();
+        self.0.share.release_processor();
     }
 }
 
 impl Run<'_> {
-    fn run(&self) -> Result<Settlement, Fault> {
+    fn run(&self, unpacked: &Unpacked) -> Result<Settlement, Fault> {
         let Self { worker, attempt, plan, share, assignment } = self;
         let index = attempt.placement.name.task;
         let (task, cost) = (plan.summary.task(index), plan.summary.stage_of(index).cost);
@@ -217,6 +218,7 @@ impl Run<'_> {
         let (pending, lineages) = Inputs::request(self);
         let lineages = lineages.shared();
         let handshake = Handshake::exchange(link.0.party, link.0.clone())?;
+        let tape = unpacked.tape(task.stage);
         if share.is_long() {
             // Its inputs are large, and checking them is work too.
             share.yield_if_told();
@@ -246,8 +248,8 @@ impl Run<'_> {
             flights = flights.max(settled.flights() + cost.rounds);
         }
         link.0.takes_turns.store(cost.work > CHEAP_TASK_WORK, Ordering::Relaxed);
-        link.0.resume();
-        let gates = || session.run(program, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)));
+        link.0.give_way();
+        let gates = || session.run(tape, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)));
         let (outputs, proving) = worker.stopwatch.time(Duration::from_nanos(cost.work), gates)?;
         let has_readers = plan.summary.tasks[index].first_reader.is_some();
         if has_readers && attempt.placement.stays_in_memory() {
@@ -272,9 +274,8 @@ impl Run<'_> {
         // A peer's gates can be two rounds ahead, and a round's messages are smaller than its operands.
         let line = self.worker.mesh.open(tag, placement.workers, 2 * working_bytes as usize);
         let party = Party::ALL[self.worker.endpoint.party()];
-        let (attempt, reports, share) =
-            (self.attempt.clone(), self.worker.reports.clone(), self.share.clone());
-        let link = Arc::new(MeshLink { party, line, attempt, reports, share, takes_turns: false.into() });
+        let (attempt, share) = (self.attempt.clone(), self.share.clone());
+        let link = Arc::new(MeshLink { party, line, attempt, share, takes_turns: false.into() });
         self.attempt.link.get_or_init(|| Arc::downgrade(&link));
         // A cancellation before this point found no link to close.
         self.wait(async { Ok(link) })

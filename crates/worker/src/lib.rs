@@ -15,13 +15,14 @@ mod stripes;
 
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, OnceCell, mpsc};
 use tokio::task::JoinSet;
+use trefoil_mpc::Tape;
 use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::{Config, NodeError, WorkerConfig, monitor};
 use trefoil_protocol::job::{JobId, Plan};
@@ -92,13 +93,29 @@ struct Holdings {
 struct OpenJob {
     job: JobId,
     parcel: Parcel,
-    decoded: OnceCell<Plan>,
+    decoded: OnceCell<Unpacked>,
     share: Arc<JobShare>,
 }
 
 impl OpenJob {
-    async fn get(&self, scratch: &Scratch) -> Result<&Plan, Fault> {
-        self.decoded.get_or_try_init(|| self.parcel.open(scratch, self.job)).await.map_err(Fault::Broken)
+    async fn get(&self, scratch: &Scratch) -> Result<&Unpacked, Fault> {
+        let unpack = async || {
+            let plan = self.parcel.open(scratch, self.job).await.map_err(Fault::Broken)?;
+            Ok(Unpacked { tapes: plan.spec.graph.stages.iter().map(|_| OnceLock::new()).collect(), plan })
+        };
+        self.decoded.get_or_try_init(unpack).await
+    }
+}
+
+/// A plan, and the tapes of those of its stages that have run here.
+struct Unpacked {
+    plan: Plan,
+    tapes: Vec<OnceLock<Tape>>,
+}
+
+impl Unpacked {
+    fn tape(&self, stage: usize) -> &Tape {
+        self.tapes[stage].get_or_init(|| Tape::new(&self.plan.spec.graph.stages[stage].program))
     }
 }
 

@@ -5,11 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use trefoil_mpc::{Link, LinkError, Party, Peer, Tampering};
-use trefoil_protocol::work::{AttemptState, Fault};
+use trefoil_mpc::{Link, LinkError, Party, Peer};
 use trefoil_wire::mesh::{self, Line};
 
-use crate::attempt::{Attempt, Reports};
+use crate::attempt::Attempt;
 use crate::pace::waiting;
 use crate::sharing::JobShare;
 
@@ -23,46 +22,37 @@ pub struct MeshLink {
     pub party: Party,
     pub line: Line,
     pub attempt: Arc<Attempt>,
-    pub reports: Reports,
     pub share: Arc<JobShare>,
-    /// Whether the attempt's threads wait for their turn at the processors. It is set when the gates begin.
+    /// Whether the attempt's thread waits for its turn at the processors. It is set when the gates begin.
     pub takes_turns: AtomicBool,
 }
 
 impl Link for MeshLink {
-    fn send(&self, to: Peer, lane: u8, message: Bytes) -> Result<(), LinkError> {
-        let to = self.party.peer(to);
-        self.attempt.note_sending(message.len());
-        // All lanes but the first are for proofs.
+    fn send(&self, to: Peer, lane: u8, parts: &[&[u8]]) -> Result<(), LinkError> {
+        let (to, bytes) = (self.party.peer(to), parts.iter().map(|part| part.len()).sum());
+        self.attempt.note_sending(bytes);
+        // The second lane is for proofs.
         if lane > 0 {
             self.attempt.note_challenge();
         }
         let sent = waiting(|| {
-            self.share.take_link(to.index(), message.len(), || self.line.is_closed());
-            self.line.send(to.index(), lane, &message)
+            self.share.take_link(to.index(), bytes, || self.line.is_closed());
+            self.line.send_joined(to.index(), lane, parts)
         });
-        self.resume();
+        self.give_way();
         sent.map_err(|error| LinkError(format!("sending to {to}: {error}")))
     }
 
     fn recv(&self, from: Peer, lane: u8) -> Result<Bytes, LinkError> {
         let from = self.party.peer(from);
-        self.pause();
+        self.share.release_processor();
         let received = waiting(|| self.line.recv(from.index(), lane, TIMEOUT));
-        self.resume();
+        self.give_way();
         self.attempt.note_move();
         received.map_err(|error| LinkError(format!("waiting for {from}: {error}")))
     }
 
-    fn alarm(&self, tampering: Tampering) {
-        self.reports.send(&self.attempt, AttemptState::Failed(Fault::Tampered(tampering.to_string())));
-    }
-
-    fn pause(&self) {
-        self.share.release_processor();
-    }
-
-    fn resume(&self) {
+    fn give_way(&self) {
         if self.takes_turns.load(Ordering::Relaxed) {
             waiting(|| self.share.take_processor(|| self.line.is_closed()));
         }

@@ -1,30 +1,43 @@
-//! The free operations on runs of whole lines. [`Plane`] applies them to all of a plane. A caller with many
-//! steps to take can apply them to one tile at a time, so that what lies between the steps stays in the cache.
+//! The free operations on runs of whole lines. Their results go to a new plane, or to a place in an arena.
 
 mod blocks;
 
-pub use self::blocks::{is_fast_block, pair_parities, unzip, zip};
-use crate::Plane;
+pub(crate) use self::blocks::{is_fast_block, pair_parities, unzip, zip};
+use crate::Bits;
 use crate::plane::all;
 use crate::simd::{Isa, Line, Vector, dispatch};
 
 /// Where a result goes. It decides how many lines there are, and the operands must suffice for those.
-pub trait Output {
+pub trait Output: Sized {
     /// What the caller gets back.
     type Made;
 
+    /// The length of the result. Any bits past it are dropped.
+    fn bits(&self) -> usize;
+
     /// Takes `line(0)`, `line(1)` and so on, in that order.
     fn write(self, line: impl FnMut(usize) -> Line) -> Self::Made;
-}
 
-impl Output for &mut [Line] {
-    type Made = ();
-
+    /// The same for words of 64 bits.
     #[inline(always)]
-    fn write(self, mut line: impl FnMut(usize) -> Line) {
-        for (index, place) in self.iter_mut().enumerate() {
-            *place = line(index);
-        }
+    fn write_words(self, mut word: impl FnMut(usize) -> u64) -> Self::Made {
+        let words = self.bits().div_ceil(64);
+        self.write(
+            #[inline(always)]
+            |index| {
+                let mut line = Line::ZERO;
+                line.0.iter_mut().zip(8 * index..words).for_each(|(place, w)| *place = word(w));
+                line
+            },
+        )
+    }
+
+    /// The same for single bits.
+    fn write_bits(self, mut bit: impl FnMut(usize) -> bool) -> Self::Made {
+        let len = self.bits();
+        self.write_words(|w| {
+            (0..(len - 64 * w).min(64)).fold(0, |word, b| word | u64::from(bit(64 * w + b)) << b)
+        })
     }
 }
 
@@ -64,19 +77,33 @@ pub fn not<O: Output>(out: O, a: &[Line]) -> O::Made {
     linewise!(out; a; V => a ^ V::splat(!0))
 }
 
-/// Each bit is the XOR of those up to it, and of `parity`, which then takes in all of them.
-pub fn prefix_xor<O: Output>(out: O, lines: &[Line], parity: &mut bool) -> O::Made {
-    let mut carry = u8::from(*parity).wrapping_neg();
-    let made = dispatch!(Isa::best(), V => out.write(#[inline(always)] |i| {
+/// Each bit is the XOR of those up to it.
+pub fn prefix_xor<O: Output>(out: O, lines: &[Line]) -> O::Made {
+    let mut carry = 0;
+    dispatch!(Isa::best(), V => out.write(#[inline(always)] move |i| {
         let sums = prefix_xor_in_words(V::load(&lines[i]));
         // Each word now ends in its parity, and is flipped by the parity of all before it.
         let through = (0..3).fold(sums.top_bits(), |bits, step| bits ^ bits << (1 << step));
         let line = sums.flip_lanes(through << 1 ^ carry).line();
         carry ^= (through >> 7).wrapping_neg();
         line
-    }));
-    *parity = carry & 1 == 1;
-    made
+    }))
+}
+
+/// The parity of each block of so many lines.
+pub(crate) fn block_parities<O: Output>(out: O, lines: &[Line], block_lines: usize) -> O::Made {
+    let mut blocks = lines.chunks_exact(block_lines);
+    dispatch!(Isa::best(), V => out.write(#[inline(always)] move |_| {
+        let mut parities = Line::ZERO;
+        for (at, block) in blocks.by_ref().take(Line::BITS).enumerate() {
+            let mut sum = V::splat(0);
+            for line in block {
+                sum = sum ^ V::load(line);
+            }
+            parities.0[at / 64] |= u64::from(prefix_xor_in_words(sum).top_bits().count_ones() % 2) << (at % 64);
+        }
+        parities
+    }))
 }
 
 /// The parity of each word.
@@ -97,21 +124,14 @@ fn prefix_xor_in_words<V: Vector>(words: V) -> V {
     even_words.interleave::<8>(odd_words)[0]
 }
 
-/// From line `first` on, the plane in which each bit of `bits` fills `times_lines` lines.
-pub fn spread<O: Output>(out: O, bits: &Plane, times_lines: usize, first: usize) -> O::Made {
-    let (mut word, mut left) = (0, 0);
-    dispatch!(Isa::best(), V => out.write(#[inline(always)] |i| {
+/// Each bit of `bits` fills `times_lines` lines.
+pub(crate) fn spread<O: Output>(out: O, bits: Bits<'_>, times_lines: usize) -> O::Made {
+    let (mut word, mut left, mut read) = (0, 0, 0);
+    dispatch!(Isa::best(), V => out.write(#[inline(always)] move |_| {
         if left == 0 {
-            let at = first + i;
-            (word, left) = (all(bits.get(at / times_lines)), times_lines - at % times_lines);
+            (word, left, read) = (all(bits.get(read)), times_lines, read + 1);
         }
         left -= 1;
         V::splat(word).line()
     }))
-}
-
-/// Asks for lines ahead of their use.
-#[inline]
-pub fn prefetch(lines: &[Line]) {
-    lines.iter().for_each(|line| crate::simd::prefetch(line));
 }

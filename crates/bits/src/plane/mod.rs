@@ -2,6 +2,7 @@
 
 mod assembly;
 mod blocks;
+mod borrowed;
 mod moves;
 #[cfg(test)]
 mod tests;
@@ -12,12 +13,13 @@ use std::mem::MaybeUninit;
 use std::ops::{BitAnd, BitXor, Deref, Not};
 use std::sync::Arc;
 
-use bytemuck::{cast_slice, cast_slice_mut};
+use bytemuck::cast_slice;
 use bytes::Bytes;
 
 pub use self::assembly::Assembly;
+pub use self::borrowed::{Bits, Room};
 use crate::kernels::PAGE_LINES;
-use crate::lines;
+use crate::lines::{self, Output};
 use crate::simd::{Isa, Line, Vector, dispatch, prefetch};
 
 /// How far ahead of its use a plane's memory is asked for. It is seldom in the cache.
@@ -70,10 +72,15 @@ fn bytes_of(lines: Vec<Line>) -> Bytes {
 }
 
 /// A plane of so many bits, as the output of an operation on lines.
-struct New(usize);
+pub struct New(pub usize);
 
-impl lines::Output for New {
+impl Output for New {
     type Made = Plane;
+
+    #[inline(always)]
+    fn bits(&self) -> usize {
+        self.0
+    }
 
     #[inline(always)]
     fn write(self, line: impl FnMut(usize) -> Line) -> Plane {
@@ -115,24 +122,14 @@ impl Plane {
     }
 
     /// The plane whose bit `i` is `bit(i)`.
-    pub fn from_fn(len: usize, mut bit: impl FnMut(usize) -> bool) -> Plane {
-        Plane::from_word_fn(len, |w| {
-            (0..(len - 64 * w).min(64)).fold(0, |word, b| word | u64::from(bit(64 * w + b)) << b)
-        })
+    pub fn from_fn(len: usize, bit: impl FnMut(usize) -> bool) -> Plane {
+        New(len).write_bits(bit)
     }
 
     /// The plane whose word `w` is `word(w)`, asked for in order.
     #[inline(always)]
-    pub fn from_word_fn(len: usize, mut word: impl FnMut(usize) -> u64) -> Plane {
-        Plane::from_pages(
-            len,
-            #[inline(always)]
-            |first, lines| {
-                for (place, w) in cast_slice_mut(lines).iter_mut().zip(8 * first..len.div_ceil(64)) {
-                    *place = word(w);
-                }
-            },
-        )
+    pub fn from_word_fn(len: usize, word: impl FnMut(usize) -> u64) -> Plane {
+        New(len).write_words(word)
     }
 
     /// The first `len` bits of `words`.
@@ -242,7 +239,13 @@ impl Plane {
     /// The bits, 512 to a line.
     #[inline]
     pub fn lines(&self) -> &[Line] {
-        &self.memory[self.first..][..self.len.div_ceil(Line::BITS)]
+        self.bits().lines()
+    }
+
+    /// The bits, for an operation to read.
+    #[inline]
+    pub fn bits(&self) -> Bits<'_> {
+        Bits::new(&self.memory[self.first..], self.len)
     }
 
     /// The bits, 64 to a word.
@@ -253,7 +256,7 @@ impl Plane {
 
     /// The bits in `len().div_ceil(8)` bytes, least significant first.
     pub fn as_bytes(&self) -> &[u8] {
-        &cast_slice(self.lines())[..self.len.div_ceil(8)]
+        self.bits().bytes()
     }
 
     /// A copy of [`Plane::as_bytes`].
@@ -264,8 +267,7 @@ impl Plane {
     /// Bit `index`.
     #[inline]
     pub fn get(&self, index: usize) -> bool {
-        assert!(index < self.len);
-        self.memory[self.first + index / Line::BITS].0[index / 64 % 8] >> (index % 64) & 1 == 1
+        self.bits().get(index)
     }
 }
 

@@ -1,26 +1,25 @@
 //! Moves of whole ranges of bits.
 
-use bytemuck::cast_slice_mut;
+use std::ops::Range;
 
-use super::{AHEAD_LINES, New, Plane, all};
-use crate::lines;
+use super::{AHEAD_LINES, Bits, New, Plane, all};
+use crate::lines::Output;
 use crate::simd::{Isa, Line, Vector, dispatch, prefetch};
 
 impl Plane {
+    /// Whether bits `start..start + len` should share the memory of `whole_len` bits. Whole lines need no copy. A short
+    /// slice gets one anyway, or it would keep a long plane alive.
+    pub fn is_sliced_in_place(whole_len: usize, start: usize, len: usize) -> bool {
+        (start | len).is_multiple_of(Line::BITS) && 4 * len >= whole_len
+    }
+
     /// Bits `start..start + len`.
     pub fn slice(&self, start: usize, len: usize) -> Plane {
         assert!(start + len <= self.len);
-        if len == self.len {
-            return self.clone();
-        }
-        // Whole lines need no copy. A short slice gets one anyway, or it would keep a long plane alive.
-        if (start | len).is_multiple_of(Line::BITS) && len / Line::BITS >= self.memory.len().div_ceil(4) {
+        if len == self.len || Plane::is_sliced_in_place(self.memory.len() * Line::BITS, start, len) {
             return Plane { memory: self.memory.clone(), first: self.first + start / Line::BITS, len };
         }
-        let words = self.words();
-        dispatch!(Isa::best(), V => Plane::from_line_fn(len, #[inline(always)] |i| {
-            line_at::<V>(words, start + i * Line::BITS).line()
-        }))
+        self.bits().slice(New(len), start)
     }
 
     /// The planes one after another.
@@ -28,61 +27,75 @@ impl Plane {
         if let [only] = planes {
             return (*only).clone();
         }
-        Plane::concat_flipped(planes.iter().map(|&plane| (plane, false)))
+        let len = planes.iter().map(|plane| plane.len).sum();
+        Bits::concat(New(len), planes.iter().map(|plane| (plane.bits(), false)))
+    }
+}
+
+impl<'a> Bits<'a> {
+    /// The bits from number `start` on.
+    pub fn slice<O: Output>(self, out: O, start: usize) -> O::Made {
+        assert!(start + out.bits() <= self.len);
+        let words = bytemuck::cast_slice(self.lines);
+        if out.bits() <= 64 {
+            return out.write_words(|_| word_at(words, start));
+        }
+        dispatch!(Isa::best(), V => out.write(#[inline(always)] |i| line_at::<V>(words, start + i * Line::BITS).line()))
     }
 
-    /// The planes one after another, each complemented if its flag is set.
-    pub fn concat_flipped<'a>(parts: impl Iterator<Item = (&'a Plane, bool)> + Clone) -> Plane {
-        let len = parts.clone().map(|(plane, _)| plane.len).sum();
-        let mut parts = parts.map(|(plane, flipped)| (plane.words(), plane.len, all(flipped)));
-        // The part being read, and how many of its bits have been.
-        let ((mut words, mut part_len, mut flip), mut read) = ((&[][..], 0, 0), 0);
-        dispatch!(Isa::best(), V => Plane::from_line_fn(len, #[inline(always)] |_| {
-            if read + Line::BITS <= part_len {
-                read += Line::BITS;
-                return (line_at::<V>(words, read - Line::BITS) ^ V::splat(flip)).line();
+    /// The parts one after another, each complemented if its flag is set.
+    pub fn concat<O: Output>(out: O, parts: impl Iterator<Item = (Bits<'a>, bool)>) -> O::Made {
+        Bits::join(out, parts.map(|(part, is_flipped)| (part, 0..part.len, is_flipped)))
+    }
+
+    /// The same for a range of each part.
+    pub(super) fn join<O: Output>(
+        out: O,
+        mut parts: impl Iterator<Item = (Bits<'a>, Range<usize>, bool)>,
+    ) -> O::Made {
+        // The part being read, and what is left of it.
+        let (mut words, mut rest, mut flip) = (&[][..], 0..0, 0);
+        dispatch!(Isa::best(), V => out.write(#[inline(always)] move |_| {
+            if rest.start + Line::BITS <= rest.end {
+                rest.start += Line::BITS;
+                return (line_at::<V>(words, rest.start - Line::BITS) ^ V::splat(flip)).line();
             }
             let (mut line, mut written) = (Line::ZERO, 0);
             while written < Line::BITS {
-                if read == part_len {
-                    let Some(next) = parts.next() else { break };
-                    ((words, part_len, flip), read) = (next, 0);
+                if rest.is_empty() {
+                    let Some((part, range, is_flipped)) = parts.next() else { break };
+                    (words, rest, flip) = (bytemuck::cast_slice(part.lines), range, all(is_flipped));
                 }
-                let count = (part_len - read).min(64 - written % 64);
-                let bits = (word_at(words, read) ^ flip) & ((1u128 << count) - 1) as u64;
+                let count = rest.len().min(64 - written % 64);
+                let bits = (word_at(words, rest.start) ^ flip) & ((1u128 << count) - 1) as u64;
                 line.0[written / 64] |= bits << (written % 64);
-                (read, written) = (read + count, written + count);
+                (rest.start, written) = (rest.start + count, written + count);
             }
             line
         }))
     }
 
-    /// The whole plane `times` times over: `abc` becomes `abcabc`.
-    pub fn tile(&self, times: usize) -> Plane {
+    /// All the bits `times` times over: `abc` becomes `abcabc`.
+    pub fn tile<O: Output>(self, out: O, times: usize) -> O::Made {
         if self.len == 1 {
-            self.spread(times)
+            self.spread(out, times)
         } else if self.len < Line::BITS && times > 2 && times.is_multiple_of(2) {
-            self.tile(2).tile(times / 2)
+            self.tile(New(2 * self.len), 2).bits().tile(out, times / 2)
         } else {
-            Plane::concat_flipped(std::iter::repeat_n((self, false), times))
+            Bits::concat(out, std::iter::repeat_n((self, false), times))
         }
     }
 
     /// The bits from last to first.
-    pub fn reverse(&self) -> Plane {
-        let words = self.words();
-        let whole_words = dispatch!(Isa::best(), V => Plane::from_pages(64 * words.len(), #[inline(always)] |first, lines| {
-            let sources = words[..words.len() - 8 * first].iter().rev();
-            for (place, word) in cast_slice_mut::<Line, u64>(lines).iter_mut().zip(sources) {
-                *place = word.reverse_bits();
-            }
-        }));
-        whole_words.slice(whole_words.len - self.len, self.len)
-    }
-
-    /// Bit `i` becomes the XOR of bits `0..=i`.
-    pub fn prefix_xor(&self) -> Plane {
-        lines::prefix_xor(New(self.len), self.lines(), &mut false)
+    pub fn reverse<O: Output>(self, out: O) -> O::Made {
+        let whole = Bits { lines: self.lines, len: self.lines.len() * Line::BITS };
+        if whole.len > self.len {
+            return whole.reverse(New(whole.len)).bits().slice(out, whole.len - self.len);
+        }
+        dispatch!(Isa::best(), _V => out.write(#[inline(always)] |i| {
+            let Line(words) = &self.lines[self.lines.len() - 1 - i];
+            Line(std::array::from_fn(#[inline(always)] |word| words[7 - word].reverse_bits()))
+        }))
     }
 }
 

@@ -64,32 +64,32 @@ proptest! {
     fn concatenations(parts in prop::collection::vec((lens(), any::<bool>()), 0..6)) {
         let parts: Vec<_> = parts.into_iter().zip(0..).map(|((len, flip), s)| (random(s, len), flip)).collect();
         let bits: Vec<bool> = parts.iter().flat_map(|(p, flip)| (0..p.len()).map(move |i| p.get(i) ^ flip)).collect();
-        check(|| Plane::concat_flipped(parts.iter().map(|(p, flip)| (p, *flip))), bits.len(), |i| bits[i]);
+        check(|| Bits::concat(New(bits.len()), parts.iter().map(|(p, flip)| (p.bits(), *flip))), bits.len(), |i| bits[i]);
     }
 
     #[test]
     fn reversals_and_prefix_sums(len in lens()) {
         let (plane, mut sum) = (random(0, len), false);
-        check(|| plane.reverse(), len, |i| plane.get(len - 1 - i));
-        check(|| plane.prefix_xor(), len, |i| { sum ^= plane.get(i); sum });
+        check(|| plane.bits().reverse(New(len)), len, |i| plane.get(len - 1 - i));
+        check(|| lines::prefix_xor(New(len), plane.lines()), len, |i| { sum ^= plane.get(i); sum });
     }
 
     #[test]
     fn zips_and_unzips(block in blocks(), bits in lens()) {
         let half = bits.div_ceil(block) * block;
         let sides = [random(0, half), random(1, half)];
-        let zipped = || Plane::zip(&sides[0], &sides[1], block);
+        let zipped = || sides[0].bits().zip(New(2 * half), sides[1].bits(), block);
         check(zipped, 2 * half, |i| sides[i / block % 2].get(i / (2 * block) * block + i % block));
         for odd in [false, true] {
-            check(|| zipped().unzip(block, odd), half, |i| sides[usize::from(odd)].get(i));
+            check(|| zipped().bits().unzip(New(half), block, odd), half, |i| sides[usize::from(odd)].get(i));
         }
     }
 
     #[test]
-    fn repetitions_and_parities(block in blocks(), len in 0..40usize) {
+    fn repetitions_and_parities(block in blocks(), len in prop_oneof![9 => 0..40usize, 1 => 500..600usize]) {
         let (short, long) = (random(0, len), random(1, len * block));
-        check(|| short.spread(block), len * block, |i| short.get(i / block));
-        check(|| short.tile(block), len * block, |i| short.get(i % len));
-        check(|| long.parity(block), len, |i| (0..block).fold(false, |sum, j| sum ^ long.get(i * block + j)));
+        check(|| short.bits().spread(New(len * block), block), len * block, |i| short.get(i / block));
+        check(|| short.bits().tile(New(len * block), block), len * block, |i| short.get(i % len));
+        check(|| long.bits().parity(New(len), block), len, |i| (0..block).fold(false, |sum, j| sum ^ long.get(i * block + j)));
     }
 }

@@ -19,17 +19,18 @@ pub(super) const COIN_BYTES: usize = blake3::OUT_LEN + SHARE_BYTES;
 pub(super) struct Coin([[u8; SHARE_BYTES]; 2]);
 
 impl Coin {
-    /// Vouches for the share that the previous party lacks. A hash tells it nothing, so this need not wait.
-    pub fn vouch(lane: &Lane, keys: &Keys, purpose: Purpose, segment: u64) -> Result<Coin, Error> {
+    /// Releases a coin to the next party, which must be bound by now, and vouches for the share that the previous party
+    /// lacks. A hash tells that one nothing.
+    pub fn release(lane: &Lane, keys: &Keys, purpose: Purpose, segment: u64) -> Result<Coin, Error> {
         let shares = [&keys.first, &keys.second].map(|key| key.bytes(purpose, segment));
         lane.send(Previous, hash_of(&shares[1]))?;
+        lane.send(Next, shares[0])?;
         Ok(Coin(shares))
     }
 
-    /// Releases the coin to the next party, which must be bound by now, and learns it from the previous one.
-    pub fn toss(self, lane: &Lane) -> Result<Prg, Error> {
+    /// Learns the coin from the previous party.
+    pub fn learn(self, lane: &Lane) -> Result<Prg, Error> {
         let Coin([first, second]) = self;
-        lane.send(Next, first)?;
         let vouched = lane.recv_array(Next)?;
         let third = lane.recv_array(Previous)?;
         if hash_of(&third) != vouched {

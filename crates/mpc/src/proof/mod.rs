@@ -6,7 +6,7 @@
 //! part of the sumcheck to its *left* verifier, the previous party, which checks the whole with help from
 //! its *right* verifier, the next party.
 //!
-//! Gates are proved in segments, on threads of their own, while later gates run.
+//! Gates are proved in segments. A proof takes one step in each round of the later gates.
 
 mod algebra;
 mod coins;
@@ -18,8 +18,9 @@ mod queue;
 mod secrets;
 mod segment;
 
-pub(crate) use plan::{Cutter, Plan};
-pub(crate) use queue::{BACKLOG_PAGES, Proofs};
+pub(crate) use plan::Plan;
+pub(crate) use queue::{Proofs, Proved};
+pub(crate) use segment::{OpenSegment, Segment};
 
 /// The verdicts. No other message of a proof is one byte long.
 const ACCEPT: [u8; 1] = [1];

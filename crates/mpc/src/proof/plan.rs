@@ -1,58 +1,19 @@
-//! Where segments end, and the rounds and sizes of their proofs. All follow from the program alone.
-
-use std::hash::Hash;
-use std::mem::take;
+//! The rounds and sizes of a proof. They follow from the program alone.
 
 use trefoil_bits::Line;
-use trefoil_bits::kernels::{MASK_ROWS, PAGE_BITS, POSITION_VARS, Row, TILES};
+use trefoil_bits::kernels::{MASK_ROWS, POSITION_VARS, Row, TILES};
 
 use super::coins::COIN_BYTES;
-use super::families::{Member, families};
 
-/// A segment is closed once it has this many pages of products: 2^25 products.
-const SEGMENT_PAGES: usize = 1024;
-/// A round is a lull if the open segment is this many times as large.
-const LULL_RATIO: usize = 64;
-/// A lull closes only a segment of more pages than this, because each proof has a fixed cost.
-const SMALL_PAGES: usize = 256;
 /// Each more halves the opening, and makes the second round half as expensive again. The soundness bound
 /// counts on the upper end.
 const ROW_VARS: std::ops::RangeInclusive<usize> = 3..=7;
 
-/// The pages of a gate's products.
-pub(super) fn pages_of(len: usize, products: usize) -> usize {
-    len.div_ceil(PAGE_BITS) * products
-}
-
-/// Decides where segments end. Each method returns the pages of the segment that ends there, if one does.
-#[derive(Default)]
-pub(crate) struct Cutter {
-    open_pages: usize,
-    round_pages: usize,
-}
-
-impl Cutter {
-    pub fn after_gate(&mut self, len: usize, products: usize) -> Option<usize> {
-        self.open_pages += pages_of(len, products);
-        self.round_pages += pages_of(len, products);
-        if self.open_pages >= SEGMENT_PAGES { self.cut() } else { None }
-    }
-
-    /// In a lull, such as the top of a tree, the gates mostly wait for the network: the time to prove.
-    pub fn after_round(&mut self) -> Option<usize> {
-        let is_lull = take(&mut self.round_pages) * LULL_RATIO <= self.open_pages;
-        if is_lull && self.open_pages > SMALL_PAGES { self.cut() } else { None }
-    }
-
-    pub fn cut(&mut self) -> Option<usize> {
-        Some(take(&mut self.open_pages)).filter(|&pages| pages > 0)
-    }
-}
-
 /// A proof binds a word's positions, and then `row_vars` variables that number the rows in a group.
 #[derive(Clone, Copy)]
 pub(crate) struct Plan {
-    pub(super) pages: usize,
+    /// The pages of products.
+    pub pages: usize,
     /// The pages that are left when each family counts as one product.
     family_pages: usize,
     pub(super) row_vars: usize,
@@ -61,15 +22,10 @@ pub(crate) struct Plan {
 impl Plan {
     /// The weights, a message, the challenge, a message with the opening, and the verdict.
     pub const FLIGHTS: u32 = 5;
+    /// With so many steps it has made its last pass over the gates. There is one step more than there are flights.
+    pub const READING_STEPS: u32 = 4;
 
-    /// For products of these lengths, whose factors have these names.
-    pub fn of_products<Name: Copy + Eq + Hash>(lens: &[usize], names: &[Option<[Name; 2]>]) -> Plan {
-        Plan::of_families(lens, &families(names))
-    }
-
-    pub(super) fn of_families(lens: &[usize], families: &[Vec<Member>]) -> Plan {
-        let pages = lens.iter().map(|&len| pages_of(len, 1)).sum();
-        let family_pages = families.iter().map(|family| pages_of(lens[family[0].0], 1)).sum();
+    pub(super) fn new(pages: usize, family_pages: usize) -> Plan {
         let plans = ROW_VARS.map(|row_vars| Plan { pages, family_pages, row_vars });
         plans.min_by_key(Plan::bytes).expect("the range is not empty")
     }

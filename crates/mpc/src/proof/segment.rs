@@ -1,23 +1,53 @@
-//! The gates that one proof covers.
+//! The gates that one proof covers. Where a segment ends follows from the program alone.
 
 use std::array::from_fn;
 
 use trefoil_bits::kernels::{PAGE_BITS, PAGE_LINES, Page, ProductPage, add_to};
 use trefoil_bits::{Isa, Line};
 
-use super::families::families;
-use super::plan::{Plan, pages_of};
-use crate::Shared;
-use crate::gate::{Gate, Product};
+use super::families::{Member, families};
+use super::plan::Plan;
+use crate::tape::arena::Arena;
+use crate::tape::{Operand, Value};
+
+/// A segment ends with the round that brings it to this many pages of products: 2^25 products.
+const SEGMENT_PAGES: usize = 1024;
+/// A round is a lull if the open segment is this many times as large.
+const LULL_RATIO: usize = 64;
+/// A lull closes only a segment of more pages than this, because each proof has a fixed cost.
+const SMALL_PAGES: usize = 256;
 
 static ZEROS: Page = [Line::ZERO; PAGE_LINES];
 static ONES: Page = [Line([!0; 8]); PAGE_LINES];
 
-/// Gates whose messages have all arrived. It shares their planes with the running program: nothing is copied.
+/// The gates since the end of the last segment, while a tape is made.
 #[derive(Default)]
-pub(super) struct Segment {
-    gates: Vec<(Gate, Shared)>,
+pub(crate) struct OpenSegment {
+    terms: Vec<Term>,
+    gates: usize,
+    gate_pages: usize,
+    /// The pages of products, and those of the present round.
     pages: usize,
+    round_pages: usize,
+}
+
+/// Whole rounds of gates. Their proof reads them where they lie in the arena.
+pub(crate) struct Segment {
+    pub plan: Plan,
+    pub(super) gates: usize,
+    pub(super) gate_pages: usize,
+    /// Family by family. The family's factor is the second.
+    terms: Vec<Term>,
+}
+
+/// A product, and what it has of its gate.
+#[derive(Clone, Copy)]
+struct Term {
+    factors: [Operand; 2],
+    len: usize,
+    first_gate_page: usize,
+    /// The gate's result is counted with its first product.
+    result: Option<Value>,
 }
 
 /// One page of one product.
@@ -34,70 +64,70 @@ pub(super) struct Part<'a> {
     len: usize,
 }
 
-/// A product, and what it has of its gate.
-struct Term<'a> {
-    product: &'a Product,
-    first_gate_page: usize,
-    /// The gate's result is counted with its first product.
-    result: Option<&'a Shared>,
+impl OpenSegment {
+    /// Adds a gate of `len` bits. Each two of `factors` are one product.
+    pub fn push(&mut self, result: Value, len: usize, factors: &[Operand]) {
+        let (mut result, pages) = (Some(result), len.div_ceil(PAGE_BITS));
+        for &factors in factors.as_chunks().0 {
+            self.terms.push(Term { factors, len, first_gate_page: self.gate_pages, result: result.take() });
+            self.pages += pages;
+            self.round_pages += pages;
+        }
+        self.gates += 1;
+        self.gate_pages += pages;
+    }
+
+    /// Ends a round, and says whether the segment should end too. In a lull, such as the top of a tree, the gates
+    /// mostly wait for the network: the time to prove.
+    pub fn ends_with_round(&mut self) -> bool {
+        let is_lull = std::mem::take(&mut self.round_pages) * LULL_RATIO <= self.pages;
+        self.pages >= SEGMENT_PAGES || (is_lull && self.pages > SMALL_PAGES)
+    }
+
+    /// `None` if it has no gates.
+    pub fn close(self) -> Option<Segment> {
+        let OpenSegment { terms, gates, gate_pages, pages, .. } = self;
+        let names: Vec<_> = terms.iter().map(|term| term.factors.map(|(value, _)| value)).collect();
+        let in_family = |(term, common): Member| {
+            let Term { factors, .. } = terms[term];
+            Term { factors: [factors[1 - common], factors[common]], ..terms[term] }
+        };
+        let terms: Vec<Term> = families(&names).map(in_family).collect();
+        let family_pages = by_family(&terms).map(|family| family[0].len.div_ceil(PAGE_BITS)).sum();
+        (gates > 0).then(|| Segment { plan: Plan::new(pages, family_pages), gates, gate_pages, terms })
+    }
+}
+
+fn by_family(terms: &[Term]) -> impl Iterator<Item = &[Term]> {
+    terms.chunk_by(|one, next| one.factors[1].0 == next.factors[1].0)
 }
 
 impl Segment {
-    /// `result` is this party's message for the gate, and the next party's.
-    pub fn push(&mut self, gate: Gate, result: Shared) {
-        self.pages += pages_of(gate.len(), gate.products.len());
-        self.gates.push((gate, result));
+    /// All that the proof reads.
+    pub fn values(&self) -> impl Iterator<Item = Value> {
+        self.terms.iter().flat_map(|term| term.factors.map(|(value, _)| value).into_iter().chain(term.result))
     }
 
-    /// The number of pages of products.
-    pub fn pages(&self) -> usize {
-        self.pages
-    }
-
-    /// The plan of the proof, and the pages of all products: family by family, and in each page by page.
-    pub fn lay_out(&self) -> (Plan, Vec<Part<'_>>) {
-        let terms = self.terms();
-        let (lens, names): (Vec<_>, Vec<_>) =
-            terms.iter().map(|term| (term.product.factors[0].len(), term.product.names)).unzip();
-        let (families, mut parts) = (families(&names), Vec::with_capacity(self.pages));
-        for family in &families {
-            for page in 0..pages_of(lens[family[0].0], 1) {
-                for (place, &(term, common)) in family.iter().enumerate() {
-                    parts.push(terms[term].part(page, common, place + 1 == family.len()));
-                }
+    /// The pages of all products: family by family, and in each page by page.
+    pub(super) fn parts<'a>(&self, arena: &'a Arena) -> Vec<Part<'a>> {
+        let (reader, mut parts) = (arena.reader(), Vec::with_capacity(self.plan.pages));
+        for family in by_family(&self.terms) {
+            for page in 0..family[0].len.div_ceil(PAGE_BITS) {
+                let lines = |value| reader.lines(value).map(|lines| &lines[page * PAGE_LINES..]);
+                parts.extend(family.iter().enumerate().map(|(place, term)| {
+                    let [[a, c], [b, d]] = term.factors.map(|(value, _)| lines(value));
+                    let [own, next] = term.result.map_or([&ZEROS[..]; 2], lines);
+                    Part {
+                        gate_page: term.first_gate_page + page,
+                        is_last: place + 1 == family.len(),
+                        lines: [a, b, c, d, own, next],
+                        flips: term.factors.map(|(_, is_flipped)| is_flipped),
+                        len: term.len - page * PAGE_BITS,
+                    }
+                }));
             }
         }
-        (Plan::of_families(&lens, &families), parts)
-    }
-
-    fn terms(&self) -> Vec<Term<'_>> {
-        let (mut terms, mut first_gate_page) = (Vec::new(), 0);
-        for (gate, result) in &self.gates {
-            let mut result = Some(result);
-            terms.extend(gate.products.iter().map(|product| Term {
-                product,
-                first_gate_page,
-                result: result.take(),
-            }));
-            first_gate_page += pages_of(gate.len(), 1);
-        }
-        terms
-    }
-}
-
-impl<'a> Term<'a> {
-    fn part(&self, page: usize, common: usize, is_last: bool) -> Part<'a> {
-        let (Product { factors, flips, .. }, other) = (self.product, 1 - common);
-        let lines = |shared: &'a Shared| shared.shares().map(|plane| &plane.lines()[page * PAGE_LINES..]);
-        let ([a, c], [b, d]) = (lines(&factors[other]), lines(&factors[common]));
-        let [own, next] = self.result.map_or([&ZEROS[..]; 2], lines);
-        Part {
-            gate_page: self.first_gate_page + page,
-            is_last,
-            lines: [a, b, c, d, own, next],
-            flips: [flips[other], flips[common]],
-            len: factors[0].len() - page * PAGE_BITS,
-        }
+        parts
     }
 }
 

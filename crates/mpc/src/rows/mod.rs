@@ -12,18 +12,8 @@ use zeroize::Zeroizing;
 
 use crate::keys::Keys;
 use crate::link::Lane;
-use crate::proof::Proofs;
+use crate::proof::Proved;
 use crate::{Cost, Error, Party, Peer, Shared, Tampering};
-
-/// Every gate of this attempt so far is verified: by this party's own verdict, and both peers' accepts.
-/// The moves of a shuffle need no token, since none returns before it is verified.
-pub(crate) struct Proved(());
-
-impl Proved {
-    pub fn wait_for(proofs: &mut Proofs) -> Result<Proved, Error> {
-        proofs.finish().map(Proved)
-    }
-}
 
 pub(crate) struct Rows {
     /// The job's seeds for this party's two shares.

@@ -342,7 +342,7 @@ mod tests {
         let (destinations, old) = (Vec::from_iter((0..9000).rev()), Prg::new(&[3; 16]).plane(0, 9000));
         let (own, masks) = ([&old], with_witness.new_share(statement));
         let is_accepted = |error: &Plane, alter: &dyn Fn(&mut [Vec<Element>; 2])| {
-            let sent = [Plane::xor_all(&[&old.reverse(), &masks[0], error])];
+            let sent = [Plane::xor_all(&[&old.bits().reverse(trefoil_bits::New(9000)), &masks[0], error])];
             let prover = Prover::new(statement, of_checkers.seed(), &destinations, &own, &with_witness);
             let mut tables = [
                 prover.first_table(),

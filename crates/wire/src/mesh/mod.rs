@@ -31,7 +31,7 @@ use crate::limits::Guests;
 use crate::{Endpoint, PARTIES, Party, WireError, random_bytes};
 
 /// Messages are in order within a lane, and lanes are independent.
-pub const LANES: usize = 4;
+pub const LANES: usize = 2;
 /// The longest message.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// How much lower than its node's the priority of background work is.
@@ -142,11 +142,17 @@ pub struct Line {
 impl Line {
     /// Sends a message. It waits only while every connection to that worker is busy.
     pub fn send(&self, to: Party, lane: u8, message: &[u8]) -> Result<(), WireError> {
-        assert!(message.len() <= MAX_MESSAGE_BYTES);
+        self.send_joined(to, lane, &[message])
+    }
+
+    /// The same for a message that is `parts`, end to end.
+    pub fn send_joined(&self, to: Party, lane: u8, parts: &[&[u8]]) -> Result<(), WireError> {
+        let len: usize = parts.iter().map(|part| part.len()).sum();
+        assert!(len <= MAX_MESSAGE_BYTES);
         let pools = self.pools[to].as_ref().expect("a party sends nothing to itself");
         let number = self.sent[to][usize::from(lane)].fetch_add(1, Ordering::Relaxed);
-        let header = Header { tag: self.tag, mark: self.mark, lane, number, len: message.len() as u32 };
-        pools.choose(message.len()).send(&header.to_bytes(), message, || self.inbox.is_closed())
+        let header = Header { tag: self.tag, mark: self.mark, lane, number, len: len as u32 };
+        pools.choose(len).send(&header.to_bytes(), parts, || self.inbox.is_closed())
     }
 
     /// Waits for the next message on a lane, for at most `timeout`.
@@ -305,7 +311,7 @@ mod tests {
         revoked_in_use(|honest, mut addresses, line, _| {
             // Past the line, which breaks anyway as soon as the thief's own connections are closed.
             let sent =
-                line.pools[1].as_ref().unwrap().choose(0).send(&[], b"on an open connection", || false);
+                line.pools[1].as_ref().unwrap().choose(0).send(&[], &[b"on an open connection"], || false);
             assert!(matches!(sent, Err(WireError::Revoked(_))));
             // The scheduler names the thief as another run of party 1's worker.
             addresses[1].run += 1;

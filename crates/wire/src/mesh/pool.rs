@@ -120,7 +120,7 @@ impl Pool {
     pub fn send(
         self: &Arc<Self>,
         head: &[u8],
-        body: &[u8],
+        body: &[&[u8]],
         cancelled: impl Fn() -> bool,
     ) -> Result<(), WireError> {
         let mut connection = self.borrow(cancelled)?;
@@ -199,21 +199,34 @@ impl Connection {
         let mut connection = Self { tls, socket, peer_key };
         let greeting = Greeting { version: VERSION, from: pool.from, background: pool.route.background };
         let greeting = postcard::to_stdvec(&greeting)?;
-        connection.write(&[greeting.len() as u8], &greeting)?;
+        connection.write(&[greeting.len() as u8], &[&greeting])?;
         Ok(connection)
     }
 
-    fn write(&mut self, mut head: &[u8], mut body: &[u8]) -> Result<(), WireError> {
-        while !(head.is_empty() && body.is_empty()) {
-            let (piece, rest) = body.split_at(body.len().min(WRITE_BYTES));
-            let taken = self.tls.writer().write_vectored(&[IoSlice::new(head), IoSlice::new(piece)])?;
-            assert_eq!(taken, head.len() + piece.len(), "the TLS buffer has no limit");
-            (head, body) = (&[], rest);
-            while self.tls.wants_write() {
-                match self.tls.write_tls(&mut self.socket) {
-                    Err(error) if error.kind() != std::io::ErrorKind::Interrupted => return Err(error.into()),
-                    _ => {}
-                }
+    fn write(&mut self, head: &[u8], body: &[&[u8]]) -> Result<(), WireError> {
+        let (mut pieces, mut bytes) = (vec![IoSlice::new(head)], 0);
+        for piece in body.iter().flat_map(|part| part.chunks(WRITE_BYTES)) {
+            if bytes + piece.len() > WRITE_BYTES {
+                self.write_at_once(&std::mem::take(&mut pieces))?;
+                bytes = 0;
+            }
+            pieces.push(IoSlice::new(piece));
+            bytes += piece.len();
+        }
+        self.write_at_once(&pieces)
+    }
+
+    fn write_at_once(&mut self, pieces: &[IoSlice<'_>]) -> Result<(), WireError> {
+        let taken = self.tls.writer().write_vectored(pieces)?;
+        assert_eq!(
+            taken,
+            pieces.iter().map(|piece| piece.len()).sum::<usize>(),
+            "the TLS buffer has no limit"
+        );
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut self.socket) {
+                Err(error) if error.kind() != std::io::ErrorKind::Interrupted => return Err(error.into()),
+                _ => {}
             }
         }
         Ok(())

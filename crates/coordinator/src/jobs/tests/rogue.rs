@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use bytes::Bytes;
 use trefoil_bits::Plane;
 use trefoil_gates::Origin;
-use trefoil_mpc::{Handshake, Link, LinkError, Peer, Shared};
+use trefoil_mpc::{Handshake, Link, LinkError, Peer, Shared, Tape};
 use trefoil_protocol::schedule::{Placement, WorkerId};
 use trefoil_store::{Digest, Shares, shares_of};
 use trefoil_wire::Party;
@@ -82,7 +82,7 @@ impl ForgingLink {
                 Origin::Output { .. } => unreachable!("there is one task"),
             };
             let session = Handshake::exchange(self.party, self).ok()?.start(&context.0).ok()?;
-            let (outputs, proving) = session.run(&stage.program, 0, input).ok()?;
+            let (outputs, proving) = session.run(&Tape::new(&stage.program), 0, input).ok()?;
             _ = proving.finish();
             Some(outputs)
         };
@@ -99,11 +99,12 @@ impl ForgingLink {
 }
 
 impl Link for ForgingLink {
-    fn send(&self, to: Peer, lane: u8, message: Bytes) -> Result<(), LinkError> {
+    fn send(&self, to: Peer, lane: u8, parts: &[&[u8]]) -> Result<(), LinkError> {
+        let message = parts.concat();
         let is_verdict = lane > 0 && message.len() == 1;
         let (mut forge, mut counts) = (self.forge.lock(), self.counts.lock());
         let count = counts.entry((self.party.peer(to).index(), lane)).or_default();
-        let forged = forge((to, lane, *count), if is_verdict { vec![1] } else { message.into() });
+        let forged = forge((to, lane, *count), if is_verdict { vec![1] } else { message });
         *count += 1;
         forged.iter().for_each(|message| self.send_as_it_is(to, lane, message));
         Ok(())

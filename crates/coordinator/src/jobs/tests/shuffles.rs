@@ -3,7 +3,7 @@
 use trefoil_circuits::sort::{Rows, sort};
 use trefoil_gates::Plain;
 use trefoil_gates::rows::Shuffles;
-use trefoil_mpc::{Error, Handshake, Peer};
+use trefoil_mpc::{Error, Handshake, Peer, Tape};
 use trefoil_protocol::schedule::Placement;
 use trefoil_store::Digest;
 
@@ -114,7 +114,8 @@ async fn nothing_is_opened_before_the_tasks_upstream_are_verified() {
                 };
                 let first = start(0, &[])?;
                 let made_by = first.id();
-                let (_, proving) = first.run(&program, 0, |plane| Ok::<_, Error>(stored[plane].clone()))?;
+                let (_, proving) =
+                    first.run(&Tape::new(&program), 0, |plane| Ok::<_, Error>(stored[plane].clone()))?;
                 let proof = std::thread::spawn(|| proving.finish().is_ok());
                 let _second = start(1, &[made_by])?;
                 // The peer's id, and then the share that the cheat lacks.

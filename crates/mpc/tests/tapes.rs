@@ -1,4 +1,4 @@
-//! Random circuits on long planes, which the protocol runs tile by tile and the plain bits run step by step.
+//! Random circuits, which the protocol runs in an arena, and the plain bits run on planes of their own.
 
 use proptest::prelude::*;
 use trefoil_bits::Prg;
@@ -60,11 +60,11 @@ impl Builder {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(96))]
+    #![proptest_config(ProptestConfig::with_cases(168))]
 
     #[test]
     fn shares_compute_what_plain_bits_do(
-        len in prop::sample::select(vec![1 << 16, 1 << 18, 9 << 15, 521 * 512]),
+        len in prop::sample::select(vec![600, 1 << 14, 40_001, 1 << 16, 1 << 18, 9 << 15, 521 * 512]),
         choices in prop::collection::vec(((0..14_u8, any::<[usize; 4]>()), prop::bool::weighted(0.25)), 1..60),
     ) {
         let mut builder = Builder { circuit: Circuit::new(), wires: Vec::new() };

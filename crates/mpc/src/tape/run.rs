@@ -1,0 +1,124 @@
+//! Follows a tape's instructions.
+
+use smallvec::SmallVec;
+use trefoil_bits::kernels::PAGE_LINES;
+use trefoil_bits::{Bits, Line, New, Plane, Room};
+
+use super::arena::{Arena, Target};
+use super::{Instruction, OnRows, Operand, Tape, Value};
+use crate::gate::Masker;
+use crate::protocol::Protocol;
+use crate::{Error, Peer, Shared};
+
+/// Writes each share of `$to`, or the one of a public value, with an expression that can take either kind of output.
+macro_rules! each_share {
+    ($arena:expr, $to:expr, |$out:ident, $share:ident| $write:expr) => {{
+        let [first, second] = $arena.home($to).shares;
+        for side in 0..if first == second { 1 } else { 2 } {
+            $arena.write($to, side, |target, reader| {
+                let $share = |value: Value| reader.share(value, side);
+                match target {
+                    Target::New($out) => return Some($write),
+                    Target::Room($out) => $write,
+                }
+                None
+            });
+        }
+    }};
+}
+
+impl Tape {
+    /// Runs the gates on one chunk. Returns the outputs, and the arena, which the last proofs have yet to read.
+    pub(crate) fn run<E: From<Error>>(
+        &self,
+        protocol: &mut Protocol,
+        chunk: usize,
+        mut input: impl FnMut(usize) -> Result<Shared, E>,
+    ) -> Result<(Vec<Shared>, Arena), E> {
+        let mut arena = Arena::new(self.layout.clone());
+        for instruction in &self.instructions {
+            match *instruction {
+                Instruction::Input { to, index } => arena.put_both(to, input(index)?),
+                _ => self.follow(instruction, protocol, chunk, &mut arena)?,
+            }
+        }
+        Ok((self.outputs.iter().map(|&output| arena.shared(output)).collect(), arena))
+    }
+
+    fn follow(
+        &self,
+        instruction: &Instruction,
+        protocol: &mut Protocol,
+        chunk: usize,
+        arena: &mut Arena,
+    ) -> Result<(), Error> {
+        match *instruction {
+            Instruction::Input { .. } => unreachable!("the caller has the inputs"),
+            Instruction::Public { to, ref pattern } => {
+                arena.put(to, 0, pattern.plane(chunk, arena.home(to).len))
+            }
+            Instruction::Linear { to, op, from } => each_share!(arena, to, |out, share| {
+                op.write(out, self.operands[from.range()].iter().map(|&(value, _)| share(value)))
+            }),
+            Instruction::Pack { to, from } => each_share!(arena, to, |out, share| {
+                Bits::concat(
+                    out,
+                    self.operands[from.range()].iter().map(|&(value, flip)| (share(value), flip)),
+                )
+            }),
+            Instruction::Gate { to, from } => {
+                gate(arena, &mut protocol.masker, to, &self.operands[from.range()])
+            }
+            Instruction::Send(gates) => {
+                let (gates, reader) = (&self.operands[gates.range()], arena.reader());
+                let shares: SmallVec<[_; 8]> =
+                    gates.iter().map(|&(gate, _)| reader.share(gate, 0).bytes()).collect();
+                protocol.lane.send_joined(Peer::Previous, &shares)?;
+            }
+            Instruction::Prove => protocol.proofs.advance(arena)?,
+            Instruction::Receive(gates) => {
+                let gates = &self.operands[gates.range()];
+                let lens: SmallVec<[_; 8]> = gates.iter().map(|&(gate, _)| arena.home(gate).len).collect();
+                gates
+                    .iter()
+                    .zip(protocol.receive(&lens)?)
+                    .for_each(|(&(gate, _), share)| arena.put(gate, 1, share));
+            }
+            Instruction::Close(ref segment) => protocol.proofs.begin(segment.clone()),
+            Instruction::Rows(ref rows) => {
+                let OnRows { op, controls, planes, to, .. } = &**rows;
+                let operands = [controls, planes]
+                    .map(|values| Vec::from_iter(values.iter().map(|&it| arena.shared(it))));
+                let [controls, planes] = operands.each_ref().map(Vec::from_iter);
+                let results = protocol.on_rows(op, chunk, &controls, &planes, arena)?;
+                to.iter().zip(results).for_each(|(&to, result)| arena.put_both(to, result));
+            }
+            Instruction::Free(number) => arena.free(number),
+        }
+        Ok(())
+    }
+}
+
+/// Makes this party's share of a gate, a page at a time, so that the masks and the sum stay in the fastest cache.
+fn gate(arena: &mut Arena, masker: &mut Masker, to: Value, factors: &[Operand]) {
+    let number = masker.next_number();
+    arena.write(to, 0, |target, reader| {
+        let product = |&[(x, flips_x), (y, flips_y)]: &[Operand; 2]| {
+            let ([a, c], [b, d]) = (reader.lines(x), reader.lines(y));
+            ([a, b, c, d], [flips_x, flips_y])
+        };
+        let products: SmallVec<[_; 4]> = factors.as_chunks().0.iter().map(product).collect();
+        let mut write_page = |first, z: &mut [Line]| masker.write(&number, first, z, &products);
+        match target {
+            Target::New(New(len)) => return Some(Plane::from_pages(len, write_page)),
+            Target::Room(Room { lines, len }) => {
+                (0..)
+                    .step_by(PAGE_LINES)
+                    .zip(lines.chunks_mut(PAGE_LINES))
+                    .for_each(|(at, z)| write_page(at, z));
+                Line::clear_from(lines, len);
+            }
+        }
+        None
+    });
+}
