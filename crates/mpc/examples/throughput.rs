@@ -1,4 +1,4 @@
-//! What a verified product costs a party, through `Program::run`, with no sockets and no TLS.
+//! What a verified product costs a party, on a tape, with no sockets and no TLS.
 //!
 //!     cargo run --release -p trefoil-mpc --example throughput -- [CIRCUIT [AT_ONCE [DELAY_MS [ISA]]]]
 //!
@@ -12,7 +12,7 @@ use trefoil_circuits::scan::{self, Direction};
 use trefoil_circuits::{compare, histogram, reduce, sort, word};
 use trefoil_gates::{Circuit, Graph, Shape, Wire};
 use trefoil_mpc::testing::World;
-use trefoil_mpc::{Shared, cost, split};
+use trefoil_mpc::{Shared, Tape, cost, split};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -81,13 +81,14 @@ fn measure(name: &str, at_once: usize, world: &World) {
     };
     let inputs: Vec<_> = (0..at_once).map(|_| inputs()).collect();
 
+    let tapes: Vec<_> = programs.iter().map(|program| Tape::new(program)).collect();
     let (started, cpu_before, begun) = (Instant::now(), cpu_seconds(), AtomicUsize::new(0));
     std::thread::scope(|scope| {
         for inputs in &inputs {
             scope.spawn(|| {
                 while begun.fetch_add(1, Ordering::Relaxed) < runs {
-                    for (program, inputs) in programs.iter().zip(inputs.iter()) {
-                        let outcomes = world.attempt(program, 0, |party, i| inputs[i][party.index()].clone());
+                    for (tape, inputs) in tapes.iter().zip(inputs.iter()) {
+                        let outcomes = world.play(tape, 0, |party, i| inputs[i][party.index()].clone());
                         assert!(outcomes.iter().all(Result::is_ok));
                     }
                 }
