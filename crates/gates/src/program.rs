@@ -23,8 +23,8 @@ pub enum Step {
     Linear { to: Slot, op: Linear, from: SmallVec<[Slot; 4]> },
     /// Adds a gate to the present round: the XOR of the products of each two factors, which may be complemented.
     Multiply { factors: SmallVec<[(Slot, bool); 2]>, len: usize, label: Label },
-    /// Ends the round, and names its gates' results in order.
-    FinishRound { to: Vec<Slot> },
+    /// Ends the round, and names its gates' results in order. A joined round shares the flight of the one before it.
+    FinishRound { to: Vec<Slot>, is_joined: bool },
     /// It comes between rounds only.
     Rows(Box<RowStep>),
 }
@@ -55,7 +55,7 @@ impl Step {
             Step::Input { to, .. } | Step::Public { to, .. } | Step::Linear { to, .. } => {
                 std::slice::from_ref(to)
             }
-            Step::FinishRound { to } => to,
+            Step::FinishRound { to, .. } => to,
             Step::Rows(step) => &step.to,
             Step::Multiply { .. } => &[],
         }
@@ -105,7 +105,7 @@ impl Program {
             } => bits.len() / 8,
             Step::Linear { from, .. } if from.spilled() => size_of_val(&from[..]),
             Step::Multiply { factors, .. } if factors.spilled() => size_of_val(&factors[..]),
-            Step::FinishRound { to } => size_of_val(&to[..]),
+            Step::FinishRound { to, .. } => size_of_val(&to[..]),
             Step::Rows(step) => size_of::<RowStep>() + 2 * size_of_val(&step.planes[..]),
             _ => 0,
         };
@@ -119,6 +119,14 @@ impl Program {
         let input_lens = steps.iter().filter_map(input_len).collect();
         let output_lens = outputs.iter().map(|&slot| lens[slot as usize]).collect();
         Program { steps, slots: lens.len(), outputs, input_lens, output_lens }
+    }
+
+    /// Joins the round that ends with this step to the one before it.
+    pub(crate) fn join_round(&mut self, step: usize) {
+        let Step::FinishRound { is_joined, .. } = &mut self.steps[step] else {
+            unreachable!("it ends a round")
+        };
+        *is_joined = true;
     }
 
     /// The steps, in order.
@@ -158,7 +166,7 @@ impl Program {
                     lens[*to as usize] = op.result_len(&operands);
                 }
                 Step::Multiply { len, .. } => queued.push(*len),
-                Step::FinishRound { to } => {
+                Step::FinishRound { to, .. } => {
                     to.iter().zip(queued.drain(..)).for_each(|(&slot, len)| lens[slot as usize] = len);
                 }
                 Step::Rows(step) => step.to.iter().for_each(|&slot| lens[slot as usize] = step.len),
@@ -177,7 +185,7 @@ impl Program {
         &self.output_lens
     }
 
-    /// The number of rounds of gates, and about the flights of the operations on rows.
+    /// The number of rounds of gates, joined or not, and about the flights of the operations on rows.
     pub fn rounds(&self) -> usize {
         let rounds = self.steps.iter().filter(|step| matches!(step, Step::FinishRound { .. })).count();
         rounds + self.row_ops().map(|op| op.flights() as usize).sum::<usize>()

@@ -74,7 +74,7 @@ impl Circuit {
             .into_iter()
             .map(|(key, indices)| Outputs { stage: numbers[&key], indices })
             .collect();
-        Graph { stages, outputs }.with_long_stages_cut()
+        Graph { stages, outputs }.with_long_stages_cut().with_thin_rounds_joined(self.costs)
     }
 }
 
@@ -218,7 +218,7 @@ impl<'a> Emitter<'a> {
             });
         }
         let to = gates.iter().map(|&node| self.new_slot(node)).collect();
-        self.steps.push(Step::FinishRound { to });
+        self.steps.push(Step::FinishRound { to, is_joined: false });
     }
 
     fn emit_batch(&mut self, batch: &[usize]) {

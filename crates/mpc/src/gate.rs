@@ -12,6 +12,7 @@ use std::sync::Arc;
 use trefoil_bits::kernels::{PAGE_BITS, PAGE_LINES, Page, add_product_share, add_to};
 use trefoil_bits::{Isa, Line};
 
+use crate::Shared;
 use crate::keys::Keys;
 
 /// Whether gates of this length are too short to go alone. The proof works in whole pages, so all short
@@ -40,6 +41,12 @@ impl Masker {
     pub fn next_number(&mut self) -> GateNumber {
         self.gates_made += 1;
         GateNumber(self.gates_made - 1)
+    }
+
+    /// Shares of `len` fresh random bits, of which each party lacks one.
+    pub fn random(&mut self, len: usize) -> Shared {
+        let GateNumber(stream) = self.next_number();
+        Shared::new([&self.keys.first, &self.keys.second].map(|key| key.masks.plane(stream, len)))
     }
 
     /// Up to a page of a gate's `z`, from line `first` on, given each product's a, b, c and d and its complements.

@@ -12,6 +12,7 @@
 
 mod error;
 mod gate;
+mod joined;
 mod keys;
 mod link;
 mod opening;

@@ -125,12 +125,18 @@ impl Lane {
         let mut planes = Vec::with_capacity(lens.len());
         while planes.len() < lens.len() {
             let rest = &lens[planes.len()..];
-            let sharing = &rest[..sharing_a_message(rest.iter().copied())];
-            let mut bytes = self.recv(from, sharing.iter().map(|len| len.div_ceil(8)).sum())?;
-            let plane = |&len: &usize| Plane::adopt(len, bytes.split_to(len.div_ceil(8)));
-            planes.extend(sharing.iter().map(plane).map(|plane| plane.expect("the length was checked")));
+            planes.extend(self.recv_joined(from, &rest[..sharing_a_message(rest.iter().copied())])?);
         }
         Ok(planes)
+    }
+
+    /// Receives planes that [`Lane::send_joined`] sent.
+    pub fn recv_joined(&self, from: Peer, lens: &[usize]) -> Result<Vec<Plane>, Error> {
+        let mut bytes = self.recv(from, lens.iter().map(|len| len.div_ceil(8)).sum())?;
+        let plane = |&len: &usize| {
+            Plane::adopt(len, bytes.split_to(len.div_ceil(8))).expect("the length was checked")
+        };
+        Ok(lens.iter().map(plane).collect())
     }
 
     pub fn recv_elements(&self, from: Peer, count: usize) -> Result<Vec<Element>, Error> {

@@ -7,9 +7,10 @@ use trefoil_bits::{Isa, Plane};
 use trefoil_gates::rows::RowOp;
 
 use crate::gate::Masker;
+use crate::joined::Flights;
 use crate::keys::Keys;
 use crate::link::Lane;
-use crate::proof::Proofs;
+use crate::proof::{Proofs, Segment};
 use crate::rows::Rows;
 use crate::tape::arena::Arena;
 use crate::{AttemptId, Error, Peer, Shared};
@@ -19,8 +20,9 @@ pub(crate) struct Protocol {
     pub keys: Arc<Keys>,
     pub rows: Rows,
     pub masker: Masker,
-    pub lane: Lane,
-    pub proofs: Proofs,
+    pub flights: Flights,
+    lane: Lane,
+    proofs: Proofs,
     is_confirmed: bool,
 }
 
@@ -31,6 +33,7 @@ impl Protocol {
             id,
             rows: Rows::new(lane.clone(), keys.clone(), isa),
             masker: Masker::new(isa, keys.clone()),
+            flights: Flights::new(lane.clone()),
             proofs: Proofs::new(lane.for_proofs(), keys.clone(), isa),
             keys,
             lane,
@@ -58,11 +61,27 @@ impl Protocol {
     }
 
     /// The next party's shares of gates of these lengths.
-    pub fn receive(&mut self, lens: &[usize]) -> Result<Vec<Plane>, Error> {
+    pub fn receive(&mut self, lens: impl Iterator<Item = usize>) -> Result<Vec<Plane>, Error> {
         self.confirm()?;
-        let shares = self.lane.recv_planes(Peer::Next, lens)?;
+        let shares = self.flights.receive(lens)?;
         self.proofs.note_received(shares.len());
         Ok(shares)
+    }
+
+    /// Shares that a cheat may have set apart from an honest peer's must not be proved, moved or handed on.
+    pub fn assert_consistent(&self) {
+        assert!(self.flights.is_consistent(), "an ordinary round follows a joined one");
+    }
+
+    /// Hands the gates that were received since the last segment to the proofs.
+    pub fn close(&mut self, segment: Arc<Segment>) {
+        self.assert_consistent();
+        self.proofs.begin(segment);
+    }
+
+    /// Takes one step of each proof.
+    pub fn prove(&mut self, arena: &Arena) -> Result<(), Error> {
+        self.proofs.advance(arena)
     }
 
     /// An operation on whole rows of a chunk, between two rounds.
@@ -74,6 +93,7 @@ impl Protocol {
         planes: &[&Shared],
         arena: &Arena,
     ) -> Result<Vec<Shared>, Error> {
+        self.assert_consistent();
         self.confirm()?;
         match op {
             RowOp::Permute(pass) => self.rows.permute(pass, chunk, planes),

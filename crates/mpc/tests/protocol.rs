@@ -387,9 +387,9 @@ fn a_lull_ends_a_segment() {
     let (mut c, shape) = (Circuit::new(), Shape::new(1, 10_000_000));
     let [x, y] = [0, 1].map(|plane| c.stored(0, plane, shape));
     let long = c.and(x, y);
-    let bits = [0, 1, 2].map(|start| c.slice(long, start, 1));
-    let pair = c.and(bits[0], bits[1]);
-    let all = c.and(pair, bits[2]);
+    // The first of these rounds shares the long one's flight, and the second is the lull.
+    let bits = [0, 1, 2, 3].map(|start| c.slice(long, start, 1));
+    let all = bits.into_iter().reduce(|all, bit| c.and(all, bit)).unwrap();
     let case = Case { lens: vec![shape.len], graph: c.finish(&[(Shape::new(1, 1), vec![all])]) };
     let cost = cost(&case.graph.stages[0].program);
     assert_eq!((cost.proofs, cost.proof_flights), (2, 5));

@@ -7,9 +7,9 @@ use trefoil_bits::Line;
 use trefoil_bits::kernels::PAGE_LINES;
 
 use super::arena::{Home, Layout, Place, SLAB_LINES};
-use super::lower::{Draft, Life};
+use super::draft::{Draft, Life};
 use super::space::Space;
-use super::{Cost, Instruction, Operand, Tape, Value};
+use super::{Cost, Instruction, Operand, Sides, Tape, Value};
 
 /// A longer share would waste much of a slab, and is a plane of its own.
 const MAX_SHARE_LINES: usize = SLAB_LINES / 7;
@@ -40,7 +40,7 @@ struct Placing<'a> {
     apart_lines: usize,
 }
 
-pub(super) fn lay_out(Draft { instructions: drafted, operands, values, outputs, cost }: Draft) -> Tape {
+pub(super) fn lay_out(Draft { instructions: drafted, operands, values, outputs, cost, .. }: Draft) -> Tape {
     let mut placing = Placing::new(&values);
     let mut dying = by_last_use(&values).into_iter().peekable();
     let mut incoming = incoming_lines(&drafted, &operands, &values);
@@ -51,7 +51,12 @@ pub(super) fn lay_out(Draft { instructions: drafted, operands, values, outputs, 
         round += usize::from(std::mem::replace(&mut was_receiving, is_receiving) && !is_receiving);
         let mut working_bytes = 0;
         match instruction {
-            Instruction::Input { to, .. } | Instruction::Public { to, .. } => placing.place(to, 2, true),
+            Instruction::Input { to, .. }
+            | Instruction::Public { to, .. }
+            | Instruction::Random { to }
+            | Instruction::Learn { to, .. } => placing.place(to, 2, true),
+            Instruction::Linear { sides: Sides::Second, .. }
+            | Instruction::Pack { sides: Sides::Second, .. } => {}
             Instruction::Linear { to, .. } | Instruction::Pack { to, .. } => placing.place(to, 2, false),
             Instruction::Gate { to, .. } => placing.place(to, 1, false),
             Instruction::Receive(gates) => incoming[round] -= placing.receive(&operands[gates.range()]),
@@ -59,7 +64,11 @@ pub(super) fn lay_out(Draft { instructions: drafted, operands, values, outputs, 
                 rows.to.iter().for_each(|&to| placing.place(to, 2, true));
                 working_bytes = rows.memory_bytes;
             }
-            Instruction::Send(_) | Instruction::Prove | Instruction::Close(_) | Instruction::Free(_) => {}
+            Instruction::Show(_)
+            | Instruction::Send(_)
+            | Instruction::Prove
+            | Instruction::Close(_)
+            | Instruction::Free(_) => {}
         }
         let waiting_lines: usize = incoming.iter().skip(round).take(ROUNDS_AHEAD).sum();
         let lines = placing.space.touched_lines + placing.apart_lines + waiting_lines;

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use trefoil_bits::kernels::PAGE_BITS;
-use trefoil_bits::{Line, Plane};
 use trefoil_gates::rows::RowOp;
 use trefoil_gates::{Linear, Program, RowStep, Slot, Step};
 
+use super::draft::Draft;
 use super::{Cost, Instruction, OnRows, Operand, Operands, Value};
 use crate::gate::is_packed;
+use crate::joined::VOUCHER_BYTES;
 use crate::link::MESSAGE_BITS;
 use crate::proof::{OpenSegment, Plan, Segment};
 use crate::session::SETUP_BYTES;
@@ -19,31 +20,6 @@ use crate::session::SETUP_BYTES;
 /// A round waits while it and the proofs would hold so many pages of products more than the largest round has.
 /// That bounds the arena.
 const BACKLOG_PAGES: usize = 4096;
-
-/// A tape whose values have no places yet.
-#[derive(Default)]
-pub(super) struct Draft {
-    pub instructions: Vec<Instruction>,
-    pub operands: Vec<Operand>,
-    pub values: Vec<Life>,
-    pub outputs: Vec<Value>,
-    /// Of memory it has only what the proofs work in.
-    pub cost: Cost,
-}
-
-/// What the layout needs to know of a value.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Life {
-    pub len: usize,
-    /// If it is a part of another value, that one and the line at which it begins.
-    pub within: Option<(Value, u32)>,
-    /// The last instruction that needs it, or any part of it.
-    pub last_use: u32,
-    /// Every party knows it, so its two shares are one plane.
-    pub is_public: bool,
-    /// It is wanted as a [`Plane`]: it leaves the attempt, or its rows are moved.
-    pub is_apart: bool,
-}
 
 /// Where the result of a program's gate will be.
 enum Pending {
@@ -53,6 +29,21 @@ enum Pending {
         len: usize,
         products: usize,
     },
+}
+
+struct Round {
+    /// The pages that proofs may have left to read when it begins.
+    backlog: usize,
+    /// If it is joined, its products.
+    joined_len: Option<usize>,
+}
+
+/// For the factors of a joined round.
+struct Masks {
+    /// Those of all first factors, and then those of all second ones.
+    both: Value,
+    first: Value,
+    product: Value,
 }
 
 #[derive(Default)]
@@ -66,16 +57,18 @@ struct Lowering {
     sent: Vec<Operands>,
     unsent: Vec<Operand>,
     unsent_bits: usize,
-    /// For each later round, the pages that proofs may have left to read when it begins.
-    backlogs: std::vec::IntoIter<usize>,
+    /// The later rounds.
+    rounds: std::vec::IntoIter<Round>,
+    /// If the present round is joined, the one before has yet to be received.
+    masks: Option<Masks>,
     open: OpenSegment,
     /// The proofs under way, oldest first, each with the number of steps that it has taken.
     proving: VecDeque<(Arc<Segment>, u32)>,
 }
 
 pub(super) fn lower(program: &Program) -> Draft {
-    let (slots, backlogs) = (vec![Value(u32::MAX); program.slots()], backlogs(program).into_iter());
-    let mut lowering = Lowering { slots, backlogs, ..Lowering::default() };
+    let (slots, rounds) = (vec![Value(u32::MAX); program.slots()], later_rounds(program).into_iter());
+    let mut lowering = Lowering { slots, rounds, ..Lowering::default() };
     program.steps().iter().for_each(|step| lowering.step(step));
     let outputs = lowering.apart(program.outputs());
     // With no gates there is still the peers' word that they ran the same attempt.
@@ -84,77 +77,26 @@ pub(super) fn lower(program: &Program) -> Draft {
     let mut draft = lowering.draft;
     outputs.iter().for_each(|&output| draft.keep(output));
     let bytes = 2 * SETUP_BYTES + draft.cost.bytes + draft.cost.proof_bytes;
-    Draft { outputs, cost: Cost { bytes, proof_flights, ..draft.cost }, ..draft }
+    (draft.outputs, draft.cost) = (outputs, Cost { bytes, proof_flights, ..draft.cost });
+    draft
 }
 
-fn backlogs(program: &Program) -> Vec<usize> {
-    let products = |step: &Step| {
-        if let Step::Multiply { factors, len, .. } = step { factors.len() / 2 * len } else { 0 }
-    };
-    let rounds = program.steps().split(|step| matches!(step, Step::FinishRound { .. }));
-    let pages: Vec<usize> =
-        rounds.map(|steps| steps.iter().map(products).sum::<usize>() / PAGE_BITS).collect();
-    let most = BACKLOG_PAGES + pages.iter().max().unwrap_or(&0);
-    pages[1..].iter().map(|own| most - own).collect()
-}
-
-impl Draft {
-    fn life(&self, value: Value) -> &Life {
-        &self.values[value.index()]
-    }
-
-    /// A value that the next instruction makes.
-    fn value(&mut self, len: usize, is_public: bool) -> Value {
-        self.values.push(Life {
-            len,
-            is_public,
-            last_use: narrow(self.instructions.len()),
-            ..Life::default()
-        });
-        Value(narrow(self.values.len() - 1))
-    }
-
-    /// The next instruction needs `value`.
-    fn keep(&mut self, value: Value) {
-        let whole = self.life(value).within.map_or(value, |(whole, _)| whole);
-        self.values[whole.index()].last_use = narrow(self.instructions.len());
-    }
-
-    /// Those of the next instruction.
-    fn operands(&mut self, operands: &[Operand]) -> Operands {
-        operands.iter().for_each(|&(value, _)| self.keep(value));
-        self.operands.extend(operands);
-        Operands([self.operands.len() - operands.len(), self.operands.len()].map(narrow))
-    }
-
-    fn linear(&mut self, op: Linear, operands: &[Operand]) -> Value {
-        let (first, _) = operands[0];
-        let (whole, first_line) = self.life(first).within.unwrap_or((first, 0));
-        match op {
-            Linear::After => first,
-            Linear::Slice { len, .. } if len == self.life(first).len => first,
-            Linear::Slice { start, len } if Plane::is_sliced_in_place(self.life(whole).len, start, len) => {
-                let part = self.value(len, self.life(whole).is_public);
-                self.values[part.index()].within = Some((whole, first_line + narrow(start / Line::BITS)));
-                part
-            }
-            _ => {
-                let lens: SmallVec<[_; 8]> =
-                    operands.iter().map(|&(value, _)| self.life(value).len).collect();
-                let is_public = operands.iter().all(|&(value, _)| self.life(value).is_public);
-                let (to, from) = (self.value(op.result_len(&lens), is_public), self.operands(operands));
-                self.instructions.push(Instruction::Linear { to, op, from });
-                to
-            }
+/// All but the first, and then an empty one.
+fn later_rounds(program: &Program) -> Vec<Round> {
+    let (mut rounds, mut products) = (Vec::new(), 0);
+    for step in program.steps() {
+        match *step {
+            Step::Multiply { ref factors, len, .. } => products += factors.len() / 2 * len,
+            Step::FinishRound { is_joined, .. } => rounds.push((take(&mut products), is_joined)),
+            _ => {}
         }
     }
-
-    fn pack(&mut self, factors: &[Operand]) -> Operand {
-        let len = factors.iter().map(|&(value, _)| self.life(value).len).sum();
-        let (to, from) = (self.value(len, false), self.operands(factors));
-        self.instructions.push(Instruction::Pack { to, from });
-        (to, false)
-    }
+    let most = rounds.iter().map(|&(products, _)| products).max().unwrap_or(0);
+    let round = |(products, is_joined): (usize, bool)| Round {
+        backlog: BACKLOG_PAGES + (most - products) / PAGE_BITS,
+        joined_len: is_joined.then_some(products),
+    };
+    rounds.into_iter().skip(1).chain([(0, false)]).map(round).collect()
 }
 
 impl Lowering {
@@ -181,13 +123,13 @@ impl Lowering {
                 let factors: SmallVec<[_; 8]> = factors.collect();
                 self.multiply(len, &factors);
             }
-            Step::FinishRound { ref to } => self.finish_round(to),
+            Step::FinishRound { ref to, .. } => self.finish_round(to),
             Step::Rows(ref step) => self.on_rows(step),
         }
     }
 
     fn multiply(&mut self, len: usize, factors: &[Operand]) {
-        let pending = if is_packed(len) {
+        let pending = if is_packed(len) || self.masks.is_some() {
             factors.iter().enumerate().for_each(|(at, &factor)| self.short[at % 2].push(factor));
             Pending::Packed { len, products: factors.len() / 2 }
         } else {
@@ -221,23 +163,14 @@ impl Lowering {
         }
     }
 
-    /// The proofs take their steps while the round's messages are on their way.
     fn finish_round(&mut self, slots: &[Slot]) {
-        let packed = (!self.short[0].is_empty()).then(|| {
-            let factors = take(&mut self.short).map(|side| self.draft.pack(&side));
-            self.gate(&factors)
-        });
-        self.send();
-        self.fly();
-        for gates in take(&mut self.sent) {
-            gates.range().for_each(|at| self.draft.keep(self.draft.operands[at].0));
-            self.draft.instructions.push(Instruction::Receive(gates));
-        }
-        if self.open.ends_with_round() {
-            self.close();
-        }
-        let backlog = self.backlogs.next().expect("some steps, or none, follow each round");
-        while self.unread().map(|segment| segment.plan.pages).sum::<usize>() > backlog {
+        let Round { backlog, joined_len } = self.rounds.next().expect("an empty round follows the last");
+        let packed = match self.masks.take() {
+            Some(masks) => Some(self.finish_joined(masks)),
+            None => self.finish_ordinary(joined_len),
+        };
+        while joined_len.is_none() && self.unread().map(|segment| segment.plan.pages).sum::<usize>() > backlog
+        {
             self.fly();
         }
         let mut end = 0;
@@ -254,6 +187,61 @@ impl Lowering {
                     )
                 }
             };
+        }
+    }
+
+    /// Sends the round, with the product of the masks if a round of `joined_len` products shares its flight. Returns its
+    /// packed gate.
+    fn finish_ordinary(&mut self, joined_len: Option<usize>) -> Option<Value> {
+        let packed = (!self.short[0].is_empty()).then(|| {
+            let factors = take(&mut self.short).map(|side| self.draft.pack(&side));
+            self.gate(&factors)
+        });
+        self.masks = joined_len.map(|len| {
+            let both = self.draft.value(2 * len, false);
+            self.draft.instructions.push(Instruction::Random { to: both });
+            let halves = self.draft.halves(both);
+            Masks { both, first: halves[0].0, product: self.gate(&halves) }
+        });
+        self.send();
+        if self.masks.is_some() {
+            self.draft.put_off_second_shares()
+        } else {
+            self.receive()
+        }
+        packed
+    }
+
+    /// Returns the round's products, end to end.
+    fn finish_joined(&mut self, masks: Masks) -> Value {
+        let factors = self.draft.pack(&take(&mut self.short).concat());
+        let masked = self.draft.linear(Linear::Xor, &[factors, (masks.both, false)]);
+        let len = self.draft.life(masked).len;
+        self.draft.instructions.push(Instruction::Show(masked));
+        self.draft.cost.bytes += (len.div_ceil(8) + VOUCHER_BYTES) as u64;
+        self.receive();
+
+        let draft = &mut self.draft;
+        draft.make_second_shares();
+        draft.keep(masked);
+        let known = draft.value(len, true);
+        draft.instructions.push(Instruction::Learn { to: known, from: masked });
+        let [known_first, known_second] = draft.halves(known);
+        let second = draft.linear(Linear::Slice { start: len / 2, len: len / 2 }, &[factors]);
+        let terms = [[known_first, (second, false)], [known_second, (masks.first, false)]];
+        let [one, other] = terms.map(|pair| (draft.linear(Linear::Mask, &pair), false));
+        draft.linear(Linear::Xor, &[one, other, (masks.product, false)])
+    }
+
+    /// The proofs take their steps while the round's messages are on their way.
+    fn receive(&mut self) {
+        self.fly();
+        for gates in take(&mut self.sent) {
+            self.draft.keep_all(gates);
+            self.draft.instructions.push(Instruction::Receive(gates));
+        }
+        if self.open.ends_with_round() {
+            self.close();
         }
     }
 
@@ -334,8 +322,4 @@ impl Lowering {
         };
         slots.iter().map(apart).collect()
     }
-}
-
-fn narrow(count: usize) -> u32 {
-    count.try_into().expect("no plan is so large")
 }

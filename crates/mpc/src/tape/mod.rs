@@ -4,6 +4,7 @@
 //! `lower` orders the instructions and counts their cost, `layout` gives each value its place, and `run` follows them.
 
 pub(crate) mod arena;
+mod draft;
 mod layout;
 mod lower;
 mod run;
@@ -80,6 +81,22 @@ impl Operands {
     }
 }
 
+/// Which shares of its result an instruction makes.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Sides {
+    #[default]
+    Both,
+    /// That is all of a public value.
+    First,
+    Second,
+}
+
+impl Sides {
+    fn range(self) -> Range<usize> {
+        usize::from(self == Sides::Second)..2 - usize::from(self == Sides::First)
+    }
+}
+
 enum Instruction {
     Input {
         to: Value,
@@ -93,11 +110,24 @@ enum Instruction {
         to: Value,
         op: Linear,
         from: Operands,
+        sides: Sides,
     },
     /// Lays short factors end to end.
     Pack {
         to: Value,
         from: Operands,
+        sides: Sides,
+    },
+    /// Fresh random bits.
+    Random {
+        to: Value,
+    },
+    /// Sends the first share of a joined round's masked factors to the party that lacks it.
+    Show(Value),
+    /// Waits for the share of those that this party lacks, and makes them public.
+    Learn {
+        to: Value,
+        from: Value,
     },
     /// Makes this party's share of a sum of products. Each two operands are the factors of one.
     Gate {

@@ -8,13 +8,12 @@ use super::arena::{Arena, Target};
 use super::{Instruction, OnRows, Operand, Tape, Value};
 use crate::gate::Masker;
 use crate::protocol::Protocol;
-use crate::{Error, Peer, Shared};
+use crate::{Error, Shared};
 
-/// Writes each share of `$to`, or the one of a public value, with an expression that can take either kind of output.
+/// Writes some shares of `$to`, with an expression that can take either kind of output.
 macro_rules! each_share {
-    ($arena:expr, $to:expr, |$out:ident, $share:ident| $write:expr) => {{
-        let [first, second] = $arena.home($to).shares;
-        for side in 0..if first == second { 1 } else { 2 } {
+    ($arena:expr, $to:expr, $sides:expr, |$out:ident, $share:ident| $write:expr) => {{
+        for side in $sides.range() {
             $arena.write($to, side, |target, reader| {
                 let $share = |value: Value| reader.share(value, side);
                 match target {
@@ -42,6 +41,7 @@ impl Tape {
                 _ => self.follow(instruction, protocol, chunk, &mut arena)?,
             }
         }
+        protocol.assert_consistent();
         Ok((self.outputs.iter().map(|&output| arena.shared(output)).collect(), arena))
     }
 
@@ -57,10 +57,10 @@ impl Tape {
             Instruction::Public { to, ref pattern } => {
                 arena.put(to, 0, pattern.plane(chunk, arena.home(to).len))
             }
-            Instruction::Linear { to, op, from } => each_share!(arena, to, |out, share| {
+            Instruction::Linear { to, op, from, sides } => each_share!(arena, to, sides, |out, share| {
                 op.write(out, self.operands[from.range()].iter().map(|&(value, _)| share(value)))
             }),
-            Instruction::Pack { to, from } => each_share!(arena, to, |out, share| {
+            Instruction::Pack { to, from, sides } => each_share!(arena, to, sides, |out, share| {
                 Bits::concat(
                     out,
                     self.operands[from.range()].iter().map(|&(value, flip)| (share(value), flip)),
@@ -69,22 +69,24 @@ impl Tape {
             Instruction::Gate { to, from } => {
                 gate(arena, &mut protocol.masker, to, &self.operands[from.range()])
             }
+            Instruction::Random { to } => arena.put_both(to, protocol.masker.random(arena.home(to).len)),
+            Instruction::Show(masked) => protocol.flights.show(arena.reader().share(masked, 0))?,
+            Instruction::Learn { to, from } => {
+                let shares = [0, 1].map(|side| arena.reader().share(from, side));
+                arena.put(to, 0, protocol.flights.learn(shares, arena.home(to).len)?);
+            }
             Instruction::Send(gates) => {
-                let (gates, reader) = (&self.operands[gates.range()], arena.reader());
-                let shares: SmallVec<[_; 8]> =
-                    gates.iter().map(|&(gate, _)| reader.share(gate, 0).bytes()).collect();
-                protocol.lane.send_joined(Peer::Previous, &shares)?;
+                protocol.flights.send(
+                    self.operands[gates.range()].iter().map(|&(gate, _)| arena.reader().share(gate, 0)),
+                )?;
             }
-            Instruction::Prove => protocol.proofs.advance(arena)?,
+            Instruction::Prove => protocol.prove(arena)?,
             Instruction::Receive(gates) => {
-                let gates = &self.operands[gates.range()];
-                let lens: SmallVec<[_; 8]> = gates.iter().map(|&(gate, _)| arena.home(gate).len).collect();
-                gates
-                    .iter()
-                    .zip(protocol.receive(&lens)?)
-                    .for_each(|(&(gate, _), share)| arena.put(gate, 1, share));
+                let gates = self.operands[gates.range()].iter().map(|&(gate, _)| gate);
+                let shares = protocol.receive(gates.clone().map(|gate| arena.home(gate).len))?;
+                gates.zip(shares).for_each(|(gate, share)| arena.put(gate, 1, share));
             }
-            Instruction::Close(ref segment) => protocol.proofs.begin(segment.clone()),
+            Instruction::Close(ref segment) => protocol.close(segment.clone()),
             Instruction::Rows(ref rows) => {
                 let OnRows { op, controls, planes, to, .. } = &**rows;
                 let operands = [controls, planes]
