@@ -3,7 +3,7 @@
 use super::grid::{EMPTY_ROW, ROW_LINES, Row};
 use super::{Lookahead, PAGE_LINES, Page, TILES};
 use crate::field::{Element, mul_lanes, reduce_lanes};
-use crate::simd::{ByteMap, Isa, Line, Vector, dispatch};
+use crate::simd::{ByteMap, Isa, Line, Vector, dispatch, transpose_eight};
 
 /// Lines that hold the words of one tile, at eight positions to a byte.
 const TILE_LINES: usize = PAGE_LINES / TILES;
@@ -74,9 +74,7 @@ impl Fold {
             for (b, line) in lines.iter_mut().enumerate() {
                 *line = V::load(&first[8 * k + b]) ^ V::load(&second[8 * k + b]);
             }
-            swap_bits::<V, 1>(&mut lines, 0x5555_5555_5555_5555);
-            swap_bits::<V, 2>(&mut lines, 0x3333_3333_3333_3333);
-            swap_bits::<V, 4>(&mut lines, 0x0F0F_0F0F_0F0F_0F0F);
+            transpose_eight::<V, 1>(&mut lines);
             for (tile, line) in self.tiles.iter_mut().zip(lines) {
                 tile[k] = line.line();
             }
@@ -87,18 +85,6 @@ impl Fold {
     #[inline(always)]
     pub fn tile<V: Vector>(&self, tile: usize) -> [V; ROW_LINES] {
         fold_lines(&self.tiles[tile], self.maps.get(tile).unwrap_or(&self.maps[0]))
-    }
-}
-
-/// One of the three steps that, in every byte, move bit T of line b to bit b of line T.
-#[inline(always)]
-fn swap_bits<V: Vector, const STEP: usize>(lines: &mut [V; 8], mask: u64) {
-    let mask = V::splat(mask);
-    for pair in 0..4 {
-        let i = pair / STEP * 2 * STEP + pair % STEP;
-        let (low, high) = (lines[i], lines[i + STEP]);
-        lines[i] = mask.select(low, high.shl(STEP as u32));
-        lines[i + STEP] = mask.select(low.shr(STEP as u32), high);
     }
 }
 

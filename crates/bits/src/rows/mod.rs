@@ -9,7 +9,7 @@ mod vector;
 pub use self::moves::{advance, gather, scatter};
 pub use self::vector::{RowVector, fold_pieces};
 use crate::Plane;
-use crate::simd::{Line, Vector, prefetch};
+use crate::simd::{Line, Vector, prefetch, transpose_eight};
 
 /// The words of 512 rows, or one line of each of 64 planes.
 type Block = [Line; 64];
@@ -31,26 +31,22 @@ fn lines_of<'a>(planes: &[&'a Plane]) -> Vec<&'a [Line]> {
 /// Transposes each lane's square of 64 by 64 bits.
 #[inline(always)]
 fn transpose<V: Vector>(block: &mut Block) {
-    // Eight lines fit in registers, and take three of the six steps.
-    for stride in [8, 1] {
-        for group in 0..8 {
-            let at = |k: usize| group * (8 / stride) + k * stride;
-            let mut lines = [V::splat(0); 8];
-            for (k, line) in lines.iter_mut().enumerate() {
-                *line = V::load(&block[at(k)]);
-            }
-            for step in [4, 2, 1] {
-                let shift = (step * stride) as u32;
-                let low_halves = V::splat(u64::MAX / ((1 << shift) + 1));
-                for pair in 0..4 {
-                    let k = pair / step * 2 * step + pair % step;
-                    let change = (lines[k].shr(shift) ^ lines[k + step]) & low_halves;
-                    (lines[k], lines[k + step]) = (lines[k] ^ change.shl(shift), lines[k + step] ^ change);
-                }
-            }
-            for (k, line) in lines.iter().enumerate() {
-                block[at(k)] = line.line();
-            }
+    take_three_steps::<V, 8>(block);
+    take_three_steps::<V, 1>(block);
+}
+
+/// Eight lines fit in registers, and take three of the six steps.
+#[inline(always)]
+fn take_three_steps<V: Vector, const STRIDE: usize>(block: &mut Block) {
+    for group in 0..8 {
+        let at = |k: usize| group * (8 / STRIDE) + k * STRIDE;
+        let mut lines = [V::splat(0); 8];
+        for (k, line) in lines.iter_mut().enumerate() {
+            *line = V::load(&block[at(k)]);
+        }
+        transpose_eight::<V, STRIDE>(&mut lines);
+        for (k, line) in lines.iter().enumerate() {
+            block[at(k)] = line.line();
         }
     }
 }

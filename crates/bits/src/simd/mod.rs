@@ -176,6 +176,25 @@ pub(crate) trait Vector: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
     }
 }
 
+/// In each run of eight pieces of `BITS` bits, moves piece `i` of line `j` to piece `j` of line `i`.
+#[inline(always)]
+pub(crate) fn transpose_eight<V: Vector, const BITS: usize>(lines: &mut [V; 8]) {
+    swap_pieces::<V, BITS, 1>(lines);
+    swap_pieces::<V, BITS, 2>(lines);
+    swap_pieces::<V, BITS, 4>(lines);
+}
+
+#[inline(always)]
+fn swap_pieces<V: Vector, const BITS: usize, const STEP: usize>(lines: &mut [V; 8]) {
+    let (shift, mask) = ((STEP * BITS) as u32, V::splat(const { u64::MAX / ((1 << (STEP * BITS)) + 1) }));
+    for pair in 0..4 {
+        let i = pair / STEP * 2 * STEP + pair % STEP;
+        let (low, high) = (lines[i], lines[i + STEP]);
+        lines[i] = mask.select(low, high.shl(shift));
+        lines[i + STEP] = mask.select(low.shr(shift), high);
+    }
+}
+
 /// Asks for a cache line ahead of its use. Any address will do, valid or not.
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
