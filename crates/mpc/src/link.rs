@@ -15,7 +15,7 @@ pub const LANES: usize = 2;
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// Planes share a message until it has this many bits. Every message costs system calls and wakes threads, but
 /// stays in memory as long as any of its planes does.
-pub(crate) const MESSAGE_BITS: usize = 1 << 20;
+pub(crate) const MESSAGE_BITS: usize = 1 << 21;
 
 /// Private, authenticated channels to the two other workers of one attempt.
 ///
@@ -29,6 +29,9 @@ pub trait Link: Send + Sync {
 
     /// Waits for the next message. It must fail once the peer is lost or the attempt is cancelled.
     fn recv(&self, from: Peer, lane: u8) -> Result<Bytes, LinkError>;
+
+    /// The attempt can do nothing before so many more messages have come. A link that waits for them here wakes it once.
+    fn expect(&self, _from: Peer, _lane: u8, _messages: u32) {}
 
     /// The attempt is about to compute for a while. This may wait while more urgent work has the processors.
     fn give_way(&self) {}
@@ -52,6 +55,10 @@ impl Lane {
     /// The other lane of the same link. Whatever may hold a challenge of the gates' proofs goes there.
     pub fn for_proofs(&self) -> Lane {
         Lane { number: 1, ..self.clone() }
+    }
+
+    pub fn expect(&self, from: Peer, messages: u32) {
+        self.link.expect(from, self.number, messages);
     }
 
     pub fn give_way(&self) {

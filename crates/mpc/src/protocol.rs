@@ -60,6 +60,11 @@ impl Protocol {
         Ok(())
     }
 
+    /// So many messages of gates will be received next.
+    pub fn expect(&mut self, messages: u32) -> Result<(), Error> {
+        self.confirm().map(|()| self.lane.expect(Peer::Next, messages))
+    }
+
     /// The next party's shares of gates of these lengths.
     pub fn receive(&mut self, lens: impl Iterator<Item = usize>) -> Result<Vec<Plane>, Error> {
         self.confirm()?;

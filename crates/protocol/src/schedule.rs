@@ -105,6 +105,8 @@ pub struct Priority {
     pub yields: bool,
     /// Whether it is far more expensive than most queries. It then pushes nothing out of a cache.
     pub is_long: bool,
+    /// Whether it should leave cores idle rather than slow a short job.
+    pub stands_back: bool,
     /// Whether it has yet to be admitted.
     pub is_queued: bool,
 }

@@ -18,6 +18,8 @@ use crate::job::Job;
 /// A job is long if it would take this long alone, and [`LONG_RATIO`] times as long as the cheaper recent queries.
 const MIN_LONG_JOB: Duration = Duration::from_secs(4);
 const LONG_RATIO: u32 = 4;
+/// A long query stands back for short ones, as a merge does, if it would take this long alone.
+const MIN_STANDING_BACK: Duration = Duration::from_secs(20);
 /// A job that has begun changes its kind only if it is past the limit by this factor, since that can cost it attempts.
 const HYSTERESIS: u32 = 2;
 /// Queries are recent for this long, and so many of them at most.
@@ -102,11 +104,13 @@ pub fn owners_backlog<'a>(job: &Job, others: impl Iterator<Item = &'a Job>) -> f
 /// What the workers are told of the jobs in `order`. It also sets the pace of each job's clock.
 pub fn assign(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId], fleet: &Fleet, now: Time) -> Vec<Priority> {
     let (mut priorities, mut turn) = (Vec::new(), None);
-    let (mut rank, mut busy_ahead, mut is_long_ahead) = (0, Duration::ZERO, false);
+    let (mut rank, mut busy_ahead, mut is_long_ahead, mut is_short_ahead) = (0, Duration::ZERO, false, false);
     for &id in order {
         let job = jobs.get_mut(&id).expect("it was just ranked");
         let (is_long, is_queued) = (job.is_long(), !job.has_begun());
-        priorities.push(Priority { job: id, rank, yields: is_long || rank > 0, is_long, is_queued });
+        let is_patient = is_long && (job.is_background() || fleet.time_alone(&job.size) > MIN_STANDING_BACK);
+        let (yields, stands_back) = (is_long || rank > 0, is_patient && is_short_ahead && rank > 0);
+        priorities.push(Priority { job: id, rank, yields, is_long, stands_back, is_queued });
         // How much of the time is the job's own is not known, so it is taken to be less than it is.
         job.pace = match rank {
             _ if is_queued || is_long_ahead => 0.0,
@@ -127,7 +131,10 @@ pub fn assign(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId], fleet: &Fleet, n
         }
     }
     if let Some(turn) = turn {
-        priorities.iter_mut().for_each(|it| it.rank = if it.job == turn { 0 } else { it.rank + 1 });
+        for it in &mut priorities {
+            (it.rank, it.stands_back) =
+                if it.job == turn { (0, false) } else { (it.rank + 1, it.stands_back) };
+        }
     }
     priorities
 }

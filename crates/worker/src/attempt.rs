@@ -29,6 +29,8 @@ use crate::{OpenJob, Unpacked, Worker, checkpoint, seeds};
 const CHEAP_TASK_WORK: u64 = 1 << 21;
 /// Gates are always below the threads that move messages and heartbeats.
 const GATES_NICENESS: i32 = 1;
+/// The C library keeps 40 MiB of stacks for reuse. Unmapping each further one interrupts all processors.
+const STACK_BYTES: usize = 512 << 10;
 /// A younger attempt's moves are no sign that its job gets on. One that fails again and again makes a few each time.
 const LONG_ATTEMPT: Duration = Duration::from_secs(15);
 
@@ -165,7 +167,7 @@ impl Attempt {
 /// Starts the attempt's thread. However it ends, the coordinator hears of it.
 pub fn spawn(worker: Arc<Worker>, attempt: Arc<Attempt>, plan: Arc<OpenJob>, assignment: Assignment) {
     let account = assignment.account;
-    let thread = std::thread::Builder::new().name("attempt".into()).spawn({
+    let thread = std::thread::Builder::new().name("attempt".into()).stack_size(STACK_BYTES).spawn({
         let (worker, attempt) = (worker.clone(), attempt.clone());
         move || {
             let run = || {

@@ -14,6 +14,8 @@ use crate::sharing::JobShare;
 
 /// The last resort: the scheduler ends an attempt whose peer is gone long before this.
 pub const TIMEOUT: Duration = Duration::from_secs(300);
+/// A round that takes longer to come is taken message by message, so that each counts as a move.
+const MAX_WAIT_FOR_ROUND: Duration = Duration::from_secs(1);
 
 const _: () =
     assert!(trefoil_mpc::LANES <= mesh::LANES && trefoil_mpc::MAX_MESSAGE_BYTES <= mesh::MAX_MESSAGE_BYTES);
@@ -45,11 +47,20 @@ impl Link for MeshLink {
 
     fn recv(&self, from: Peer, lane: u8) -> Result<Bytes, LinkError> {
         let from = self.party.peer(from);
-        self.share.release_processor();
+        if !self.line.has_next(from.index(), lane) {
+            self.share.release_processor();
+        }
         let received = waiting(|| self.line.recv(from.index(), lane, TIMEOUT));
         self.give_way();
         self.attempt.note_move();
         received.map_err(|error| LinkError(format!("waiting for {from}: {error}")))
+    }
+
+    fn expect(&self, from: Peer, lane: u8, messages: u32) {
+        if messages > 1 {
+            self.share.release_processor();
+            waiting(|| self.line.wait(self.party.peer(from).index(), lane, messages, MAX_WAIT_FOR_ROUND));
+        }
     }
 
     fn give_way(&self) {

@@ -1,7 +1,7 @@
 //! How a worker shares its processors and links among jobs, by the ranks that the scheduler gives them.
 //!
 //! A thread can lower its priority with the operating system, but cannot raise it again. So a job that does not lead
-//! is held back here instead: at each message, its threads wait until the more urgent jobs leave a processor free, and
+//! is held back here instead: at each message, its threads wait until the more urgent jobs leave a *turn* free, and
 //! until the link has nearly sent what it was given. A new rank takes effect at the next message.
 //!
 //! Jobs share nothing here but atomic counters. A thread of low priority that lost its processor while it held a lock
@@ -19,6 +19,10 @@ use trefoil_wire::{PARTIES, Party, mesh};
 
 /// Jobs of this rank and beyond are equals.
 const LAST_RANK: usize = 31;
+/// So many threads may compute, or be ready to, for each core. A task goes on only if it has its turn at all three parties,
+/// and turns change hands with some delay, so with fewer the cores are often idle while threads wait. A job that stands
+/// back has one: idle cores are then the price of not slowing a short job.
+const TURNS_PER_CORE: usize = 5;
 /// A thread goes on after this long whatever else runs, so that its peers never take it for lost.
 const MAX_WAIT: Duration = Duration::from_secs(3);
 /// A waiting job looks again after a quarter of the time that it has waited, within these bounds.
@@ -59,14 +63,22 @@ impl Resources {
         Arc::new(Self { cores: cores.max(1), computing, link_mbit, link_busy_until, started: Instant::now() })
     }
 
-    /// Counts the calling thread as computing, unless it `must_fit` and does not.
-    ///
-    /// Even the job that leads has few threads computing: more would only push each other out of the caches. It has
-    /// somewhat more than there are cores, so that none is idle while one thread hands over to the next.
-    fn take_processor(&self, rank: usize, must_fit: bool) -> bool {
+    /// The turns that more urgent jobs leave to those of `rank`.
+    fn turns_left(&self, rank: usize, turns_per_core: usize) -> usize {
         let more_urgent: usize = self.computing[..rank].iter().map(|count| count.load(Relaxed)).sum();
-        let limit = if rank == 0 { self.cores * 3 / 2 + 1 } else { self.cores };
-        let add = |own| (!must_fit || more_urgent + own < limit).then_some(own + 1);
+        turns_per_core.saturating_mul(self.cores).saturating_sub(more_urgent)
+    }
+
+    /// Whether the calling thread has a turn, and no more urgent one needs it.
+    fn may_keep_processor(&self, rank: usize, turns_per_core: usize) -> bool {
+        COUNTED_AT.get() == Some(rank)
+            && self.computing[rank].load(Relaxed) <= self.turns_left(rank, turns_per_core)
+    }
+
+    /// Counts the calling thread as computing, if there is a turn for it.
+    fn take_processor(&self, rank: usize, turns_per_core: usize) -> bool {
+        let turns = self.turns_left(rank, turns_per_core);
+        let add = |own| (own < turns).then_some(own + 1);
         let is_taken = self.computing[rank].fetch_update(Relaxed, Relaxed, add).is_ok();
         COUNTED_AT.set(is_taken.then_some(rank));
         is_taken
@@ -117,20 +129,22 @@ pub struct JobShare {
     rank: AtomicUsize,
     yields: AtomicBool,
     is_long: AtomicBool,
+    stands_back: AtomicBool,
     for_processor: Queue,
     for_link: [Queue; PARTIES],
 }
 
 impl JobShare {
     pub fn new(resources: &Arc<Resources>) -> Self {
-        let (rank, yields, is_long, for_processor, for_link) = Default::default();
-        Self { resources: resources.clone(), rank, yields, is_long, for_processor, for_link }
+        let (rank, yields, is_long, stands_back, for_processor, for_link) = Default::default();
+        Self { resources: resources.clone(), rank, yields, is_long, stands_back, for_processor, for_link }
     }
 
     pub fn set_priority(&self, priority: &Priority) {
         self.rank.store((priority.rank as usize).min(LAST_RANK), Relaxed);
         self.yields.store(priority.yields, Relaxed);
         self.is_long.store(priority.is_long, Relaxed);
+        self.stands_back.store(priority.stands_back, Relaxed);
         self.for_processor.freed.notify_one();
     }
 
@@ -147,11 +161,15 @@ impl JobShare {
 
     /// Waits until the calling thread may compute. It counts as computing until it calls [`Self::release_processor`].
     pub fn take_processor(&self, is_cancelled: impl Fn() -> bool) {
-        self.release_processor();
         self.yield_if_told();
-        let take = || self.resources.take_processor(self.rank.load(Relaxed), true);
+        let turns_per_core = || if self.stands_back.load(Relaxed) { 1 } else { TURNS_PER_CORE };
+        if self.resources.may_keep_processor(self.rank.load(Relaxed), turns_per_core()) {
+            return;
+        }
+        self.release_processor();
+        let take = || self.resources.take_processor(self.rank.load(Relaxed), turns_per_core());
         if !self.for_processor.wait_for(take, is_cancelled) {
-            self.resources.take_processor(self.rank.load(Relaxed), false);
+            self.resources.take_processor(self.rank.load(Relaxed), usize::MAX);
         }
     }
 
@@ -198,30 +216,39 @@ mod tests {
 
     fn set_rank(share: &JobShare, rank: u32) {
         let job = Default::default();
-        share.set_priority(&Priority { job, rank, yields: false, is_long: false, is_queued: false });
+        share.set_priority(&Priority {
+            job,
+            rank,
+            yields: false,
+            is_long: false,
+            stands_back: false,
+            is_queued: false,
+        });
     }
 
     #[test]
     fn a_job_gets_the_processors_that_more_urgent_ones_leave() {
         let resources = Resources::new(2, None);
-        let takes = |rank, must_fit| resources.take_processor(rank, must_fit);
-        assert_eq!([takes(2, true), takes(2, true), takes(2, true)], [true, true, false]);
-        assert_eq!([takes(0, true), takes(1, true), takes(1, true)], [true, true, false]);
-        assert_eq!([(); 4].map(|()| takes(0, true)), [true, true, true, false]);
+        let all_free =
+            |rank, per_core| (0..).take_while(|_| resources.take_processor(rank, per_core)).count();
+        assert_eq!([all_free(2, 1), all_free(2, 3)], [2, 4]);
+        assert!(resources.take_processor(0, 1) && resources.may_keep_processor(0, 1));
+        assert_eq!([all_free(1, 3), all_free(0, 3), all_free(1, 3)], [5, 5, 0]);
+        assert!(resources.take_processor(1, usize::MAX) && !resources.may_keep_processor(1, 3));
     }
 
     #[test]
     fn a_waiting_thread_goes_on_when_its_job_is_raised() {
         let resources = Resources::new(1, None);
-        let (leader, follower) = (ranked(&resources, 0), ranked(&resources, 1));
-        leader.take_processor(|| false);
+        let follower = ranked(&resources, 2);
+        (0..TURNS_PER_CORE).for_each(|_| assert!(resources.take_processor(1, TURNS_PER_CORE)));
         let (refused, was_refused) = mpsc::channel();
         thread::scope(|scope| {
             scope.spawn(|| follower.take_processor(|| refused.send(()).is_err()));
             was_refused.recv().unwrap();
             set_rank(&follower, 0);
         });
-        assert_eq!(resources.computing[0].load(Relaxed), 2);
+        assert_eq!(resources.computing[0].load(Relaxed), 1);
     }
 
     #[test]

@@ -64,7 +64,8 @@ pub(super) fn lay_out(Draft { instructions: drafted, operands, values, outputs, 
                 rows.to.iter().for_each(|&to| placing.place(to, 2, true));
                 working_bytes = rows.memory_bytes;
             }
-            Instruction::Show(_)
+            Instruction::Expect(_)
+            | Instruction::Show(_)
             | Instruction::Send(_)
             | Instruction::Prove
             | Instruction::Close(_)

@@ -236,6 +236,7 @@ impl Lowering {
     /// The proofs take their steps while the round's messages are on their way.
     fn receive(&mut self) {
         self.fly();
+        self.draft.instructions.push(Instruction::Expect(self.sent.len() as u32));
         for gates in take(&mut self.sent) {
             self.draft.keep_all(gates);
             self.draft.instructions.push(Instruction::Receive(gates));

@@ -138,6 +138,8 @@ enum Instruction {
     Send(Operands),
     /// Takes one flight of each proof that is under way.
     Prove,
+    /// So many messages are received next.
+    Expect(u32),
     /// Waits for the next party's shares of these gates, which are one message.
     Receive(Operands),
     /// Hands the gates that were received since the last segment to the proofs.

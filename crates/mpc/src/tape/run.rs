@@ -81,6 +81,7 @@ impl Tape {
                 )?;
             }
             Instruction::Prove => protocol.prove(arena)?,
+            Instruction::Expect(messages) => protocol.expect(messages)?,
             Instruction::Receive(gates) => {
                 let gates = self.operands[gates.range()].iter().map(|&(gate, _)| gate);
                 let shares = protocol.receive(gates.clone().map(|gate| arena.home(gate).len))?;

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::{Address, Header, LANES, Mark, Tag};
 use crate::{PARTIES, Party, WireError};
@@ -105,6 +105,8 @@ pub(super) struct Inbox {
 #[derive(Default)]
 struct Lane {
     next: u32,
+    /// The number of the message whose arrival wakes the attempt.
+    wanted: u32,
     waiting: BTreeMap<u32, Message>,
     waiting_bytes: usize,
 }
@@ -120,37 +122,56 @@ impl Inbox {
             return self.close();
         }
         lane.waiting.insert(number, message);
-        if number == lane.next {
+        if number == lane.wanted {
             drop(lane);
             changed.notify_all();
         }
     }
 
     pub fn take(&self, from: Party, lane: u8, timeout: Duration) -> Result<Bytes, WireError> {
+        let mut lane = self.locked_with(from, lane, 1, timeout)?;
+        let next = lane.next;
+        let Message { header, bytes, .. } = lane.waiting.remove(&next).expect("it was just seen");
+        if *self.marks[from].get_or_init(|| header.mark) != header.mark {
+            drop(lane);
+            self.close();
+            return Err(WireError::Closed);
+        }
+        lane.next += 1;
+        lane.waiting_bytes -= bytes.len() + MESSAGE_OVERHEAD_BYTES;
+        Ok(bytes)
+    }
+
+    pub fn has_next(&self, from: Party, lane: u8) -> bool {
+        let lane = self.lanes[from][usize::from(lane)].0.lock();
+        lane.waiting.get(&lane.next).is_some_and(|message| message.due <= Instant::now())
+    }
+
+    pub fn wait(&self, from: Party, lane: u8, messages: u32, timeout: Duration) {
+        _ = self.locked_with(from, lane, messages, timeout);
+    }
+
+    /// The lane, once the last of the next so many messages is due.
+    fn locked_with(
+        &self,
+        from: Party,
+        lane: u8,
+        messages: u32,
+        timeout: Duration,
+    ) -> Result<MutexGuard<'_, Lane>, WireError> {
         let deadline = Instant::now() + timeout;
         let (lane, changed) = &self.lanes[from][usize::from(lane)];
         let mut lane = lane.lock();
-        loop {
-            if self.is_closed() {
-                return Err(WireError::Closed);
-            }
-            let (now, next) = (Instant::now(), lane.next);
-            match lane.waiting.get(&next).map(|message| message.due) {
-                Some(due) if due <= now => {
-                    let Message { header, bytes, .. } = lane.waiting.remove(&next).expect("it was just seen");
-                    if *self.marks[from].get_or_init(|| header.mark) != header.mark {
-                        drop(lane);
-                        self.close();
-                        return Err(WireError::Closed);
-                    }
-                    lane.next += 1;
-                    lane.waiting_bytes -= bytes.len() + MESSAGE_OVERHEAD_BYTES;
-                    return Ok(bytes);
-                }
+        lane.wanted = lane.next + messages - 1;
+        while !self.is_closed() {
+            let now = Instant::now();
+            match lane.waiting.get(&lane.wanted).map(|message| message.due) {
+                Some(due) if due <= now => return Ok(lane),
                 None if deadline <= now => return Err(WireError::Timeout),
                 due => changed.wait_until(&mut lane, due.unwrap_or(deadline)),
             };
         }
+        Err(WireError::Closed)
     }
 
     pub fn is_closed(&self) -> bool {

@@ -160,6 +160,16 @@ impl Line {
         self.inbox.take(from, lane, timeout)
     }
 
+    /// Whether [`Line::recv`] would find a message at once.
+    pub fn has_next(&self, from: Party, lane: u8) -> bool {
+        self.inbox.has_next(from, lane)
+    }
+
+    /// Waits for the last of the next so many messages, for at most `timeout`. The earlier ones do not wake the thread.
+    pub fn wait(&self, from: Party, lane: u8, messages: u32, timeout: Duration) {
+        self.inbox.wait(from, lane, messages, timeout);
+    }
+
     /// Whether it has been closed, or has broken.
     pub fn is_closed(&self) -> bool {
         self.inbox.is_closed()
