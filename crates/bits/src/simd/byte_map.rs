@@ -5,7 +5,7 @@ use std::array::from_fn;
 /// The map that sends a byte to the XOR of `images[j]` over its set bits `j`.
 #[derive(Clone)]
 #[repr(C, align(64))]
-#[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
 pub(crate) struct ByteMap {
     /// For each byte of the result, its 8x8 bit matrix as GFNI takes it.
     pub matrices: [u64; 8],

@@ -1,10 +1,10 @@
-//! One 512-bit vector interface with four implementations, chosen at run time.
+//! One 512-bit vector interface with five implementations, chosen at run time.
 //!
 //! The three parties own different machines, so every implementation must give the same bytes.
 //! Kernels are written once, generic over [`Vector`], and entered through [`dispatch!`].
 //!
 //! # Safety
-//! The x86 vector types run instructions that the processor may lack. They are private to this crate
+//! The x86 and ARM vector types run instructions that the processor may lack. They are private to this crate
 //! and named only by [`dispatch!`], which needs an [`Isa`], and an `Isa` comes only from detection.
 
 #[cfg(target_arch = "x86_64")]
@@ -12,6 +12,8 @@ pub(crate) mod avx2;
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod avx512;
 mod byte_map;
+#[cfg(target_arch = "aarch64")]
+pub(crate) mod neon;
 pub(crate) mod portable;
 
 use std::mem::MaybeUninit;
@@ -56,6 +58,8 @@ pub(crate) enum Level {
     Avx2Wide,
     #[cfg(target_arch = "x86_64")]
     Avx512,
+    #[cfg(target_arch = "aarch64")]
+    Neon,
 }
 
 #[cfg(test)]
@@ -90,6 +94,8 @@ impl Isa {
             (Level::Avx2Wide, avx2::wide_detected()),
             #[cfg(target_arch = "x86_64")]
             (Level::Avx2, avx2::detected()),
+            #[cfg(target_arch = "aarch64")]
+            (Level::Neon, neon::detected()),
             (Level::Portable, true),
         ];
         levels.into_iter().filter_map(|(level, detected)| detected.then_some(Isa(level))).collect()
@@ -108,6 +114,8 @@ macro_rules! dispatch {
             $crate::simd::Level::Avx2Wide => dispatch!(@with $vector = avx2::Wide, $body),
             #[cfg(target_arch = "x86_64")]
             $crate::simd::Level::Avx512 => dispatch!(@with $vector = avx512::Avx512, $body),
+            #[cfg(target_arch = "aarch64")]
+            $crate::simd::Level::Neon => dispatch!(@with $vector = neon::Neon, $body),
         }
     };
     (@with $vector:ident = $module:ident::$name:ident, $body:expr) => {{

@@ -62,7 +62,7 @@ async fn answers_and_bytes_are_the_same_in_memory_and_through_checkpoints() {
         let began = std::time::Instant::now();
         for outcome in run(&rig, &graph, 0).await {
             assert_eq!(outcome.traffic.bytes_sent, bytes);
-            assert!(outcome.traffic.rounds > graph.cost().rounds);
+            assert!(outcome.traffic.rounds > summary.rounds());
         }
         // Any job checkpoints once it has run for ten seconds, as this one may on a busy machine.
         if memory_mib == SCANT_MIB || began.elapsed() < Duration::from_secs(10) {
