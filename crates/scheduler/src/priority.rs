@@ -127,6 +127,7 @@ pub fn assign(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId], fleet: &Fleet, n
         if !is_queued {
             busy_ahead += fleet.time_busy(&job.size);
             is_long_ahead |= is_long;
+            is_short_ahead |= !is_long;
             rank += u32::from(busy_ahead > NEGLIGIBLE);
         }
     }
