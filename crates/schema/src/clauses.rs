@@ -70,7 +70,7 @@ pub(crate) fn check_index(create: &CreateIndex) -> Checked {
     #[rustfmt::skip]
     let CreateIndex {
         table_name: _, predicate: _, columns,
-        // Uniqueness spans hospitals, and nothing relies on it.
+        // `ddl` makes a key of these.
         unique: _, nulls_distinct: _,
         // These say how PostgreSQL would build it.
         name: _, using: _, concurrently: _, if_not_exists: _, include: _,

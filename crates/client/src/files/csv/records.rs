@@ -1,0 +1,201 @@
+//! Cuts text into records and fields. The libraries for this read on past a stray quote or line break, and so change rows.
+
+use std::io::{self, BufRead};
+
+use crate::files::Dialect;
+
+/// A quote that is never closed must not pull a whole file into memory.
+const LONGEST_RECORD_BYTES: usize = 1 << 24;
+/// Nor must a file with no line breaks.
+const MAX_FIELDS: usize = 1 << 16;
+/// The first of these in a header is the file's delimiter, unless one is given.
+const DELIMITERS: [u8; 4] = *b",\t|;";
+
+#[derive(Default)]
+pub(super) struct Record {
+    /// The fields end to end, with their quoting undone.
+    bytes: Vec<u8>,
+    /// Where each field ends, and whether it was quoted.
+    ends: Vec<(usize, bool)>,
+    pub(super) bad_quotes: Option<&'static str>,
+    pub(super) line: u64,
+}
+
+impl Record {
+    /// Each field, and whether it was quoted.
+    pub(super) fn fields(&self) -> impl Iterator<Item = (&[u8], bool)> {
+        self.ends.iter().scan(0, |start, &(end, is_quoted)| {
+            Some((&self.bytes[std::mem::replace(start, end)..end], is_quoted))
+        })
+    }
+
+    /// The number of its fields.
+    pub(super) fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// Whether its line has nothing but delimiters, or nothing but white space.
+    pub(super) fn is_empty(&self) -> bool {
+        let text = if self.len() == 1 { self.bytes.trim_ascii() } else { &self.bytes };
+        text.is_empty() && self.ends.iter().all(|&(_, is_quoted)| !is_quoted) && self.bad_quotes.is_none()
+    }
+
+    pub(super) fn is_all_quoted(&self) -> bool {
+        self.ends.iter().all(|&(_, is_quoted)| is_quoted)
+    }
+
+    /// Whether its whole line is this text, with no quotes.
+    pub(super) fn is_bare(&self, text: &str) -> bool {
+        self.ends == [(text.len(), false)] && self.bytes == text.as_bytes() && self.bad_quotes.is_none()
+    }
+
+    fn end_field(&mut self, quoting: Quoting) {
+        self.bad_quotes = self.bad_quotes.or(quoting.fault());
+        self.ends.push((self.bytes.len(), quoting == Quoting::Closed));
+    }
+}
+
+pub(super) struct Records<R> {
+    input: R,
+    /// Unknown until the header shows it.
+    delimiter: Option<u8>,
+    has_quoting: bool,
+    has_mixed_line_ends: bool,
+    line: u64,
+    /// How the header's line ends. So must all others, since a stray line break would cut a row in two.
+    line_end: Option<&'static str>,
+    record: Record,
+}
+
+impl<R: BufRead> Records<R> {
+    pub(super) fn new(input: R, dialect: &Dialect) -> Self {
+        let Dialect { delimiter, has_no_quoting, has_mixed_line_ends, .. } = *dialect;
+        let (has_quoting, record) = (!has_no_quoting, Record::default());
+        Self { input, delimiter, has_quoting, has_mixed_line_ends, line: 1, line_end: None, record }
+    }
+
+    /// The first record that is not empty, after so many lines.
+    pub(super) fn header(&mut self, skipped_lines: u64) -> io::Result<Option<&Record>> {
+        while let Some(byte) = self.peek()?.filter(|_| self.line <= skipped_lines) {
+            self.input.consume(1);
+            if let b'\r' | b'\n' = byte {
+                self.end_line(byte)?;
+                self.line_end = None;
+            }
+        }
+        while let Some(record) = self.next()? {
+            // With such a line, a file tells Excel its delimiter.
+            let is_hint = record.bytes == b"sep=" && record.ends == [(4, false); 2];
+            if !record.is_empty() && !is_hint {
+                self.delimiter = Some(self.delimiter());
+                return Ok(Some(&self.record));
+            }
+            self.line_end = None;
+        }
+        Ok(None)
+    }
+
+    pub(super) fn delimiter(&self) -> u8 {
+        self.delimiter.unwrap_or(b',')
+    }
+
+    pub(super) fn next(&mut self) -> io::Result<Option<&Record>> {
+        if self.peek()?.is_none() {
+            return Ok(None);
+        }
+        self.record.bytes.clear();
+        self.record.ends.clear();
+        (self.record.bad_quotes, self.record.line) = (None, self.line);
+        let mut quoting = Quoting::Unknown;
+        while let Some(byte) = self.peek()? {
+            self.input.consume(1);
+            let is_delimiter = self.delimiter.map_or_else(|| DELIMITERS.contains(&byte), |it| it == byte);
+            match byte {
+                _ if is_delimiter && quoting != Quoting::Open => {
+                    self.delimiter = Some(byte);
+                    self.record.end_field(std::mem::replace(&mut quoting, Quoting::Unknown));
+                }
+                b'\r' | b'\n' if quoting != Quoting::Open => {
+                    self.end_line(byte)?;
+                    break;
+                }
+                b'"' if !self.has_quoting => self.record.bytes.push(byte),
+                b'"' if matches!(quoting, Quoting::Unknown | Quoting::Open) => quoting = quoting.after(byte),
+                _ => {
+                    self.line += u64::from(byte == b'\n' || byte == b'\r' && self.peek()? != Some(b'\n'));
+                    self.record.bytes.push(byte);
+                    quoting = quoting.after(byte);
+                }
+            }
+            if self.record.ends.len() > MAX_FIELDS || self.record.bytes.len() > LONGEST_RECORD_BYTES {
+                return Err(io::Error::other(format!("the row on line {} never ends", self.record.line)));
+            }
+        }
+        self.record.end_field(quoting);
+        Ok(Some(&self.record))
+    }
+
+    fn peek(&mut self) -> io::Result<Option<u8>> {
+        Ok(self.input.fill_buf()?.first().copied())
+    }
+
+    /// Reads the rest of the line break that began with `first`.
+    fn end_line(&mut self, first: u8) -> io::Result<()> {
+        let end = match (first, self.peek()?) {
+            (b'\r', Some(b'\n')) => {
+                self.input.consume(1);
+                "a carriage return and a line feed"
+            }
+            (b'\r', _) => "a carriage return",
+            _ => "a line feed",
+        };
+        let (usual, line) = (*self.line_end.get_or_insert(end), self.line);
+        if end != usual && !self.has_mixed_line_ends {
+            let why = format!(
+                "line {line} has {end} outside quotes, but the header ends with {usual}; if that ends a row, \
+                 give --mixed-line-ends"
+            );
+            return Err(io::Error::other(why));
+        }
+        self.line += 1;
+        Ok(())
+    }
+}
+
+/// How the bytes of a field so far are quoted. `COPY` reads on past a stray quote, and so changes the text.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Quoting {
+    Unknown,
+    Unquoted,
+    Open,
+    /// The last quote closes the field, unless another follows.
+    Closed,
+    TextAfterClosing,
+    QuoteInUnquoted,
+}
+
+impl Quoting {
+    fn after(self, byte: u8) -> Quoting {
+        match (self, byte) {
+            (Quoting::Unknown | Quoting::Closed, b'"') => Quoting::Open,
+            (Quoting::Unknown, _) => Quoting::Unquoted,
+            (Quoting::Unquoted, b'"') => Quoting::QuoteInUnquoted,
+            (Quoting::Open, b'"') => Quoting::Closed,
+            (Quoting::Closed, _) => Quoting::TextAfterClosing,
+            (same, _) => same,
+        }
+    }
+
+    /// What is wrong with a field that ends so.
+    fn fault(self) -> Option<&'static str> {
+        match self {
+            Quoting::Open | Quoting::TextAfterClosing => {
+                Some("a field starts with a quote but does not end with one")
+            }
+            Quoting::QuoteInUnquoted => Some(
+                "a field has a quote but does not start with one; if quotes are plain characters, give --no-quoting",
+            ),
+            Quoting::Unknown | Quoting::Unquoted | Quoting::Closed => None,
+        }
+    }
+}
