@@ -29,6 +29,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [blocks](blocks.md): patients padded to whole blocks in one timeline; what gains, what loses, and why there are no tiers. They have since been taken out.
 - [fewer-scans](fewer-scans.md): waits between scans that algebra removes, and those that it does not.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
+- [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
 - [sorting](sorting.md): the cost of the merging network, and why three general queries missed their budget.
@@ -78,8 +79,10 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [format-versions](format-versions.md): a test that reads the source, and a fixture that is run.
 - [audit-restoration](audit-restoration.md): copying lost queries from the other parties, and whose word to take.
 - [postgresql-catalog](postgresql-catalog.md): what clients ask before they ask anything.
+- [parameters](parameters.md): typing `$1` by the planner's rules, in PostgreSQL's order.
 - [kept-and-detached](kept-and-detached.md): snapshots that are kept for a paper, and results that wait as shares.
 - [certified-records](certified-records.md): all three sign before an event counts, and records end each other by name.
+- [review-of-records-and-results](review-of-records-and-results.md): what a second reader broke in them, and what held.
 - [console](console.md): a page with no build step, and a cohort builder whose SQL never sorts.
 
 ## Testing and review
