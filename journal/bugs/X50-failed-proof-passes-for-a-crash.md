@@ -7,6 +7,6 @@ verdict was lost, and the task was tried again. Nothing wrong could be released,
 
 **Fix.** The proof's thread raises the alarm itself.
 
-**Test.** `a_false_proof_raises_the_alarm_though_nobody_waits_for_the_verdict`.
+**Test.** `a_false_proof_does_not_pass_for_a_crash_though_the_attempt_is_dropped`.
 
 **Cost.** None.
