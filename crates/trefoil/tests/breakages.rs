@@ -833,9 +833,10 @@ fn a_proof_fails_and_its_alarm_stands_until_it_is_acknowledged() {
     let (mut site, _) = aged();
     let relays = Relays::around_worker(&mut site, 1);
     assert_batches(&site, NIGHTS);
-    // Gates are on the first lane, after the handshake.
+    // Gates are on the first lane, after the handshake, and go to the previous party.
     relays.watch(|path, mut frame| {
-        if frame.place().is_some_and(|(_, lane, number)| lane == 0 && number >= 2) {
+        let is_to_previous = (path.to.party + 1) % 3 == path.from.party;
+        if is_to_previous && frame.place().is_some_and(|(_, lane, number)| lane == 0 && number >= 2) {
             frame.body.iter_mut().take(1).for_each(|byte| *byte ^= 1);
         }
         path.send(frame);

@@ -31,8 +31,9 @@ impl Coin {
     /// Learns the coin from the previous party.
     pub fn learn(self, lane: &Lane) -> Result<Prg, Error> {
         let Coin([first, second]) = self;
-        let vouched = lane.recv_array(Next)?;
+        // The share comes first: in its place the previous party may have rejected the last coin.
         let third = lane.recv_array(Previous)?;
+        let vouched = lane.recv_array(Next)?;
         if hash_of(&third) != vouched {
             // Out of its place this is malformed, so the honest peer raises the alarm too.
             Peer::BOTH.into_iter().for_each(|peer| _ = lane.send(peer, REJECT));
