@@ -830,20 +830,29 @@ fn acknowledge(site: &Site) -> String {
 
 #[test]
 fn a_proof_fails_and_its_alarm_stands_until_it_is_acknowledged() {
+    assert_alarm_stands(1, "proof");
+}
+
+/// A gate that is altered on its way sets two parties' copies apart, which the next joined round shows before any proof.
+#[test]
+fn a_gate_is_altered_and_its_alarm_stands_until_it_is_acknowledged() {
+    assert_alarm_stands(0, "copies");
+}
+
+/// Gates are on the first lane, after the two messages of the handshake. Proofs are on the second.
+fn assert_alarm_stands(altered_lane: u8, cause: &str) {
     let (mut site, _) = aged();
     let relays = Relays::around_worker(&mut site, 1);
     assert_batches(&site, NIGHTS);
-    // Gates are on the first lane, after the handshake, and go to the previous party.
-    relays.watch(|path, mut frame| {
-        let is_to_previous = (path.to.party + 1) % 3 == path.from.party;
-        if is_to_previous && frame.place().is_some_and(|(_, lane, number)| lane == 0 && number >= 2) {
+    relays.watch(move |path, mut frame| {
+        if frame.place().is_some_and(|(_, lane, number)| lane == altered_lane && number >= 2) {
             frame.body.iter_mut().take(1).for_each(|byte| *byte ^= 1);
         }
         path.send(frame);
     });
     site.write("sum.sql", "SELECT SUM(person) FROM visits WHERE person > 1");
     let (code, printed) = site.run("query --profile ada --file sum.sql");
-    assert!(code == 4 && printed.contains("proof"), "exit {code}: {printed}");
+    assert!(code == 4 && printed.contains(cause), "exit {code}: {printed}");
     relays.watch(Path::send);
 
     // Only the stores are left to tell of it.
@@ -851,9 +860,9 @@ fn a_proof_fails_and_its_alarm_stands_until_it_is_acknowledged() {
     for script in ["true", "rm -r catalog-?"] {
         offline(&mut site, script);
         assert_batches(&site, NIGHTS);
-        await_status(&site, Some(4), "proof");
+        await_status(&site, Some(4), cause);
     }
-    assert!(acknowledge(&site).contains("proof"));
+    assert!(acknowledge(&site).contains(cause));
     offline(&mut site, "true");
     assert_recovered(&site, NIGHTS + 1);
 }
