@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::query::Refusal;
 use trefoil_protocol::retention::{RetentionRequest, Standing, Ticket};
+use trefoil_sandbox::permit::Permit;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, encode};
 
@@ -181,7 +182,7 @@ impl Queries {
         if slot.lineages.is_empty() || slot.until_s <= now_s() {
             return refused("its ticket is too old".into());
         }
-        let permit = basis.permit(&self.policy_in_force(), &question.researcher, &question.request.sql)?;
+        let permit = Permit::of(basis, &self.policy_in_force(), &question.researcher, &question.request.sql)?;
         self.ledger.records().await_caught_up().await?;
         self.check_not_withdrawn(permit.study.as_ref())?;
         self.ledger.pin_newest().await?;
