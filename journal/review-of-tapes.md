@@ -21,3 +21,6 @@ The arithmetic kernels were not read.
 **Tests that changed.** `alarms.rs` tested the alarm of a proof's own thread, which is gone. Its successor checks that a false proof is reported though the verdict
 cannot be sent, and the worker still raises the alarm for an attempt that was dropped. The slow mover's test has fewer cases because the proof has fewer challenges, and covers both.
 No other test of cheating lost a case.
+The test of a failed proof on nodes now alters only what goes to the previous party. Those are the gates, which is what it altered before there were shown shares.
+
+**Sweeps.** Each tile takes its own lines of its gate's stream. No instruction passes a shown share, a receipt or a step of a proof, and messages keep their order.
