@@ -49,29 +49,19 @@ impl Masker {
         Shared::new([&self.keys.first, &self.keys.second].map(|key| key.masks.plane(stream, len)))
     }
 
-    /// The lines of a gate's `z` from number `first` on. Each two `factors` are a product, and have both shares and
-    /// whether to complement them. Their line number `skipped` belongs to the first of `z`.
+    /// Up to a page of a gate's `z`, from line `first` on, given each product's a, b, c and d and its complements.
     pub fn write(
         &mut self,
         number: &GateNumber,
         first: usize,
         z: &mut [Line],
-        factors: &[([&[Line]; 2], bool)],
-        skipped: usize,
+        products: &[([&[Line]; 4], [bool; 2])],
     ) {
-        // A page at a time, so that the masks and the sum stay in the fastest cache.
-        for (z, at) in z.chunks_mut(PAGE_LINES).zip((0..).step_by(PAGE_LINES)) {
-            self.keys.first.masks.fill(number.0, (first + at) as u64, z);
-            self.keys.second.masks.fill(number.0, (first + at) as u64, &mut self.mask[..z.len()]);
-            add_to(self.isa, z, &self.mask[..]);
-            for &[([a, c], flips_x), ([b, d], flips_y)] in factors.as_chunks().0 {
-                add_product_share(
-                    self.isa,
-                    z,
-                    [a, b, c, d].map(|lines| &lines[skipped + at..]),
-                    [flips_x, flips_y],
-                );
-            }
+        self.keys.first.masks.fill(number.0, first as u64, z);
+        self.keys.second.masks.fill(number.0, first as u64, &mut self.mask[..z.len()]);
+        add_to(self.isa, z, &self.mask[..]);
+        for &(operands, flips) in products {
+            add_product_share(self.isa, z, operands.map(|lines| &lines[first..]), flips);
         }
     }
 }

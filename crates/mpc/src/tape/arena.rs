@@ -1,6 +1,5 @@
 //! The memory of one attempt. Most values lie in a few large *slabs*. Those that come from outside or go there, as inputs,
-//! messages and outputs do, are planes of their own, so that they are never copied. So are the results of
-//! sweeps, which are written past the cache.
+//! messages and outputs do, are planes of their own, so that they are never copied.
 
 use std::sync::Arc;
 
@@ -50,8 +49,6 @@ pub(crate) struct Arena {
     /// Each grows as it is first written, so that lines are cleared just before their use, in the cache.
     slabs: Vec<Vec<Line>>,
     planes: Vec<Option<Plane>>,
-    /// Where sweeps keep their tiles.
-    pub(super) tiles: Vec<Vec<Line>>,
 }
 
 /// Where one share is to be written.
@@ -71,12 +68,7 @@ pub(crate) struct Reader<'a> {
 
 impl Arena {
     pub(super) fn new(layout: Arc<Layout>) -> Arena {
-        Arena {
-            slabs: vec![Vec::new(); layout.slab_lines.len()],
-            planes: vec![None; layout.planes],
-            tiles: Vec::new(),
-            layout,
-        }
+        Arena { slabs: vec![Vec::new(); layout.slab_lines.len()], planes: vec![None; layout.planes], layout }
     }
 
     pub fn reader(&self) -> Reader<'_> {

@@ -1,6 +1,7 @@
 //! Follows a tape's instructions.
 
 use smallvec::SmallVec;
+use trefoil_bits::kernels::PAGE_LINES;
 use trefoil_bits::{Bits, Line, New, Plane, Room};
 
 use super::arena::{Arena, Target};
@@ -68,7 +69,6 @@ impl Tape {
             Instruction::Gate { to, from } => {
                 gate(arena, &mut protocol.masker, to, &self.operands[from.range()])
             }
-            Instruction::Sweep(ref sweep) => sweep.run(arena, &mut protocol.masker),
             Instruction::Random { to } => arena.put_both(to, protocol.masker.random(arena.home(to).len)),
             Instruction::Show(masked) => protocol.flights.show(arena.reader().share(masked, 0))?,
             Instruction::Learn { to, from } => {
@@ -102,17 +102,23 @@ impl Tape {
     }
 }
 
-/// Makes this party's share of a gate.
+/// Makes this party's share of a gate, a page at a time, so that the masks and the sum stay in the fastest cache.
 fn gate(arena: &mut Arena, masker: &mut Masker, to: Value, factors: &[Operand]) {
     let number = masker.next_number();
     arena.write(to, 0, |target, reader| {
-        let factors: SmallVec<[_; 8]> =
-            factors.iter().map(|&(value, flips)| (reader.lines(value), flips)).collect();
-        let mut write = |first, z: &mut [Line]| masker.write(&number, first, z, &factors, first);
+        let product = |&[(x, flips_x), (y, flips_y)]: &[Operand; 2]| {
+            let ([a, c], [b, d]) = (reader.lines(x), reader.lines(y));
+            ([a, b, c, d], [flips_x, flips_y])
+        };
+        let products: SmallVec<[_; 4]> = factors.as_chunks().0.iter().map(product).collect();
+        let mut write_page = |first, z: &mut [Line]| masker.write(&number, first, z, &products);
         match target {
-            Target::New(New(len)) => return Some(Plane::from_pages(len, write)),
+            Target::New(New(len)) => return Some(Plane::from_pages(len, write_page)),
             Target::Room(Room { lines, len }) => {
-                write(0, lines);
+                (0..)
+                    .step_by(PAGE_LINES)
+                    .zip(lines.chunks_mut(PAGE_LINES))
+                    .for_each(|(at, z)| write_page(at, z));
                 Line::clear_from(lines, len);
             }
         }
