@@ -54,7 +54,7 @@ pub enum Sink {
 }
 
 /// Who waits for a job.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Class {
     /// A researcher, by name.
     Query(String),

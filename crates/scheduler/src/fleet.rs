@@ -308,6 +308,10 @@ impl Fleet {
         );
     }
 
+    pub fn cores(&self) -> u64 {
+        self.cores
+    }
+
     pub fn memory_bytes(&self) -> u64 {
         self.memory_bytes
     }

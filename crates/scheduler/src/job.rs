@@ -22,6 +22,8 @@ const LATE_SLACK: Duration = Duration::from_millis(250);
 const LATE_ALONE: Duration = Duration::from_secs(5);
 /// A task is tried again when it is late, and a third time if that attempt takes this many times as long again.
 const VERY_LATE_FACTOR: u32 = 3;
+/// One that is so many times as late is taken to be stuck, and is tried again whatever that costs others.
+const STUCK_FACTOR: u32 = 8;
 /// A task that keeps failing waits this long before its third try, and twice as long before each further one. Later,
 /// each wait is about a third of all before it. So the tries that a party allows a query last a quarter of an hour.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -186,6 +188,8 @@ pub struct Job {
     pub last_led: Time,
     /// How fast its own clock goes. Its tasks take as long as other jobs leave them, and that does not make them late.
     pub pace: f64,
+    /// Whether there is room for a second attempt at a task whose first may yet succeed.
+    pub may_double: bool,
     /// `None` until it is admitted.
     pub storage: Option<Storage>,
     /// Whether a task that was ready could not be placed, when that was last tried.
@@ -277,6 +281,16 @@ impl Job {
 
     pub fn has_begun(&self) -> bool {
         self.storage.is_some() || !self.attempts.is_empty()
+    }
+
+    /// Whether it keeps workers busy, and does not just wait for a store or between failures.
+    pub fn has_work_in_hand(&self) -> bool {
+        !self.is_starving()
+            && self.attempts.values().any(|it| it.health == Health::Healthy && !it.is_settled())
+    }
+
+    pub fn is_untried(&self, task: TaskIndex) -> bool {
+        self.tasks[task].tries == 0
     }
 
     /// Tells the fleet where an earlier scheduler has run the job's chunks.
@@ -546,7 +560,7 @@ impl Job {
     /// Most suspicions on an overloaded machine are false. So a merge waits to be sure, and a query stops hedging
     /// before that could use up a task's tries.
     fn heeds_suspicion(&self) -> bool {
-        !self.is_background() && self.max_tries < HEDGING_TRIES
+        self.may_double && !self.is_background() && self.max_tries < HEDGING_TRIES
     }
 
     fn is_late(&self, attempt: &Attempt, stage: usize, fleet: &Fleet) -> bool {
@@ -569,7 +583,8 @@ impl Job {
             // If three are late, the cause is not their workers.
             _ => return false,
         };
-        self.clock.own - since.own > limit && fleet.has_choice()
+        self.clock.own - since.own > limit * if self.may_double { 1 } else { STUCK_FACTOR }
+            && fleet.has_choice()
     }
 
     /// Works back from the job's outputs to the tasks that lack an attempt, and the attempts worth keeping.

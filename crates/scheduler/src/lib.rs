@@ -6,13 +6,15 @@
 //!
 //! There is no code for recovery as such. After any news, [`job`] works out afresh which tasks lack a healthy
 //! attempt and which attempts are of no more use, and [`fleet`] finds room for the former.
-//! [`priority`] says which job comes first, and [`admission`] whether one may begin.
+//! [`priority`] and [`shares`] say which job comes first, and [`admission`] and [`overload`] whether one may begin.
 
 mod admission;
 mod fleet;
 mod job;
 mod links;
+mod overload;
 mod priority;
+mod shares;
 #[cfg(test)]
 mod simulation;
 
@@ -29,7 +31,9 @@ use self::admission::Storage;
 use self::fleet::{Fleet, Need};
 use self::job::Job;
 use self::links::Links;
+use self::overload::{Crowd, DoublingBudget};
 use self::priority::RecentQueries;
+use self::shares::Shares;
 
 /// The party whose coordinator runs the scheduler.
 pub const SCHEDULING_PARTY: Party = 0;
@@ -55,6 +59,8 @@ pub struct Scheduler {
     links: Links,
     jobs: BTreeMap<JobId, Job>,
     recent: RecentQueries,
+    shares: Shares,
+    doubling: DoublingBudget,
     /// As the parties were last told.
     priorities: Vec<Priority>,
     /// When it admitted its first job, and how many it has admitted.
@@ -73,6 +79,8 @@ impl Scheduler {
             links: Links::default(),
             jobs: BTreeMap::new(),
             recent: RecentQueries::default(),
+            shares: Shares::default(),
+            doubling: DoublingBudget::default(),
             priorities: Vec::new(),
             admissions: None,
             next_serial: first_serial,
@@ -164,7 +172,8 @@ impl Scheduler {
         if self.is_ready() {
             self.fleet.begin_pass(now);
             self.welcome_new_jobs(now);
-            let order = priority::order(&mut self.jobs, &mut self.recent, &self.fleet, now);
+            let mut order = priority::order(&mut self.jobs, &mut self.recent, &self.fleet, now);
+            self.shares.even_out(&mut order, &self.jobs, &self.fleet, now);
             let missing = self.review(now);
             self.place_in_order(&order, missing, now);
             self.prioritise(&order, now);
@@ -187,18 +196,21 @@ impl Scheduler {
     /// Judges the attempts, and charges them to their workers. Returns the tasks that lack one.
     fn review(&mut self, now: Time) -> BTreeMap<JobId, Vec<TaskIndex>> {
         let mut missing = BTreeMap::new();
-        for (&id, job) in &mut self.jobs {
-            let mut dropped = Vec::new();
-            if job.is_to_be_reviewed(now) {
-                let review = job.review(&mut self.fleet, now);
-                self.commands.extend(review.winners.map(|winners| SchedulerCommand::Finish(id, winners)));
-                missing.insert(id, review.missing);
-                dropped = review.dropped;
-            }
-            dropped.extend(job.charge(id, &mut self.fleet));
-            self.commands.extend(dropped.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
+        for id in Vec::from_iter(self.jobs.iter().filter(|(_, job)| job.has_begun()).map(|(&id, _)| id)) {
+            missing.extend(self.review_job(id, now).map(|tasks| (id, tasks)));
+            let evicted = self.jobs.get_mut(&id).expect("it was just listed").charge(id, &mut self.fleet);
+            self.commands.extend(evicted.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
         }
         missing
+    }
+
+    fn review_job(&mut self, id: JobId, now: Time) -> Option<Vec<TaskIndex>> {
+        let job = self.jobs.get_mut(&id).filter(|job| job.is_to_be_reviewed(now))?;
+        job.may_double = self.doubling.has_room();
+        let review = job.review(&mut self.fleet, now);
+        self.commands.extend(review.winners.map(|winners| SchedulerCommand::Finish(id, winners)));
+        self.commands.extend(review.dropped.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
+        Some(review.missing)
     }
 
     fn place_in_order(&mut self, order: &[JobId], mut missing: BTreeMap<JobId, Vec<TaskIndex>>, now: Time) {
@@ -209,10 +221,14 @@ impl Scheduler {
                 waiting[usize::from(self.jobs[&id].is_long())] = true;
             }
         }
-        let mut reserved_bytes = 0;
+        let (mut reserved_bytes, mut crowd, mut is_crowded) = (0, Crowd::default(), false);
         for &id in order {
             // It keeps no later job waiting, since it waits for nothing that a small plan could take from it.
             if !self.has_room_for_plan(id) {
+                continue;
+            }
+            if !self.jobs[&id].has_begun() && crowd.is_full(&self.fleet) {
+                is_crowded = true;
                 continue;
             }
             let is_long = self.jobs[&id].is_long();
@@ -223,12 +239,14 @@ impl Scheduler {
                 continue;
             }
             let reserved_share = reserved_bytes as f64 / self.fleet.memory_bytes().max(1) as f64;
-            if let Some(tasks) = missing.remove(&id) {
+            if let Some(tasks) = missing.remove(&id).or_else(|| self.review_job(id, now)) {
                 self.place(id, tasks, reserved_share, now);
             }
+            crowd.add(&self.jobs[&id], &self.fleet);
             *waiting |= self.jobs[&id].lacks_room;
             reserved_bytes += if is_long { self.jobs[&id].upcoming_bytes } else { 0 };
         }
+        self.doubling.is_crowded = is_crowded;
     }
 
     fn has_room_for_plan(&self, id: JobId) -> bool {
@@ -310,6 +328,7 @@ impl Scheduler {
             let cached = checkpoint && is_read && need.claim.output_bytes < cache_room_bytes;
             cache_room_bytes -= if cached { need.claim.output_bytes } else { 0 };
             let placement = Placement { name, workers, inputs, checkpoint, cached };
+            self.doubling.note_attempt(summary.stage_of(task).cost.work, job.is_untried(task), &self.fleet);
             job.add(placement.clone(), ahead);
             self.commands.push(SchedulerCommand::Place(id, placement));
         }

@@ -51,6 +51,19 @@ fn a_catalog_in_memory_is_noticed() {
 }
 
 #[tokio::test]
+async fn a_holder_that_gets_slower_and_slower_is_not_deposed_until_it_stops() {
+    let (folder, usual) = (TempDir::new().unwrap(), Duration::from_secs(2));
+    let catalog = open(folder.path()).await;
+    Term::win(catalog.clone(), "a", usual).await;
+    let mut standby = std::pin::pin!(Term::win(catalog.clone(), "b", usual));
+    for halves in 1..=4 {
+        assert!(timeout(usual / 2 * halves.into(), &mut standby).await.is_err(), "deposed at {halves}");
+        catalog.swap(&[], &[("election/pulse", Some(&[halves]))]).await.unwrap();
+    }
+    timeout(PATIENCE, standby).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_file_that_is_replaced_or_deleted_is_noticed() {
     let root = TempDir::new().unwrap();
     let folder = root.path().join("catalog");

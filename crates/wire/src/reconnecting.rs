@@ -8,11 +8,12 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::activity::Activity;
-use crate::{Channel, Endpoint, Party, Sender, Service, WireError};
+use crate::{Channel, Endpoint, Party, Peak, Sender, Service, WireError};
 
 /// How often a coordinator speaks on a tether when it has nothing to say.
 pub const COORDINATOR_HEARTBEAT: Duration = Duration::from_millis(100);
-/// After this long without a byte, a standby may have taken over.
+/// After this long without a byte, a standby may have taken over. A coordinator that has lately been slow gets twice its
+/// longest pause, up to [`SILENCE_WITHIN_MESSAGE`].
 const SILENCE: Duration = Duration::from_millis(600);
 /// The same within a message. A new connection would begin it again, and a slow link delivers it in bursts.
 const SILENCE_WITHIN_MESSAGE: Duration = Duration::from_secs(4);
@@ -39,6 +40,8 @@ pub struct ReconnectingClient {
     replaced: Option<Channel>,
     /// When [`ReconnectingClient::next_within`] began to wait for the next message.
     waiting_since: Option<Instant>,
+    /// Of the waits for a message.
+    pauses: Peak,
 }
 
 impl ReconnectingClient {
@@ -51,6 +54,7 @@ impl ReconnectingClient {
             current: None,
             replaced: None,
             waiting_since: None,
+            pauses: Peak::default(),
         }
     }
 
@@ -74,6 +78,8 @@ impl ReconnectingClient {
                 }
             }
         };
+        let began = Instant::now();
+        let silence = (2 * self.pauses.at(began.into_std())).clamp(SILENCE, SILENCE_WITHIN_MESSAGE);
         let channel = match &mut self.current {
             None => dial_after(Duration::ZERO).await?,
             Some(current) => tokio::select! {
@@ -81,12 +87,13 @@ impl ReconnectingClient {
                 message = current.receiver.recv() => match message {
                     Ok(message) => {
                         self.replaced = None;
+                        self.pauses.note(began.elapsed().min(SILENCE_WITHIN_MESSAGE), Instant::now().into_std());
                         return Ok(ConnectionEvent::Message(message));
                     }
                     Err(error) if error.is_transient() => dial_after(REDIAL).await?,
                     Err(error) => return Err(error),
                 },
-                channel = while_silent(&current.sender.activity, || dial_after(Duration::ZERO)) => channel?,
+                channel = while_silent(&current.sender.activity, silence, || dial_after(Duration::ZERO)) => channel?,
             },
         };
         let sender = channel.sender.clone();
@@ -132,11 +139,11 @@ impl ReconnectingClient {
 }
 
 /// Runs `dial` whenever a connection has fallen silent, and gives that up if a byte comes first.
-async fn while_silent<F: Future>(activity: &Activity, dial: impl Fn() -> F) -> F::Output {
+async fn while_silent<F: Future>(activity: &Activity, silence: Duration, dial: impl Fn() -> F) -> F::Output {
     let began = Instant::now();
     loop {
         let heard = activity.heard();
-        let limit = if activity.is_within_message() { SILENCE_WITHIN_MESSAGE } else { SILENCE };
+        let limit = if activity.is_within_message() { SILENCE_WITHIN_MESSAGE } else { silence };
         // No longer, since the message may end meanwhile.
         sleep(SILENCE.min((heard.max(began) + limit).duration_since(Instant::now()))).await;
         if activity.heard() > heard || heard.max(began).elapsed() < limit {
@@ -147,10 +154,12 @@ async fn while_silent<F: Future>(activity: &Activity, dial: impl Fn() -> F) -> F
                 sleep(REDIAL).await;
             }
         };
+        // A coordinator that wakes up may answer the dial before it has sent its heartbeats.
+        let dial = async { (dial().await, sleep(COORDINATOR_HEARTBEAT).await).0 };
         tokio::select! {
             biased;
             () = spoken => {}
-            dialled = dial() => return dialled,
+            dialled = dial => return dialled,
         }
     }
 }

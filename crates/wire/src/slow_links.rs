@@ -166,3 +166,19 @@ async fn all_of_a_clients_connections_share_one_bound_on_what_waits_for_it() {
         .collect::<Vec<_>>();
     assert!(turns.iter().map(Option::is_some).eq([true, true, false, true]));
 }
+
+#[tokio::test]
+async fn a_coordinator_that_gets_slower_and_slower_is_not_dialled_again() {
+    let (world, _) = far_coordinator(|channel| async move {
+        for pause_ms in [0, 400, 550, 750, 1000, 1400, 1900] {
+            sleep(Duration::from_millis(pause_ms)).await;
+            channel.sender.post(&());
+        }
+    })
+    .await;
+    let mut client = ReconnectingClient::new(&world.node(0, Role::Worker), 0, Service::Work);
+    assert!(matches!(client.next::<()>().await, Ok(ConnectionEvent::Connected(_))));
+    for _ in 0..7 {
+        assert!(matches!(client.next().await, Ok(ConnectionEvent::Message(()))));
+    }
+}

@@ -17,7 +17,7 @@ use trefoil_node::probe_port;
 use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
 use trefoil_protocol::work::AttemptState::Going;
 use trefoil_protocol::work::WorkerEvent;
-use trefoil_wire::{PARTIES, Party, vital};
+use trefoil_wire::{PARTIES, Party, Peak, vital};
 
 use crate::Worker;
 
@@ -67,13 +67,15 @@ impl Link {
 pub struct Links {
     party: Party,
     links: Mutex<BTreeMap<Target, Link>>,
+    /// How late the thread of the probes wakes up. A probe seems that much slower, through no fault of its link.
+    own_lag: Mutex<Peak>,
 }
 
 impl Links {
     /// `store` is the address of the party's store, if that is a server.
     pub fn new(party: Party, store: Option<String>) -> Self {
         let links = store.map(|address| (Target::Store, Link::new(address)));
-        Self { party, links: Mutex::new(links.into_iter().collect()) }
+        Self { party, links: Mutex::new(links.into_iter().collect()), own_lag: Mutex::default() }
     }
 
     /// Takes the list of all other workers.
@@ -112,6 +114,7 @@ impl Links {
     /// to which some link is in doubt. So an idle worker sends four probes a second.
     fn review(&self, in_use: &BTreeSet<Target>, now: Instant) -> Vec<(Target, String)> {
         let mut links = self.links.lock();
+        let slack = SLOW_SLACK + 3 * self.own_lag.lock().at(now);
         let (mut best, mut in_doubt) = ([Duration::MAX; PARTIES], [false; PARTIES]);
         for (target, link) in links.iter() {
             // A link inside the party should be no slower than any other.
@@ -121,7 +124,7 @@ impl Links {
         }
         for (target, link) in links.iter_mut() {
             let party = self.party_of(target);
-            let limit = best[party].saturating_mul(2).saturating_add(SLOW_SLACK);
+            let limit = best[party].saturating_mul(2).saturating_add(slack);
             link.judge(limit, now);
             in_doubt[party] |= link.meter.is_awaited() || link.meter.has_exceeded(limit);
         }
@@ -170,7 +173,9 @@ impl Worker {
     async fn watch_links(&self) {
         let (mut probes, mut known) = (JoinSet::new(), Vec::new());
         loop {
-            tokio::time::sleep(PROBE_PERIOD).await;
+            let due = Instant::now() + PROBE_PERIOD;
+            tokio::time::sleep_until(due.into()).await;
+            self.links.own_lag.lock().note(due.elapsed().min(2 * PROBE_PERIOD), Instant::now());
             while let Some(Ok((target, delay))) = probes.try_join_next() {
                 self.links.record(target, delay);
             }
@@ -260,6 +265,14 @@ mod tests {
         let mut bench = Bench::new();
         let probes = bench.run(60, |to| Some(if let Target::Worker(2, _) = to { 300 } else { 1 }));
         assert_eq!((probes, bench.found()), (4 * 60, vec![]));
+    }
+
+    #[test]
+    fn a_worker_that_is_short_of_processors_does_not_blame_its_links() {
+        let mut bench = Bench::new();
+        bench.0.own_lag.lock().note(Duration::from_millis(200), bench.1);
+        bench.run(6, |to| Some(if to == target(1, 2) { 200 } else { 10 }));
+        assert_eq!(bench.found(), []);
     }
 
     #[test]

@@ -15,6 +15,7 @@ use trefoil_protocol::work::{Assignment, AttemptState, Settlement, Source};
 use trefoil_store::Digest;
 
 use super::Prepared;
+use super::availability::{Availability, Patience};
 use super::stagnation::{Stagnation, Stake};
 
 /// The most attempts at one task. A cheat can pose as a crash, so each party counts for itself.
@@ -71,7 +72,7 @@ pub struct Job {
     pub last_fault: Option<String>,
     /// By all attempts.
     pub sent_bytes: u64,
-    /// How much longer it waits for parties that are there, and may still be planning it. None once it has begun.
+    /// How much longer it waits for parties that are there, and may still be planning it. A new coordinator has to.
     planning_skew: Duration,
     last_watched: Instant,
     tries: Vec<u8>,
@@ -126,14 +127,14 @@ impl Job {
         self.view.is_closed() && (!self.is_background() || now - self.last_watched > LINGER)
     }
 
-    /// A detached query's time begins only when the `last_outage` has ended.
-    pub fn has_waited_too_long(&self, now: Instant, last_outage: Instant) -> bool {
-        let skew = if last_outage < now { self.planning_skew } else { Duration::ZERO };
-        let timeout = TIMEOUT[usize::from(self.is_background())] + skew;
-        let start = |since: Instant| {
-            if self.is_detached { last_outage.clamp(since, since + MAX_OUTAGE) } else { since }
+    /// Whether it has waited too long for all three parties to be ready for it.
+    pub fn has_waited_too_long(&self, now: Instant, availability: &Availability) -> bool {
+        let patience = Patience {
+            timeout: TIMEOUT[usize::from(self.is_background())],
+            planning_skew: self.planning_skew,
+            is_detached: self.is_detached,
         };
-        self.stalled_since.is_some_and(|since| now - start(since) > timeout)
+        self.stalled_since.is_some_and(|since| now > availability.deadline(since, patience, now))
             && self.view.borrow().ended.is_none()
             && !self.outlasts_outage(now)
     }
@@ -193,9 +194,6 @@ impl Job {
 
     pub fn set_active(&mut self, is_active: bool, now: Instant) {
         self.stalled_since = (!is_active).then(|| self.stalled_since.unwrap_or(now));
-        if is_active {
-            self.planning_skew = Duration::ZERO;
-        }
         self.note(|view| view.is_stalled = !is_active);
     }
 

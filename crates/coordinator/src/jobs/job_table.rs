@@ -23,11 +23,14 @@ use trefoil_worker::checkpoint::Record;
 use super::Prepared;
 use super::accounts::Accounts;
 use super::alarms::Alarms;
+use super::availability::Availability;
 use super::job::{Job, LINGER, View};
 use super::suspicion::Suspicion;
 
 /// A worker that has been silent this long is dropped, and so are its attempts, which hold memory at the other parties.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+/// Or so many times as long as it takes to suspect one, which grows while machines are overloaded.
+const GIVE_UP_SUSPICIONS: u32 = 6;
 /// A longer gap between two ticks means that this process stood still, and silence proves nothing.
 const OWN_STALL: Duration = Duration::from_millis(60);
 const SCHEDULER_SILENCE: Duration = Duration::from_secs(1);
@@ -102,8 +105,7 @@ pub struct JobTable {
     lost_workers: VecDeque<(SocketAddr, Instant)>,
     /// Whether the coordinator, or every worker, gets no answer from the store.
     pub(super) lacks_store: bool,
-    /// When no job could run, or a store was down, for the last time.
-    last_outage: Instant,
+    availability: Availability,
 }
 
 /// Jobs.
@@ -133,7 +135,7 @@ impl JobTable {
             neighbours: Vec::new(),
             lost_workers: VecDeque::new(),
             lacks_store: false,
-            last_outage: last_tick,
+            availability: Availability::new(last_tick),
         }
     }
 
@@ -354,9 +356,9 @@ impl JobTable {
         let abandoned = self.jobs.iter_mut().filter_map(|(&id, job)| job.is_abandoned(now).then_some(id));
         abandoned.collect::<Vec<_>>().into_iter().for_each(|id| self.close(id, None));
         if self.last_ready.is_none() || self.lacks_store {
-            self.last_outage = now;
+            self.availability.note_outage(now);
         }
-        let is_overdue = |job: &Job| job.has_waited_too_long(now, self.last_outage);
+        let is_overdue = |job: &Job| job.has_waited_too_long(now, &self.availability);
         let stalled = self.jobs.iter().filter_map(|(&id, job)| is_overdue(job).then_some(id));
         for id in stalled.collect::<Vec<_>>() {
             let why = match (self.workers.is_empty(), self.last_ready) {
@@ -404,7 +406,7 @@ impl JobTable {
                     self.report(Report::Echo(sent_at));
                     self.mark_active(active);
                 }
-                SchedulerCommand::StoreIsDown => self.last_outage = Instant::now(),
+                SchedulerCommand::StoreIsDown => self.availability.note_outage(Instant::now()),
                 SchedulerCommand::Prioritise(priorities) => self.prioritise(priorities),
                 SchedulerCommand::Place(id, placement) => self.place(id, placement),
                 SchedulerCommand::Drop(id, name) => self.drop_attempt(id, name),
@@ -440,7 +442,15 @@ impl JobTable {
         self.last_ready = active.is_some().then_some(now);
         let active: HashSet<_> = active.into_iter().flatten().collect();
         for (id, job) in &mut self.jobs {
-            job.set_active(active.contains(id) && !job.is_starving, now);
+            let is_active = active.contains(id) && !job.is_starving;
+            if is_active
+                && job.stalled_since.is_some()
+                && !job.is_background()
+                && job.plan.spec.class != Class::SELF_TEST
+            {
+                self.availability.note_opening(now);
+            }
+            job.set_active(is_active, now);
         }
     }
 
@@ -665,7 +675,7 @@ impl JobTable {
         for session in self.workers.values_mut() {
             // A result may be long on its way, and the heartbeats wait behind it.
             session.last_heard = session.last_heard.max(session.sender.last_heard().min(now));
-            if now - session.last_heard > GIVE_UP_AFTER {
+            if now - session.last_heard > GIVE_UP_AFTER.max(GIVE_UP_SUSPICIONS * timeout) {
                 session.sender.close();
             } else if now - session.last_heard > timeout && !session.member.suspected {
                 tracing::warn!(worker = %session.member.id.socket, "a worker is suspected");

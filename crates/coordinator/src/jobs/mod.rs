@@ -6,6 +6,7 @@
 
 mod accounts;
 pub mod alarms;
+mod availability;
 mod job;
 pub(crate) mod job_table;
 mod membership;

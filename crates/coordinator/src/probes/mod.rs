@@ -22,7 +22,7 @@ use trefoil_protocol::schedule::WorkerId;
 use trefoil_protocol::status::{Dependency, Probe, Probes, Standby};
 use trefoil_store::catalog::{Catalog, Term};
 use trefoil_store::{Scratch, StoreError, encode};
-use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Peer, Role, Service, rpc};
+use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Peak, Peer, Role, Service, rpc};
 
 pub use self::takeover::Challenger;
 use self::takeover::{Reach, Report};
@@ -40,6 +40,8 @@ const RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_COORDINATORS: usize = 8;
 const MAX_NAME_CHARS: usize = 64;
 const MAX_WORKERS: usize = 4096;
+/// A probe waits about so many times for a thread of this process.
+const WAKEUPS_PER_PROBE: u32 = 4;
 const NO_ANSWER: &str = "no answer in time";
 
 #[derive(Serialize, Deserialize)]
@@ -126,6 +128,8 @@ struct State {
     parties: [Contact; PARTIES],
     store: Gauge,
     catalog: Gauge,
+    /// How late this process wakes up.
+    own_lag: Peak,
     /// Set once this coordinator is in charge.
     term: Option<Arc<Term>>,
     took_charge: Option<Instant>,
@@ -179,7 +183,10 @@ impl Prober {
             let ended: Option<Result<Duration, String>> = tokio::select! {
                 biased;
                 Some(ended) = asked.next() => Some(ended),
-                _ = ticks.tick() => None,
+                due = ticks.tick() => {
+                    self.state.lock().own_lag.note(due.elapsed().min(PROBE_PERIOD), Instant::now());
+                    None
+                }
             };
             let (mut state, now) = (self.state.lock(), Instant::now());
             let gauge = gauge(&mut state);
@@ -296,9 +303,12 @@ impl Prober {
 
     fn reach(&self) -> Reach {
         let (state, now) = (self.state.lock(), Instant::now());
-        let link = |contact: &Contact| contact.gauge.delay(now).filter(|_| !contact.is_one_way(now));
-        let catalog = if self.is_catalog_remote { state.catalog.delay(now) } else { Some(Duration::ZERO) };
-        Reach { parties: state.parties.each_ref().map(link), store: state.store.delay(now), catalog }
+        // The one in charge is not to be deposed for being busy: its successor would be as busy.
+        let excused = WAKEUPS_PER_PROBE * state.own_lag.at(now) * u32::from(state.took_charge.is_some());
+        let delay = |gauge: &Gauge| gauge.delay(now).map(|delay| delay.saturating_sub(excused));
+        let link = |contact: &Contact| delay(&contact.gauge).filter(|_| !contact.is_one_way(now));
+        let catalog = if self.is_catalog_remote { delay(&state.catalog) } else { Some(Duration::ZERO) };
+        Reach { parties: state.parties.each_ref().map(link), store: delay(&state.store), catalog }
     }
 
     /// A standby's probe of the workers that the coordinator in charge has lost. A handshake shows that one runs.

@@ -11,11 +11,13 @@ mod turns;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::{SetOnce, watch};
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_node::Retention;
 use trefoil_node::monitor::metrics::{EVENTS, count};
@@ -51,6 +53,8 @@ const MAX_STALLED_LINGER: Duration = Duration::from_secs(60);
 const PIN_AFTER_END: Duration = Duration::from_secs(5);
 /// Time for the largest result to reach a client from all three parties at 1 Mbit/s.
 const MAX_STAY_AFTER_END: Duration = Duration::from_secs(3600);
+/// Hundreds of queries may wait, and should cost little meanwhile.
+const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(750);
 const MAX_CONFIRMATION_BYTES: usize = 16 << 10;
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -87,7 +91,9 @@ struct Query {
     trail: Mutex<Option<Arc<Trail>>>,
     offer: watch::Sender<Option<Offer>>,
     confirmation: watch::Sender<Option<Confirmation>>,
-    started: OnceCell<Result<Started, Refusal>>,
+    /// The task that plans and admits it. All its connections hold that, so one that is replaced loses no work.
+    starting: Mutex<Weak<AbortOnDropHandle<()>>>,
+    started: SetOnce<Result<Started, Refusal>>,
 }
 
 struct Started {
@@ -148,7 +154,7 @@ impl Queries {
     }
 
     /// Serves one query to one client.
-    pub async fn serve(&self, mut channel: Channel) {
+    pub async fn serve(self: &Arc<Self>, mut channel: Channel) {
         let Role::Researcher(researcher) = channel.peer.role.clone() else { return };
         let Ok(Ask::Submit(request, signature, basis, proof)) =
             channel.receiver.recv_within(SUBMIT_TIMEOUT).await
@@ -172,9 +178,12 @@ impl Queries {
                 return channel.sender.post(&Reply::Refused(failure.into()));
             }
         };
+        let (_starting, attached) = (self.keep_starting(&query), Instant::now());
         let heartbeat = async {
             loop {
-                tokio::time::sleep(COORDINATOR_HEARTBEAT).await;
+                // It slows down gradually, and the client's patience grows with it.
+                tokio::time::sleep((attached.elapsed() / 20).clamp(COORDINATOR_HEARTBEAT, SLOWEST_HEARTBEAT))
+                    .await;
                 channel.sender.post(&Reply::Progress(query.progress()));
             }
         };
@@ -218,13 +227,30 @@ impl Queries {
         let own = open.iter().filter(|query| query.researcher == new.researcher).count();
         if open.len() >= MAX_QUERIES || own >= MAX_QUERIES_EACH {
             return Err(Failure::Unavailable(format!(
-                "{} queries are waiting, {own} of them yours",
+                "{} queries are waiting, {own} of them yours; the most are {MAX_QUERIES} and {MAX_QUERIES_EACH}",
                 open.len()
             )));
         }
         let query = Arc::new(new);
         by_label.insert(query.label, Arc::downgrade(&query));
         Ok(query)
+    }
+
+    /// Has the query planned and admitted, for as long as anybody holds the result.
+    fn keep_starting(self: &Arc<Self>, query: &Arc<Query>) -> Arc<AbortOnDropHandle<()>> {
+        let mut starting = query.starting.lock();
+        let (queries, query) = (self.clone(), query.clone());
+        let start = async move {
+            if !query.started.initialized() {
+                let started = AssertUnwindSafe(queries.start(&query)).catch_unwind().await;
+                let panicked =
+                    |_| Err(Failure::Unavailable("its coordinator has failed on the query".into()).into());
+                _ = query.started.set(started.unwrap_or_else(panicked));
+            }
+        };
+        let task = starting.upgrade().unwrap_or_else(|| AbortOnDropHandle::new(tokio::spawn(start)).into());
+        *starting = Arc::downgrade(&task);
+        task
     }
 
     fn find(&self, researcher: &str, ticket: Ticket) -> Option<Arc<Query>> {
@@ -236,7 +262,7 @@ impl Queries {
     /// Tells the client all that there is to tell. Returns only if there will be no result.
     async fn answer(&self, query: &Query, client: &Sender) -> Refusal {
         let started = tokio::select! {
-            started = query.started.get_or_init(|| self.start(query)) => started,
+            started = query.started.wait() => started,
             never = query.keep_offering(client) => match never {},
         };
         let started = match started {
@@ -304,7 +330,8 @@ impl Query {
             trail: Mutex::new(None),
             offer: watch::Sender::new(None),
             confirmation: watch::Sender::new(None),
-            started: OnceCell::new(),
+            starting: Mutex::default(),
+            started: SetOnce::new(),
         }
     }
 

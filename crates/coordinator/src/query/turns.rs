@@ -19,8 +19,6 @@ const SMALL_LIMITS: Limits = Limits { memory_bytes: 128 << 20, processor_s: 3 };
 const MAX_SMALL_AT_ONCE: usize = 8;
 /// The longest wait for room for a plan, or for a turn while no plan is made in one.
 pub const MAX_WAIT: Duration = Duration::from_secs(45);
-/// A queue that moves is waited in for so many times as long. The other parties' offers must not lapse meanwhile.
-const MAX_EXTENSION: u32 = 5;
 
 /// It lasts until it is dropped.
 pub type Turn = [OwnedSemaphorePermit; 2];
@@ -91,7 +89,7 @@ impl Turns {
         tokio::select! {
             biased;
             turn = turn => Ok(turn.map(|permit| permit.expect("it is never closed"))),
-            _ = timeout(max_wait.saturating_mul(MAX_EXTENSION), standstill) => {
+            () = standstill => {
                 Err(Failure::Unavailable("too many other queries are being planned".into()))
             }
         }
@@ -128,6 +126,6 @@ mod tests {
             turns.note_made(Some(()))
         };
         let planned = futures::future::join_all((0..30).map(plan)).await;
-        assert_eq!(planned.iter().flatten().count(), 23);
+        assert_eq!(planned.iter().flatten().count(), 30);
     }
 }

@@ -2,6 +2,7 @@
 
 mod isolation;
 mod links;
+mod overload;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};

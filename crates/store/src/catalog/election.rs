@@ -12,6 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
+use trefoil_wire::Peak;
 
 use super::fence::{self, Fence, Revision};
 use super::{Catalog, Cell};
@@ -21,6 +22,8 @@ const TERM: &str = "election/term";
 const PULSE: &str = "election/pulse";
 /// How many pulses in a row must be missed before a standby takes over.
 const PULSES_MISSED: u32 = 6;
+/// A holder whose pulses have lately been slow gets so many times their longest gap, and at most so many timeouts.
+const SLOW_HOLDER_FACTOR: u32 = 3;
 /// A standby also takes over from a holder that has been restarted so many times, each within so many timeouts of the
 /// one before. It may fail at each start, and yet never be silent for long.
 const MAX_RESTARTS: u32 = 3;
@@ -185,16 +188,24 @@ async fn campaign(
     challenge: &mut impl FnMut(&[u8]) -> bool,
 ) -> Result<Revision, StoreError> {
     let (mut last, mut restarts) = (((None, None), Instant::now()), Restarts::default());
+    let (mut gaps, mut looks) = (Peak::default(), 0);
     loop {
-        let seen = (catalog.get(TERM).await?, catalog.get(PULSE).await?);
+        let (seen, now) = ((catalog.get(TERM).await?, catalog.get(PULSE).await?), Instant::now());
         if seen != last.0 {
-            last = (seen, Instant::now());
+            if seen.0 == last.0.0 {
+                gaps.note(timeout.min(now - last.1), now.into_std());
+            }
+            (last, looks) = ((seen, now), 0);
         }
+        looks += 1;
         let ((term, pulse), since) = &last;
+        // The looks are counted, so that a pause of the whole machine proves nothing.
+        let is_silent = looks >= PULSES_MISSED
+            && now - *since >= timeout.max(SLOW_HOLDER_FACTOR * gaps.at(now.into_std()));
         let holder = term.as_deref().and_then(decode::<Claim>);
         let is_vacant = holder
             .is_none_or(|holder| holder.candidate == candidate || restarts.note(holder, timeout))
-            || since.elapsed() >= timeout;
+            || is_silent;
         let note = pulse.as_ref().and_then(|pulse| pulse.get(NONCE_BYTES..));
         if is_vacant || note.is_some_and(&mut *challenge) {
             let old = catalog.get(fence::KEY).await?;
