@@ -57,6 +57,7 @@ impl DevNetwork {
             rules.stewards.push(Steward { name: STEWARD.to_owned(), key: steward_key.public() });
         }
         let network = Network {
+            upload_window: None,
             hospitals: (1..=hospitals).collect(),
             schema,
             capacities: Vec::new(),

@@ -82,6 +82,23 @@ pub enum Reply {
     Lost(LostSharing),
     /// The answer to [`Request::TableMacs`].
     TableMacs(TableMacs),
+    /// As [`Reply::Noted`], from the party that knows why.
+    Waiting(Wait),
+}
+
+/// What an upload waits for, once its shares have arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wait {
+    /// The parties are checking it.
+    Check,
+    /// A merge that began without it.
+    EarlierMerge,
+    /// More are expected, and would each need a merge of their own.
+    OtherUploads,
+    /// The end of the network's window, or the last hospital.
+    Window(trefoil_wire::UploadWindow),
+    /// Its own merge.
+    Merge,
 }
 
 /// What a party says of one batch in its log.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use trefoil_client::files::check_files;
 use trefoil_client::notes::Notes;
-use trefoil_client::upload::{self, Acknowledgment, Duplicates, Progress, Receipt, Workspace};
+use trefoil_client::upload::{self, Acknowledgment, Duplicates, Progress, Receipt, Wait, Workspace};
 use trefoil_wire::{Profile, Role};
 
 use crate::failure::{Blame, Failure};
@@ -80,7 +80,14 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
         Progress::Sending { sent_bytes, total_bytes } => {
             line.advancing("Sending shares", sent_bytes, total_bytes)
         }
-        Progress::Merging => line.waiting("The parties are checking and merging the batch"),
+        Progress::Waiting(Wait::Check) => line.waiting("The parties are checking the batch"),
+        Progress::Waiting(Wait::EarlierMerge) => line.waiting("Waiting for an earlier merge to end"),
+        Progress::Waiting(Wait::OtherUploads) => {
+            line.waiting("Waiting for other uploads, to merge them together")
+        }
+        Progress::Waiting(Wait::Merge) => line.waiting("The parties are merging the batch"),
+        Progress::Waiting(Wait::Window(window)) => line
+            .waiting_long(&format!("Waiting for every hospital, or for the end of the window {window} UTC")),
     };
     let cache = || std::env::home_dir().unwrap_or_else(std::env::temp_dir).join(".cache/trefoil");
     let workspace = Workspace {

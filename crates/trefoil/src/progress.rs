@@ -1,5 +1,6 @@
 //! A line on standard error that shows how far a command is. Hidden unless that is a terminal.
 
+use std::io::Write;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -19,6 +20,14 @@ impl Line {
     /// Work whose end is not known.
     pub fn waiting(&self, message: &str) {
         self.show(message, "{spinner} {msg} ({elapsed})");
+    }
+
+    /// The same, and a log gets the message once.
+    pub fn waiting_long(&self, message: &str) {
+        if self.0.is_hidden() && self.0.message() != message {
+            _ = writeln!(std::io::stderr(), "{message}");
+        }
+        self.waiting(message);
     }
 
     /// Work of which `done` parts of `total` are done.

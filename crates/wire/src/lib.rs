@@ -36,6 +36,7 @@ pub mod tap;
 mod testing;
 mod tls;
 pub mod vital;
+mod window;
 
 pub use channel::{Channel, Receiver, Sender};
 pub use decoding::{Held, decode_untrusted};
@@ -50,6 +51,7 @@ pub use peak::Peak;
 pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Withdrawal, Zeros};
 pub use revocation::{Revocation, RevocationFile, Revocations};
 pub use shaping::Shaping;
+pub use window::UploadWindow;
 
 /// A party's number: 0, 1 or 2.
 pub type Party = usize;

@@ -30,6 +30,9 @@ pub struct Network {
     pub links: Links,
     /// The three parties.
     pub parties: [PartyInfo; PARTIES],
+    /// Uploads that arrive in it are merged together. Without one, it is no part of a file's fingerprint.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upload_window: Option<crate::UploadWindow>,
 }
 
 /// The links between the parties, as the operators declare them. A wrong figure costs time, and changes no answer.

@@ -18,6 +18,7 @@ impl World {
         Self {
             authorities,
             network: Network {
+                upload_window: None,
                 hospitals: vec![1, 2],
                 schema: String::new(),
                 capacities: Vec::new(),

@@ -24,7 +24,7 @@ use crate::schema::SchemaClient;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use trefoil_store::commit::PROPOSER;
-pub use trefoil_store::upload::{Failure, Receipt};
+pub use trefoil_store::upload::{Failure, Receipt, Wait};
 use trefoil_store::upload::{LostSharing, SignedReceipt, Statement, check_name};
 use trefoil_store::{BatchName, Folder, SchemaId};
 use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature};
@@ -56,7 +56,7 @@ pub enum Progress {
         total_bytes: u64,
     },
     /// The parties have the shares, and are checking and merging them.
-    Merging,
+    Waiting(Wait),
 }
 
 /// What an upload may use of the hospital's machine.
@@ -399,18 +399,19 @@ impl Hospital {
     ) -> Result<Vec<Outcome>, Failure> {
         let needed: [u64; PARTIES] = std::array::from_fn(|party| shared.bytes_for(party));
         let (total_bytes, left) = (needed.iter().sum(), &std::sync::Mutex::new(needed));
+        let wait = &watch::Sender::new(Wait::Check);
         let submit = async |conversation: &Conversation| {
             let on_left = |bytes| {
                 let mut left = left.lock().expect("showing progress does not panic");
                 left[conversation.party] = bytes;
                 progress(match left.iter().sum::<u64>() {
-                    0 => Progress::Merging,
+                    0 => Progress::Waiting(*wait.borrow()),
                     left => {
                         Progress::Sending { sent_bytes: u64::saturating_sub(total_bytes, left), total_bytes }
                     }
                 });
             };
-            conversation.submit(shared, lost, &on_left).await
+            conversation.submit(shared, lost, &on_left, &|now| _ = wait.send_replace(now)).await
         };
         verdict::of(|party| submit(&self.parties[party])).await
     }

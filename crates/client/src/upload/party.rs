@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
 use trefoil_store::upload::{
     Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Reply, Request, SignedReceipt, Statement,
-    TableMacs,
+    TableMacs, Wait,
 };
 use trefoil_store::{Folder, ObjectId, encode};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
@@ -77,6 +77,7 @@ impl Conversation {
         shared: &Arc<SharedBatch>,
         lost: Option<Folder>,
         on_left: &(impl Fn(u64) + Sync),
+        on_wait: &(impl Fn(Wait) + Sync),
     ) -> Result<Outcome, Failure> {
         let (batch, least_lacked) = (shared.batch.clone(), AtomicU64::new(u64::MAX));
         let request = match lost {
@@ -88,6 +89,9 @@ impl Conversation {
                 Reply::Missing(missing) => missing,
                 Reply::Lost(sharing) => return Ok(Some(Outcome::Lost(sharing))),
                 reply => {
+                    if let Reply::Waiting(wait) = reply {
+                        on_wait(wait);
+                    }
                     on_left(0);
                     return Ok(self.receipt_in(reply)?.map(|receipt| Outcome::Held(receipt.into())));
                 }
@@ -172,7 +176,7 @@ impl Conversation {
 
     fn receipt_in(&self, reply: Reply) -> Result<Option<SignedReceipt>, Failure> {
         match reply {
-            Reply::Noted => Ok(None),
+            Reply::Noted | Reply::Waiting(_) => Ok(None),
             Reply::Done(receipt) if receipt.is_signed_by(&self.keys) => Ok(Some(*receipt)),
             _ => Err(self.cheated("sent something other than a signed receipt")),
         }

@@ -287,7 +287,7 @@ impl UploadSession {
                 true if pending.batch().is_none() => {
                     check_writable().and(self.ledger.check_withdrawable()).map(|()| Reply::Noted)
                 }
-                true => check_writable().map(|()| Reply::Noted),
+                true => check_writable().map(|()| self.ledger.report_wait(&digest)),
                 false => Err(Failure::Unavailable("some party is out of reach, or has no worker".into())),
             },
         }

@@ -21,6 +21,7 @@ pub(crate) mod hospital;
 mod intake;
 mod losses;
 pub(crate) mod merge;
+mod pacing;
 pub(crate) mod parties;
 mod pins;
 pub(crate) mod proposer;
@@ -92,6 +93,7 @@ pub struct Ledger {
     party: Party,
     parties: Parties,
     log: Log,
+    pacing: parking_lot::Mutex<pacing::Pacing>,
     pins: Pins,
     retained: Retained,
     intake: Intake,
@@ -141,6 +143,7 @@ impl Ledger {
             party,
             parties: Parties::new(&parts.endpoint),
             log: log.with_page_entries(parts.timers.log_page_entries),
+            pacing: Default::default(),
             pins: Pins::default(),
             retained: Retained::open(parts.term.clone(), store).await?,
             intake: Intake::open(parts.term.clone(), seconds(parts.timers.abandon_s)).await?,

@@ -10,27 +10,19 @@ use futures::future::{join_all, try_join};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
-use trefoil_store::upload::Failure;
+use trefoil_store::upload::{Failure, Reply, Wait};
 use trefoil_store::{Change, Digest, SchemaId, decode, encode};
 use trefoil_wire::{PARTIES, Signature, random_bytes};
 
 use super::check::CheckCommand;
 use super::intake::{PendingChange, PendingChanges, Stage};
 use super::merge::{AllCommitments, MergeCommand, OwnCommitments};
+use super::pacing::{LONGEST_GATHERING, Ready};
 use super::parties::Request;
 use super::{Ledger, POLL, Pinned, seconds};
 
 /// The merge under way, kept so that a successor can carry it on.
 const ORDER_KEY: &str = "merge/order";
-/// A merge rewrites the whole timeline, so it waits for uploads that are under way, but only so long.
-const LONGEST_GATHERING: Duration = Duration::from_secs(60);
-/// Large batches take longer to arrive, and far longer to merge. So it may wait this long for each row that is ready.
-const GATHERING_PER_ROW: Duration = Duration::from_micros(1);
-/// Uploads that begin a moment apart need not overlap, and one that misses a merge pays for a second. So a merge
-/// also waits for a lull of this much for each stored row, which is about a twentieth of its own time.
-const LULL_PER_ROW: Duration = Duration::from_nanos(50);
-/// A network with more rows has more workers too, and its merges are not longer in proportion.
-const LONGEST_LULL: Duration = Duration::from_secs(10);
 /// An upload whose hospital has been silent for this long is not waited for.
 const SILENCE: Duration = Duration::from_secs(5);
 /// No further batch is gathered once their descriptions take this much, so that all three parties will sign the entry.
@@ -119,7 +111,9 @@ impl Ledger {
                 None => self.next_order(schema_failed_at, head_since.1, &called_off).await,
             };
             let (began, is_empty) = (Instant::now(), order.is_empty(&self.newest_known().manifest));
+            self.pacing.lock().note_begun(order.pending_changes.clone());
             let ending = self.persevere("a merge", || self.try_order(&order, is_empty)).await;
+            self.pacing.lock().note_ended(Instant::now());
             match ending {
                 Ok(Ending::Committed) if is_empty => {
                     self.empty_entries.note_made(seconds(self.parts.timers.grace_s));
@@ -297,25 +291,45 @@ impl Ledger {
 
     /// Waits until there is something to merge, and nothing more is about to come.
     async fn gather(self: &Arc<Self>, called_off: &CalledOff) -> Vec<Digest> {
-        let stored_rows = self.newest_known().manifest.rows();
-        let lull = LULL_PER_ROW.mul_f64(stored_rows as f64).min(LONGEST_LULL);
         let mut pending_changes = self.intake.subscribe();
         loop {
-            let (admitted, more_to_come) = {
+            let (admitted, is_more_under_way) = {
                 let pending_changes = pending_changes.borrow_and_update();
                 (admitted(&pending_changes), is_more_to_come(&pending_changes))
             };
             let admitted = self.mergeable_first(admitted, called_off).await;
-            let ready_rows: usize = admitted.iter().map(|(.., pending)| pending.rows()).sum();
-            let longest_wait = GATHERING_PER_ROW.mul_f64(ready_rows as f64).max(LONGEST_GATHERING);
-            let chosen = for_one_entry(admitted);
-            let waits = chosen.iter().map(|(since, _)| since.elapsed());
-            let lull_left = waits.clone().min().and_then(|newest| lull.checked_sub(newest));
-            let is_complete = !more_to_come && lull_left.is_none();
-            if waits.max().is_some_and(|waited| is_complete || waited > longest_wait) {
-                break chosen.into_iter().map(|(_, digest)| digest).collect();
-            }
-            let _ = timeout(lull_left.unwrap_or(POLL).min(POLL), pending_changes.changed()).await;
+            let (chosen, network) = (for_one_entry(admitted.clone()), self.endpoint().network());
+            let changes = || admitted.iter().map(|(.., pending)| pending);
+            let ready = Ready {
+                arrivals: admitted.iter().map(|(since, ..)| *since).collect(),
+                rows: changes().map(PendingChange::rows).sum(),
+                stored_rows: self.newest_known().manifest.rows(),
+                is_more_under_way,
+                may_linger: chosen.len() == admitted.len()
+                    && changes().all(|it| matches!(it, PendingChange::Add(_)))
+                    && BTreeSet::from_iter(changes().map(|it| it.name().hospital)).len()
+                        < network.hospitals.len(),
+            };
+            let window = network.upload_window.filter(|it| ready.may_linger && it.is_open(self.clock_s()));
+            let delay = {
+                let mut pacing = self.pacing.lock();
+                pacing.note_waiting(window.map_or(Wait::OtherUploads, Wait::Window));
+                if chosen.is_empty() || window.is_some() {
+                    Some(POLL)
+                } else {
+                    pacing.delay(&ready, Instant::now())
+                }
+            };
+            let Some(delay) = delay else { break chosen.into_iter().map(|(_, digest)| digest).collect() };
+            let _ = timeout(delay.min(POLL), pending_changes.changed()).await;
+        }
+    }
+
+    /// What a hospital is told of a change that is not settled yet.
+    pub(super) fn report_wait(&self, change: &Digest) -> Reply {
+        match self.intake.look_up(change) {
+            Some((_, Stage::Admitted(_))) => Reply::Waiting(self.pacing.lock().wait_of(change)),
+            _ => Reply::Noted,
         }
     }
 
@@ -542,6 +556,30 @@ mod tests {
         let admitted = changes.iter().map(|it| (Instant::now(), it.digest(), it.clone())).collect();
         let merged = cluster.ledger(0).mergeable(admitted).await;
         assert!(merged.iter().map(|(_, digest, _)| *digest).eq([changes[1].digest()]));
+    }
+
+    #[tokio::test]
+    async fn uploads_in_the_window_get_one_merge_and_are_told_so() {
+        let mut cluster = Cluster::stopped(crate::ledger::tests::cluster::SCHEMA, trefoil_wire::Policy::Open);
+        let hour = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600;
+        let window = format!("{}:00-{}:00", hour % 24, (hour + 2) % 24).parse().unwrap();
+        cluster.network.upload_window = Some(window);
+        let cluster = cluster.started();
+        let ledger = cluster.ledger(0);
+        let waiting = || {
+            let changes = Vec::from_iter(ledger.intake.subscribe().borrow().waiting.keys().copied());
+            changes
+                .iter()
+                .filter(|it| matches!(ledger.report_wait(it), Reply::Waiting(Wait::Window(_))))
+                .count()
+        };
+        let upload = async |hospital| {
+            crate::testing::eventually(async || waiting() + 1 >= hospital as usize).await;
+            cluster.upload(hospital, "night", &[hospital.into()]).await.unwrap().receipt.fate.added.number
+        };
+        assert_eq!(join_all((1..=4).map(upload)).await, [1; 4]);
+        // An erasure waits for nobody.
+        trefoil_client::upload::withdraw(&cluster.hospitals[&1], "night").await.unwrap();
     }
 
     #[tokio::test]

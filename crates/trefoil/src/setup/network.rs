@@ -51,6 +51,9 @@ pub struct Draft {
     /// The speed of the links between the parties, or 0 for no limit. With slower links, plans send fewer bytes [at first: 0]
     #[arg(long, value_name = "MBIT")]
     mbit: Option<u32>,
+    /// Uploads in these hours (UTC) wait for each other, and get one merge. `none` ends that
+    #[arg(long, value_name = "HH:MM-HH:MM")]
+    upload_window: Option<String>,
     /// The network file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -201,6 +204,11 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
         delay_ms: arguments.delay_ms.unwrap_or(delay_ms),
         mbit_s: arguments.mbit.map_or(mbit_s, NonZeroU32::new),
     };
+    let upload_window = match arguments.upload_window.as_deref() {
+        None => in_force.and_then(|old| old.upload_window),
+        Some("none") => None,
+        Some(hours) => Some(hours.parse().or_bad_input("--upload-window")?),
+    };
     let version = replaced.as_ref().map_or(1, |old| old.version().saturating_add(1));
     let file = NetworkFile::draft(version, [entry(0)?, entry(1)?, entry(2)?], |parties| Network {
         hospitals,
@@ -209,6 +217,7 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
         policy,
         links,
         parties,
+        upload_window,
     });
     file.check_entries().or_bad_input("the parties' entries")?;
     review::print(replaced.as_ref(), &file);

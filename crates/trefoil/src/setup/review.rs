@@ -44,12 +44,13 @@ pub fn print_line(tag: ChangeTag, text: &str) {
 /// All but the schema, one term on each line.
 fn terms(file: &NetworkFile) -> String {
     // Every field is named, so that a new one cannot go unshown.
-    let Network { hospitals, schema: _, capacities, policy, links, parties } = file.proposed();
+    let Network { hospitals, schema: _, capacities, policy, links, parties, upload_window } = file.proposed();
     let mut lines =
         vec![format!("version      {}", file.version()), format!("hospitals    {}", ranges(hospitals))];
     lines.extend(capacities.iter().map(|capacity| format!("no effect    {capacity:?}")));
     let speed = links.mbit_s.map(|mbit_s| format!(", {mbit_s} Mbit/s")).unwrap_or_default();
     lines.push(format!("links        {} ms each way{speed}", links.delay_ms));
+    lines.extend(upload_window.map(|window| format!("uploads      {window} UTC")));
     lines.extend(policy.describe().iter().map(|line| format!("policy       {line}")));
     for (party, info) in parties.iter().enumerate() {
         lines.extend(party_terms(party, info));
