@@ -19,46 +19,72 @@ const MAX_OWED_S: f64 = 4.0;
 const MAX_AHEAD_S: f64 = 15.0;
 const TURN: Duration = Duration::from_secs(1);
 
+type Jobs = BTreeMap<JobId, Job>;
+
 #[derive(Default)]
 pub struct Shares {
     owed_s: BTreeMap<Class, f64>,
-    /// Who goes first out of order, and until when.
-    turn: Option<(Class, Time)>,
+    /// A debt is paid by long jobs if that is enough, since they hardly feel it.
+    among_long_jobs: Turn,
+    among_all: Turn,
     last_pass: Time,
 }
 
 impl Shares {
-    /// Accounts for the time since the last pass, and moves the jobs of whoever has the turn to the front of `order`.
-    pub fn even_out(&mut self, order: &mut [JobId], jobs: &BTreeMap<JobId, Job>, fleet: &Fleet, now: Time) {
-        // For each owner, the most urgent job and whether any has led.
-        let mut owners = BTreeMap::<&Class, (JobId, bool)>::new();
-        for (&id, job) in order.iter().map(|id| (id, &jobs[id])) {
-            let has_led = job.has_begun() && job.last_led == self.last_pass;
-            owners.entry(job.class().expect("it can run")).or_insert((id, false)).1 |= has_led;
+    /// Accounts for the time since the last pass, and moves the jobs of whoever has the turn forward in `order`.
+    pub fn even_out(&mut self, order: &mut [JobId], jobs: &Jobs, fleet: &Fleet, now: Time) {
+        self.account(order.iter().map(|id| &jobs[id]), now);
+        let first_long = order.partition_point(|id| !jobs[id].is_long());
+        self.among_long_jobs.give(&mut order[first_long..], jobs, &self.owed_s, |_| MIN_OWED_S, now);
+        let needs_s = |job: &Job| {
+            (fleet.time_busy(&job.size).as_secs_f64() * job.share_left()).clamp(MIN_OWED_S, MAX_OWED_S)
+        };
+        self.among_all.give(order, jobs, &self.owed_s, needs_s, now);
+    }
+
+    fn account<'a>(&mut self, open: impl Iterator<Item = &'a Job>, now: Time) {
+        let mut has_led = BTreeMap::<&Class, bool>::new();
+        for job in open {
+            *has_led.entry(owner_of(job)).or_default() |= job.has_begun() && job.last_led == self.last_pass;
         }
         let passed_s = TURN.min(now - std::mem::replace(&mut self.last_pass, now)).as_secs_f64();
-        let account = |(&owner, &(_, has_led)): (&&Class, &(JobId, bool))| {
-            let gain_s = passed_s * (1.0 / owners.len().max(2) as f64 - f64::from(has_led));
-            (owner.clone(), (self.owed_s.get(owner).unwrap_or(&0.0) + gain_s).max(-MAX_AHEAD_S))
+        let share = 1.0 / has_led.len().max(2) as f64;
+        let owed = |(owner, has_led): (&Class, bool)| {
+            let owed_s = self.owed_s.get(owner).unwrap_or(&0.0) + passed_s * (share - f64::from(has_led));
+            (owner.clone(), owed_s.max(-MAX_AHEAD_S))
         };
-        self.owed_s = owners.iter().map(account).collect();
+        self.owed_s = has_led.into_iter().map(owed).collect();
+    }
+}
 
-        self.turn.take_if(|(owner, until)| now >= *until || !owners.contains_key(owner));
-        let is_due = |&(owner, &owed_s): &(&Class, &f64)| {
-            let next = &jobs[&owners[owner].0];
-            owed_s
-                >= (fleet.time_busy(&next.size).as_secs_f64() * next.share_left())
-                    .clamp(MIN_OWED_S, MAX_OWED_S)
-        };
-        if self.turn.is_none() {
-            let most_owed = self.owed_s.iter().filter(is_due).max_by(|a, b| a.1.total_cmp(b.1));
-            self.turn = most_owed.map(|(owner, _)| (owner.clone(), now + TURN));
+/// Who goes first out of order, and until when.
+#[derive(Default)]
+struct Turn(Option<(Class, Time)>);
+
+impl Turn {
+    fn give(
+        &mut self,
+        order: &mut [JobId],
+        jobs: &Jobs,
+        owed_s: &BTreeMap<Class, f64>,
+        needs_s: impl Fn(&Job) -> f64,
+        now: Time,
+    ) {
+        let mut next = BTreeMap::new();
+        order.iter().for_each(|id| _ = next.entry(owner_of(&jobs[id])).or_insert(*id));
+        if self.0.as_ref().is_none_or(|(owner, until)| now >= *until || !next.contains_key(owner)) {
+            let due = next.iter().filter(|(owner, id)| owed_s[owner] >= needs_s(&jobs[id]));
+            let most_owed = due.max_by(|a, b| owed_s[a.0].total_cmp(&owed_s[b.0]));
+            self.0 = most_owed.map(|(&owner, _)| (owner.clone(), now + TURN));
         }
-        if let Some((owner, _)) = &self.turn {
-            let goes_first = |id: &JobId| {
-                *id == owners[owner].0 || jobs[id].class() == Some(owner) && jobs[id].has_begun()
-            };
+        if let Some((owner, _)) = &self.0 {
+            let goes_first =
+                |id: &JobId| *id == next[owner] || owner_of(&jobs[id]) == owner && jobs[id].has_begun();
             order.sort_by_cached_key(|id| !goes_first(id));
         }
     }
+}
+
+fn owner_of(job: &Job) -> &Class {
+    job.class().expect("it can run")
 }

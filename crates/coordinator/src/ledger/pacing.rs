@@ -19,7 +19,7 @@ const LULL_DIVISOR: u32 = 20;
 const LONGEST_USUAL_LULL: Duration = Duration::from_secs(10);
 /// The lull can grow to two merges' time, and the whole wait to eight, within these bounds.
 const LONGEST_LULL: [Duration; 2] = [LONGEST_USUAL_LULL, Duration::from_secs(300)];
-const LONGEST_BACKOFF: [Duration; 2] = [LONGEST_GATHERING, Duration::from_secs(900)];
+const LONGEST_BACKOFF: [Duration; 2] = [Duration::from_secs(100), Duration::from_secs(900)];
 /// Where merges are quicker than the gaps, none is ever missed. So one waits on trial after so many, and after twice as many.
 const FIRST_TRIAL: u32 = 3;
 
@@ -67,10 +67,10 @@ impl Pacing {
             None => Duration::ZERO,
         };
         let lull = (2 * expected_gap).clamp(LONGEST_USUAL_LULL.min(merge_time / LULL_DIVISOR), longest_lull);
-        let backoff = (8 * merge_time).min(LONGEST_GATHERING * (1 << streak.min(4)));
-        let longest = backoff
+        let backoff = (8 * merge_time)
             .clamp(LONGEST_BACKOFF[0], LONGEST_BACKOFF[1])
-            .max(TIME_PER_ROW.mul_f64(ready.rows as f64));
+            .min(LONGEST_GATHERING * (1 << streak.min(4)));
+        let longest = backoff.max(TIME_PER_ROW.mul_f64(ready.rows as f64));
         let due =
             if ready.is_more_under_way { first + longest } else { (first + longest).min(newest + lull) };
         if now < due {

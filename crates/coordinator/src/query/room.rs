@@ -25,7 +25,7 @@ pub struct Reservation {
 }
 
 impl Room {
-    /// Waits until there is room for `bytes` more, but no longer than `max_wait`.
+    /// Waits until there is room for `bytes` more, unless none is given back for `max_wait`.
     pub async fn reserve(
         &self,
         researcher: &str,
@@ -33,16 +33,16 @@ impl Room {
         max_wait: Duration,
     ) -> Result<Reservation, Failure> {
         let mut changes = self.0.subscribe();
-        let reservation = async {
-            loop {
-                if let Some(reservation) = self.try_reserve(researcher, bytes) {
-                    return reservation;
-                }
-                changes.changed().await.expect("the sender is ours");
-            }
-        };
         let full = |_| Failure::Unavailable("the plans and results of other queries leave no room".into());
-        tokio::time::timeout(max_wait, reservation).await.map_err(full)
+        loop {
+            if let Some(reservation) = self.try_reserve(researcher, bytes) {
+                return Ok(reservation);
+            }
+            tokio::time::timeout(max_wait, changes.changed())
+                .await
+                .map_err(full)?
+                .expect("the sender is ours");
+        }
     }
 
     fn try_reserve(&self, researcher: &str, bytes: u64) -> Option<Reservation> {

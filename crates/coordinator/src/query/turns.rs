@@ -17,7 +17,7 @@ use trefoil_store::upload::Failure;
 
 const SMALL_LIMITS: Limits = Limits { memory_bytes: 128 << 20, processor_s: 3 };
 const MAX_SMALL_AT_ONCE: usize = 8;
-/// The longest wait for room for a plan, or for a turn while no plan is made in one.
+/// The longest wait in a queue that stands still, for a turn or for room.
 pub const MAX_WAIT: Duration = Duration::from_secs(45);
 
 /// It lasts until it is dropped.
@@ -53,7 +53,8 @@ impl Planners {
                 self.full.take(researcher, max_wait).await?
             }
         };
-        Ok((self.full.note_made(sandbox::run(work).await?), turn))
+        // If all texts are too large for the small turns, that queue moves all the same.
+        Ok((self.small.note_made(self.full.note_made(sandbox::run(work).await?)), turn))
     }
 }
 
