@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// Changes whenever a message or a circuit does. Ends that differ refuse each other.
-pub const VERSION: u32 = 22;
+pub const VERSION: u32 = 23;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A control connection on which the peer's machine acknowledges nothing for this long is closed.
 #[cfg(target_os = "linux")]
@@ -199,7 +199,8 @@ impl Endpoint {
         let certificate = certificates.first().filter(|_| needs_current_root).cloned();
         let credentials = PeerCredentials { peer: peer.clone(), key: peer_key, certificate };
         self.check(&credentials)?;
-        let (shaper, watchdog) = (self.shaper.clone(), self.watchdog(credentials));
+        let (shaper, watchdog) =
+            (self.shaper.clone(), self.watchdog(credentials, service != Service::Revocations));
         let mut channel = Channel::over(stream, peer.clone(), peer_key, shaper, watchdog, None);
         let is_of_another_party = self.serving.as_ref().is_some_and(|(party, _)| *party != peer.party);
         channel.receiver.decoded = is_of_another_party.then(Held::new_room);
@@ -211,7 +212,7 @@ impl Endpoint {
         certificate.iter().try_for_each(|certificate| self.check_root(peer.party, certificate))
     }
 
-    fn watchdog(&self, credentials: PeerCredentials) -> Watchdog {
+    fn watchdog(&self, credentials: PeerCredentials, keeps_asking: bool) -> Watchdog {
         let endpoint = self.clone();
         let watch = async move {
             let revoked = async {
@@ -224,7 +225,7 @@ impl Endpoint {
             };
             tokio::select! {
                 error = revoked => tracing::warn!(%error, "hanging up"),
-                never = endpoint.keep_client_informed() => match never {},
+                never = endpoint.keep_client_informed(), if keeps_asking => match never {},
             }
         };
         watch.boxed().shared()
@@ -300,7 +301,7 @@ impl Endpoint {
                 drop(seat);
                 let (service, channel, _counted) = accepted.map_err(|error| (from, error))?;
                 if service == Service::Revocations {
-                    channel.sender.post(&endpoint.report());
+                    endpoint.serve_reports(channel).await;
                     return Ok(());
                 }
                 handle(service, channel).await;
@@ -321,7 +322,7 @@ impl Endpoint {
         // It is not refused, since the client should try again.
         let allowance = guests.admit(&peer, *party).ok_or(WireError::Closed)?;
         let watchdog =
-            self.watchdog(PeerCredentials { peer: peer.clone(), key: peer_key, certificate: None });
+            self.watchdog(PeerCredentials { peer: peer.clone(), key: peer_key, certificate: None }, false);
         let mut channel =
             Channel::over(stream, peer, peer_key, self.shaper.clone(), watchdog, Some(&allowance));
         let reason = match channel.receiver.recv().await? {

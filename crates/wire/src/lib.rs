@@ -48,7 +48,7 @@ pub use keys::{Authority, Credential, PrivateKey, PublicKey, RECORD_VERSION, Sig
 pub use network::{Links, Network, PartyInfo, Profile, SigningKey, SigningKeys};
 pub use network_file::{NetworkFile, NetworkFileError, PartyEntry};
 pub use peak::Peak;
-pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Withdrawal, Zeros};
+pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Zeros};
 pub use revocation::{Revocation, RevocationFile, Revocations};
 pub use shaping::Shaping;
 pub use window::UploadWindow;

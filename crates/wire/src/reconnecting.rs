@@ -145,7 +145,7 @@ async fn while_silent<F: Future>(activity: &Activity, silence: Duration, dial: i
         let heard = activity.heard();
         let limit = if activity.is_within_message() { SILENCE_WITHIN_MESSAGE } else { silence };
         // No longer, since the message may end meanwhile.
-        sleep(SILENCE.min((heard.max(began) + limit).duration_since(Instant::now()))).await;
+        sleep(silence.min((heard.max(began) + limit).duration_since(Instant::now()))).await;
         if activity.heard() > heard || heard.max(began).elapsed() < limit {
             continue;
         }

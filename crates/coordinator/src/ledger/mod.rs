@@ -9,7 +9,7 @@
 //!
 //! One party, in `proposer`, says when each step is taken. It is trusted with nothing else: every
 //! party works each step out from what the hospital itself sent it. Meanwhile `repair` makes good what
-//! the disks lose, and `losses` knows what it cannot. `collect` deletes what has been replaced, unless it is `retained`,
+//! the disks lose, and `losses` knows what it cannot. `collect` deletes what has been replaced, unless `leases` saves it,
 //! and what `custody` shows that no entry can come to list. `schemas` knows how each batch and snapshot is encoded, and which schema the next snapshot may have.
 
 pub(crate) mod check;
@@ -19,6 +19,7 @@ mod custody;
 mod empty_entry;
 pub(crate) mod hospital;
 mod intake;
+mod leases;
 mod losses;
 pub(crate) mod merge;
 mod pacing;
@@ -28,7 +29,6 @@ pub(crate) mod proposer;
 mod remerge;
 mod repair;
 pub mod resolve;
-mod retained;
 mod room;
 mod running;
 mod schemas;
@@ -46,8 +46,6 @@ use intake::Intake;
 use parties::Parties;
 pub use pins::Pinned;
 use pins::Pins;
-use retained::Retained;
-pub(crate) use retained::empty_if_absent;
 use running::Running;
 pub use schemas::Schemas;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -59,7 +57,9 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Log, LogCopy, LogParts, ObjectId, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, PARTIES, Party, PrivateKey, Role, rpc};
 
+use crate::clock::Clock;
 use crate::jobs::Jobs;
+use crate::records::Records;
 
 /// How long a question is held open for its answer, before the asker is told to ask again.
 const POLL: Duration = Duration::from_secs(1);
@@ -85,6 +85,10 @@ pub struct Parts {
     pub timers: Timers,
     /// The limits on what it keeps for researchers.
     pub retention: trefoil_node::Retention,
+    /// The certified records, which say what researchers keep.
+    pub records: Arc<Records>,
+    /// Its time of day.
+    pub clock: Clock,
 }
 
 /// One party's data, for one run of its coordinator.
@@ -95,7 +99,6 @@ pub struct Ledger {
     log: Log,
     pacing: parking_lot::Mutex<pacing::Pacing>,
     pins: Pins,
-    retained: Retained,
     intake: Intake,
     checks: Running<check::BitShares, check::CheckCommand>,
     verdicts: Running<(), check::CheckCommand>,
@@ -128,8 +131,6 @@ pub struct Ledger {
     lent: parking_lot::Mutex<[u64; PARTIES]>,
     damage_found: Notify,
     log_scrub_due: Notify,
-    #[cfg(test)]
-    clock_error_s: std::sync::atomic::AtomicI64,
 }
 
 impl Ledger {
@@ -145,7 +146,6 @@ impl Ledger {
             log: log.with_page_entries(parts.timers.log_page_entries),
             pacing: Default::default(),
             pins: Pins::default(),
-            retained: Retained::open(parts.term.clone(), store).await?,
             intake: Intake::open(parts.term.clone(), seconds(parts.timers.abandon_s)).await?,
             checks: Running::default(),
             verdicts: Running::default(),
@@ -168,8 +168,6 @@ impl Ledger {
             lent: Default::default(),
             damage_found: Notify::new(),
             log_scrub_due: Notify::new(),
-            #[cfg(test)]
-            clock_error_s: 0.into(),
             parts,
         });
         // Before its coordinator listens, which is what tests wait for.
@@ -236,6 +234,14 @@ impl Ledger {
 
     pub(crate) fn endpoint(&self) -> &Endpoint {
         &self.parts.endpoint
+    }
+
+    pub(crate) fn records(&self) -> &Arc<Records> {
+        &self.parts.records
+    }
+
+    pub(crate) fn clock(&self) -> &Clock {
+        &self.parts.clock
     }
 
     pub(crate) fn signing_key(&self) -> &PrivateKey {

@@ -42,6 +42,8 @@ const MAX_NAME_CHARS: usize = 64;
 const MAX_WORKERS: usize = 4096;
 /// A probe waits about so many times for a thread of this process.
 const WAKEUPS_PER_PROBE: u32 = 4;
+/// Where answers have lately been slow, a silence must be longer by so many times their delay to be worth a takeover.
+const SLOW_SILENCE_FACTOR: u32 = 6;
 const NO_ANSWER: &str = "no answer in time";
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +71,7 @@ struct Pong {
 #[derive(Default)]
 struct Gauge {
     meter: Meter,
+    slowest: Peak,
     last_error: Option<String>,
 }
 
@@ -193,6 +196,7 @@ impl Prober {
             match ended {
                 Some(Ok(delay)) => {
                     gauge.meter.answered(delay);
+                    gauge.slowest.note(delay.min(PING_TIMEOUT / 2), now);
                     gauge.last_error = None;
                 }
                 Some(Err(why)) => {
@@ -304,9 +308,12 @@ impl Prober {
     fn reach(&self) -> Reach {
         let (state, now) = (self.state.lock(), Instant::now());
         // The one in charge is not to be deposed for being busy: its successor would be as busy.
-        let excused = WAKEUPS_PER_PROBE * state.own_lag.at(now) * u32::from(state.took_charge.is_some());
-        let delay = |gauge: &Gauge| gauge.delay(now).map(|delay| delay.saturating_sub(excused));
-        let link = |contact: &Contact| delay(&contact.gauge).filter(|_| !contact.is_one_way(now));
+        let in_charge = u32::from(state.took_charge.is_some());
+        let excused = WAKEUPS_PER_PROBE * state.own_lag.at(now) * in_charge;
+        let as_of = |gauge: &Gauge| now - SLOW_SILENCE_FACTOR * (excused + gauge.slowest.at(now) * in_charge);
+        let delay = |gauge: &Gauge| gauge.delay(as_of(gauge)).map(|delay| delay.saturating_sub(excused));
+        let link =
+            |contact: &Contact| delay(&contact.gauge).filter(|_| !contact.is_one_way(as_of(&contact.gauge)));
         let catalog = if self.is_catalog_remote { delay(&state.catalog) } else { Some(Duration::ZERO) };
         Reach { parties: state.parties.each_ref().map(link), store: delay(&state.store), catalog }
     }

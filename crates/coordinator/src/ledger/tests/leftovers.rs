@@ -1,13 +1,12 @@
 //! What one party's word, or a log that operators have cut back, can make the others keep.
 
-use std::sync::atomic::Ordering;
-
-use trefoil_node::{Retention, Timers};
+use trefoil_node::Timers;
 
 use super::*;
 use crate::ledger::proposer::assemble;
 use crate::ledger::remerge::MAX_IDLE_ENTRIES;
 use crate::ledger::test_query::TestCommand;
+use crate::records::tests::{claim_on, show};
 
 fn timelines_at(cluster: &Cluster, party: usize) -> usize {
     fs::read_dir(cluster.path(party, "store/timelines")).unwrap().count()
@@ -49,11 +48,10 @@ async fn a_self_test_ends_by_the_clock_of_the_party_whose_snapshot_it_pins() {
 
 #[tokio::test]
 async fn one_party_that_claims_to_hold_every_snapshot_has_only_a_few_kept() {
-    let (cluster, most) = (Cluster::start(), Retention::default().snapshots);
-    let unbounded = Retention { snapshots: 100, snapshots_each: 100, ..Retention::default() };
+    let (cluster, most) = (Cluster::start(), crate::records::MAX_CLAIMED_SNAPSHOTS);
     for number in 1..=most as u64 + 3 {
         cluster.upload(1, &number.to_string(), &[number]).await.unwrap();
-        cluster.ledger(2).keep("nobody", number, 30, number, &unbounded).await.unwrap();
+        show(&cluster, vec![claim_on(&cluster, number, "nobody")]).await;
     }
     eventually(async || [0, 1].map(|party| timelines_at(&cluster, party)) == [most + 1; 2]).await;
 }
@@ -206,11 +204,11 @@ async fn one_wrong_clock_neither_stops_an_upload_nor_dates_it() {
     let cluster = Cluster::start();
     cluster.upload(1, "base", &[1]).await.unwrap();
     for (party, shift_s) in [(0, 1 << 30), (1, -1 << 30), (2, 1 << 30), (0, -1 << 30)] {
-        let (clock, began_s) = (&cluster.ledger(party).clock_error_s, now_s());
-        clock.store(shift_s, Ordering::Relaxed);
+        let (clock, began_s) = (cluster.ledger(party).clock().clone(), now_s());
+        clock.set_error_s(shift_s);
         let receipt = cluster.upload(1, &format!("{party}at{shift_s}"), &[]).await.unwrap().receipt;
         assert!((began_s..=now_s()).contains(&receipt.time_s));
-        clock.store(0, Ordering::Relaxed);
+        clock.set_error_s(0);
     }
 }
 

@@ -182,7 +182,8 @@ impl Queries {
             return refused("its ticket is too old".into());
         }
         let permit = basis.permit(&self.policy_in_force(), &question.researcher, &question.request.sql)?;
-        self.withdrawn.check(permit.study.as_ref())?;
+        self.ledger.records().await_caught_up().await?;
+        self.check_not_withdrawn(permit.study.as_ref())?;
         self.ledger.pin_newest().await?;
         let snapshot = self.ledger.pin_offered(question.snapshot, true).await?;
         match self.ledger.time_to_erasure(question.snapshot.number).await {

@@ -1,0 +1,206 @@
+//! Retained snapshots and detached queries. Each thing is asked of all three parties, and holds only if all agree.
+
+mod certify;
+mod leases;
+
+use std::time::Duration;
+
+use futures::future::join3;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+use trefoil_protocol::job::Outcome;
+use trefoil_protocol::query::{Admission, Progress};
+pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket, Waiting};
+use trefoil_protocol::retention::{RetentionReply, RetentionRequest, SignedTicket, TicketUse, sign_release};
+use trefoil_records::Body;
+use trefoil_store::upload::Failure;
+use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
+
+use crate::query::{Answer, QueryError, alike};
+
+/// How long a party may be silent: enough for its coordinator to restart, or a standby to take over.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
+/// Enough to read the largest result from a slow store. Its time on the way is not counted.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(90);
+/// More than honest parties grant.
+const MAX_RECOVERIES: usize = 5;
+const POLL: Duration = Duration::from_millis(200);
+
+/// A researcher's connections to the three parties.
+pub struct RetentionClient {
+    profile: Profile,
+    endpoint: Endpoint,
+    clients: [rpc::Client<RetentionRequest, RetentionReply>; PARTIES],
+}
+
+impl RetentionClient {
+    /// Connects when first used.
+    pub fn new(profile: &Profile) -> Result<RetentionClient, Failure> {
+        let endpoint = Endpoint::client(profile)?;
+        let clients = std::array::from_fn(|party| rpc::Client::coordinator(&endpoint, party, Service::Keep));
+        Ok(RetentionClient { profile: profile.clone(), endpoint, clients })
+    }
+
+    /// This researcher's detached queries, oldest first, each as far as the party that is furthest behind.
+    pub async fn parked(&self) -> Result<Vec<StoredResult>, Failure> {
+        let mut parked: Vec<StoredResult> = Vec::new();
+        for other in
+            self.all::<Vec<StoredResult>>(&RetentionRequest::StoredResult).await?.into_iter().flatten()
+        {
+            match parked.iter_mut().find(|known| known.ticket == other.ticket) {
+                Some(known) if readiness(&other.stage) < readiness(&known.stage) => *known = other,
+                Some(_) => {}
+                None => parked.push(other),
+            }
+        }
+        parked.sort_by_key(|parked| parked.since_s);
+        Ok(parked)
+    }
+
+    /// Waits for a detached query, and puts its result together. The parties keep their shares until they expire.
+    /// If one has lost them, all three compute the result again.
+    pub async fn fetch(&self, ticket: Ticket, progress: impl Fn(Progress)) -> Result<Answer, QueryError> {
+        let mut recoveries = 0..MAX_RECOVERIES;
+        loop {
+            let refusal = match self.fetch_stored(ticket, &progress).await {
+                Err(refusal @ Failure::Refused(_)) if recoveries.next().is_some() => refusal,
+                ended => return ended?,
+            };
+            if !self.all::<bool>(&RetentionRequest::Recover(ticket)).await?.contains(&true) {
+                // The parties may have recovered by themselves meanwhile.
+                return self.fetch_stored(ticket, &progress).await.or(Err(refusal))?;
+            }
+        }
+    }
+
+    /// The inner error is the query's own.
+    async fn fetch_stored(
+        &self,
+        ticket: Ticket,
+        progress: impl Fn(Progress),
+    ) -> Result<Result<Answer, QueryError>, Failure> {
+        loop {
+            let stages = self.all::<Stage>(&RetentionRequest::Look(ticket)).await?;
+            match stages.into_iter().enumerate().min_by_key(|(_, stage)| readiness(stage)) {
+                Some((party, Stage::Failed(refusal))) => {
+                    return Ok(Err(ended_badly(QueryError::at(refusal, party))));
+                }
+                Some((_, Stage::Running(now))) => progress(now),
+                Some((_, Stage::Waiting)) => {
+                    let why =
+                        "the result waits in shares; ask a steward to release it (`trefoil steward waiting`)";
+                    return Ok(Err(Failure::Refused(why.into()).into()));
+                }
+                _ => break,
+            }
+            sleep(POLL).await;
+        }
+        let signed = SignedTicket::new(&self.profile, TicketUse::Fetch, ticket);
+        let shares = self.all::<(Admission, Outcome)>(&RetentionRequest::Fetch(signed.into())).await?;
+        let outcomes = shares.each_ref().map(|(_, outcome)| outcome);
+        if outcomes.iter().any(|outcome| outcome.lineage != outcomes[0].lineage) {
+            let why = "the parties kept the results of different attempts; ask the query again";
+            return Err(Failure::Refused(why.into()));
+        }
+        Ok(Answer::of(alike(shares.each_ref().map(|(admission, _)| admission))?, outcomes))
+    }
+
+    /// Cancels a detached query, or deletes its result.
+    pub async fn discard(&self, ticket: Ticket) -> Result<(), Failure> {
+        let signed = SignedTicket::new(&self.profile, TicketUse::Discard, ticket);
+        self.all::<()>(&RetentionRequest::Discard(signed.into())).await.map(drop)
+    }
+
+    /// For a steward: the results that wait at two parties or more, oldest first, each with its largest stated size.
+    pub async fn waiting(&self) -> Result<Vec<Waiting>, Failure> {
+        let mut lists = self.all::<Vec<Waiting>>(&RetentionRequest::Waiting).await?;
+        let name = |waiting: &Waiting| waiting.question.release_name();
+        for list in &mut lists {
+            list.sort_by_cached_key(name);
+            list.dedup_by_key(|waiting| name(waiting));
+        }
+        let mut all = lists.concat();
+        all.sort_by_cached_key(|waiting| (name(waiting), std::cmp::Reverse(waiting.output_bits)));
+        let copies = all.chunk_by(|one, other| name(one) == name(other)).filter(|copies| copies.len() > 1);
+        let mut waiting: Vec<Waiting> = copies.map(|copies| copies[0].clone()).collect();
+        waiting.sort_by_key(|waiting| waiting.since_s);
+        Ok(waiting)
+    }
+
+    /// For a steward: lets the researcher fetch a result that waits.
+    pub async fn release_result(&self, name: String) -> Result<(), Failure> {
+        let signature = sign_release(&name, &self.profile);
+        self.all::<()>(&RetentionRequest::ReleaseResult(name, signature)).await.map(drop)
+    }
+
+    /// For a steward: ends every approval of a study. It takes effect at each party that hears of it, even if this fails.
+    pub async fn withdraw_study(&self, study: &str) -> Result<(), Failure> {
+        self.certify(&self.propose(Body::WithdrawStudy(study.to_owned()))?, certify::ALL_THERE).await
+    }
+
+    pub(crate) async fn all<T: DeserializeOwned>(
+        &self,
+        request: &RetentionRequest,
+    ) -> Result<[T; PARTIES], Failure> {
+        all_three(self.each(request, &certify::ALL_THERE).await)
+    }
+
+    /// Asks the parties at which the step `before` has succeeded. The others keep their failure.
+    async fn each<T: DeserializeOwned, U>(
+        &self,
+        request: &RetentionRequest,
+        before: &[Result<U, Failure>; PARTIES],
+    ) -> [Result<T, Failure>; PARTIES] {
+        each_party(|party| async move {
+            before[party].as_ref().map_err(Failure::clone)?;
+            self.one(party, request).await.map_err(|failure| failure.at(party))
+        })
+        .await
+    }
+
+    async fn one<T: DeserializeOwned>(&self, party: Party, request: &RetentionRequest) -> Result<T, Failure> {
+        let timeout = if matches!(request, RetentionRequest::Fetch(_)) { FETCH_TIMEOUT } else { 2 * TIMEOUT };
+        let (began, mut has_failed) = (Instant::now(), false);
+        let reply = loop {
+            // A standby may have taken over from a coordinator that fell silent, so one more try is always made.
+            let is_last = has_failed && began.elapsed() >= TIMEOUT;
+            match self.clients[party].call(request, timeout).await {
+                Err(error) if error.is_transient() && !is_last && began.elapsed() < timeout => {
+                    has_failed = true;
+                    sleep(POLL).await;
+                }
+                reply => break reply??,
+            }
+        };
+        trefoil_store::decode(&reply).ok_or_else(|| Failure::Unavailable("it sent a malformed reply".into()))
+    }
+}
+
+/// Waits for all three even if one fails, so that nothing is still under way when the caller undoes it.
+async fn each_party<T, F: Future<Output = T>>(ask: impl Fn(Party) -> F) -> [T; PARTIES] {
+    join3(ask(0), ask(1), ask(2)).await.into()
+}
+
+fn all_three<T>([a, b, c]: [Result<T, Failure>; PARTIES]) -> Result<[T; PARTIES], Failure> {
+    Ok([a?, b?, c?])
+}
+
+fn readiness(stage: &Stage) -> (u8, usize) {
+    match stage {
+        Stage::Failed(trefoil_protocol::query::Refusal::Failed(Failure::Tampered(_))) => (0, 0),
+        Stage::Failed(_) => (1, 0),
+        Stage::Running(progress) => (2, progress.done),
+        Stage::Waiting => (3, 0),
+        Stage::Ready => (4, 0),
+    }
+}
+
+/// Fetching again cannot help, so a script must not be told to try the same call again.
+fn ended_badly(error: QueryError) -> QueryError {
+    match error {
+        QueryError::Failed(Failure::Unavailable(why)) => {
+            Failure::Refused(format!("the detached query failed, and must be asked again: {why}")).into()
+        }
+        other => other,
+    }
+}

@@ -1,0 +1,214 @@
+//! A hospital's commands: `upload`, `batches`, `withdraw` and `token`.
+
+mod export;
+pub mod token;
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use trefoil_client::files::{Export, check_export};
+use trefoil_client::notes::Notes;
+use trefoil_client::upload::{self, Acknowledgment, Duplicates, Progress, Receipt, Wait, Workspace};
+use trefoil_wire::{Profile, Role};
+
+use crate::failure::{Blame, Failure};
+use crate::files::{Output, ProfileOption, schema_of};
+use crate::output::{grid, moment};
+use crate::progress::Line;
+
+/// How the names of receipts begin, in the folder of notes beside the profile.
+const RECEIPT: &str = "receipt-";
+
+#[derive(clap::Args)]
+pub struct Upload {
+    #[command(flatten)]
+    profile: ProfileOption,
+    /// The batch's name. Repeating it with the same rows adds nothing
+    #[arg(long, value_name = "NAME", required_unless_present = "check")]
+    batch: Option<String>,
+    /// Add a table's rows even if they are just those of an earlier batch
+    #[arg(long)]
+    allow_duplicates: bool,
+    /// Report every problem in the files, and send nothing
+    #[arg(long)]
+    check: bool,
+    /// Write the acknowledgment, signed by the three parties, to this file
+    #[arg(long, value_name = "FILE", conflicts_with = "check")]
+    receipt: Option<PathBuf>,
+    /// The memory for rows and shares; what does not fit goes to the work folder, encrypted
+    #[arg(long, value_name = "MIB", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(16..))]
+    memory_mib: u32,
+    /// The work folder, which also lets an interrupted upload resume [default: ~/.cache/trefoil]
+    #[arg(long, value_name = "DIR", env = "TREFOIL_WORK_DIR")]
+    work_dir: Option<PathBuf>,
+    /// Parquet files, CSV files with a header line, or folders of such parts
+    #[arg(value_name = "TABLE=FILE", required = true, value_parser = table_and_file)]
+    files: Vec<(String, String)>,
+    #[command(flatten)]
+    options: export::ExportOptions,
+}
+
+#[derive(clap::Args)]
+pub struct Batches {
+    #[command(flatten)]
+    profile: ProfileOption,
+    /// As JSON, with the parties' signatures
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Withdraw {
+    #[command(flatten)]
+    profile: ProfileOption,
+    /// The batch's name
+    #[arg(long, value_name = "NAME")]
+    batch: String,
+}
+
+fn table_and_file(text: &str) -> Result<(String, String), &'static str> {
+    let (table, file) =
+        text.split_once('=').ok_or("expected TABLE=FILE, such as encounters=encounters.csv")?;
+    Ok((table.to_owned(), file.into()))
+}
+
+pub async fn upload(arguments: Upload) -> Result<(), Failure> {
+    let profile = arguments.profile.load()?;
+    let export = arguments.options.export(arguments.files)?;
+    let cache = || std::env::home_dir().unwrap_or_else(std::env::temp_dir).join(".cache/trefoil");
+    let workspace = Workspace {
+        folder: arguments.work_dir.unwrap_or_else(cache),
+        memory_bytes: (arguments.memory_mib as usize) << 20,
+    };
+    let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
+        return check(&profile, &export, &workspace).await;
+    };
+    let receipt_file = arguments.receipt.as_deref().map(Output::json::<Acknowledgment>).transpose()?;
+    let line = Line::new("Starting");
+    let show = |progress| match progress {
+        Progress::Reading { rows } => line.waiting(&format!("Reading and checking: {rows} rows")),
+        Progress::Sharing { done, total } => line.advancing("Sorting and sharing", done, total),
+        Progress::Sending { sent_bytes, total_bytes } => {
+            line.advancing("Sending shares", sent_bytes, total_bytes)
+        }
+        Progress::Waiting(Wait::Check) => line.waiting("The parties are checking the batch"),
+        Progress::Waiting(Wait::EarlierMerge) => line.waiting("Waiting for an earlier merge to end"),
+        Progress::Waiting(Wait::OtherUploads) => {
+            line.waiting("Waiting for other uploads, to merge them together")
+        }
+        Progress::Waiting(Wait::Merge) => line.waiting("The parties are merging the batch"),
+        Progress::Waiting(Wait::Window(window)) => line
+            .waiting_long(&format!("Waiting for every hospital, or for the end of the window {window} UTC")),
+    };
+    let duplicates = if arguments.allow_duplicates { Duplicates::Allow } else { Duplicates::Refuse };
+    let acknowledgment = upload::upload(&profile, &name, export, duplicates, &workspace, show).await?;
+    drop(line);
+    save_receipt(&arguments.profile.notes(), &acknowledgment);
+    if let Some(Err(failure)) = receipt_file.map(|file| file.write(&(json(&acknowledgment) + "\n"))) {
+        warn(&format!("The receipt could not be written, and `trefoil batches --json` has it: {failure}"));
+    }
+    confirm(&format!(
+        "All three parties hold {name}, since snapshot {}.",
+        acknowledgment.receipt.fate.added.number
+    ));
+    Ok(())
+}
+
+/// The change is made, so an output that cannot be written must not turn it into a failure.
+fn confirm(text: &str) {
+    _ = writeln!(std::io::stdout(), "{text}");
+}
+
+/// As [`confirm`].
+fn warn(text: &str) {
+    _ = writeln!(std::io::stderr(), "{text}");
+}
+
+async fn check(profile: &Profile, export: &Export, workspace: &Workspace) -> Result<(), Failure> {
+    let Role::Hospital(hospital) = profile.role else {
+        return Err(Failure::bad_input("this is not a hospital's profile"));
+    };
+    let schema = schema_of(profile).await?;
+    let mut problems = 0u64;
+    let report = |problem| {
+        problems += 1;
+        println!("{problem}");
+    };
+    let good_rows =
+        tokio::task::block_in_place(|| check_export(&schema, hospital, export, workspace, report));
+    if problems > 0 {
+        return Err(Failure::bad_input(format!("problems found: {problems}; good rows: {good_rows}")));
+    }
+    println!("All {good_rows} rows are good.");
+    Ok(())
+}
+
+pub async fn batches(arguments: Batches) -> Result<(), Failure> {
+    let saved = saved_receipts(&arguments.profile.notes()).or_bad_input("the saved receipts")?;
+    let listing = upload::list_batches_against(&arguments.profile.load()?, &saved).await?;
+    let (batches, headings) =
+        (&listing.acknowledged, ["batch", "time (UTC)", "padded rows", "added in", "withdrawn in"]);
+    let rows = batches.iter().map(|batch| row(&batch.receipt));
+    println!("{}", if arguments.json { json(batches) } else { grid(headings, rows).to_string() });
+    Ok(listing.check_none_is_lost()?)
+}
+
+fn row(receipt: &Receipt) -> Vec<String> {
+    vec![
+        receipt.name.name.clone(),
+        moment(receipt.time_s),
+        receipt.table_rows.iter().sum::<usize>().to_string(),
+        receipt.fate.added.number.to_string(),
+        receipt.fate.withdrawn.map(|snapshot| snapshot.number.to_string()).unwrap_or_default(),
+    ]
+}
+
+pub async fn withdraw(arguments: Withdraw) -> Result<(), Failure> {
+    let profile = arguments.profile.load()?;
+    let line = Line::new("The parties are rebuilding the timeline");
+    let acknowledgment = upload::withdraw(&profile, &arguments.batch).await?;
+    drop(line);
+    save_receipt(&arguments.profile.notes(), &acknowledgment);
+    confirm(&format!("{} is withdrawn.", arguments.batch));
+    Ok(())
+}
+
+/// Receipts settle which side of a forked log is right. The batch is acknowledged even if this fails.
+fn save_receipt(notes: &Notes, acknowledgment: &Acknowledgment) {
+    let receipt = &acknowledgment.receipt;
+    let name = format!("{RECEIPT}{:08}-{:?}.json", receipt.fate.latest().number, receipt.content);
+    if let Err(error) = notes.change(&name, |saved| *saved = Some(acknowledgment.clone())) {
+        warn(&format!("The receipt could not be saved: {error}"));
+    }
+}
+
+fn saved_receipts(notes: &Notes) -> std::io::Result<Vec<Acknowledgment>> {
+    notes.names(RECEIPT)?.iter().filter_map(|name| notes.read::<Option<_>>(name).transpose()).collect()
+}
+
+fn json(value: &impl serde::Serialize) -> String {
+    serde_json::to_string_pretty(value).expect("an acknowledgment has a JSON form")
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_store::{BatchName, Fate};
+
+    use super::*;
+
+    #[test]
+    fn any_time_that_a_proposer_chooses_can_be_listed() {
+        let shown = |time_s| {
+            let (name, fate) = (
+                BatchName { hospital: 1, name: "night".into() },
+                Fate { added: Default::default(), withdrawn: None },
+            );
+            let (content, schema, table_rows) = Default::default();
+            row(&Receipt { name, content, schema, table_rows, time_s, fate }).swap_remove(1)
+        };
+        assert_eq!(shown(86_400), "1970-01-02 00:00:00");
+        for time_s in [1 << 50, 1 << 62, u64::MAX] {
+            assert_eq!(shown(time_s), shown(0));
+        }
+    }
+}
