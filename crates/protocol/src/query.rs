@@ -101,7 +101,7 @@ pub fn odd_one_out<T: PartialEq>([a, b, c]: [T; PARTIES]) -> Option<Party> {
 /// From a coordinator.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Reply {
-    /// Sent ten times a second, as a sign of life too.
+    /// Sent again and again, as a sign of life too.
     Progress(Progress),
     /// The query is charged, and runs once all three parties have admitted it alike.
     Admitted(Admission),

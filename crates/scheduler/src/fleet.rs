@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::schedule::{Capacity, Member, StoreRoom, WorkerId};
+use trefoil_protocol::summary::TaskCost;
 use trefoil_wire::{PARTIES, Party};
 
 use crate::job::Size;
@@ -347,8 +348,16 @@ impl Fleet {
 
     /// How long a job would take if it had the workers to itself.
     pub fn time_alone(&self, size: &Size) -> Duration {
-        let flight = self.crews.iter().filter_map(|crew| crew.flight).max().unwrap_or_default();
-        self.time_busy(size) + flight * size.rounds
+        self.time_busy(size) + self.flight() * size.rounds
+    }
+
+    /// How long one task would take on a core of its own.
+    pub fn task_time(&self, cost: TaskCost) -> Duration {
+        Duration::from_nanos(cost.work) + self.flight() * (cost.rounds + cost.proof_flights)
+    }
+
+    fn flight(&self) -> Duration {
+        self.crews.iter().filter_map(|crew| crew.flight).max().unwrap_or_default()
     }
 
     /// Forgets all loads, which the jobs then charge afresh.

@@ -283,10 +283,10 @@ impl Job {
         self.storage.is_some() || !self.attempts.is_empty()
     }
 
-    /// Whether it keeps workers busy, and does not just wait for a store or between failures.
-    pub fn has_work_in_hand(&self) -> bool {
-        !self.is_starving()
-            && self.attempts.values().any(|it| it.health == Health::Healthy && !it.is_settled())
+    /// None while it waits for a store, or between failures.
+    pub fn working_attempts(&self) -> usize {
+        let works = |it: &&Attempt| !self.is_starving() && it.health == Health::Healthy && !it.is_settled();
+        self.attempts.values().filter(works).count()
     }
 
     pub fn is_untried(&self, task: TaskIndex) -> bool {
@@ -327,21 +327,26 @@ impl Job {
         std::mem::take(&mut self.attempts).into_keys()
     }
 
-    pub fn advance(&mut self, party: Party, name: AttemptName, progress: Progress, now: Time) {
-        let Some(attempt) = self.attempts.get_mut(&name).filter(|attempt| !attempt.is_settled()) else {
-            return;
-        };
+    /// If that settles the attempt, returns how long it has taken.
+    pub fn advance(
+        &mut self,
+        party: Party,
+        name: AttemptName,
+        progress: Progress,
+        now: Time,
+    ) -> Option<Duration> {
+        let attempt = self.attempts.get_mut(&name).filter(|attempt| !attempt.is_settled())?;
         let had_inputs = attempt.has_reached(Progress::Running);
         attempt.progress[party] = attempt.progress[party].max(Some(progress));
         // The time that a cold cache took tells nothing of the workers' speed.
         if !had_inputs && attempt.has_reached(Progress::Running) {
             attempt.ready_since = attempt.ready_since.and(Some(Moment { real: now, ..self.clock }));
         }
-        if let Some(since) = attempt.ready_since.filter(|_| attempt.is_settled()) {
-            let stage = &mut self.stages[self.summary.tasks[name.task].stage];
-            stage.timings.push((now - since.real, attempt.placement.workers));
-            stage.settled += 1;
-        }
+        let took = now - attempt.ready_since.filter(|_| attempt.is_settled())?.real;
+        let stage = &mut self.stages[self.summary.tasks[name.task].stage];
+        stage.timings.push((took, attempt.placement.workers));
+        stage.settled += 1;
+        Some(took)
     }
 
     pub fn fail(&mut self, name: AttemptName) {

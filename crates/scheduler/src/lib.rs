@@ -31,7 +31,7 @@ use self::admission::Storage;
 use self::fleet::{Fleet, Need};
 use self::job::Job;
 use self::links::Links;
-use self::overload::{Crowd, DoublingBudget};
+use self::overload::{Crowd, DoublingBudget, Slowdown};
 use self::priority::RecentQueries;
 use self::shares::Shares;
 
@@ -60,6 +60,7 @@ pub struct Scheduler {
     jobs: BTreeMap<JobId, Job>,
     recent: RecentQueries,
     shares: Shares,
+    slowdown: Slowdown,
     doubling: DoublingBudget,
     /// As the parties were last told.
     priorities: Vec<Priority>,
@@ -80,6 +81,7 @@ impl Scheduler {
             jobs: BTreeMap::new(),
             recent: RecentQueries::default(),
             shares: Shares::default(),
+            slowdown: Slowdown::default(),
             doubling: DoublingBudget::default(),
             priorities: Vec::new(),
             admissions: None,
@@ -130,7 +132,11 @@ impl Scheduler {
                 }
             }
             Report::Progress(id, name, progress) => {
-                self.jobs.entry(id).and_modify(|job| job.advance(party, name, progress, now));
+                if let Some(job) = self.jobs.get_mut(&id)
+                    && let Some(took) = job.advance(party, name, progress, now)
+                {
+                    self.slowdown.note(took, self.fleet.task_time(job.summary().stage_of(name.task).cost));
+                }
             }
             Report::Failed(id, name) => _ = self.jobs.entry(id).and_modify(|job| job.fail(name)),
             Report::Starving(id, starves) => {
@@ -221,13 +227,20 @@ impl Scheduler {
                 waiting[usize::from(self.jobs[&id].is_long())] = true;
             }
         }
-        let (mut reserved_bytes, mut crowd, mut is_crowded) = (0, Crowd::default(), false);
+        let (mut reserved_bytes, mut is_crowded) = (0, false);
+        let (mut ahead, mut all) = (Crowd::default(), Crowd::default());
+        // Long jobs stand back in any case.
+        self.jobs
+            .values()
+            .filter(|job| !job.is_long())
+            .for_each(|job| all.add(job, &self.fleet, &self.slowdown));
         for &id in order {
             // It keeps no later job waiting, since it waits for nothing that a small plan could take from it.
             if !self.has_room_for_plan(id) {
                 continue;
             }
-            if !self.jobs[&id].has_begun() && crowd.is_full(&self.fleet) {
+            let is_new = !self.jobs[&id].has_begun();
+            if is_new && overload::is_crowded(&ahead, &all, &self.fleet) {
                 is_crowded = true;
                 continue;
             }
@@ -242,7 +255,10 @@ impl Scheduler {
             if let Some(tasks) = missing.remove(&id).or_else(|| self.review_job(id, now)) {
                 self.place(id, tasks, reserved_share, now);
             }
-            crowd.add(&self.jobs[&id], &self.fleet);
+            ahead.add(&self.jobs[&id], &self.fleet, &self.slowdown);
+            if is_new {
+                all.add(&self.jobs[&id], &self.fleet, &self.slowdown);
+            }
             *waiting |= self.jobs[&id].lacks_room;
             reserved_bytes += if is_long { self.jobs[&id].upcoming_bytes } else { 0 };
         }

@@ -1,6 +1,8 @@
 //! What keeps more work from making less of it get done: jobs wait until the workers have time for them, and tasks are
 //! doubled within a budget.
 
+use std::time::Duration;
+
 use crate::fleet::Fleet;
 use crate::job::Job;
 
@@ -9,12 +11,33 @@ use crate::job::Job;
 const MAX_DEMAND: f64 = 3.0;
 /// Nor behind more jobs than this, or than one party has cores, however little each seems to ask.
 const MAX_JOBS_AHEAD: u64 = 12;
+const KEPT_PER_ATTEMPT: f64 = 0.97;
 /// While jobs wait, tasks are doubled for at most this share of the other work.
 const DOUBLING_SHARE: f64 = 0.05;
 /// For each core, the most work that is saved up for that, or is owed. It is about a second's.
 const MAX_SAVED_WORK: f64 = 1e9;
 
-/// The running jobs that come before some job.
+/// How long the latest attempts have taken, and how long each would have alone. It shows a shortage that the workers'
+/// settings do not: of processors that others use too, or of a link whose speed is not declared.
+#[derive(Default)]
+pub struct Slowdown {
+    real: Duration,
+    alone: Duration,
+}
+
+impl Slowdown {
+    pub fn note(&mut self, real: Duration, alone: Duration) {
+        (self.real, self.alone) =
+            (self.real.mul_f64(KEPT_PER_ATTEMPT) + real, self.alone.mul_f64(KEPT_PER_ATTEMPT) + alone);
+    }
+
+    /// The part of their time that attempts wait for others, beyond what a rough estimate explains.
+    fn share_waited(&self) -> f64 {
+        (1.0 - 2.0 * self.alone.div_duration_f64(self.real)).max(0.0)
+    }
+}
+
+/// Some of the running jobs.
 #[derive(Default)]
 pub struct Crowd {
     demand: f64,
@@ -22,17 +45,24 @@ pub struct Crowd {
 }
 
 impl Crowd {
-    pub fn add(&mut self, job: &Job, fleet: &Fleet) {
-        if job.has_work_in_hand() {
-            // `min` also takes the place of zero over zero.
-            self.demand += fleet.time_busy(&job.size).div_duration_f64(fleet.time_alone(&job.size)).min(1.0);
+    pub fn add(&mut self, job: &Job, fleet: &Fleet, slowdown: &Slowdown) {
+        if let attempts @ 1.. = job.working_attempts() {
+            let planned = fleet.time_busy(&job.size).div_duration_f64(fleet.time_alone(&job.size));
+            let seen = slowdown.share_waited() * (attempts as f64 / fleet.cores() as f64).min(1.0);
+            self.demand += planned.max(seen);
             self.jobs += 1;
         }
     }
 
-    pub fn is_full(&self, fleet: &Fleet) -> bool {
-        self.demand >= MAX_DEMAND || self.jobs >= MAX_JOBS_AHEAD.max(fleet.cores())
+    /// It is full from 1 on.
+    fn fullness(&self, fleet: &Fleet) -> f64 {
+        (self.demand / MAX_DEMAND).max(self.jobs as f64 / MAX_JOBS_AHEAD.max(fleet.cores()) as f64)
     }
+}
+
+/// Whether a job must wait. It may pass those that are less urgent, but only so many are left half done.
+pub fn is_crowded(ahead: &Crowd, all: &Crowd, fleet: &Fleet) -> bool {
+    ahead.fullness(fleet) >= 1.0 || ahead.jobs > 0 && all.fullness(fleet) >= 2.0
 }
 
 /// A second attempt at a task that is merely late is free while workers are idle, and delays others when they are not.

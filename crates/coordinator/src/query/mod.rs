@@ -53,7 +53,7 @@ const PIN_AFTER_END: Duration = Duration::from_secs(5);
 /// Time for the largest result to reach a client from all three parties at 1 Mbit/s.
 const MAX_STAY_AFTER_END: Duration = Duration::from_secs(3600);
 /// Hundreds of queries may wait, and should cost little meanwhile.
-const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(750);
+const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(1250);
 const MAX_CONFIRMATION_BYTES: usize = 16 << 10;
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
