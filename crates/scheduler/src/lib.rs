@@ -6,13 +6,15 @@
 //!
 //! There is no code for recovery as such. After any news, [`job`] works out afresh which tasks lack a healthy
 //! attempt and which attempts are of no more use, and [`fleet`] finds room for the former.
-//! [`priority`] says which job comes first, and [`admission`] whether one may begin.
+//! [`priority`] and [`shares`] say which job comes first, and [`admission`] and [`overload`] whether one may begin.
 
 mod admission;
 mod fleet;
 mod job;
 mod links;
+mod overload;
 mod priority;
+mod shares;
 #[cfg(test)]
 mod simulation;
 
@@ -29,7 +31,9 @@ use self::admission::Storage;
 use self::fleet::{Fleet, Need};
 use self::job::Job;
 use self::links::Links;
+use self::overload::{Crowd, DoublingBudget, Slowdown};
 use self::priority::RecentQueries;
+use self::shares::Shares;
 
 /// The party whose coordinator runs the scheduler.
 pub const SCHEDULING_PARTY: Party = 0;
@@ -55,6 +59,9 @@ pub struct Scheduler {
     links: Links,
     jobs: BTreeMap<JobId, Job>,
     recent: RecentQueries,
+    shares: Shares,
+    slowdown: Slowdown,
+    doubling: DoublingBudget,
     /// As the parties were last told.
     priorities: Vec<Priority>,
     /// When it admitted its first job, and how many it has admitted.
@@ -73,6 +80,9 @@ impl Scheduler {
             links: Links::default(),
             jobs: BTreeMap::new(),
             recent: RecentQueries::default(),
+            shares: Shares::default(),
+            slowdown: Slowdown::default(),
+            doubling: DoublingBudget::default(),
             priorities: Vec::new(),
             admissions: None,
             next_serial: first_serial,
@@ -122,7 +132,11 @@ impl Scheduler {
                 }
             }
             Report::Progress(id, name, progress) => {
-                self.jobs.entry(id).and_modify(|job| job.advance(party, name, progress, now));
+                if let Some(job) = self.jobs.get_mut(&id)
+                    && let Some(took) = job.advance(party, name, progress, now)
+                {
+                    self.slowdown.note(took, self.fleet.task_time(job.summary().stage_of(name.task).cost));
+                }
             }
             Report::Failed(id, name) => _ = self.jobs.entry(id).and_modify(|job| job.fail(name)),
             Report::Starving(id, starves) => {
@@ -164,7 +178,8 @@ impl Scheduler {
         if self.is_ready() {
             self.fleet.begin_pass(now);
             self.welcome_new_jobs(now);
-            let order = priority::order(&mut self.jobs, &mut self.recent, &self.fleet, now);
+            let mut order = priority::order(&mut self.jobs, &mut self.recent, &self.fleet, now);
+            self.shares.even_out(&mut order, &self.jobs, &self.fleet, now);
             let missing = self.review(now);
             self.place_in_order(&order, missing, now);
             self.prioritise(&order, now);
@@ -187,18 +202,21 @@ impl Scheduler {
     /// Judges the attempts, and charges them to their workers. Returns the tasks that lack one.
     fn review(&mut self, now: Time) -> BTreeMap<JobId, Vec<TaskIndex>> {
         let mut missing = BTreeMap::new();
-        for (&id, job) in &mut self.jobs {
-            let mut dropped = Vec::new();
-            if job.is_to_be_reviewed(now) {
-                let review = job.review(&mut self.fleet, now);
-                self.commands.extend(review.winners.map(|winners| SchedulerCommand::Finish(id, winners)));
-                missing.insert(id, review.missing);
-                dropped = review.dropped;
-            }
-            dropped.extend(job.charge(id, &mut self.fleet));
-            self.commands.extend(dropped.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
+        for id in Vec::from_iter(self.jobs.iter().filter(|(_, job)| job.has_begun()).map(|(&id, _)| id)) {
+            missing.extend(self.review_job(id, now).map(|tasks| (id, tasks)));
+            let evicted = self.jobs.get_mut(&id).expect("it was just listed").charge(id, &mut self.fleet);
+            self.commands.extend(evicted.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
         }
         missing
+    }
+
+    fn review_job(&mut self, id: JobId, now: Time) -> Option<Vec<TaskIndex>> {
+        let job = self.jobs.get_mut(&id).filter(|job| job.is_to_be_reviewed(now))?;
+        job.may_double = self.doubling.has_room();
+        let review = job.review(&mut self.fleet, now);
+        self.commands.extend(review.winners.map(|winners| SchedulerCommand::Finish(id, winners)));
+        self.commands.extend(review.dropped.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
+        Some(review.missing)
     }
 
     fn place_in_order(&mut self, order: &[JobId], mut missing: BTreeMap<JobId, Vec<TaskIndex>>, now: Time) {
@@ -209,10 +227,21 @@ impl Scheduler {
                 waiting[usize::from(self.jobs[&id].is_long())] = true;
             }
         }
-        let mut reserved_bytes = 0;
+        let (mut reserved_bytes, mut is_crowded) = (0, false);
+        let (mut ahead, mut all) = (Crowd::default(), Crowd::default());
+        // Long jobs stand back in any case.
+        self.jobs
+            .values()
+            .filter(|job| !job.is_long())
+            .for_each(|job| all.add(job, &self.fleet, &self.slowdown));
         for &id in order {
             // It keeps no later job waiting, since it waits for nothing that a small plan could take from it.
             if !self.has_room_for_plan(id) {
+                continue;
+            }
+            let is_new = !self.jobs[&id].has_begun();
+            if is_new && overload::is_crowded(&ahead, &all, &self.fleet) {
+                is_crowded = true;
                 continue;
             }
             let is_long = self.jobs[&id].is_long();
@@ -223,12 +252,17 @@ impl Scheduler {
                 continue;
             }
             let reserved_share = reserved_bytes as f64 / self.fleet.memory_bytes().max(1) as f64;
-            if let Some(tasks) = missing.remove(&id) {
+            if let Some(tasks) = missing.remove(&id).or_else(|| self.review_job(id, now)) {
                 self.place(id, tasks, reserved_share, now);
+            }
+            ahead.add(&self.jobs[&id], &self.fleet, &self.slowdown);
+            if is_new {
+                all.add(&self.jobs[&id], &self.fleet, &self.slowdown);
             }
             *waiting |= self.jobs[&id].lacks_room;
             reserved_bytes += if is_long { self.jobs[&id].upcoming_bytes } else { 0 };
         }
+        self.doubling.is_crowded = is_crowded;
     }
 
     fn has_room_for_plan(&self, id: JobId) -> bool {
@@ -310,6 +344,7 @@ impl Scheduler {
             let cached = checkpoint && is_read && need.claim.output_bytes < cache_room_bytes;
             cache_room_bytes -= if cached { need.claim.output_bytes } else { 0 };
             let placement = Placement { name, workers, inputs, checkpoint, cached };
+            self.doubling.note_attempt(summary.stage_of(task).cost.work, job.is_untried(task), &self.fleet);
             job.add(placement.clone(), ahead);
             self.commands.push(SchedulerCommand::Place(id, placement));
         }

@@ -20,6 +20,7 @@ mod limits;
 pub mod mesh;
 mod network;
 mod network_file;
+mod peak;
 mod policy;
 pub mod printable;
 pub mod reconnecting;
@@ -35,6 +36,7 @@ pub mod tap;
 mod testing;
 mod tls;
 pub mod vital;
+mod window;
 
 pub use channel::{Channel, Receiver, Sender};
 pub use decoding::{Held, decode_untrusted};
@@ -45,9 +47,11 @@ pub use ipnet::IpNet;
 pub use keys::{Authority, Credential, PrivateKey, PublicKey, RECORD_VERSION, Signature, random_bytes};
 pub use network::{Links, Network, PartyInfo, Profile, SigningKey, SigningKeys};
 pub use network_file::{NetworkFile, NetworkFileError, PartyEntry};
+pub use peak::Peak;
 pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Zeros};
 pub use revocation::{Revocation, RevocationFile, Revocations};
 pub use shaping::Shaping;
+pub use window::UploadWindow;
 
 /// A party's number: 0, 1 or 2.
 pub type Party = usize;

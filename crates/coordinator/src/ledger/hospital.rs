@@ -300,7 +300,7 @@ impl UploadSession {
                 true if pending.batch().is_none() => {
                     check_writable().and(self.uploads.repair.check_withdrawable()).map(|()| Reply::Noted)
                 }
-                true => check_writable().map(|()| Reply::Noted),
+                true => check_writable().map(|()| self.uploads.commit.report_wait(&digest)),
                 false => Err(Failure::Unavailable("some party is out of reach, or has no worker".into())),
             },
         }

@@ -13,6 +13,7 @@ use trefoil_store::Digest;
 use super::check::{BitShares, CheckCommand};
 use super::collect::Collector;
 use super::intake::{PendingChange, Stage};
+use super::merge::Commit;
 use super::parties::Request;
 use super::proposer::random_number;
 use super::running::Running;
@@ -22,6 +23,7 @@ pub(crate) struct Uploads {
     pub(super) ledger: Arc<Ledger>,
     pub(super) repair: Arc<Repair>,
     pub(super) collector: Arc<Collector>,
+    pub(super) commit: Arc<Commit>,
     pub(super) checks: Running<BitShares, CheckCommand>,
     pub(super) verdicts: Running<(), CheckCommand>,
     /// Whether the store has just refused a write, while uploads wait.
@@ -29,9 +31,14 @@ pub(crate) struct Uploads {
 }
 
 impl Uploads {
-    pub(super) fn new(ledger: Arc<Ledger>, repair: Arc<Repair>, collector: Arc<Collector>) -> Self {
+    pub(super) fn new(
+        ledger: Arc<Ledger>,
+        repair: Arc<Repair>,
+        collector: Arc<Collector>,
+        commit: Arc<Commit>,
+    ) -> Self {
         let (checks, verdicts, refuses_writes) = Default::default();
-        Self { ledger, repair, collector, checks, verdicts, refuses_writes }
+        Self { ledger, repair, collector, commit, checks, verdicts, refuses_writes }
     }
 
     /// Has each wish that arrives checked at all three parties, many at once.
