@@ -22,6 +22,8 @@ const LATE_SLACK: Duration = Duration::from_millis(250);
 const LATE_ALONE: Duration = Duration::from_secs(5);
 /// A task is tried again when it is late, and a third time if that attempt takes this many times as long again.
 const VERY_LATE_FACTOR: u32 = 3;
+/// One that is so many times as late is taken to be stuck, and is tried again whatever that costs others.
+const STUCK_FACTOR: u32 = 8;
 /// A task that keeps failing waits this long before its third try, and twice as long before each further one. Later,
 /// each wait is about a third of all before it. So the tries that a party allows a query last a quarter of an hour.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -186,6 +188,8 @@ pub struct Job {
     pub last_led: Time,
     /// How fast its own clock goes. Its tasks take as long as other jobs leave them, and that does not make them late.
     pub pace: f64,
+    /// Whether there is room for a second attempt at a task whose first may yet succeed.
+    pub may_double: bool,
     /// `None` until it is admitted.
     pub storage: Option<Storage>,
     /// Whether a task that was ready could not be placed, when that was last tried.
@@ -279,6 +283,16 @@ impl Job {
         self.storage.is_some() || !self.attempts.is_empty()
     }
 
+    /// None while it waits for a store, or between failures.
+    pub fn working_attempts(&self) -> usize {
+        let works = |it: &&Attempt| !self.is_starving() && it.health == Health::Healthy && !it.is_settled();
+        self.attempts.values().filter(works).count()
+    }
+
+    pub fn is_untried(&self, task: TaskIndex) -> bool {
+        self.tasks[task].tries == 0
+    }
+
     /// Tells the fleet where an earlier scheduler has run the job's chunks.
     pub fn adopt_homes(&self, fleet: &mut Fleet) {
         for (name, attempt) in self.attempts.range(..AttemptName { task: self.tasks.len(), serial: 0 }) {
@@ -313,21 +327,26 @@ impl Job {
         std::mem::take(&mut self.attempts).into_keys()
     }
 
-    pub fn advance(&mut self, party: Party, name: AttemptName, progress: Progress, now: Time) {
-        let Some(attempt) = self.attempts.get_mut(&name).filter(|attempt| !attempt.is_settled()) else {
-            return;
-        };
+    /// If that settles the attempt, returns how long it has taken.
+    pub fn advance(
+        &mut self,
+        party: Party,
+        name: AttemptName,
+        progress: Progress,
+        now: Time,
+    ) -> Option<Duration> {
+        let attempt = self.attempts.get_mut(&name).filter(|attempt| !attempt.is_settled())?;
         let had_inputs = attempt.has_reached(Progress::Running);
         attempt.progress[party] = attempt.progress[party].max(Some(progress));
         // The time that a cold cache took tells nothing of the workers' speed.
         if !had_inputs && attempt.has_reached(Progress::Running) {
             attempt.ready_since = attempt.ready_since.and(Some(Moment { real: now, ..self.clock }));
         }
-        if let Some(since) = attempt.ready_since.filter(|_| attempt.is_settled()) {
-            let stage = &mut self.stages[self.summary.tasks[name.task].stage];
-            stage.timings.push((now - since.real, attempt.placement.workers));
-            stage.settled += 1;
-        }
+        let took = now - attempt.ready_since.filter(|_| attempt.is_settled())?.real;
+        let stage = &mut self.stages[self.summary.tasks[name.task].stage];
+        stage.timings.push((took, attempt.placement.workers));
+        stage.settled += 1;
+        Some(took)
     }
 
     pub fn fail(&mut self, name: AttemptName) {
@@ -546,7 +565,7 @@ impl Job {
     /// Most suspicions on an overloaded machine are false. So a merge waits to be sure, and a query stops hedging
     /// before that could use up a task's tries.
     fn heeds_suspicion(&self) -> bool {
-        !self.is_background() && self.max_tries < HEDGING_TRIES
+        self.may_double && !self.is_background() && self.max_tries < HEDGING_TRIES
     }
 
     fn is_late(&self, attempt: &Attempt, stage: usize, fleet: &Fleet) -> bool {
@@ -569,7 +588,8 @@ impl Job {
             // If three are late, the cause is not their workers.
             _ => return false,
         };
-        self.clock.own - since.own > limit && fleet.has_choice()
+        self.clock.own - since.own > limit * if self.may_double { 1 } else { STUCK_FACTOR }
+            && fleet.has_choice()
     }
 
     /// Works back from the job's outputs to the tasks that lack an attempt, and the attempts worth keeping.

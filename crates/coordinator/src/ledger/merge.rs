@@ -21,6 +21,7 @@ use trefoil_wire::{Party, Signature};
 
 use super::collect::Collector;
 use super::intake::{PendingChange, Stage};
+use super::pacing::Pacing;
 use super::remerge::Remerges;
 use super::running::Running;
 use super::{Ledger, Pinned, Repair, blocking};
@@ -230,6 +231,7 @@ pub(crate) struct Commit {
     pub(super) repair: Arc<Repair>,
     collector: Arc<Collector>,
     pub(super) merges: Arc<Merges>,
+    pub(super) pacing: parking_lot::Mutex<Pacing>,
     pub(super) remerges: Remerges,
     /// The number for which this party last began to merge anew, and when.
     pub(super) last_remerge: parking_lot::Mutex<Option<(u64, tokio::time::Instant)>>,
@@ -244,8 +246,8 @@ impl Commit {
         collector: Arc<Collector>,
         merges: Arc<Merges>,
     ) -> Self {
-        let (remerges, last_remerge, auditor_asked_after) = Default::default();
-        Self { ledger, repair, collector, merges, remerges, last_remerge, auditor_asked_after }
+        let (pacing, remerges, last_remerge, auditor_asked_after) = Default::default();
+        Self { ledger, repair, collector, merges, pacing, remerges, last_remerge, auditor_asked_after }
     }
 
     pub(super) async fn poll_merge(

@@ -71,7 +71,8 @@ impl Storage {
             merges: Arc::clone(&merges),
         });
         let commit = Arc::new(Commit::new(ledger.clone(), repair.clone(), collector.clone(), merges));
-        let uploads = Arc::new(Uploads::new(ledger.clone(), repair.clone(), collector.clone()));
+        let uploads =
+            Arc::new(Uploads::new(ledger.clone(), repair.clone(), collector.clone(), commit.clone()));
         Self { ledger, repair, leases, collector, commit, uploads, test_paces: Default::default() }
     }
 
