@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use trefoil_protocol::query::MAX_OUTAGE;
 
-/// Signs of an outage that are closer together than this are of the same one.
+/// Signs of an outage that are no further apart than this are of the same one.
 const SAME_OUTAGE: Duration = Duration::from_secs(1);
 /// The longest that a query waits for another party's queue of plans. That party may only be pretending.
 const MAX_QUEUE_SKEW: Duration = Duration::from_secs(300);
@@ -39,7 +39,7 @@ impl Availability {
     }
 
     fn outage_since(&self, now: Instant) -> Option<Instant> {
-        (now - self.outage[1] < SAME_OUTAGE).then_some(self.outage[0])
+        (now - self.outage[1] <= SAME_OUTAGE).then_some(self.outage[0])
     }
 
     /// When to give up a job that has waited `since` then, unless something changes.
