@@ -14,7 +14,9 @@ use crate::job::Job;
 
 /// However small or large the next job is, so much must be owed for a turn.
 const MIN_OWED_S: f64 = 0.5;
-const MAX_OWED_S: f64 = 4.0;
+const MAX_OWED_S: f64 = 15.0;
+/// For a long job, this part of its time must be owed.
+const LONG_JOB_PART: f64 = 0.4;
 /// The most that is held against one who has led while nobody else wanted to.
 const MAX_AHEAD_S: f64 = 15.0;
 const TURN: Duration = Duration::from_secs(1);
@@ -37,7 +39,9 @@ impl Shares {
         let first_long = order.partition_point(|id| !jobs[id].is_long());
         self.among_long_jobs.give(&mut order[first_long..], jobs, &self.owed_s, |_| MIN_OWED_S, now);
         let needs_s = |job: &Job| {
-            (fleet.time_busy(&job.size).as_secs_f64() * job.share_left()).clamp(MIN_OWED_S, MAX_OWED_S)
+            // A short job then runs to its end. A long one takes turns, so that it never stops the short ones for long.
+            let part = if job.is_long() { LONG_JOB_PART } else { job.share_left() };
+            (fleet.time_busy(&job.size).as_secs_f64() * part).clamp(MIN_OWED_S, MAX_OWED_S)
         };
         self.among_all.give(order, jobs, &self.owed_s, needs_s, now);
     }
