@@ -1,6 +1,7 @@
 //! The tests of the public interface. They are one binary, which is linked once.
 
-mod alarms;
+mod joined;
+mod overlapping;
 mod protocol;
 mod shuffle;
-mod sweeps;
+mod tapes;
