@@ -7,6 +7,7 @@
 //! A coordinator also says which roots it believes, since a client's profile may still list one that was stolen.
 
 use std::convert::Infallible;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -17,7 +18,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::reconnecting::REDIAL;
-use crate::{Endpoint, PARTIES, Party, PublicKey, Revocation, Service, WireError, tls};
+use crate::{Channel, Endpoint, PARTIES, Party, PublicKey, Revocation, Role, Service, WireError, tls};
 
 /// How often a node, or a client with an open connection, asks again.
 const PERIOD: Duration = Duration::from_secs(2);
@@ -37,16 +38,51 @@ pub(crate) struct Report {
     roots: Roots,
 }
 
+type Line = Mutex<Option<Channel>>;
+
 /// What each party has last said.
 #[derive(Default)]
 pub(crate) struct LastHeard {
     /// A lock is held while its party is asked, so that many connections ask once.
     at: [Mutex<Option<Instant>>; PARTIES],
+    /// They stay open while somebody keeps asking. Handshakes would be most of what a waiting query costs.
+    lines: [parking_lot::Mutex<Weak<Line>>; PARTIES],
     roots: parking_lot::Mutex<[Option<Roots>; PARTIES]>,
 }
 
 impl Endpoint {
-    pub(crate) fn report(&self) -> Report {
+    /// Gives a report, and another whenever asked. Those who may have few connections get none that lasts.
+    pub(crate) async fn serve_reports(&self, mut channel: Channel) {
+        let may_stay = channel.peer.role.is_node() || matches!(channel.peer.role, Role::Researcher(_));
+        while channel.sender.send(&self.report()).await.is_ok()
+            && may_stay
+            && channel.receiver.recv_within::<()>(CALL_TIMEOUT).await.is_ok()
+        {}
+    }
+
+    fn line_to(&self, party: Party) -> Arc<Line> {
+        let mut shared = self.last_heard.lines[party].lock();
+        let line = shared.upgrade().unwrap_or_default();
+        *shared = Arc::downgrade(&line);
+        line
+    }
+
+    async fn ask_for_report(&self, party: Party) -> Result<Report, WireError> {
+        let line = self.line_to(party);
+        let mut line = line.lock().await;
+        // It is put back only after an answer, so that a late one never passes for the next.
+        if let Some(mut channel) = line.take() {
+            channel.sender.post(&());
+            if let Ok(report) = channel.receiver.recv_within(PERIOD).await {
+                *line = Some(channel);
+                return Ok(report);
+            }
+        }
+        let mut channel = self.connect_coordinator(party, Service::Revocations).await?;
+        channel.receiver.recv().await.inspect(|_| *line = Some(channel))
+    }
+
+    fn report(&self) -> Report {
         let roots = self.network().parties.each_ref().map(|party| party.root_keys().unwrap_or_default());
         Report { revocations: self.revocations().signed(), roots }
     }
@@ -78,8 +114,7 @@ impl Endpoint {
         let hear = async move {
             let mut last_heard = self.last_heard.at[party].lock().await;
             if last_heard.is_none_or(|at| at.elapsed() >= max_age) {
-                let mut channel = self.connect_coordinator(party, Service::Revocations).await?;
-                let Report { revocations, roots } = channel.receiver.recv().await?;
+                let Report { revocations, roots } = self.ask_for_report(party).await?;
                 self.revocations().learn(revocations);
                 self.last_heard.roots.lock()[party] = Some(roots);
                 *last_heard = Some(Instant::now());
@@ -135,6 +170,7 @@ impl Endpoint {
     /// Asks each of `parties` again and again.
     pub async fn keep_learning_revocations(&self, parties: impl IntoIterator<Item = Party>) -> Infallible {
         let keep_asking = async |party| -> Infallible {
+            let _line = self.line_to(party);
             loop {
                 if let Err(error) = self.hear_from(party, PERIOD).await {
                     tracing::debug!(party, %error, "cannot ask which keys are revoked");
