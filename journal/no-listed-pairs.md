@@ -103,7 +103,7 @@ After the first rule below all 603 had 681, and after the others about 500. Only
 | `COUNT(DISTINCT (a, b))` counted a join's duplicates first | its filter moves below the groups | `men_with_breast_cancer` | 7,221 | 324 |
 | a grand total was a key of the groups | it is joined to them afterwards | `copd_site_share_of_cohort` | 5,303 | 87 |
 
-A sample of one case in many now stands for the cases within it too. That gives up on 18 hospitals times 80 years after four scans, not 160.
+A sample of one case in many now stands for the cases within it too.
 
 ## What failed, or was not built
 
