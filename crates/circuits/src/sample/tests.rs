@@ -8,7 +8,7 @@ use trefoil_gates::{Graph, Plain};
 
 use super::*;
 use crate::counting_sort::{self, ChunkSort, Passes, Reach};
-use crate::sort::{Rows, compact_by_shuffle, counting_passes, smallest, sort_stably, unsort};
+use crate::sort::{Rows, compact, counting_passes, smallest, sort_stably, unsort};
 
 fn lanes(c: &mut Circuit, shape: Shape, key_bits: usize) -> Lanes {
     Lanes { shape, wires: (0..key_bits).map(|plane| c.stored(0, plane, shape)).collect(), key_bits }
@@ -135,7 +135,7 @@ fn what_a_compaction_opens_is_equally_likely_whatever_is_kept() {
     let (from, to, mut c) = (Shape::new(2, 2), Shape::single(2), Circuit::new());
     c.shuffles = Shuffles::Always;
     let wires = lanes(&mut c, from, 2).wires;
-    let packed = compact_by_shuffle(&mut c, from, !wires[0], &wires[1..], to).unwrap();
+    let packed = compact(&mut c, from, !wires[0], &wires[1..], to);
     // In two of these, more rows are kept than fit.
     assert_opens_alike(&c.finish(&[(to, packed.wires)]), &[[0; 4], [3; 4], [2, 0, 1, 2]]);
 }
@@ -158,7 +158,7 @@ proptest! {
         let passes = counting_passes(c, shape, &key).unwrap();
         let sorted = passes.iter().fold(numbers.clone(), |wires, pass| pass.forward(c, &wires));
         let back = passes.iter().rfold(sorted.clone(), |wires, pass| pass.back(c, &wires));
-        let packed = compact_by_shuffle(c, shape, key[0], &numbers, shape).unwrap().wires;
+        let packed = compact(c, shape, key[0], &numbers, shape).wires;
         let got = bench.run(&[key, sorted, back, packed].map(|wires| (shape, wires)));
 
         let (mut sorted, mut packed) = (rows.clone(), rows.clone());
