@@ -15,6 +15,7 @@ The others are probes. A model wrote those, after it had read the planner, so th
 | with [joins within a key](joins-within-a-key.md) | 1,250 | 4,616 | 47,972 | 242 |
 | and the counting sort | 1,140 | 4,286 | 46,655 | 229 |
 | and this page | 870 | 4,206 | 39,222 | 220 |
+| and [the four rules of the policy](policy-rules.md) | 772 | 4,149 | 39,222 | 217 |
 
 ## Duplicates that cannot matter
 
@@ -91,7 +92,7 @@ pair its place: one side is repeated where it lies, and fetches the other throug
 ## What the survey showed
 
 `workload/survey` was written by a model that had not seen the planner. Its first 200 queries had a weighted mean of 390 when first counted, under the open policy and with three stored orders.
-After the first rule below all 603 had 681, and after the others about 500. Only the first of these is a figure at first sight.
+After the first two rules below all 603 had 681, and 533 after all but that for wide totals. Only the first of these is a figure at first sight.
 
 | cause | what is done now | query | before | after |
 | --- | --- | --- | --- | --- |

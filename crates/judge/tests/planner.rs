@@ -331,3 +331,15 @@ fn totals_are_multiplied_rightly_whatever_the_size_of_their_key() {
     oracle.load(&data(&oracle.schema, &[Vec::new(), visits, Vec::new()], 256)).unwrap();
     assert_all_right(&mut oracle, include_str!("planner/totals_of_keys.sql"));
 }
+
+/// With chunks shorter than the tables, no join compares all pairs.
+#[test]
+fn pairs_are_listed_rightly_where_they_lie_in_the_timeline() {
+    let mut oracle = Oracle::open().unwrap();
+    for seed in 0..4 {
+        oracle.load(&Data { padding: 5, ..Data::hostile(&oracle.schema, seed, 1) }).unwrap();
+        let sort = &mut oracle.plain.options.sort;
+        (sort.chunk_len, sort.join_rows) = (16, Some(1024));
+        assert_all_right(&mut oracle, include_str!("planner/pairs.sql"));
+    }
+}
