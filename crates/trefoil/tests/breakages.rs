@@ -828,22 +828,23 @@ fn acknowledge(site: &Site) -> String {
 
 #[test]
 fn a_proof_fails_and_its_alarm_stands_until_it_is_acknowledged() {
-    assert_alarm_stands(1, "proof");
+    // The fourth message of a proof is its second round one way, and its last claim the other.
+    assert_alarm_stands(|lane, number| (lane, number) == (1, 3), "proof");
 }
 
 /// A gate that is altered on its way sets two parties' copies apart, which the next joined round shows before any proof.
 #[test]
 fn a_gate_is_altered_and_its_alarm_stands_until_it_is_acknowledged() {
-    assert_alarm_stands(0, "copies");
+    assert_alarm_stands(|lane, number| lane == 0 && number >= 2, "copies");
 }
 
 /// Gates are on the first lane, after the two messages of the handshake. Proofs are on the second.
-fn assert_alarm_stands(altered_lane: u8, cause: &str) {
+fn assert_alarm_stands(is_altered: fn(u8, u32) -> bool, cause: &str) {
     let (mut site, _) = aged();
     let relays = Relays::around_worker(&mut site, 1);
     assert_batches(&site, NIGHTS);
     relays.watch(move |path, mut frame| {
-        if frame.place().is_some_and(|(_, lane, number)| lane == altered_lane && number >= 2) {
+        if frame.place().is_some_and(|(_, lane, number)| is_altered(lane, number)) {
             frame.body.iter_mut().take(1).for_each(|byte| *byte ^= 1);
         }
         path.send(frame);
