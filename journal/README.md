@@ -20,6 +20,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [huge-pages](huge-pages.md): the kernel's share of the wait, and a pool of planes that did not help.
 - [short-stages](short-stages.md): stages that do not wait for gates which a later stage can finish.
 - [sweeps](sweeps.md): free steps fused tile by tile, which gained little; and room in memory, which gained more.
+- [tapes](tapes.md): every address fixed before the run, in place of the sweeps; and why it gained far less than its prototype.
+- [joined-rounds](joined-rounds.md): two rounds of gates in one flight, for a third fewer flights.
 
 ## Circuits and operators
 
