@@ -6,6 +6,7 @@ mod channels;
 mod costs;
 mod declarations;
 mod estimates;
+mod extraction;
 mod generated;
 mod guards;
 mod large_rows;

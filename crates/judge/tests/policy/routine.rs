@@ -142,7 +142,7 @@ fn no_page_bisects_a_cell_that_a_few_are_outside_of() {
     }
 }
 
-fn charged_bits(sql: &str) -> u64 {
+pub fn charged_bits(sql: &str) -> u64 {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
     let options = Options {
