@@ -172,7 +172,7 @@ fn an_answer_without_a_limit_gets_the_room_that_the_budget_pays_for() {
     assert!(too_few.unwrap_err().contains("more than 1 rows"));
 }
 
-/// The best attack that we know. Each group is large, and has one chosen row, whose values two sums tell. They are packed into
+/// For rows that are scarce; `extraction` has a better attack on common ones. Each group is large, and has one chosen row, whose values two sums tell. They are packed into
 /// as many bits as they have, and `HAVING` leaves no row of the result unused.
 #[test]
 fn a_day_s_budget_takes_out_fewer_than_8000_rows() {
