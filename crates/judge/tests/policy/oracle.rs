@@ -133,6 +133,8 @@ struct Row {
 struct Cell {
     patients: Patients,
     is_small: bool,
+    /// Whether it is small by one of the further conditions of self-service.
+    has_few_beside: bool,
 }
 
 struct Group {
@@ -199,16 +201,13 @@ fn cut(choices: &mut Choices, postgres: &mut Postgres, is_self_service: bool) ->
             let [passing, failing] =
                 [true, false].map(|flag| Patients::of(rows.iter().filter(|row| row.flag == flag)).count());
             let dropped = if cell.contains("DISTINCT") { own - passing } else { failing };
-            let needed = if cell.contains("PERCENTILE") { 2 * LEAST } else { LEAST };
-            let is_small = match is_self_service {
-                true => {
-                    patients.count() < needed
-                        || few_are_outside
-                        || needs_flag && (dropped < LEAST || is_few(own - passing))
-                }
-                false => is_few(patients.count()),
-            };
-            Cell { patients, is_small }
+            let has_few_beside = is_self_service
+                && (few_are_outside
+                    || needs_flag && (dropped < LEAST || is_few(own - passing))
+                    || cell.contains("PERCENTILE") && patients.count() < 2 * LEAST);
+            let is_small =
+                has_few_beside || is_few(patients.count()) || is_self_service && patients.count() == 0;
+            Cell { patients, is_small, has_few_beside }
         });
         Group { patients: Patients::of(rows), cells }
     };
@@ -226,6 +225,7 @@ fn expected(choices: &mut Choices, postgres: &mut Postgres, is_self_service: boo
     let sql = format!("WITH c AS ({first}), d AS ({second}) {ending}");
     let (mut shown, mut fails) =
         (Vec::new(), step == Step::Having && c.values().any(|it| it.is_large() && it.hides(1)));
+    fails |= step == Step::OrderByCell && c.values().any(|it| it.is_large() && it.cells[1].has_few_beside);
     for mut row in postgres.run(&sql).unwrap().unwrap().rows {
         let (g, k) = (number(&row[0]), number(&row[1]));
         let partition = Vec::from_iter(c.range((g, 0)..(g + 1, 0)).map(|(_, it)| it));
