@@ -25,6 +25,7 @@ mod intake;
 mod leases;
 mod losses;
 pub(crate) mod merge;
+mod pacing;
 pub(crate) mod parties;
 mod pins;
 pub(crate) mod proposer;
