@@ -29,3 +29,8 @@ Tasks, and gates in units of 10^12, from `merge_costs` for 18 hospitals with ind
 | | 8 | 5,170; 2.9 | 3,918; 1.8 |
 | 1 billion | 0 | 36,775; 25.8 | 15,784; 8.0 |
 | | 8 | 62,394; 45.5 | 41,411; 27.7 |
+
+## The line of pairs
+
+Another model read `operators/src/segments/pairs.rs` against its argument. A group of `s` sources and `n` probes takes `s (n + 1)` places, which the line has room for. The total that decides an overflow is added in enough bits for
+every pair, and an overflow clears both the copies and the sources. The way back through a compaction takes any flags. It found no flaw, by reading alone.
