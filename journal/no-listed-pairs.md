@@ -118,3 +118,7 @@ A sample of one case in many now stands for the cases within it too.
 Pairs are still listed where a group or a window reads wide columns of both rows and a window of days ties them (`transfers_between_hospitals`, `new_drugs_after_discharge`).
 Groups by a piece of a text still have a result of millions of rows, and `SELECT DISTINCT *` sorts.
 A quarter of the queries take more than 0.3 s to plan, as before: every alternative is costed by emitting its gates.
+
+Under the policy and with three stored orders, the survey's weighted mean is 595, its p95 2,402 and its worst 70,442. Six of its queries send over a fifth more than at `e31de846`:
+`statin_covariate_prevalence` (716 to 1,204), `prior_use_discrimination` (1,266 to 1,811), and by about a quarter `hospitals_above_network_ed_share`, `pneumonia_episodes_per_year`,
+`readmission_after_merging_transfers` and `uncomplicated_uti_women`.
