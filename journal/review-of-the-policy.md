@@ -7,7 +7,7 @@ Most came from the tests, and 75 were new attacks. A query is suspect if its out
 
 | what differs only now | verdict |
 | --- | --- |
-| `IN` a filtered union of cells fails, or not, by a small cell's value | a leak, and sent to the author |
+| `IN` a filtered union of cells fails, or not, by a small cell's value | a leak, mended: [S1235](bugs/S1235-an-error-told-a-small-cell.md) |
 | a median is the value of a patient who has most of the rows | a true widening, which the policy's page states |
 | a filtered count for each constant of a list steps at one patient's value | subtraction, in one query. An old test of this passes only since its list has 999 rows |
 | a score or an aggregate of cells is masked for a few, and shown for none | as a complement always was |

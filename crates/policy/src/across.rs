@@ -190,7 +190,9 @@ impl Guard<'_> {
         let rows = &across.rows;
         let mut read = &rows.presence() | &rows.of(&(by | &columns_of(of.scalars())));
         let is_strict = self.is_strict() && !rows.is_personal;
-        if !made.is_test && (is_strict || !of.distinct && !matches!(of.function, Min | Max)) {
+        if (!made.is_test || self.is_self_service() && !rows.is_personal)
+            && (is_strict || !of.distinct && !matches!(of.function, Min | Max))
+        {
             read.extend(&rows.counted_by);
         }
         if self.is_self_service() && !rows.is_personal {

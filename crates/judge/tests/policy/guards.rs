@@ -347,3 +347,17 @@ fn a_constant_in_two_unions_lends_no_patients_to_a_small_cell() {
         "F 2; M ?",
     )]);
 }
+
+/// See journal/bugs/S1235.
+#[test]
+fn a_test_for_a_match_fails_whether_or_not_a_small_cell_passes_its_filter() {
+    let queries = [231, 232].map(|limit| {
+        format!(
+            "WITH t AS (SELECT sex, x FROM {BY_SEX} AS a
+             LEFT JOIN (SELECT sex, SUM(zip3) AS x FROM patients WHERE VICTIM GROUP BY 1) AS v USING (sex)
+             UNION ALL SELECT sex, n FROM {BY_SEX} AS b)
+             SELECT sex FROM t WHERE sex IN (SELECT sex FROM t WHERE x < {limit})"
+        )
+    });
+    Network::new(Disclosure::self_service(11)).loses_no_row(&[&queries[0], &queries[1]]);
+}
