@@ -18,7 +18,7 @@ unite the sets (within a row), combine over many rows, and decide. A row's own s
 | blank small cells at once, so that nothing above can leak | No. A `LIMIT` needs their true places |
 
 Gates are counted by `costs --guarded` at 75 million rows, with the planner of e31de846, on `workload/` and the fourth and fifth sets of first sight in ed4d51c.
-The mean went from 1,993 to 1,632, against 1,222 with no policy. [X1021](bugs/X1021-some-counts-of-patients-are-dear.md) has what is left.
+The mean went from 1,993 to 1,632, against 1,222 with no policy. With the later planner it is 917 against 839. [X1021](bugs/X1021-some-counts-of-patients-are-dear.md) has what is left.
 
 **Side by side.** Commit aa8e3eb0 has both policies, and its tests run both on each query if `POLICY_LOG` names a file. On 326 queries of the workloads and 100,000 of the analysts' encounters, self-service answered 27 more, and the rest alike.
 A study showed less in three: two survival curves and an empty band. The policy had not seen that an index date is fixed by its patient, or that a calendar matches once.
@@ -33,9 +33,11 @@ and where a study sees no zeros, one patient could empty a group by `EXCEPT`, an
 5. A maximum, or a key, that does not read a small column is shown though that column has split its inner groups.
 6. Where a study sees no zeros, a key that comes from a few matches of an outer join fails the query, and so differs from no match. Its group was left out, however large.
 
-**The judge** (`judge/tests/policy/oracle.rs`) works out the masks from PostgreSQL's rows, for one aggregate and one step above it.
+**The judge** (`judge/tests/policy/oracle.rs`) works out the masks from PostgreSQL's rows, for one aggregate and one step above it. It agreed on 1,000 queries under a study and 1,000 in self-service (`POLICY_SEED=1000 POLICY_QUERIES=1000`).
 
 ## What self-service takes now, and why that is no more
+
+By weight, `costs --self-service` refuses 5, 12, 3, 3 and 10% of the five sets of first sight, where it refused 13, 17, 15, 10 and 20%. Those sets were in view.
 
 All was already open to subtraction: for any condition, "women, or this one man" less "women". The question for each is whether it is cheaper, or shows something by accident.
 
