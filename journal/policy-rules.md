@@ -31,7 +31,9 @@ and where a study sees no zeros, one patient could empty a group by `EXCEPT`, an
 3. In self-service, a window over a union with groups of a few is masked, as it is with none. It failed the query.
 4. Under a study, a public table can be read by itself.
 5. A maximum, or a key, that does not read a small column is shown though that column has split its inner groups.
-6. Where a study sees no zeros, a key that comes from a few matches of an outer join fails the query, and so differs from no match. Its group was left out, however large.
+
+There was a sixth. Where a study sees no zeros, a key from a few matches of an outer join failed the query, and so differed from no match. The old policy left its group out, however large.
+Such a query is now refused by its shape ([S1240](bugs/S1240-an-error-told-a-few-matches-from-none.md)).
 
 **The judge** (`judge/tests/policy/oracle.rs`) works out the masks from PostgreSQL's rows, for one aggregate and one step above it. It agreed on 1,000 queries under a study and 1,000 in self-service (`POLICY_SEED=1000 POLICY_QUERIES=1000`).
 

@@ -11,7 +11,7 @@ Most came from the tests, and 75 were new attacks. A query is suspect if its out
 | a median is the value of a patient who has most of the rows | a true widening, which the policy's page states |
 | a filtered count for each constant of a list steps at one patient's value | subtraction, in one query. An old test of this passes only since its list has 999 rows |
 | a score or an aggregate of cells is masked for a few, and shown for none | as a complement always was |
-| where a study sees no zeros, a few matches fail a query that none would not | a true widening, for full joins and for unions of inner joins too |
+| where a study sees no zeros, a few matches fail a query that none would not | a leak, for full joins and for unions of inner joins too; mended: [S1240](bugs/S1240-an-error-told-a-few-matches-from-none.md) |
 
 No other difference was seen. The changed tests hide what they hid before, or expect an error in its place. Several now accept a masked cell or an error where a large cell was shown.
 

@@ -117,6 +117,11 @@ impl Guard<'_> {
             groups.copies.extend(rows.copies.iter().filter(|&(id, of)| *of == patient && by.contains(id)));
             groups.identify(patient, key);
         }
+        // A few others would make a doubtful group, and none would make no group. A total fails the query for both.
+        if !self.is_self_service() && place < Place::Grouped && splitting.iter().any(|it| !it.is_total()) {
+            let why = "a key may rest only on its group's own patients, and not on a cell or on others whom a join matches";
+            self.refuse_if_zeros_are_hidden(place, why, "join on the patient, or write an inner join");
+        }
         // Whoever is behind a key has split groups that would be there anyway.
         (if place >= Place::Grouped { &mut groups.counted_by } else { &mut groups.chosen_by })
             .extend(splitting);

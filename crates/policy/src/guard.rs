@@ -146,7 +146,7 @@ impl Guard<'_> {
 
     fn operator(&mut self, node: Rel, mut inputs: Vec<Supports>, place: Place) -> Side {
         if let Rel::UnionAll { .. } = node {
-            return self.united(node, &inputs);
+            return self.united(node, &inputs, place);
         }
         let mut rows = inputs.pop().unwrap_or_default();
         let node = match node {

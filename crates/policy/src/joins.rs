@@ -176,8 +176,8 @@ impl Guard<'_> {
         false
     }
 
-    /// Refuses a join that a small match would fail, and none would not.
-    fn refuse_if_zeros_are_hidden(&mut self, place: Place, why: &str, help: &str) {
+    /// Refuses a query that a small match would fail, and none would not.
+    pub(crate) fn refuse_if_zeros_are_hidden(&mut self, place: Place, why: &str, help: &str) {
         if self.disclosure.suppresses && !self.disclosure.shows_zeros && place < Place::Value {
             self.findings.refusal = Some(refusal(format!("where zeros are hidden, {why}"), help));
         }

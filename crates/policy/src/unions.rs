@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use trefoil_sql::{Arithmetic, ColumnId, Rel, Scalar};
 
 use crate::support::{Set, Support, Supports, nobody};
-use crate::{Guard, Side};
+use crate::{Guard, Place, Side};
 
 /// A union, and its support for each choice of one, or none, from every input.
 struct Union {
@@ -14,7 +14,7 @@ struct Union {
 }
 
 impl Guard<'_> {
-    pub(crate) fn united(&mut self, mut node: Rel, inputs: &[Supports]) -> Side {
+    pub(crate) fn united(&mut self, mut node: Rel, inputs: &[Supports], place: Place) -> Side {
         let Rel::UnionAll { inputs: rels, columns } = &mut node else { unreachable!("it is a union") };
         let mut rows =
             Supports { is_personal: inputs.iter().any(|it| it.is_personal), ..Supports::default() };
@@ -53,6 +53,10 @@ impl Guard<'_> {
         // A further support of one input must not leave out a group that the others make large.
         let mut own = self.in_union(&mut union, own).into_iter();
         rows.own.extend(own.next());
+        if !self.is_self_service() && own.as_slice().iter().any(|it| !it.is_total()) {
+            let why = "a union may not read a join of different patients";
+            self.refuse_if_zeros_are_hidden(place, why, "unite the rows first, and then join them");
+        }
         rows.chosen_by = own.chain(self.in_union(&mut union, each(|it| &it.chosen_by))).collect();
         rows.counted_by.extend(self.in_union(&mut union, each(|it| &it.counted_by)));
         rows.own_but_constants.extend(self.in_union(&mut union, each(|it| &it.own)));

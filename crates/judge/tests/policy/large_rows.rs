@@ -436,6 +436,43 @@ fn where_zeros_are_hidden_no_error_tells_of_a_small_match_beside_a_large_one() {
 }
 
 #[test]
+fn where_zeros_are_hidden_a_key_from_a_few_matches_looks_like_none() {
+    let network = Network::new(Disclosure { shows_zeros: false, ..Disclosure::approved(11) });
+    let pairs = |kind: &str| {
+        format!("SELECT dx_group FROM patients p {kind} JOIN KINDS ON k.sex = p.sex AND p.patient_id < 99")
+    };
+    let looked_up = "SELECT COALESCE((SELECT MAX(dx_group) FROM KINDS WHERE k.sex = p.sex AND (k.sex = 'F' OR dx_group > 3)), 3)
+                     FROM patients p";
+    let mut told = Vec::new();
+    for rows in [pairs("LEFT"), pairs("FULL"), format!("{0} UNION ALL {0}", pairs("INNER")), looked_up.into()]
+    {
+        for ending in [
+            "SELECT kind, COUNT(*) FROM t GROUP BY 1",
+            "SELECT kind, RANK() OVER (ORDER BY kind) FROM t GROUP BY 1",
+            "SELECT DISTINCT kind / 2 FROM (SELECT kind FROM t GROUP BY 1) AS g",
+        ] {
+            let [few, none] = [99, 98].map(|kind| {
+                let kinds = format!(
+                    "(SELECT sex, dx_group FROM patients JOIN encounters USING (patient_id) WHERE dx_group IN (3, {kind})) AS k"
+                );
+                network.ask(&format!("{SUPPRESS} WITH t (kind) AS ({}) {ending}", rows.replace("KINDS", &kinds)))
+            });
+            assert!(
+                few.as_ref().err().is_none_or(|it| it.contains("by the disclosure policy")),
+                "{rows}: {few:?}"
+            );
+            told.extend((few != none).then(|| format!("{rows}: {ending}")));
+        }
+    }
+    assert!(told.is_empty(), "{}", told.join("\n"));
+    // A patient's own matches are no others.
+    network.shows(&[(
+        "SELECT dx_group, COUNT(*) FROM patients LEFT JOIN encounters USING (patient_id) GROUP BY 1 ORDER BY 1",
+        "3 80; 4 40",
+    )]);
+}
+
+#[test]
 fn in_self_service_small_other_groups_do_not_take_the_large_one() {
     let zips = "SELECT zip3, COUNT(*) FROM patients GROUP BY 1";
     let network = Network::new(Disclosure::self_service(11));
