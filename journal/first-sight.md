@@ -142,3 +142,18 @@ Under the default policy. In blocks of four its mean is 361.
 | visits_per_patient_on_861 | 658 | 506 |
 | women_with_y70_by_site | 110 | 197 |
 | yearly_patients_dx309 | 43 | 90 |
+
+## A hundred held out from the survey
+
+One model wrote the survey's 603 queries and 100 more, which were set aside at random. The planner was then worked on with the survey in view, and the 100 were counted once. Gates a row, under the default policy:
+
+| | weighted mean | weighted p95 | worst | geometric mean |
+| --- | --- | --- | --- | --- |
+| e31de846 | 997 | 3,336 | 113,542 | 218 |
+| with the new rules, the counting sort and the new policy | 613 | 3,321 | 66,802 | 177 |
+| and with three stored orders | 434 | 2,223 | 66,802 | 164 |
+
+The set shares its author's habits with the survey, so another author's will gain less. It is also a cheap draw: the survey's own mean was 1,681. Two of the 100 became dearer, by 82% and 64%.
+Self-service refuses 8 of them while planning, which have 3.7% of the weight.
+
+The three orders are not yet in `workload/schema.sql`. They take a night from 527 to 1,160 G gates, and from 1,300 to 7,200 rounds.
