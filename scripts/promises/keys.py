@@ -1,4 +1,4 @@
-"""Three operators who found a network and replace their keys, by the commands of docs/operators.md.
+"""Three operators who found a network, replace their keys and set upload windows, by the commands of docs/operators.md.
 
 They lay it out as `trefoil dev` would, so that every other fault can meet it.
 """
@@ -40,10 +40,10 @@ class Operators:
         self.publish(party, "init", "--party", party, *addresses, "--workers", "127.0.0.0/24", "--keys", "new-keys", *words)
         (self.folder / "new-keys").rename(self.folder / f"keys-{party}")
 
-    def agree(self):
+    def agree(self, *terms):
         replaces = ["--replaces", "network"] * (self.folder / "network").exists()
         self.run("network", "draft", "--schema", self.recorder.work / "schema.sql", "--hospitals", files.HOSPITALS, "--min-cell", 0,
-                 *replaces, "--out", "network", *(f"party-{it}" for it in PARTIES))
+                 *terms, *replaces, "--out", "network", *(f"party-{it}" for it in PARTIES))
         for party in PARTIES:
             sign = ["network", "sign", "--keys", f"keys-{party}", "network", *(f"--confirm={it}" for it in self.fingerprints.values())]
             self.run(*sign, "--accept", re.search(r"--accept ([0-9a-f]{64})", self.run(*sign, check=False))[1])
@@ -114,6 +114,19 @@ class Operators:
     def retire(self, party, last_snapshot):
         self.publish(party, "retire", "--keys", f"keys-{party}", "--last-snapshot", last_snapshot)
         self.agree()
+
+    def open_window(self, party):
+        """For a minute or two. One hospital falls silent in it, so that the others wait for its end, and a fault strikes them there."""
+        network, end = self.network, 60 * math.ceil(time.time() / 60 + 1.2)
+        with network.fault("a new upload window"):
+            self.agree("--upload-window", "-".join(time.strftime("%H:%M", time.gmtime(it)) for it in (end - 3600, end)))
+            self.roll(network.nodes)
+        self.recorder.write(kind="window", began=time.time(), ended=end)
+        time.sleep(network.dice.uniform(5, 25))
+        self.recorder.silent_until = end + 10
+        time.sleep(max(0, end - 25 - time.time()))
+        network.single[network.dice.choice(sorted(network.single))](party)
+        time.sleep(max(0, end + 10 - time.time()))
 
     def rotate(self, party):
         """The three steps of section 4, with the two mistakes that once lost batches."""
