@@ -56,7 +56,7 @@ async fn remerge_while_waiting<T>(
         })
         .await;
         loop {
-            match ledger.clone().remerge(after).await.transpose() {
+            match ledger.commit.clone().remerge(after).await.transpose() {
                 // On a busy machine a worker may be suspected for a moment.
                 Some(Err(failure)) if failure.to_string().contains("has no worker") => {}
                 Some(ending) => return ending,
@@ -225,6 +225,27 @@ async fn send_ones_to(
         }
     };
     try_join_all(parties.iter().copied().map(converse)).await.unwrap_err()
+}
+
+#[tokio::test]
+async fn each_part_that_follows_one_which_the_store_has_refused_is_told_why() {
+    let cluster = Cluster::start();
+    let (submit, objects) = batch_of_ones(&cluster, 1, 0);
+    let endpoint = Endpoint::client(&cluster.hospitals[&1]).unwrap();
+    let client = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 2, Service::Storage);
+    let Ok(Ok(Reply::Missing(missing))) = client.call(&submit, LONG).await else {
+        panic!("it wants no shares")
+    };
+    // No file can be made below a file.
+    let folder = cluster.path(2, &format!("store/{}", missing[0].folder));
+    fs::create_dir_all(folder.parent().unwrap()).and_then(|()| fs::write(&folder, "")).unwrap();
+    for &object in &missing[..2] {
+        let bytes = objects.iter().find(|it| it.commitment() == object.commitment).unwrap().bytes().clone();
+        let reply =
+            client.call(&upload::Request::Put(Part { object, offset: 0, bytes, last: true }), LONG).await;
+        let why = reply.unwrap().err().unwrap().to_string();
+        assert!(why.contains("its store"), "{why}");
+    }
 }
 
 #[tokio::test]
