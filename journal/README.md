@@ -31,6 +31,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
+- [stored-ranks](stored-ranks.md): an order for each further index, kept as ranks and used through a fresh shuffle.
+- [review-of-orders](review-of-orders.md): what a model tried against stored orders and the seeds of merges.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
 - [sorting](sorting.md): the cost of the merging network, and why three general queries missed their budget.
 - [shuffle](shuffle.md): a sort that opens comparisons, in a graph that is fixed beforehand; a proof in place of MACs.
@@ -44,8 +46,11 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [between-rows](between-rows.md): bands, tournaments and skipped peers: the conditions between two rows that used to sort.
 - [spelling](spelling.md): queries that mean the same, and a grammar that checks that they cost the same; CTEs planned once.
 - [sorting-within-keys](sorting-within-keys.md): a patient's rows in another order for a while, and totals of totals.
+- [joins-within-a-key](joins-within-a-key.md): rules beside equalities, a sort of the projection alone, and the first pair of a join.
+- [no-listed-pairs](no-listed-pairs.md): duplicates that cannot matter, joins across keys as folds, and tight bounds on results.
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
 - [joins-by-sorting](joins-by-sorting.md): the other joins; which list their pairs, and which only sum them.
+- [policy-rules](policy-rules.md): four rules in place of special cases, what self-service takes, and what a result is charged.
 - [disclosure-policy](disclosure-policy.md): why there are two sets of rules with a steward between them, and how cells are masked.
 - [counting-patients](counting-patients.md): a lower bound on the patients in each cell. It hid large groups, and has been taken out.
 
@@ -66,6 +71,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 ## Nodes and links
 
 - [scheduler](scheduler.md): place early, keep no recovery code, and trust it with nothing.
+- [overload](overload.md): telling slow nodes from dead ones, even shares, and merges that wait for each other.
 - [busiest-hour](busiest-hour.md): who gets the processors, links and memory when queries overlap.
 - [long-jobs](long-jobs.md): checkpoints by time, long stages in pieces, and waiting for an absent party.
 - [scale](scale.md): 300 workers and a billion rows, and the five things that broke.
@@ -99,3 +105,4 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [floods-and-tries](floods-and-tries.md): floods, the count of tries for a whole query, new root keys, and weighted sums.
 - [security-review](security-review.md): a complete break and its remedy; four readings, what they found, and the attacks that failed.
 - [policy-attack](policy-attack.md): a third of 100,000 rows in one day's budget, and the rules that broke.
+- [review-of-tapes](review-of-tapes.md): what a model tried against joined rounds and overlapping proofs.

@@ -23,6 +23,8 @@ pub struct Forecast {
     pub snapshot: u64,
     /// The processors of the party that has the fewest.
     pub cores: usize,
+    /// What is left of the budget for 24 hours, if the query has one.
+    pub bits_left: Option<u64>,
 }
 
 /// The links between the parties, as an expected time assumes them.
@@ -43,8 +45,8 @@ impl Default for Links {
 impl Forecast {
     /// The plan as a tree, and its cost in words.
     pub fn describe(&self, Links { delay_ms, bandwidth_mbit }: Links) -> String {
-        let Forecast { explanation: plan, snapshot, cores } = self;
-        let Explanation { stored_rows, stages, tasks, bytes_sent, rounds, .. } = plan;
+        let Forecast { explanation: plan, snapshot, cores, bits_left } = self;
+        let Explanation { stored_rows, stages, tasks, bytes_sent, rounds, output_bits, .. } = plan;
         let per_row = |total: u64| total as f64 / plan.stored_rows.max(1) as f64;
         let mut text = "ANDs a row  round  operator\n".to_owned();
         for operator in &plan.operators {
@@ -58,10 +60,13 @@ impl Forecast {
         }
         let seconds = plan.expected_seconds(*cores, delay_ms, bandwidth_mbit);
         let limit = bandwidth_mbit.map_or(String::new(), |mbit| format!(" at {mbit} Mbit/s"));
+        let budget = bits_left
+            .map_or(String::new(), |left| format!(", and {left} are left of the budget for 24 hours"));
         format!(
             "{text}\nSnapshot {snapshot} has {stored_rows} rows, padding included.\n\
              The query is {tasks} tasks in {stages} stages, and takes {rounds} rounds.\n\
              Each party sends {bytes_sent} bytes, {:.1} a row.\n\
+             The result takes {output_bits} bits{budget}.\n\
              Expect about {seconds:.1} s, with {cores} cores a party and {delay_ms} ms each way{limit}.",
             per_row(*bytes_sent)
         )
@@ -87,8 +92,12 @@ pub async fn run_on(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result
     let (Description { snapshot, sizes, .. }, schema) = SchemaClient::new(endpoint).snapshot(pinned).await?;
     let researcher = if let Role::Researcher(name) = &profile.role { name.as_str() } else { "" };
     let permit = Permit::of(&basis_of(profile, sql), &profile.network.policy, researcher, sql)?;
+    let spent =
+        statuses.iter().flat_map(|status| &status.spent_bits).filter(|(study, _)| *study == permit.study);
+    let spent = spent.map(|(_, bits)| *bits).max().unwrap_or(0);
+    let bits_left = permit.budget.map(|budget| budget.day_bits.saturating_sub(spent));
     let (sql, links) = (sql.to_owned(), profile.network.links);
     let schema = schema.version.schema.clone();
     let explanation = sandbox::run(&Explain { schema, sizes, sql, permit, links }).await?;
-    Ok(Forecast { explanation, snapshot, cores })
+    Ok(Forecast { explanation, snapshot, cores, bits_left })
 }

@@ -74,7 +74,7 @@ impl Circuit {
             .into_iter()
             .map(|(key, indices)| Outputs { stage: numbers[&key], indices })
             .collect();
-        Graph { stages, outputs }.with_long_stages_cut()
+        Graph { stages, outputs }.with_long_stages_cut().with_thin_rounds_joined(self.costs)
     }
 }
 
@@ -218,7 +218,7 @@ impl<'a> Emitter<'a> {
             });
         }
         let to = gates.iter().map(|&node| self.new_slot(node)).collect();
-        self.steps.push(Step::FinishRound { to });
+        self.steps.push(Step::FinishRound { to, is_joined: false });
     }
 
     fn emit_batch(&mut self, batch: &[usize]) {
@@ -301,7 +301,7 @@ impl<'a> Emitter<'a> {
             Op::Dot | Op::Rows(_) => unreachable!("a gate's round comes before its uses"),
         };
         let origins = sources.into_iter().map(|source| self.origin(source)).collect();
-        self.steps.push(Step::Input { to, index: self.inputs.len() });
+        self.steps.push(Step::Input { to, index: self.inputs.len(), len });
         self.inputs.push(Input { origins, route, len });
     }
 

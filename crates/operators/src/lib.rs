@@ -20,6 +20,7 @@ mod value;
 
 pub use aggregate::{
     Fold, Grouping, KeyCount, KeyCounts, Part, Partial, aggregate_listed_groups, stored_indexes,
+    weighted_percentiles,
 };
 pub use expression::{error_of_constant, share_tables};
 pub use faults::Faults;
@@ -27,8 +28,8 @@ pub use moves::Copies;
 pub use number::{Number, Sum};
 pub use ordered::{Merged, Ordered};
 pub use result::{
-    CellChecks, DataError, Finished, Heading, Kind, OnSmall, Page, ResultLayout, Rows, Suppression, finish,
-    first_rows, mark_headings,
+    CellChecks, DataError, Finished, Heading, Kind, OnSmall, Page, ResultLayout, Rows, Suppression, Tariff,
+    finish, first_rows, mark_headings,
 };
 pub use table::Table;
 pub use value::{Listing, Value};

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use trefoil_circuits::compact::compact;
 use trefoil_circuits::expand::expand;
+use trefoil_circuits::sort::compact_by_shuffle;
 use trefoil_gates::{Circuit, Route, Shape, Wire};
 
 use crate::Table;
@@ -37,8 +38,25 @@ impl Table {
     /// The valid rows in their order, at the front of `to`. The caller vouches that they fit.
     pub fn compact(&self, c: &mut Circuit, to: Shape) -> Table {
         let payload = self.payload();
-        let packed = compact(c, self.shape, self.valid, &payload, to);
+        let packed = compact_by_shuffle(c, self.shape, self.valid, &payload, to)
+            .unwrap_or_else(|| compact(c, self.shape, self.valid, &payload, to));
         self.rewired(to, packed.valid, &payload, &packed.wires)
+    }
+
+    /// The same table, as much shorter as its chunks allow, given that no `run` neighbouring rows have two that are valid.
+    pub fn with_one_row_of_each_run(&self, c: &mut Circuit, run: usize) -> Table {
+        let run = 1 << run.ilog2().min(self.shape.len.trailing_zeros());
+        if run == 1 {
+            return self.clone();
+        }
+        let shorter = self.map_wires(self.shape.with_len(self.shape.len / run), |wire| {
+            if wire.as_constant().is_some() {
+                return wire;
+            }
+            let own = c.and(self.valid, wire);
+            c.parity(own, run)
+        });
+        Table { valid: c.parity(self.valid, run), ..shorter }
     }
 
     /// The same rows in the same places, cut into other chunks that hold them all.

@@ -5,6 +5,7 @@
 //! whole of a padding row, the value under a NULL, the order of a table that has no order column,
 //! and payload planes that a row's table does not use.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -49,7 +50,7 @@ pub struct Layout {
     pub partitions: Vec<SecondaryIndexLayout>,
     /// What the last planes of a timeline hold.
     pub derived_columns: Vec<DerivedColumn>,
-    /// The number of planes in a timeline. Its dataset has more if some tables have projections.
+    /// The number of planes in a timeline. Its dataset has more if it has stored orders or projections.
     pub planes: usize,
 }
 
@@ -110,11 +111,17 @@ impl Field {
 
     /// Lays a column out from the plane `next` on, and moves `next` past it.
     fn place(column: &Column, next: &mut usize) -> Field {
+        let start = *next;
+        *next += column.encoding.bits();
+        Field::around(column, start..*next, next)
+    }
+
+    /// The same, for a column whose value has its planes already.
+    fn around(column: &Column, value: Range<usize>, next: &mut usize) -> Field {
         let mut take = |planes: usize| {
             *next += planes;
             *next - planes..*next
         };
-        let value = take(column.encoding.bits());
         let null = column.nullable.then(|| take(1).start);
         let year = stored_years(column).map(|(first, last)| Year {
             planes: take(bits_for(last.abs_diff(first).into())),
@@ -151,7 +158,22 @@ pub(crate) fn table_groups(tables: &mut [Table]) -> Result<Vec<TableGroup>, Sche
     groups.into_iter().map(table_group).collect()
 }
 
-fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, SchemaError> {
+/// Columns that several tables have indexes on must have the same planes in each. The columns keep their order if that
+/// does it, since tables that begin alike then share more.
+fn lay_out(tables: &mut [Table], members: Vec<usize>) -> Result<Layout, SchemaError> {
+    let (shared, layout) = (shared_columns(tables, &members), lay_out_with(tables, members.clone(), &[])?);
+    let planes = |&(table, column): &(usize, usize)| &layout.member(table).columns[column].value;
+    let are_aligned =
+        shared.iter().all(|alike| alike.iter().all(|column| planes(column) == planes(&alike[0])));
+    if are_aligned { Ok(layout) } else { lay_out_with(tables, members, &shared) }
+}
+
+/// The payload begins with the values of the `shared` columns.
+fn lay_out_with(
+    tables: &mut [Table],
+    mut members: Vec<usize>,
+    shared: &[Vec<(usize, usize)>],
+) -> Result<Layout, SchemaError> {
     let key = unify(tables, &members, |table| table.key_column)?;
     let order = unify(tables, &members, |table| table.order_column)?;
     members.sort_by_key(|&member| tables[member].order_column.is_some());
@@ -160,13 +182,22 @@ fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, Sche
     let key = key.map(|column| Field::place(&column, &mut next));
     let order = order.map(|column| Field::place(&column, &mut next));
     let mut payload = next..next;
-    let mut layouts = Vec::new();
+    let place = |alike: &Vec<(usize, usize)>| {
+        let planes = next..next + tables[alike[0].0].columns[alike[0].1].encoding.bits();
+        next = planes.end;
+        Vec::from_iter(alike.iter().map(|&column| (column, planes.clone())))
+    };
+    let (shared, mut layouts) = (BTreeMap::from_iter(shared.iter().flat_map(place)), Vec::new());
     for (tag, &member) in members.iter().enumerate() {
-        let (table, mut next) = (&tables[member], payload.start);
+        let (table, own) = (&tables[member], shared.range((member, 0)..(member + 1, 0)));
+        let mut next = own.map(|(_, planes)| planes.end).max().unwrap_or(payload.start);
         let field = |(number, column)| match (&key, &order) {
             (Some(key), _) if table.key_column == Some(number) => key.clone(),
             (_, Some(order)) if table.order_column == Some(number) => order.clone(),
-            _ => Field::place(column, &mut next),
+            _ => match shared.get(&(member, number)) {
+                Some(value) => Field::around(column, value.clone(), &mut next),
+                None => Field::place(column, &mut next),
+            },
         };
         let columns = table.columns.iter().enumerate().map(field).collect();
         layouts.push(TableLayout { table: member, tag, columns });
@@ -195,6 +226,23 @@ fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, Sche
         derived_columns,
         planes,
     })
+}
+
+/// Each set of columns, with their tables, that have one name and encoding and are in further indexes. In the same planes
+/// they share a stored order, in which their tables can be joined.
+fn shared_columns(tables: &[Table], members: &[usize]) -> Vec<Vec<(usize, usize)>> {
+    let mut indexed = BTreeSet::new();
+    for &member in members {
+        let table = &tables[member];
+        let is_in_payload = |&column: &usize| ![table.key_column, table.order_column].contains(&Some(column));
+        indexed.extend(table.sorted_columns().flatten().filter(is_in_payload).map(|column| (member, column)));
+    }
+    let kind = |&(table, column): &(usize, usize)| {
+        let Column { name, encoding, .. } = &tables[table].columns[column];
+        (name, encoding)
+    };
+    let alike = |one| Vec::from_iter(indexed.iter().copied().filter(|other| kind(other) == kind(one)));
+    BTreeSet::from_iter(indexed.iter().map(alike).filter(|alike| alike.len() > 1)).into_iter().collect()
 }
 
 /// Gives the chosen column of each member one encoding, and returns a column that can hold the

@@ -8,7 +8,7 @@ use trefoil_gates::{Graph, Plain};
 
 use super::*;
 use crate::counting_sort::{self, ChunkSort, Passes, Reach};
-use crate::sort::{Rows, smallest, sort_stably, unsort};
+use crate::sort::{Rows, compact_by_shuffle, counting_passes, smallest, sort_stably, unsort};
 
 fn lanes(c: &mut Circuit, shape: Shape, key_bits: usize) -> Lanes {
     Lanes { shape, wires: (0..key_bits).map(|plane| c.stored(0, plane, shape)).collect(), key_bits }
@@ -23,6 +23,22 @@ fn check(shape: Shape, sizes: &Sizes, key: impl Fn(usize) -> u128) {
     let mut expected = values;
     expected.sort_by_key(|value| value % 4096);
     assert!(bench.run(&[(shape, sorted.wires)])[0] == expected);
+}
+
+#[test]
+fn rows_go_to_their_places_and_back() {
+    for shape in [Shape::single(7), Shape::new(3, 100), Shape::new(5, 2048)] {
+        let (mut bench, rows) = (Bench::default(), shape.rows() as u128);
+        bench.circuit.shuffles = Shuffles::Always;
+        let places = Vec::from_iter((0..rows).map(|row| (11 * row + 3) % rows));
+        let ranks = bench.number(shape, word::bits_for(rows - 1), &places);
+        let numbers = bench.number(shape, 16, &Vec::from_iter(0..rows));
+        let c = &mut bench.circuit;
+        let placement = crate::sort::placement(c, shape, &ranks).unwrap();
+        let came_back = placement.back(c, &numbers);
+        let went_again = placement.forward(c, &came_back);
+        assert_eq!(bench.run(&[(shape, came_back), (shape, went_again)]), [places, Vec::from_iter(0..rows)]);
+    }
 }
 
 /// Levels that double, which only far larger tables would be given.
@@ -90,9 +106,9 @@ fn what_is_opened_is_equally_likely_whatever_the_data() {
 #[test]
 fn the_places_that_are_opened_are_equally_likely_whatever_they_are() {
     let (shape, mut c) = (Shape::new(2, 2), Circuit::new());
-    let mut rows = lanes(&mut c, shape, 2);
-    rows.wires.push(rows.wires[0]);
-    let placed = place(&mut c, &rows, &Sizes::new(Default::default(), 4, 2, 2, 3));
+    let places = lanes(&mut c, shape, 2).wires;
+    let placement = Placement::within(&mut c, shape, &places, shape);
+    let placed = [placement.forward(&mut c, &places), placement.back(&mut c, &places)].concat();
     assert_opens_alike(&c.finish(&[(shape, placed)]), &[[3, 2, 1, 0], [1, 0, 3, 2], [2, 0, 3, 1]]);
 }
 
@@ -112,6 +128,45 @@ fn what_a_counting_sort_opens_is_equally_likely_whatever_the_data() {
     let sorted = sort.pass(&mut c, &key, 3, &key);
     let back = sort.undo(&mut c, &sorted);
     assert_opens_alike(&c.finish(&[(shape, back)]), &others);
+}
+
+#[test]
+fn what_a_compaction_opens_is_equally_likely_whatever_is_kept() {
+    let (from, to, mut c) = (Shape::new(2, 2), Shape::single(2), Circuit::new());
+    c.shuffles = Shuffles::Always;
+    let wires = lanes(&mut c, from, 2).wires;
+    let packed = compact_by_shuffle(&mut c, from, !wires[0], &wires[1..], to).unwrap();
+    // In two of these, more rows are kept than fit.
+    assert_opens_alike(&c.finish(&[(to, packed.wires)]), &[[0; 4], [3; 4], [2, 0, 1, 2]]);
+}
+
+proptest! {
+    /// Folding must not make two rows share a place, since the places are opened.
+    #[test]
+    fn places_are_a_permutation_if_wires_repeat_or_are_complemented_public_or_constant(
+        (chunks, len) in (1..6usize, prop_oneof![2..70usize, Just(128), Just(700)]),
+        choices in prop::collection::vec((0..6usize, any::<bool>()), 1..8),
+        values in prop::collection::vec(0..8u128, 3500),
+    ) {
+        let (shape, mut bench) = (Shape::new(chunks, len), Bench::default());
+        let rows = Vec::from_iter(0..shape.rows() as u128);
+        let (mut wires, numbers) = (bench.number(shape, 3, &values), bench.number(shape, 12, &rows));
+        let c = &mut bench.circuit;
+        c.shuffles = Shuffles::Always;
+        wires.extend([c.row_index_bit(shape, 0), c.rows_below(shape, 5), Wire::ZERO]);
+        let key = Vec::from_iter(choices.iter().map(|&(at, flips)| if flips { !wires[at] } else { wires[at] }));
+        let passes = counting_passes(c, shape, &key).unwrap();
+        let sorted = passes.iter().fold(numbers.clone(), |wires, pass| pass.forward(c, &wires));
+        let back = passes.iter().rfold(sorted.clone(), |wires, pass| pass.back(c, &wires));
+        let packed = compact_by_shuffle(c, shape, key[0], &numbers, shape).unwrap().wires;
+        let got = bench.run(&[key, sorted, back, packed].map(|wires| (shape, wires)));
+
+        let (mut sorted, mut packed) = (rows.clone(), rows.clone());
+        sorted.sort_by_key(|&row| got[0][row as usize]);
+        packed.retain(|&row| got[0][row as usize] & 1 == 1);
+        packed.resize(rows.len(), 0);
+        prop_assert!(got[1..] == [sorted, rows, packed]);
+    }
 }
 
 /// For a graph over four keys of two bits: what it opens has one distribution for `0, 1, 2, 3` and for the `others`.

@@ -113,6 +113,11 @@ pub(crate) struct Audit {
 }
 
 impl Audit {
+    /// See [`Usage::spent_bits`].
+    pub fn spent_bits(&self, researcher: &str) -> Vec<(Option<String>, u64)> {
+        self.state.lock().usage.get(researcher).map(|usage| usage.spent_bits(now_s())).unwrap_or_default()
+    }
+
     /// Finds the end of the chain, and counts the last day's queries.
     pub async fn open(term: Arc<Term>, store: &str, quota: Quota) -> Result<Arc<Self>, StoreError> {
         let pages = Pages::open(term, store)?;

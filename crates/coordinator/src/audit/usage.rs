@@ -45,6 +45,16 @@ impl Asking {
     }
 }
 
+/// The charge for each query, by study. One that was asked again pays once.
+fn charges<'a>(askings: impl Iterator<Item = &'a Asking>) -> BTreeMap<Option<String>, BTreeMap<Digest, u64>> {
+    let mut charges = BTreeMap::<_, BTreeMap<_, u64>>::new();
+    for (asking, output) in askings.filter_map(|it| Some((it, it.output.as_ref()?))) {
+        let bits = charges.entry(output.study.clone()).or_default().entry(asking.identity).or_default();
+        *bits = output.bits.max(*bits);
+    }
+    charges
+}
+
 impl Usage {
     pub fn add(&mut self, number: u64, question: &Question, time_s: u64) {
         let (submission, identity) = (question.submission(), question.identity());
@@ -122,6 +132,15 @@ impl Usage {
         )))
     }
 
+    /// The bits that count against each study's budget, and against that of self-service.
+    pub fn spent_bits(&self, now_s: u64) -> Vec<(Option<String>, u64)> {
+        let charges = charges(self.askings.values().filter(|asking| asking.until_s() > now_s));
+        charges
+            .into_iter()
+            .map(|(study, each)| (study, each.into_values().fold(0, u64::saturating_add)))
+            .collect()
+    }
+
     fn text_bytes(&self) -> usize {
         self.askings().map(|asking| asking.text_bytes).sum()
     }
@@ -134,20 +153,17 @@ impl Usage {
         output: &Output,
         budget_bits: Option<u64>,
     ) -> Result<(), Failure> {
-        let (submission, identity, mut spent) = (question.submission(), question.identity(), BTreeMap::new());
+        let (submission, identity) = (question.submission(), question.identity());
         for (asking, charged) in self.askings().filter_map(|it| Some((it, it.output.as_ref()?))) {
             if asking.submission == submission
                 && (asking.identity != identity || charged.study != output.study)
             {
                 return Err(Failure::Unavailable("the request has been run on other terms".into()));
             }
-            if budget_bits.is_some() && charged.study == output.study {
-                spent.insert(
-                    asking.identity,
-                    charged.bits.max(spent.get(&asking.identity).copied().unwrap_or(0)),
-                );
-            }
         }
+        let mut spent = charges(self.askings().filter(|_| budget_bits.is_some()))
+            .remove(&output.study)
+            .unwrap_or_default();
         if spent.remove(&identity).is_some_and(|paid| paid >= output.bits) {
             return Ok(());
         }

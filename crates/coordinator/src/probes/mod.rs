@@ -22,7 +22,7 @@ use trefoil_protocol::schedule::WorkerId;
 use trefoil_protocol::status::{Dependency, Probe, Probes, Standby};
 use trefoil_store::catalog::{Catalog, Term};
 use trefoil_store::{Scratch, StoreError, encode};
-use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Peer, Role, Service, rpc};
+use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Peak, Peer, Role, Service, rpc};
 
 pub use self::takeover::Challenger;
 use self::takeover::{Reach, Report};
@@ -40,6 +40,10 @@ const RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_COORDINATORS: usize = 8;
 const MAX_NAME_CHARS: usize = 64;
 const MAX_WORKERS: usize = 4096;
+/// A probe waits about so many times for a thread of this process.
+const WAKEUPS_PER_PROBE: u32 = 4;
+/// Where answers have lately been slow, a silence must be longer by so many times their delay to be worth a takeover.
+const SLOW_SILENCE_FACTOR: u32 = 6;
 const NO_ANSWER: &str = "no answer in time";
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +71,7 @@ struct Pong {
 #[derive(Default)]
 struct Gauge {
     meter: Meter,
+    slowest: Peak,
     last_error: Option<String>,
 }
 
@@ -126,6 +131,8 @@ struct State {
     parties: [Contact; PARTIES],
     store: Gauge,
     catalog: Gauge,
+    /// How late this process wakes up.
+    own_lag: Peak,
     /// Set once this coordinator is in charge.
     term: Option<Arc<Term>>,
     took_charge: Option<Instant>,
@@ -179,13 +186,17 @@ impl Prober {
             let ended: Option<Result<Duration, String>> = tokio::select! {
                 biased;
                 Some(ended) = asked.next() => Some(ended),
-                _ = ticks.tick() => None,
+                due = ticks.tick() => {
+                    self.state.lock().own_lag.note(due.elapsed().min(PROBE_PERIOD), Instant::now());
+                    None
+                }
             };
             let (mut state, now) = (self.state.lock(), Instant::now());
             let gauge = gauge(&mut state);
             match ended {
                 Some(Ok(delay)) => {
                     gauge.meter.answered(delay);
+                    gauge.slowest.note(delay.min(PING_TIMEOUT / 2), now);
                     gauge.last_error = None;
                 }
                 Some(Err(why)) => {
@@ -296,9 +307,15 @@ impl Prober {
 
     fn reach(&self) -> Reach {
         let (state, now) = (self.state.lock(), Instant::now());
-        let link = |contact: &Contact| contact.gauge.delay(now).filter(|_| !contact.is_one_way(now));
-        let catalog = if self.is_catalog_remote { state.catalog.delay(now) } else { Some(Duration::ZERO) };
-        Reach { parties: state.parties.each_ref().map(link), store: state.store.delay(now), catalog }
+        // The one in charge is not to be deposed for being busy: its successor would be as busy.
+        let in_charge = u32::from(state.took_charge.is_some());
+        let excused = WAKEUPS_PER_PROBE * state.own_lag.at(now) * in_charge;
+        let as_of = |gauge: &Gauge| now - SLOW_SILENCE_FACTOR * (excused + gauge.slowest.at(now) * in_charge);
+        let delay = |gauge: &Gauge| gauge.delay(as_of(gauge)).map(|delay| delay.saturating_sub(excused));
+        let link =
+            |contact: &Contact| delay(&contact.gauge).filter(|_| !contact.is_one_way(as_of(&contact.gauge)));
+        let catalog = if self.is_catalog_remote { delay(&state.catalog) } else { Some(Duration::ZERO) };
+        Reach { parties: state.parties.each_ref().map(link), store: delay(&state.store), catalog }
     }
 
     /// A standby's probe of the workers that the coordinator in charge has lost. A handshake shows that one runs.

@@ -68,6 +68,7 @@ impl Queries {
         trail.charge(offer.output.clone(), Some((proof, votes)), *budget_bits)?;
         let view = self.jobs.open(&planned.job).await.map_err(Failure::from)?;
         Ok(Started {
+            charged_bits: offer.output.bits,
             admission: planned.offer.admission,
             _pin: self.pin_until_ended(planned.snapshot, job, view.clone()),
             room: planned.room,
@@ -115,8 +116,8 @@ impl Queries {
         max_wait: Duration,
     ) -> Result<Planned, Refusal> {
         self.check_not_withdrawn(permit.study.as_ref())?;
-        let (job, layout, room) = self.compile(query, &snapshot, permit.clone(), max_wait).await?;
-        let output = Output { study: permit.study, bits: layout.output_bits() };
+        let (job, layout, bits, room) = self.compile(query, &snapshot, permit.clone(), max_wait).await?;
+        let output = Output { study: permit.study, bits };
         // The schema of snapshot 0 is the network file's.
         let terms = Digest::of("trefoil offer's terms", &(self.planning_terms(), snapshot.manifest.schema));
         let id = charge_id(&query.question(snapshot.position), &output, query.times_s.unwrap_or_default());

@@ -17,10 +17,8 @@ use trefoil_store::upload::Failure;
 
 const SMALL_LIMITS: Limits = Limits { memory_bytes: 128 << 20, processor_s: 3 };
 const MAX_SMALL_AT_ONCE: usize = 8;
-/// The longest wait for room for a plan, or for a turn while no plan is made in one.
+/// The longest wait in a queue that stands still, for a turn or for room.
 pub const MAX_WAIT: Duration = Duration::from_secs(45);
-/// A queue that moves is waited in for so many times as long. The other parties' offers must not lapse meanwhile.
-const MAX_EXTENSION: u32 = 5;
 
 /// It lasts until it is dropped.
 pub type Turn = [OwnedSemaphorePermit; 2];
@@ -55,7 +53,8 @@ impl Planners {
                 self.full.take(researcher, max_wait).await?
             }
         };
-        Ok((self.full.note_made(sandbox::run(work).await?), turn))
+        // If all texts are too large for the small turns, that queue moves all the same.
+        Ok((self.small.note_made(self.full.note_made(sandbox::run(work).await?)), turn))
     }
 }
 
@@ -91,7 +90,7 @@ impl Turns {
         tokio::select! {
             biased;
             turn = turn => Ok(turn.map(|permit| permit.expect("it is never closed"))),
-            _ = timeout(max_wait.saturating_mul(MAX_EXTENSION), standstill) => {
+            () = standstill => {
                 Err(Failure::Unavailable("too many other queries are being planned".into()))
             }
         }
@@ -128,6 +127,6 @@ mod tests {
             turns.note_made(Some(()))
         };
         let planned = futures::future::join_all((0..30).map(plan)).await;
-        assert_eq!(planned.iter().flatten().count(), 23);
+        assert_eq!(planned.iter().flatten().count(), 30);
     }
 }

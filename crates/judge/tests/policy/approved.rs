@@ -175,7 +175,7 @@ fn a_small_subquery_masks_only_what_it_feeds() {
     ]);
     // Nor does it tell that no row would have passed.
     let none = format!("SELECT sex, COUNT(*) FROM patients, {both} GROUP BY 1 HAVING MAX(zip3 + own) < 0");
-    network().declines("would take large rows", &[&format!("{SUPPRESS} {none}")]);
+    network().declines(DOUBT, &[&format!("{SUPPRESS} {none}")]);
     network().shows(&[
         (&format!("SELECT sex, COUNT(*), MAX(zip3 + own), MAX(zip3 + least) FROM patients, {both} GROUP BY 1 ORDER BY 1"), "F 29 ? 460; M 11 ? 461"),
         (&format!("SELECT COUNT(*), SUM(x) FROM (SELECT MAX(own - zip3) AS x FROM patients, {both} GROUP BY patient_id) AS t"), "40 ?"),
@@ -220,7 +220,10 @@ fn a_cell_that_is_united_with_rows_keeps_its_patients() {
          GROUP BY 1 ORDER BY 1"
     )
     };
-    network().shows(&[(&united("zip3 = 230"), "F 29; M 11; all 30"), (&united("zip3 = 231"), "F 29; M 11")]);
+    network().shows(&[
+        (&united("zip3 = 230"), "F 29; M 11; all 30"),
+        (&united("zip3 = 231"), "F 29; M 11; all ?"),
+    ]);
 }
 
 #[test]
@@ -320,7 +323,7 @@ fn a_small_cell_that_is_united_with_rows_leaves_its_large_row_in() {
             "F 230 230; M 231 231; all 40 ?",
         ),
         (&format!("SELECT k, MAX(n + few) FROM {united} GROUP BY 1 ORDER BY 1"), "F 460; M 462; all ?"),
-        (&format!("SELECT few, MAX(n) FROM {united} GROUP BY 1 ORDER BY 1"), "230 230"),
+        (&format!("SELECT few, MAX(n) FROM {united} GROUP BY 1 ORDER BY 1"), FAILS),
         (&format!("SELECT SUM(few) FROM {united}"), "9211"),
     ]);
     network().loses_no_row(&[&format!("SELECT k, MAX(n) FROM {united} WHERE n - few = 39 GROUP BY 1")]);
@@ -357,4 +360,20 @@ fn a_full_join_of_cells_keeps_a_row_that_is_large_on_either_side() {
     ]);
     Network::new(Disclosure::self_service(11))
         .shows(&[(&joined("sex, a.n, b.n", "TRUE", "birth_year = 1951"), "F 29 ?; M 11 ?")]);
+}
+
+#[test]
+fn small_groups_add_up_in_a_cohort_that_is_grouped_by_its_index_date_too() {
+    network().answers(&["WITH i AS (SELECT patient_id, MIN(charge) AS day FROM encounters GROUP BY 1),
+        cohort AS (SELECT day, MAX((drug_id = 21)::integer) AS event FROM i JOIN medications USING (patient_id) GROUP BY patient_id, day),
+        life AS (SELECT SUM(event) AS events, SUM(COUNT(*)) OVER (ORDER BY day DESC) AS at_risk FROM cohort GROUP BY day)
+        SELECT ROUND(SUM(1.0 * events / at_risk), 3) FROM life"]);
+}
+
+#[test]
+fn an_empty_band_shows_its_zero() {
+    network().answers(&[
+        "SELECT band, COUNT(patient_id) FROM (VALUES ('short', 0, 1), (NULL, 2, 9)) AS b (band, low, high)
+        LEFT JOIN encounters ON length_of_stay BETWEEN low AND high GROUP BY 1 LIMIT 5",
+    ]);
 }

@@ -3,13 +3,16 @@
 mod approved;
 mod borrowed;
 mod channels;
+mod costs;
 mod declarations;
 mod estimates;
 mod generated;
 mod guards;
 mod large_rows;
+mod oracle;
 mod outer_joins;
 mod padded;
+mod routine;
 mod scales;
 mod self_service;
 mod suppression;
@@ -23,7 +26,9 @@ use trefoil_schema::{Datum, Schema};
 /// The one patient whom the attacks are about.
 const VICTIM: &str = "birth_year = 1900";
 const SUPPRESS: &str = "SET small_cells = 'suppress';";
-const EMPTY_PAGE: &str = "this page has no row that may be shown";
+const DOUBT: &str = "would take large rows";
+/// In place of what a query shows: it fails, since a small cell would take large rows with it.
+const FAILS: &str = "fails";
 
 /// 40 patients with three encounters and a fill each. The victim also has 30 encounters of a rare kind.
 fn data(schema: &Schema) -> Data {
@@ -98,12 +103,15 @@ impl Network {
     #[track_caller]
     fn shows(&self, queries: &[(&str, &str)]) {
         for (sql, wanted) in queries {
-            let rows =
-                self.ask(&format!("{SUPPRESS} {sql}")).unwrap_or_else(|error| panic!("{sql}: {error}"));
             let line = |row: &Vec<Option<String>>| {
                 Vec::from_iter(row.iter().map(|it| it.as_deref().unwrap_or("?"))).join(" ")
             };
-            assert_eq!(Vec::from_iter(rows.iter().map(line)).join("; "), *wanted, "{sql}");
+            let shown = match self.ask(&format!("{SUPPRESS} {sql}")) {
+                Ok(rows) => Vec::from_iter(rows.iter().map(line)).join("; "),
+                Err(error) if error.contains(DOUBT) => FAILS.to_owned(),
+                Err(error) => error,
+            };
+            assert_eq!(shown, *wanted, "{sql}");
         }
     }
 
@@ -114,9 +122,10 @@ impl Network {
         for sql in queries {
             match self.ask(&format!("{SUPPRESS} {sql}")) {
                 Ok(rows) => assert!(rows.iter().flatten().all(Option::is_none), "{sql}: {rows:?}"),
-                // This stands for an answer with no rows, and for nothing else.
-                Err(error) if error.contains(EMPTY_PAGE) => {}
-                Err(error) => assert!(error.contains("refused by the disclosure policy"), "{sql}: {error}"),
+                Err(error) => assert!(
+                    error.contains("refused by the disclosure policy") || error.contains(DOUBT),
+                    "{sql}: {error}"
+                ),
             }
         }
     }
@@ -125,9 +134,7 @@ impl Network {
     #[track_caller]
     fn loses_no_row(&self, queries: &[&str]) {
         self.declines("the disclosure policy", queries);
-        queries
-            .iter()
-            .for_each(|sql| self.declines("would take large rows", &[&format!("{SUPPRESS} {sql}")]));
+        queries.iter().for_each(|sql| self.declines(DOUBT, &[&format!("{SUPPRESS} {sql}")]));
     }
 
     #[track_caller]
@@ -385,10 +392,10 @@ fn a_small_row_does_not_empty_a_page_silently() {
         )
     };
     let network = Network::new(Disclosure::self_service(11));
-    network.shows(&[(&join(""), "1951 20; 1950 19"), (&format!("{} LIMIT 2", join("")), "1951 20; 1950 19")]);
+    network.shows(&[(&join(""), "1951 20; 1950 19")]);
     // One that has no rows must look the same.
     let pages = ["", "WHERE birth_year = 1901"].map(|filter| format!("{SUPPRESS} {} LIMIT 9", join(filter)));
-    network.declines(EMPTY_PAGE, &[&pages[0], &pages[1]]);
+    network.declines("an outer join that can match several groups", &[&pages[0], &pages[1]]);
 }
 
 #[test]

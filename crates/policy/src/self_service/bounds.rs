@@ -17,11 +17,15 @@ const MAX_MEASURE_VALUES: f64 = (1_u64 << 32) as f64;
 const MAX_TERMS: u32 = 6;
 /// The largest constant in a measure: the days of a lifetime.
 const MAX_CONSTANT: f64 = 40_000.0;
+/// The most points of a score, which may weigh its terms since each is counted by itself (see `terms`).
+const MAX_SCORE: f64 = 255.0;
+/// In place of the divisor of a weighted score, so that it is like no other value.
+const OF_A_SCORE: f64 = 0.0;
 const DAYS_IN_YEAR: f64 = 365.2425;
 
 /// What is public about a value. The numbers are estimates from above.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Bound {
+pub(crate) struct Bound {
     low: f64,
     high: f64,
     /// How many different values it can take.
@@ -32,6 +36,10 @@ pub(super) struct Bound {
     is_weighed: bool,
     /// What it has been divided by, unless it is a whole constant. A choice among values that differ in this is a weight too.
     divisor: Option<f64>,
+    /// Whether it adds up conditions, each with a whole weight, or choices among whole constants.
+    is_score: bool,
+    /// Whether a condition has chosen among several values that vary. It could put one patient's between two groups'.
+    pub is_mixed: bool,
 }
 
 impl Bound {
@@ -42,6 +50,8 @@ impl Bound {
         terms: None,
         is_weighed: false,
         divisor: Some(1.0),
+        is_score: false,
+        is_mixed: false,
     };
     const NULL: Bound = Bound {
         low: f64::MAX,
@@ -50,6 +60,8 @@ impl Bound {
         terms: Some(0),
         is_weighed: false,
         divisor: None,
+        is_score: true,
+        is_mixed: false,
     };
     const COUNT: Bound = Bound { low: 0.0, terms: Some(1), ..Bound::UNKNOWN };
 
@@ -58,7 +70,8 @@ impl Bound {
     }
 
     fn either(self, other: Bound) -> Bound {
-        let are_alike = self.divisor.zip(other.divisor).is_none_or(|(a, b)| a.total_cmp(&b).is_eq());
+        let are_alike =
+            self.divisor.zip(other.divisor).is_none_or(|(a, b)| a.total_cmp(&b).is_eq() && a > OF_A_SCORE);
         Bound {
             divisor: self.divisor.or(other.divisor),
             low: self.low.min(other.low),
@@ -66,6 +79,9 @@ impl Bound {
             values: self.values + other.values,
             terms: self.terms.zip(other.terms).filter(|_| are_alike).map(|(a, b)| a.max(b)),
             is_weighed: self.is_weighed || other.is_weighed,
+            is_mixed: self.is_mixed || other.is_mixed || self.terms != Some(0) && other.terms != Some(0),
+            // `terms` does not count the sides of any other choice.
+            is_score: [self, other].iter().all(|it| it.is_score && it.low >= 0.0 && it.high <= 1.0),
         }
     }
 
@@ -87,14 +103,14 @@ impl Bound {
         Bound { divisor: self.divisor.or((self.values > 0.0 && size > 1.0).then(|| 1.0 / size)), ..self }
     }
 
-    fn is_indicator(self) -> bool {
+    pub fn is_indicator(self) -> bool {
         self.low >= 0.0 && self.high <= 1.0 && self.terms.is_some()
     }
 }
 
 /// The bounds of the columns that have been made so far.
 #[derive(Default)]
-pub(super) struct Bounds(BTreeMap<ColumnId, Bound>);
+pub(crate) struct Bounds(BTreeMap<ColumnId, Bound>);
 
 impl Bounds {
     /// Notes the columns that `node` makes, and what its filter says of the others.
@@ -112,15 +128,35 @@ impl Bounds {
                 functions.iter().map(|(id, it)| (*id, self.of_window(it))).collect()
             }
             Rel::UnionAll { columns, .. } => {
-                let united =
-                    |sources: &[ColumnId]| self.chosen(&Vec::from_iter(sources.iter().map(|&id| id.into())));
+                let united = |sources: &[ColumnId]| Bound {
+                    is_score: false,
+                    ..self.chosen(&Vec::from_iter(sources.iter().map(|&id| id.into())))
+                };
                 columns.iter().map(|(id, sources)| (*id, united(sources))).collect()
             }
             Rel::Filter { predicate, .. } => {
                 return predicate.conjuncts().iter().for_each(|term| self.narrow(term));
             }
             Rel::Shared { .. } => unreachable!("the policy is given copies"),
-            Rel::Values { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
+            Rel::Values { columns, rows } => {
+                let listed = |(&id, at): (&ColumnId, usize)| {
+                    let bound = self.chosen(&Vec::from_iter(
+                        rows.iter().map(|row| Scalar::Literal(row[at].clone(), id.ty())),
+                    ));
+                    // The days to a listed date weigh a row no more than those to a stored one.
+                    let is_date = id.ty() == Type::Date && bound.high.max(-bound.low) <= MAX_CONSTANT;
+                    (
+                        id,
+                        if is_date {
+                            Bound { values: bound.values, ..Bound::whole(bound.low, bound.high) }
+                        } else {
+                            Bound { is_score: false, ..bound }
+                        },
+                    )
+                };
+                columns.iter().zip(0..).map(listed).collect()
+            }
+            Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
         };
         self.0.extend(made);
     }
@@ -155,7 +191,9 @@ impl Bounds {
     pub fn of(&self, value: &Scalar) -> Bound {
         let bound = match value {
             Scalar::Literal(constant, ty) => literal(constant, *ty),
-            _ if value.ty() == Type::Boolean => Bound { is_weighed: true, ..Bound::whole(0.0, 1.0) },
+            _ if value.ty() == Type::Boolean => {
+                Bound { is_weighed: true, is_score: true, ..Bound::whole(0.0, 1.0) }
+            }
             Scalar::Column(id) => self.0.get(id).copied().unwrap_or(Bound::UNKNOWN),
             Scalar::Cast(from, _) => self.of(from),
             Scalar::Arithmetic(operator, a, b) => self.arithmetic(*operator, a, b),
@@ -172,7 +210,13 @@ impl Bounds {
             Scalar::Call(function, arguments) => self.call(*function, arguments),
             _ => Bound::UNKNOWN,
         };
-        let bound = if is_constant(value) { bound } else { bound.weighed() };
+        let is_score = bound.is_score && bound.high.max(-bound.low) <= MAX_SCORE;
+        let bound = match bound.terms {
+            _ if is_constant(value) => bound,
+            Some(..=MAX_TERMS) => bound.weighed(),
+            _ if is_score => Bound { terms: Some(1), is_weighed: true, divisor: Some(OF_A_SCORE), ..bound },
+            _ => bound.weighed(),
+        };
         if matches!(value.ty(), Type::Integer | Type::Date) { bound.as_whole() } else { bound }
     }
 
@@ -186,7 +230,13 @@ impl Bounds {
         let first = nonzero.next();
         let are_alike =
             nonzero.all(|bound| first.is_some_and(|it| (it.low, it.high) == (bound.low, bound.high)));
-        Bound { terms: all.terms.filter(|_| are_alike).map(|terms| terms.max(1)), is_weighed, ..all }
+        let is_score = all.is_score || bounds.iter().all(|it| it.is_score && it.terms == Some(0));
+        Bound {
+            terms: all.terms.filter(|_| are_alike).map(|terms| terms.max(1)),
+            is_weighed,
+            is_score,
+            ..all
+        }
     }
 
     fn arithmetic(&self, operator: Arithmetic, left: &Scalar, right: &Scalar) -> Bound {
@@ -230,6 +280,16 @@ impl Bounds {
             high: high.min(f64::MAX),
             values: (a.values * b.values).min(f64::MAX),
             terms,
+            is_mixed: a.is_mixed || b.is_mixed,
+            is_score: a.is_score
+                && b.is_score
+                && match operator {
+                    Arithmetic::Add | Arithmetic::Subtract => true,
+                    Arithmetic::Multiply => {
+                        is_constant(left) || is_constant(right) || a.is_indicator() && b.is_indicator()
+                    }
+                    _ => false,
+                },
             is_weighed: a.is_weighed
                 || b.is_weighed
                 || !matches!(operator, Arithmetic::Add | Arithmetic::Subtract),
@@ -266,6 +326,9 @@ impl Bounds {
             Function::DateTrunc(DatePart::Year) => per(365.0),
             Function::DateTrunc(DatePart::Quarter) => per(90.0),
             Function::DateTrunc(_) => per(28.0),
+            Function::MakeDate => {
+                Bound::whole((first.low - 1971.0) * DAYS_IN_YEAR, (first.high - 1968.0) * DAYS_IN_YEAR)
+            }
             Function::AddMonths(months) => {
                 let days = f64::from(months) * 31.0;
                 Bound { low: first.low + days.min(0.0), high: first.high + days.max(0.0), ..first }
@@ -287,8 +350,14 @@ impl Bounds {
         match aggregate.function {
             Count if aggregate.distinct => Bound { high: argument.values, ..Bound::COUNT },
             Count => Bound::COUNT,
+            // A row that is not the one chosen would lend it its terms.
+            Min | Max | PercentileDisc { .. } | PercentileCont { .. }
+                if argument.divisor == Some(OF_A_SCORE) =>
+            {
+                Bound { terms: None, is_score: false, ..argument }
+            }
             Min | Max | PercentileDisc { .. } => argument,
-            Avg | PercentileCont { .. } => Bound { values: f64::MAX, ..argument },
+            Avg | PercentileCont { .. } => Bound { values: f64::MAX, is_score: false, ..argument },
             Sum if argument.low >= 0.0 => Bound {
                 terms: argument.terms,
                 is_weighed: argument.is_weighed && argument.high > 1.0,
@@ -328,6 +397,7 @@ fn literal(constant: &Constant, ty: Type) -> Bound {
                 high: number,
                 values: 1.0,
                 terms: (number.abs() <= MAX_CONSTANT && number.fract() == 0.0).then_some(0),
+                is_score: ty.is_number() && number.fract() == 0.0,
                 ..Bound::NULL
             }
         }

@@ -48,6 +48,8 @@ pub struct Range {
     pub tags: TagRange,
     /// A public bound on their number, over all keys.
     pub max_rows: usize,
+    /// In the timeline, no two of them are closer than this.
+    pub min_distance: usize,
     /// If no key can have two such rows, what is true of the keys that have one.
     pub presence: Option<Vec<Scalar>>,
     /// If they are picked by their dates, from what.
@@ -157,6 +159,8 @@ pub struct Band {
     pub is_ordered: bool,
     /// A value of the source and one of the row, neither NULL, that must differ too.
     pub differs: Option<[Scalar; 2]>,
+    /// Values of the source, each with one of the row that it must not be distinct from. They take a sort.
+    pub equal: Vec<[Scalar; 2]>,
 }
 
 /// Where a column's values come from.
@@ -164,6 +168,8 @@ pub struct Band {
 pub enum Definition {
     /// The key, which all rows share.
     Key,
+    /// The key as it is stored, where [`Definition::Key`] may be its [number](crate::key_numbers).
+    Token,
     /// The column by which the timeline orders a key's rows, if it is a date or a whole number. We call it the date.
     Date(Row),
     /// Any other stored column.
@@ -186,8 +192,16 @@ pub enum Definition {
         from: Row,
         value: Scalar,
     },
+    /// The same, where `row` ranges over the rows `from` of [every key](Form::new_row_of_any_key).
+    OfAnyKey {
+        row: Row,
+        from: Row,
+        value: Scalar,
+    },
     Fold(Fold),
     Window(Window),
+    /// A window function whose partitions are not within the key: they are by its `partition` alone.
+    AcrossKeys(Window),
     /// The days to the row that a LAG or LEAD sees, exact below `2^bits` and no less beyond.
     /// With no such row they are NULL, or else just as many.
     Gap {
@@ -198,6 +212,8 @@ pub enum Definition {
     AnyInBand(Box<Band>),
     /// A column of a relation of one row, by its place among the plan's parameters.
     Global(usize),
+    /// A name for a large expression that reads no row.
+    OfKey(Scalar),
 }
 
 /// What a form has to know of the timeline.
@@ -210,16 +226,22 @@ pub struct Storage {
     pub rows: usize,
     /// For each of its tables, where the rows lie, and a bound on their number.
     pub tables: BTreeMap<usize, (TagRange, usize)>,
+    /// The columns, with their tables, that have a stored order.
+    pub ordered: BTreeSet<(usize, usize)>,
 }
 
 /// The rows and columns of one query. Equal definitions are one column, whatever the rows that they bind.
 pub struct Form {
+    /// See [`Storage::ordered`].
+    pub ordered: BTreeSet<(usize, usize)>,
     ids: ColumnIds,
     ranges: Vec<Range>,
     signatures: Signatures,
     /// The picks and the folds, by their signatures.
     picks: BTreeMap<(Fold, Vec<Row>), Row>,
     folds: BTreeMap<(Fold, Vec<Row>), ColumnId>,
+    /// The signature of each [`Kind::Exists`] that reads no row but its own.
+    existences: BTreeMap<ColumnId, Select>,
     columns: BTreeMap<Definition, ColumnId>,
     definitions: BTreeMap<ColumnId, (Definition, Rows)>,
     /// Whether the key can be NULL.
@@ -233,7 +255,7 @@ pub struct Form {
 impl Form {
     /// An empty form, whose columns are numbered from `ids`.
     pub fn new(ids: ColumnIds, storage: Storage) -> Form {
-        let Storage { is_key_nullable, is_date_nullable, first_of_key, rows, tables } = storage;
+        let Storage { is_key_nullable, is_date_nullable, first_of_key, rows, tables, ordered } = storage;
         let (ranges, signatures, picks, folds, columns, definitions, date_type) = Default::default();
         let mut form = Form {
             ids,
@@ -241,12 +263,14 @@ impl Form {
             signatures,
             picks,
             folds,
+            existences: BTreeMap::new(),
             columns,
             definitions,
             is_key_nullable,
             is_date_nullable,
             date_type,
             tables,
+            ordered,
         };
         form.new_row(TagRange::HEAD, rows, |form, head| {
             form.define(Definition::Flag(head, first_of_key), Type::Boolean)
@@ -273,7 +297,14 @@ impl Form {
         member: impl FnOnce(&mut Form, Row) -> Scalar,
     ) -> Row {
         let row = Row(self.ranges.len());
-        self.ranges.push(Range { member: Scalar::FALSE, tags, max_rows, presence: None, candidates: None });
+        self.ranges.push(Range {
+            member: Scalar::FALSE,
+            tags,
+            max_rows,
+            min_distance: 1,
+            presence: None,
+            candidates: None,
+        });
         self.ranges[row.0].member = member(self, row);
         row
     }
@@ -285,6 +316,38 @@ impl Form {
         self.new_row(tags, max_rows, |form, row| {
             form.define(Definition::Moved { row, from: base, value }, Type::Boolean)
         })
+    }
+
+    /// A new variable for the rows `base` of all keys, which every key sees.
+    ///
+    /// Such a row has no key in the form. So nothing but its own columns can be computed there, and it can only be the
+    /// source of a fold. The optimizer refuses all else.
+    pub fn new_row_of_any_key(&mut self, base: Row) -> Row {
+        let Range { member: value, max_rows, .. } = self.range(base).clone();
+        // Among the rows of several keys, those of a table can lie anywhere.
+        let tags = self.tables.values().map(|table| table.0).fold(TagRange::HEAD, TagRange::or);
+        self.new_row(tags, max_rows, |form, row| {
+            form.define(Definition::OfAnyKey { row, from: base, value }, Type::Boolean)
+        })
+    }
+
+    /// The `base` that [`Form::new_row_of_any_key`] made `row` from, if it did.
+    pub fn base_of(&self, row: Row) -> Option<Row> {
+        if let Definition::OfAnyKey { from, .. } = self.definition_of(&self.range(row).member)? {
+            Some(*from)
+        } else {
+            None
+        }
+    }
+
+    /// Whether it did.
+    pub fn is_of_any_key(&self, row: Row) -> bool {
+        self.base_of(row).is_some()
+    }
+
+    /// The table that all the rows `row` are of, if there is one.
+    pub fn table_of(&self, row: Row) -> Option<usize> {
+        self.tables.keys().copied().find(|&table| self.is_of(row, table))
     }
 
     /// As [`Form::new_subset`], where no key has two such rows.
@@ -304,9 +367,9 @@ impl Form {
         pick
     }
 
-    /// Says that `row` ranges over no more than so many rows.
-    pub fn bound(&mut self, row: Row, max_rows: usize) {
-        self.ranges[row.0].max_rows = max_rows;
+    /// Says that `row` ranges over no more than so many rows, and that those lie so far apart.
+    pub fn bound(&mut self, row: Row, max_rows: usize, min_distance: usize) {
+        (self.ranges[row.0].max_rows, self.ranges[row.0].min_distance) = (max_rows, min_distance);
     }
 
     /// Says what a pick was picked from.
@@ -340,7 +403,10 @@ impl Form {
         let mut id = self.ids.fresh(ty);
         if let Definition::Fold(fold) = &definition {
             let signature = self.signature(fold);
+            let existence =
+                (fold.kind == Kind::Exists && signature.1.is_empty()).then(|| signature.0.select.clone());
             id = *self.folds.entry(signature).or_insert(id);
+            self.existences.extend(existence.map(|select| (id, select)));
         }
         let free = self.free_in_definition(&definition);
         self.columns.insert(definition.clone(), id);
@@ -348,11 +414,28 @@ impl Form {
         id.into()
     }
 
+    /// Whether both columns ask if a key has some rows, and `narrow` asks all of them that `wide` does.
+    pub fn asks_for_more(&self, narrow: &Scalar, wide: &Scalar) -> bool {
+        let select = |scalar: &Scalar| self.existences.get(&scalar.as_column()?);
+        select(narrow).zip(select(wide)).is_some_and(|(narrow, wide)| {
+            wide.rows.is_subset(&narrow.rows) && wide.filter.iter().all(|term| narrow.filter.contains(term))
+        })
+    }
+
     fn signature(&mut self, fold: &Fold) -> (Fold, Vec<Row>) {
+        self.with_signatures(|signatures, form| signatures.of_fold(form, fold))
+    }
+
+    /// What an expression about `row` has in common with its copies about other variables.
+    pub fn signature_at(&mut self, row: Row, scalar: &Scalar) -> Scalar {
+        self.with_signatures(|signatures, form| signatures.of_scalar(form, row, scalar))
+    }
+
+    fn with_signatures<T>(&mut self, work: impl FnOnce(&mut Signatures, &Form) -> T) -> T {
         let mut signatures = std::mem::take(&mut self.signatures);
-        let signature = signatures.of_fold(self, fold);
+        let done = work(&mut signatures, self);
         self.signatures = signatures;
-        signature
+        done
     }
 
     /// A column that stands for an expression about `row`.
@@ -410,13 +493,15 @@ impl Form {
 
     fn free_in_definition(&self, definition: &Definition) -> Rows {
         match definition {
-            Definition::Key | Definition::Global(_) => Rows::new(),
+            Definition::Key | Definition::Token | Definition::Global(_) | Definition::OfKey(_) => Rows::new(),
             Definition::Date(row)
             | Definition::Flag(row, _)
             | Definition::Stored { row, .. }
             | Definition::Tag { row, .. }
             | Definition::Moved { row, .. }
+            | Definition::OfAnyKey { row, .. }
             | Definition::Window(Window { row, .. })
+            | Definition::AcrossKeys(Window { row, .. })
             | Definition::Gap { window: Window { row, .. }, .. } => Rows::from([*row]),
             Definition::AnyInBand(band) => Rows::from([band.row]),
             Definition::Fold(Fold { select, argument, .. }) => {

@@ -1,8 +1,14 @@
 //! A relational tree to the logical form: a union of [`Branch`]es.
 
+mod across_keys;
+mod apart;
+mod first_of_sets;
+mod first_pair;
 mod groups;
 mod joins;
+mod joins_across_keys;
 mod key_counts;
+mod one_match;
 mod output;
 mod partitions;
 mod split;
@@ -20,12 +26,15 @@ use super::logical::thresholds::as_existence;
 use super::optimizer::{Memo, Optimizer};
 use super::physical::{Plan, Relation};
 use super::{Obstacle, Planned};
+use crate::demand::Demand;
 use crate::lower::Lowering;
 
 /// More branches than this cost more than a sort.
 pub const MAX_BRANCHES: usize = 600;
 /// Writing columns out in terms of each other can double an expression at each level of a query.
 const LARGEST_EXPRESSION: usize = 20_000;
+/// Rules cannot see into a column, so only an expression of more nodes than this is made one.
+const LARGEST_UNNAMED: usize = 500;
 
 /// Some of a relation's rows: one for each combination of `select`.
 #[derive(Clone, Debug, Default)]
@@ -44,6 +53,14 @@ impl Branch {
     pub fn project(self, columns: &[(ColumnId, Scalar)]) -> Branch {
         let columns = columns.iter().map(|(id, value)| (*id, self.read(value))).collect();
         Branch { select: self.select, columns }
+    }
+
+    /// The same rows, with NULL in all columns but those `read`.
+    pub fn with_only(mut self, read: &ColumnSet) -> Branch {
+        for (id, value) in self.columns.iter_mut().filter(|(id, _)| !read.contains(id)) {
+            *value = Scalar::null(id.ty());
+        }
+        self
     }
 
     /// The same rows, with more columns.
@@ -65,6 +82,10 @@ pub struct Translator<'l, 'a> {
     shared: BTreeMap<usize, Planned<Vec<Branch>>>,
     /// The rows that ask for the matches in hand, if those are a subquery's or an outer join's.
     asking: Select,
+    /// The columns that the groups of the result are made from. It costs least to gather a join at their rows.
+    grouped_by: ColumnSet,
+    /// Whether a group of several keys' rows may be stood for by its first row, as on the far side of a join.
+    groups_across_keys: bool,
 }
 
 impl<'l, 'a> Translator<'l, 'a> {
@@ -81,6 +102,8 @@ impl<'l, 'a> Translator<'l, 'a> {
             parameters: Vec::new(),
             shared: BTreeMap::new(),
             asking: Select::default(),
+            grouped_by: ColumnSet::new(),
+            groups_across_keys: false,
         })
     }
 
@@ -88,7 +111,7 @@ impl<'l, 'a> Translator<'l, 'a> {
     pub fn plan(mut self, rel: &Rel, needed: &ColumnSet) -> Planned<(Plan, Vec<Value>)> {
         let start = self.memo.checkpoint();
         let mut root = self.relation(rel, needed)?;
-        if self.memo.may_share_a_sort() {
+        if self.memo.may_share_a_sort(&root) {
             root = self.with_sorts_if_cheaper(start, root, rel, needed);
         }
         Ok((self.memo.into_plan(root, self.lowering), self.parameters))
@@ -118,9 +141,9 @@ impl<'l, 'a> Translator<'l, 'a> {
         Optimizer::new(&mut self.form, &mut self.memo)
     }
 
-    /// The rows of `rel`, each of which belongs to one key. Only the columns `needed` must be right.
-    pub fn translate(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Vec<Branch>> {
-        let below = needed | &rel.columns_read();
+    /// The rows of `rel`, each of which belongs to one key, as far as the `demand` goes.
+    pub fn translate(&mut self, rel: &Rel, demand: &Demand) -> Planned<Vec<Branch>> {
+        let below = demand.below(rel);
         let branches = match rel {
             Rel::Scan { table, columns } => vec![self.scan(*table, columns)?],
             Rel::Shared { source, columns } => self.shared(source, columns)?,
@@ -131,32 +154,51 @@ impl<'l, 'a> Translator<'l, 'a> {
                 };
                 self.filter(input, predicate)
             }
-            Rel::Filter { .. } | Rel::Join { .. } => self.join(rel, needed)?,
+            Rel::Filter { .. } | Rel::Join { .. } => self.join(rel, demand)?,
             Rel::Project { input, columns } => {
-                let read = columns
-                    .iter()
-                    .filter(|(id, _)| needed.contains(id))
-                    .flat_map(|(_, value)| value.columns());
-                self.translate(input, &read.collect())?
-                    .into_iter()
-                    .map(|branch| branch.project(columns))
-                    .collect()
+                for (id, value) in columns {
+                    if self.grouped_by.contains(id) {
+                        self.grouped_by.extend(value.columns());
+                    }
+                }
+                self.translate(input, &below)?.into_iter().map(|branch| branch.project(columns)).collect()
             }
             Rel::Aggregate { input, keys, aggregates } => {
-                let input = self.translate(input, &rel.columns_read())?;
-                self.group(input, keys, aggregates)?
+                let input = self.translate(input, &below)?;
+                if demand.skips(rel) {
+                    self.distinct_if_free(input, keys, demand)?
+                } else {
+                    self.group(input, keys, aggregates)?
+                }
             }
-            Rel::Window { .. } => self.windows(rel, needed, &Scalar::TRUE)?,
-            Rel::UnionAll { inputs, columns } => self.union(inputs, columns)?,
-            Rel::Sort { input, offset: 0, limit: None, .. } => self.translate(input, needed)?,
+            Rel::Window { .. } => self.windows(rel, demand, &Scalar::TRUE)?,
+            Rel::UnionAll { inputs, columns } => self.union(inputs, columns, &below)?,
+            Rel::Sort { input, offset: 0, limit: None, .. } => self.translate(input, demand)?,
+            Rel::Values { rows, .. } if rows.is_empty() => Vec::new(),
             Rel::Sort { .. } | Rel::Values { .. } => return Err(Obstacle::Subrelation),
         };
+        let branches: Vec<Branch> =
+            branches.into_iter().map(|branch| self.with_large_parts_named(branch)).collect();
         let is_small =
             |branch: &Branch| branch.columns.values().all(|value| size(value) <= LARGEST_EXPRESSION);
         if branches.len() > MAX_BRANCHES || !branches.iter().all(is_small) {
             return Err(Obstacle::TooExpensive);
         }
         Ok(branches)
+    }
+
+    /// The branch with a column in place of each large expression, so that later steps do not copy it.
+    fn with_large_parts_named(&mut self, mut branch: Branch) -> Branch {
+        for value in branch.select.filter.iter_mut().chain(branch.columns.values_mut()) {
+            if size(value) > LARGEST_UNNAMED && !value.can_fail() {
+                *value = match Vec::from_iter(self.form.free(value))[..] {
+                    [] => self.form.define(Definition::OfKey(value.clone()), value.ty()),
+                    [row] => self.form.name(row, value.clone()).into(),
+                    _ => continue,
+                };
+            }
+        }
+        branch
     }
 
     fn scan(&mut self, table: usize, columns: &[(ColumnId, usize)]) -> Planned<Branch> {
@@ -168,6 +210,9 @@ impl<'l, 'a> Translator<'l, 'a> {
         let mut branch = Branch { select: Select::of(row, Vec::new()), columns: BTreeMap::new() };
         for &(id, column) in columns {
             let definition = match Some(column) {
+                _ if self.lowering.strategy.tokens.is_some_and(|tokens| tokens.contains(&id)) => {
+                    Definition::Token
+                }
                 place if place == described.key_column => Definition::Key,
                 // The rules count the days between two dates, which a text or a fraction does not have.
                 place if place == described.order_column && matches!(id.ty(), Type::Date | Type::Integer) => {
@@ -189,7 +234,7 @@ impl<'l, 'a> Translator<'l, 'a> {
     /// One more use of a shared relation, which is translated once. Each use has a row variable of its own.
     fn shared(&mut self, source: &SharedRel, columns: &[(ColumnId, ColumnId)]) -> Planned<Vec<Branch>> {
         if !self.shared.contains_key(&source.number) {
-            let branches = self.translate(&source.rel, &source.outputs);
+            let branches = self.translate(&source.rel, &Demand::all_rows(source.outputs.clone()));
             self.shared.insert(source.number, branches);
         }
         let columns: Vec<_> = columns.iter().map(|&(id, own)| (id, own.into())).collect();
@@ -213,12 +258,28 @@ impl<'l, 'a> Translator<'l, 'a> {
     /// The rows for which `predicate` is true.
     pub fn filter(&mut self, branches: Vec<Branch>, predicate: &Scalar) -> Vec<Branch> {
         let filter = |branch: Branch| {
-            let condition = as_existence(&mut self.form, branch.read(predicate));
+            let condition = self.with_safe_parts_named(branch.read(predicate));
+            let condition = as_existence(&mut self.form, condition);
             let taken = self.taken(&branch.select);
             let terms = failures::terms_in_turn(&mut self.form, condition, &taken);
             self.restrict(branch, [Scalar::all(terms)])
         };
         branches.into_iter().filter_map(filter).collect()
+    }
+
+    /// The same condition, with a column for each part that only looks as if it could fail, as `MAKE_DATE(year, 1, 1)`
+    /// does. Rules may move such a part, which they must not do with one that raises errors.
+    fn with_safe_parts_named(&mut self, scalar: Scalar) -> Scalar {
+        if !scalar.can_fail() {
+            return scalar;
+        }
+        let scalar = scalar.map_children(&mut |child| self.with_safe_parts_named(child));
+        match Vec::from_iter(self.form.free(&scalar))[..] {
+            [row] if scalar.can_fail_itself() && self.optimizer().never_fails(row, &scalar) => {
+                self.form.name(row, scalar).into()
+            }
+            _ => scalar,
+        }
     }
 
     /// [`Branch::read`], for a value that is to be computed in the branch's rows. It raises no error in any others.
@@ -305,13 +366,17 @@ impl<'l, 'a> Translator<'l, 'a> {
         self.form.picked(moved, pick)
     }
 
-    fn union(&mut self, inputs: &[Rel], columns: &[(ColumnId, Vec<ColumnId>)]) -> Planned<Vec<Branch>> {
+    fn union(
+        &mut self,
+        inputs: &[Rel],
+        columns: &[(ColumnId, Vec<ColumnId>)],
+        demand: &Demand,
+    ) -> Planned<Vec<Branch>> {
         let mut branches = Vec::new();
         for (place, input) in inputs.iter().enumerate() {
             let sources: Vec<_> = columns.iter().map(|(id, sources)| (*id, sources[place].into())).collect();
-            let needed = columns.iter().map(|(_, sources)| sources[place]).collect();
             branches
-                .extend(self.translate(input, &needed)?.into_iter().map(|branch| branch.project(&sources)));
+                .extend(self.translate(input, demand)?.into_iter().map(|branch| branch.project(&sources)));
         }
         Ok(branches)
     }
