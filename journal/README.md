@@ -20,6 +20,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [huge-pages](huge-pages.md): the kernel's share of the wait, and a pool of planes that did not help.
 - [short-stages](short-stages.md): stages that do not wait for gates which a later stage can finish.
 - [sweeps](sweeps.md): free steps fused tile by tile, which gained little; and room in memory, which gained more.
+- [tapes](tapes.md): every address fixed before the run, in place of the sweeps; and why it gained far less than its prototype.
+- [joined-rounds](joined-rounds.md): two rounds of gates in one flight, for a third fewer flights.
 
 ## Circuits and operators
 
@@ -47,10 +49,11 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [spelling](spelling.md): queries that mean the same, and a grammar that checks that they cost the same; CTEs planned once.
 - [sorting-within-keys](sorting-within-keys.md): a patient's rows in another order for a while, and totals of totals.
 - [joins-within-a-key](joins-within-a-key.md): rules beside equalities, a sort of the projection alone, and the first pair of a join.
-- [no-listed-pairs](no-listed-pairs.md): duplicates that cannot matter, joins across keys as folds, and tight bounds on results.
+- [no-listed-pairs](no-listed-pairs.md): duplicates that cannot matter, joins across keys as folds, pairs without a sort, and what the survey showed.
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
 - [joins-by-sorting](joins-by-sorting.md): the other joins; which list their pairs, and which only sum them.
 - [policy-rules](policy-rules.md): four rules in place of special cases, what self-service takes, and what a result is charged.
+- [review-of-the-policy](review-of-the-policy.md): the old policy beside the new one, on data that differs in one patient.
 - [disclosure-policy](disclosure-policy.md): why there are two sets of rules with a steward between them, and how cells are masked.
 - [counting-patients](counting-patients.md): a lower bound on the patients in each cell. It hid large groups, and has been taken out.
 

@@ -142,7 +142,7 @@ fn no_page_bisects_a_cell_that_a_few_are_outside_of() {
     }
 }
 
-fn charged_bits(sql: &str) -> u64 {
+pub fn charged_bits(sql: &str) -> u64 {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
     let options = Options {
@@ -172,7 +172,7 @@ fn an_answer_without_a_limit_gets_the_room_that_the_budget_pays_for() {
     assert!(too_few.unwrap_err().contains("more than 1 rows"));
 }
 
-/// The best attack that we know. Each group is large, and has one chosen row, whose values two sums tell. They are packed into
+/// For rows that are scarce; `extraction` has a better attack on common ones. Each group is large, and has one chosen row, whose values two sums tell. They are packed into
 /// as many bits as they have, and `HAVING` leaves no row of the result unused.
 #[test]
 fn a_day_s_budget_takes_out_fewer_than_8000_rows() {

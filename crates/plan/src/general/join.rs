@@ -6,7 +6,8 @@
 //! | the right side has few rows | show each to all left rows | the left side |
 //! | one side is unique on the keys | sort, merge, carry it to the other | both sides |
 //! | only a summary of the matches is wanted | sort, merge, running totals | both sides |
-//! | otherwise | count the matches, and repeat rows that often | a public bound |
+//! | both sides lie in one timeline | count the matches, repeat one side, and fetch the other | a public bound |
+//! | otherwise | the same, with a sort for each step | a public bound |
 
 use trefoil_operators::{Table, Value};
 use trefoil_sql::{ColumnId, ColumnSet, Comparison, Constant, JoinKind, Scalar};
@@ -61,6 +62,8 @@ impl General<'_> {
             (self.fan_out(left, right, &by_left.keys), by_left.residual())
         } else if all_pairs <= self.room(&left, &right) && right.rows <= self.options.chunk_len {
             (self.all_pairs(&left, &right), Scalar::all(terms))
+        } else if let Some(pairs) = self.multiply_in_place(kind, &left, &right, &by_right) {
+            (pairs, by_right.residual())
         } else if *kind == JoinKind::Inner && self.is_better_repeated(&left, &right, on) {
             self.multiply(right, left, by_right)
         } else {

@@ -21,6 +21,9 @@ use crate::timeline::{Obstacle, Planned};
 /// With fewer values than this, a scan for each costs less than one by kind.
 const MIN_KINDS: usize = 6;
 
+/// More cases than this cost more than a sort at one gate each, so they need not be counted.
+const MAX_SAMPLED_CASES: usize = 1 << 16;
+
 /// What a rule has made of a lookup.
 struct Rewritten {
     rule: &'static str,
@@ -32,6 +35,7 @@ pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<Node
     let Some(source) = fold.select.only_row() else {
         let nestings = nest_join::nestings(o.form, fold);
         let nested = o.cheapest(nestings, |o, nested| o.value_at(target, &nested));
+        let nested = nested.or_else(|obstacle| by_alternatives(o, fold, target).ok_or(obstacle));
         return nested.or_else(|obstacle| enumerate(o, fold, target).map_err(|_| obstacle));
     };
     let mut lookups = vec![Lookup::new(o.form, fold, source, target)];
@@ -48,6 +52,18 @@ pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<Node
         }
     }
     o.cheapest(lookups, |o, lookup| look_up(o, &lookup))
+}
+
+/// A test for several rows that an OR ties together, as a test for each of its terms.
+fn by_alternatives(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Option<NodeId> {
+    let is_tie =
+        |term: &Scalar| matches!(term, Scalar::Or(_)) && o.form.free(term).len() > 2 && !term.can_fail();
+    let place = fold.select.filter.iter().position(is_tie).filter(|_| fold.kind == Kind::Exists)?;
+    let mut select = fold.select.clone();
+    let terms = select.filter.remove(place).into_disjuncts();
+    let any =
+        Scalar::any(terms.into_iter().map(|term| is_true(Scalar::all(o.form.exists(select.and([term]))))));
+    o.value_at(target, &any).ok()
 }
 
 fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
@@ -154,14 +170,25 @@ fn enumerate(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Result<Node
         let value = enumerate_values::combine(o.form, fold, cases.to_vec());
         plan_rewritten(o, target, Rewritten { rule: "one scan for each value", value })
     };
+    let sample = |o: &mut Optimizer<'_, '_>, cases: &[Case], alike: usize| {
+        // The first pays for what all of them have in common.
+        plan(o, &cases[..1])?;
+        let sample = o.begin_sample(alike);
+        let middle = plan(o, &cases[cases.len() / 2..][..1])?;
+        let wires = o.memo.value(middle)?.wires();
+        o.extrapolate_wires(sample, &wires)
+    };
     let plan_all = |o: &mut Optimizer<'_, '_>, cases: &[Case]| {
         if cases.len() > FEW_CASES {
-            // The first pays for what all of them have in common.
-            plan(o, &cases[..1])?;
-            let sample = o.begin_sample(cases.len());
-            let middle = plan(o, &cases[cases.len() / 2..][..1])?;
-            let wires = o.memo.value(middle)?.wires();
-            o.extrapolate_wires(sample, &wires)?;
+            // Each case may go through the values of another column, and its sample then stands for all cases of both.
+            let rows = (fold.select.rows.clone(), target);
+            let outer = o.memo.sampled_cases.get(&rows).copied().unwrap_or(1);
+            o.memo
+                .sampled_cases
+                .insert(rows.clone(), outer.saturating_mul(cases.len()).min(MAX_SAMPLED_CASES));
+            let sampled = sample(o, cases, o.memo.sampled_cases[&rows]);
+            o.memo.sampled_cases.insert(rows, outer);
+            sampled?;
         }
         plan(o, cases)
     };
