@@ -103,7 +103,8 @@ impl Ledger {
         history.contains(position).then(|| self.pin_in(&history, position))
     }
 
-    /// Pins the snapshot that a client says all three parties offered. An old one must still be whole on the disk.
+    /// Pins the snapshot that a client says all three parties offered. An old one must still be whole on the disk,
+    /// or be retained, and so be repaired as it is read.
     /// Unless this party knows that it `was_admitted`, it must also have been the newest of late, and have no batch
     /// that is withdrawn.
     pub(crate) async fn pin_offered(
@@ -123,7 +124,8 @@ impl Ledger {
             Some(replaced_s) => {
                 let is_recent = self.clock_s().abs_diff(replaced_s) < MAX_OUTAGE.as_secs();
                 (was_admitted || is_recent && !is_withdrawn)
-                    && self.missing(&pinned.manifest.datasets).await.map_err(Failure::from)?.is_empty()
+                    && (self.retained_numbers().contains(&position.number)
+                        || self.missing(&pinned.manifest.datasets).await.map_err(Failure::from)?.is_empty())
             }
         };
         if is_readable { Ok(pinned) } else { Err(Refusal::SnapshotGone(position.number)) }

@@ -126,6 +126,17 @@ async fn a_result_whose_snapshot_is_gone_is_not_waited_for() {
 }
 
 #[tokio::test]
+async fn a_kept_snapshot_that_is_yet_to_be_repaired_is_not_gone() {
+    let scene = Scene::new().await;
+    let ticket = scene.finished().await;
+    RetentionClient::new(&scene.ada).unwrap().keep(1, 1).await.unwrap();
+    scene.cluster.upload(1, "second", &[4]).await.unwrap();
+    scene.lose_shares(1);
+    fs::remove_dir_all(scene.cluster.path(1, "store/timelines")).unwrap();
+    scene.fetch(ticket).await.unwrap();
+}
+
+#[tokio::test]
 async fn an_approval_that_has_expired_has_nothing_computed_again() {
     let mut scene = Scene::new().await;
     let terms = trefoil_wire::Terms { until_s: now_s() + 15, ..scene.ada.approvals[0].terms.clone() };
