@@ -21,6 +21,8 @@ Each row is one run, and adds to the row above. The changes within a row were no
 The goal is 90%, and is missed. In the last run a query took the workers 0.92 core-seconds against 0.65 when calm, and the coordinators 0.20 against 0.14. We have not found where the workers' extra goes.
 Suspects: threads that poll for a turn, and probes of every link in use.
 
+With links capped at 16 Mbit/s, on three cores beside a compiler, all of 81 and all of 243 queries in 40 s were answered, in 71 and 198 s, with under 1% of bytes wasted.
+
 Wrong guesses: that a waiting client costs nothing (it made three handshakes every two seconds, and still takes 2 ms a second); and that declared cores say when workers are full (tasks ran at 110 times their plan).
 
 A text that is too large for a small turn at the planner is still begun twice.
