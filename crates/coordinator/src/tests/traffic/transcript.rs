@@ -11,7 +11,7 @@ use crate::audit::now_s;
 use crate::tests::message::Message;
 
 /// How many of these are sent, and when, depends on timing: heartbeats, polls, news of attempts, and passing errors.
-const UNTIMED: [&str; 19] = [
+const UNTIMED: [&str; 20] = [
     "report",
     "order: Heartbeat",
     "order: Prioritise",
@@ -27,6 +27,7 @@ const UNTIMED: [&str; 19] = [
     "reply: Learn",
     "from hospital: Announce",
     "to hospital: Noted",
+    "to hospital: Waiting",
     "to hospital: Err",
     "from researcher: Leave",
     "to researcher: Progress",
