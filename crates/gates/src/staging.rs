@@ -54,7 +54,10 @@ impl Circuit {
             })
             .collect();
         let earliest = Placements::earliest(&self, groups.iter().flat_map(|group| group.1.iter().copied()));
-        let shorter = self.shortens_stages.then(|| earliest.with_short_stages());
+        // It only saves rounds, so it must not make a query too large to plan.
+        let shorten =
+            || trefoil_budget::within(trefoil_budget::left() / 2, || earliest.with_short_stages()).ok();
+        let shorter = self.shortens_stages.then(shorten).flatten();
         let mut staging = Staging::new(&self, earliest, &groups);
         if let Some(shorter) = shorter.map(|placements| Staging::new(&self, placements, &groups))
             && shorter.weight() < staging.weight()
