@@ -1,5 +1,7 @@
 //! Comparing unsigned numbers. Constant bits fold, so the same functions compare with constants.
 
+use std::ops::Range;
+
 use trefoil_gates::{Circuit, Cost, Wire};
 
 use crate::tradeoff::rows;
@@ -141,18 +143,14 @@ impl Place {
 /// One gate a bit. Against a run of equal constant bits the chain is one AND or OR, and so a tree.
 fn ripple(c: &mut Circuit, pairs: &[(Wire, Wire)], mut carry: Wire) -> Wire {
     let known = |&(a, b): &(Wire, Wire)| a.min(b).as_constant();
-    // Two bits whose product is stored take one gate between them.
-    let is_free = |two: &[(Wire, Wire)]| {
-        two.iter().all(|pair| known(pair).is_some())
-            && c.has_product(two[0].0.max(two[0].1), two[1].0.max(two[1].1))
-    };
-    if (carry.as_constant().is_none() || pairs.len() > 2)
-        && let Some(at) = pairs.windows(2).position(is_free)
+    // The bits of a digit that has a thermometer take one gate between them.
+    if let Some(digit) = first_digit(c, pairs)
+        && (carry.as_constant().is_none() || pairs.len() > digit.len())
     {
-        let carry = ripple(c, &pairs[..at], carry);
-        let [with, without] = [Wire::ONE, Wire::ZERO].map(|carry| ripple(c, &pairs[at..at + 2], carry));
+        let carry = ripple(c, &pairs[..digit.start], carry);
+        let [with, without] = [Wire::ONE, Wire::ZERO].map(|carry| ripple(c, &pairs[digit.clone()], carry));
         let carry = c.mux(carry, with, without);
-        return ripple(c, &pairs[at + 2..], carry);
+        return ripple(c, &pairs[digit.end..], carry);
     }
     for run in pairs.chunk_by(|x, y| known(x).is_some() && known(x) == known(y)) {
         let wires: Vec<Wire> = run.iter().map(|&(a, b)| a.max(b)).chain([carry]).collect();
@@ -163,4 +161,15 @@ fn ripple(c: &mut Circuit, pairs: &[(Wire, Wire)], mut carry: Wire) -> Wire {
         };
     }
     carry
+}
+
+/// The first run of two or more pairs that set the bits of one digit against constants.
+fn first_digit(c: &Circuit, pairs: &[(Wire, Wire)]) -> Option<Range<usize>> {
+    let secrets: Vec<Wire> = pairs.iter().map(|&(a, b)| a.max(b)).collect();
+    let is_digit = |run: Range<usize>| {
+        pairs[run.clone()].iter().all(|&(a, b)| a.min(b).as_constant().is_some())
+            && c.are_of_one_digit(&secrets[run])
+    };
+    let start = (0..pairs.len().saturating_sub(1)).find(|&start| is_digit(start..start + 2))?;
+    Some(start..(start + 2..=pairs.len()).take_while(|&end| is_digit(start..end)).last()?)
 }

@@ -58,7 +58,7 @@ pub fn all(c: &mut Circuit, wires: &[Wire]) -> Wire {
     let mut seen = std::collections::BTreeSet::new();
     let mut distinct: Vec<Wire> = Vec::new();
     for &wire in wires.iter().filter(|&&wire| wire != Wire::ONE && seen.insert(wire)) {
-        let partner = distinct.pop_if(|last| c.has_product(*last, wire));
+        let partner = distinct.pop_if(|last| c.are_of_one_digit(&[*last, wire]));
         distinct.push(c.and(partner.unwrap_or(Wire::ONE), wire));
     }
     // Those that repeat cost less among themselves than each beside one that does not.

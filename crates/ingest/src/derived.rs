@@ -1,11 +1,13 @@
 //! The planes that a timeline has and a batch does not.
 
-use trefoil_circuits::compare::{equal, less};
+use trefoil_circuits::compare::{equal, less, less_than_constant};
 use trefoil_circuits::greatest::greater;
 use trefoil_circuits::scan::{Direction, any_so_far, scan};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{DerivedColumn, Field, Layout};
+
+use crate::calendar::month_and_day;
 
 /// Fills in the derived planes of merged rows, and returns them with those that `packed_planes` adds.
 pub(crate) fn derive(
@@ -23,14 +25,14 @@ pub(crate) fn derive(
     rows.cut_keys_into_days();
     let packed = packed_planes(rows.c, rows.planes);
     // What is made in an early stage has to be kept for the last, and at full size that is gigabytes.
-    // So scans start only with the stage that has the flags, and products wait for all else.
-    let (products, others): (Vec<_>, Vec<_>) = layout
+    // So scans start only with the stage that has the flags, and thermometers wait for all else.
+    let (steps, others): (Vec<_>, Vec<_>) = layout
         .derived_planes()
         .filter(|&(_, plane)| rows.planes[plane] == Wire::ZERO)
-        .partition(|(derived_columns, _)| matches!(derived_columns, DerivedColumn::Product { .. }));
+        .partition(|(derived_columns, _)| derived_columns.step().is_some());
     let merged = rows.planes[..layout.batch_planes].to_vec();
     let mut latest = rows.c.shift_rows(shape, is_padding, 1);
-    for group in [others, products] {
+    for group in [others, steps] {
         for (plane, &wire) in merged.iter().enumerate() {
             rows.planes[plane] = rows.c.after(wire, latest);
         }
@@ -88,8 +90,14 @@ impl Rows<'_> {
             DerivedColumn::HasRow { table } => {
                 return Some(self.in_key(first_of_key, self.planes[layout.member(table).tag]));
             }
-            DerivedColumn::Product { plane } => {
-                return Some(self.c.and(self.planes[plane], self.planes[plane + 1]));
+            DerivedColumn::Product { .. } | DerivedColumn::AtLeast { .. } => {
+                let (digit, value) = derived_columns.step()?;
+                return Some(!less_than_constant(self.c, &self.planes[digit], value as u128));
+            }
+            DerivedColumn::MonthAndDay { bit, first_day } => {
+                let year = order.year.as_ref()?;
+                let (days, years) = (&self.planes[order.value.clone()], &self.planes[year.planes.clone()]);
+                return Some(month_and_day(self.c, days, first_day, years, year)[bit]);
             }
             DerivedColumn::FirstOfYear => self.is_as_before(order.year.clone()?.planes.chain(order.null)),
             DerivedColumn::FirstOfSpan { bits, is_odd } => self.is_in_span_as_before(order, bits, is_odd),

@@ -11,6 +11,7 @@
 //! arrive at, made in the clear, for tests.
 
 mod batch;
+mod calendar;
 mod check;
 mod convert;
 mod derived;

@@ -227,9 +227,14 @@ pub fn derived_plane(layout: &Layout, planes: &[Plane], derived_columns: Derived
     Some(match derived_columns {
         DerivedColumn::LastOfKey => last_of(first_of_key),
         DerivedColumn::LastOfOrder => last_of(&planes[layout.first_of_order?]),
-        DerivedColumn::Product { plane } => {
-            Plane::from_fn(rows, |row| planes[plane].get(row) && planes[plane + 1].get(row))
+        DerivedColumn::Product { .. } | DerivedColumn::AtLeast { .. } => {
+            let (digit, value) = derived_columns.step()?;
+            Plane::from_fn(rows, |row| number(digit.clone(), row) >= value as u128)
         }
+        DerivedColumn::MonthAndDay { bit, first_day } => Plane::from_fn(rows, |row| {
+            let date = trefoil_schema::calendar::civil(first_day + number(order.value.clone(), row) as i32);
+            date.is_some_and(|(_, month, day)| (32 * (month - 1) + day - 1) >> bit & 1 == 1)
+        }),
         DerivedColumn::HasRow { table } => {
             let (tag, all) = (&planes[layout.member(table).tag], Vec::from_iter(0..rows));
             let keys = all.chunk_by(|_, &row| !first_of_key.get(row));

@@ -4,6 +4,8 @@
 //! `f(high, low) = base(high) XOR sum of chosen_g(high) AND g(low)`, over the different shapes `g`
 //! that `f` has inside a block. That is one gate for `f`, and a smaller problem for each half, which
 //! all functions share. A range becomes a comparator, and a long list a pair of decoders.
+//!
+//! Where the bits have thermometers, a half that is one digit takes no gate, so the splits go between digits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,8 +20,44 @@ const MAX_POLYNOMIAL_BITS: usize = 4;
 /// The ascending places at which a function of a number flips. Below the first it is false.
 pub(crate) type Flips = Vec<BigInt>;
 
+/// Functions with more flips than this are not tried digit by digit, since too few of their parts would be alike.
+const MAX_FLIPS_BY_DIGIT: usize = 256;
+
+/// Where a number is split.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Split {
+    NearMiddle,
+    /// Below its highest digit. That takes a gate and a round for each digit and each different function of those below.
+    BelowTopDigit,
+    /// Likewise above its lowest.
+    AboveLowestDigit,
+}
+
 /// For each function, its value at `bits`.
 pub(crate) fn evaluate(c: &mut Circuit, bits: &[Wire], functions: Vec<Flips>) -> Vec<Wire> {
+    if digit_borders(c, bits).is_empty() || functions.iter().map(Vec::len).sum::<usize>() > MAX_FLIPS_BY_DIGIT {
+        return evaluate_by(c, bits, functions, Split::NearMiddle);
+    }
+    let ways = [Split::NearMiddle, Split::BelowTopDigit, Split::AboveLowestDigit]
+        .map(|how| evaluate_by(c, bits, functions.clone(), how));
+    let mark = c.mark_after(bits);
+    ways.into_iter().min_by_key(|wires| c.costs.weigh_counted(c.cost_since(mark, wires))).expect("there are three")
+}
+
+/// The places, from the highest down, at which a digit that has a thermometer ends or begins within `bits`.
+fn digit_borders(c: &Circuit, bits: &[Wire]) -> Vec<usize> {
+    let (mut borders, mut end) = (Vec::new(), bits.len());
+    while end > 0 {
+        let start = (0..end - 1).rev().take_while(|&start| c.are_of_one_digit(&bits[start..end])).last();
+        borders.extend(start.into_iter().flat_map(|start| [end, start]));
+        end = start.unwrap_or(end - 1);
+    }
+    borders.retain(|border| (1..bits.len()).contains(border));
+    borders.dedup();
+    borders
+}
+
+fn evaluate_by(c: &mut Circuit, bits: &[Wire], functions: Vec<Flips>, how: Split) -> Vec<Wire> {
     let mut distinct = BTreeMap::new();
     let mut number = |mut flips: Flips| {
         let inverted = flips.first().is_some_and(Zero::is_zero);
@@ -30,7 +68,7 @@ pub(crate) fn evaluate(c: &mut Circuit, bits: &[Wire], functions: Vec<Flips>) ->
     let numbered: Vec<(Option<usize>, bool)> = functions.into_iter().map(&mut number).collect();
     let mut functions = vec![Vec::new(); distinct.len()];
     distinct.into_iter().for_each(|(flips, number)| functions[number] = flips);
-    let wires = evaluate_distinct(c, bits, &functions);
+    let wires = evaluate_distinct(c, bits, &functions, how);
     let wire = |(number, inverted): (Option<usize>, bool)| {
         number.map_or(Wire::ZERO, |number| wires[number]).inverted_if(inverted)
     };
@@ -38,13 +76,20 @@ pub(crate) fn evaluate(c: &mut Circuit, bits: &[Wire], functions: Vec<Flips>) ->
 }
 
 /// The functions differ, are not constant, and are false at zero.
-fn evaluate_distinct(c: &mut Circuit, bits: &[Wire], functions: &[Flips]) -> Vec<Wire> {
+fn evaluate_distinct(c: &mut Circuit, bits: &[Wire], functions: &[Flips], how: Split) -> Vec<Wire> {
     let Some(unused) = functions.iter().flatten().filter_map(BigInt::trailing_zeros).min() else {
         return Vec::new();
     };
     if unused > 0 {
         let coarse = functions.iter().map(|flips| flips.iter().map(|flip| flip >> unused).collect());
-        return evaluate_distinct(c, &bits[unused as usize..], &coarse.collect::<Vec<_>>());
+        return evaluate_distinct(c, &bits[unused as usize..], &coarse.collect::<Vec<_>>(), how);
+    }
+    if c.are_of_one_digit(bits) {
+        return by_decoder(c, bits, functions);
+    }
+    let borders = digit_borders(c, bits);
+    if let (Split::BelowTopDigit, [split, ..]) | (Split::AboveLowestDigit, [.., split]) = (how, &borders[..]) {
+        return by_halves(c, bits, functions, *split, how);
     }
     if let [flips] = functions
         && let Some(wire) = one_range(c, bits, flips)
@@ -54,7 +99,7 @@ fn evaluate_distinct(c: &mut Circuit, bits: &[Wire], functions: &[Flips]) -> Vec
     if bits.len() <= 2 || bits.len() < 16 && 1 << bits.len() <= 2 * functions.len() {
         return by_decoder(c, bits, functions);
     }
-    by_halves(c, bits, functions)
+    by_halves(c, bits, functions, best_split(bits.len(), functions, &borders), how)
 }
 
 /// A comparator takes one gate a bit, which is fewer than halving does.
@@ -79,8 +124,7 @@ fn by_decoder(c: &mut Circuit, bits: &[Wire], functions: &[Flips]) -> Vec<Wire> 
     functions.iter().map(function).collect()
 }
 
-fn by_halves(c: &mut Circuit, bits: &[Wire], functions: &[Flips]) -> Vec<Wire> {
-    let split = best_split(bits.len(), functions);
+fn by_halves(c: &mut Circuit, bits: &[Wire], functions: &[Flips], split: usize, how: Split) -> Vec<Wire> {
     let (mut highs, mut lows, mut terms) = (Vec::new(), Vec::new(), Vec::new());
     for flips in functions {
         let mut base = Flips::new();
@@ -106,8 +150,8 @@ fn by_halves(c: &mut Circuit, bits: &[Wire], functions: &[Flips]) -> Vec<Wire> {
             highs.push(chosen);
         }
     }
-    let mut highs = evaluate(c, &bits[split..], highs).into_iter();
-    let mut lows = evaluate(c, &bits[..split], lows).into_iter();
+    let mut highs = evaluate_by(c, &bits[split..], highs, how).into_iter();
+    let mut lows = evaluate_by(c, &bits[..split], lows, how).into_iter();
     let function = |terms: usize| {
         let base = highs.next().expect("each function has a base");
         let sum = c.dot(&highs.by_ref().take(terms).zip(lows.by_ref().take(terms)).collect::<Vec<_>>());
@@ -117,8 +161,8 @@ fn by_halves(c: &mut Circuit, bits: &[Wire], functions: &[Flips]) -> Vec<Wire> {
 }
 
 /// The split near the middle that leaves the fewest different halves. Codes vary in few of their
-/// bits, and cutting between those makes both halves repeat.
-fn best_split(width: usize, functions: &[Flips]) -> usize {
+/// bits, and cutting between those makes both halves repeat. It is one of the `borders` if any is near enough.
+fn best_split(width: usize, functions: &[Flips], borders: &[usize]) -> usize {
     const SAMPLE: usize = 512;
     let count: usize = functions.iter().map(Vec::len).sum();
     let sample: Vec<&BigInt> = functions.iter().flatten().step_by(count.div_ceil(SAMPLE) | 1).collect();
@@ -127,8 +171,12 @@ fn best_split(width: usize, functions: &[Flips]) -> usize {
         let lows: BTreeSet<BigInt> = sample.iter().map(|&flip| flip - (flip >> split << split)).collect();
         (highs.len() + lows.len(), split.abs_diff(width / 2))
     };
-    let candidates = (width.div_ceil(4)..=width - width.div_ceil(4)).step_by(width.div_ceil(32));
-    candidates.min_by_key(|&split| halves(split)).unwrap_or(width / 2)
+    let near_middle = width.div_ceil(4)..=width - width.div_ceil(4);
+    let at_border = borders.iter().copied().filter(|border| near_middle.contains(border));
+    at_border
+        .min_by_key(|&split| halves(split))
+        .or_else(|| near_middle.clone().step_by(width.div_ceil(32)).min_by_key(|&split| halves(split)))
+        .unwrap_or(width / 2)
 }
 
 /// Appends a flip. Two at one place are none.

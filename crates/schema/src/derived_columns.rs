@@ -9,10 +9,12 @@ use crate::{Column, Encoding, Field, Table, TableLayout};
 
 /// Windows up to `2^this` days long have stored spans. Longer ones work theirs out.
 const MAX_SPAN_BITS: usize = 10;
-/// Records and products are kept for columns up to this wide.
+/// Records and thermometers are kept for columns up to this wide.
 const MAX_NARROW_BITS: usize = 16;
-/// Products are also kept for so many first bytes of a text.
+/// Thermometers are also kept for so many first bytes of a text.
 const COMPARED_BYTES: usize = 4;
+/// A digit of two bits takes one plane, one of three bits four, and one of four bits eleven.
+const WIDE_DIGIT_BITS: usize = 3;
 /// Records are kept for so many columns of a table. Each costs a merge about ten gates a row for each bit.
 const MAX_RECORD_COLUMNS: usize = 8;
 
@@ -37,6 +39,26 @@ pub enum DerivedColumn {
     /// The rows in which this plane and the next are both set. It halves the gates of a comparison with
     /// a constant.
     Product { plane: usize },
+    /// The rows in which so many `bits`, from this plane on, spell at least `value`. With all such planes no function of
+    /// those bits takes a gate.
+    AtLeast { plane: usize, bits: usize, value: usize },
+    /// One bit of `32 * (month - 1) + day - 1`, of the date that orders the rows. Its code counts from `first_day`.
+    MonthAndDay { bit: usize, first_day: i32 },
+}
+
+impl DerivedColumn {
+    /// The planes of [`DerivedColumn::MonthAndDay`], of which the lowest are the day's.
+    pub const MONTH_AND_DAY_BITS: usize = 9;
+    pub const DAY_BITS: usize = 5;
+
+    /// If it is a step of a thermometer: the planes of the digit, and the least value that sets it.
+    pub fn step(self) -> Option<(Range<usize>, usize)> {
+        match self {
+            DerivedColumn::Product { plane } => Some((plane..plane + 2, 3)),
+            DerivedColumn::AtLeast { plane, bits, value } => Some((plane..plane + bits, value)),
+            _ => None,
+        }
+    }
 }
 
 /// The help for a table group whose rows are ordered by `order` within a key.
@@ -68,13 +90,46 @@ pub(crate) fn for_table_group(
             }));
         }
     }
-    let columns = members.iter().flat_map(|member| tables[member.table].columns.iter().zip(&member.columns));
-    let products: BTreeSet<usize> = columns
-        .filter_map(|(column, field)| compared(column, field))
-        .flat_map(|planes| (planes.start..planes.end.saturating_sub(1)).step_by(2))
-        .collect();
-    derived_columns.extend(products.into_iter().map(|plane| DerivedColumn::Product { plane }));
+    derived_columns.extend(thermometers(tables, members, order));
+    let dates = members.iter().map(|member| &tables[member.table]);
+    let date = dates.filter_map(|table| Some(&table.columns[table.order_column?].encoding)).next();
+    if let (Some(&Encoding::Offset { min, .. }), Some(_)) = (date, &order.year) {
+        let first_day = i32::try_from(min).expect("a date with a year is a day of the calendar");
+        let bits = 0..DerivedColumn::MONTH_AND_DAY_BITS;
+        derived_columns.extend(bits.map(|bit| DerivedColumn::MonthAndDay { bit, first_day }));
+    }
     derived_columns
+}
+
+/// Events are chosen by their year and by codes that every row has, so those get wide digits.
+fn thermometers(tables: &[Table], members: &[TableLayout], order: &Field) -> Vec<DerivedColumn> {
+    let mut digits = BTreeSet::from_iter(order.year.iter().flat_map(|year| wide_digits(year.planes.clone())));
+    for member in members {
+        let table = &tables[member.table];
+        for (column, field) in table.columns.iter().zip(&member.columns) {
+            let Some(planes) = compared(column, field) else { continue };
+            let is_code = !column.nullable && field != order && !matches!(column.encoding, Encoding::Bytes(_));
+            match is_code && table.order_column.is_some() {
+                true => digits.extend(wide_digits(planes)),
+                false => digits.extend((planes.start..planes.end.saturating_sub(1)).step_by(2).map(|it| (it, 2))),
+            }
+        }
+    }
+    let steps = |(plane, bits): (usize, usize)| {
+        (1..1_usize << bits).filter(|value| !value.is_power_of_two()).map(move |value| match bits {
+            2 => DerivedColumn::Product { plane },
+            _ => DerivedColumn::AtLeast { plane, bits, value },
+        })
+    };
+    digits.into_iter().flat_map(steps).collect()
+}
+
+/// The first plane and the bits of each. A bit that would be left over goes to the last.
+fn wide_digits(planes: Range<usize>) -> impl Iterator<Item = (usize, usize)> {
+    (planes.start..planes.end.saturating_sub(1)).step_by(WIDE_DIGIT_BITS).map(move |plane| {
+        let left = planes.end - plane;
+        (plane, if left <= WIDE_DIGIT_BITS + 1 { left } else { WIDE_DIGIT_BITS })
+    })
 }
 
 /// The planes of a column that filters are likely to compare with constants: codes, dates and the

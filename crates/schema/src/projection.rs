@@ -87,13 +87,16 @@ impl Schema {
         let (member, planes) = (self.table_layout(table), self.copied_planes(table));
         let is_copied = |&(derived_columns, _): &(DerivedColumn, usize)| match derived_columns {
             DerivedColumn::LastOfKey | DerivedColumn::LastOfOrder => true,
-            DerivedColumn::FirstOfYear => self.tables[table].order_column.is_some(),
+            DerivedColumn::FirstOfYear | DerivedColumn::MonthAndDay { .. } => {
+                self.tables[table].order_column.is_some()
+            }
             DerivedColumn::Record { table: of, column, .. } => {
                 of == table && member.columns[column].planes().all(|plane| planes.contains(&plane))
             }
             DerivedColumn::FirstOfSpan { .. }
             | DerivedColumn::HasRow { .. }
-            | DerivedColumn::Product { .. } => false,
+            | DerivedColumn::Product { .. }
+            | DerivedColumn::AtLeast { .. } => false,
         };
         self.table_groups[self.tables[table].table_group].layout.derived_planes().filter(is_copied).collect()
     }

@@ -1,11 +1,12 @@
 //! One column's values, from one encoding to another that can hold them all.
 
 use trefoil_circuits::add::{add, add_all};
-use trefoil_circuits::compare::{equal, less_than_constant};
-use trefoil_circuits::word::{self, bits_for, constant, one_hot};
+use trefoil_circuits::compare::equal;
+use trefoil_circuits::word::{bits_for, constant, one_hot};
 use trefoil_gates::{Circuit, Wire};
-use trefoil_schema::{Column, Encoding, Field, Year, calendar};
+use trefoil_schema::{Column, Encoding, Field};
 
+use crate::calendar::{choose, step_function, year_of};
 use crate::stored::Stored;
 
 /// Whether each value of `old` has the same code in `new`.
@@ -104,40 +105,6 @@ fn renumber(c: &mut Circuit, code: &[Wire], places: &[usize], width: usize) -> V
     }
     let flags = one_hot(c, Wire::ONE, code, places.len());
     choose(c, &flags, places.iter().map(|&place| constant(place as u128, width)), width)
-}
-
-/// The year of a date, whose code counts days from `first_day`.
-fn year_of(c: &mut Circuit, date: &[Wire], first_day: i128, year: &Year) -> Vec<Wire> {
-    let start = |year: i32| {
-        let new_year = calendar::day_of(year, 1, 1).expect("every year has a first day");
-        (i128::from(new_year) - first_day).max(0).unsigned_abs()
-    };
-    let steps: Vec<(u128, u128)> = (year.first..=year.last).map(start).zip(0..).collect();
-    step_function(c, date, &steps, year.planes.len())
-}
-
-/// The value of the last step whose start `number` has reached. The starts ascend from zero.
-fn step_function(c: &mut Circuit, number: &[Wire], steps: &[(u128, u128)], width: usize) -> Vec<Wire> {
-    let reached: Vec<Wire> = steps.iter().map(|&(start, _)| !less_than_constant(c, number, start)).collect();
-    let values = || steps.iter().map(|&(_, value)| value);
-    let rises =
-        values().zip([0].into_iter().chain(values())).map(|(now, before)| constant(now ^ before, width));
-    choose(c, &reached, rises, width)
-}
-
-/// The XOR of the public words whose flags are set. It is free.
-fn choose(
-    c: &mut Circuit,
-    flags: &[Wire],
-    words: impl Iterator<Item = Vec<Wire>>,
-    width: usize,
-) -> Vec<Wire> {
-    let mut chosen = vec![Wire::ZERO; width];
-    for (&flag, public) in flags.iter().zip(words) {
-        let masked = word::mask(c, flag, &public);
-        chosen = word::xor(c, &chosen, &masked);
-    }
-    chosen
 }
 
 /// A text as [`Encoding::Bytes`] has it, cut short if need be.

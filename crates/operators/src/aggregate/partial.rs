@@ -68,7 +68,7 @@ impl Partial {
                     if argument.ty() == Type::Double { argument.ordered(c).1 } else { argument.clone() };
                 let (bits, mut help) = (argument.ordered(c).0, argument.wires());
                 help.pop();
-                // A date's year grows with it, so the greatest year is that of the greatest date.
+                // A date's fields, read as one number, grow with it. So the greatest are those of the greatest date.
                 let numbers =
                     [help.split_off(bits.len()), bits].into_iter().rev().filter(|bits| !bits.is_empty());
                 let part = |bits: Vec<Wire>| Part {

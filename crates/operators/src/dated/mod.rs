@@ -9,6 +9,8 @@ mod reordered;
 mod shifted;
 mod small_table;
 
+use std::collections::BTreeMap;
+
 use trefoil_circuits::add::subtract;
 use trefoil_circuits::scan::{Direction, latest_elsewhere};
 use trefoil_circuits::word;
@@ -123,8 +125,8 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    /// The timeline in dataset number `table_group`, if the table group has a key. Tells the circuit of its stored
-    /// products.
+    /// The timeline in dataset number `table_group`, if the table group has a key. Tells the circuit of its
+    /// thermometers.
     pub fn stored(c: &mut Circuit, table_group: usize, layout: &Layout, extent: Extent) -> Option<Timeline> {
         let is_empty = extent.chunks == 0;
         let shape = if is_empty { Shape::single(1) } else { Shape::new(extent.chunks, extent.len) };
@@ -151,13 +153,12 @@ impl Timeline {
             last: find(&derived_columns, DerivedColumn::LastOfKey),
         };
         let last = find(&derived_columns, DerivedColumn::LastOfOrder);
-        let factors = |&(derived_columns, product): &(DerivedColumn, Wire)| match derived_columns {
-            DerivedColumn::Product { plane: first } if product != Wire::ZERO => {
-                Some([plane(first), plane(first + 1), product])
+        let mut digits = BTreeMap::<Vec<Wire>, Vec<Wire>>::new();
+        for &(derived, step) in derived_columns.iter().filter(|(_, wire)| *wire != Wire::ZERO) {
+            if let Some((digit, _)) = derived.step() {
+                digits.entry(digit.map(&mut plane).collect()).or_default().push(step);
             }
-            _ => None,
-        };
-        let products: Vec<[Wire; 3]> = derived_columns.iter().filter_map(factors).collect();
+        }
         let order = layout.order.as_ref();
         let is_undated = |table: &&trefoil_schema::TableLayout| {
             order.is_none_or(|order| table.columns.iter().all(|field| field != order))
@@ -171,13 +172,19 @@ impl Timeline {
             undated: layout.tables.iter().take_while(is_undated).count(),
             derived_columns,
         };
-        products.into_iter().for_each(|[a, b, product]| c.know_product(a, b, product));
+        digits.iter().for_each(|(bits, steps)| c.know_thermometer(bits, steps));
         Some(timeline)
     }
 
     /// A plane of help, if it is stored.
     pub fn derived_columns(&self, derived_columns: DerivedColumn) -> Option<Wire> {
         find(&self.derived_columns, derived_columns)
+    }
+
+    /// The planes of [`DerivedColumn::MonthAndDay`], or none if they are not stored.
+    pub fn month_and_day(&self) -> Vec<Wire> {
+        let own = self.derived_columns.iter().filter(|(it, _)| matches!(it, DerivedColumn::MonthAndDay { .. }));
+        own.map(|&(_, wire)| wire).collect()
     }
 
     /// The rows of one of the table group's tables.

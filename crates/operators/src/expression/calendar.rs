@@ -4,6 +4,7 @@ use num_bigint::BigInt;
 use num_traits::ToPrimitive;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
+use trefoil_schema::DerivedColumn;
 use trefoil_schema::calendar::{FIRST_DAY, day_of, months_later};
 use trefoil_sql::{Constant, DatePart, Type};
 
@@ -37,6 +38,11 @@ impl Civil {
             _ => year_of(c, &days),
         };
         let day_of_year = first_day(c, &year, -1).plus(&days, 1).finish_within(c, 0.into(), 365.into());
+        if let Form::Exact { month_and_day, .. } = &date.form
+            && let Some((day, month)) = month_and_day.split_at_checked(DerivedColumn::DAY_BITS)
+        {
+            return Civil { year, month: Number::new(month, 0, 11), day: Number::new(day, 0, 30), day_of_year };
+        }
         let leap = is_leap(c, &year);
         let month = by_kind_of_year(c, leap, &day_of_year, 11, |day, leap| {
             (1..12).filter(|&month| days_before(month, leap) <= day).count()
@@ -119,7 +125,7 @@ fn month_at(c: &mut Circuit, year: &Number, month: &Number) -> (Sum, Number) {
 }
 
 fn dated(days: Number, year: Number) -> Value {
-    Value::new(Type::Date, Form::Exact { number: days, year: Some(year) })
+    Value::new(Type::Date, Form::Exact { number: days, year: Some(year), month_and_day: Vec::new() })
 }
 
 pub(super) fn extract(c: &mut Circuit, date: &Value, part: DatePart) -> Value {
@@ -176,7 +182,7 @@ pub(super) fn add_months(c: &mut Circuit, date: &Value, months: i32) -> Value {
             Form::Exact { year: Some(year), .. } if months % 12 == 0 => Some(year.offset(months / 12)),
             _ => None,
         };
-        return Value::new(Type::Date, Form::Exact { number: date.number(c).plus(c, &length), year });
+        return Value::new(Type::Date, Form::Exact { number: date.number(c).plus(c, &length), year, month_and_day: Vec::new() });
     }
     let civil = Civil::of(c, date);
     let moved = civil.month.offset(months);
@@ -191,7 +197,7 @@ pub(super) fn add_months(c: &mut Circuit, date: &Value, months: i32) -> Value {
 
 /// The days by which adding `months` moves a date. From 1901 to 2099 the calendar repeats every four years, so they
 /// are a table of the date's place in that cycle. `None` for dates that can lie outside those years.
-fn days_in_months(c: &mut Circuit, date: &Value, months: i32) -> Option<Number> {
+pub(super) fn days_in_months(c: &mut Circuit, date: &Value, months: i32) -> Option<Number> {
     let days = date.number(c);
     let year = if let Form::Exact { year, .. } = &date.form { year.as_ref() } else { None };
     let start = year.map_or(days.low.to_i32(), |year| day_of(year.low.to_i32()?, 1, 1))?;
@@ -199,6 +205,21 @@ fn days_in_months(c: &mut Circuit, date: &Value, months: i32) -> Option<Number> 
     let regular = day_of(1901, 1, 1)?..day_of(2100, 1, 1)?;
     if !ends.into_iter().flatten().all(|day| day.is_some_and(|day| regular.contains(&day))) {
         return None;
+    }
+    let length = |day: i32| Some(months_later(day, months)? - day);
+    if let (Some(year), Form::Exact { month_and_day, .. }) = (year, &date.form)
+        && let Some((day, month)) = month_and_day.split_at_checked(DerivedColumn::DAY_BITS)
+    {
+        // The first 28 days of a month all move alike.
+        let is_late = word::all(c, &day[2..]);
+        let late = [!day[0], c.xor(day[0], day[1])];
+        let bits = [word::mask(c, is_late, &late), word::resize(&year.bits, 2), month.to_vec()].concat();
+        let (first, case) = (year.low.to_i32()?, |case: i32| (case >> 2 & 3, case as u32 >> 4, case & 3));
+        let lengths = (0..12 << 4).map(case).map(|(year, month, late)| {
+            let mut days = (28..=28 + late as u32).rev();
+            length(days.find_map(|day| day_of(first + year, month + 1, day))?)
+        });
+        return Some(listed(c, &bits, &lengths.collect::<Option<Vec<i32>>>()?));
     }
     let place = match year {
         Some(year) => {
@@ -209,14 +230,14 @@ fn days_in_months(c: &mut Circuit, date: &Value, months: i32) -> Option<Number> 
         None => days.offset(-start).modulo(c, DAYS_IN_CYCLE),
     };
     let places = start + place.low.to_i32()?..=start + place.high.to_i32()?;
-    let lengths = places.map(|day| Some(months_later(day, months)? - day)).collect::<Option<Vec<i32>>>()?;
-    let (least, most) = (*lengths.iter().min()?, *lengths.iter().max()?);
-    let outputs = lengths.iter().map(|length| BigInt::from(length - least));
-    Some(Number::new(
-        &lookup::list(c, &place.bits, outputs, word::bits_for(most.abs_diff(least).into())),
-        least,
-        most,
-    ))
+    Some(listed(c, &place.bits, &places.map(length).collect::<Option<Vec<i32>>>()?))
+}
+
+/// `numbers[bits]`.
+fn listed(c: &mut Circuit, bits: &[Wire], numbers: &[i32]) -> Number {
+    let (least, most) = numbers.iter().fold((i32::MAX, i32::MIN), |(low, high), &it| (it.min(low), it.max(high)));
+    let outputs = numbers.iter().map(|number| BigInt::from(number - least));
+    Number::new(&lookup::list(c, bits, outputs, word::bits_for(most.abs_diff(least).into())), least, most)
 }
 
 /// The date with a year, a month and a day, and whether there is one.

@@ -94,6 +94,9 @@ impl Evaluator<'_> {
         {
             return value;
         }
+        if let Some(days) = self.length_of_months(scalar) {
+            return days;
+        }
         match scalar {
             Scalar::Column(id) => self.columns[id].clone(),
             Scalar::Literal(constant, ty) => Value::constant(constant, *ty),
@@ -119,6 +122,15 @@ impl Evaluator<'_> {
                 self.tabulated_text(scalar, &operands).unwrap_or_else(|| self.apply(scalar, &operands))
             }
         }
+    }
+
+    /// `(date + months) - date`, which takes neither the addition nor the subtraction.
+    fn length_of_months(&mut self, scalar: &Scalar) -> Option<Value> {
+        let Scalar::Arithmetic(Arithmetic::Subtract, later, date) = scalar else { return None };
+        let Scalar::Call(Function::AddMonths(months), of) = &**later else { return None };
+        let date = (of[0] == **date && !scalar.can_fail()).then(|| self.value(date))?;
+        let days = calendar::days_in_months(self.c, &date, *months)?;
+        Some(Value::exact(scalar.ty(), days).with_null(date.null))
     }
 
     /// The value of `scalar`; or, if `cut` is given, one that compares alike with all numbers of so many digits.

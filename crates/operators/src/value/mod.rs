@@ -37,8 +37,9 @@ pub struct Value {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Form {
-    /// An integer, a decimal's units, a date's days, or a Boolean. A stored date brings its year.
-    Exact { number: Number, year: Option<Number> },
+    /// An integer, a decimal's units, a date's days, or a Boolean. A stored date brings its year, and may bring the
+    /// bits of its [month and day](trefoil_schema::DerivedColumn::MonthAndDay).
+    Exact { number: Number, year: Option<Number>, month_and_day: Vec<Wire> },
     /// Every double.
     Ratio(Ratio),
     /// A place in an ascending list of one or more constants, none of them NULL.
@@ -56,7 +57,7 @@ impl Value {
     pub fn exact(ty: Type, number: Number) -> Value {
         match ty {
             Type::Double => Value::double(Ratio::decimal(number, 0)),
-            _ => Value::new(ty, Form::Exact { number, year: None }),
+            _ => Value::new(ty, Form::Exact { number, year: None, month_and_day: Vec::new() }),
         }
     }
 
@@ -96,7 +97,7 @@ impl Value {
         let texts = |texts: &[String]| texts.iter().cloned().map(Constant::Text).collect::<Vec<_>>();
         let form = match &column.encoding {
             &trefoil_schema::Encoding::Offset { min, max } => {
-                Form::Exact { number: Number::new(&bits, min, max), year }
+                Form::Exact { number: Number::new(&bits, min, max), year, month_and_day: Vec::new() }
             }
             trefoil_schema::Encoding::Dictionary(list) => {
                 Form::Dictionary { code: bits, entries: texts(list).into() }
@@ -141,12 +142,14 @@ impl Value {
     /// The value after the same move of each of its wires.
     pub fn map_wires(&self, mut change: impl FnMut(Wire) -> Wire) -> Value {
         let mut value = self.clone();
-        let (first, second) = match &mut value.form {
-            Form::Exact { number, year } => (&mut number.bits, year.as_mut().map(|year| &mut year.bits)),
-            Form::Ratio(ratio) => (&mut ratio.numerator.bits, Some(&mut ratio.divisor.bits)),
-            Form::Dictionary { code: bits, .. } | Form::Bytes(bits) => (bits, None),
+        let words = match &mut value.form {
+            Form::Exact { number, year, month_and_day } => {
+                [Some(&mut number.bits), Some(month_and_day), year.as_mut().map(|year| &mut year.bits)]
+            }
+            Form::Ratio(ratio) => [Some(&mut ratio.numerator.bits), Some(&mut ratio.divisor.bits), None],
+            Form::Dictionary { code: bits, .. } | Form::Bytes(bits) => [Some(bits), None, None],
         };
-        for wire in first.iter_mut().chain(second.into_iter().flatten()).chain([&mut value.null]) {
+        for wire in words.into_iter().flatten().flatten().chain([&mut value.null]) {
             *wire = change(*wire);
         }
         value.zeroed = if self.is_zeroed() && self.null != Wire::ZERO { value.null } else { Wire::ZERO };
@@ -157,10 +160,18 @@ impl Value {
     pub fn without_derived_columns(&self) -> Value {
         match &self.form {
             Form::Exact { number, .. } => {
-                Value { form: Form::Exact { number: number.clone(), year: None }, ..self.clone() }
+                Value { form: Value::exact(self.ty, number.clone()).form, ..self.clone() }
             }
             _ => self.clone(),
         }
+    }
+
+    /// A stored date, with the planes of its month and day.
+    pub fn with_month_and_day(mut self, planes: Vec<Wire>) -> Value {
+        if let Form::Exact { year: Some(_), month_and_day, .. } = &mut self.form {
+            *month_and_day = planes;
+        }
+        self
     }
 
     /// NULL where `null` is set, and this value elsewhere.

@@ -112,5 +112,11 @@ fn common_numbers(c: &mut Circuit, values: &[&Value]) -> Vec<Form> {
     });
     let years = years.collect::<Option<Vec<_>>>().map(|years| Number::unify(c, &years));
     let mut years = years.into_iter().flatten();
-    numbers.into_iter().map(|number| Form::Exact { number, year: years.next() }).collect()
+    let months = values.iter().map(|value| match &value.form {
+        Form::Exact { month_and_day, .. } if !month_and_day.is_empty() => Some(month_and_day.clone()),
+        _ => None,
+    });
+    let mut months = months.collect::<Option<Vec<_>>>().into_iter().flatten();
+    let form = |number| Form::Exact { number, year: years.next(), month_and_day: months.next().unwrap_or_default() };
+    numbers.into_iter().map(form).collect()
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use trefoil_gates::{Checkpoint, Circuit, Cost, Shape, Tally, Wire};
 use trefoil_operators::{Table, Value};
 use trefoil_schema::Layout;
-use trefoil_sql::{ColumnId, ColumnIds};
+use trefoil_sql::{ColumnId, ColumnIds, DatePart, Function, Rel, Scalar};
 
 use super::sorted::Sorts;
 use crate::lower::{Lowering, Scratch};
@@ -38,12 +38,14 @@ pub struct Memo<'a> {
     pub(super) tally: Tally,
     pub(super) emitted: Emitted,
     pub(super) sorts: Sorts,
+    /// Whether dates bring their months along. That takes no gate unless they are read, but it takes time to plan.
+    pub(super) reads_months: bool,
     nodes: Nodes,
 }
 
 impl<'a> Memo<'a> {
-    /// An empty memo for the tables of `table_group`, if they have a timeline.
-    pub fn new(query: &mut Lowering<'a>, table_group: usize) -> Option<Memo<'a>> {
+    /// An empty memo for `rel`, on the tables of `table_group`, if they have a timeline.
+    pub fn new(query: &mut Lowering<'a>, table_group: usize, rel: &Rel) -> Option<Memo<'a>> {
         let Scratch { lowering: mut scratch, tally } = *query.take_scratch();
         let mut emitted = Emitted::new(&mut scratch, table_group)?;
         emitted.max_operations = scratch.circuit.size() + MAX_OPERATIONS;
@@ -57,6 +59,7 @@ impl<'a> Memo<'a> {
             tally,
             emitted,
             sorts: Sorts::default(),
+            reads_months: reads_months(rel),
             nodes,
         })
     }
@@ -177,4 +180,18 @@ impl<'a> Memo<'a> {
     pub(super) fn emitter(&mut self) -> Emitter<'_, 'a> {
         Emitter { lowering: &mut self.scratch, nodes: &self.nodes, emitted: &mut self.emitted }
     }
+}
+
+fn reads_months(rel: &Rel) -> bool {
+    let is_of_months = |scalar: &Scalar| match *scalar {
+        Scalar::Call(Function::Extract(part) | Function::DateTrunc(part), _) => {
+            matches!(part, DatePart::Quarter | DatePart::Month | DatePart::Day)
+        }
+        _ => matches!(scalar, Scalar::Call(Function::AddMonths(_) | Function::DateText { .. }, _)),
+    };
+    rel.fold(&|node, inputs| {
+        let mut found = inputs.contains(&true);
+        node.scalars().into_iter().for_each(|scalar| scalar.walk(&mut |part| found |= is_of_months(part)));
+        found
+    })
 }

@@ -242,7 +242,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
                 self.add(Operator::KeyNumber)
             }
             Definition::Key | Definition::Token => self.add(Operator::Key(ty)),
-            Definition::Date(_) => self.add(Operator::Date(ty)),
+            Definition::Date(_) => self.add(Operator::Date { ty, has_months: self.memo.reads_months }),
             Definition::Stored { table, column, .. } => self.add(Operator::Column { table, column, ty }),
             Definition::Tag { table, .. } => {
                 self.add(Operator::Flag(self.memo.scratch.schema.table_layout(table).tag))

@@ -41,7 +41,7 @@ impl Printer<'_> {
             Operator::Key(_) | Operator::KeyNumber => {
                 self.schema.table_groups[self.plan.table_group].name.clone()
             }
-            Operator::Date(_) => "date".to_owned(),
+            Operator::Date { .. } => "date".to_owned(),
             Operator::Column { table, column, .. } => self.schema.tables[table].columns[column].name.clone(),
             Operator::Flag(plane) => self.plane(plane),
             Operator::Parameter(number) => format!("${number}"),

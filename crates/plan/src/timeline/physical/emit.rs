@@ -132,7 +132,10 @@ impl Emitter<'_, '_> {
                 let key = self.shared_column(path, |table| table.key_column, Type::Integer);
                 self.lowering.general().key_number(self.emitted.table_group, key)
             }
-            Operator::Date(ty) => self.shared_column(path, |table| table.order_column, ty),
+            Operator::Date { ty, has_months } => {
+                let date = self.shared_column(path, |table| table.order_column, ty);
+                if has_months { date.with_month_and_day(self.timeline(path).month_and_day()) } else { date }
+            }
             Operator::Column { table, column, ty } => {
                 self.stored(path, &self.lowering.schema.tables[table].columns[column], (table, column), ty)
             }

@@ -54,7 +54,8 @@ pub enum Operator {
     Key(Type),
     /// What stands for the key where [its number will do](crate::key_numbers).
     KeyNumber,
-    Date(Type),
+    /// The date, and perhaps the planes of its month and day.
+    Date { ty: Type, has_months: bool },
     Column {
         table: usize,
         column: usize,

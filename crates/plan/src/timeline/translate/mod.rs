@@ -92,7 +92,7 @@ impl<'l, 'a> Translator<'l, 'a> {
     /// A translator for the timeline of the first table that `rel` reads.
     pub fn new(lowering: &'l mut Lowering<'a>, rel: &Rel) -> Planned<Self> {
         let table = &lowering.schema.tables[first_table(rel).ok_or(Obstacle::NoIndex(None))?];
-        let memo = Memo::new(lowering, table.table_group)
+        let memo = Memo::new(lowering, table.table_group, rel)
             .ok_or_else(|| Obstacle::NoIndex(Some(table.name.clone())))?;
         let form = Form::new(lowering.ids.clone(), memo.storage());
         Ok(Translator {
