@@ -27,6 +27,8 @@ const MAX_FLIPS_BY_DIGIT: usize = 256;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Split {
     NearMiddle,
+    /// Between digits near the middle.
+    MiddleBorder,
     /// Below its highest digit. That takes a gate and a round for each digit and each different function of those below.
     BelowTopDigit,
     /// Likewise above its lowest.
@@ -38,10 +40,10 @@ pub(crate) fn evaluate(c: &mut Circuit, bits: &[Wire], functions: Vec<Flips>) ->
     if digit_borders(c, bits).is_empty() || functions.iter().map(Vec::len).sum::<usize>() > MAX_FLIPS_BY_DIGIT {
         return evaluate_by(c, bits, functions, Split::NearMiddle);
     }
-    let ways = [Split::NearMiddle, Split::BelowTopDigit, Split::AboveLowestDigit]
+    let ways = [Split::NearMiddle, Split::MiddleBorder, Split::BelowTopDigit, Split::AboveLowestDigit]
         .map(|how| evaluate_by(c, bits, functions.clone(), how));
     let mark = c.mark_after(bits);
-    ways.into_iter().min_by_key(|wires| c.costs.weigh_counted(c.cost_since(mark, wires))).expect("there are three")
+    ways.into_iter().min_by_key(|wires| c.costs.weigh_counted(c.cost_since(mark, wires))).expect("there are four")
 }
 
 /// The places, from the highest down, at which a digit that has a thermometer ends or begins within `bits`.
@@ -87,7 +89,7 @@ fn evaluate_distinct(c: &mut Circuit, bits: &[Wire], functions: &[Flips], how: S
     if c.are_of_one_digit(bits) {
         return by_decoder(c, bits, functions);
     }
-    let borders = digit_borders(c, bits);
+    let borders = if how == Split::NearMiddle { Vec::new() } else { digit_borders(c, bits) };
     if let (Split::BelowTopDigit, [split, ..]) | (Split::AboveLowestDigit, [.., split]) = (how, &borders[..]) {
         return by_halves(c, bits, functions, *split, how);
     }

@@ -17,13 +17,14 @@ use trefoil_gates::{Circuit, Wire};
 
 use super::Timeline;
 use crate::Number;
-use crate::segments::{Lanes, Op};
+use crate::segments::{Decoded, Lanes, Op};
 
 /// A scan of more bits than this costs about as much as a sort, and takes too long to plan.
 const MAX_CARRIED_BITS: usize = 4800;
 const MAX_BLOCK_ROWS: usize = 32;
 
 /// Whether any of `sources` has `low <= value < low + width`, where `low` is the target's.
+#[derive(Clone)]
 pub struct Band {
     pub sources: Wire,
     pub value: Number,
@@ -88,6 +89,8 @@ struct Buckets {
     width: u128,
     count: u128,
     classes: usize,
+    /// A band can begin in so many of the first classes.
+    first_classes: usize,
 }
 
 impl Timeline {
@@ -100,8 +103,8 @@ impl Timeline {
         directions: &[Direction],
         max_operations: usize,
     ) -> Option<Wire> {
-        let buckets = self.buckets(band)?;
-        let mut found = Vec::new();
+        let (buckets, mut found) = (self.buckets(band)?, Vec::new());
+        let band = &Band { sources: buckets.sources_within(c, band), ..band.clone() };
         for &direction in directions {
             let sweep = Sweep::new(c, self, band, buckets, direction)?;
             let levels = bits_for(sweep.lanes.shape.rows() as u128);
@@ -126,19 +129,32 @@ impl Timeline {
         let width = band.width;
         let (base, count, classes) = match band.bounds {
             Bounds::Fixed(first, last) => {
-                let count = last.abs_diff(first) / width + 3;
-                (first - i128::try_from(width).ok()?, count, count)
+                let base = (first - i128::try_from(width).ok()? + 1).max(i128::try_from(&band.low.low).ok()?);
+                let last = last.min(i128::try_from(&band.low.high).ok()?).max(base);
+                let count = last.abs_diff(base) / width + 2;
+                (base, count, count)
             }
             Bounds::NearDate(first, last) => {
                 let classes = last.abs_diff(first).div_ceil(width) + 2;
                 (band.first_date + first, (1 << self.date.len()) / width + classes, classes)
             }
         };
-        Some(Buckets { base, width, count, classes: classes.try_into().ok()? })
+        let classes = usize::try_from(classes).ok()?;
+        let first_classes = classes - usize::from(matches!(band.bounds, Bounds::Fixed(..)));
+        Some(Buckets { base, width, count, classes, first_classes })
     }
 }
 
 impl Buckets {
+    /// The sources that lie in a bucket. No band covers any other.
+    fn sources_within(self, c: &mut Circuit, band: &Band) -> Wire {
+        let Bounds::Fixed(first, last) = band.bounds else { return band.sources };
+        let end = self.base + (self.count * self.width) as i128;
+        let is_early = if first < self.base { band.value.is_below(c, &self.base.into()) } else { Wire::ZERO };
+        let is_in_time = if last >= end { band.value.is_below(c, &end.into()) } else { Wire::ONE };
+        word::all(c, &[band.sources, !is_early, is_in_time])
+    }
+
     fn place(self, c: &mut Circuit, number: &Number) -> Place {
         let last = (self.count * self.width - 1).min(u128::try_from(&number.high - self.base).unwrap_or(0));
         let number = number.offset(-self.base).within(c, 0, last);
@@ -195,7 +211,7 @@ impl Sweep {
         let (value, low) = (buckets.place(c, &band.value), buckets.place(c, &band.low));
         let Offers { ends, place_bits } = Offers::new(c, timeline, band, &value);
         let carried =
-            buckets.classes.checked_mul(ends.concat().len()).filter(|&bits| bits <= MAX_CARRIED_BITS)?;
+            buckets.first_classes.checked_mul(ends.concat().len()).filter(|&bits| bits <= MAX_CARRIED_BITS)?;
         let differs = band.differs.clone().unwrap_or_default();
         let per_pair = (2 * value.bucket.len() + place_bits + differs[0].len() + 3)
             * if band.is_ordered { 2 } else { 3 };
@@ -259,8 +275,9 @@ impl Sweep {
         let (Lane { low, next_bucket, differs, .. }, half) = (&self.rows[target], self.offers[0].len() / 2);
         let entry =
             |class: usize| [&table[class][..half], &table[(class + 1) % table.len()][half..]].concat();
-        let entries: Vec<Vec<Wire>> = (0..table.len()).map(entry).collect();
-        let entry = Decoded::new(c, &low.class, entries.len(), 2 * half).select(c, &entries);
+        let entries: Vec<Vec<Wire>> = (0..self.buckets.first_classes).map(entry).collect();
+        let class = &low.class[..bits_for(entries.len() as u128 - 1)];
+        let entry = Decoded::new(c, class, entries.len(), 2 * half).select(c, &entries);
         let mut found = Vec::new();
         for (is_end, bucket) in [(false, &low.bucket), (true, next_bucket)] {
             let (place, rest) = entry[usize::from(is_end) * half..][..half].split_at(self.place_bits);
@@ -346,14 +363,14 @@ impl Sweep {
             word::all(c, &tests)
         };
         let passed: Vec<Wire> = self.rows.iter().enumerate().map(passes_on).collect();
-        let mut terms = vec![vec![Vec::new(); bits]; classes];
+        let (mut places, mut offers) = (Vec::new(), Vec::new());
         for (at, row) in self.rows.iter().enumerate() {
             let counts = if self.is_ordered { [passed[at]; 2] } else { self.is_extreme(c, &passed, at) };
             let ends = self.offers[at].chunks(bits / 2).zip(counts);
-            let offer: Vec<Wire> = ends.flat_map(|(end, counts)| word::mask(c, counts, end)).collect();
-            Decoded::new(c, &row.value.class, classes, bits).scatter(c, &offer, &mut terms);
+            offers.push(ends.flat_map(|(end, counts)| word::mask(c, counts, end)).collect());
+            places.push(Decoded::new(c, &row.value.class, classes, bits));
         }
-        terms.iter().map(|entry| entry.iter().map(|terms| paired_dot(c, terms, false)).collect()).collect()
+        Decoded::scatter(c, &places, &offers, classes)
     }
 
     /// Whether a lane is the greatest of its bucket among those that are `passed` on, and whether it is the least.
@@ -408,63 +425,4 @@ impl Offers {
             place_bits,
         }
     }
-}
-
-/// A class, as a flag for each value of its low bits and one for each of its high bits.
-struct Decoded {
-    low: Vec<Wire>,
-    high: Vec<Wire>,
-}
-
-impl Decoded {
-    /// Cut so that it is cheapest to go with entries of so many `bits`.
-    fn new(c: &mut Circuit, class: &[Wire], classes: usize, bits: usize) -> Decoded {
-        let gates = |&low_bits: &usize| match classes.div_ceil(1 << low_bits) {
-            1 => classes,
-            groups => (1 << low_bits) + groups * (bits + 1),
-        };
-        let (low, high) = class.split_at((0..=class.len()).min_by_key(gates).expect("there is a cut"));
-        let low = word::one_hot(c, Wire::ONE, low, classes.min(1 << low.len()));
-        let high = word::one_hot(c, Wire::ONE, high, classes.div_ceil(low.len()));
-        Decoded { low, high }
-    }
-
-    /// The class's entry.
-    fn select(&self, c: &mut Circuit, entries: &[Vec<Wire>]) -> Vec<Wire> {
-        let of_group = |group: &[Vec<Wire>]| {
-            let terms = |bit: usize| {
-                self.low.iter().copied().zip(group.iter().map(|entry| entry[bit])).collect::<Vec<_>>()
-            };
-            (0..group[0].len()).map(|bit| paired_dot(c, &terms(bit), true)).collect()
-        };
-        let groups: Vec<Vec<Wire>> = entries.chunks(self.low.len()).map(of_group).collect();
-        word::select(c, &self.high.iter().copied().zip(groups.iter().map(Vec::as_slice)).collect::<Vec<_>>())
-    }
-
-    /// Adds to each bit of each class's entry the product that is that bit of `word`, if the class is this one.
-    fn scatter(&self, c: &mut Circuit, word: &[Wire], terms: &mut [Vec<Vec<(Wire, Wire)>>]) {
-        for (&is_in_group, group) in self.high.iter().zip(terms.chunks_mut(self.low.len())) {
-            let word = word::mask(c, is_in_group, word);
-            for (&is_this, entry) in self.low.iter().zip(group) {
-                entry.iter_mut().zip(&word).for_each(|(terms, &bit)| terms.push((is_this, bit)));
-            }
-        }
-    }
-}
-
-/// One entry of a product of matrices, in half the products (Winograd, 1968):
-/// `x y + x' y' = (x + y') (x' + y) + x x' + y y'`. The last two terms are shared by a whole row, and a whole column.
-/// If `is_one_hot`, no two `x` are set.
-fn paired_dot(c: &mut Circuit, terms: &[(Wire, Wire)], is_one_hot: bool) -> Wire {
-    if terms.len() < 4 || terms.iter().any(|(_, y)| y.as_constant().is_some()) {
-        return c.dot(terms);
-    }
-    let (pairs, rest) = terms.as_chunks::<2>();
-    let mut mixed: Vec<_> =
-        pairs.iter().map(|&[(x, y), (other_x, other_y)]| (c.xor(x, other_y), c.xor(other_x, y))).collect();
-    mixed.extend(rest);
-    let (xs, ys): (Vec<_>, Vec<_>) =
-        pairs.iter().map(|&[(x, y), (other_x, other_y)]| ((x, other_x), (y, other_y))).unzip();
-    let sums = [c.dot(&mixed), if is_one_hot { Wire::ZERO } else { c.dot(&xs) }, c.dot(&ys)];
-    c.xor_all(&sums)
 }

@@ -225,7 +225,8 @@ impl Timeline {
         Some(total)
     }
 
-    /// As [`Timeline::fold`], over the sources of the target's kind. `None` unless the window is the key, or the day.
+    /// As [`Timeline::fold`], over the sources of the target's kind. `None` unless the window is the key, the day, or
+    /// all days on one side of it.
     pub fn fold_of_kind(
         &self,
         c: &mut Circuit,
@@ -242,7 +243,10 @@ impl Timeline {
                 leads(Direction::Forward, source, target),
                 leads(Direction::Backward, source, target),
             ),
-            _ => return None,
+            _ => {
+                let [side @ Side { near: 0 | 1, far: None, .. }] = self.sides(window)[..] else { return None };
+                return Some(self.side_of_kind(c, side, kinds, op, bits));
+            }
         };
         if is_earlier || is_later {
             let direction = if is_earlier { Direction::Forward } else { Direction::Backward };
@@ -252,6 +256,27 @@ impl Timeline {
             .map(|direction| segments.before_of_kind(c, direction, kinds, op, bits));
         let so_far = op.combine(c, &earlier, bits);
         Some(op.combine(c, &so_far, &later))
+    }
+
+    /// [`Timeline::fold_from`] by kinds, for a side that begins on the target's day or on the next.
+    fn side_of_kind(&self, c: &mut Circuit, side: Side, kinds: Kinds<'_>, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        let direction = side.direction;
+        let met = self.keys.before_of_kind(c, direction, kinds, op, bits);
+        match side.near {
+            0 if side.sources_lead => met,
+            1 if side.sources_trail => met,
+            0 => {
+                let later_that_day = self.days.before_of_kind(c, direction.opposite(), kinds, op, bits);
+                let so_far = op.combine_along(c, direction, &met, bits);
+                op.combine_along(c, direction, &so_far, &later_that_day)
+            }
+            _ => {
+                // The day's first row of each kind has met only earlier days.
+                let (own, first) = ([&[Wire::ONE], &met[..]].concat(), Op::nearest(direction.opposite()));
+                let of_first = self.days.before_of_kind(c, direction, kinds, first, &own);
+                word::mux(c, of_first[0], &of_first[1..], &met)
+            }
+        }
     }
 
     /// Whether the rows `a` of a key come before all its rows `b`, or else are its first.

@@ -171,6 +171,12 @@ pub(super) fn truncate(c: &mut Circuit, date: &Value, part: DatePart) -> Value {
     dated(month_at(c, &civil.year, &month).0.finish(c), civil.year)
 }
 
+/// The first day of the date's month, but in one year for all dates.
+pub(super) fn month_of_some_year(c: &mut Circuit, date: &Value) -> Value {
+    let first_days = (1..=12).filter_map(|month| Some(Constant::Number(day_of(2000, month, 1)?.into())));
+    Value::dictionary(Type::Date, &Civil::of(c, date).month.bits, first_days.collect())
+}
+
 /// The number of whole periods of so many months since year 0.
 fn period(c: &mut Circuit, civil: &Civil, months: u32) -> Sum {
     Sum::of(&civil.month.over(c, months)).plus(&civil.year, 12 / months)

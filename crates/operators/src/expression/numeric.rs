@@ -28,6 +28,9 @@ const MAX_SCALE: i32 = 110;
 /// A logarithm or a power is worked out to 40 digits, or places. One that would keep more than these is an error.
 const MAX_APPROXIMATED_DIGITS: i32 = 36;
 
+/// A quotient by a constant is looked up digit by digit, if neither operand is wider than this.
+const MAX_LOOKED_UP_BITS: usize = 64;
+
 /// A tagged number has so many digits after its point, and then the bits of its scale.
 const TAGGED_DIGITS: u8 = 60;
 const TAG_BITS: usize = 7;
@@ -263,7 +266,7 @@ impl Unrounded {
 
     /// The result, over the one unit that serves all rows.
     fn rounded(&self, c: &mut Circuit, operation: Numeric) -> Ratio {
-        let Ratio { unit, divisor, low, high, least, .. } = &self.value;
+        let Ratio { numerator, unit, divisor, low, high, least } = &self.value;
         let (fewest, most) = (self.scale.range().0, self.scale.range().1.max(0));
         if fewest >= 0
             && divisor.as_constant().is_some_and(BigInt::is_one)
@@ -271,12 +274,29 @@ impl Unrounded {
         {
             return self.value.clone();
         }
-        let (units, factor) = (self.units(c, operation), self.scale.number(c, |scale| ten_to(most - scale)));
         // Only what is rounded to tens or more can pass a whole bound, and it never passes zero.
         let slack: BigInt = ten_to(-fewest.min(0)) - 1;
         let low = if *low < BigInt::ZERO { low - &slack } else { (low - &slack).max(BigInt::ZERO) };
-        let units = Sum::default().plus_product(c, &units, &factor, 1);
-        let units = units.finish_within(c, low * ten_to(most), (high + slack) * ten_to(most));
+        let (low, high) = (low * ten_to(most), (high + slack) * ten_to(most));
+        let is_long = numerator.bits.iter().filter_map(|&bit| c.shape(bit)).any(|shape| shape.chunks > 1);
+        let units = match divisor.as_constant() {
+            Some(divisor)
+                if operation == Numeric::Quotient
+                    && divisor.is_one()
+                    && fewest >= 0
+                    && numerator.bits.len().max(unit.bits() as usize) <= MAX_LOOKED_UP_BITS =>
+            {
+                numerator.rounded_over(c, unit, &self.scale).finish_within(c, low, high)
+            }
+            _ if is_long => {
+                let (units, missing) = (self.units(c, operation), self.scale.map(c, |scale| most - scale));
+                units.times_ten_to(c, &missing, low, high)
+            }
+            _ => {
+                let (units, factor) = (self.units(c, operation), self.scale.number(c, |scale| ten_to(most - scale)));
+                Sum::default().plus_product(c, &units, &factor, 1).finish_within(c, low, high)
+            }
+        };
         Ratio::decimal(units.narrowed(), most as u8).no_smaller_than(least - 1)
     }
 }

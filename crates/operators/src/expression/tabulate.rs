@@ -9,7 +9,7 @@ use num_bigint::BigInt;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::{Arithmetic, Constant, DatePart, Function, Numeric, Scalar, Type};
 
-use super::Evaluator;
+use super::{Evaluator, calendar};
 use super::memo::Clear;
 use crate::value::numbers_of;
 use crate::{Grouping, Value, lookup};
@@ -43,7 +43,8 @@ impl Evaluator<'_> {
         if has_powers && self.shuns_tables_of_powers {
             return None;
         }
-        let table = self.look_up(scalar.ty(), &[self.columns[&id].clone()], has_powers, |c, operands| {
+        let operand = coarsest(self.c, &self.columns[&id], scalar);
+        let table = self.look_up(scalar.ty(), &[operand], has_powers, |c, operands| {
             is_tried = true;
             let columns = BTreeMap::from([(id, operands[0].clone())]);
             let mut evaluator = Evaluator::new(c, &columns, true);
@@ -93,6 +94,30 @@ impl Evaluator<'_> {
             lookup::list(self.c, grouping.code(), outputs.iter().cloned(), width)
         }))
     }
+}
+
+/// The operand of `scalar`; or, if that reads only some fields of a date, a date with fewer possibilities and the same fields.
+fn coarsest(c: &mut Circuit, operand: &Value, scalar: &Scalar) -> Value {
+    let (mut reads, mut of_year, mut of_month, mut of_both) = (0, 0, 0, 0);
+    scalar.walk(&mut |part| match part {
+        Scalar::Column(_) => reads += 1,
+        Scalar::Call(function, of) if of.len() == 1 && of[0].as_column().is_some() => match function {
+            Function::Extract(DatePart::Year | DatePart::AstronomicalYear) | Function::DateTrunc(DatePart::Year) => of_year += 1,
+            Function::Extract(DatePart::Quarter | DatePart::Month) => of_month += 1,
+            Function::DateTrunc(DatePart::Quarter | DatePart::Month) => of_both += 1,
+            _ => {}
+        },
+        _ => {}
+    });
+    let mut dates = vec![operand.clone()];
+    if operand.has_year() && of_year == reads {
+        dates.push(calendar::truncate(c, operand, DatePart::Year));
+    } else if operand.has_month_and_day() && of_year + of_month + of_both == reads {
+        dates.extend((of_month == reads).then(|| calendar::month_of_some_year(c, operand)));
+        dates.push(calendar::truncate(c, operand, DatePart::Month));
+    }
+    let coarsest = dates.into_iter().min_by_key(|date| date.domain_size().unwrap_or(usize::MAX));
+    coarsest.expect("there is the operand").with_null(operand.null)
 }
 
 /// Whether this is the scale of a number. That comes nearly free with the number, and is often not needed.

@@ -9,6 +9,7 @@ mod divide;
 mod exponential;
 mod float;
 mod ratio;
+mod scaled;
 mod sum;
 
 use num_bigint::BigInt;

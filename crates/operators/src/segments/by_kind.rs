@@ -2,15 +2,14 @@
 //! hospital that sent one of her rows.
 //!
 //! A scan for each kind would bring every kind's wide result to every row. Here those go only to the blocks, where each
-//! row selects its own. Within a block the rows are compared in pairs.
+//! row selects its own. Within a block each row points to the last one of its kind, and goes on from that one's fold.
 
-use trefoil_circuits::add::add_all;
 use trefoil_circuits::compare::equal;
 use trefoil_circuits::scan::{self, Direction};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 
-use super::{Lanes, Op, Segments};
+use super::{Decoded, Lanes, Op, Segments};
 
 const MAX_BLOCK_ROWS: usize = 32;
 
@@ -19,6 +18,14 @@ const MAX_BLOCK_ROWS: usize = 32;
 pub struct Kinds<'k> {
     pub code: &'k [Wire],
     pub count: usize,
+}
+
+/// Which rows of a block are of one kind and segment. All folds by those kinds share it.
+struct Links {
+    /// For each lane, a flag for each earlier one: whether that is the last such row before it.
+    previous: Vec<Vec<Wire>>,
+    /// For each lane, whether no such row comes after it.
+    is_last: Vec<Wire>,
 }
 
 impl Segments {
@@ -31,52 +38,65 @@ impl Segments {
         op: Op,
         bits: &[Wire],
     ) -> Vec<Wire> {
-        let term_bits = bits.iter().filter(|&&bit| bit != Wire::ZERO).count();
-        let (per_pair, per_block) = (kinds.code.len() + 1 + 2 * term_bits, 3 * kinds.count * bits.len());
+        if let (Op::Max, &[flag]) = (op, bits) {
+            return vec![self.has_met_kind(c, direction, flag, kinds.code, kinds.count)];
+        }
+        let term_bits = bits.iter().rposition(|&bit| bit != Wire::ZERO).map_or(1, |top| top + 1);
+        let per_pair = kinds.code.len() + 2 + term_bits / 2;
+        let per_block = if op == Op::Max { 9 } else { 5 } * kinds.count * bits.len();
         let lanes =
             Lanes::new(c, self, direction, MAX_BLOCK_ROWS, |len| (len - 1) * per_pair / 2 + per_block / len);
-        let (codes, terms) = (lanes.of_word(c, kinds.code), lanes.of_word(c, bits));
-        let is_kind: Vec<Vec<Wire>> =
-            codes.iter().map(|code| word::one_hot(c, Wire::ONE, code, kinds.count)).collect();
-        let arriving = arriving(c, &lanes, &is_kind, op, &terms);
+        let narrow = if op == Op::Sum { term_bits + lanes.count().ilog2() as usize } else { bits.len() };
+        let (codes, terms) = (lanes.of_word(c, kinds.code), lanes.of_word(c, &bits[..narrow.min(bits.len())]));
+        let links = Links::new(c, &lanes, &codes);
 
-        let in_lane = |target: usize| {
-            let choices: Vec<_> =
-                is_kind[target].iter().copied().zip(arriving.iter().map(Vec::as_slice)).collect();
-            let (selected, is_same_segment) = (word::select(c, &choices), lanes.passes(c, 0, target));
-            let mut met = vec![op.mask(c, is_same_segment, &selected)];
-            for source in 0..target {
-                let tests = [equal(c, &codes[source], &codes[target]), lanes.passes(c, source, target)];
-                let counts = word::all(c, &tests);
-                met.push(op.mask(c, counts, &terms[source]));
-            }
-            combine_all(c, direction, op, met)
+        let (mut before, mut through) = (Vec::new(), Vec::<Vec<Wire>>::new());
+        for (previous, term) in links.previous.iter().zip(&terms) {
+            let choices = Vec::from_iter(previous.iter().copied().zip(through.iter().map(Vec::as_slice)));
+            let met = word::resize(&word::select(c, &choices), term.len());
+            through.push(op.combine_along(c, direction, &met, term));
+            before.push(word::resize(&met, bits.len()));
+        }
+        let decoded = Vec::from_iter(codes.iter().map(|code| Decoded::new(c, code, kinds.count, bits.len())));
+        let passed_on = |(lane, fold): (usize, &Vec<Wire>)| {
+            let reaches_end = lanes.passes(c, lane, lanes.count());
+            let is_passed_on = c.and(links.is_last[lane], reaches_end);
+            word::resize(&word::mask(c, is_passed_on, fold), bits.len())
+        };
+        let passed_on = Vec::from_iter(through.iter().enumerate().map(passed_on));
+        let leaving = Decoded::scatter(c, &decoded, &passed_on, kinds.count);
+        let arriving = arriving(c, &lanes, op, &leaving);
+
+        let in_lane = |lane: usize| {
+            let (selected, is_same_segment) = (decoded[lane].select(c, &arriving), lanes.passes(c, 0, lane));
+            op.extend(c, direction, is_same_segment, &selected, &before[lane])
         };
         let folds: Vec<Vec<Wire>> = (0..lanes.count()).map(in_lane).collect();
         (0..bits.len()).map(|bit| lanes.gather(c, folds.iter().map(|fold| fold[bit]).collect())).collect()
     }
 }
 
-/// For each kind, the fold of the rows of earlier blocks in the segment that runs into a block.
-fn arriving(
-    c: &mut Circuit,
-    lanes: &Lanes,
-    is_kind: &[Vec<Wire>],
-    op: Op,
-    terms: &[Vec<Wire>],
-) -> Vec<Vec<Wire>> {
-    let (count, bits, direction) = (lanes.count(), terms[0].len(), lanes.direction);
-    let passed_on = |lane: usize| {
-        let reaches_end = lanes.passes(c, lane, count);
-        op.mask(c, reaches_end, &terms[lane])
-    };
-    let passed_on: Vec<Vec<Wire>> = (0..count).map(passed_on).collect();
-    let mut element = vec![!lanes.passes(c, 0, count)];
-    for kind in 0..is_kind[0].len() {
-        let own =
-            passed_on.iter().zip(is_kind).map(|(term, is_kind)| op.mask(c, is_kind[kind], term)).collect();
-        element.extend(combine_all(c, direction, op, own));
+impl Links {
+    fn new(c: &mut Circuit, lanes: &Lanes, codes: &[Vec<Wire>]) -> Links {
+        let mut links = Links { previous: Vec::new(), is_last: Vec::new() };
+        for (lane, code) in codes.iter().enumerate() {
+            let link = |(earlier, is_last): (usize, &mut Wire)| {
+                let tests = [equal(c, &codes[earlier], code), lanes.passes(c, earlier, lane), *is_last];
+                let is_previous = word::all(c, &tests);
+                *is_last = c.xor(*is_last, is_previous);
+                is_previous
+            };
+            links.previous.push(links.is_last.iter_mut().enumerate().map(link).collect());
+            links.is_last.push(Wire::ONE);
+        }
+        links
     }
+}
+
+/// For each kind, the fold of the rows of earlier blocks in the segment that runs into a block.
+fn arriving(c: &mut Circuit, lanes: &Lanes, op: Op, leaving: &[Vec<Wire>]) -> Vec<Vec<Wire>> {
+    let (bits, direction) = (leaving[0].len(), lanes.direction);
+    let element = [vec![!lanes.passes(c, 0, lanes.count())], leaving.concat()].concat();
     let combine = |c: &mut Circuit, met: &[Wire], next: &[Wire]| {
         let mut both = vec![c.or(met[0], next[0])];
         for (earlier, later) in met[1..].chunks(bits).zip(next[1..].chunks(bits)) {
@@ -86,19 +106,4 @@ fn arriving(
     };
     let before = scan::scan(c, lanes.shape, direction, &element, &combine).before;
     before[1..].chunks(bits).map(<[Wire]>::to_vec).collect()
-}
-
-/// The fold of some equally wide terms, given in the order in which a scan meets them.
-fn combine_all(c: &mut Circuit, direction: Direction, op: Op, mut terms: Vec<Vec<Wire>>) -> Vec<Wire> {
-    if op == Op::Sum {
-        return add_all(c, &terms, terms[0].len());
-    }
-    while terms.len() > 1 {
-        let pair = |pair: &[Vec<Wire>]| match pair {
-            [met, next] => op.combine_along(c, direction, met, next),
-            _ => pair[0].clone(),
-        };
-        terms = terms.chunks(2).map(pair).collect();
-    }
-    terms.remove(0)
 }

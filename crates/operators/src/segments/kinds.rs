@@ -69,6 +69,19 @@ impl Segments {
         kind: &[Wire],
         kinds: usize,
     ) -> Wire {
+        let is_met = self.has_met_kind(c, direction, valid, kind, kinds);
+        c.and(valid, !is_met)
+    }
+
+    /// In every row, whether a scan has met a `valid` row of its kind before it in the segment.
+    pub(super) fn has_met_kind(
+        self,
+        c: &mut Circuit,
+        direction: Direction,
+        valid: Wire,
+        kind: &[Wire],
+        kinds: usize,
+    ) -> Wire {
         // Twice the gates a row that differ with the block's length.
         let blocks = Lanes::new(c, self, direction, 32, |len| (len - 1) * (kind.len() + 3) + 8 * kinds / len);
         let (valid, bits) = (blocks.of(c, valid), blocks.of_word(c, kind));
@@ -77,7 +90,7 @@ impl Segments {
 
         let is_new: Vec<Wire> = (0..lanes.len()).map(|at| is_new_in_block(c, &blocks, &lanes, at)).collect();
         let met = met_before_block(c, &blocks, &lanes, &is_new, kinds);
-        let first = |(at, (lane, &is_new)): (usize, (&Lane, &Wire))| {
+        let is_met = |(at, (lane, &is_new)): (usize, (&Lane, &Wire))| {
             let reaches_row = blocks.passes(c, 0, at);
             let (low, high) = halves(c, reaches_row, &lane.kind, kinds);
             let of_high = |met: &[Wire]| {
@@ -90,14 +103,14 @@ impl Segments {
             };
             let terms: Vec<_> = met.chunks(low.len()).map(of_high).zip(high).collect();
             let was_met = c.dot(&terms);
-            c.and(is_new, !was_met)
+            c.or(!is_new, was_met)
         };
-        let firsts = lanes.iter().zip(&is_new).enumerate().map(first).collect();
-        blocks.gather(c, firsts)
+        let is_met = lanes.iter().zip(&is_new).enumerate().map(is_met).collect();
+        blocks.gather(c, is_met)
     }
 }
 
-/// Whether a row is valid, and the first of its kind and segment within its block.
+/// Whether no valid row of a row's kind and segment comes before it within its block.
 fn is_new_in_block(c: &mut Circuit, blocks: &Lanes, lanes: &[Lane], at: usize) -> Wire {
     let differs = |earlier: usize| {
         let tests = [
@@ -107,7 +120,7 @@ fn is_new_in_block(c: &mut Circuit, blocks: &Lanes, lanes: &[Lane], at: usize) -
         ];
         !word::all(c, &tests)
     };
-    let tests: Vec<Wire> = (0..at).map(differs).chain([lanes[at].valid]).collect();
+    let tests: Vec<Wire> = (0..at).map(differs).collect();
     word::all(c, &tests)
 }
 
@@ -121,7 +134,7 @@ fn met_before_block(
 ) -> Vec<Wire> {
     let passed_on = |(at, lane): (usize, &Lane)| {
         let reaches_end = blocks.passes(c, at, lanes.len());
-        let is_passed_on = c.and(is_new[at], reaches_end);
+        let is_passed_on = word::all(c, &[lane.valid, reaches_end, is_new[at]]);
         halves(c, is_passed_on, &lane.kind, kinds)
     };
     let passed_on: Vec<_> = lanes.iter().enumerate().map(passed_on).collect();

@@ -3,6 +3,7 @@
 //! A secret bit marks each segment's first row. Rows that do not count may lie anywhere.
 
 mod by_kind;
+mod decoded;
 mod fold;
 mod frames;
 mod kinds;
@@ -22,6 +23,7 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 pub use by_kind::Kinds;
+pub(crate) use decoded::Decoded;
 pub use fold::Op;
 pub(crate) use lanes::Lanes;
 pub use pairs::Listed;

@@ -174,6 +174,14 @@ impl Value {
         self
     }
 
+    pub(crate) fn has_year(&self) -> bool {
+        matches!(self.form, Form::Exact { year: Some(_), .. })
+    }
+
+    pub(crate) fn has_month_and_day(&self) -> bool {
+        matches!(&self.form, Form::Exact { month_and_day, .. } if !month_and_day.is_empty())
+    }
+
     /// NULL where `null` is set, and this value elsewhere.
     pub fn or_null(&self, c: &mut Circuit, null: Wire) -> Value {
         Value { null: c.or(self.null, null), ..self.clone() }

@@ -20,6 +20,8 @@ use crate::timeline::{Obstacle, Planned};
 
 /// With fewer values than this, a scan for each costs less than one by kind.
 const MIN_KINDS: usize = 6;
+/// Up to so many values, no rule tests for a match in fewer gates than a scan by kind.
+const FEW_KINDS: usize = 32;
 
 /// More cases than this cost more than a sort at one gate each, so they need not be counted.
 const MAX_SAMPLED_CASES: usize = 1 << 16;
@@ -105,10 +107,16 @@ pub fn by_stages(
 /// A lookup with residual predicates, by the rules, or else by going through values.
 fn without_residual(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
     let mut reasons = Vec::new();
-    if let Ok(node) = by_stages(o, rules::FOR_RESIDUALS, lookup, &mut reasons) {
-        return Ok(node);
-    }
-    if let Some(node) = by_kind(o, lookup) {
+    let (picks, others) = rules::FOR_RESIDUALS.split_at(1);
+    let found = by_stages(o, picks, lookup, &mut reasons).or_else(|_| {
+        // An equality is a band too, but a dearer one unless its values are many.
+        let of_kind = (lookup.kind == Kind::Exists).then(|| by_kind(o, lookup)).flatten();
+        let equalities = lookup.equalities(o.form).0;
+        let are_few = of_kind.is_some() && sorted::shared_values(o, lookup, &equalities) <= FEW_KINDS;
+        let ways = of_kind.map(Some).into_iter().chain((!are_few).then_some(None)).collect();
+        o.cheapest(ways, |o, of_kind| of_kind.map_or_else(|| by_stages(o, others, lookup, &mut reasons), Ok))
+    });
+    if let Some(node) = found.ok().or_else(|| by_kind(o, lookup)) {
         return Ok(node);
     }
     let fold = lookup.to_fold(o.form);

@@ -101,7 +101,7 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
         o.memo.scratch.options.prefers_sorts || o.memo.sorts.are_taken && per_row >= LEAST_GATES_TO_MOVE;
     if (is_forced || per_row >= least_gates_to_sort)
         && let Ok((of_sort, sorted)) = o.costed(by_sorting)
-        && (is_forced || weight * o.weigh(of_sort) < o.weigh(of_scans))
+        && (is_forced || weight * o.weigh(of_sort) < o.weigh(of_scans) || SORT_GATE_WEIGHT * of_sort.gates < of_scans.gates)
     {
         return Ok(sorted);
     }

@@ -17,6 +17,8 @@ use crate::timeline::{Obstacle, Planned};
 
 /// With more kinds than this, a sort costs less than a fold for each.
 const MAX_KINDS: usize = 128;
+/// Likewise for a flag.
+const MAX_KINDS_OF_A_FLAG: usize = 1100;
 
 /// See [`Scan`].
 pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &Scan) -> Planned<Value> {
@@ -54,7 +56,8 @@ pub fn by_kind(emitter: &mut Emitter<'_, '_>, path: AccessPath, by_kind: &Matchi
     let (sources, argument) = (emitter.flag(scan.sources)?, emitter.value(scan.argument)?);
     let has_date = scan.has_date.map_or(Ok(Wire::ONE), |has_date| emitter.flag(has_date))?;
     let (timeline, c) = (emitter.timeline(path), &mut emitter.lowering.circuit);
-    let grouping = Grouping::new(c, &shared).filter(|grouping| grouping.size() <= MAX_KINDS);
+    let most = if scan.kind == Kind::Exists { MAX_KINDS_OF_A_FLAG } else { MAX_KINDS };
+    let grouping = Grouping::new(c, &shared).filter(|grouping| grouping.size() <= most);
     let grouping = grouping.ok_or(Obstacle::WideEquality)?;
     let kinds = Kinds { code: grouping.code(), count: grouping.size() };
     let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {

@@ -1,6 +1,6 @@
 //! Splitting a contribution whose group depends on two rows, or has too many values.
 
-use trefoil_sql::{Comparison, Function, Scalar, Type};
+use trefoil_sql::{Comparison, Function, Scalar, Type, simplify};
 
 use super::{MAX_BRANCHES, Translator};
 use crate::timeline::logical::algebra::unguarded_total;
@@ -136,7 +136,15 @@ impl Translator<'_, '_> {
         for (when, then) in branches.into_iter().chain([(Scalar::TRUE, otherwise)]) {
             (!when.can_fail()).then_some(())?;
             rest.keys[place] = then;
-            pieces.push(Contribution { select: rest.select.and([when.clone()]), ..rest.clone() });
+            let mut select = rest.select.and([when.clone()]);
+            // The filter may read the key too, as in `WHERE band IS NOT NULL`.
+            for term in &mut select.filter {
+                let known = replaced(term.clone(), &contribution.keys[place], &rest.keys[place]);
+                if known != *term {
+                    *term = simplify(known);
+                }
+            }
+            pieces.push(Contribution { select, ..rest.clone() });
             rest.select.filter.push(self.form.not_true(when));
         }
         Some(pieces)
