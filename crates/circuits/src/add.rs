@@ -2,6 +2,7 @@
 
 use trefoil_gates::{Circuit, Wire};
 
+use crate::packed_words::PackedWords;
 use crate::tradeoff::rows;
 use crate::word::{self, bit, bits_for, majority, resize};
 
@@ -39,6 +40,10 @@ pub fn add_rippled(c: &mut Circuit, a: &[Wire], b: &[Wire], mut carry: Wire, wid
 
 /// `a + b + carry` in about `log2(width) + 1` rounds (Sklansky, 1960).
 pub fn add_parallel(c: &mut Circuit, a: &[Wire], b: &[Wire], carry: Wire, width: usize) -> Vec<Wire> {
+    let operations = width * bits_for(width as u128);
+    if let Some(words) = PackedWords::of(c, a.iter().chain(b), operations, width) {
+        return words.add(c, a, b, carry);
+    }
     let differences = word::xor(c, &resize(a, width), &resize(b, width));
     // Entry `i` is about the places below `i`: whether they make a carry, and whether they pass one on.
     let mut spans = vec![(carry, Wire::ZERO)];
@@ -69,6 +74,10 @@ pub fn add_columns(c: &mut Circuit, columns: Vec<Vec<Wire>>) -> Vec<Wire> {
 /// takes one round, and each round halves every column.
 pub fn compress(c: &mut Circuit, mut columns: Vec<Vec<Wire>>) -> [Vec<Wire>; 2] {
     columns.iter_mut().for_each(|column| column.retain(|&wire| wire != Wire::ZERO));
+    let adders = columns.iter().map(|column| column.len().saturating_sub(2)).sum();
+    if let Some(words) = PackedWords::of(c, columns.iter().flatten(), adders, columns.len()) {
+        return words.compress(c, &columns);
+    }
     while columns.iter().any(|column| column.len() > 2) {
         let mut carries = Vec::new();
         for column in &mut columns {

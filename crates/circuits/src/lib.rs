@@ -16,6 +16,7 @@ pub mod maximum;
 pub mod merge;
 mod network;
 pub mod packed_planes;
+pub mod packed_words;
 pub mod reduce;
 mod sample;
 pub mod scan;

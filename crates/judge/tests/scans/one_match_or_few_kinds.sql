@@ -27,3 +27,8 @@ SELECT x.k, x.v, y.c, y.d - x.d FROM a x LEFT JOIN (SELECT k, v % 2 AS c, MAX(d)
 SELECT x.k, x.d, y.d, y.v FROM a x LEFT JOIN (SELECT k, d, MAX(v) AS v FROM a GROUP BY 1, 2) y ON y.k = x.k AND y.d = x.d + 1;
 SELECT x.k, x.v, x.n, y.n FROM (SELECT k, v, COUNT(*) AS n FROM a GROUP BY 1, 2) x JOIN (SELECT k, v, COUNT(*) AS n FROM a WHERE d > DATE '1970-01-03' GROUP BY 1, 2) y ON y.k = x.k AND y.v = x.v - 1;
 SELECT x.k, x.v, COUNT(y.d) FROM (SELECT k, v, MIN(d) AS d FROM a WHERE v IN (1, 2, 7) GROUP BY 1, 2) x LEFT JOIN a y ON y.k = x.k AND y.v = x.v AND y.d > x.d GROUP BY 1, 2;
+SELECT x.k, x.v, x.d, (SELECT MAX(y.v) FROM a y WHERE y.k = x.k AND y.v % 7 = x.v % 7 AND y.d < x.d) FROM a x;
+SELECT x.k, x.v, x.d, (SELECT COUNT(*) FROM b y WHERE y.k = x.k AND y.v = x.v AND y.d >= x.d) FROM a x;
+SELECT x.k, x.v, x.d, (SELECT MIN(y.d) FROM a y WHERE y.k = x.k AND y.v = x.v AND y.d <= x.d) FROM a x;
+SELECT x.k, x.v, x.d, (SELECT SUM(y.v) FROM a y WHERE y.k = x.k AND y.v = x.v AND y.d > x.d) FROM b x;
+SELECT x.k, x.v, x.d FROM a x WHERE EXISTS (SELECT 1 FROM a y WHERE y.k = x.k AND y.v = x.v AND y.d > x.d);

@@ -3,6 +3,7 @@
 use num_bigint::BigInt;
 use num_traits::{One, Signed, Zero};
 use trefoil_circuits::add::add_columns;
+use trefoil_circuits::packed_words::PackedWords;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 
@@ -48,7 +49,11 @@ impl Sum {
         self.push(&a.bits, 0, &(&b.low * &factor));
         self.push(&b.bits, 0, &(&a.low * &factor));
         let secret_bits = |number: &Number| number.bits.iter().filter(|&&bit| !c.is_public(bit)).count();
-        if a.bits == b.bits {
+        let (products, width) = (a.bits.len() * b.bits.len(), a.bits.len() + b.bits.len());
+        if let Some(words) = PackedWords::of(c, a.bits.iter().chain(&b.bits), products, width) {
+            let (short, long) = if a.bits.len() <= b.bits.len() { (&a, &b) } else { (&b, &a) };
+            words.product(c, &short.bits, &long.bits).iter().for_each(|half| self.push(half, 0, &factor));
+        } else if a.bits == b.bits {
             // In a square, each product of two different bits comes twice.
             for (place, &bit) in a.bits.iter().enumerate() {
                 self.push(&[bit], 2 * place, &factor);
