@@ -11,6 +11,11 @@ use crate::reduce::Combine;
 use crate::tradeoff::SHORTEST_SUM;
 use crate::word::{self, resize};
 
+/// Fewer scans than this keep their own wires, so that they can share gates, and drop those that nobody reads.
+const LEAST_LANES: usize = 12;
+/// A wire of several lanes is no longer than that of a whole chunk.
+const MAX_LANES_LEN: usize = 1 << 20;
+
 /// Which way a scan runs. "Earlier" and "before" are meant in this direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Direction {
@@ -110,6 +115,51 @@ fn across_chunks(
     Scanned { before: scatter(before), through: scatter(through) }
 }
 
+/// What comes before each row, for many equally wide `elements` that each have their own scan. They wait for their rounds
+/// together, so their tree is leaner than each would choose alone.
+pub fn before_of_each(
+    c: &mut Circuit,
+    shape: Shape,
+    direction: Direction,
+    elements: &[Vec<Wire>],
+    combine: Combine<'_>,
+) -> Vec<Vec<Wire>> {
+    before_in_lanes(c, shape, direction, elements, &|c, pair| combine(c, pair[0], pair[1]), false)
+}
+
+/// Several elements share their wires, as *lanes*, which keeps the circuit small. Unless `is_wide`, `fold` takes only pairs.
+fn before_in_lanes(
+    c: &mut Circuit,
+    shape: Shape,
+    direction: Direction,
+    elements: &[Vec<Wire>],
+    fold: Fold<'_>,
+    is_wide: bool,
+) -> Vec<Vec<Wire>> {
+    let may_share = shape.len.is_power_of_two() && elements.len() >= LEAST_LANES;
+    let most = if may_share { (MAX_LANES_LEN / shape.len).max(1) } else { 1 };
+    // Lanes that stay empty take gates too.
+    let fits = |lanes: &usize| elements.len().next_multiple_of(*lanes) - elements.len() <= elements.len() / 32;
+    let lanes = (1..=most.min(elements.len())).rfind(fits).expect("one lane wastes nothing");
+    let (width, long) = (elements[0].len(), shape.with_len(shape.len * lanes));
+    let mut packed = Vec::new();
+    for group in elements.chunks(lanes) {
+        let lane = |at: usize, bit: usize| (group.get(at).map_or(Wire::ZERO, |element| element[bit]), shape.len);
+        packed.extend((0..width).map(|bit| c.concat(shape.chunks, &Vec::from_iter((0..lanes).map(|at| lane(at, bit))))));
+    }
+    let fold_all = |c: &mut Circuit, all: &[&[Wire]]| {
+        let group = |start: usize| Vec::from_iter(all.iter().map(|element| &element[start..][..width]));
+        (0..all[0].len()).step_by(width).flat_map(|start| fold(c, &group(start))).collect()
+    };
+    let combine = |c: &mut Circuit, earlier: &[Wire], later: &[Wire]| fold_all(c, &[earlier, later]);
+    let tree = Tree { lanes, ..Tree::new(c.costs, direction, &packed, &combine, is_wide.then_some(&fold_all)) };
+    let before = tree.sweep(c, long, &packed, &mut |c, totals| tree.before_chunks(c, shape.chunks, totals));
+    let element = |at: usize| {
+        before[at / lanes * width..][..width].iter().map(|&wire| c.slice(wire, at % lanes * shape.len, shape.len)).collect()
+    };
+    (0..elements.len()).map(element).collect()
+}
+
 /// Gives, for the totals of the chunks, what comes before each chunk.
 type CarryIn<'a> = &'a mut dyn FnMut(&mut Circuit, &[Wire]) -> Vec<Wire>;
 
@@ -123,6 +173,8 @@ struct Tree<'a> {
     fold: Option<Fold<'a>>,
     /// The gates in one combination.
     gates: u64,
+    /// Each chunk of a wire holds so many equally long sequences, end to end. If several, their length is a power of two.
+    lanes: usize,
 }
 
 impl<'a> Tree<'a> {
@@ -133,13 +185,13 @@ impl<'a> Tree<'a> {
         combine: Combine<'a>,
         fold: Option<Fold<'a>>,
     ) -> Tree<'a> {
-        Tree { costs, direction, combine, fold, gates: cost_of(element, combine).gates }
+        Tree { costs, direction, combine, fold, gates: cost_of(element, combine).gates, lanes: 1 }
     }
 
     /// Whether it is worth a round on the way down to make the shallow part of the tree `times` shorter.
     fn is_worth_a_level(&self, shape: Shape, times: usize) -> bool {
         let saved = shape.rows() - shape.rows() / times;
-        self.gates * saved as u64 * u64::from((shape.len / times).max(1).ilog2()) / 2
+        self.gates * saved as u64 * u64::from((shape.len / self.lanes / times).max(1).ilog2()) / 2
             >= self.costs.gates_per_round()
     }
 
@@ -150,12 +202,12 @@ impl<'a> Tree<'a> {
 
     /// The combination of all that comes before each row.
     fn sweep(&self, c: &mut Circuit, shape: Shape, element: &[Wire], carry_in: CarryIn<'_>) -> Vec<Wire> {
-        if shape.len == 1 {
+        if shape.len == self.lanes {
             return carry_in(c, element);
         }
         let half = shape.with_len(shape.len.div_ceil(2));
         if let Some(fold) = self.fold
-            && shape.len.is_multiple_of(4)
+            && shape.len.is_multiple_of(4 * self.lanes)
             && (shape.len / 4 >= SHORTEST_SUM || self.is_worth_flattening(shape))
             && self.is_worth_a_level(shape, 4)
         {
@@ -206,14 +258,14 @@ impl<'a> Tree<'a> {
         element: &[Wire],
         carry_in: CarryIn<'_>,
     ) -> Vec<Wire> {
-        let len = shape.len.next_power_of_two();
+        let len = (shape.len / self.lanes).next_power_of_two() * self.lanes;
         let spread = |c: &mut Circuit, wires: &[Wire], times| {
             wires.iter().map(|&w| c.spread(w, times)).collect::<Vec<_>>()
         };
         // For each block, its total; and for each row, what comes before it in its block.
         let mut totals = pad(c, shape, element, len);
         let mut before = vec![Wire::ZERO; element.len()];
-        for block in (0..len.ilog2()).map(|level| 1 << level) {
+        for block in (0..(len / self.lanes).ilog2()).map(|level| 1 << level) {
             let (earlier_total, later_total) = self.split(c, &totals, 1);
             let (earlier, later) = self.split(c, &before, block);
             let lead = spread(c, &earlier_total, block);
@@ -226,8 +278,23 @@ impl<'a> Tree<'a> {
         if carried.iter().all(|&wire| wire == Wire::ZERO) {
             return before;
         }
-        let carried = spread(c, &carried, shape.len);
+        let carried = spread(c, &carried, shape.len / self.lanes);
         (self.combine)(c, &carried, &before)
+    }
+
+    /// For each chunk and lane, the combination of the `totals` of the chunks before it (Hillis and Steele, 1986).
+    fn before_chunks(&self, c: &mut Circuit, chunks: usize, totals: &[Wire]) -> Vec<Wire> {
+        let (each, all) = (Shape::new(chunks, self.lanes), Shape::single(chunks * self.lanes));
+        let moved = |c: &mut Circuit, wires: &[Wire], by: isize| {
+            Vec::from_iter(wires.iter().map(|&wire| c.shift(all, wire, self.direction.step() * by * self.lanes as isize)))
+        };
+        let gathered = Vec::from_iter(totals.iter().map(|&total| c.gather(each, total)));
+        let mut before = moved(c, &gathered, 1);
+        for level in 0..word::bits_for(chunks.saturating_sub(2) as u128) {
+            let earlier = moved(c, &before, 1 << level);
+            before = (self.combine)(c, &earlier, &before);
+        }
+        before.into_iter().map(|wire| c.scatter(wire, each)).collect()
     }
 
     /// The earlier and the later block of each pair.
@@ -274,19 +341,9 @@ pub fn latest(c: &mut Circuit, shape: Shape, direction: Direction, stop: Wire, v
     scan_wide(c, shape, direction, &[&[stop], values].concat(), &latest_of).without_first()
 }
 
-/// What [`latest`] brings to each row from before it, for several pairs of a stop and a value. They
-/// wait for their rounds together, so their tree is leaner than each would choose alone.
-pub fn latest_of_each(c: &mut Circuit, shape: Shape, direction: Direction, pairs: &[[Wire; 2]]) -> Vec<Wire> {
-    let fold = |c: &mut Circuit, elements: &[&[Wire]]| {
-        let pair = |at: usize| elements.iter().map(|element| &element[2 * at..][..2]).collect::<Vec<_>>();
-        (0..pairs.len()).flat_map(|at| latest_of(c, &pair(at))).collect()
-    };
-    scan_wide(c, shape, direction, pairs.as_flattened(), &fold)
-        .before
-        .into_iter()
-        .skip(1)
-        .step_by(2)
-        .collect()
+/// What [`latest`] brings to each row from before it, for many pairs of a stop and a value.
+pub fn latest_of_each(c: &mut Circuit, shape: Shape, direction: Direction, pairs: &[Vec<Wire>]) -> Vec<Wire> {
+    before_in_lanes(c, shape, direction, pairs, &latest_of, true).into_iter().map(|pair| pair[1]).collect()
 }
 
 /// The last of the elements whose first wire is set, or else the first of them.

@@ -314,25 +314,21 @@ impl Sweep {
 
     /// For each class, what the earlier blocks of its key say of the bucket that is in reach of a block's first row.
     fn arriving(&self, c: &mut Circuit) -> Vec<Vec<Wire>> {
-        let (bits, half) = (self.offers[0].len(), self.offers[0].len() / 2);
-        let elements = self.resets(c).into_iter().zip(self.leaving(c));
-        let element: Vec<Wire> = elements.flat_map(|(reset, entry)| [vec![reset], entry].concat()).collect();
+        let (half, elements) = (self.offers[0].len() / 2, self.resets(c).into_iter().zip(self.leaving(c)));
+        let elements = Vec::from_iter(elements.map(|(reset, entry)| [vec![reset], entry].concat()));
         let combine = |c: &mut Circuit, met: &[Wire], next: &[Wire]| {
-            let mut both = Vec::new();
-            for (met, next) in met.chunks(bits + 1).zip(next.chunks(bits + 1)) {
-                both.push(c.or(met[0], next[0]));
-                if self.is_ordered {
-                    let kept = word::mask(c, !next[0], &met[1..]);
-                    both.extend(word::xor(c, &kept, &next[1..]));
-                } else {
-                    let ends = met[1..].chunks(half).zip(next[1..].chunks(half));
-                    both.extend(ends.flat_map(|(earlier, later)| greater(c, !next[0], earlier, later)));
-                }
+            let mut both = vec![c.or(met[0], next[0])];
+            if self.is_ordered {
+                let kept = word::mask(c, !next[0], &met[1..]);
+                both.extend(word::xor(c, &kept, &next[1..]));
+            } else {
+                let ends = met[1..].chunks(half).zip(next[1..].chunks(half));
+                both.extend(ends.flat_map(|(earlier, later)| greater(c, !next[0], earlier, later)));
             }
             both
         };
-        let before = scan::scan(c, self.lanes.shape, self.lanes.direction, &element, &combine).before;
-        before.chunks(bits + 1).map(|entry| entry[1..].to_vec()).collect()
+        let before = scan::before_of_each(c, self.lanes.shape, self.lanes.direction, &elements, &combine);
+        before.into_iter().map(|entry| entry[1..].to_vec()).collect()
     }
 
     /// For each class, whether the next block has another key, or another bucket of it in reach.

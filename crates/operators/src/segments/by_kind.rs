@@ -95,15 +95,11 @@ impl Links {
 
 /// For each kind, the fold of the rows of earlier blocks in the segment that runs into a block.
 fn arriving(c: &mut Circuit, lanes: &Lanes, op: Op, leaving: &[Vec<Wire>]) -> Vec<Vec<Wire>> {
-    let (bits, direction) = (leaving[0].len(), lanes.direction);
-    let element = [vec![!lanes.passes(c, 0, lanes.count())], leaving.concat()].concat();
+    let (is_cut, direction) = (!lanes.passes(c, 0, lanes.count()), lanes.direction);
+    let elements = Vec::from_iter(leaving.iter().map(|fold| [&[is_cut], &fold[..]].concat()));
     let combine = |c: &mut Circuit, met: &[Wire], next: &[Wire]| {
-        let mut both = vec![c.or(met[0], next[0])];
-        for (earlier, later) in met[1..].chunks(bits).zip(next[1..].chunks(bits)) {
-            both.extend(op.extend(c, direction, !next[0], earlier, later));
-        }
-        both
+        [vec![c.or(met[0], next[0])], op.extend(c, direction, !next[0], &met[1..], &next[1..])].concat()
     };
-    let before = scan::scan(c, lanes.shape, direction, &element, &combine).before;
-    before[1..].chunks(bits).map(<[Wire]>::to_vec).collect()
+    let before = scan::before_of_each(c, lanes.shape, direction, &elements, &combine);
+    before.into_iter().map(|element| element[1..].to_vec()).collect()
 }

@@ -153,9 +153,9 @@ fn met_before_block(
             let terms = [paired_dot(c, low, high), products_of_pairs(c, low), products_of_pairs(c, high)];
             c.xor_all(&terms)
         };
-        [c.or(is_cut, has_kind), has_kind]
+        vec![c.or(is_cut, has_kind), has_kind]
     };
-    let pairs: Vec<[Wire; 2]> = (0..kinds).map(stop_and_flag).collect();
+    let pairs: Vec<Vec<Wire>> = (0..kinds).map(stop_and_flag).collect();
     latest_of_each(c, blocks.shape, blocks.direction, &pairs)
 }
 

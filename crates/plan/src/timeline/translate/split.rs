@@ -131,21 +131,21 @@ impl Translator<'_, '_> {
             }
             _ => return None,
         };
-        let mut rest = contribution.clone();
-        let mut pieces = Vec::new();
+        let (key, mut earlier, mut pieces) = (&contribution.keys[place], Vec::new(), Vec::new());
         for (when, then) in branches.into_iter().chain([(Scalar::TRUE, otherwise)]) {
             (!when.can_fail()).then_some(())?;
-            rest.keys[place] = then;
-            let mut select = rest.select.and([when.clone()]);
+            let mut piece = contribution.clone();
             // The filter may read the key too, as in `WHERE band IS NOT NULL`.
-            for term in &mut select.filter {
-                let known = replaced(term.clone(), &contribution.keys[place], &rest.keys[place]);
+            for term in piece.select.filter.iter_mut().filter(|term| !term.can_fail()) {
+                let known = replaced(term.clone(), key, &then);
                 if known != *term {
                     *term = simplify(known);
                 }
             }
-            pieces.push(Contribution { select, ..rest.clone() });
-            rest.select.filter.push(self.form.not_true(when));
+            piece.select.filter.extend_from_slice(&earlier);
+            (piece.select, piece.keys[place]) = (piece.select.and([when.clone()]), then);
+            pieces.push(piece);
+            earlier.push(self.form.not_true(when));
         }
         Some(pieces)
     }
