@@ -263,12 +263,14 @@ impl Commit {
             let admitted = self.mergeable_first(admitted, called_off).await;
             let (chosen, network) = (for_one_entry(admitted.clone()), self.ledger.endpoint().network());
             let changes = || admitted.iter().map(|(.., pending)| pending);
+            // Of two contents under one name an entry takes one, and is no fuller for the other.
+            let has_room = chosen.len() == BTreeSet::from_iter(changes().map(PendingChange::name)).len();
             let ready = Ready {
                 arrivals: admitted.iter().map(|(since, ..)| *since).collect(),
                 rows: changes().map(PendingChange::rows).sum(),
                 stored_rows: self.ledger.newest_known().manifest.rows(),
                 is_more_under_way,
-                may_linger: chosen.len() == admitted.len()
+                may_linger: has_room
                     && changes().all(|it| matches!(it, PendingChange::Add(_)))
                     && BTreeSet::from_iter(changes().map(|it| it.name().hospital)).len()
                         < network.hospitals.len(),
@@ -529,13 +531,16 @@ mod tests {
         assert!(merged.iter().map(|(_, digest, _)| *digest).eq([changes[1].digest()]));
     }
 
-    #[tokio::test]
-    async fn uploads_in_the_window_get_one_merge_and_are_told_so() {
+    fn cluster_in_its_window() -> Cluster {
         let mut cluster = Cluster::stopped(crate::ledger::tests::cluster::SCHEMA, trefoil_wire::Policy::Open);
         let hour = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600;
         let window = format!("{}:00-{}:00", hour % 24, (hour + 2) % 24).parse().unwrap();
         cluster.network.upload_window = Some(window);
-        let cluster = cluster.started();
+        cluster.started()
+    }
+
+    /// Uploads one person under the name "night", once `after` others wait for the window. Returns the snapshot's number.
+    async fn upload_after(cluster: &Cluster, after: usize, hospital: u32) -> Result<u64, Failure> {
         let ledger = cluster.ledger(0);
         let waiting = || {
             let changes = Vec::from_iter(ledger.intake.subscribe().borrow().waiting.keys().copied());
@@ -544,13 +549,27 @@ mod tests {
                 .filter(|it| matches!(ledger.commit.report_wait(it), Reply::Waiting(Wait::Window(_))))
                 .count()
         };
-        let upload = async |hospital| {
-            crate::testing::eventually(async || waiting() + 1 >= hospital as usize).await;
-            cluster.upload(hospital, "night", &[hospital.into()]).await.unwrap().receipt.fate.added.number
-        };
-        assert_eq!(join_all((1..=4).map(upload)).await, [1; 4]);
+        crate::testing::eventually(async || waiting() >= after).await;
+        Ok(cluster.upload(hospital, "night", &[after as u64 + 1]).await?.receipt.fate.added.number)
+    }
+
+    #[tokio::test]
+    async fn uploads_in_the_window_get_one_merge_and_are_told_so() {
+        let cluster = cluster_in_its_window();
+        let uploads = (1..=4).map(|hospital| upload_after(&cluster, hospital as usize - 1, hospital));
+        assert_eq!(join_all(uploads).await, [Ok(1), Ok(1), Ok(1), Ok(1)]);
         // An erasure waits for nobody.
         trefoil_client::upload::withdraw(&cluster.hospitals[&1], "night").await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn two_contents_under_one_name_do_not_end_the_window() {
+        let cluster = cluster_in_its_window();
+        let uploads = [1, 1, 2, 3, 4].into_iter().enumerate();
+        let mut ends =
+            join_all(uploads.map(|(after, hospital)| upload_after(&cluster, after, hospital))).await;
+        assert!(matches!(ends.remove(1), Err(Failure::Refused(_))), "the name is taken");
+        assert_eq!(ends, [Ok(1), Ok(1), Ok(1), Ok(1)]);
     }
 
     #[tokio::test]
