@@ -40,6 +40,7 @@ use self::cache::StoredPlanes;
 use self::fetch::Siblings;
 use self::links::Links;
 use self::pace::Stopwatch;
+pub use self::seeds::check_seeds;
 use self::sharing::{JobShare, Resources};
 
 /// How often a worker tells its coordinator that it is alive.

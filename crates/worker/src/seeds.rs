@@ -5,11 +5,21 @@
 //! timeline's salts are known only to each share's two holders, and the job's id fixes them through the commitments.
 
 use futures::future::{try_join, try_join_all};
-use trefoil_gates::rows::Seed;
+use trefoil_gates::rows::{RowOp, Seed};
+use trefoil_protocol::job::JobSpec;
 use trefoil_protocol::work::Fault;
 use trefoil_store::{Dataset, Digest, shares_of};
 
 use crate::attempt::Run;
+
+/// Refuses a job that shuffles, and has nothing to derive seeds from. No attempt at it could succeed.
+pub fn check_seeds(spec: &JobSpec) -> Result<(), Fault> {
+    let mut row_ops = spec.graph.stages.iter().flat_map(|stage| stage.program.row_ops());
+    if row_ops.any(|op| matches!(op, RowOp::Permute(_))) {
+        with_secret_salts(&spec.datasets)?;
+    }
+    Ok(())
+}
 
 /// For each of this party's two shares, a secret of its holders that serves this job alone.
 pub fn of_job(run: &Run) -> Result<[Seed; 2], Fault> {

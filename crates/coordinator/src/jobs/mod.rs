@@ -177,8 +177,10 @@ impl Jobs {
     /// A background job stays open for a minute after this has returned or been dropped. Running it again, even on
     /// a new coordinator, carries on from its finished tasks.
     pub async fn run(&self, spec: JobSpec) -> Result<Outcome, JobError> {
-        let prepared = tokio::task::spawn_blocking(|| Prepared::new(spec)).await;
+        let prepare = || trefoil_worker::check_seeds(&spec).map(|()| Prepared::new(spec));
+        let prepared = tokio::task::spawn_blocking(prepare).await;
         let prepared = prepared.map_err(|error| JobError::Unavailable(error.to_string()))?;
+        let prepared = prepared.map_err(|fault| JobError::TooLarge(fault.to_string()))?;
         let mut view = self.open(&prepared).await?;
         let ended = view.wait_for(|view| view.ended.is_some()).await.ok().and_then(|view| view.ended.clone());
         ended.unwrap_or_else(|| Err(JobError::Unavailable("the coordinator is stopping".into())))

@@ -68,6 +68,15 @@ async fn a_counting_sort_and_its_way_back_send_what_was_planned() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shuffle_of_uploads_alone_is_refused_before_any_work() {
+    let rig = Rig::new(TABLE).await.start([0; PARTIES], AMPLE_MIB);
+    let mut spec = rig.spec(&sorting(1), 0, Class::Background);
+    spec.datasets[0].folder = trefoil_store::Folder::Upload(Digest::default());
+    let refusal = rig.jobs[&0].run(spec).await;
+    assert!(matches!(refusal, Err(JobError::TooLarge(why)) if why.contains("uploads alone cannot shuffle")));
+}
+
 /// A sort gives the same rows under any seeds, even public ones, or ones that another query has opened ranks under.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pass_follows_from_the_job_and_from_the_salt_of_its_share() {
