@@ -122,3 +122,56 @@ The whole hour, at 4f38f09, then had a p95 of 3.57 s with cohort queries alone a
 **Not solved.** Workers hold up to a quarter more than their 33,792 MiB. And where the p95 is itself a long query, the rules cost
 something: on a slice of the analysts' mix, five of 25 queries took 19 to 52 s while the cores were only 60% busy. Our guess is that long
 jobs lack memory, since 40% is kept for short ones even when none runs. Lending it to tasks that end within a second is the next thing to try.
+
+## The analysts' hour at full size: a queue of long queries
+
+**Problem.** 100 queries in 360 s on 32 cores gave a p50 of 3.5 s, a p95 of 140 s and a worst wait of 220 s, where the queries alone take a mean of 5.3 s and 25 s at worst.
+
+**Method.** We ran the real scheduler in simulated time on the real summaries of the 30 plans at 75 million rows. The workers were a fluid: 9.5 cores and twice 3,100 MiB a party, given out by rank,
+with 5 ms a flight and 3 ns for each byte of a checkpoint. Its one free constant is the time for a unit of planned work. At 1.5 ns the queries alone take a mean of 4.6 s. At 1.75 ns the hour gives
+2.9, 164 and 227 s, close to what was measured. There the work is 131% of the machine: **the hour is an overload, and no fault has to be assumed.**
+
+We had suspected the rules of memory ("Not solved", above). In the model, cores were idle for 1% of the time in which four or more queries were open, checkpoints were 3% of the work, and nothing was dropped.
+The model knows nothing of caches or of threads that wait for each other.
+
+**Orders, on one preemptive server**, with the planned costs, 30 hours each. The p95 in seconds, with the p50 in brackets:
+
+| order | load 75% | 100% | 130% |
+| --- | --- | --- | --- |
+| as it was, with one researcher | 25.1 (1.3) | 61.6 (1.7) | 156 (2.2) |
+| the same, if a researcher's earlier queries do not count | 23.2 (1.3) | 55.2 (2.1) | 135 (3.1) |
+| least work left | 21.3 (1.2) | 56.4 (1.7) | 154 (2.2) |
+| smallest first | 25.6 (1.2) | 67.0 (1.7) | 167 (2.2) |
+| first come, first served | 24.8 (8.0) | 56.2 (27) | 129 (75) |
+| by arrival plus twice the work left | 22.6 (3.3) | 51.6 (17) | 120 (58) |
+| Moore and Hodgson's rule, with the least deadline that a twentieth miss so far | 18.9 (2.4) | 35.9 (6.9) | 78 (28) |
+| by arrival plus twice the work left, and a twentieth are deferred | 20.2 (3.0) | 32.4 (4.7) | 75 (13) |
+| Moore and Hodgson's rule, with the best deadline in hindsight | 15.1 (1.5) | 25.7 (2.5) | 61 (7.3) |
+
+Least work left spreads the delay over the largest fifth of the queries, since they are of like size. The p95 is lowest if five take all of it. A fixed deadline was good at one load only.
+We took the counted deferrals, which need no true times, and kept short jobs in front, which keeps the median.
+
+**Each change by itself**, in the real scheduler at 1.5 ns, as means of seven hours:
+
+| | p95, one researcher | p95, ten | worst, one |
+| --- | --- | --- | --- |
+| before | 102 | 121 | 181 |
+| long jobs by when they are due | 98 | | 117 |
+| and four of a hundred deferred | 68 | | 273 |
+| and five | 60 | 122 | 245 |
+| and no turns among researchers with one or two long queries | 60 | 68 | 245 |
+
+**Even shares had brought equal sharing back**: with ten researchers, each with a long query, all took turns and all ended late. The acceptance run has one researcher, and could not show it.
+Counting a researcher's earlier long queries against the next cost 13 s. Factors of 1 and 4 for the work left cost 3 and 4 s. The protected turns cost under 1 s.
+
+**On ten other hours**, before and after:
+
+| ns, and load | p50 | p95, one researcher | p95, twenty | worst, one |
+| --- | --- | --- | --- | --- |
+| 0.75, 58% | 1.3, 1.4 | 19.6, 17.1 | 24.1, 17.1 | 35, 46 |
+| 1.1, 84% | 1.8, 1.8 | 41, 32 | 50, 32 | 71, 108 |
+| 1.5, 113% | 2.4, 2.5 | 106, 70 | 134, 76 | 182, 284 |
+| 1.75, 131% | 2.9, 2.8 | 164, 113 | 188, 128 | 227, 355 |
+
+**The cost.** The worst wait grows by half, the mean by up to a seventh with one researcher, and the 96th percentile is no better. Of the 40 hours with one researcher, one had a worse p95 than before, by 8 s.
+The first column matters more than any order: **halving the work divides the p95 by four or five.**

@@ -1,8 +1,9 @@
 //! The order in which jobs get memory, processors and links.
 //!
-//! The job with least work left comes first, which gives the lowest waits when costs differ a thousandfold. Waiting
-//! raises a job's priority by a bounded factor, so that jobs of like cost go in the order of their arrival, and a
-//! sort never passes a cohort query. The oldest query and the oldest background job are *protected*: they get a small
+//! Short jobs come first, and among them the one with least work left, which gives the lowest waits when costs differ
+//! a thousandfold. Waiting raises a short job's priority by a bounded factor, so that jobs of like cost go in the order
+//! of their arrival. Long jobs make the longest waits, so they go by when they are due, but for the few that
+//! [`crate::deferral`] puts last. The oldest query and the oldest background job are *protected*: they get a small
 //! share whatever else arrives, and every job becomes the oldest in the end.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,6 +13,7 @@ use trefoil_protocol::job::JobId;
 use trefoil_protocol::schedule::Priority;
 
 use crate::Time;
+use crate::deferral::Deferrals;
 use crate::fleet::Fleet;
 use crate::job::Job;
 
@@ -27,8 +29,10 @@ const RECENT: Duration = Duration::from_secs(300);
 const MAX_RECENT: usize = 128;
 /// A query of less work, such as a probe, says nothing of what researchers ask.
 const MIN_TELLING_WORK: u64 = 1 << 24;
-/// Waiting counts a job's work as less, by up to this factor.
+/// Waiting counts a short job's work as less, by up to this factor.
 const MAX_AGEING: f64 = 4.0;
+/// A long job is due so many times its remaining work after its arrival.
+const DUE_FACTOR: u32 = 2;
 /// Jobs that keep the workers busy for less than this, all together, are in nobody's way.
 const NEGLIGIBLE: Duration = Duration::from_millis(30);
 /// A query is protected only once it has waited this long, and twice the time that it would take alone.
@@ -39,31 +43,45 @@ const TURN: Duration = Duration::from_millis(250);
 
 /// How long the queries that arrived lately would each take alone.
 #[derive(Default)]
-pub struct RecentQueries(VecDeque<(Time, Duration)>);
+pub struct RecentQueries {
+    times: VecDeque<(Time, Duration)>,
+    arrivals: u64,
+}
 
 impl RecentQueries {
     pub fn add(&mut self, job: &Job, fleet: &Fleet, now: Time) {
         if !job.is_background() && job.size.work >= MIN_TELLING_WORK {
-            if self.0.len() == MAX_RECENT {
-                self.0.pop_front();
+            if self.times.len() == MAX_RECENT {
+                self.times.pop_front();
             }
-            self.0.push_back((now, fleet.time_alone(&job.size)));
+            self.times.push_back((now, fleet.time_alone(&job.size)));
+            self.arrivals += 1;
         }
+    }
+
+    /// How many there have ever been.
+    pub fn arrivals(&self) -> u64 {
+        self.arrivals
+    }
+
+    pub fn share_longer_than(&self, time: Duration) -> f64 {
+        self.times.iter().filter(|(_, alone)| *alone > time).count() as f64 / self.times.len().max(1) as f64
     }
 
     /// The time from which a query is long. Where all are expensive, none is, and they have all the memory.
     fn long_from(&mut self, now: Time) -> Duration {
-        while self.0.pop_front_if(|(arrived, _)| now - *arrived > RECENT).is_some() {}
-        let mut times: Vec<_> = self.0.iter().map(|&(_, time)| time).collect();
+        while self.times.pop_front_if(|(arrived, _)| now - *arrived > RECENT).is_some() {}
+        let mut times: Vec<_> = self.times.iter().map(|&(_, time)| time).collect();
         let Some(last) = times.len().checked_sub(1) else { return Duration::MAX };
         MIN_LONG_JOB.max(*times.select_nth_unstable(last / 4).1 * LONG_RATIO)
     }
 }
 
-/// Marks the long and the protected jobs, and returns all that can run, the most urgent first.
+/// Marks the long, the deferred and the protected jobs, and returns all that can run, the most urgent first.
 pub fn order(
     jobs: &mut BTreeMap<JobId, Job>,
     recent: &mut RecentQueries,
+    deferrals: &mut Deferrals,
     fleet: &Fleet,
     now: Time,
 ) -> Vec<JobId> {
@@ -72,7 +90,6 @@ pub fn order(
         let of_kind = jobs.iter().filter(|(_, job)| job.can_run() && job.is_background() == background);
         of_kind.min_by_key(|(_, job)| job.arrived).map(|(&id, _)| id)
     });
-    let mut keys = Vec::new();
     for (&id, job) in jobs.iter_mut().filter(|(_, job)| job.can_run()) {
         let (alone, age) = (fleet.time_alone(&job.size), now - job.arrived);
         let limit = if job.is_background() { MIN_LONG_JOB } else { long_query };
@@ -83,17 +100,24 @@ pub fn order(
         });
         job.is_protected =
             oldest.contains(&Some(id)) && (job.is_background() || age > MIN_PROTECTED_AGE + 2 * alone);
-        let busy = fleet.time_busy(&job.size).max(Duration::from_nanos(1));
-        let ageing = (1.0 + age.div_duration_f64(2 * busy)).min(MAX_AGEING);
-        let key = busy.mul_f64((job.share_left() + job.owners_backlog) / ageing);
-        keys.push((job.is_long(), key, job.arrived, id));
     }
-    keys.sort_unstable();
-    keys.into_iter().map(|(.., id)| id).collect()
+    deferrals.review(jobs, recent, fleet);
+    let mut order = Vec::from_iter(jobs.iter().filter(|(_, job)| job.can_run()).map(|(&id, _)| id));
+    order.sort_by_cached_key(|id| sort_key(&jobs[id], fleet, now));
+    order
+}
+
+fn sort_key(job: &Job, fleet: &Fleet, now: Time) -> impl Ord + use<> {
+    if job.is_long() {
+        return (true, job.is_deferred, job.arrived + DUE_FACTOR * job.time_left(fleet), job.arrived);
+    }
+    let busy = fleet.time_busy(&job.size).max(Duration::from_nanos(1));
+    let ageing = (1.0 + (now - job.arrived).div_duration_f64(2 * busy)).min(MAX_AGEING);
+    (false, false, busy.mul_f64((job.share_left() + job.owners_backlog) / ageing), job.arrived)
 }
 
 /// The work of the same researcher's other jobs that are not much larger, as a multiple of that of `job`. It counts
-/// against the job, so that one who asks a hundred queries at once keeps nobody else waiting.
+/// against a short job, so that one who asks a hundred queries at once keeps nobody else waiting.
 pub fn owners_backlog<'a>(job: &Job, others: impl Iterator<Item = &'a Job>) -> f64 {
     let work = job.size.work.max(1);
     let own =

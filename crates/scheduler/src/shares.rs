@@ -1,7 +1,8 @@
 //! Even shares. Each researcher with open jobs leads for an equal part of the time, and so do all uploads together.
 //!
 //! Taking turns makes everybody wait longer than going one after another. So the order of [`crate::priority`] stands,
-//! until somebody is owed as much time as their next job needs.
+//! until somebody is owed as much time as their next job needs. And a researcher is owed nothing for standing in line
+//! behind the long queries of others, as long as they have only one or two each.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +20,8 @@ const MAX_OWED_S: f64 = 15.0;
 const LONG_JOB_PART: f64 = 0.4;
 /// The most that is held against one who has led while nobody else wanted to.
 const MAX_AHEAD_S: f64 = 15.0;
+/// A researcher with so many long queries open takes turns with the others, as uploads always do.
+const MANY_LONG_QUERIES: usize = 3;
 const TURN: Duration = Duration::from_secs(1);
 
 type Jobs = BTreeMap<JobId, Job>;
@@ -35,9 +38,13 @@ pub struct Shares {
 impl Shares {
     /// Accounts for the time since the last pass, and moves the jobs of whoever has the turn forward in `order`.
     pub fn even_out(&mut self, order: &mut [JobId], jobs: &Jobs, fleet: &Fleet, now: Time) {
-        self.account(order.iter().map(|id| &jobs[id]), now);
+        self.account(order, jobs, now);
         let first_long = order.partition_point(|id| !jobs[id].is_long());
-        self.among_long_jobs.give(&mut order[first_long..], jobs, &self.owed_s, |_| MIN_OWED_S, now);
+        let is_plain_line =
+            order.get(first_long).is_some_and(|id| has_few_long_queries(&jobs[id], order, jobs));
+        let needs_s =
+            |job: &Job| if is_plain_line && !job.is_background() { f64::INFINITY } else { MIN_OWED_S };
+        self.among_long_jobs.give(&mut order[first_long..], jobs, &self.owed_s, needs_s, now);
         let needs_s = |job: &Job| {
             // A short job then runs to its end. A long one takes turns, so that it never stops the short ones for long.
             let part = if job.is_long() { LONG_JOB_PART } else { job.share_left() };
@@ -46,14 +53,17 @@ impl Shares {
         self.among_all.give(order, jobs, &self.owed_s, needs_s, now);
     }
 
-    fn account<'a>(&mut self, open: impl Iterator<Item = &'a Job>, now: Time) {
-        let mut has_led = BTreeMap::<&Class, bool>::new();
-        for job in open {
-            *has_led.entry(owner_of(job)).or_default() |= job.has_begun() && job.last_led == self.last_pass;
+    fn account(&mut self, order: &[JobId], jobs: &Jobs, now: Time) {
+        let (mut has_led, mut is_plain_line) = (BTreeMap::<&Class, bool>::new(), false);
+        for job in order.iter().map(|id| &jobs[id]) {
+            let leads = job.has_begun() && job.last_led == self.last_pass;
+            *has_led.entry(owner_of(job)).or_default() |= leads;
+            is_plain_line |= leads && job.is_long() && has_few_long_queries(job, order, jobs);
         }
         let passed_s = TURN.min(now - std::mem::replace(&mut self.last_pass, now)).as_secs_f64();
         let share = 1.0 / has_led.len().max(2) as f64;
         let owed = |(owner, has_led): (&Class, bool)| {
+            let share = if is_plain_line && !has_led && *owner != Class::Background { 0.0 } else { share };
             let owed_s = self.owed_s.get(owner).unwrap_or(&0.0) + passed_s * (share - f64::from(has_led));
             (owner.clone(), owed_s.max(-MAX_AHEAD_S))
         };
@@ -87,6 +97,13 @@ impl Turn {
             order.sort_by_cached_key(|id| !goes_first(id));
         }
     }
+}
+
+/// Whether `job` is a query, and its researcher has fewer than [`MANY_LONG_QUERIES`] in `order`.
+fn has_few_long_queries(job: &Job, order: &[JobId], jobs: &Jobs) -> bool {
+    let own =
+        order.iter().map(|id| &jobs[id]).filter(|other| other.is_long() && other.class() == job.class());
+    !job.is_background() && own.count() < MANY_LONG_QUERIES
 }
 
 fn owner_of(job: &Job) -> &Class {

@@ -54,3 +54,46 @@ fn one_researcher_s_script_leaves_the_others_and_the_uploads_their_share() {
         assert!(world.now > alone.mul_f64(1.5), "the script has its share too");
     }
 }
+
+#[test]
+fn in_a_queue_of_long_queries_the_largest_goes_last_and_the_others_in_turn() {
+    let mut world = World::new([1; PARTIES]);
+    let mut submit = |work_ms, name: &str| {
+        world.run_for(Duration::from_millis(200));
+        world.submit(&scan_keeping(16, work_ms, [0, 0]), researcher(name))
+    };
+    submit(10, "ada");
+    submit(10, "ada");
+    let largest = submit(1200, "bo");
+    let others = ["cy", "di", "ed", "flo"].map(|name| submit(700, name));
+    let (_, cheap) = ask(&mut world, &scan_keeping(16, 10, [0, 0]));
+    assert!(cheap < Duration::from_secs(2), "{cheap:?}");
+    // Each takes 5.6 s. Equal shares would keep all four for 28 s.
+    for (place, job) in (1..).zip(others) {
+        let took = world.finish(job);
+        assert!(took < Duration::from_millis(6200 * place + 2500), "{took:?} in place {place}");
+    }
+    assert!(world.finish(largest) < Duration::from_secs(36), "the workers were idle");
+}
+
+#[test]
+fn few_queries_are_deferred_and_none_is_starved() {
+    let mut world = World::new([1; PARTIES]);
+    let mut submit = |work_ms| {
+        world.run_for(Duration::from_millis(50));
+        world.submit(&scan_keeping(4, work_ms, [0, 0]), researcher("ada"))
+    };
+    (0..6).for_each(|_| _ = submit(10));
+    (0..12).for_each(|_| _ = submit(3000));
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(world.deferred().len(), 5);
+    // The queue never empties, and the oldest of those that were deferred ends all the same.
+    let oldest = world.deferred()[0];
+    while world.jobs[&oldest].took.is_none() {
+        assert!(world.now < Duration::from_secs(200), "a deferred query is starved");
+        if world.jobs.values().filter(|job| job.took.is_none()).count() < 8 {
+            world.submit(&scan_keeping(4, 3000, [0, 0]), researcher("ada"));
+        }
+        world.step();
+    }
+}
