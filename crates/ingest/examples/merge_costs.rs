@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use trefoil_gates::{Graph, Task};
-use trefoil_ingest::{Source, check_graph, merge_graph, padded};
+use trefoil_ingest::{Corrections, Source, Stamp, check_graph, corrected_graph, merge_graph, padded};
 use trefoil_schema::{Schema, Sizes};
 
 const TIDEWATER: &str = include_str!("../../../workload/schema.sql");
@@ -29,6 +29,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     report("first load", || merge(&schema, &empty, &history).graph);
     report("night", || merge(&schema, &loaded, &night).graph);
     report("one nightly batch", || merge(&schema, &loaded, &night[night.len() - 1..]).graph);
+    report("a night of updates to all tables", || corrected(&schema, &loaded, &night, &night, [1.0; 3]));
+    report("a night with 1% of updates", || corrected(&schema, &loaded, &night, &night, [0.01; 3]));
+    report("a night that deletes 1% of all rows", || corrected(&schema, &loaded, &night, &history, [0.01; 3]));
     for nights in [30, 365] {
         let all: Vec<Sizes> =
             history.iter().chain(night.iter().cycle().take(nights * night.len())).cloned().collect();
@@ -53,6 +56,21 @@ fn batches(schema: &Schema, hospitals: u32, encounters: f64) -> Vec<Sizes> {
         Sizes::new(schema, [0.1, 1.0, 0.15].map(|share| padded((own * share) as usize)).to_vec())
     };
     (1..=hospitals).map(batch).collect()
+}
+
+/// Each hospital's batch has lists that are so long, against its batch among the `listed`.
+fn corrected(schema: &Schema, old: &Sizes, night: &[Sizes], listed: &[Sizes], shares: [f64; 3]) -> Graph {
+    let with_lists = schema.with_lists();
+    let batch = |(rows, listed): (&Sizes, &Sizes)| {
+        let lists = listed.table_rows.iter().zip(shares);
+        let lists = lists.map(|(&rows, share)| padded((rows as f64 * share).ceil() as usize));
+        Sizes::new(&with_lists, rows.table_rows.iter().copied().chain(lists).collect())
+    };
+    let sizes = Vec::from_iter(night.iter().zip(listed).map(batch));
+    let batches = Vec::from_iter(sizes.iter().map(|sizes| Source { schema, sizes }));
+    let lists = batches.iter().copied().zip((1..).map(|hospital| Stamp { hospital, turn: 1 })).collect();
+    let corrections = Corrections { stamps: vec![None; batches.len()], lists };
+    corrected_graph(schema, Some(Source { schema, sizes: old }), &batches, &corrections).graph
 }
 
 fn report(name: &str, compile: impl Fn() -> Graph) {

@@ -13,6 +13,7 @@
 mod batch;
 mod check;
 mod convert;
+mod corrections;
 mod derived;
 mod merge;
 mod order;
@@ -27,7 +28,8 @@ mod tally;
 pub use batch::{Batch, BatchBuilder, Violation, rows_in};
 pub use check::check_graph;
 pub use convert::Source;
-pub use merge::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, merge_graph, next_part, part_graph};
+pub use corrections::{Corrections, Stamp, can_correct_timelines, has_lists};
+pub use merge::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, merge_graph, next_part, part_graph};
 pub use order::stored_orders;
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};

@@ -8,6 +8,7 @@ use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
 use trefoil_schema::{Extent, Layout, Schema, Sizes, Table, TableGroup};
 
 use crate::convert::{Run, Source};
+use crate::corrections::{Corrections, Purge};
 use crate::derived::derive;
 use crate::stored::sort_planes;
 use crate::{order, projection, secondary_indexes};
@@ -46,13 +47,13 @@ pub enum Origin {
 ///
 /// If the new sizes have stored orders, the job shuffles. It must then read a timeline with rows, or a part.
 pub fn merge_graph(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) -> Merge {
-    compile(schema, Some(old), batches)
+    corrected_graph(schema, Some(old), batches, &Corrections::default())
 }
 
 /// Merges batches into a *part*: their rows in order, with nothing derived. A later job takes it like one batch.
 /// The graph numbers the datasets from the first batch on.
 pub fn part_graph(schema: &Schema, batches: &[Source<'_>]) -> Merge {
-    compile(schema, None, batches)
+    corrected_graph(schema, None, batches, &Corrections::default())
 }
 
 /// Takes out the batches that are to become a part first, if there are more than `most`. They are the smallest, and no
@@ -63,8 +64,14 @@ pub fn next_part<T>(batches: &mut Vec<T>, most: usize, rows: impl Fn(&T) -> usiz
     Some(batches.drain(..BATCHES_PER_JOB.min(surplus + 1)).collect())
 }
 
-/// Without `old` timelines, it makes a part.
-fn compile(schema: &Schema, old: Option<Source<'_>>, batches: &[Source<'_>]) -> Merge {
+/// As [`merge_graph`], or without `old` timelines as [`part_graph`], but it leaves out the rows that lists name. That
+/// changes no size. If there are lists, the job shuffles.
+pub fn corrected_graph(
+    schema: &Schema,
+    old: Option<Source<'_>>,
+    batches: &[Source<'_>],
+    corrections: &Corrections<'_>,
+) -> Merge {
     let sources = || old.into_iter().chain(batches.iter().copied());
     let rows_of = |table: &Table| sources().map(|source| source.rows_of(&table.name)).sum();
     let mut sizes = Sizes::new(schema, schema.tables.iter().map(rows_of).collect());
@@ -75,9 +82,14 @@ fn compile(schema: &Schema, old: Option<Source<'_>>, batches: &[Source<'_>]) -> 
     // A shuffle's seeds come from the salts of a timeline or a part that the job reads.
     c.shuffles =
         if batches.is_empty() || !sizes.orders.is_empty() { Shuffles::WhereCheaper } else { Shuffles::Never };
+    if !corrections.lists.is_empty() {
+        c.shuffles = Shuffles::WhereCheaper;
+    }
+    let datasets = sources().map(|source| source.schema.table_groups.len()).sum();
     for (number, TableGroup { layout, .. }) in schema.table_groups.iter().enumerate() {
         let extent = sizes.table_groups[number];
-        let unchanged = old.and_then(|old| {
+        let purge = Purge::new(schema, layout, corrections, datasets);
+        let unchanged = old.filter(|_| purge.is_none()).and_then(|old| {
             let earlier = old.group_encoded_like(schema, layout)?;
             let was = old.sizes.table_groups[earlier];
             let is_same = (was.rows, was.block) == (extent.rows, extent.block)
@@ -96,10 +108,16 @@ fn compile(schema: &Schema, old: Option<Source<'_>>, batches: &[Source<'_>]) -> 
             origins.push(Origin::Unchanged(earlier));
         } else {
             let (mut runs, mut first_dataset) = (Vec::new(), 0);
-            for source in sources() {
-                runs.extend(source.runs(&mut c, first_dataset, schema, layout));
+            for (place, source) in sources().enumerate() {
+                let batch = place.checked_sub(old.iter().len());
+                let own = source.runs(&mut c, first_dataset, schema, layout);
+                runs.extend(own.into_iter().map(|run| (batch, run)));
                 first_dataset += source.schema.table_groups.len();
             }
+            let runs = match purge {
+                Some(purge) => vec![purge.apply(&mut c, runs, extent)],
+                None => runs.into_iter().map(|(_, run)| run).collect(),
+            };
             origins.push(Origin::Output(outputs.len()));
             let (shape, mut planes) = dataset(&mut c, schema, &sizes, number, &runs);
             if old.is_none() {
@@ -142,7 +160,7 @@ fn dataset(
 }
 
 /// The runs, end to end.
-fn appended(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], to: Shape) -> Vec<Wire> {
+pub(crate) fn appended(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], to: Shape) -> Vec<Wire> {
     let pieces =
         runs.iter().enumerate().flat_map(|(i, run)| Route::rows_of(i, run.stored.shape, 0..run.rows));
     let route = Route::packed(runs.iter().map(|run| run.stored.shape).collect(), pieces, to);
@@ -152,7 +170,7 @@ fn appended(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], to: Shape) -> Ve
 
 /// Every plane costs a gate in every comparator. So the tags travel as a rank in the key, and what
 /// can be derived does not travel at all. Also returns which rows are padding.
-fn merged(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], extent: Extent) -> (Vec<Wire>, Wire) {
+pub(crate) fn merged(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], extent: Extent) -> (Vec<Wire>, Wire) {
     let to = Shape::new(extent.chunks, extent.len);
     let years = [&layout.key, &layout.order].into_iter().flatten().filter_map(|field| field.year.clone());
     let payload: Vec<usize> = years.flat_map(|year| year.planes).chain(layout.payload.clone()).collect();

@@ -154,6 +154,11 @@ impl Comparison {
         for key in now.iter().filter(|key| !before.contains(key)) {
             self.allow(&new.name, format!("gains the {key}, which is checked within each later batch"));
         }
+        match [old, new].map(Table::describe_row_key) {
+            [before, now] if before == now => {}
+            [_, now] if now.is_empty() => self.allow(&new.name, "can no longer be corrected by a key"),
+            [_, now] => self.allow(&new.name, format!("is now corrected by ({now})")),
+        }
     }
 
     /// Their rows are part of the schema, so they can change in any way.

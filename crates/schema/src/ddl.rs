@@ -181,6 +181,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
         columns: Vec::new(),
         rules: Vec::new(),
         unique_keys: Vec::new(),
+        row_key: Vec::new(),
         table_group: 0,
         key_column: None,
         order_column: None,
@@ -191,6 +192,9 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
         let column = column(definition).map_err(|why| format!("column {}: {why}", definition.name))?;
         if table.column_number(&column.name).is_some() {
             return Err(format!("column {} is declared twice", column.name));
+        }
+        if definition.options.iter().any(|it| matches!(it.option, ColumnOption::PrimaryKey(_))) {
+            table.row_key = vec![table.columns.len()];
         }
         table.columns.push(column);
     }
@@ -220,8 +224,10 @@ fn constrain(constraint: &TableConstraint, table: &mut Table) -> Result<(), Stri
     match constraint {
         TableConstraint::Check(constraint) => check::apply(&constraint.expr, table)?,
         TableConstraint::PrimaryKey(key) => {
+            table.row_key.clear();
             for part in &key.columns {
                 let number = indexed_column(part, table)?;
+                table.row_key.extend((!table.row_key.contains(&number)).then_some(number));
                 table.columns[number].nullable = false;
             }
         }

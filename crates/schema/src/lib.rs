@@ -19,6 +19,7 @@ mod ddl;
 mod derived_columns;
 mod layout;
 mod legacy;
+mod lists;
 mod order;
 mod privacy;
 mod projection;
@@ -40,6 +41,7 @@ pub use ddl::SchemaError;
 pub use derived_columns::DerivedColumn;
 pub use layout::{Field, Layout, TableGroup, TableLayout, Year};
 pub use legacy::{Capacity, Packing};
+pub use lists::List;
 pub use order::OrderLayout;
 pub use privacy::{Privacy, TablePrivacy};
 pub use projection::ProjectionLayout;
@@ -81,6 +83,10 @@ pub struct Table {
     /// They hold only within a batch, so a planner is not sent them either.
     #[serde(skip)]
     pub unique_keys: Vec<UniqueKey>,
+    /// The columns by which a hospital names rows that it corrects: the primary key, or one that a comment declares. Any
+    /// number of rows may have one key, so a planner is not sent it.
+    #[serde(skip)]
+    pub row_key: Vec<usize>,
     /// The number of the table group that stores the table.
     pub table_group: usize,
     /// The column that is the table group's key, if the table has an index.

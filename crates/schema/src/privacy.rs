@@ -167,7 +167,10 @@ pub(crate) fn declare_tables(
             {
                 let meant = table_of(object_type, object_name);
                 let table = tables.iter_mut().find(|table| Some(&table.name) == meant.as_ref());
-                let outcome = declared_word(comment).and_then(|word| heed(object_type, table, &word));
+                let outcome = declared_word(comment).and_then(|word| match (object_type, table) {
+                    (CommentObject::Table, Some(table)) if word == "key" => table.declare_row_key(comment),
+                    (_, table) => heed(object_type, table, &word),
+                });
                 (meant, outcome.map_err(|why| format!("the comment on {object_name}: {why}")))
             }
             _ => continue,
@@ -207,7 +210,7 @@ fn heed(object: &CommentObject, table: Option<&mut Table>, word: &str) -> Result
             }
             table.privacy = TablePrivacy::Public;
         }
-        _ => return Err(format!("on a table, write public or sensitive after `{PREFIX}`")),
+        _ => return Err(format!("on a table, write public, sensitive or key after `{PREFIX}`")),
     }
     Ok(())
 }

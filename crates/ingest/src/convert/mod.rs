@@ -4,7 +4,7 @@
 //! been re-encoded, and goes into the merge as it is. Only a table with a new index is sorted. What is done depends
 //! on the two schemas and on the padded sizes alone.
 
-mod value;
+pub(crate) mod value;
 
 use trefoil_circuits::compact::compact;
 use trefoil_gates::{Circuit, Shape, Wire};

@@ -82,7 +82,7 @@ fn factor(old: &Column, new: &Column) -> i128 {
 }
 
 /// Modulo `2^width`, so `addend` may be negative.
-fn add_constant(c: &mut Circuit, number: &[Wire], addend: i128, width: usize) -> Vec<Wire> {
+pub(crate) fn add_constant(c: &mut Circuit, number: &[Wire], addend: i128, width: usize) -> Vec<Wire> {
     add(c, number, &constant(addend.cast_unsigned(), width), width)
 }
 

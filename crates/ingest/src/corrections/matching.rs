@@ -1,0 +1,64 @@
+//! Which rows a tombstone names. Only their keys are sorted, and one bit for each row comes back.
+
+use trefoil_bits::bits_for;
+use trefoil_circuits::compact::prefix_sum;
+use trefoil_circuits::compare::equal;
+use trefoil_circuits::scan::{Direction, any_so_far};
+use trefoil_circuits::sort::{Rows, sort_stably, unsort};
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_schema::{Field, Schema};
+
+use super::{Pass, select};
+use crate::stored::Stored;
+
+/// Rows and tombstones, in their table group's order.
+pub(super) struct Stamped<'a> {
+    pub stored: &'a Stored<'a>,
+    pub owner: &'a [Wire],
+    pub time: &'a [Wire],
+}
+
+impl Stamped<'_> {
+    /// For each row, whether a tombstone has its table, owner and key, and no earlier time.
+    pub fn are_named(&self, c: &mut Circuit, schema: &Schema, pass: &Pass, is_tombstone: Wire) -> Wire {
+        let shape = self.stored.shape;
+        let of_table = |((&table, columns), number): ((&usize, &Vec<usize>), u128)| {
+            let tag = self.stored.planes[self.stored.layout.member(table).tag];
+            // The other tables' rows, and padding, have the number 0.
+            let number = word::constant(number, bits_for(pass.len() as u128));
+            (tag, [number, self.key_of(c, schema, table, columns)].concat())
+        };
+        let keys = Vec::from_iter(pass.iter().zip(1..).map(of_table));
+        let key = [&[is_tombstone], self.time, self.owner, &select(c, &keys)].concat();
+        let (sorted, origins) = sort_stably(c, &Rows { shape, key, payload: Vec::new() });
+        let is_last = differs_from(c, shape, &sorted.key[1 + self.time.len()..], -1);
+        let are_named = any_so_far(c, shape, Direction::Backward, is_last, sorted.key[0]).through;
+        unsort(c, shape, &origins, &are_named)[0]
+    }
+
+    /// Rows are in order of the group's key and order. So one short number stands for those, where they are in the key.
+    fn key_of(&self, c: &mut Circuit, schema: &Schema, table: usize, columns: &[usize]) -> Vec<Wire> {
+        let (fields, table) = (&self.stored.layout.member(table).columns, &schema.tables[table]);
+        let wires = |columns: &[usize]| {
+            self.stored.wires(columns.iter().flat_map(|&column| Field::sort_planes(&fields[column])))
+        };
+        let index = [table.key_column, table.order_column].into_iter();
+        let sorted = Vec::from_iter(index.map_while(|column| column.filter(|it| columns.contains(it))));
+        let others = Vec::from_iter(columns.iter().copied().filter(|column| !sorted.contains(column)));
+        let (shape, mut key) = (self.stored.shape, wires(&sorted));
+        let number_bits = bits_for(shape.rows() as u128);
+        if key.len() > number_bits {
+            let is_first = differs_from(c, shape, &key, 1);
+            key = prefix_sum(c, shape, &[is_first], number_bits).through;
+        }
+        [wires(&others), key].concat()
+    }
+}
+
+/// Whether a row's `word` is not that of the row so many places before it.
+fn differs_from(c: &mut Circuit, shape: Shape, word: &[Wire], before: isize) -> Wire {
+    let word = Vec::from_iter(word.iter().copied().filter(|bit| bit.as_constant().is_none()));
+    let other = Vec::from_iter(word.iter().map(|&bit| c.shift_rows(shape, bit, before)));
+    !equal(c, &word, &other)
+}

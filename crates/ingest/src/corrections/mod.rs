@@ -1,0 +1,242 @@
+//! Taking out the rows that hospitals' secret lists name. `docs/corrections.md` has the argument.
+//!
+//! Each entry of a list becomes a *tombstone*: a row of its table that has only the key. Rows and tombstones are merged
+//! together, each with a stamp that says whose it is and how early. `matching` finds the rows that a later tombstone
+//! of their own hospital names, and one compaction takes those out, and the tombstones too.
+
+mod matching;
+
+use std::collections::BTreeMap;
+
+use trefoil_bits::bits_for;
+use trefoil_circuits::compaction_network::compact_in_strips;
+use trefoil_circuits::sort::{compact, would_shuffle};
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_schema::{Encoding, Extent, HOSPITAL_COLUMN, Layout, Schema, Sizes};
+
+use crate::convert::value::add_constant;
+use crate::convert::{Run, Source};
+use crate::merge::{appended, merged};
+use crate::stored::Stored;
+
+/// Who sent a batch, and its place among that hospital's batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp {
+    /// The number in its sender's certificate.
+    pub hospital: u32,
+    /// Its lists apply to the batches whose turn is lower.
+    pub turn: usize,
+}
+
+/// The lists that a merge applies. Each applies to the old timelines, and to its hospital's earlier batches.
+#[derive(Clone, Debug, Default)]
+pub struct Corrections<'a> {
+    /// For each batch of the merge, unless no list is to reach it.
+    pub stamps: Vec<Option<Stamp>>,
+    /// Batches that [have lists](has_lists). The graph reads all their datasets after those of the merge's batches.
+    pub lists: Vec<(Source<'a>, Stamp)>,
+}
+
+/// Whether a batch of these sizes is encoded under [`Schema::with_lists`].
+pub fn has_lists(schema: &Schema, sizes: &Sizes) -> bool {
+    sizes.table_rows.len() > schema.tables.len()
+}
+
+/// Whether the rows of a timeline that this batch's lists can name say which hospital sent them. If not, the lists can
+/// only be applied to raw batches.
+pub fn can_correct_timelines(batch: Source<'_>) -> bool {
+    Entries::all(batch, Stamp { hospital: 0, turn: 0 }, 0)
+        .all(|entries| batch.schema.tables[entries.table].column(HOSPITAL_COLUMN).is_some())
+}
+
+/// One list of one batch, as it applies to one table.
+struct Entries<'a> {
+    stamp: Stamp,
+    dataset: usize,
+    sizes: Sizes,
+    /// The batch's own, in which these are the numbers of the table and of the key's columns.
+    schema: &'a Schema,
+    table: usize,
+    columns: Vec<usize>,
+}
+
+impl<'a> Entries<'a> {
+    /// Those that are not empty, of a batch whose datasets are numbered from `first_dataset`.
+    fn all(batch: Source<'a>, stamp: Stamp, first_dataset: usize) -> impl Iterator<Item = Entries<'a>> {
+        let Source { schema, sizes } = batch;
+        let extents = sizes.table_groups.iter().copied().zip(first_dataset..).skip(schema.table_groups.len());
+        let lists = schema.lists().into_iter().zip(extents).filter(|(_, (extent, _))| extent.rows > 0);
+        lists.flat_map(move |(list, (extent, dataset))| {
+            let sizes = Sizes { table_groups: vec![extent], table_rows: vec![extent.rows], ..Sizes::default() };
+            let of_target =
+                move |(table, columns)| Entries { stamp, dataset, sizes: sizes.clone(), schema, table, columns };
+            list.targets.into_iter().map(of_target)
+        })
+    }
+
+    /// The numbers that the table and the key's columns have in a later `schema`.
+    fn key_in(&self, schema: &Schema) -> (usize, Vec<usize>) {
+        let own = &self.schema.tables[self.table];
+        let table = schema.table_number(&own.name).expect("no table is dropped");
+        let number = |&column: &usize| schema.tables[table].column_number(&own.columns[column].name);
+        (table, self.columns.iter().map(number).collect::<Option<_>>().expect("no column is dropped"))
+    }
+}
+
+/// For some tables, the columns by which their rows are matched. A table whose key has changed needs several.
+type Pass = BTreeMap<usize, Vec<usize>>;
+
+/// All that a merge takes out of one table group.
+pub(crate) struct Purge<'a> {
+    schema: &'a Schema,
+    layout: &'a Layout,
+    stamps: &'a [Option<Stamp>],
+    /// Each with the number of its pass.
+    lists: Vec<(Entries<'a>, usize)>,
+    passes: Vec<Pass>,
+}
+
+impl<'a> Purge<'a> {
+    /// `None` if no list names a table of the group. The lists' datasets are numbered from `first_dataset`.
+    pub fn new(
+        schema: &'a Schema,
+        layout: &'a Layout,
+        corrections: &'a Corrections<'a>,
+        mut first_dataset: usize,
+    ) -> Option<Self> {
+        let (mut lists, mut passes) = (Vec::new(), Vec::<Pass>::new());
+        for &(batch, stamp) in &corrections.lists {
+            for entries in Entries::all(batch, stamp, first_dataset) {
+                let (table, key) = entries.key_in(schema);
+                if layout.tables.iter().any(|member| member.table == table) {
+                    let fits = |pass: &Pass| pass.get(&table).is_none_or(|known| *known == key);
+                    let pass = passes.iter().position(fits).unwrap_or(passes.len());
+                    passes.resize_with(passes.len().max(pass + 1), Pass::new);
+                    passes[pass].insert(table, key);
+                    lists.push((entries, pass));
+                }
+            }
+            first_dataset += batch.sizes.table_groups.len();
+        }
+        (!lists.is_empty()).then_some(Purge { schema, layout, stamps: &corrections.stamps, lists, passes })
+    }
+
+    /// The rows that stay, as one run that fills `extent`. Each of `runs` has the number of its batch, unless it is of
+    /// the old timeline.
+    pub fn apply(&self, c: &mut Circuit, runs: Vec<(Option<usize>, Run<'a>)>, extent: Extent) -> Run<'a> {
+        let (layout, own) = (self.layout, self.layout.batch_planes);
+        let planes = own + self.stamp(None, None).len();
+        let wide = Layout { payload: layout.payload.start..planes, batch_planes: planes, planes, ..layout.clone() };
+        let stamped = |(batch, run): (Option<usize>, Run<'a>)| {
+            let mut stamp = self.stamp(batch.and_then(|batch| self.stamps[batch]), None);
+            if batch.is_none() {
+                stamp[..self.owner_bits()].copy_from_slice(&self.owners(c, &run.stored));
+            }
+            with_stamp(&wide, run, stamp)
+        };
+        let mut runs = Vec::from_iter(runs.into_iter().map(stamped));
+        runs.push(self.tombstones(c, &wide));
+
+        let rows: usize = runs.iter().map(|run| run.rows).sum();
+        let (chunks, len) = (rows.div_ceil(extent.len), extent.len);
+        let (all, shape) = (Extent { rows, chunks, ..extent }, Shape::new(chunks, len));
+        let planes = match layout.key {
+            Some(_) => merged(c, &wide, &runs, all).0,
+            None => appended(c, &wide, &runs, shape),
+        };
+        let (planes, stamp) = planes.split_at(own);
+        let stored = Stored { layout, shape, planes: planes.to_vec() };
+        let (owner, stamp) = stamp.split_at(self.owner_bits());
+        let (time, tombstones) = stamp.split_at(self.time_bits());
+        let rows = matching::Stamped { stored: &stored, owner, time };
+        let mut stays = vec![c.xor_all(&stored.tags())];
+        for (pass, &is_tombstone) in self.passes.iter().zip(tombstones) {
+            stays.extend([!is_tombstone, !rows.are_named(c, self.schema, pass, is_tombstone)]);
+        }
+        let (stays, to) = (word::all(c, &stays), Shape::new(extent.chunks, extent.len));
+        let planes = closed_up(c, &stored, stays, to);
+        Run { stored: Stored { layout, shape: to, planes }, rows: extent.rows, is_sorted: true }
+    }
+
+    /// The entries of all lists, end to end, as rows in the `wide` layout.
+    fn tombstones<'w>(&self, c: &mut Circuit, wide: &'w Layout) -> Run<'w> {
+        let mut runs = Vec::new();
+        for (entries, pass) in &self.lists {
+            let schema = entries.schema.of_list(entries.table, &entries.columns);
+            let list = Source { schema: &schema, sizes: &entries.sizes };
+            let stamp = || self.stamp(Some(entries.stamp), Some(*pass));
+            let converted = list.runs(c, entries.dataset, self.schema, self.layout);
+            runs.extend(converted.into_iter().map(|run| with_stamp(wide, run, stamp())));
+        }
+        let rows: usize = runs.iter().map(|run| run.rows).sum();
+        let len = Extent::usual_len(rows);
+        let shape = Shape::new(rows.div_ceil(len), len);
+        let planes = appended(c, wide, &runs, shape);
+        Run { stored: Stored { layout: wide, shape, planes }, rows, is_sorted: false }
+    }
+
+    /// The further planes of a row, or of a tombstone for some pass: its owner, its time, and a flag for each pass.
+    ///
+    /// A tombstone's time counts its hospital's earlier batches with lists, and a row's counts its own batch too. So a
+    /// tombstone applies to the rows whose time is no later than its own. No hospital has the number 0.
+    fn stamp(&self, stamp: Option<Stamp>, pass: Option<usize>) -> Vec<Wire> {
+        let (owner, time) = stamp.map_or((0, 0), |Stamp { hospital, turn }| {
+            let is_earlier = |&other: &usize| other < turn + usize::from(pass.is_none());
+            (hospital, self.turns(hospital).into_iter().filter(is_earlier).count())
+        });
+        let flags = (0..self.passes.len()).map(|number| Wire::constant(pass == Some(number)));
+        let numbers = [(owner.into(), self.owner_bits()), (time as u128, self.time_bits())];
+        numbers.into_iter().flat_map(|(number, bits)| word::constant(number, bits)).chain(flags).collect()
+    }
+
+    /// Those of a hospital's batches with lists.
+    fn turns(&self, hospital: u32) -> Vec<usize> {
+        let stamps = self.lists.iter().map(|(entries, _)| entries.stamp);
+        let mut turns = Vec::from_iter(stamps.filter(|it| it.hospital == hospital).map(|it| it.turn));
+        turns.dedup();
+        turns
+    }
+
+    /// Bits that are zero in every row cost nothing.
+    fn owner_bits(&self) -> usize {
+        u32::BITS as usize
+    }
+
+    fn time_bits(&self) -> usize {
+        bits_for(self.lists.len() as u128)
+    }
+
+    /// The hospital that has sent each row of a timeline, by its `hospital_id`. The batch's check has proved that.
+    fn owners(&self, c: &mut Circuit, rows: &Stored<'_>) -> Vec<Wire> {
+        let mut owners = Vec::new();
+        for member in &self.layout.tables {
+            let table = &self.schema.tables[member.table];
+            let Some(column) = table.column_number(HOSPITAL_COLUMN) else { continue };
+            let Encoding::Offset { min, max } = table.columns[column].encoding else { continue };
+            let code = rows.wires(member.columns[column].value.clone());
+            let bits = bits_for(max.unsigned_abs()).min(self.owner_bits());
+            owners.push((rows.planes[member.tag], add_constant(c, &code, min, bits)));
+        }
+        word::resize(&select(c, &owners), self.owner_bits())
+    }
+}
+
+fn with_stamp<'w>(wide: &'w Layout, run: Run<'_>, stamp: Vec<Wire>) -> Run<'w> {
+    let Run { stored: Stored { shape, planes, .. }, rows, is_sorted } = run;
+    Run { stored: Stored { layout: wide, shape, planes: [planes, stamp].concat() }, rows, is_sorted }
+}
+
+/// The word whose flag is set, of which there is one at most.
+fn select(c: &mut Circuit, choices: &[(Wire, Vec<Wire>)]) -> Vec<Wire> {
+    word::select(c, &Vec::from_iter(choices.iter().map(|(flag, word)| (*flag, &word[..]))))
+}
+
+/// The rows that stay, in their order, and then padding.
+fn closed_up(c: &mut Circuit, rows: &Stored<'_>, stays: Wire, to: Shape) -> Vec<Wire> {
+    if would_shuffle(c, rows.shape, bits_for(rows.shape.rows() as u128), rows.planes.len()) {
+        compact(c, rows.shape, stays, &rows.planes, to).wires
+    } else {
+        compact_in_strips(c, rows.shape, stays, &rows.planes, to)
+    }
+}

@@ -1,0 +1,112 @@
+//! The secret lists with which a batch names earlier rows of its hospital, so that they are taken out.
+//!
+//! Each list is a further table with no index, so it is encoded, padded, shared and checked as rows are. No record
+//! spells out these tables' planes: how they are laid out here is part of the manifest's format.
+
+use std::collections::BTreeMap;
+
+use crate::{Column, Field, Layout, Schema, Table, TableGroup, TableLayout, TablePrivacy};
+
+/// One of the lists that a batch can bring.
+#[derive(Clone, Debug)]
+pub struct List {
+    /// Its name as a table of [`Schema::with_lists`].
+    pub name: String,
+    /// The tables whose rows it names, each with the columns that an entry has values of.
+    pub targets: Vec<(usize, Vec<usize>)>,
+}
+
+impl Table {
+    /// The name of the list of its rows that are deleted.
+    pub fn deletions_name(&self) -> String {
+        format!("the deletions from {}", self.name)
+    }
+
+    /// The columns of its [key](Table::row_key), as a message names them.
+    pub fn describe_row_key(&self) -> String {
+        Vec::from_iter(self.row_key.iter().map(|&column| self.columns[column].name.as_str())).join(", ")
+    }
+
+    /// Takes the key from a comment such as `trefoil: key (visit, line)`.
+    pub(crate) fn declare_row_key(&mut self, comment: &str) -> Result<(), String> {
+        let names = comment.split_once('(').and_then(|(_, rest)| rest.trim_end().strip_suffix(')'));
+        let names = names.ok_or("write the key's columns in brackets, and nothing after them")?;
+        let number = |name: &str| {
+            let name = name.trim();
+            let number = self.column_number(name).or_else(|| self.column_number(&name.to_lowercase()));
+            let number = number.ok_or(format!("there is no column {name}"))?;
+            if self.columns[number].nullable { Err(format!("{name} must be NOT NULL")) } else { Ok(number) }
+        };
+        let key: Vec<usize> = names.split(',').map(number).collect::<Result<_, _>>()?;
+        if !self.row_key.is_empty() || (1..key.len()).any(|at| key[..at].contains(&key[at])) {
+            return Err("a table has one key, which names each of its columns once".to_owned());
+        }
+        self.row_key = key;
+        Ok(())
+    }
+}
+
+impl Schema {
+    /// A list of deletions for each table that has a key.
+    pub fn lists(&self) -> Vec<List> {
+        let keyed = self.tables.iter().enumerate().filter(|(_, table)| !table.row_key.is_empty());
+        let deletions = |(number, table): (usize, &Table)| List {
+            name: table.deletions_name(),
+            targets: vec![(number, table.row_key.clone())],
+        };
+        keyed.map(deletions).collect()
+    }
+
+    /// The schema of a batch that has lists: these tables, and then the lists, each in a table group of its own.
+    pub fn with_lists(&self) -> Schema {
+        let mut schema = self.clone();
+        for List { name, targets } in self.lists() {
+            schema.add_list(name, &self.tables[targets[0].0], &targets[0].1);
+        }
+        schema
+    }
+
+    /// A list alone, as if it were a table with this number that has only these columns.
+    pub fn of_list(&self, table: usize, columns: &[usize]) -> Schema {
+        let (tables, table_groups, references, unheeded) = Default::default();
+        let mut schema = Schema { tables, table_groups, references, unheeded, misread: BTreeMap::new() };
+        schema.add_list(self.tables[table].name.clone(), &self.tables[table], columns);
+        schema
+    }
+
+    /// A list has its tag in plane 0, and then the value of each column.
+    fn add_list(&mut self, name: String, table: &Table, columns: &[usize]) {
+        let required = |&column: &usize| Column { nullable: false, ..table.columns[column].clone() };
+        let (columns, mut planes) = (Vec::from_iter(columns.iter().map(required)), 1);
+        let field = |column: &Column| {
+            planes += column.encoding.bits();
+            Field { value: planes - column.encoding.bits()..planes, null: None, year: None }
+        };
+        let fields = columns.iter().map(field).collect();
+        let layout = Layout {
+            key: None,
+            order: None,
+            tables: vec![TableLayout { table: self.tables.len(), tag: 0, columns: fields }],
+            payload: 1..planes,
+            batch_planes: planes,
+            first_of_key: None,
+            first_of_order: None,
+            partitions: Vec::new(),
+            derived_columns: Vec::new(),
+            planes,
+        };
+        self.tables.push(Table {
+            name: name.clone(),
+            columns,
+            rules: Vec::new(),
+            unique_keys: Vec::new(),
+            row_key: Vec::new(),
+            table_group: self.table_groups.len(),
+            key_column: None,
+            order_column: None,
+            further_indexes: Vec::new(),
+            privacy: TablePrivacy::Undeclared,
+        });
+        self.table_groups.push(TableGroup { name, layout });
+    }
+}
