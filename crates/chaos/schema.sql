@@ -36,3 +36,8 @@ CREATE TABLE claims (
 CREATE INDEX patients_by_patient ON patients (patient_id);
 CREATE INDEX visits_by_patient   ON visits   (patient_id, day);
 CREATE INDEX drugs_by_patient    ON drugs    (patient_id, day);
+
+COMMENT ON TABLE patients IS 'trefoil: key (patient_id)';
+COMMENT ON TABLE visits   IS 'trefoil: key (day, code)';
+COMMENT ON TABLE drugs    IS 'trefoil: key (patient_id, day)';
+COMMENT ON TABLE claims   IS 'trefoil: key (day)';

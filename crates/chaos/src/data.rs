@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub const SCHEMA: &str = include_str!("../schema.sql");
 /// Their names, in the order of [`Tables`].
 pub const TABLES: [&str; 4] = ["claims", "drugs", "patients", "visits"];
+/// The columns of their keys.
+const KEYS: [&str; 4] = ["day", "patient_id,day", "patient_id", "day,code"];
 /// Of sixteen rows, how many go to each table.
 const SIXTEENTHS: [usize; 4] = [1, 4, 2, 9];
 const DAYS_IN_MONTH: [u32; 12] = [31, 29, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31];
@@ -36,6 +38,31 @@ pub struct Content {
     pub rows: usize,
     /// How many people there are to draw from. All hospitals draw from the same ones.
     pub people: u32,
+    #[serde(default)]
+    pub kind: Kind,
+}
+
+/// What a batch does with its rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Kind {
+    #[default]
+    Insert,
+    Update,
+    /// Only their keys are sent.
+    Delete,
+}
+
+impl Row {
+    /// Its values in the key of the table with this number.
+    pub fn key(&self, table: usize) -> String {
+        let Row { patient, day, code, .. } = *self;
+        match table {
+            0 => date(day),
+            1 => format!("{patient},{}", date(day)),
+            2 => patient.to_string(),
+            _ => format!("{},{code}", date(day)),
+        }
+    }
 }
 
 impl Content {
@@ -60,6 +87,11 @@ pub fn csv(rows: &[Row]) -> String {
         writeln!(text, "{patient},{hospital},{},{code},{amount}", date(*day)).expect("a string takes all");
     }
     text
+}
+
+/// The keys of a table's rows, as a file to upload.
+pub fn keys_csv(table: usize, rows: &[Row]) -> String {
+    rows.iter().fold(format!("{}\n", KEYS[table]), |text, row| text + &row.key(table) + "\n")
 }
 
 fn date(mut day: u32) -> String {

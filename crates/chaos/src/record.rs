@@ -46,6 +46,27 @@ pub struct Name {
     pub name: String,
 }
 
+impl Name {
+    /// A batch whose name ends in this replaces the one whose name lacks it.
+    pub const REPLACES: char = '+';
+
+    /// The batch that it replaces.
+    pub fn replaced(&self) -> Option<Name> {
+        Some(Name { hospital: self.hospital, name: self.name.strip_suffix(Self::REPLACES)?.into() })
+    }
+}
+
+impl Call {
+    /// The batch that it withdraws or replaces.
+    pub fn withdrawn(&self) -> Option<Name> {
+        match self {
+            Call::Withdraw(name) => Some(name.clone()),
+            Call::Upload(name, _) => name.replaced(),
+            _ => None,
+        }
+    }
+}
+
 /// What was asked for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Call {

@@ -31,7 +31,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     report("one nightly batch", || merge(&schema, &loaded, &night[night.len() - 1..]).graph);
     report("a night of updates to all tables", || corrected(&schema, &loaded, &night, &night, [1.0; 3]));
     report("a night with 1% of updates", || corrected(&schema, &loaded, &night, &night, [0.01; 3]));
-    report("a night that deletes 1% of all rows", || corrected(&schema, &loaded, &night, &history, [0.01; 3]));
+    report("a night that deletes 1% of all rows", || {
+        corrected(&schema, &loaded, &night, &history, [0.01; 3])
+    });
     for nights in [30, 365] {
         let all: Vec<Sizes> =
             history.iter().chain(night.iter().cycle().take(nights * night.len())).cloned().collect();
@@ -69,7 +71,7 @@ fn corrected(schema: &Schema, old: &Sizes, night: &[Sizes], listed: &[Sizes], sh
     let sizes = Vec::from_iter(night.iter().zip(listed).map(batch));
     let batches = Vec::from_iter(sizes.iter().map(|sizes| Source { schema, sizes }));
     let lists = batches.iter().copied().zip((1..).map(|hospital| Stamp { hospital, turn: 1 })).collect();
-    let corrections = Corrections { stamps: vec![None; batches.len()], lists };
+    let corrections = Corrections { stamps: vec![None; batches.len()], lists, leaving: Vec::new() };
     corrected_graph(schema, Some(Source { schema, sizes: old }), &batches, &corrections).graph
 }
 

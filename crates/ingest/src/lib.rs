@@ -28,8 +28,10 @@ mod tally;
 pub use batch::{Batch, BatchBuilder, Violation, rows_in};
 pub use check::check_graph;
 pub use convert::Source;
-pub use corrections::{Corrections, Stamp, can_correct_timelines, has_lists};
-pub use merge::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, merge_graph, next_part, part_graph};
+pub use corrections::{Corrections, Stamp, batch_schema, can_correct_timelines, can_leave_timelines};
+pub use merge::{
+    BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, merge_graph, next_part, part_graph,
+};
 pub use order::stored_orders;
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};

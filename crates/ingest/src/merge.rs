@@ -64,8 +64,8 @@ pub fn next_part<T>(batches: &mut Vec<T>, most: usize, rows: impl Fn(&T) -> usiz
     Some(batches.drain(..BATCHES_PER_JOB.min(surplus + 1)).collect())
 }
 
-/// As [`merge_graph`], or without `old` timelines as [`part_graph`], but it leaves out the rows that lists name. That
-/// changes no size. If there are lists, the job shuffles.
+/// As [`merge_graph`], or without `old` timelines as [`part_graph`], but it leaves out the rows that `corrections`
+/// name. If there are any, the job shuffles.
 pub fn corrected_graph(
     schema: &Schema,
     old: Option<Source<'_>>,
@@ -73,7 +73,10 @@ pub fn corrected_graph(
     corrections: &Corrections<'_>,
 ) -> Merge {
     let sources = || old.into_iter().chain(batches.iter().copied());
-    let rows_of = |table: &Table| sources().map(|source| source.rows_of(&table.name)).sum();
+    let rows_of = |table: &Table| {
+        sources().map(|source| source.rows_of(&table.name)).sum::<usize>()
+            - corrections.rows_leaving(&table.name)
+    };
     let mut sizes = Sizes::new(schema, schema.tables.iter().map(rows_of).collect());
     if old.is_none() {
         sizes = sizes.without_derived_structures();
@@ -82,7 +85,7 @@ pub fn corrected_graph(
     // A shuffle's seeds come from the salts of a timeline or a part that the job reads.
     c.shuffles =
         if batches.is_empty() || !sizes.orders.is_empty() { Shuffles::WhereCheaper } else { Shuffles::Never };
-    if !corrections.lists.is_empty() {
+    if !corrections.lists.is_empty() || !corrections.leaving.is_empty() {
         c.shuffles = Shuffles::WhereCheaper;
     }
     let datasets = sources().map(|source| source.schema.table_groups.len()).sum();
@@ -170,7 +173,12 @@ pub(crate) fn appended(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], to: S
 
 /// Every plane costs a gate in every comparator. So the tags travel as a rank in the key, and what
 /// can be derived does not travel at all. Also returns which rows are padding.
-pub(crate) fn merged(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], extent: Extent) -> (Vec<Wire>, Wire) {
+pub(crate) fn merged(
+    c: &mut Circuit,
+    layout: &Layout,
+    runs: &[Run<'_>],
+    extent: Extent,
+) -> (Vec<Wire>, Wire) {
     let to = Shape::new(extent.chunks, extent.len);
     let years = [&layout.key, &layout.order].into_iter().flatten().filter_map(|field| field.year.clone());
     let payload: Vec<usize> = years.flat_map(|year| year.planes).chain(layout.payload.clone()).collect();

@@ -3,8 +3,6 @@
 //! Each list is a further table with no index, so it is encoded, padded, shared and checked as rows are. No record
 //! spells out these tables' planes: how they are laid out here is part of the manifest's format.
 
-use std::collections::BTreeMap;
-
 use crate::{Column, Field, Layout, Schema, Table, TableGroup, TableLayout, TablePrivacy};
 
 /// One of the lists that a batch can bring.
@@ -59,19 +57,29 @@ impl Schema {
 
     /// The schema of a batch that has lists: these tables, and then the lists, each in a table group of its own.
     pub fn with_lists(&self) -> Schema {
-        let mut schema = self.clone();
+        let (tables, table_groups) = (self.tables.clone(), self.table_groups.clone());
+        let mut schema = Schema { tables, table_groups, ..Schema::of_nothing() };
         for List { name, targets } in self.lists() {
             schema.add_list(name, &self.tables[targets[0].0], &targets[0].1);
         }
         schema
     }
 
+    /// How many of its tables, at the end, are lists.
+    pub fn list_count(&self) -> usize {
+        self.lists().iter().filter(|list| self.table(&list.name).is_some()).count()
+    }
+
     /// A list alone, as if it were a table with this number that has only these columns.
     pub fn of_list(&self, table: usize, columns: &[usize]) -> Schema {
-        let (tables, table_groups, references, unheeded) = Default::default();
-        let mut schema = Schema { tables, table_groups, references, unheeded, misread: BTreeMap::new() };
+        let mut schema = Schema::of_nothing();
         schema.add_list(self.tables[table].name.clone(), &self.tables[table], columns);
         schema
+    }
+
+    fn of_nothing() -> Schema {
+        let (tables, table_groups, references, unheeded, misread) = Default::default();
+        Schema { tables, table_groups, references, unheeded, misread }
     }
 
     /// A list has its tag in plane 0, and then the value of each column.

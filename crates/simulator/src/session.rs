@@ -81,8 +81,9 @@ impl Session {
             format!("--batch={number}"),
             format!("--work-dir={}", folder.path().display()),
         ];
-        for (table, rows) in
-            TABLES.iter().zip(Content { seed: number, rows, people: PEOPLE }.tables(hospital))
+        for (table, rows) in TABLES
+            .iter()
+            .zip(Content { seed: number, rows, people: PEOPLE, kind: Default::default() }.tables(hospital))
         {
             let path = folder.path().join(format!("{table}.csv"));
             fs::write(&path, csv(&rows))?;

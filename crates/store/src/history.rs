@@ -157,6 +157,8 @@ pub struct History {
     entries: Vec<(Position, Entry)>,
     /// Each batch's fate, and where its newest sharing is listed.
     batches: BTreeMap<BatchName, (Fate, Place)>,
+    /// See [`History::turn_of`].
+    turns: BTreeMap<BatchName, usize>,
     /// Where the sharing in each folder is listed, and the number of the entry that withdrew or replaced it, if any.
     uploads: BTreeMap<Folder, (Place, Option<u64>)>,
 }
@@ -211,6 +213,13 @@ impl History {
     /// The batches in the newest snapshot.
     pub fn live_batches(&self) -> impl Iterator<Item = &Batch> {
         self.batches().filter(|(_, fate)| fate.withdrawn.is_none()).map(|(batch, _)| batch)
+    }
+
+    /// Orders a hospital's batches: as they were added, but one that replaces another has that one's turn. A batch that
+    /// the log lacks is taken to have this `place` among those that the next entry adds.
+    pub fn turn_of(&self, batch: &Batch, place: usize) -> usize {
+        let known = self.turns.get(&batch.name).or_else(|| self.turns.get(&batch.replaced()?));
+        known.copied().unwrap_or(self.turns.len() + place)
     }
 
     /// A batch that is in the snapshot with this number, and has been withdrawn since.
@@ -281,6 +290,7 @@ impl History {
         let (position, snapshot) = (entry.snapshot.position(), entry.snapshot.clone());
         self.entries.push((position, entry));
         for (index, batch) in snapshot.change.added.iter().enumerate() {
+            self.turns.insert(batch.name.clone(), self.turn_of(batch, 0));
             // A new sharing of the same rows changes nothing that a receipt says.
             let fate = self.end_sharing(&batch.name, position.number);
             let fate = fate.unwrap_or(Fate { added: position, withdrawn: None });

@@ -1,7 +1,7 @@
-//! The first form of a batch's description, which has no MACs of tables.
+//! The forms of a batch's description. The first has no MACs of tables, and only the third can replace another batch.
 //!
-//! An entry of the log is hashed and signed as it is encoded, so a batch without such MACs keeps those bytes. The
-//! present form is marked by the number of a hospital that cannot exist.
+//! An entry of the log is hashed and signed as it is encoded, so a batch keeps the first form that can describe it.
+//! The later ones are marked by the number of a hospital that cannot exist.
 
 use std::fmt;
 
@@ -12,13 +12,18 @@ use crate::{Batch, BatchName};
 
 /// Hospitals are numbered from 1.
 const NO_HOSPITAL: u32 = 0;
-/// The fields of the present form, with its mark.
-const MAX_FIELDS: usize = 7;
+const NO_OTHER_HOSPITAL: u32 = u32::MAX;
+/// The fields of the last form, with its mark.
+const MAX_FIELDS: usize = 8;
 
 impl Serialize for Batch {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Batch { name: BatchName { hospital, name }, content, nonce, manifest, table_macs } = self;
-        if table_macs.is_empty() && *hospital != NO_HOSPITAL {
+        let Batch { name: BatchName { hospital, name }, content, nonce, manifest, table_macs, replaces } =
+            self;
+        if replaces.is_some() {
+            (NO_OTHER_HOSPITAL, hospital, name, content, nonce, manifest, table_macs, replaces)
+                .serialize(serializer)
+        } else if table_macs.is_empty() && ![NO_HOSPITAL, NO_OTHER_HOSPITAL].contains(hospital) {
             (hospital, name, content, nonce, manifest).serialize(serializer)
         } else {
             (NO_HOSPITAL, hospital, name, content, nonce, manifest, table_macs).serialize(serializer)
@@ -43,7 +48,7 @@ impl<'de> Visitor<'de> for EitherForm {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Batch, A::Error> {
         let first: u32 = next(&mut fields)?;
-        let is_marked = first == NO_HOSPITAL;
+        let is_marked = [NO_HOSPITAL, NO_OTHER_HOSPITAL].contains(&first);
         let hospital = if is_marked { next(&mut fields)? } else { first };
         Ok(Batch {
             name: BatchName { hospital, name: next(&mut fields)? },
@@ -51,6 +56,7 @@ impl<'de> Visitor<'de> for EitherForm {
             nonce: next(&mut fields)?,
             manifest: next(&mut fields)?,
             table_macs: if is_marked { next(&mut fields)? } else { Vec::new() },
+            replaces: if first == NO_OTHER_HOSPITAL { next(&mut fields)? } else { None },
         })
     }
 }
@@ -67,13 +73,22 @@ mod tests {
     #[test]
     fn a_batch_without_macs_of_tables_keeps_its_first_form() {
         let batch = |hospital, table_macs| {
-            let (content, nonce, manifest) = Default::default();
-            Batch { name: BatchName { hospital, name: "new".into() }, content, nonce, manifest, table_macs }
+            let (content, nonce, manifest, replaces) = Default::default();
+            Batch {
+                name: BatchName { hospital, name: "new".into() },
+                content,
+                nonce,
+                manifest,
+                table_macs,
+                replaces,
+            }
         };
         let old = batch(3, Vec::new());
         assert_eq!(encode(&old), encode(&(&old.name, old.content, old.nonce, &old.manifest)));
 
-        let batches = vec![batch(3, vec![crate::Digest([7; 32]); 2]), old, batch(NO_HOSPITAL, Vec::new())];
+        let replacing = Batch { replaces: Some("old".into()), ..old.clone() };
+        let mut batches = vec![batch(3, vec![crate::Digest([7; 32]); 2]), replacing, old];
+        batches.extend([NO_HOSPITAL, NO_OTHER_HOSPITAL].map(|hospital| batch(hospital, Vec::new())));
         assert_eq!(decode::<Vec<Batch>>(&encode(&batches)), Some(batches));
     }
 }

@@ -50,9 +50,16 @@ pub struct Batch {
     pub manifest: Manifest,
     /// A MAC of each table's rows and the nonce, by which the hospital knows a stale export. There may be none.
     pub table_macs: Vec<Digest>,
+    /// The name of its hospital's batch whose place it takes. The entry that adds this one withdraws that one.
+    pub replaces: Option<String>,
 }
 
 impl Batch {
+    /// The batch that it [replaces](Batch::replaces).
+    pub fn replaced(&self) -> Option<BatchName> {
+        Some(BatchName { hospital: self.name.hospital, name: self.replaces.clone()? })
+    }
+
     /// Where its raw shares lie.
     pub fn folder(&self) -> Folder {
         self.name.folder(&self.nonce)
@@ -62,7 +69,7 @@ impl Batch {
 /// What makes a snapshot differ from the one before.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
-    /// The new batches, in the order in which they were merged. One whose name the log has already is a new sharing of
+    /// The new batches, in their turn. One whose name the log has already is a new sharing of
     /// the same rows, in the place of one that is lost.
     pub added: Vec<Batch>,
     /// The batches that their hospitals have taken back.

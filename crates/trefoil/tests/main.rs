@@ -5,6 +5,7 @@ mod breakages;
 mod canaries;
 mod commands;
 mod console;
+mod corrections;
 mod endings;
 mod faults;
 mod faults_in_turn;

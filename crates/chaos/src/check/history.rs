@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Promise, REFUSED, Verdict};
-use crate::data::{Content, Tables};
+use crate::data::{Content, Kind, Tables};
 use crate::record::{Call, Entry, Name, Outcome, Phase, Receipt, Reply};
 
 /// A batch that came to be in a snapshot.
 pub struct Batch {
     pub receipt: Receipt,
-    pub tables: Tables,
+    tables: Tables,
     pub first_sent_ms: u64,
     content: Content,
 }
@@ -53,6 +53,30 @@ impl History {
         self.0.values().filter(move |batch| is_in(&batch.receipt))
     }
 
+    /// Its rows: each batch's in their turn, once its keys have taken out its hospital's earlier ones.
+    pub fn rows_in(&self, number: u64) -> Tables {
+        let (mut batches, mut tables) = (Vec::from_iter(self.in_snapshot(number)), Tables::default());
+        batches.sort_by_key(|batch| self.turn_of(&batch.receipt));
+        for Batch { receipt, tables: own, content, .. } in batches {
+            for (table, (rows, own)) in tables.iter_mut().zip(own).enumerate() {
+                if content.kind != Kind::Insert {
+                    let keys = BTreeSet::from_iter(own.iter().map(|row| row.key(table)));
+                    rows.retain(|row| {
+                        row.hospital != receipt.name.hospital || !keys.contains(&row.key(table))
+                    });
+                }
+                rows.extend(own.iter().filter(|_| content.kind != Kind::Delete));
+            }
+        }
+        tables
+    }
+
+    /// Within a snapshot, batches go by name. One that replaces another takes its turn.
+    fn turn_of<'a>(&'a self, receipt: &'a Receipt) -> (u64, &'a Name) {
+        let replaced = receipt.name.replaced().and_then(|old| self.0.get(&old));
+        replaced.map_or((receipt.added, &receipt.name), |old| self.turn_of(&old.receipt))
+    }
+
     /// The first snapshot after `number` that adds a batch. An entry before it may be empty.
     pub fn next_addition(&self, number: u64) -> Option<u64> {
         self.0.values().map(|batch| batch.receipt.added).filter(|&added| added > number).min()
@@ -78,6 +102,13 @@ impl History {
                 if self.is_taken_by_other(name, content) {
                     verdict.breach(Promise::OneContent, entry, "other rows were acknowledged under its name");
                 }
+                if name.replaced().is_some_and(|old| self.withdrawn_in(&old) != Some(receipt.added)) {
+                    verdict.breach(
+                        Promise::OneSnapshot,
+                        entry,
+                        "the old batch did not go in the same snapshot",
+                    );
+                }
                 std::slice::from_ref(receipt)
             }
             (Call::Withdraw(name), Outcome::Done(_)) if self.withdrawn_in(name).is_none() => {
@@ -88,7 +119,8 @@ impl History {
         };
         for receipt in receipts {
             let last = self.0.get(&receipt.name).map(|batch| &batch.receipt);
-            let was_withdrawn = || record.iter().any(|it| it.call == Call::Withdraw(receipt.name.clone()));
+            let was_withdrawn =
+                || record.iter().any(|it| it.call.withdrawn().as_ref() == Some(&receipt.name));
             let stands = |last: &Receipt| {
                 (last.added, &last.table_rows) == (receipt.added, &receipt.table_rows)
                     && receipt.withdrawn.is_none_or(|gone| last.withdrawn == Some(gone))

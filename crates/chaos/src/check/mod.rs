@@ -141,9 +141,9 @@ fn check_ending(entry: &Entry, history: Option<&History>, verdict: &mut Verdict)
 fn check_answers(answered: &[Answered], history: &History, verdict: &mut Verdict) {
     let mut known = BTreeMap::new();
     for &(entry, question, Answer { lines, snapshot, .. }) in answered {
-        let right: &Vec<String> = known.entry((question, snapshot)).or_insert_with(|| {
-            question.answer(&history.in_snapshot(*snapshot).map(|batch| &batch.tables).collect::<Vec<_>>())
-        });
+        let right: &Vec<String> = known
+            .entry((question, snapshot))
+            .or_insert_with(|| question.answer(&[&history.rows_in(*snapshot)]));
         let promise = match question {
             _ if lines == right => continue,
             _ if right.starts_with(lines) => Promise::NotCutShort,
@@ -193,8 +193,10 @@ fn check_padding(record: &[Entry], verdict: &mut Verdict) {
         if let (Call::Upload(_, content), Outcome::Done(Reply::Acknowledged(receipt))) =
             (&entry.call, &entry.outcome)
         {
-            let (now, then) =
-                (&receipt.table_rows, *first_seen.entry(content.rows).or_insert(&receipt.table_rows));
+            let (now, then) = (
+                &receipt.table_rows,
+                *first_seen.entry((content.rows, content.kind)).or_insert(&receipt.table_rows),
+            );
             if now != then {
                 verdict.breach(
                     Promise::EqualTraffic,

@@ -49,8 +49,13 @@ struct Past<'a> {
 
 impl Past<'_> {
     fn is_done(&self, call: &Call) -> bool {
+        self.done().any(|it| it.call == *call)
+    }
+
+    /// The calls that had succeeded before this one.
+    fn done(&self) -> impl Iterator<Item = &Entry> {
         let ended = self.record.iter().filter(|it| it.ended_ms < self.entry.began_ms);
-        ended.filter(|it| matches!(it.outcome, Outcome::Done(_))).any(|it| it.call == *call)
+        ended.filter(|it| matches!(it.outcome, Outcome::Done(_)))
     }
 
     /// The other calls that may have had an effect on this one.
@@ -59,12 +64,15 @@ impl Past<'_> {
     }
 
     fn is_erased(&self, number: u64) -> bool {
-        self.history.withdrawn_from(number).any(|name| self.is_done(&Call::Withdraw(name.clone())))
+        self.done().any(|it| self.erases(&it.call, number))
     }
 
     fn may_be_erased(&self, number: u64) -> bool {
-        let is_asked = |call| self.begun().any(|it| it.call == call);
-        self.history.withdrawn_from(number).any(|name| is_asked(Call::Withdraw(name.clone())))
+        self.begun().any(|it| self.erases(&it.call, number))
+    }
+
+    fn erases(&self, call: &Call, number: u64) -> bool {
+        call.withdrawn().is_some_and(|name| self.history.withdrawn_from(number).any(|it| *it == name))
     }
 
     fn may_be_replaced(&self, number: u64) -> bool {

@@ -1,10 +1,10 @@
 //! A small faultless record, doctored in each of the ways that the check has to notice.
 
 use super::*;
-use crate::data::{Content, Tables};
+use crate::data::{Content, Kind, Tables};
 use crate::record::{Name, Phase, Receipt};
 
-const FIRST: Content = Content { seed: 1, rows: 800, people: 20 };
+const FIRST: Content = Content { seed: 1, rows: 800, people: 20, kind: Kind::Insert };
 const SECOND: Content = Content { seed: 2, ..FIRST };
 const RIVAL: Content = Content { seed: 3, ..FIRST };
 
@@ -293,4 +293,16 @@ fn a_drain_is_no_excuse() {
         (record[COHORT].phase, record[COHORT].outcome) = (Phase::Drains, failed(Some(3), ""));
     };
     assert_eq!(broken(unavailable), [Promise::Drain]);
+}
+
+#[test]
+fn an_update_must_take_the_place_of_the_earlier_rows() {
+    let updated = |record: &mut Vec<Entry>| {
+        for entry in record {
+            if let Call::Upload(_, content @ SECOND) = &mut entry.call {
+                content.kind = Kind::Update;
+            }
+        }
+    };
+    assert!(broken(updated).contains(&Promise::OneSnapshot));
 }

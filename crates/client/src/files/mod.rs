@@ -24,6 +24,7 @@ mod times;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 pub(crate) use dialect::may_mark_null;
 pub use dialect::{Dialect, Encoding, TimeZone};
@@ -34,7 +35,7 @@ pub use problem::{Problem, RowPlace};
 use sink::{Reading, Sink};
 pub use times::DateFormat;
 use trefoil_ingest::{BatchBuilder, PackedRows};
-use trefoil_schema::Schema;
+use trefoil_schema::{Schema, Table};
 
 use crate::upload::Workspace;
 
@@ -47,21 +48,56 @@ pub struct Export {
     pub sources: Sources,
     /// How they are spelled.
     pub dialect: Dialect,
+    /// The name of the batch whose place they take.
+    pub replaces: Option<String>,
 }
 
-/// Each source comes with the name of its table.
+/// What is done with the rows of one source.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// They are added to the table with this name.
+    Insert(String),
+    /// They take the place of the hospital's earlier rows with the same keys, if there are any.
+    Update(String),
+    /// They are keys, and the hospital's earlier rows with those keys are taken out.
+    Delete(String),
+}
+
+impl Export {
+    fn actions(&self) -> Vec<&Action> {
+        match &self.sources {
+            Sources::Files(files) => files.iter().map(|(action, _)| action).collect(),
+            Sources::Queries(_, queries) => queries.iter().map(|(action, _)| action).collect(),
+        }
+    }
+
+    /// The tables of its batch in a network with this `schema`.
+    pub(crate) fn batch_schema(&self, schema: &Arc<Schema>) -> Arc<Schema> {
+        let has_lists = self.actions().iter().any(|action| !matches!(action, Action::Insert(_)));
+        if has_lists { schema.with_lists().into() } else { schema.clone() }
+    }
+
+    /// Whether it adds rows to this table that replace no others.
+    pub(crate) fn inserts_into(&self, table: &Table) -> bool {
+        let is_it = |action: &Action| matches!(action, Action::Insert(name) if name.eq_ignore_ascii_case(&table.name));
+        self.actions().into_iter().any(is_it)
+    }
+}
+
+/// Each source comes with what is done with it.
 #[derive(Clone)]
 pub enum Sources {
     /// Files, or folders of parts.
-    Files(Vec<(String, PathBuf)>),
+    Files(Vec<(Action, PathBuf)>),
     /// Queries, which all see the database at one moment.
-    Queries(Box<Database>, Vec<(String, String)>),
+    Queries(Box<Database>, Vec<(Action, String)>),
 }
 
 /// These files, with no options.
 impl<Files: AsRef<[(String, PathBuf)]> + ?Sized> From<&Files> for Export {
     fn from(files: &Files) -> Self {
-        Export { sources: Sources::Files(files.as_ref().to_vec()), dialect: Dialect::default() }
+        let files = files.as_ref().iter().map(|(table, path)| (Action::Insert(table.clone()), path.clone()));
+        Export { sources: Sources::Files(files.collect()), dialect: Dialect::default(), replaces: None }
     }
 }
 
@@ -92,6 +128,7 @@ pub fn check_export(
     workspace: &Workspace,
     mut report: impl FnMut(Problem),
 ) -> u64 {
+    let schema = &*export.batch_schema(&Arc::new(schema.clone()));
     let mut carry_on = |problem| {
         report(problem);
         Ok(())
@@ -110,16 +147,17 @@ pub fn check_export(
 
 fn read_sources(sources: &Sources, reading: &mut Reading<'_, '_>) -> Result<(), Problem> {
     match sources {
-        Sources::Files(files) => files.iter().try_for_each(|(table, path)| match parts_of(path) {
+        Sources::Files(files) => files.iter().try_for_each(|(action, path)| match parts_of(path) {
             Ok(parts) => parts
                 .iter()
-                .try_for_each(|part| reading.take(table, part.display(), |sink| read_file(part, sink))),
+                .try_for_each(|part| reading.take(action, part.display(), |sink| read_file(part, sink))),
             Err(error) => reading.report(Problem::unreadable(path.display(), error)),
         }),
         Sources::Queries(database, queries) => {
             let mut transaction = database.begin().map_err(|why| Problem::unreadable("the database", why))?;
-            queries.iter().try_for_each(|(table, query)| {
-                reading.take(table, format!("the query for {table}"), |sink| transaction.read(query, sink))
+            queries.iter().try_for_each(|(action, query)| {
+                let (Action::Insert(table) | Action::Update(table) | Action::Delete(table)) = action;
+                reading.take(action, format!("the query for {table}"), |sink| transaction.read(query, sink))
             })
         }
     }

@@ -7,7 +7,7 @@ use trefoil_schema::{Column, Datum, HOSPITAL_COLUMN, Privacy, Schema, Table};
 
 use super::column::ColumnReader;
 use super::problem::quoted;
-use super::{Dialect, Keys, OnProblem, Problem, Relief, RowPlace, STRIDE_ROWS};
+use super::{Action, Dialect, Keys, OnProblem, Problem, Relief, RowPlace, STRIDE_ROWS};
 
 /// One pass over all the sources of an export.
 pub(super) struct Reading<'a, 'schema> {
@@ -33,14 +33,14 @@ impl<'a, 'schema> Reading<'a, 'schema> {
         Reading { schema, dialect, builder, keys, relief, on_problem, pushed_rows: 0, good_rows: 0 }
     }
 
-    /// Takes the rows that `read` finds in one `source` into the table of this name.
+    /// Takes the rows that `read` finds in one `source`.
     pub(super) fn take(
         &mut self,
-        table: &str,
+        action: &Action,
         source: impl fmt::Display,
         read: impl FnOnce(&mut Sink<'_, 'a, 'schema>) -> Result<(), Problem>,
     ) -> Result<(), Problem> {
-        let taken = Sink::open(self, table, source.to_string()).and_then(|mut sink| {
+        let taken = Sink::open(self, action, source.to_string()).and_then(|mut sink| {
             read(&mut sink)?;
             sink.close()
         });
@@ -58,6 +58,8 @@ pub(super) struct Sink<'r, 'a, 'schema> {
     source: String,
     pub(super) table: &'a Table,
     table_number: usize,
+    /// The list that gets each row's key.
+    list: Option<usize>,
     /// In the order of the table, like `values`.
     pub(super) columns: Vec<ColumnReader<'a>>,
     pub(super) row: RowPlace,
@@ -67,13 +69,10 @@ pub(super) struct Sink<'r, 'a, 'schema> {
 }
 
 impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
-    fn open(reading: &'r mut Reading<'a, 'schema>, table: &str, source: String) -> Result<Self, Problem> {
+    fn open(reading: &'r mut Reading<'a, 'schema>, action: &Action, source: String) -> Result<Self, Problem> {
         let Reading { schema, dialect, .. } = *reading;
-        let names: Vec<&str> = schema.tables.iter().map(|table| table.name.as_str()).collect();
-        let Some(table_number) = find_name(&names, table) else {
-            let why = format!("there is no table {table}; the tables are {}", names.join(", "));
-            return Err(Problem::of_source(source, why));
-        };
+        let (table_number, list) =
+            destination(schema, action).map_err(|why| Problem::of_source(&source, why))?;
         let mut all_columns = schema.tables.iter().flat_map(|table| &table.columns);
         if dialect.token_key.is_some() && !all_columns.any(|column| column.privacy == Privacy::Patient) {
             return Err(Problem::of_source(
@@ -85,7 +84,7 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
         reading.keys.begin(&source, table);
         let columns = table.columns.iter().map(|column| ColumnReader::new(column, dialect)).collect();
         let (row, values) = (RowPlace::default(), vec![Datum::Null; table.columns.len()]);
-        Ok(Sink { reading, source, table, table_number, columns, row, values, faulty: Vec::new() })
+        Ok(Sink { reading, source, table, table_number, list, columns, row, values, faulty: Vec::new() })
     }
 
     pub(super) fn dialect(&self) -> &'a Dialect {
@@ -176,6 +175,10 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
             reading.good_rows += 1;
             reading.keys.add(self.table, self.row, &self.values)?;
         }
+        if let Some(list) = self.list {
+            let key = Vec::from_iter(self.table.row_key.iter().map(|&column| self.values[column].clone()));
+            reading.builder.push(list, &key).expect("a good row has a good key");
+        }
         reading.pushed_rows += 1;
         if reading.pushed_rows.is_multiple_of(STRIDE_ROWS) {
             (reading.relief)(reading.builder)
@@ -223,6 +226,26 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
     pub(super) fn unreadable(&self, error: impl fmt::Display) -> Problem {
         Problem::unreadable(&self.source, error)
     }
+}
+
+/// The table of a batch's `schema` that gets a source's rows, and the list that gets their keys.
+fn destination(schema: &Schema, action: &Action) -> Result<(usize, Option<usize>), String> {
+    let (Action::Insert(name) | Action::Update(name) | Action::Delete(name)) = action;
+    let tables = &schema.tables[..schema.tables.len() - schema.list_count()];
+    let names: Vec<&str> = tables.iter().map(|table| table.name.as_str()).collect();
+    let number = find_name(&names, name)
+        .ok_or_else(|| format!("there is no table {name}; the tables are {}", names.join(", ")))?;
+    let list = || {
+        schema.table_number(&tables[number].deletions_name()).ok_or(format!(
+            "{name} has no key by which to correct it. The schema can give it a PRIMARY KEY, or \
+             COMMENT ON TABLE {name} IS 'trefoil: key (COLUMN, ...)'; until then, send a whole batch with --replaces"
+        ))
+    };
+    Ok(match action {
+        Action::Insert(_) => (number, None),
+        Action::Update(_) => (number, Some(list()?)),
+        Action::Delete(_) => (list()?, None),
+    })
 }
 
 /// An exact match, or else one in another case.

@@ -140,6 +140,13 @@ async fn try_upload(
 ) -> Result<Acknowledgment, Failure> {
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(name)?;
+    if let Some(old) = &export.replaces
+        && hospital.batch_name(old)? == name
+    {
+        return Err(Failure::Refused(
+            "a name is used once, so a batch cannot replace itself; choose another".into(),
+        ));
+    }
     let schema = hospital.schemas.newest().await.map_err(verdict::turned_away)?.1;
     if hospital.number > schema.version.definition.hospitals {
         let why = format!("the change that admits hospital {} has not taken effect yet", hospital.number);
@@ -148,10 +155,10 @@ async fn try_upload(
     let input = Input {
         profile: profile.clone(),
         name: name.clone(),
-        export,
         workspace: workspace.clone(),
         schema_id: schema.id,
-        schema: schema.version.schema,
+        schema: export.batch_schema(&schema.version.schema),
+        export,
     };
     let (report, mut reported) = watch::channel(Progress::Reading { rows: 0 });
     let preparing = tokio::task::spawn_blocking({
@@ -389,7 +396,8 @@ impl Hospital {
         let mut input = input.clone();
         if id != input.schema_id {
             let recorded = self.schemas.record(id).await?;
-            (input.schema_id, input.schema) = (recorded.id, recorded.version.schema);
+            (input.schema_id, input.schema) =
+                (recorded.id, input.export.batch_schema(&recorded.version.schema));
         }
         Ok(input)
     }

@@ -108,7 +108,8 @@ impl SharedBatch {
         }
         let manifest = Manifest::new(input.schema_id, plain.sizes.clone(), datasets);
         let table_macs = table_macs(input, &nonce, &tallies);
-        let batch = Batch { name, content: plain.contents[0], nonce, manifest, table_macs };
+        let replaces = input.export.replaces.clone();
+        let batch = Batch { name, content: plain.contents[0], nonce, manifest, table_macs, replaces };
         Ok(Self { batch, resume_token, tallies, bad_keys: None, spool, plain, objects })
     }
 

@@ -45,7 +45,10 @@ pub(super) fn check_fresh(input: &Input, tallies: &[TableTally], lists: &[TableM
     let keys: Vec<_> = keys.map(|key| key.secret(KEY_PURPOSE)).collect();
     for (party, list) in lists.iter().enumerate() {
         let is_seconded = |name, macs| lists[party + 1..].iter().any(|other| other.get(name) == Some(macs));
-        for (name, (nonce, macs)) in list.iter().filter(|&(name, macs)| is_seconded(name, macs)) {
+        let stays = |name: &String| Some(name) != input.export.replaces.as_ref();
+        for (name, (nonce, macs)) in
+            list.iter().filter(|&(name, macs)| stays(name) && is_seconded(name, macs))
+        {
             for key in &keys {
                 let is_repeated = macs_under(key, input, nonce, tallies).map(|mac| macs.contains(&mac));
                 let tables = telling_repeats(input, tallies, is_repeated);
@@ -62,7 +65,7 @@ pub(super) fn check_fresh(input: &Input, tallies: &[TableTally], lists: &[TableM
     Ok(())
 }
 
-/// The names of the tables whose repeated rows show a stale export.
+/// The names of the tables whose repeated rows show a stale export. Updates and lists can come again, and count no row twice.
 fn telling_repeats<'a>(
     input: &'a Input,
     tallies: &[TableTally],
@@ -72,7 +75,8 @@ fn telling_repeats<'a>(
     let (repeated, fresh): (Vec<_>, Vec<_>) =
         tables.filter(|((_, tally), _)| tally.rows > 0).partition(|&(_, is_repeated)| is_repeated);
     let telling = repeated.into_iter().filter(|((table, tally), _)| {
-        fresh.is_empty() || !table.unique_keys.is_empty() || tally.rows >= TELLING_ROWS
+        input.export.inserts_into(table)
+            && (fresh.is_empty() || !table.unique_keys.is_empty() || tally.rows >= TELLING_ROWS)
     });
     telling.map(|((table, _), _)| table.name.as_str()).collect()
 }

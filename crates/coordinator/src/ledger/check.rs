@@ -91,7 +91,10 @@ impl Uploads {
     async fn check(self: Arc<Self>, order: CheckCommand, batch: Arc<Batch>) -> Result<BitShares, Failure> {
         let schema = self.ledger.schema_of_batch(&batch).await?.version.schema.clone();
         let (hospital, sizes) = (batch.name.hospital, batch.manifest.sizes.clone());
-        let graph = blocking(move || trefoil_ingest::check_graph(&schema, hospital, &sizes)).await?;
+        let graph = blocking(move || {
+            trefoil_ingest::check_graph(&trefoil_ingest::batch_schema(&schema, &sizes), hospital, &sizes)
+        })
+        .await?;
         let datasets = batch.manifest.datasets.clone();
         let job = JobSpec {
             label: order.label(),

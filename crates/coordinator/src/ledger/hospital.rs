@@ -117,7 +117,7 @@ impl UploadSession {
         if batch.name.hospital != self.hospital {
             return Err(Failure::Refused(format!("hospital {} can upload only as itself", self.hospital)));
         }
-        check_name(&batch.name.name)?;
+        batch.replaces.iter().chain([&batch.name.name]).try_for_each(|name| check_name(name))?;
         ledger.await_caught_up().await?;
         ledger.schema_of_batch(batch).await?;
         let is_settled = pending.is_settled_in(&ledger.log.history());
@@ -297,7 +297,7 @@ impl UploadSession {
             _ = settled => self.receipt(pending).await,
             failure = self.ledger.intake.await_failure(&digest) => Err(failure),
             () = tokio::time::sleep(POLL) => match self.ledger.parts.jobs.status().ready {
-                true if pending.batch().is_none() => {
+                true if pending.withdrawn().is_some() => {
                     check_writable().and(self.uploads.repair.check_withdrawable()).map(|()| Reply::Noted)
                 }
                 true => check_writable().map(|()| self.uploads.commit.report_wait(&digest)),
@@ -312,6 +312,7 @@ impl UploadSession {
         let newest = ledger.pin_newest().await?;
         let (receipt, batch, listed_in) = {
             let history = ledger.log.history();
+            check_replaced(&history, pending)?;
             let (batch, fate) =
                 history.batch(name).ok_or_else(|| Failure::Refused(format!("there is no {name}")))?;
             (receipt_for(&history, batch, fate), batch.clone(), history.last_change_of(name))
@@ -376,6 +377,24 @@ impl UploadSession {
     }
 }
 
+/// Fails if a change that is settled was to replace a batch, and has not done so.
+fn check_replaced(history: &History, pending: &PendingChange) -> Result<(), Failure> {
+    let (new, Some(old)) = (pending.name(), pending.batch().and_then(|_| pending.withdrawn())) else {
+        return Ok(());
+    };
+    let [new_fate, old_fate] = [new, &old].map(|name| history.batch(name).map(|(_, fate)| fate));
+    Err(Failure::Refused(match (new_fate, old_fate.map(|fate| fate.withdrawn)) {
+        (Some(fate), Some(Some(withdrawn))) if fate.added == withdrawn => return Ok(()),
+        (Some(_), _) => {
+            format!("{new} is in already, and has not replaced {:?}; choose another name", old.name)
+        }
+        (None, None) => format!("there is no {old} to replace"),
+        (None, Some(_)) => {
+            format!("{old} was withdrawn or replaced before, so nothing was added in its place")
+        }
+    }))
+}
+
 fn store_refuses() -> Failure {
     Failure::Unavailable("its store refuses the shares, and may be full".into())
 }
@@ -431,6 +450,7 @@ impl Ledger {
 
 /// Checks that a batch's sizes and datasets are just what the schema makes of its padded row counts.
 pub(crate) fn check_manifest(schema: &Schema, batch: &Batch) -> Result<(), Failure> {
+    let schema = &*trefoil_ingest::batch_schema(schema, &batch.manifest.sizes);
     let sizes = trefoil_ingest::batch_sizes(schema, &batch.manifest.sizes.table_rows);
     let sizes = sizes.map_err(|error| Failure::Refused(error.to_string()))?;
     let expected = schema.table_groups.iter().zip(&sizes.table_groups).map(|(table_group, extent)| {

@@ -48,6 +48,20 @@ impl PendingChange {
         }
     }
 
+    /// The batch that it takes out, by itself or for another.
+    pub(super) fn withdrawn(&self) -> Option<BatchName> {
+        match self {
+            Self::Add(batch) => batch.replaced(),
+            Self::Withdraw(name) => Some(name.clone()),
+            Self::Resend { .. } => None,
+        }
+    }
+
+    /// The batches that it changes. One entry changes each of them once.
+    pub(super) fn names(&self) -> BTreeSet<BatchName> {
+        self.withdrawn().into_iter().chain([self.name().clone()]).collect()
+    }
+
     /// The shares that come with it.
     pub(super) fn batch(&self) -> Option<&Arc<Batch>> {
         match self {
@@ -61,12 +75,14 @@ impl PendingChange {
         if let Self::Add(batch) = self { batch.manifest.rows() } else { 0 }
     }
 
-    /// Whether there is nothing left to do: it has been done, or the name has gone to another batch.
+    /// Whether there is nothing left to do: it has been done, the name has gone to another batch, or what it was to
+    /// replace is gone.
     pub(super) fn is_settled_in(&self, history: &History) -> bool {
         let found = history.batch(self.name());
+        let is_gone = |name: &BatchName| history.batch(name).is_none_or(|(_, fate)| fate.withdrawn.is_some());
         match self {
-            Self::Add(_) => found.is_some(),
-            Self::Withdraw(_) => found.is_none_or(|(_, fate)| fate.withdrawn.is_some()),
+            Self::Add(batch) => found.is_some() || batch.replaced().as_ref().is_some_and(is_gone),
+            Self::Withdraw(name) => is_gone(name),
             Self::Resend { lost, .. } => {
                 found.is_none_or(|(batch, fate)| fate.withdrawn.is_some() || batch.folder() != *lost)
             }
@@ -370,7 +386,7 @@ impl Intake {
     pub(super) fn withdrawals(&self) -> BTreeSet<BatchName> {
         let pending_changes = self.pending_changes.borrow();
         let waiting = pending_changes.waiting.values().filter(|it| !self.is_abandoned(it));
-        waiting.filter(|it| it.pending.batch().is_none()).map(|it| it.pending.name().clone()).collect()
+        waiting.filter_map(|it| it.pending.withdrawn()).collect()
     }
 
     /// Drops the pending changes that are settled, or abandoned.

@@ -3,13 +3,12 @@
 //! A merge of many batches takes several jobs, one after another, so that no plan grows with the years. All but the last
 //! store *parts* in the merge's folder. No snapshot lists those, so they go when that folder is swept.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
-use trefoil_ingest::{BATCHES_IN_LAST_JOB, Merge, Origin, Source};
+use trefoil_ingest::{Merge, Origin};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
 use trefoil_schema::Extent;
 use trefoil_store::upload::Failure;
@@ -24,6 +23,7 @@ use super::intake::{PendingChange, Stage};
 use super::pacing::Pacing;
 use super::remerge::Remerges;
 use super::running::Running;
+use super::sources::Sources;
 use super::{Ledger, Pinned, Repair, blocking};
 
 /// The proposer's word to make a snapshot. It names the pending changes and the schema, but cannot make any up.
@@ -153,62 +153,6 @@ impl Draft {
     }
 }
 
-/// Stored rows, and the schema that they are encoded under.
-type Input = (Arc<Manifest>, Arc<RecordedSchema>);
-
-/// What a merge reads.
-#[derive(Clone)]
-struct Sources {
-    /// The old timelines. A job that makes a part has none.
-    old: Option<Input>,
-    batches: Vec<Input>,
-}
-
-impl Sources {
-    /// What the next job reads, and what it leaves to later ones.
-    fn split(mut self, target: &RecordedSchema) -> (Sources, Option<Sources>) {
-        let part = trefoil_ingest::next_part(&mut self.batches, BATCHES_IN_LAST_JOB, |(manifest, _)| {
-            manifest.rows()
-        });
-        match part.or_else(|| self.part_for_seeds(target)) {
-            Some(batches) => (Sources { old: None, batches }, Some(self)),
-            None => (self, None),
-        }
-    }
-
-    /// Stored orders take shuffles, whose seeds cannot come from uploads. If there is nothing else, the smallest
-    /// batch is first stored again, as a part.
-    fn part_for_seeds(&mut self, target: &RecordedSchema) -> Option<Vec<Input>> {
-        if target.version.schema.orders().is_empty() || self.datasets().iter().any(Dataset::has_secret_salts)
-        {
-            return None;
-        }
-        let rows = |(manifest, recorded): &Input| {
-            let source = Source { schema: &recorded.version.schema, sizes: &manifest.sizes };
-            target.version.schema.tables.iter().map(|table| source.rows_of(&table.name)).sum::<usize>()
-        };
-        let sized = self.batches.iter().map(rows).zip(0..);
-        let (_, smallest) = sized.filter(|&(rows, _)| rows > 0).min()?;
-        Some(vec![self.batches.remove(smallest)])
-    }
-
-    fn merge_into(&self, target: &RecordedSchema) -> Merge {
-        fn source((manifest, recorded): &Input) -> Source<'_> {
-            Source { schema: &recorded.version.schema, sizes: &manifest.sizes }
-        }
-        let (schema, batches) = (&target.version.schema, Vec::from_iter(self.batches.iter().map(source)));
-        match &self.old {
-            Some(old) => trefoil_ingest::merge_graph(schema, source(old), &batches),
-            None => trefoil_ingest::part_graph(schema, &batches),
-        }
-    }
-
-    /// In the order in which the merge numbers them.
-    fn datasets(&self) -> Vec<Dataset> {
-        self.old.iter().chain(&self.batches).flat_map(|(manifest, _)| manifest.datasets.clone()).collect()
-    }
-}
-
 /// The datasets of the snapshot that a merge makes of `sources`. Those that it writes to `folder` have no chunks yet.
 fn timelines_after(merge: &Merge, sources: &[Dataset], folder: Folder) -> Vec<Dataset> {
     let timeline = |(origin, extent): (&Origin, &Extent)| match *origin {
@@ -287,7 +231,7 @@ impl Commit {
         }
         let schema = self.schema_for(&order, &parent).await?;
         let sources = match &order.after {
-            None => self.sources(&parent, &change, &schema, order.anew).await?,
+            None => self.ledger.sources(&parent.manifest, &change, &schema, order.anew).await?,
             Some((label, commitments)) => self.sources_after(&order, label, commitments)?,
         };
         let ((sources, rest), target) = (sources.split(&schema), schema.clone());
@@ -313,7 +257,7 @@ impl Commit {
         let own = if table_groups.is_empty() {
             Vec::new()
         } else {
-            self.ration_drafts(&order, remainder.as_ref().map(|rest| rest.sources.batches.len())).await?;
+            self.ration_drafts(&order, remainder.as_ref().map(|rest| rest.sources.batches_left())).await?;
             let loss = self.repair.await_loss_in(job.datasets.clone());
             tokio::select! {
                 outcome = self.ledger.parts.jobs.run(job) => commitments_in(outcome?),
@@ -338,7 +282,7 @@ impl Commit {
         let remainder = draft.remainder.as_ref().filter(|it| it.merge == order.first_label());
         let mut sources = remainder.ok_or_else(unknown)?.sources.clone();
         let part = draft.complete(self.ledger.party, commitments.clone()).ok_or_else(unknown)?;
-        sources.batches.push((part.manifest.into(), draft.schema.clone()));
+        sources.add_part(part.manifest, draft.schema.clone());
         Ok(sources)
     }
 
@@ -388,11 +332,14 @@ impl Commit {
             let Some((pending, Stage::Passed | Stage::Admitted(_))) = pending else {
                 return stale("with a batch or a withdrawal that has not passed here");
             };
-            if pending.is_settled_in(&history) || !names.insert(pending.name().clone()) {
+            if pending.is_settled_in(&history) || !pending.names().into_iter().all(|it| names.insert(it)) {
                 return stale("that would use a batch's name twice");
             }
             match pending {
-                PendingChange::Add(batch) => change.added.push(Batch::clone(&batch)),
+                PendingChange::Add(batch) => {
+                    change.withdrawn.extend(batch.replaced());
+                    change.added.push(Batch::clone(&batch));
+                }
                 PendingChange::Resend { batch, .. } => {
                     change.added.push(Batch::clone(&batch));
                     resent += 1;
@@ -400,44 +347,13 @@ impl Commit {
                 PendingChange::Withdraw(name) => change.withdrawn.push(name),
             }
         }
+        // Their order decides which rows their lists reach, so it is not the proposer's to choose.
+        change.added.sort_by(|one, other| one.name.cmp(&other.name));
         let keeps_rows = names.len() == resent && !order.anew && order.schema == parent.manifest.schema;
         if resent > 0 && !keeps_rows {
             return stale("that would replace lost shares and change rows too");
         }
         Ok((change, resent > 0 || order.is_empty(&parent.manifest)))
-    }
-
-    /// The rows of one batch cannot be picked out of a timeline, so a withdrawal merges the others anew.
-    async fn sources(
-        self: &Arc<Self>,
-        parent: &Pinned,
-        change: &Change,
-        target: &Arc<RecordedSchema>,
-        anew: bool,
-    ) -> Result<Sources, Failure> {
-        let mut manifests = vec![parent.manifest.clone()];
-        // Before the first batch, the schema need not follow from the parent's.
-        if anew || !change.withdrawn.is_empty() || !self.ledger.has_had_a_batch() {
-            let history = self.ledger.log.history();
-            let kept = history.live_batches().filter(|batch| !change.withdrawn.contains(&batch.name));
-            manifests =
-                [Manifest::empty(target)].into_iter().chain(kept.map(|it| it.manifest.clone())).collect();
-        }
-        for batch in &change.added {
-            self.ledger.schema_of_batch(batch).await?;
-            manifests.push(batch.manifest.clone());
-        }
-        // Years of batches take turns among their versions, and each version is parsed once.
-        let mut schemas = BTreeMap::from([((Manifest::FORMAT, target.id), target.clone())]);
-        let mut sources = Vec::new();
-        for manifest in manifests {
-            let schema = match schemas.entry((manifest.format, manifest.schema)) {
-                Entry::Occupied(known) => known.get().clone(),
-                Entry::Vacant(new) => new.insert(self.ledger.schema_of(&manifest).await?).clone(),
-            };
-            sources.push((manifest.into(), schema));
-        }
-        Ok(Sources { old: Some(sources.remove(0)), batches: sources })
     }
 
     /// The snapshot of a merge that has ended here, once this party holds all of it durably.
@@ -566,10 +482,7 @@ mod tests {
             table_groups: vec![],
             own: vec![],
             changes_no_row: false,
-            remainder: Some(Remainder {
-                merge: own.label(),
-                sources: Sources { old: None, batches: vec![] },
-            }),
+            remainder: Some(Remainder { merge: own.label(), sources: Sources::default() }),
         });
         for (order, goes_on) in [(&own, true), (&other, false)] {
             let made = || std::future::ready(Ok(part.clone()));

@@ -35,6 +35,7 @@ pub mod resolve;
 mod room;
 mod running;
 mod schemas;
+mod sources;
 mod storage;
 pub(crate) mod sync;
 mod test_query;

@@ -325,7 +325,7 @@ impl Commit {
             // Their entry reads no timeline, so it can be made whatever else is lost.
             admitted.retain(is_resent);
         } else if self.are_withdrawals_blocked(admitted.iter().map(|(.., pending)| pending)).await {
-            admitted.retain(|(.., pending)| pending.batch().is_some());
+            admitted.retain(|(.., pending)| pending.withdrawn().is_none());
         }
         admitted
     }
@@ -335,8 +335,7 @@ impl Commit {
         self: &Arc<Self>,
         changes: impl Iterator<Item = &PendingChange>,
     ) -> bool {
-        let withdrawn: BTreeSet<_> =
-            changes.filter(|it| it.batch().is_none()).map(|it| it.name().clone()).collect();
+        let withdrawn: BTreeSet<_> = changes.filter_map(PendingChange::withdrawn).collect();
         !withdrawn.is_empty() && !self.repair.batches_lost_anywhere().await.is_subset(&withdrawn)
     }
 
@@ -466,12 +465,15 @@ fn admitted(pending_changes: &PendingChanges) -> Vec<(Instant, Digest, PendingCh
 
 /// As many of them as one entry takes, and one for each name.
 fn for_one_entry(admitted: Vec<(Instant, Digest, PendingChange)>) -> Vec<(Instant, Digest)> {
-    let (mut by_name, mut bytes) = (BTreeMap::new(), 0);
+    let (mut by_name, mut names, mut bytes) = (BTreeMap::new(), BTreeSet::new(), 0);
     for (since, digest, pending) in admitted {
         let most = if pending.batch().is_some() { PENDING_CHANGES_PER_MERGE } else { WITHDRAWALS_PER_MERGE };
         if by_name.len() < most && (pending.batch().is_none() || bytes < BATCH_BYTES_PER_MERGE) {
             bytes += encode(&pending).len();
-            by_name.entry(pending.name().clone()).or_insert((since, digest));
+            if names.is_disjoint(&pending.names()) {
+                names.extend(pending.names());
+                by_name.insert(pending.name().clone(), (since, digest));
+            }
         }
     }
     by_name.into_values().collect()

@@ -6,10 +6,12 @@
 
 mod matching;
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_bits::bits_for;
 use trefoil_circuits::compaction_network::compact_in_strips;
+use trefoil_circuits::compare::equal_constant;
 use trefoil_circuits::sort::{compact, would_shuffle};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
@@ -19,6 +21,9 @@ use crate::convert::value::add_constant;
 use crate::convert::{Run, Source};
 use crate::merge::{appended, merged};
 use crate::stored::Stored;
+
+/// Bits that are zero in every row cost nothing.
+const OWNER_BITS: usize = u32::BITS as usize;
 
 /// Who sent a batch, and its place among that hospital's batches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,13 +39,24 @@ pub struct Stamp {
 pub struct Corrections<'a> {
     /// For each batch of the merge, unless no list is to reach it.
     pub stamps: Vec<Option<Stamp>>,
-    /// Batches that [have lists](has_lists). The graph reads all their datasets after those of the merge's batches.
+    /// Batches that [have lists](batch_schema). The graph reads all their datasets after those of the merge's batches.
     pub lists: Vec<(Source<'a>, Stamp)>,
+    /// All batches that the old timelines have of some hospitals. The rows of those hospitals are taken out, and the
+    /// sizes shrink by these batches', which are not read.
+    pub leaving: Vec<(Source<'a>, Stamp)>,
 }
 
-/// Whether a batch of these sizes is encoded under [`Schema::with_lists`].
-pub fn has_lists(schema: &Schema, sizes: &Sizes) -> bool {
-    sizes.table_rows.len() > schema.tables.len()
+impl Corrections<'_> {
+    /// The padded rows that leave the table with this name.
+    pub(crate) fn rows_leaving(&self, table: &str) -> usize {
+        self.leaving.iter().map(|(batch, _)| batch.rows_of(table)).sum()
+    }
+}
+
+/// The tables of a batch of these sizes: those of its `schema`, and the [lists](Schema::with_lists) if it has any.
+pub fn batch_schema<'a>(schema: &'a Schema, sizes: &Sizes) -> Cow<'a, Schema> {
+    let has_lists = sizes.table_rows.len() > schema.tables.len();
+    if has_lists { Cow::Owned(schema.with_lists()) } else { Cow::Borrowed(schema) }
 }
 
 /// Whether the rows of a timeline that this batch's lists can name say which hospital sent them. If not, the lists can
@@ -48,6 +64,12 @@ pub fn has_lists(schema: &Schema, sizes: &Sizes) -> bool {
 pub fn can_correct_timelines(batch: Source<'_>) -> bool {
     Entries::all(batch, Stamp { hospital: 0, turn: 0 }, 0)
         .all(|entries| batch.schema.tables[entries.table].column(HOSPITAL_COLUMN).is_some())
+}
+
+/// Whether the rows of this batch say in a timeline which hospital sent them.
+pub fn can_leave_timelines(batch: Source<'_>) -> bool {
+    let mut tables = batch.schema.tables.iter().zip(&batch.sizes.table_rows);
+    tables.all(|(table, &rows)| rows == 0 || table.column(HOSPITAL_COLUMN).is_some())
 }
 
 /// One list of one batch, as it applies to one table.
@@ -68,9 +90,16 @@ impl<'a> Entries<'a> {
         let extents = sizes.table_groups.iter().copied().zip(first_dataset..).skip(schema.table_groups.len());
         let lists = schema.lists().into_iter().zip(extents).filter(|(_, (extent, _))| extent.rows > 0);
         lists.flat_map(move |(list, (extent, dataset))| {
-            let sizes = Sizes { table_groups: vec![extent], table_rows: vec![extent.rows], ..Sizes::default() };
-            let of_target =
-                move |(table, columns)| Entries { stamp, dataset, sizes: sizes.clone(), schema, table, columns };
+            let sizes =
+                Sizes { table_groups: vec![extent], table_rows: vec![extent.rows], ..Sizes::default() };
+            let of_target = move |(table, columns)| Entries {
+                stamp,
+                dataset,
+                sizes: sizes.clone(),
+                schema,
+                table,
+                columns,
+            };
             list.targets.into_iter().map(of_target)
         })
     }
@@ -95,10 +124,12 @@ pub(crate) struct Purge<'a> {
     /// Each with the number of its pass.
     lists: Vec<(Entries<'a>, usize)>,
     passes: Vec<Pass>,
+    /// The hospitals whose rows leave the old timeline.
+    leaving: BTreeSet<u32>,
 }
 
 impl<'a> Purge<'a> {
-    /// `None` if no list names a table of the group. The lists' datasets are numbered from `first_dataset`.
+    /// `None` if no row of the group can go. The lists' datasets are numbered from `first_dataset`.
     pub fn new(
         schema: &'a Schema,
         layout: &'a Layout,
@@ -119,7 +150,19 @@ impl<'a> Purge<'a> {
             }
             first_dataset += batch.sizes.table_groups.len();
         }
-        (!lists.is_empty()).then_some(Purge { schema, layout, stamps: &corrections.stamps, lists, passes })
+        let has_rows = |batch: &Source<'_>| {
+            layout.tables.iter().any(|it| batch.rows_of(&schema.tables[it.table].name) > 0)
+        };
+        let leaving = corrections.leaving.iter().filter(|(batch, _)| has_rows(batch));
+        let leaving = BTreeSet::from_iter(leaving.map(|(_, stamp)| stamp.hospital));
+        (!lists.is_empty() || !leaving.is_empty()).then_some(Purge {
+            schema,
+            layout,
+            stamps: &corrections.stamps,
+            lists,
+            passes,
+            leaving,
+        })
     }
 
     /// The rows that stay, as one run that fills `extent`. Each of `runs` has the number of its batch, unless it is of
@@ -127,16 +170,20 @@ impl<'a> Purge<'a> {
     pub fn apply(&self, c: &mut Circuit, runs: Vec<(Option<usize>, Run<'a>)>, extent: Extent) -> Run<'a> {
         let (layout, own) = (self.layout, self.layout.batch_planes);
         let planes = own + self.stamp(None, None).len();
-        let wide = Layout { payload: layout.payload.start..planes, batch_planes: planes, planes, ..layout.clone() };
+        let wide =
+            Layout { payload: layout.payload.start..planes, batch_planes: planes, planes, ..layout.clone() };
         let stamped = |(batch, run): (Option<usize>, Run<'a>)| {
             let mut stamp = self.stamp(batch.and_then(|batch| self.stamps[batch]), None);
             if batch.is_none() {
-                stamp[..self.owner_bits()].copy_from_slice(&self.owners(c, &run.stored));
+                let owner = self.owners(c, &run.stored);
+                let leaves =
+                    Vec::from_iter(self.leaving.iter().map(|&it| equal_constant(c, &owner, it.into())));
+                stamp.splice(..=OWNER_BITS, [c.xor_all(&leaves)].into_iter().chain(owner));
             }
             with_stamp(&wide, run, stamp)
         };
         let mut runs = Vec::from_iter(runs.into_iter().map(stamped));
-        runs.push(self.tombstones(c, &wide));
+        runs.extend((!self.lists.is_empty()).then(|| self.tombstones(c, &wide)));
 
         let rows: usize = runs.iter().map(|run| run.rows).sum();
         let (chunks, len) = (rows.div_ceil(extent.len), extent.len);
@@ -147,10 +194,10 @@ impl<'a> Purge<'a> {
         };
         let (planes, stamp) = planes.split_at(own);
         let stored = Stored { layout, shape, planes: planes.to_vec() };
-        let (owner, stamp) = stamp.split_at(self.owner_bits());
+        let (leaves, (owner, stamp)) = (stamp[0], stamp[1..].split_at(OWNER_BITS));
         let (time, tombstones) = stamp.split_at(self.time_bits());
         let rows = matching::Stamped { stored: &stored, owner, time };
-        let mut stays = vec![c.xor_all(&stored.tags())];
+        let mut stays = vec![c.xor_all(&stored.tags()), !leaves];
         for (pass, &is_tombstone) in self.passes.iter().zip(tombstones) {
             stays.extend([!is_tombstone, !rows.are_named(c, self.schema, pass, is_tombstone)]);
         }
@@ -165,9 +212,12 @@ impl<'a> Purge<'a> {
         for (entries, pass) in &self.lists {
             let schema = entries.schema.of_list(entries.table, &entries.columns);
             let list = Source { schema: &schema, sizes: &entries.sizes };
-            let stamp = || self.stamp(Some(entries.stamp), Some(*pass));
-            let converted = list.runs(c, entries.dataset, self.schema, self.layout);
-            runs.extend(converted.into_iter().map(|run| with_stamp(wide, run, stamp())));
+            for run in list.runs(c, entries.dataset, self.schema, self.layout) {
+                // A list's padding is no tombstone.
+                let is_entry = c.xor_all(&run.stored.tags());
+                let stamp = word::mask(c, is_entry, &self.stamp(Some(entries.stamp), Some(*pass)));
+                runs.push(with_stamp(wide, run, stamp));
+            }
         }
         let rows: usize = runs.iter().map(|run| run.rows).sum();
         let len = Extent::usual_len(rows);
@@ -176,7 +226,8 @@ impl<'a> Purge<'a> {
         Run { stored: Stored { layout: wide, shape, planes }, rows, is_sorted: false }
     }
 
-    /// The further planes of a row, or of a tombstone for some pass: its owner, its time, and a flag for each pass.
+    /// The further planes of a row, or of a tombstone for some pass: whether it leaves with its hospital, its owner, its
+    /// time, and a flag for each pass.
     ///
     /// A tombstone's time counts its hospital's earlier batches with lists, and a row's counts its own batch too. So a
     /// tombstone applies to the rows whose time is no later than its own. No hospital has the number 0.
@@ -186,21 +237,14 @@ impl<'a> Purge<'a> {
             (hospital, self.turns(hospital).into_iter().filter(is_earlier).count())
         });
         let flags = (0..self.passes.len()).map(|number| Wire::constant(pass == Some(number)));
-        let numbers = [(owner.into(), self.owner_bits()), (time as u128, self.time_bits())];
+        let numbers = [(0, 1), (owner.into(), OWNER_BITS), (time as u128, self.time_bits())];
         numbers.into_iter().flat_map(|(number, bits)| word::constant(number, bits)).chain(flags).collect()
     }
 
     /// Those of a hospital's batches with lists.
-    fn turns(&self, hospital: u32) -> Vec<usize> {
+    fn turns(&self, hospital: u32) -> BTreeSet<usize> {
         let stamps = self.lists.iter().map(|(entries, _)| entries.stamp);
-        let mut turns = Vec::from_iter(stamps.filter(|it| it.hospital == hospital).map(|it| it.turn));
-        turns.dedup();
-        turns
-    }
-
-    /// Bits that are zero in every row cost nothing.
-    fn owner_bits(&self) -> usize {
-        u32::BITS as usize
+        stamps.filter(|it| it.hospital == hospital).map(|it| it.turn).collect()
     }
 
     fn time_bits(&self) -> usize {
@@ -215,10 +259,10 @@ impl<'a> Purge<'a> {
             let Some(column) = table.column_number(HOSPITAL_COLUMN) else { continue };
             let Encoding::Offset { min, max } = table.columns[column].encoding else { continue };
             let code = rows.wires(member.columns[column].value.clone());
-            let bits = bits_for(max.unsigned_abs()).min(self.owner_bits());
+            let bits = bits_for(max.unsigned_abs()).min(OWNER_BITS);
             owners.push((rows.planes[member.tag], add_constant(c, &code, min, bits)));
         }
-        word::resize(&select(c, &owners), self.owner_bits())
+        word::resize(&select(c, &owners), OWNER_BITS)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod changing;
 mod cheating;
+mod correcting;
 mod decode;
 mod evolution;
 mod merging;

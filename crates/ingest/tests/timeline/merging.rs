@@ -43,7 +43,7 @@ impl Snapshot {
         self.table_groups[dataset][plane].slice(chunk * len, len)
     }
 
-    fn run(&mut self, schema: &Schema, merge: Merge, raw: &[&Vec<Vec<Plane>>]) {
+    pub fn run(&mut self, schema: &Schema, merge: Merge, raw: &[&Vec<Vec<Plane>>]) {
         let read =
             |dataset: usize, plane: usize, chunk: usize| match dataset.checked_sub(self.table_groups.len()) {
                 Some(number) => raw[number][chunk][plane].clone(),

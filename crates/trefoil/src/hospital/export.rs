@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use trefoil_client::files::{DateFormat, Dialect, Encoding, Export, Sources, TimeZone};
+use trefoil_client::files::{Action, DateFormat, Dialect, Encoding, Export, Sources, TimeZone};
 
 use super::token::read_key;
 use crate::failure::{Blame, Failure};
@@ -67,8 +67,8 @@ pub struct ExportOptions {
 }
 
 impl ExportOptions {
-    /// Each of the `sources` is a table's name, with a path or a query.
-    pub fn export(self, sources: Vec<(String, String)>) -> Result<Export, Failure> {
+    /// Each of the `sources` has a path or a query.
+    pub fn export(self, sources: Vec<(Action, String)>) -> Result<Export, Failure> {
         if let Some(mark) = self.nulls.iter().find(|mark| self.not_nulls.contains(mark)) {
             return Err(Failure::bad_input(format!("'{mark}' is given for both --null and --not-null")));
         }
@@ -93,9 +93,9 @@ impl ExportOptions {
         let sources = match self.postgresql {
             // Parsed here, since a message from the parser of options would repeat the password.
             Some(url) => Sources::Queries(Box::new(url.parse().or_bad_input("--postgresql")?), sources),
-            None => Sources::Files(sources.into_iter().map(|(table, path)| (table, path.into())).collect()),
+            None => Sources::Files(sources.into_iter().map(|(action, path)| (action, path.into())).collect()),
         };
-        Ok(Export { sources, dialect })
+        Ok(Export { sources, dialect, replaces: None })
     }
 }
 

@@ -6,7 +6,7 @@ pub mod token;
 use std::io::Write;
 use std::path::PathBuf;
 
-use trefoil_client::files::{Export, check_export};
+use trefoil_client::files::{Action, Export, check_export};
 use trefoil_client::notes::Notes;
 use trefoil_client::upload::{self, Acknowledgment, Duplicates, Progress, Receipt, Wait, Workspace};
 use trefoil_wire::{Profile, Role};
@@ -26,6 +26,15 @@ pub struct Upload {
     /// The batch's name. Repeating it with the same rows adds nothing
     #[arg(long, value_name = "NAME", required_unless_present = "check")]
     batch: Option<String>,
+    /// Withdraw this batch in the same snapshot, and take its place
+    #[arg(long, value_name = "OLD")]
+    replaces: Option<String>,
+    /// Rows that take the place of your earlier rows with the same keys, or are new. May be repeated
+    #[arg(long, value_name = "TABLE=FILE", value_parser = table_and_file)]
+    update: Vec<(String, String)>,
+    /// The keys of your earlier rows that are to go. May be repeated
+    #[arg(long, value_name = "TABLE=FILE", value_parser = table_and_file)]
+    delete: Vec<(String, String)>,
     /// Add a table's rows even if they are just those of an earlier batch
     #[arg(long)]
     allow_duplicates: bool,
@@ -42,7 +51,7 @@ pub struct Upload {
     #[arg(long, value_name = "DIR", env = "TREFOIL_WORK_DIR")]
     work_dir: Option<PathBuf>,
     /// Parquet files, CSV files with a header line, or folders of such parts
-    #[arg(value_name = "TABLE=FILE", required = true, value_parser = table_and_file)]
+    #[arg(value_name = "TABLE=FILE", required_unless_present_any = ["update", "delete"], value_parser = table_and_file)]
     files: Vec<(String, String)>,
     #[command(flatten)]
     options: export::ExportOptions,
@@ -74,7 +83,11 @@ fn table_and_file(text: &str) -> Result<(String, String), &'static str> {
 
 pub async fn upload(arguments: Upload) -> Result<(), Failure> {
     let profile = arguments.profile.load()?;
-    let export = arguments.options.export(arguments.files)?;
+    let with = |action: fn(String) -> Action| move |(table, source)| (action(table), source);
+    let sources = (arguments.files.into_iter().map(with(Action::Insert)))
+        .chain(arguments.update.into_iter().map(with(Action::Update)))
+        .chain(arguments.delete.into_iter().map(with(Action::Delete)));
+    let export = Export { replaces: arguments.replaces, ..arguments.options.export(sources.collect())? };
     let cache = || std::env::home_dir().unwrap_or_else(std::env::temp_dir).join(".cache/trefoil");
     let workspace = Workspace {
         folder: arguments.work_dir.unwrap_or_else(cache),

@@ -195,7 +195,14 @@ fn batch_of_ones(cluster: &Cluster, hospital: u32, name: u64) -> (upload::Reques
     }
     let manifest = Manifest::new(cluster.first_schema, sizes, datasets);
     (
-        upload::Request::Submit(Batch { name, content: nonce, nonce, manifest, table_macs: Vec::new() }),
+        upload::Request::Submit(Batch {
+            name,
+            content: nonce,
+            nonce,
+            manifest,
+            table_macs: Vec::new(),
+            replaces: None,
+        }),
         objects,
     )
 }

@@ -1,0 +1,268 @@
+//! What a merge reads, and in which of its jobs. Every party works that out for itself, from its own log.
+//!
+//! The rows of a snapshot are always what its raw batches give, each hospital's in their turn: a batch's lists take
+//! rows out of that hospital's earlier batches. The old timelines are only a short way there.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use trefoil_ingest::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Corrections, Merge, Source, Stamp};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Change, Dataset, Manifest, RecordedSchema, SchemaId};
+
+use super::Ledger;
+
+/// Stored rows, and the schema that they are encoded under.
+#[derive(Clone)]
+struct Input {
+    manifest: Arc<Manifest>,
+    recorded: Arc<RecordedSchema>,
+    /// A timeline has none, nor has a part that no further list applies to.
+    stamp: Option<Stamp>,
+}
+
+impl Input {
+    fn source(&self) -> Source<'_> {
+        Source { schema: &self.recorded.version.schema, sizes: &self.manifest.sizes }
+    }
+
+    /// Its datasets without those of its lists.
+    fn rows(&self) -> &[Dataset] {
+        &self.manifest.datasets[..self.source().schema.table_groups.len()]
+    }
+
+    fn has_entries(&self) -> bool {
+        self.manifest.datasets[self.rows().len()..].iter().any(|list| !list.chunks.is_empty())
+    }
+
+    fn hospital(&self) -> Option<u32> {
+        self.stamp.map(|stamp| stamp.hospital)
+    }
+
+    fn stamped(&self) -> (Source<'_>, Stamp) {
+        (self.source(), self.stamp.expect("a raw batch has a stamp"))
+    }
+}
+
+/// What one job reads.
+#[derive(Clone, Default)]
+pub(super) struct Job {
+    /// The old timelines. A job that makes a part has none.
+    old: Option<Input>,
+    batches: Vec<Input>,
+    /// The batches whose lists apply to the old timelines, or in a part to its batches.
+    lists: Vec<Input>,
+    /// All batches that the old timelines have of some hospitals. They are not read, and their rows are taken out.
+    leaving: Vec<Input>,
+    /// It is read only for its salts, which give the seeds of shuffles.
+    seeds: Option<Dataset>,
+}
+
+/// What a merge has yet to read.
+#[derive(Clone, Default)]
+pub(super) struct Sources {
+    /// Its last job, but with all the batches that are left.
+    last: Job,
+    /// The batches whose lists apply to others among those.
+    lists: Vec<Input>,
+    /// For the part that is being made.
+    stamp: Option<Stamp>,
+}
+
+impl Sources {
+    /// The next job, and what it leaves to later ones.
+    pub(super) fn split(mut self, target: &RecordedSchema) -> (Job, Option<Sources>) {
+        self.stamp = None;
+        let part = if self.lists.is_empty() {
+            let shuffles = !target.version.schema.orders().is_empty();
+            let rows = |batch: &Input| batch.manifest.rows();
+            trefoil_ingest::next_part(&mut self.last.batches, BATCHES_IN_LAST_JOB, rows)
+                .map(|batches| Job { batches, ..Job::default() })
+                .or_else(|| shuffles.then(|| self.part_for_seeds(target))?)
+        } else {
+            Some(self.part_for_seeds(target).unwrap_or_else(|| self.corrected_part()))
+        };
+        match part {
+            Some(part) => (part, Some(self)),
+            None => (self.last, None),
+        }
+    }
+
+    /// Goes on from the part that the last job has made.
+    pub(super) fn add_part(&mut self, manifest: Manifest, recorded: Arc<RecordedSchema>) {
+        self.last.batches.push(Input { manifest: manifest.into(), recorded, stamp: self.stamp });
+    }
+
+    /// It falls with each job of a merge.
+    pub(super) fn batches_left(&self) -> usize {
+        self.last.batches.len()
+    }
+
+    /// The seeds of shuffles cannot come from uploads. If there is nothing else, the smallest batch is first stored
+    /// again, as a part.
+    fn part_for_seeds(&mut self, target: &RecordedSchema) -> Option<Job> {
+        if self.seeds().is_some() {
+            return None;
+        }
+        let rows = |batch: &Input| {
+            target
+                .version
+                .schema
+                .tables
+                .iter()
+                .map(|table| batch.source().rows_of(&table.name))
+                .sum::<usize>()
+        };
+        let sized = self.last.batches.iter().map(rows).zip(0..);
+        let (_, smallest) = sized.filter(|&(rows, _)| rows > 0).min()?;
+        let batch = self.last.batches.remove(smallest);
+        self.stamp = batch.stamp;
+        Some(Job { batches: vec![batch], ..Job::default() })
+    }
+
+    fn seeds(&self) -> Option<Dataset> {
+        self.last.datasets().into_iter().find(Dataset::has_secret_salts)
+    }
+
+    /// All batches of some hospitals that have lists, or else the earliest of one.
+    fn corrected_part(&mut self) -> Job {
+        let (seeds, left, mut batches) = (self.seeds(), &mut self.last.batches, Vec::<Input>::new());
+        left.sort_by_key(|batch| batch.stamp);
+        for hospital in BTreeSet::from_iter(self.lists.iter().map(Input::hospital)) {
+            let count = left.iter().filter(|batch| batch.hospital() == hospital).count();
+            if !batches.is_empty() && batches.len() + count > BATCHES_PER_JOB {
+                break;
+            }
+            batches.extend(left.extract_if(.., |batch| batch.hospital() == hospital).take(BATCHES_PER_JOB));
+            if count > BATCHES_PER_JOB {
+                self.stamp = batches[0].stamp;
+            }
+        }
+        let is_taken = |list: &mut Input| batches.iter().any(|batch| batch.stamp == list.stamp);
+        let lists = self.lists.extract_if(.., is_taken).collect();
+        Job { batches, lists, seeds, ..Job::default() }
+    }
+}
+
+impl Job {
+    pub(super) fn merge_into(&self, target: &RecordedSchema) -> Merge {
+        let corrections = Corrections {
+            stamps: self.batches.iter().map(|batch| batch.stamp.filter(|_| self.old.is_none())).collect(),
+            lists: self.lists.iter().map(Input::stamped).collect(),
+            leaving: self.leaving.iter().map(Input::stamped).collect(),
+        };
+        let (old, batches) = (self.old.as_ref(), Vec::from_iter(self.batches.iter().map(Input::source)));
+        trefoil_ingest::corrected_graph(
+            &target.version.schema,
+            old.map(Input::source),
+            &batches,
+            &corrections,
+        )
+    }
+
+    /// In the order in which the merge numbers them.
+    pub(super) fn datasets(&self) -> Vec<Dataset> {
+        let rows = self.old.iter().chain(&self.batches).flat_map(Input::rows);
+        let lists = self.lists.iter().flat_map(|batch| &batch.manifest.datasets);
+        rows.chain(lists).chain(&self.seeds).cloned().collect()
+    }
+}
+
+/// Years of batches take turns among their versions of the schema, and each version is parsed once.
+struct Reader<'a> {
+    ledger: &'a Arc<Ledger>,
+    schemas: BTreeMap<(u32, SchemaId), Arc<RecordedSchema>>,
+}
+
+impl Reader<'_> {
+    async fn read(&mut self, manifest: Manifest, stamp: Option<Stamp>) -> Result<Input, Failure> {
+        let recorded = match self.schemas.entry((manifest.format, manifest.schema)) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => new.insert(self.ledger.schema_of(&manifest).await?).clone(),
+        };
+        Ok(Input { manifest: manifest.into(), recorded, stamp })
+    }
+
+    /// The batches of the newest snapshot whose hospitals are `wanted`, each with whether it stays in the next.
+    async fn live(
+        &mut self,
+        change: &Change,
+        wanted: impl Fn(u32) -> bool,
+    ) -> Result<Vec<(Input, bool)>, Failure> {
+        let batches: Vec<_> = {
+            let history = self.ledger.log.history();
+            let batches = history.live_batches().filter(|batch| wanted(batch.name.hospital));
+            batches.map(|batch| (batch.clone(), history.turn_of(batch, 0))).collect()
+        };
+        let mut inputs = Vec::new();
+        for (batch, turn) in batches {
+            let stamp = Stamp { hospital: batch.name.hospital, turn };
+            inputs.push((
+                self.read(batch.manifest, Some(stamp)).await?,
+                !change.withdrawn.contains(&batch.name),
+            ));
+        }
+        Ok(inputs)
+    }
+}
+
+impl Ledger {
+    /// What the snapshot after the newest is made from, whose timelines are the `parent`'s.
+    ///
+    /// A timeline's row says whose it is, but not which batch it came in. So for a withdrawal all rows of the hospital
+    /// leave, and its other batches are merged in again. Where rows do not say even that, all batches are merged anew.
+    pub(super) async fn sources(
+        self: &Arc<Self>,
+        parent: &Manifest,
+        change: &Change,
+        target: &Arc<RecordedSchema>,
+        anew: bool,
+    ) -> Result<Sources, Failure> {
+        let mut reader =
+            Reader { ledger: self, schemas: [((Manifest::FORMAT, target.id), target.clone())].into() };
+        let mut added = Vec::new();
+        for (place, batch) in change.added.iter().enumerate() {
+            self.schema_of_batch(batch).await?;
+            let stamp =
+                Stamp { hospital: batch.name.hospital, turn: self.log.history().turn_of(batch, place) };
+            added.push(reader.read(batch.manifest.clone(), Some(stamp)).await?);
+        }
+        let leaves = |hospital| change.withdrawn.iter().any(|name| name.hospital == hospital);
+        let is_for_timelines = |batch: &&Input| batch.has_entries() && !batch.hospital().is_some_and(leaves);
+        let mut last =
+            Job { lists: added.iter().filter(is_for_timelines).cloned().collect(), ..Job::default() };
+        let mut again = reader.live(change, leaves).await?;
+        last.leaving = again.iter().map(|(batch, _)| batch.clone()).collect();
+        // Before the first batch, the schema need not follow from the parent's.
+        if anew || !self.has_had_a_batch() || !last.can_start_from(parent, target) {
+            (last, again) = (Job::default(), reader.live(change, |_| true).await?);
+            last.old = Some(reader.read(Manifest::empty(target), None).await?);
+        } else {
+            last.old = Some(reader.read(parent.clone(), None).await?);
+        }
+        last.batches =
+            again.into_iter().filter_map(|(batch, stays)| stays.then_some(batch)).chain(added).collect();
+
+        let mut earliest = BTreeMap::new();
+        for batch in &last.batches {
+            let stamp = earliest.entry(batch.hospital()).or_insert(batch.stamp);
+            *stamp = batch.stamp.min(*stamp);
+        }
+        let applies = |batch: &&Input| batch.has_entries() && earliest[&batch.hospital()] < batch.stamp;
+        Ok(Sources { lists: last.batches.iter().filter(applies).cloned().collect(), last, stamp: None })
+    }
+}
+
+impl Job {
+    /// Whether its lists and withdrawals can be applied to the `parent`'s timelines, and that is the cheaper way.
+    fn can_start_from(&self, parent: &Manifest, target: &RecordedSchema) -> bool {
+        let leaving_rows: usize = self.leaving.iter().map(|batch| batch.manifest.rows()).sum();
+        let can_withdraw = parent.schema == target.id
+            && 2 * leaving_rows <= parent.rows()
+            && self.leaving.iter().all(|batch| trefoil_ingest::can_leave_timelines(batch.source()));
+        (self.leaving.is_empty() || can_withdraw)
+            && (self.lists.is_empty() || parent.rows() > 0)
+            && self.lists.iter().all(|batch| trefoil_ingest::can_correct_timelines(batch.source()))
+    }
+}
