@@ -196,6 +196,10 @@ impl Commit {
             }
         };
         let pending_changes = if anew { self.taken_along(called_off).await } else { pending_changes };
+        // The timelines may be waiting for just that withdrawal, of a batch that is lost too.
+        let withdraws = |it| self.ledger.intake.look_up(it).is_some_and(|(it, _)| it.withdrawn().is_some());
+        let anew =
+            anew || pending_changes.iter().any(withdraws) && self.is_lost_anywhere(parent.number).await;
         MergeCommand { parent, pending_changes, schema, anew, nonce: random_number(), after: None }
     }
 

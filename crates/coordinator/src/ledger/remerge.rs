@@ -117,14 +117,18 @@ impl Commit {
         Err(Failure::Unavailable("the timelines have been merged anew too often of late".into()))
     }
 
-    /// Whether an auditor has asked for snapshot `number`; or part of the one before is lost here, or at both other parties.
+    /// Whether an auditor has asked for snapshot `number`, or the one before is lost.
     async fn has_reason_to_remerge(self: &Arc<Self>, number: u64) -> bool {
         // An empty entry may have taken the number that was asked for.
         let is_it = |after: u64| (1..=2).contains(&number.saturating_sub(after));
-        let (is_asked_for, request) =
-            (self.auditor_asked_after.lock().is_some_and(is_it), Request::HasLostSnapshot(number - 1));
-        is_asked_for
-            || self.repair.has_lost_snapshot(number - 1)
+        let is_asked_for = self.auditor_asked_after.lock().is_some_and(is_it);
+        is_asked_for || self.is_lost_anywhere(number - 1).await
+    }
+
+    /// Whether part of this snapshot's timelines is lost here, or at both other parties.
+    pub(super) async fn is_lost_anywhere(self: &Arc<Self>, number: u64) -> bool {
+        let request = Request::HasLostSnapshot(number);
+        self.repair.has_lost_snapshot(number)
             || join_all(self.ledger.peers().map(|peer| self.ledger.ask(peer, &request)))
                 .await
                 .iter()

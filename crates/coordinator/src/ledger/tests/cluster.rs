@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use trefoil_bits::Plane;
-use trefoil_client::upload::{Acknowledgment, Failure, Workspace, upload};
+use trefoil_client::files::{Action, Dialect, Export, Sources};
+use trefoil_client::upload::{Acknowledgment, Duplicates, Failure, Workspace, upload};
 use trefoil_node::dev::DevNetwork;
 use trefoil_node::{Config, Duty, Retention, Timers};
 use trefoil_protocol::schema::definition_of;
@@ -27,6 +28,13 @@ pub const SCHEMA: &str = "
     CREATE TABLE visits (person INT NOT NULL CHECK (person BETWEEN 0 AND 1000), hospital_id INT NOT NULL);
     CREATE INDEX ON visits (person);
     CREATE TABLE notes (note INT NOT NULL CHECK (note BETWEEN 0 AND 1000));";
+
+/// The same, with a key.
+pub const KEYED_SCHEMA: &str = "
+    CREATE TABLE visits (person INT NOT NULL CHECK (person BETWEEN 0 AND 1000), hospital_id INT NOT NULL);
+    CREATE INDEX ON visits (person);
+    CREATE TABLE notes (note INT NOT NULL CHECK (note BETWEEN 0 AND 1000));
+    COMMENT ON TABLE visits IS 'trefoil: key (person)';";
 
 /// Every ledger that runs in this process.
 pub static LEDGERS: parking_lot::Mutex<Vec<Weak<Storage>>> = parking_lot::Mutex::new(Vec::new());
@@ -231,11 +239,32 @@ impl Cluster {
             &self.hospitals[&hospital],
             name,
             &files,
-            trefoil_client::upload::Duplicates::Allow,
+            Duplicates::Allow,
             &Workspace::new(self.work_folder()),
             drop,
         )
         .await
+    }
+
+    /// Sends a visit of each of `people`, for any action.
+    pub async fn correct(
+        &self,
+        hospital: u32,
+        name: &str,
+        action: Action,
+        people: &[u64],
+        replaces: Option<&str>,
+    ) -> Result<Acknowledgment, Failure> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let rows: String = people.iter().map(|person| format!("{person},{hospital}\n")).collect();
+        fs::write(&file, format!("person,hospital_id\n{rows}")).unwrap();
+        let export = Export {
+            sources: Sources::Files(vec![(action, file.path().into())]),
+            dialect: Dialect { ignores_extra_columns: true, ..Dialect::default() },
+            replaces: replaces.map(Into::into),
+        };
+        let workspace = Workspace::new(self.work_folder());
+        upload(&self.hospitals[&hospital], name, export, Duplicates::Allow, &workspace, drop).await
     }
 
     /// The newest snapshot in a party's catalog.

@@ -1,6 +1,7 @@
 //! The ledger of three real parties, under honest and cheating callers and failing disks.
 
 pub mod cluster;
+mod corrections;
 mod deletion;
 mod kept;
 mod leftovers;

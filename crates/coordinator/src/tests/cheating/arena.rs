@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use trefoil_client::files::Action;
 use trefoil_client::query::{self, Answer, QueryError};
 use trefoil_client::retention::RetentionClient;
 use trefoil_client::upload::withdraw;
@@ -10,7 +11,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{ObjectId, Snapshot};
 use trefoil_wire::{PARTIES, Party, Policy};
 
-use crate::ledger::tests::cluster::SCHEMA;
+use crate::ledger::tests::cluster::KEYED_SCHEMA;
 use crate::ledger::tests::send_ones;
 use crate::tests::tapped::Tapped;
 
@@ -19,6 +20,9 @@ pub const MANY_VISITS: u64 = 17_000;
 pub const FEW_VISITS: u64 = 40;
 /// A batch that is never withdrawn, and whose raw shares are lost and repaired.
 const SMALL: &str = "small";
+
+/// The only one that corrections reach.
+const LARGE: &str = "large";
 
 /// What the clients do in a trial.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +36,8 @@ pub enum Operation {
     Withdrawal,
     /// The cheat borrows one object, and lends another.
     Repair,
+    /// A batch that deletes a person's visits replaces another.
+    Correction,
 }
 
 pub struct Arena {
@@ -42,16 +48,20 @@ pub struct Arena {
     /// Those that were acknowledged, and that nobody has asked to withdraw.
     kept: BTreeSet<String>,
     withdrawn: BTreeSet<String>,
+    /// The person whom each correction deletes from the large batch.
+    deleted: BTreeMap<String, u64>,
+    /// Those who are gone from the newest snapshot.
+    gone: BTreeSet<u64>,
     /// The three shares of the small batch.
     pub raw: Vec<ObjectId>,
 }
 
 impl Arena {
     pub async fn open(visits: u64) -> Self {
-        let network = Tapped::start(SCHEMA, Policy::Open).await;
-        let (newest, sent, kept, withdrawn, raw) = Default::default();
-        let mut arena = Self { network, newest, sent, kept, withdrawn, raw };
-        arena.upload("large", [(0..visits).map(|row| row * row % 997).collect(), vec![]]).await.unwrap();
+        let network = Tapped::start(KEYED_SCHEMA, Policy::Open).await;
+        let (newest, sent, kept, withdrawn, deleted, gone, raw) = Default::default();
+        let mut arena = Self { network, newest, sent, kept, withdrawn, deleted, gone, raw };
+        arena.upload(LARGE, [(0..visits).map(|row| row * row % 997).collect(), vec![]]).await.unwrap();
         arena.upload(SMALL, [vec![], vec![7]]).await.unwrap();
         arena.newest = arena.network.cluster.newest(0).await;
         arena.raw = (0..PARTIES)
@@ -73,7 +83,7 @@ impl Arena {
 
     /// What has to be done, with no cheating, before `operation`.
     pub async fn prepare(&mut self, operation: Operation, cheat: Party, number: u64) {
-        if operation == Operation::Withdrawal {
+        if matches!(operation, Operation::Withdrawal | Operation::Correction) {
             self.upload(&format!("taken-{number}"), [vec![], vec![number % 1000]]).await.unwrap();
             self.newest = self.network.cluster.newest(0).await;
         }
@@ -85,11 +95,17 @@ impl Arena {
         }
     }
 
+    /// What a batch has in the newest snapshot.
+    fn rows(&self, name: &str, table: usize) -> Vec<u64> {
+        let is_gone = |person: &u64| (name, table) == (LARGE, 0) && self.gone.contains(person);
+        self.sent[name][table].iter().copied().filter(|person| !is_gone(person)).collect()
+    }
+
     /// A query, and its right answer.
     pub fn question(&self, number: u64) -> (String, Vec<Vec<Datum>>) {
         let least = number % 800;
-        let visits = self.kept.iter().flat_map(|name| &self.sent[name][0]).filter(|&&person| person > least);
-        let (count, sum) = visits.fold((0, 0), |(count, sum), &person| (count + 1, sum + person as i64));
+        let visits = self.kept.iter().flat_map(|name| self.rows(name, 0)).filter(|&person| person > least);
+        let (count, sum) = visits.fold((0, 0), |(count, sum), person| (count + 1, sum + person as i64));
         let sql = format!("SELECT COUNT(*), SUM(person) FROM visits WHERE person > {least} -- {number}");
         (sql, vec![vec![Datum::Integer(count), Datum::Integer(sum)]])
     }
@@ -135,6 +151,23 @@ impl Arena {
                 self.withdrawn.insert(name);
                 Ok(())
             }
+            Operation::Correction => {
+                let (old, new) = (format!("taken-{number}"), format!("corrected-{number}"));
+                let is_only_in_large =
+                    |person: &&u64| self.sent.values().filter(|it| it[0].contains(person)).count() == 1;
+                let mut people = self.sent[LARGE][0].iter().skip(self.deleted.len());
+                let person = *people.find(is_only_in_large).unwrap();
+                self.kept.remove(&old);
+                self.sent.insert(new.clone(), Default::default());
+                self.deleted.insert(new.clone(), person);
+                self.network
+                    .cluster
+                    .correct(1, &new, Action::Delete("visits".into()), &[person], Some(&old))
+                    .await?;
+                self.kept.insert(new);
+                self.withdrawn.insert(old);
+                Ok(())
+            }
             // A party gives its receipt again only when it has all its shares.
             Operation::Repair => self.upload(SMALL, self.sent[SMALL].clone()).await,
         }
@@ -155,8 +188,15 @@ impl Arena {
         assert!(self.withdrawn.is_disjoint(&live), "a withdrawn batch is still there");
         assert!(live.iter().all(|name| self.sent.contains_key(name)), "a bad batch was merged");
         self.newest = logs[0].last().unwrap().clone();
+        self.gone = live.iter().filter_map(|name| self.deleted.get(name).copied()).collect();
+        for new in self.deleted.keys() {
+            assert!(
+                live.contains(new) != live.contains(&new.replace("corrected", "taken")),
+                "half a replacement"
+            );
+        }
         for table in 0..2 {
-            let mut right: Vec<u64> = live.iter().flat_map(|name| self.sent[name][table].clone()).collect();
+            let mut right: Vec<u64> = live.iter().flat_map(|name| self.rows(name, table)).collect();
             let mut stored = cluster.first_column(table, &self.newest.manifest.datasets[table]).await;
             assert!(table == 1 || stored.is_sorted(), "the visits are out of order");
             [&mut right, &mut stored].into_iter().for_each(|rows| rows.sort());

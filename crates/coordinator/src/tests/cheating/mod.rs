@@ -23,7 +23,7 @@ use self::arena::{Arena, FEW_VISITS, MANY_VISITS, Operation};
 use self::forger::{Earlier, Way};
 use self::trial::{Ending, Mishap, Report, Setting, Target};
 
-const SCENES: [(Operation, Option<Mishap>); 10] = [
+const SCENES: [(Operation, Option<Mishap>); 11] = [
     (Operation::DetachedQuery, None),
     (Operation::Query, None),
     (Operation::Query, Some(Mishap::Break)),
@@ -34,6 +34,7 @@ const SCENES: [(Operation, Option<Mishap>); 10] = [
     (Operation::BadUpload, None),
     (Operation::Withdrawal, None),
     (Operation::Repair, None),
+    (Operation::Correction, None),
 ];
 /// Every batch makes the later merges more expensive.
 const BATCHES_PER_ARENA: usize = 12;

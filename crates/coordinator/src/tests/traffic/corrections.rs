@@ -1,0 +1,34 @@
+//! Lists that match every row, and lists that match none, make the same traffic.
+
+use trefoil_client::files::Action;
+
+use super::*;
+use crate::ledger::tests::cluster::KEYED_SCHEMA;
+
+/// Hospital 1 has the people below 32, and its lists name 32 people from `first` on.
+async fn record(first: u64) -> (Vec<Transcript>, Vec<u64>) {
+    let (network, mut transcripts) = (Tapped::start(KEYED_SCHEMA, Policy::Open).await, Vec::new());
+    let (cluster, [stored, listed]) =
+        (&network.cluster, [0, first].map(|first| Vec::from_iter(first..first + 32)));
+    cluster.upload_tables(2, "others", [&Vec::from_iter(200..400), &[]]).await.unwrap();
+    cluster.upload_tables(1, "old", [&stored, &[]]).await.unwrap();
+    network.ready().await;
+    for (name, action, replaces) in [
+        ("updated", Action::Update as fn(_) -> _, None),
+        ("deleted", Action::Delete, None),
+        ("replaced", Action::Delete, Some("updated")),
+    ] {
+        let correcting = cluster.correct(1, name, action("visits".into()), &listed, replaces);
+        let (acknowledged, transcript) = watched(&network, Fault::None, correcting).await;
+        assert!(acknowledged.is_ok() && transcript.messages > 0);
+        transcripts.push(transcript);
+    }
+    (transcripts, cluster.first_column(0, &cluster.newest(0).await.manifest.datasets[0]).await)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_traffic_shows_whether_a_list_has_matched() {
+    let ((all, left), (none, untouched)) = tokio::join!(record(0), record(100));
+    assert_eq!((left.len(), untouched.len()), (200, 232));
+    all.iter().zip(&none).for_each(|(one, other)| assert_eq!(one.difference(other), None));
+}
