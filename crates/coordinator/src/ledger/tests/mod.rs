@@ -1,6 +1,7 @@
 //! The ledger of three real parties, under honest and cheating callers and failing disks.
 
 pub mod cluster;
+mod corrections;
 mod deletion;
 mod kept;
 mod leftovers;
@@ -195,7 +196,14 @@ fn batch_of_ones(cluster: &Cluster, hospital: u32, name: u64) -> (upload::Reques
     }
     let manifest = Manifest::new(cluster.first_schema, sizes, datasets);
     (
-        upload::Request::Submit(Batch { name, content: nonce, nonce, manifest, table_macs: Vec::new() }),
+        upload::Request::Submit(Batch {
+            name,
+            content: nonce,
+            nonce,
+            manifest,
+            table_macs: Vec::new(),
+            replaces: None,
+        }),
         objects,
     )
 }
