@@ -28,7 +28,8 @@ impl PackedWords {
         width: usize,
     ) -> Option<PackedWords> {
         let shape = wires.into_iter().find_map(|&wire| c.shape(wire))?;
-        (shape.chunks == 1 && shape.len <= MAX_ROWS && bits >= LEAST_BITS).then_some(PackedWords { rows: shape.len, width })
+        (shape.chunks == 1 && shape.len <= MAX_ROWS && bits >= LEAST_BITS)
+            .then_some(PackedWords { rows: shape.len, width })
     }
 
     /// Two numbers that add up to the bits in `columns`, modulo the width.
@@ -54,11 +55,13 @@ impl PackedWords {
     /// `a + b + carry`, in a round for each bit of the width's length (Kogge and Stone, 1973).
     pub fn add(self, c: &mut Circuit, a: &[Wire], b: &[Wire], carry: Wire) -> Vec<Wire> {
         let [a, b] = [a, b].map(|number| word::resize(number, self.width));
-        let below = |c: &mut Circuit, number: &[Wire]| self.pack(c, [&[carry], &number[..self.width - 1]].concat());
+        let below =
+            |c: &mut Circuit, number: &[Wire]| self.pack(c, [&[carry], &number[..self.width - 1]].concat());
         let (a_below, b_below, shape) = (below(c, &a), below(c, &b), Shape::single(self.len()));
         let (mut made, mut passes) = (c.and(a_below, b_below), c.xor(a_below, b_below));
         for level in 0..bits_for(self.width as u128 - 1) {
-            let [low_made, low_passes] = [made, passes].map(|wire| c.shift(shape, wire, (self.rows << level) as isize));
+            let [low_made, low_passes] =
+                [made, passes].map(|wire| c.shift(shape, wire, (self.rows << level) as isize));
             let passed = c.and(passes, low_made);
             (made, passes) = (c.xor(made, passed), c.and(passes, low_passes));
         }
@@ -98,7 +101,8 @@ impl PackedWords {
             }
             let (before, sum) = (c.slice(sums, 0, shape.len), c.slice(sums, shape.len, len));
             let carries = c.mux(differ, before, x);
-            let (carries, have_carries) = (c.shift(shape, carries, self.rows as isize), c.tile(has_carry, adders));
+            let (carries, have_carries) =
+                (c.shift(shape, carries, self.rows as isize), c.tile(has_carry, adders));
             let carries = c.and(carries, have_carries);
             (numbers, count) = (c.concat(1, &[(sum, len), (carries, shape.len)]), adders + 1);
         }

@@ -139,23 +139,31 @@ fn before_in_lanes(
     let may_share = shape.len.is_power_of_two() && elements.len() >= LEAST_LANES;
     let most = if may_share { (MAX_LANES_LEN / shape.len).max(1) } else { 1 };
     // Lanes that stay empty take gates too.
-    let fits = |lanes: &usize| elements.len().next_multiple_of(*lanes) - elements.len() <= elements.len() / 32;
+    let fits =
+        |lanes: &usize| elements.len().next_multiple_of(*lanes) - elements.len() <= elements.len() / 32;
     let lanes = (1..=most.min(elements.len())).rfind(fits).expect("one lane wastes nothing");
     let (width, long) = (elements[0].len(), shape.with_len(shape.len * lanes));
     let mut packed = Vec::new();
     for group in elements.chunks(lanes) {
-        let lane = |at: usize, bit: usize| (group.get(at).map_or(Wire::ZERO, |element| element[bit]), shape.len);
-        packed.extend((0..width).map(|bit| c.concat(shape.chunks, &Vec::from_iter((0..lanes).map(|at| lane(at, bit))))));
+        let lane =
+            |at: usize, bit: usize| (group.get(at).map_or(Wire::ZERO, |element| element[bit]), shape.len);
+        packed.extend(
+            (0..width).map(|bit| c.concat(shape.chunks, &Vec::from_iter((0..lanes).map(|at| lane(at, bit))))),
+        );
     }
     let fold_all = |c: &mut Circuit, all: &[&[Wire]]| {
         let group = |start: usize| Vec::from_iter(all.iter().map(|element| &element[start..][..width]));
         (0..all[0].len()).step_by(width).flat_map(|start| fold(c, &group(start))).collect()
     };
     let combine = |c: &mut Circuit, earlier: &[Wire], later: &[Wire]| fold_all(c, &[earlier, later]);
-    let tree = Tree { lanes, ..Tree::new(c.costs, direction, &packed, &combine, is_wide.then_some(&fold_all)) };
+    let tree =
+        Tree { lanes, ..Tree::new(c.costs, direction, &packed, &combine, is_wide.then_some(&fold_all)) };
     let before = tree.sweep(c, long, &packed, &mut |c, totals| tree.before_chunks(c, shape.chunks, totals));
     let element = |at: usize| {
-        before[at / lanes * width..][..width].iter().map(|&wire| c.slice(wire, at % lanes * shape.len, shape.len)).collect()
+        before[at / lanes * width..][..width]
+            .iter()
+            .map(|&wire| c.slice(wire, at % lanes * shape.len, shape.len))
+            .collect()
     };
     (0..elements.len()).map(element).collect()
 }
@@ -286,7 +294,11 @@ impl<'a> Tree<'a> {
     fn before_chunks(&self, c: &mut Circuit, chunks: usize, totals: &[Wire]) -> Vec<Wire> {
         let (each, all) = (Shape::new(chunks, self.lanes), Shape::single(chunks * self.lanes));
         let moved = |c: &mut Circuit, wires: &[Wire], by: isize| {
-            Vec::from_iter(wires.iter().map(|&wire| c.shift(all, wire, self.direction.step() * by * self.lanes as isize)))
+            Vec::from_iter(
+                wires
+                    .iter()
+                    .map(|&wire| c.shift(all, wire, self.direction.step() * by * self.lanes as isize)),
+            )
         };
         let gathered = Vec::from_iter(totals.iter().map(|&total| c.gather(each, total)));
         let mut before = moved(c, &gathered, 1);

@@ -43,18 +43,20 @@ impl Tally {
         self.catch_up(c);
         let mut cost =
             Cost { rounds: wires.iter().map(|&wire| c.depth(wire)).max().unwrap_or(0), ..Cost::default() };
-        let (mut next, mut steps) = (self.log.len(), wires.len());
+        let mut steps = wires.len();
         let unpaid = |is_paid: &mut [bool], node: u32| !std::mem::replace(&mut is_paid[node as usize], true);
-        self.log.extend(
+        // Depth first, since an operation's operands mostly lie just before it in memory.
+        let mut pending = Vec::from_iter(
             wires.iter().map(|wire| wire.node() as u32).filter(|&node| unpaid(&mut self.is_paid, node)),
         );
-        while let Some(&node) = self.log.get(next) {
+        while let Some(node) = pending.pop() {
             let Operation { first_operand, operands, gates, is_dot } = self.operations[node as usize];
             cost.gates += gates;
             cost.products += if is_dot { gates * u64::from(operands / 2) } else { gates };
             let operands = &self.operands[first_operand as usize..][..operands as usize];
-            self.log.extend(operands.iter().filter(|&&node| unpaid(&mut self.is_paid, node)));
-            (next, steps) = (next + 1, steps + operands.len());
+            pending.extend(operands.iter().filter(|&&node| unpaid(&mut self.is_paid, node)));
+            self.log.push(node);
+            steps += operands.len();
         }
         budget::spend(steps);
         self.products += cost.products;

@@ -7,9 +7,16 @@ use trefoil_gates::{Circuit, Wire};
 use trefoil_schema::{DerivedColumn, Year, calendar};
 
 /// The bits of [`DerivedColumn::MonthAndDay`], given the codes of a date and of its year.
-pub(crate) fn month_and_day(c: &mut Circuit, days: &[Wire], first_day: i32, years: &[Wire], year: &Year) -> Vec<Wire> {
+pub(crate) fn month_and_day(
+    c: &mut Circuit,
+    days: &[Wire],
+    first_day: i32,
+    years: &[Wire],
+    year: &Year,
+) -> Vec<Wire> {
     const WIDTH: usize = DerivedColumn::MONTH_AND_DAY_BITS;
-    let start = |year: i32, month: u32| calendar::day_of(year, month, 1).expect("every month has a first day");
+    let start =
+        |year: i32, month: u32| calendar::day_of(year, month, 1).expect("every month has a first day");
     let days_before = |year: i32, month: u32| (start(year, month) - start(year, 1)).unsigned_abs().into();
     let all = year.first..=year.last;
     let flags = one_hot(c, Wire::ONE, years, all.clone().count());
@@ -21,7 +28,8 @@ pub(crate) fn month_and_day(c: &mut Circuit, days: &[Wire], first_day: i32, year
     let is_early = less_than_constant(c, &elapsed, 59);
     let leap_day = c.and(is_common, !is_early);
     let elapsed = add(c, &elapsed, &[leap_day], WIDTH);
-    let skipped = |month: u32| (days_before(2000, month), 32 * u128::from(month - 1) - days_before(2000, month));
+    let skipped =
+        |month: u32| (days_before(2000, month), 32 * u128::from(month - 1) - days_before(2000, month));
     let skipped = step_function(c, &elapsed, &Vec::from_iter((1..=12).map(skipped)), WIDTH);
     add(c, &elapsed, &skipped, WIDTH)
 }
@@ -37,7 +45,12 @@ pub(crate) fn year_of(c: &mut Circuit, date: &[Wire], first_day: i128, year: &Ye
 }
 
 /// The value of the last step whose start `number` has reached. The starts ascend from zero.
-pub(crate) fn step_function(c: &mut Circuit, number: &[Wire], steps: &[(u128, u128)], width: usize) -> Vec<Wire> {
+pub(crate) fn step_function(
+    c: &mut Circuit,
+    number: &[Wire],
+    steps: &[(u128, u128)],
+    width: usize,
+) -> Vec<Wire> {
     let reached: Vec<Wire> = steps.iter().map(|&(start, _)| !less_than_constant(c, number, start)).collect();
     let values = || steps.iter().map(|&(_, value)| value);
     let rises =

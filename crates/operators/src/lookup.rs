@@ -37,13 +37,16 @@ enum Split {
 
 /// For each function, its value at `bits`.
 pub(crate) fn evaluate(c: &mut Circuit, bits: &[Wire], functions: Vec<Flips>) -> Vec<Wire> {
-    if digit_borders(c, bits).is_empty() || functions.iter().map(Vec::len).sum::<usize>() > MAX_FLIPS_BY_DIGIT {
+    if digit_borders(c, bits).is_empty() || functions.iter().map(Vec::len).sum::<usize>() > MAX_FLIPS_BY_DIGIT
+    {
         return evaluate_by(c, bits, functions, Split::NearMiddle);
     }
     let ways = [Split::NearMiddle, Split::MiddleBorder, Split::BelowTopDigit, Split::AboveLowestDigit]
         .map(|how| evaluate_by(c, bits, functions.clone(), how));
     let mark = c.mark_after(bits);
-    ways.into_iter().min_by_key(|wires| c.costs.weigh_counted(c.cost_since(mark, wires))).expect("there are four")
+    ways.into_iter()
+        .min_by_key(|wires| c.costs.weigh_counted(c.cost_since(mark, wires)))
+        .expect("there are four")
 }
 
 /// The places, from the highest down, at which a digit that has a thermometer ends or begins within `bits`.
@@ -90,7 +93,8 @@ fn evaluate_distinct(c: &mut Circuit, bits: &[Wire], functions: &[Flips], how: S
         return by_decoder(c, bits, functions);
     }
     let borders = if how == Split::NearMiddle { Vec::new() } else { digit_borders(c, bits) };
-    if let (Split::BelowTopDigit, [split, ..]) | (Split::AboveLowestDigit, [.., split]) = (how, &borders[..]) {
+    if let (Split::BelowTopDigit, [split, ..]) | (Split::AboveLowestDigit, [.., split]) = (how, &borders[..])
+    {
         return by_halves(c, bits, functions, *split, how);
     }
     if let [flips] = functions

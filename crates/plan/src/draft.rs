@@ -7,6 +7,7 @@ use trefoil_policy::Guarded;
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnIds, ColumnSet, Field, Rel};
 
+use crate::late_counts::Postponed;
 use crate::lower::{Lowering, NeedsRewriting, Strategy};
 use crate::timeline::{LEAST_GATES_TO_SORT, Obstacle};
 use crate::{Clearance, Options, PlanError, Purpose, Query, rewrite};
@@ -127,7 +128,16 @@ fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resu
         lowering.steps.blame(&step, if page.keys.is_empty() { Obstacle::Places } else { Obstacle::Order });
     }
     let needed = fields.iter().map(|field| field.column).chain(page.keys.iter().map(|key| key.column));
-    let table = lowering.lower(rows, &needed.chain(query.flags()).collect())?;
+    let needed = needed.chain(query.flags()).collect();
+    let (table, page) =
+        match Postponed::of(query, rows, page, &fields.iter().map(|field| field.column).collect()) {
+            Some(postponed) => {
+                let needed = postponed.announce(lowering, page, &needed);
+                let table = lowering.lower(&postponed.rows, &needed)?;
+                postponed.complete(lowering, table, page)
+            }
+            None => (lowering.lower(rows, &needed)?, page),
+        };
     let is_picked = page.limit.is_some_and(|limit| limit.saturating_add(page.offset) <= FEW_FIRST_ROWS);
     let table = if is_picked { table } else { lowering.general().tightened(rows, table) };
     for (count, is_small) in &query.withholding {

@@ -11,6 +11,7 @@ use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
 use crate::Options;
 use crate::explain::{Purpose, Step, Steps, describe};
 use crate::general::{Bounds, General, Orders, of_partitions};
+use crate::late_counts::LateCounts;
 use crate::timeline::{self, Obstacle};
 
 /// A join has to sort, and should first be rewritten for that. It has the obstacle to scans of the query as it was written.
@@ -49,6 +50,7 @@ pub(crate) struct Lowering<'a> {
     pub strategy: Strategy<'a>,
     /// Whether [`Strategy::crosses_keys`] has made a difference.
     pub has_asked_to_cross_keys: bool,
+    pub late_counts: LateCounts,
     orders: Orders,
     bounds: Bounds,
 }
@@ -93,6 +95,7 @@ impl<'a> Lowering<'a> {
             shared: BTreeMap::new(),
             strategy,
             has_asked_to_cross_keys: false,
+            late_counts: LateCounts::default(),
             orders,
             bounds: Bounds::default(),
         }

@@ -108,10 +108,13 @@ fn thermometers(tables: &[Table], members: &[TableLayout], order: &Field) -> Vec
         let table = &tables[member.table];
         for (column, field) in table.columns.iter().zip(&member.columns) {
             let Some(planes) = compared(column, field) else { continue };
-            let is_code = !column.nullable && field != order && !matches!(column.encoding, Encoding::Bytes(_));
+            let is_code =
+                !column.nullable && field != order && !matches!(column.encoding, Encoding::Bytes(_));
             match is_code && table.order_column.is_some() {
                 true => digits.extend(wide_digits(planes)),
-                false => digits.extend((planes.start..planes.end.saturating_sub(1)).step_by(2).map(|it| (it, 2))),
+                false => {
+                    digits.extend((planes.start..planes.end.saturating_sub(1)).step_by(2).map(|it| (it, 2)))
+                }
             }
         }
     }

@@ -10,6 +10,7 @@ mod extraction;
 mod generated;
 mod guards;
 mod large_rows;
+mod late_counts;
 mod oracle;
 mod outer_joins;
 mod padded;

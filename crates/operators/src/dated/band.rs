@@ -210,8 +210,10 @@ impl Sweep {
     ) -> Option<Sweep> {
         let (value, low) = (buckets.place(c, &band.value), buckets.place(c, &band.low));
         let Offers { ends, place_bits } = Offers::new(c, timeline, band, &value);
-        let carried =
-            buckets.first_classes.checked_mul(ends.concat().len()).filter(|&bits| bits <= MAX_CARRIED_BITS)?;
+        let carried = buckets
+            .first_classes
+            .checked_mul(ends.concat().len())
+            .filter(|&bits| bits <= MAX_CARRIED_BITS)?;
         let differs = band.differs.clone().unwrap_or_default();
         let per_pair = (2 * value.bucket.len() + place_bits + differs[0].len() + 3)
             * if band.is_ordered { 2 } else { 3 };

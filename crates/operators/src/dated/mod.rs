@@ -183,7 +183,8 @@ impl Timeline {
 
     /// The planes of [`DerivedColumn::MonthAndDay`], or none if they are not stored.
     pub fn month_and_day(&self) -> Vec<Wire> {
-        let own = self.derived_columns.iter().filter(|(it, _)| matches!(it, DerivedColumn::MonthAndDay { .. }));
+        let own =
+            self.derived_columns.iter().filter(|(it, _)| matches!(it, DerivedColumn::MonthAndDay { .. }));
         own.map(|&(_, wire)| wire).collect()
     }
 
@@ -244,7 +245,9 @@ impl Timeline {
                 leads(Direction::Backward, source, target),
             ),
             _ => {
-                let [side @ Side { near: 0 | 1, far: None, .. }] = self.sides(window)[..] else { return None };
+                let [side @ Side { near: 0 | 1, far: None, .. }] = self.sides(window)[..] else {
+                    return None;
+                };
                 return Some(self.side_of_kind(c, side, kinds, op, bits));
             }
         };
@@ -259,7 +262,14 @@ impl Timeline {
     }
 
     /// [`Timeline::fold_from`] by kinds, for a side that begins on the target's day or on the next.
-    fn side_of_kind(&self, c: &mut Circuit, side: Side, kinds: Kinds<'_>, op: Op, bits: &[Wire]) -> Vec<Wire> {
+    fn side_of_kind(
+        &self,
+        c: &mut Circuit,
+        side: Side,
+        kinds: Kinds<'_>,
+        op: Op,
+        bits: &[Wire],
+    ) -> Vec<Wire> {
         let direction = side.direction;
         let met = self.keys.before_of_kind(c, direction, kinds, op, bits);
         match side.near {

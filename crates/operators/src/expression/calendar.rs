@@ -41,7 +41,12 @@ impl Civil {
         if let Form::Exact { month_and_day, .. } = &date.form
             && let Some((day, month)) = month_and_day.split_at_checked(DerivedColumn::DAY_BITS)
         {
-            return Civil { year, month: Number::new(month, 0, 11), day: Number::new(day, 0, 30), day_of_year };
+            return Civil {
+                year,
+                month: Number::new(month, 0, 11),
+                day: Number::new(day, 0, 30),
+                day_of_year,
+            };
         }
         let leap = is_leap(c, &year);
         let month = by_kind_of_year(c, leap, &day_of_year, 11, |day, leap| {
@@ -188,7 +193,10 @@ pub(super) fn add_months(c: &mut Circuit, date: &Value, months: i32) -> Value {
             Form::Exact { year: Some(year), .. } if months % 12 == 0 => Some(year.offset(months / 12)),
             _ => None,
         };
-        return Value::new(Type::Date, Form::Exact { number: date.number(c).plus(c, &length), year, month_and_day: Vec::new() });
+        return Value::new(
+            Type::Date,
+            Form::Exact { number: date.number(c).plus(c, &length), year, month_and_day: Vec::new() },
+        );
     }
     let civil = Civil::of(c, date);
     let moved = civil.month.offset(months);
@@ -241,7 +249,8 @@ pub(super) fn days_in_months(c: &mut Circuit, date: &Value, months: i32) -> Opti
 
 /// `numbers[bits]`.
 fn listed(c: &mut Circuit, bits: &[Wire], numbers: &[i32]) -> Number {
-    let (least, most) = numbers.iter().fold((i32::MAX, i32::MIN), |(low, high), &it| (it.min(low), it.max(high)));
+    let (least, most) =
+        numbers.iter().fold((i32::MAX, i32::MIN), |(low, high), &it| (it.min(low), it.max(high)));
     let outputs = numbers.iter().map(|number| BigInt::from(number - least));
     Number::new(&lookup::list(c, bits, outputs, word::bits_for(most.abs_diff(least).into())), least, most)
 }

@@ -293,7 +293,8 @@ impl Unrounded {
                 units.times_ten_to(c, &missing, low, high)
             }
             _ => {
-                let (units, factor) = (self.units(c, operation), self.scale.number(c, |scale| ten_to(most - scale)));
+                let (units, factor) =
+                    (self.units(c, operation), self.scale.number(c, |scale| ten_to(most - scale)));
                 Sum::default().plus_product(c, &units, &factor, 1).finish_within(c, low, high)
             }
         };

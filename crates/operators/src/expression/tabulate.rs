@@ -9,8 +9,8 @@ use num_bigint::BigInt;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::{Arithmetic, Constant, DatePart, Function, Numeric, Scalar, Type};
 
-use super::{Evaluator, calendar};
 use super::memo::Clear;
+use super::{Evaluator, calendar};
 use crate::value::numbers_of;
 use crate::{Grouping, Value, lookup};
 
@@ -102,7 +102,8 @@ fn coarsest(c: &mut Circuit, operand: &Value, scalar: &Scalar) -> Value {
     scalar.walk(&mut |part| match part {
         Scalar::Column(_) => reads += 1,
         Scalar::Call(function, of) if of.len() == 1 && of[0].as_column().is_some() => match function {
-            Function::Extract(DatePart::Year | DatePart::AstronomicalYear) | Function::DateTrunc(DatePart::Year) => of_year += 1,
+            Function::Extract(DatePart::Year | DatePart::AstronomicalYear)
+            | Function::DateTrunc(DatePart::Year) => of_year += 1,
             Function::Extract(DatePart::Quarter | DatePart::Month) => of_month += 1,
             Function::DateTrunc(DatePart::Quarter | DatePart::Month) => of_both += 1,
             _ => {}

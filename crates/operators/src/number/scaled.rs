@@ -14,15 +14,28 @@ const DIGIT_BITS: usize = 3;
 impl Number {
     /// `self * 10^exponent`, where that lies from `low` to `high`. Each bit of the exponent stands for one constant factor,
     /// and those take fewer gates together than a product with the secret power does.
-    pub(crate) fn times_ten_to(&self, c: &mut Circuit, exponent: &Cases, low: BigInt, high: BigInt) -> Number {
-        let (bits, reach) = (exponent.number(c, BigInt::from).binary(c), low.clone().min(BigInt::ZERO)..=high.clone().max(BigInt::ZERO));
+    pub(crate) fn times_ten_to(
+        &self,
+        c: &mut Circuit,
+        exponent: &Cases,
+        low: BigInt,
+        high: BigInt,
+    ) -> Number {
+        let (bits, reach) = (
+            exponent.number(c, BigInt::from).binary(c),
+            low.clone().min(BigInt::ZERO)..=high.clone().max(BigInt::ZERO),
+        );
         let mut product = self.clone();
         for (place, &bit) in bits.iter().enumerate().rev().filter(|(_, bit)| **bit != Wire::ZERO) {
             let factor = BigInt::from(10).pow(1 << place);
-            let [least, most] = [(&product.low * &factor).min(product.low.clone()), (&product.high * &factor).max(product.high.clone())]
-                .map(|end| end.clamp(reach.start().clone(), reach.end().clone()));
-            let [with, without] = [factor, BigInt::one()]
-                .map(|factor| Sum::default().plus(&product, factor).finish_within(c, least.clone(), most.clone()));
+            let [least, most] = [
+                (&product.low * &factor).min(product.low.clone()),
+                (&product.high * &factor).max(product.high.clone()),
+            ]
+            .map(|end| end.clamp(reach.start().clone(), reach.end().clone()));
+            let [with, without] = [factor, BigInt::one()].map(|factor| {
+                Sum::default().plus(&product, factor).finish_within(c, least.clone(), most.clone())
+            });
             product = Number::new(&word::mux(c, bit, &with.bits, &without.bits), least, most);
         }
         product.within(c, low, high)
@@ -58,7 +71,8 @@ impl Number {
         }
         let carried = rest.finish(c).over(c, modulus.clone());
         let cases = with_scales(c, &carried.bits, scale);
-        let carried = cases.iter().map(|&(value, scale, rows)| ((&carried.low + value) * ten_to(most - scale), rows));
+        let carried =
+            cases.iter().map(|&(value, scale, rows)| ((&carried.low + value) * ten_to(most - scale), rows));
         quotient.plus(&one_of(c, carried.collect()), 1)
     }
 }
@@ -78,7 +92,9 @@ fn one_of(c: &mut Circuit, choices: Vec<(BigInt, Wire)>) -> Number {
     let numbers = || choices.iter().map(|(number, _)| number).cloned();
     let (low, high) = (numbers().min().unwrap_or_default(), numbers().max().unwrap_or_default());
     let mut bits = Vec::new();
-    for (excess, flag) in choices.iter().map(|(number, flag)| (number - &low, *flag)).filter(|it| !it.0.is_zero()) {
+    for (excess, flag) in
+        choices.iter().map(|(number, flag)| (number - &low, *flag)).filter(|it| !it.0.is_zero())
+    {
         let masked = word::mask(c, flag, &constant_bits(&excess, excess.bits() as usize));
         bits = word::xor(c, &bits, &masked);
     }

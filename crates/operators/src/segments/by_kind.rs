@@ -47,7 +47,8 @@ impl Segments {
         let lanes =
             Lanes::new(c, self, direction, MAX_BLOCK_ROWS, |len| (len - 1) * per_pair / 2 + per_block / len);
         let narrow = if op == Op::Sum { term_bits + lanes.count().ilog2() as usize } else { bits.len() };
-        let (codes, terms) = (lanes.of_word(c, kinds.code), lanes.of_word(c, &bits[..narrow.min(bits.len())]));
+        let (codes, terms) =
+            (lanes.of_word(c, kinds.code), lanes.of_word(c, &bits[..narrow.min(bits.len())]));
         let links = Links::new(c, &lanes, &codes);
 
         let (mut before, mut through) = (Vec::new(), Vec::<Vec<Wire>>::new());

@@ -56,7 +56,7 @@ impl Segments {
     }
 
     /// About what [`Segments::first_of_few_kinds`] costs for each row, if the kinds are few enough for it.
-    pub(crate) fn gates_for_kinds(kinds: usize) -> Option<usize> {
+    pub fn gates_for_kinds(kinds: usize) -> Option<usize> {
         (kinds <= MAX_SCANNED_KINDS).then_some(4 + kinds.min(LEAST_PAIRED_KINDS) / 2 + 5 * kinds / 4)
     }
 

@@ -97,7 +97,10 @@ impl Value {
     pub(crate) fn shortened(&self) -> Value {
         let Form::Exact { number, year, month_and_day } = &self.form else { return self.clone() };
         let number = Number::new(&number.bits, number.low.clone(), self.extremes(number).1);
-        Value { form: Form::Exact { number, year: year.clone(), month_and_day: month_and_day.clone() }, ..self.clone() }
+        Value {
+            form: Form::Exact { number, year: year.clone(), month_and_day: month_and_day.clone() },
+            ..self.clone()
+        }
     }
 
     /// Any number as a fraction, with the bounds that are known of it.

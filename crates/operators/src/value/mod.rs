@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use num_bigint::BigInt;
 use trefoil_circuits::word;
-use trefoil_gates::{Circuit, Wire};
+use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Column, Domain, Field};
 use trefoil_sql::{Constant, Type};
 
@@ -154,6 +154,15 @@ impl Value {
         }
         value.zeroed = if self.is_zeroed() && self.null != Wire::ZERO { value.null } else { Wire::ZERO };
         value
+    }
+
+    /// A value of one row, in every row of `shape`.
+    pub fn in_every_row(&self, c: &mut Circuit, shape: Shape) -> Value {
+        self.map_wires(|wire| {
+            let copies =
+                if wire.as_constant().is_some() { wire } else { c.replicate(wire, shape.with_len(1)) };
+            c.spread(copies, shape.len)
+        })
     }
 
     /// The value without the wires that only make some functions of it cheaper.

@@ -117,6 +117,7 @@ fn common_numbers(c: &mut Circuit, values: &[&Value]) -> Vec<Form> {
         _ => None,
     });
     let mut months = months.collect::<Option<Vec<_>>>().into_iter().flatten();
-    let form = |number| Form::Exact { number, year: years.next(), month_and_day: months.next().unwrap_or_default() };
+    let form =
+        |number| Form::Exact { number, year: years.next(), month_and_day: months.next().unwrap_or_default() };
     numbers.into_iter().map(form).collect()
 }

@@ -94,6 +94,20 @@ impl Optimizer<'_, '_> {
         Ok(cheapest)
     }
 
+    /// Whether the `merged` layer has a sort that none of the `layers` has.
+    pub fn sorts_only_if_merged(
+        &mut self,
+        merged: &Layer,
+        layers: &[Layer],
+        columns: &[ColumnId],
+        parts: &Parts,
+    ) -> bool {
+        let mut sorts = |layer: &Layer| {
+            self.tentatively(|o| o.layer(layer, columns, parts).map(|rows| o.memo.has_a_sort(&rows)))
+        };
+        matches!(sorts(merged), Ok(true)) && layers.iter().all(|layer| matches!(sorts(layer), Ok(false)))
+    }
+
     /// Counts a layer among what is needed, and returns what it adds to the cost, with its totals.
     fn charge_layer(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
         let rows = self.tentatively(|o| o.layer(layer, columns, parts))?;

@@ -168,7 +168,7 @@ pub fn import<'a>(
 pub fn here_or_exported(o: &mut Optimizer<'_, '_>, column: ColumnId, row: Row) -> Planned<NodeId> {
     let may_gain = o.path == AccessPath::Timeline
         && matches!(o.form.definition(column), Definition::Window(window)
-    if !window.partition.is_empty() && window.function != WindowFunction::RowNumber);
+    if !window.partition.is_empty() && (window.function != WindowFunction::RowNumber || window.cap == Some(2)));
     let tables = o.memo.emitted.projections.iter().map(|projection| projection.table);
     let tables = tables.filter(|&table| may_gain && is_native(o, column, table)).map(Some);
     o.cheapest([None].into_iter().chain(tables).collect(), |o, table| {

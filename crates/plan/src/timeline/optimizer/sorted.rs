@@ -1,6 +1,6 @@
 //! Where scans in the timeline's order cost too much or cannot do it: a sort within each key, and a move back.
 
-use trefoil_gates::Checkpoint;
+use trefoil_gates::{Checkpoint, Cost};
 use trefoil_sql::{Scalar, Type};
 
 use super::{Memo, Optimizer, folds, ranges};
@@ -49,7 +49,7 @@ impl Memo<'_> {
     }
 
     /// Whether any value of the relation takes a sort within the keys.
-    fn has_a_sort(&mut self, relation: &Relation) -> bool {
+    pub(super) fn has_a_sort(&mut self, relation: &Relation) -> bool {
         let reads = self.emitted.reads_of_sorts;
         self.table(relation).is_ok() && self.emitted.reads_of_sorts > reads
     }
@@ -97,11 +97,15 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
     let per_row = of_scans.products / o.memo.emitter().timeline(o.path).keys.shape.rows() as u64;
     // Rules may have led to a sort of their own.
     let weight = if o.memo.emitted.reads_a_sort(scans) { 1 } else { SORT_GATE_WEIGHT };
+    // Scans that would send twice as much lose too, whatever the products say.
+    let in_bits = |cost: Cost| Cost { products: cost.gates, ..cost };
     let is_forced =
         o.memo.scratch.options.prefers_sorts || o.memo.sorts.are_taken && per_row >= LEAST_GATES_TO_MOVE;
     if (is_forced || per_row >= least_gates_to_sort)
         && let Ok((of_sort, sorted)) = o.costed(by_sorting)
-        && (is_forced || weight * o.weigh(of_sort) < o.weigh(of_scans) || SORT_GATE_WEIGHT * of_sort.gates < of_scans.gates)
+        && (is_forced
+            || weight * o.weigh(of_sort) < o.weigh(of_scans)
+            || SORT_GATE_WEIGHT * o.weigh(in_bits(of_sort)) < o.weigh(in_bits(of_scans)))
     {
         return Ok(sorted);
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use trefoil_circuits::scan::Direction;
-use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_gates::{Circuit, Wire};
 use trefoil_ingest::Projection;
 use trefoil_operators::dated::{self, Interval, TagRange, Timeline};
 use trefoil_operators::segments::{Op, Segments};
@@ -142,7 +142,7 @@ impl Emitter<'_, '_> {
             Operator::Flag(plane) => Value::boolean(self.plane(path, plane)),
             Operator::Parameter(number) => {
                 let shape = self.timeline(path).keys.shape;
-                in_every_row(&mut self.lowering.circuit, &self.emitted.parameters[number], shape)
+                self.emitted.parameters[number].in_every_row(&mut self.lowering.circuit, shape)
             }
             Operator::Compute(ref expression) => self.work_out(path, expression, Table::evaluate)?,
             Operator::Filter(ref expression) => {
@@ -356,12 +356,4 @@ impl Emitter<'_, '_> {
         }
         Ok(Value::boolean(flag))
     }
-}
-
-/// A value of one row, in every row of `shape`.
-fn in_every_row(c: &mut Circuit, value: &Value, shape: Shape) -> Value {
-    value.map_wires(|wire| {
-        let copies = if wire.as_constant().is_some() { wire } else { c.replicate(wire, shape.with_len(1)) };
-        c.spread(copies, shape.len)
-    })
 }

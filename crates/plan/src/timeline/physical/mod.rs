@@ -55,7 +55,10 @@ pub enum Operator {
     /// What stands for the key where [its number will do](crate::key_numbers).
     KeyNumber,
     /// The date, and perhaps the planes of its month and day.
-    Date { ty: Type, has_months: bool },
+    Date {
+        ty: Type,
+        has_months: bool,
+    },
     Column {
         table: usize,
         column: usize,

@@ -65,14 +65,16 @@ impl Emitter<'_, '_> {
         max_rows: usize,
         totals: &Totals,
     ) -> Planned<Table> {
-        let Totals { keys, calls, key_counts: counts, .. } = totals;
-        let key_counts = match input {
-            _ if counts.is_empty() => None,
+        let (Totals { keys, calls, .. }, mut counts) = (totals, totals.key_counts.clone());
+        let (starts, postponed) = match input {
+            _ if counts.is_empty() => (Wire::ZERO, Vec::new()),
             Relation::Rows { valid, .. } => {
-                Some(KeyCounts { starts: self.timeline(self.nodes[*valid].path).keys.first, counts })
+                let segments = self.timeline(self.nodes[*valid].path).keys;
+                (segments.first, self.lowering.postpone(&table, segments, keys, &mut counts))
             }
             _ => return Err(Obstacle::ManyGroups),
         };
+        let key_counts = (!counts.is_empty()).then_some(KeyCounts { starts, counts: &counts });
         let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
         self.lowering.steps.blame(&step, Obstacle::of_groups(&table, keys, calls));
         let mut general = self.lowering.general();
@@ -80,6 +82,7 @@ impl Emitter<'_, '_> {
             None => general.aggregate_table(table, max_rows, keys, calls),
             Some(key_counts) => general.aggregate_with_key_counts(table, max_rows, keys, calls, key_counts),
         };
+        table.columns.extend(postponed);
         // The sum of nothing comes out as zero, so nobody need count whether there was anything.
         for &sum in &totals.sums {
             table.columns.entry(sum).and_modify(|total| *total = total.with_null(Wire::ZERO));

@@ -190,8 +190,12 @@ impl Translator<'_, '_> {
                 layers.iter().any(|layer| [merged.path, AccessPath::Timeline].contains(&layer.path))
             };
             match layers::merge(&mut self.form, layers.clone(), parts).filter(stays) {
-                Some(layer) => vec![layer],
-                None => self.merged_by_row(layers, parts),
+                Some(layer) if layers.len() == 1 => vec![layer],
+                // Within one layer a term knows less of its rows, and may then have to sort.
+                Some(layer) if !self.optimizer().sorts_only_if_merged(&layer, &layers, keys, parts) => {
+                    vec![layer]
+                }
+                _ => self.merged_by_row(layers, parts),
             }
         };
         Ok(apart(layers, |layer| &layer.keys).into_iter().flat_map(merge).collect())

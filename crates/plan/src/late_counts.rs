@@ -1,0 +1,181 @@
+//! Counts of patients that are made only for the groups on a short page, as in "the ten commonest diagnoses".
+//!
+//! To tell hundreds of groups apart within each patient costs several times as much as to count their rows. If neither the order
+//! nor a filter reads such a count, the page is picked first. Its keys are still secret, and every row is compared with each of them.
+
+use std::collections::BTreeMap;
+
+use trefoil_circuits::word::bits_for;
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_operators::segments::Segments;
+use trefoil_operators::{Grouping, KeyCount, Number, Page, Table, Value, first_rows};
+use trefoil_policy::Guarded;
+use trefoil_sql::{AggregateFunction, ColumnId, ColumnSet, Comparison, Constant, Rel, Scalar, SortKey, Type};
+
+use crate::lower::Lowering;
+
+/// With more rows on the page, it never pays.
+const MAX_PAGE_ROWS: u64 = 64;
+/// About what it takes to count the keys of one group, and the rounds from the page to its counts.
+const GATES_TO_COUNT: usize = 6;
+const ROUNDS_TO_COUNT: u64 = 60;
+
+/// The rows of a page, without the columns that can wait until it has been picked.
+pub struct Postponed {
+    pub rows: Rel,
+    /// The groups' keys.
+    keys: Vec<ColumnId>,
+    /// The aggregates that only the `columns` read.
+    counts: ColumnSet,
+    /// Each may read those before it. None can fail.
+    columns: Vec<(ColumnId, Scalar)>,
+}
+
+/// What a circuit may leave for later, and what it has left.
+#[derive(Default)]
+pub struct LateCounts {
+    allowed: ColumnSet,
+    page_rows: usize,
+    left: BTreeMap<ColumnId, LateCount>,
+}
+
+/// For a group, the number of `segments` with a row that is `counted` and has its `keys`.
+struct LateCount {
+    segments: Segments,
+    counted: Wire,
+    keys: BTreeMap<ColumnId, Value>,
+}
+
+impl Postponed {
+    /// `None` unless the `rows` are groups with a count of distinct values that has no say in which are on the `page`.
+    pub fn of(query: &Guarded, rows: &Rel, page: Page<'_>, shown: &ColumnSet) -> Option<Postponed> {
+        page.limit.filter(|&limit| (1..=MAX_PAGE_ROWS).contains(&limit))?;
+        let ordering = ColumnSet::from_iter(page.keys.iter().map(|key| key.column));
+        // A mask can change a row's place.
+        ordering.iter().all(|key| !query.small_cells.contains_key(key)).then_some(())?;
+        let postponed = Postponed::below(rows, ordering.clone())?;
+        // Groups that tie are picked by their keys, so those must be no secret from the researcher.
+        let is_known = |key: &ColumnId| {
+            shown.contains(key) && !query.small_cells.contains_key(key) || ordering.contains(key)
+        };
+        (!postponed.counts.is_empty() && postponed.keys.iter().all(is_known)).then_some(postponed)
+    }
+
+    /// The `urgent` columns are needed in all rows.
+    fn below(rel: &Rel, mut urgent: ColumnSet) -> Option<Postponed> {
+        match rel {
+            Rel::Aggregate { keys, aggregates, .. } if !keys.is_empty() => {
+                let counts = aggregates.iter().filter(|(id, call)| {
+                    call.distinct && call.function == AggregateFunction::Count && !urgent.contains(id)
+                });
+                Some(Postponed {
+                    rows: rel.clone(),
+                    keys: keys.clone(),
+                    counts: counts.map(|(id, _)| *id).collect(),
+                    columns: Vec::new(),
+                })
+            }
+            Rel::Filter { input, predicate } => {
+                let below = Postponed::below(input, &urgent | &predicate.columns())?;
+                Some(Postponed { rows: below.rows.filter(predicate.clone()), ..below })
+            }
+            Rel::Project { input, columns } => {
+                let is_urgent = |(id, value): &&(ColumnId, Scalar)| urgent.contains(id) || value.can_fail();
+                urgent = columns.iter().filter(is_urgent).flat_map(|(_, value)| value.columns()).collect();
+                let mut below = Postponed::below(input, urgent)?;
+                let waiting =
+                    below.counts.iter().copied().chain(below.columns.iter().map(|(id, _)| *id)).collect();
+                let made = columns.iter().filter(|(id, value)| value.as_column() != Some(*id)).cloned();
+                let (now, later): (Vec<_>, Vec<_>) =
+                    made.partition(|(_, value)| value.columns().is_disjoint(&waiting));
+                below.columns.extend(later);
+                Some(Postponed { rows: below.rows.extend(now), ..below })
+            }
+            _ => None,
+        }
+    }
+
+    /// Lets the circuit leave the counts for later. Returns the columns of [`Postponed::rows`] from which the `needed` follow.
+    pub fn announce(&self, lowering: &mut Lowering<'_>, page: Page<'_>, needed: &ColumnSet) -> ColumnSet {
+        let page_rows = page.limit.unwrap_or(0) as usize;
+        lowering.late_counts = LateCounts { allowed: self.counts.clone(), page_rows, left: BTreeMap::new() };
+        let read = self.columns.iter().flat_map(|(_, value)| value.columns()).chain(needed.iter().copied());
+        &ColumnSet::from_iter(read.chain(self.keys.iter().copied())) & &self.rows.columns()
+    }
+
+    /// The `table` of [`Postponed::rows`] with all its columns, and the page that is still to be taken of it.
+    pub fn complete<'k>(
+        &self,
+        lowering: &mut Lowering<'_>,
+        mut table: Table,
+        mut page: Page<'k>,
+    ) -> (Table, Page<'k>) {
+        let (c, left) = (&mut lowering.circuit, std::mem::take(&mut lowering.late_counts).left);
+        if !left.is_empty() {
+            let ascending = |&column| SortKey { column, descending: false, nulls_first: false };
+            let by_keys = ColumnSet::from_iter(self.keys.iter().copied());
+            let keys = Vec::from_iter(page.keys.iter().copied().chain(by_keys.iter().map(ascending)));
+            let picked = first_rows(c, &table, Page { keys: &keys, ..page });
+            table = picked.map_wires(Shape::single(picked.shape.rows()), |wire| c.gather(picked.shape, wire));
+            page.offset = 0;
+        }
+        for (id, count) in left {
+            table.columns.insert(id, count.of_groups(c, &table));
+        }
+        for (id, scalar) in &self.columns {
+            table.columns.insert(*id, table.evaluate(c, &mut lowering.faults, scalar));
+        }
+        (table, page)
+    }
+}
+
+impl Lowering<'_> {
+    /// Takes over those of the `counts` that cost less once the page is known, and returns a column to stand for each. They
+    /// count the `segments` of `table` by its `keys`.
+    pub fn postpone(
+        &mut self,
+        table: &Table,
+        segments: Segments,
+        keys: &[ColumnId],
+        counts: &mut Vec<KeyCount>,
+    ) -> Vec<(ColumnId, Value)> {
+        let (c, LateCounts { allowed, page_rows, left }) = (&mut self.circuit, &mut self.late_counts);
+        let values = Vec::from_iter(keys.iter().map(|key| table.columns[key].clone()));
+        let pays = |groups: usize| {
+            let [now, later] = [
+                Segments::gates_for_kinds(groups)?,
+                *page_rows * (bits_for(groups as u128) + GATES_TO_COUNT),
+            ]
+            .map(|gates| (gates * table.shape.rows()) as u64);
+            Some(self.options.prefers_projections || c.costs.weigh(later, ROUNDS_TO_COUNT) < now)
+        };
+        if Grouping::size_of(&values).and_then(pays) != Some(true) {
+            return Vec::new();
+        }
+        let postpone = |count: KeyCount| {
+            let flag = table.columns[&count.flag].is_true(c);
+            let keys = keys.iter().copied().zip(values.iter().cloned()).collect();
+            left.insert(count.id, LateCount { segments, counted: c.and(table.valid, flag), keys });
+            (count.id, Value::constant(&Constant::Null, Type::Integer))
+        };
+        counts.extract_if(.., |count| allowed.contains(&count.id)).map(postpone).collect()
+    }
+}
+
+impl LateCount {
+    /// The count of each row of `groups`, which have one chunk.
+    fn of_groups(&self, c: &mut Circuit, groups: &Table) -> Value {
+        let (shape, mut counts) = (self.segments.shape, Vec::new());
+        for group in 0..groups.shape.len {
+            let mut rows = self.counted;
+            for (id, own) in &self.keys {
+                let key = groups.columns[id].map_wires(|wire| c.slice(wire, group, 1)).in_every_row(c, shape);
+                let is_same = own.compare(c, Comparison::NotDistinct, &key).is_true(c);
+                rows = c.and(rows, is_same);
+            }
+            counts.push(self.segments.count_with(c, rows));
+        }
+        let bit = |place: usize| c.concat(1, &Vec::from_iter(counts.iter().map(|count| (count[place], 1))));
+        Value::exact(Type::Integer, Number::unsigned(&Vec::from_iter((0..counts[0].len()).map(bit))))
+    }
+}
