@@ -36,6 +36,13 @@ impl Lookahead {
     }
 
     #[inline(always)]
+    pub(super) fn steps(&mut self, count: usize) {
+        for _ in 0..count {
+            self.step();
+        }
+    }
+
+    #[inline(always)]
     pub(super) fn step(&mut self) {
         if self.line < PAGE_LINES {
             for page in self.streams {

@@ -3,7 +3,7 @@
 use super::grid::{EMPTY_ROW, ROW_LINES, Row};
 use super::{Lookahead, PAGE_LINES, Page, TILES};
 use crate::field::{Element, mul_lanes, reduce_lanes};
-use crate::simd::{ByteMap, Isa, Line, Vector, dispatch, transpose_eight};
+use crate::simd::{ByteMap, Isa, Line, Vector, dispatch, each_of_eight, transpose_eight};
 
 /// Lines that hold the words of one tile, at eight positions to a byte.
 const TILE_LINES: usize = PAGE_LINES / TILES;
@@ -28,8 +28,8 @@ impl Weights {
 
     /// Line `q` of a tile's elements, times their weights.
     #[inline(always)]
-    pub fn times<V: Vector>(&self, q: usize, elements: V) -> V {
-        mul_lanes(elements, V::load(&self.0[q]))
+    pub fn times<V: Vector>(&self, q: usize, part: usize, elements: V) -> V {
+        mul_lanes(elements, V::load_part(&self.0[q], part))
     }
 }
 
@@ -70,33 +70,33 @@ impl Fold {
         ahead.advance(2);
         for k in 0..TILE_LINES {
             ahead.step();
-            let mut lines = [V::splat(0); 8];
-            for (b, line) in lines.iter_mut().enumerate() {
-                *line = V::load(&first[8 * k + b]) ^ V::load(&second[8 * k + b]);
-            }
-            transpose_eight::<V, 1>(&mut lines);
-            for (tile, line) in self.tiles.iter_mut().zip(lines) {
-                tile[k] = line.line();
+            for part in 0..V::PARTS {
+                let mut lines = [V::splat(0); 8];
+                for (b, line) in lines.iter_mut().enumerate() {
+                    *line = V::load_part(&first[8 * k + b], part) ^ V::load_part(&second[8 * k + b], part);
+                }
+                transpose_eight::<V, 1>(&mut lines);
+                for (tile, line) in self.tiles.iter_mut().zip(lines) {
+                    line.store_part(&mut tile[k], part);
+                }
             }
         }
     }
 
-    /// The elements of one tile of what was loaded.
+    /// One part of the elements of one tile of what was loaded.
     #[inline(always)]
-    pub fn tile<V: Vector>(&self, tile: usize) -> [V; ROW_LINES] {
-        fold_lines(&self.tiles[tile], self.maps.get(tile).unwrap_or(&self.maps[0]))
+    pub fn tile<V: Vector>(&self, tile: usize, part: usize) -> [V; ROW_LINES] {
+        fold_lines(&self.tiles[tile], part, self.maps.get(tile).unwrap_or(&self.maps[0]))
     }
 }
 
 #[inline(always)]
-fn fold_lines<V: Vector>(lines: &[Line; TILE_LINES], maps: &[ByteMap; TILE_LINES]) -> [V; 8] {
+fn fold_lines<V: Vector>(lines: &[Line; TILE_LINES], part: usize, maps: &[ByteMap; TILE_LINES]) -> [V; 8] {
     let mut bytes = [V::splat(0); 8];
     // Two lines at a time, because AVX-512 has a three-way XOR.
     for (pair, maps) in lines.as_chunks::<2>().0.iter().zip(maps.as_chunks::<2>().0) {
-        let (first, second) = (V::load(&pair[0]), V::load(&pair[1]));
-        for (byte, sum) in bytes.iter_mut().enumerate() {
-            *sum = *sum ^ first.map_bytes(&maps[0], byte) ^ second.map_bytes(&maps[1], byte);
-        }
+        let (first, second) = (V::load_part(&pair[0], part), V::load_part(&pair[1], part));
+        each_of_eight!(i => bytes[i] = bytes[i] ^ first.map_bytes(&maps[0], i) ^ second.map_bytes(&maps[1], i));
     }
     // `bytes[i]` holds byte i of 64 elements. Bring each element's bytes together.
     let (mut pairs, mut quads, mut elements) = (bytes, bytes, bytes);
@@ -116,17 +116,23 @@ fn fold_lines<V: Vector>(lines: &[Line; TILE_LINES], maps: &[ByteMap; TILE_LINES
 pub(super) fn combine(isa: Isa, rows: &[Row], coefficients: &[Element], ahead: &mut Lookahead) -> Row {
     let mut combined = EMPTY_ROW;
     dispatch!(isa, V => for (operand, combined) in combined.iter_mut().enumerate() {
-        let mut sums = [[V::splat(0); 2]; ROW_LINES];
-        for (rows, coefficients) in rows.as_chunks::<2>().0.iter().zip(coefficients.as_chunks::<2>().0) {
-            ahead.step();
-            for (line, sums) in sums.iter_mut().enumerate() {
-                let first = V::load(&rows[0][operand][line]).clmul(V::splat(coefficients[0].0));
-                let second = V::load(&rows[1][operand][line]).clmul(V::splat(coefficients[1].0));
-                *sums = [sums[0] ^ first[0] ^ second[0], sums[1] ^ first[1] ^ second[1]];
+        // The sums of so many lines fit in registers.
+        let together = ROW_LINES / V::PARTS / V::PARTS;
+        for first in (0..ROW_LINES).step_by(together) {
+            let mut sums = [[V::splat(0); 2]; ROW_LINES];
+            for (rows, coefficients) in rows.as_chunks::<2>().0.iter().zip(coefficients.as_chunks::<2>().0) {
+                if first == 0 {
+                    ahead.step();
+                }
+                for (line, sums) in sums[..together].iter_mut().enumerate() {
+                    let one = V::load(&rows[0][operand][first + line]).clmul(V::splat(coefficients[0].0));
+                    let other = V::load(&rows[1][operand][first + line]).clmul(V::splat(coefficients[1].0));
+                    *sums = [sums[0] ^ one[0] ^ other[0], sums[1] ^ one[1] ^ other[1]];
+                }
             }
-        }
-        for (line, sums) in combined.iter_mut().zip(sums) {
-            *line = reduce_lanes(sums).line();
+            for (line, &sums) in combined[first..].iter_mut().zip(&sums[..together]) {
+                *line = reduce_lanes(sums).line();
+            }
         }
     });
     combined

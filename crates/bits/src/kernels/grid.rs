@@ -5,7 +5,7 @@
 //! Points are numbered in base 3, with the first variable most significant.
 
 use super::Lookahead;
-use crate::field::{Element, finish_dot};
+use crate::field::{Element, dot_lanes, finish_dot};
 use crate::simd::{Isa, Line, Vector, dispatch};
 
 /// Lines that are summed in registers before a point's sum in memory is touched.
@@ -18,10 +18,16 @@ pub const EMPTY_ROW: Row = [[Line::ZERO; ROW_LINES]; 2];
 /// Variables that are extended in registers; the smallest grid.
 const LEAF_VARS: usize = 3;
 
-/// What is summed at each point.
+/// What is summed at each point: the inner products of two factors, which come from the operands.
 pub(super) trait Term {
-    /// An unreduced inner product, from line number `line` of both operands.
-    fn at<V: Vector>(&self, line: usize, operands: [V; 2]) -> V;
+    /// Whether the sums on {0, 1}^m are wanted. If not, they are left as they are.
+    const NEEDS_CUBE: bool;
+
+    /// The first so many lines of a row go in pairs. A pair has one second factor, so its first ones are added up.
+    fn paired_lines(&self) -> usize;
+
+    /// The factors that come from one part of line number `line` of both operands.
+    fn factors<V: Vector>(&self, line: usize, part: usize, operands: [V; 2]) -> [V; 2];
 }
 
 pub(super) struct Grid {
@@ -41,8 +47,9 @@ impl Grid {
     }
 
     /// Adds the terms of the operands that are now in `cube`.
-    pub fn add_cube(&mut self, term: &impl Term, ahead: &mut Lookahead) {
-        dispatch!(self.isa, V => extend::<V>(&self.cube, &mut self.scratch, &mut self.sums, term, ahead))
+    pub fn add_cube<T: Term>(&mut self, term: &T, ahead: &mut Lookahead) {
+        let Grid { isa, cube, scratch, sums } = self;
+        dispatch!(isa, V => extend::<V, T>(cube, scratch, sums, !T::NEEDS_CUBE, term, ahead))
     }
 
     pub fn finish(self) -> Vec<Element> {
@@ -51,24 +58,25 @@ impl Grid {
 }
 
 /// Extends `rows` to the grid, depth first, and adds the term of each point to `sums`.
-fn extend<V: Vector>(
+fn extend<V: Vector, T: Term>(
     rows: &[Row],
     scratch: &mut [Row],
     sums: &mut [Line],
-    term: &impl Term,
+    skips_cube: bool,
+    term: &T,
     ahead: &mut Lookahead,
 ) {
     V::enter(
         #[inline(always)]
         || {
             if let (Ok(rows), Ok(sums)) = (rows.try_into(), (&mut *sums).try_into()) {
-                return add_leaf::<V>(rows, sums, term, ahead);
+                return add_leaf::<V, T>(rows, sums, skips_cube, term, ahead);
             }
             let (low, high) = rows.split_at(rows.len() / 2);
             let (at_low, rest) = sums.split_at_mut(sums.len() / 3);
             let (at_high, at_both) = rest.split_at_mut(at_low.len());
-            extend::<V>(low, scratch, at_low, term, ahead);
-            extend::<V>(high, scratch, at_high, term, ahead);
+            extend::<V, T>(low, scratch, at_low, skips_cube, term, ahead);
+            extend::<V, T>(high, scratch, at_high, skips_cube, term, ahead);
             // Each depth has one place in the scratch, so the deep ones stay in the fastest cache.
             let (scratch, both) = scratch[..rows.len()].split_at_mut(low.len());
             for ((both, low), high) in both.iter_mut().zip(low).zip(high) {
@@ -78,60 +86,81 @@ fn extend<V: Vector>(
                     both[line] = (V::load(&low[line]) ^ V::load(&high[line])).line();
                 }
             }
-            extend::<V>(both, scratch, at_both, term, ahead);
+            extend::<V, T>(both, scratch, at_both, false, term, ahead);
         },
     )
 }
 
 #[inline(always)]
-fn add_leaf<V: Vector>(rows: &[Row; 8], sums: &mut [Line; 27], term: &impl Term, ahead: &mut Lookahead) {
+fn add_leaf<V: Vector, T: Term>(
+    rows: &[Row; 8],
+    sums: &mut [Line; 27],
+    skips_cube: bool,
+    term: &T,
+    ahead: &mut Lookahead,
+) {
+    let (rows, sums) = (rows.as_chunks::<4>().0, sums.as_chunks_mut::<9>().0);
     for half in 0..2 {
-        add_square(
-            #[inline(always)]
-            |corner, line| load::<V>(&rows[4 * half + corner], line),
-            &mut sums[9 * half..][..9],
-            term,
-            ahead,
-        );
+        if !T::NEEDS_CUBE && skips_cube {
+            add_square::<V, 1, true>([&rows[half]], &mut sums[half], term, ahead);
+        } else {
+            add_square::<V, 1, false>([&rows[half]], &mut sums[half], term, ahead);
+        }
     }
-    add_square(
-        #[inline(always)]
-        |corner, line| add(load::<V>(&rows[corner], line), load(&rows[4 + corner], line)),
-        &mut sums[18..],
-        term,
-        ahead,
-    );
+    add_square::<V, 2, false>([&rows[0], &rows[1]], &mut sums[2], term, ahead);
 }
 
-/// The nine points of two variables. `operands(corner, line)` gives them on {0, 1}^2.
+/// The nine points of two variables. On {0, 1}^2 the operands are the XOR of `squares`.
 #[inline(always)]
-fn add_square<V: Vector>(
-    operands: impl Fn(usize, usize) -> [V; 2],
-    sums: &mut [Line],
+fn add_square<V: Vector, const SQUARES: usize, const SKIPS_CUBE: bool>(
+    squares: [&[Row; 4]; SQUARES],
+    sums: &mut [Line; 9],
     term: &impl Term,
     ahead: &mut Lookahead,
 ) {
-    let mut totals = [V::splat(0); 9];
-    for point in 0..9 {
-        totals[point] = V::load(&sums[point]);
-    }
-    for line in 0..ROW_LINES {
-        ahead.step();
-        let [p, q, r, s] = [operands(0, line), operands(1, line), operands(2, line), operands(3, line)];
-        let (pr, qs) = (add(p, r), add(q, s));
-        let points = [p, q, add(p, q), r, s, add(r, s), pr, qs, add(pr, qs)];
-        for point in 0..9 {
-            totals[point] = totals[point] ^ term.at(line, points[point]);
+    let (points, paired): (&[usize], _) =
+        (if SKIPS_CUBE { &[2, 5, 6, 7, 8] } else { &[0, 1, 2, 3, 4, 5, 6, 7, 8] }, term.paired_lines());
+    assert!(paired <= ROW_LINES);
+    for part in 0..V::PARTS {
+        let mut totals = [V::splat(0); 9];
+        for &point in points {
+            totals[point] = V::load_part(&sums[point], part);
         }
-    }
-    for point in 0..9 {
-        sums[point] = totals[point].line();
+        for line in (0..paired / 2).map(|pair| 2 * pair) {
+            ahead.steps(2 / V::PARTS);
+            let (one, other) = (square::<V>(&squares, line, part), square(&squares, line + 1, part));
+            for &point in points {
+                let ([first, second], [more, _]) =
+                    (term.factors(line, part, one[point]), term.factors(line, part, other[point]));
+                totals[point] = totals[point] ^ dot_lanes(first ^ more, second);
+            }
+        }
+        for line in paired..ROW_LINES {
+            ahead.steps(usize::from(part == 0));
+            let operands = square::<V>(&squares, line, part);
+            for &point in points {
+                let [first, second] = term.factors(line, part, operands[point]);
+                totals[point] = totals[point] ^ dot_lanes(first, second);
+            }
+        }
+        for &point in points {
+            totals[point].store_part(&mut sums[point], part);
+        }
     }
 }
 
+/// One part of one line of the operands, at the nine points.
 #[inline(always)]
-fn load<V: Vector>([u, v]: &Row, line: usize) -> [V; 2] {
-    [V::load(&u[line]), V::load(&v[line])]
+fn square<V: Vector>(squares: &[&[Row; 4]], line: usize, part: usize) -> [[V; 2]; 9] {
+    let mut corners = [[V::splat(0); 2]; 4];
+    for square in squares {
+        for (corner, [u, v]) in corners.iter_mut().zip(*square) {
+            *corner = add(*corner, [V::load_part(&u[line], part), V::load_part(&v[line], part)]);
+        }
+    }
+    let [p, q, r, s] = corners;
+    let (pr, qs) = (add(p, r), add(q, s));
+    [p, q, add(p, q), r, s, add(r, s), pr, qs, add(pr, qs)]
 }
 
 #[inline(always)]

@@ -1,12 +1,12 @@
 //! The second pass over the gates, in which each word has become a field element.
 
-use std::mem::{replace, take};
+use std::mem::take;
 
 use super::fold::{Fold, Weights, combine};
 use super::grid::{EMPTY_ROW, Grid, ROW_LINES, Row, Term};
 use super::{Lookahead, Page, TILES};
-use crate::field::{Element, dot_lanes};
-use crate::simd::{Isa, Line, Vector, dispatch};
+use crate::field::Element;
+use crate::simd::{Isa, Line, Vector, dispatch, each_of_eight};
 
 /// The last rows of each group are masks: one for each of the points at which the group is opened.
 pub const MASK_ROWS: usize = 2;
@@ -31,9 +31,16 @@ pub struct SecondRound<Masks> {
 struct FieldProduct;
 
 impl Term for FieldProduct {
+    const NEEDS_CUBE: bool = true;
+
     #[inline(always)]
-    fn at<V: Vector>(&self, _: usize, [u, v]: [V; 2]) -> V {
-        dot_lanes(u, v)
+    fn paired_lines(&self) -> usize {
+        0
+    }
+
+    #[inline(always)]
+    fn factors<V: Vector>(&self, _: usize, _: usize, operands: [V; 2]) -> [V; 2] {
+        operands
     }
 }
 
@@ -67,13 +74,13 @@ impl<Masks: FnMut(usize, &mut [Row])> SecondRound<Masks> {
         dispatch!(self.isa, V => {
             self.folds[0].load::<V>(shares, &mut self.ahead);
             for (tile, sums) in self.terms.iter_mut().enumerate() {
-                self.ahead.step();
-                let elements = self.folds[0].tile::<V>(tile);
-                for (q, sum) in sums.iter_mut().enumerate() {
-                    if q % 4 == 0 {
-                        self.ahead.step();
-                    }
-                    *sum = (V::load(sum) ^ weights.times(q, elements[q])).line();
+                for part in 0..V::PARTS {
+                    self.ahead.steps(3usize.div_ceil(V::PARTS));
+                    let elements = self.folds[0].tile::<V>(tile, part);
+                    each_of_eight!(q => {
+                        let sum = V::load_part(&sums[q], part) ^ weights.times(q, part, elements[q]);
+                        sum.store_part(&mut sums[q], part);
+                    });
                 }
             }
         });
@@ -88,18 +95,23 @@ impl<Masks: FnMut(usize, &mut [Row])> SecondRound<Masks> {
             self.folds[1].load::<V>(common, &mut self.ahead);
             for tile in 0..TILES {
                 let [u, v] = &mut self.grid.cube[self.filled];
-                self.ahead.step();
-                let elements = self.folds[0].tile::<V>(tile);
-                for q in 0..ROW_LINES {
-                    let mut sum = weights.times(q, elements[q]);
-                    if has_terms {
-                        sum = sum ^ V::load(&replace(&mut self.terms[tile][q], Line::ZERO));
-                    }
-                    u[q] = sum.line();
+                for part in 0..V::PARTS {
+                    self.ahead.step();
+                    let elements = self.folds[0].tile::<V>(tile, part);
+                    each_of_eight!(q => {
+                        let terms = &mut self.terms[tile][q];
+                        let mut sum = weights.times(q, part, elements[q]);
+                        if has_terms {
+                            sum = sum ^ V::load_part(terms, part);
+                            V::splat(0).store_part(terms, part);
+                        }
+                        sum.store_part(&mut u[q], part);
+                    });
                 }
-                self.ahead.step();
-                for (place, elements) in v.iter_mut().zip(self.folds[1].tile::<V>(tile)) {
-                    *place = elements.line();
+                for part in 0..V::PARTS {
+                    self.ahead.step();
+                    let elements = self.folds[1].tile::<V>(tile, part);
+                    each_of_eight!(q => elements[q].store_part(&mut v[q], part));
                 }
                 self.filled += 1;
                 if self.filled + MASK_ROWS == self.grid.cube.len() {

@@ -65,10 +65,14 @@ fn corners(point: usize, vars: usize) -> Vec<usize> {
 
 #[test]
 fn the_first_round_follows_its_definition() {
-    // One more than a grid takes at once.
-    let samples: Vec<_> = (0..=grid::ROW_LINES).map(Sample::new).collect();
+    // One more than a grid takes at once. Neighbours have the same weights, as the products of one gate do.
+    let sample = |number: usize| Sample { rho: Sample::new(number / 2).rho, ..Sample::new(number) };
+    let samples: Vec<_> = (0..=grid::ROW_LINES).map(sample).collect();
     let at = |point: usize| -> Element {
         let corners = corners(point, POSITION_VARS);
+        if corners.len() == 1 {
+            return Element::ZERO;
+        }
         let is_set = |sample: &Sample, word: usize| {
             (0..2).all(|operand| corners.iter().fold(false, |sum, &s| sum ^ sample.operand(operand, word, s)))
         };
@@ -83,9 +87,19 @@ fn the_first_round_follows_its_definition() {
     };
     let grid = (0..3usize.pow(POSITION_VARS as u32)).map(at).collect();
     let expected = (grid, [0, 1].map(|share| (0..PAGE_LINES).map(|s| target(share, s)).collect()));
-    for isa in Isa::available() {
-        let mut round = FirstRound::new(isa, lookahead(&samples));
-        samples.iter().for_each(|sample| round.add(&sample.product(), &sample.rho));
+    // Each bit says whether two neighbours go as a pair. The lone sample comes first or last, so a pair may not fit.
+    for (isa, pairs) in Isa::available().into_iter().flat_map(|isa| (0..32).map(move |pairs| (isa, pairs))) {
+        let (mut round, mut gates) =
+            (FirstRound::new(isa, lookahead(&samples)), Vec::from_iter(samples.chunks(2)));
+        gates.rotate_right(pairs >> 4);
+        for (number, gate) in gates.into_iter().enumerate() {
+            match gate {
+                [one, other] if pairs >> number & 1 == 1 => {
+                    round.add_pair([&one.product(), &other.product()], &one.rho)
+                }
+                _ => gate.iter().for_each(|sample| round.add(&sample.product(), &sample.rho)),
+            }
+        }
         assert_eq!(round.finish(), expected);
     }
 }

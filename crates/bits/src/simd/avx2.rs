@@ -51,6 +51,8 @@ impl<const WIDE: bool> BitAnd for Avx2<WIDE> {
 }
 
 impl<const WIDE: bool> Vector for Avx2<WIDE> {
+    const PARTS: usize = 2;
+
     #[inline(always)]
     fn enter<R>(kernel: impl FnOnce() -> R) -> R {
         #[target_feature(enable = "avx2,pclmulqdq")]
@@ -67,6 +69,17 @@ impl<const WIDE: bool> Vector for Avx2<WIDE> {
     #[inline(always)]
     fn load(line: &Line) -> Self {
         Avx2(unsafe { transmute::<Line, [__m256i; 2]>(*line) })
+    }
+
+    #[inline(always)]
+    fn load_part(line: &Line, part: usize) -> Self {
+        Avx2([unsafe { transmute::<&Line, &[__m256i; 2]>(line) }[part]; 2])
+    }
+
+    #[inline(always)]
+    fn store_part(self, line: &mut Line, part: usize) {
+        let halves = unsafe { transmute::<&mut Line, &mut [__m256i; 2]>(line) };
+        halves[part] = self.0[0];
     }
 
     #[inline(always)]

@@ -81,6 +81,11 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn exchange(self, [low, high]: [Self; 2], shift: u32) -> [Self; 2] {
+        [self.select(low, high.shl(shift)), self.select(low.shr(shift), high)]
+    }
+
+    #[inline(always)]
     fn interleave<const BYTES: usize>(self, other: Self) -> [Self; 2] {
         let (a, b) = (self.0, other.0);
         let (low, high) = unsafe {

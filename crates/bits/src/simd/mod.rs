@@ -128,13 +128,42 @@ macro_rules! dispatch {
 }
 pub(crate) use dispatch;
 
+/// A loop over `0..8` that is sure to be unrolled. An array that it indexes can then stay in registers.
+macro_rules! each_of_eight {
+    ($index:ident => $body:expr) => {
+        each_of_eight!($index => $body, 0 1 2 3 4 5 6 7)
+    };
+    ($index:ident => $body:expr, $($value:literal)*) => {{
+        $({
+            let $index: usize = $value;
+            $body;
+        })*
+    }};
+}
+pub(crate) use each_of_eight;
+
 /// Eight 64-bit lanes, which pair up into four 128-bit blocks.
 pub(crate) trait Vector: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
     /// Runs `kernel` in a function that is compiled for this instruction set.
     fn enter<R>(kernel: impl FnOnce() -> R) -> R;
 
+    /// The registers that a line takes, where there are too few to work on whole lines.
+    const PARTS: usize = 1;
+
     fn load(line: &Line) -> Self;
     fn line(self) -> Line;
+
+    /// One part of a line, for operations that keep to their blocks. The compiler drops all work on the other parts.
+    #[inline(always)]
+    fn load_part(line: &Line, _part: usize) -> Self {
+        Self::load(line)
+    }
+
+    /// The inverse of [`Vector::load_part`].
+    #[inline(always)]
+    fn store_part(self, line: &mut Line, _part: usize) {
+        *line = self.line();
+    }
 
     /// Shifts each lane towards its high end, by less than 64.
     fn shl(self, bits: u32) -> Self;
@@ -182,6 +211,13 @@ pub(crate) trait Vector: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
     fn select(self, one: Self, zero: Self) -> Self {
         zero ^ (self & (one ^ zero))
     }
+
+    /// Exchanges the bits of `high` that are set in `self` with those that lie `shift` places further up in `low`.
+    #[inline(always)]
+    fn exchange(self, [low, high]: [Self; 2], shift: u32) -> [Self; 2] {
+        let differences = (low.shr(shift) ^ high) & self;
+        [low ^ differences.shl(shift), high ^ differences]
+    }
 }
 
 /// In each run of eight pieces of `BITS` bits, moves piece `i` of line `j` to piece `j` of line `i`.
@@ -197,9 +233,7 @@ fn swap_pieces<V: Vector, const BITS: usize, const STEP: usize>(lines: &mut [V; 
     let (shift, mask) = ((STEP * BITS) as u32, V::splat(const { u64::MAX / ((1 << (STEP * BITS)) + 1) }));
     for pair in 0..4 {
         let i = pair / STEP * 2 * STEP + pair % STEP;
-        let (low, high) = (lines[i], lines[i + STEP]);
-        lines[i] = mask.select(low, high.shl(shift));
-        lines[i + STEP] = mask.select(low.shr(shift), high);
+        [lines[i], lines[i + STEP]] = mask.exchange([lines[i], lines[i + STEP]], shift);
     }
 }
 

@@ -7,7 +7,7 @@ use super::coins::COIN_BYTES;
 
 /// Each more halves the opening, and makes the second round half as expensive again. The soundness bound
 /// counts on the upper end.
-const ROW_VARS: std::ops::RangeInclusive<usize> = 3..=7;
+const ROW_VARS: std::ops::RangeInclusive<usize> = 3..=6;
 
 /// A proof binds a word's positions, and then `row_vars` variables that number the rows in a group.
 #[derive(Clone, Copy)]
