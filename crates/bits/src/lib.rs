@@ -1,7 +1,6 @@
 //! Bit planes, and the field, key-stream and proof kernels.
 //!
-//! This is the only crate with `unsafe`: processor intrinsics in `simd`, and the allocation of a
-//! plane's memory in `plane`.
+//! This is the only crate with `unsafe`: processor intrinsics in `simd`, and memory in `plane` and `region`.
 
 #[cfg(target_endian = "big")]
 compile_error!("planes and field elements are sent and stored as little-endian memory");
@@ -11,12 +10,14 @@ pub mod kernels;
 pub mod lines;
 mod plane;
 mod prg;
+mod region;
 mod rows;
 mod simd;
 
 pub use field::Element;
-pub use plane::{Assembly, Bits, New, Plane, Room};
+pub use plane::{Assembly, Bits, New, Plane, Room, Slab};
 pub use prg::Prg;
+pub use region::Region;
 pub use rows::{RowVector, advance, fold_pieces, gather, scatter};
 pub use simd::{Isa, Line};
 

@@ -9,7 +9,8 @@
 
 use std::sync::Arc;
 
-use trefoil_bits::kernels::{PAGE_BITS, PAGE_LINES, Page, add_product_share, add_to};
+use trefoil_bits::kernels::{PAGE_BITS, PAGE_LINES, Page, Product, gate_share};
+use trefoil_bits::lines::Output;
 use trefoil_bits::{Isa, Line};
 
 use crate::Shared;
@@ -22,23 +23,23 @@ pub(crate) fn is_packed(len: usize) -> bool {
 }
 
 /// Names the key streams of one gate's masks. It cannot be copied, since a mask that is used twice leaks.
-pub(crate) struct GateNumber(u64);
+struct GateNumber(u64);
 
-/// Computes this party's `z`, a few lines at a time.
+/// Computes this party's `z`.
 pub(crate) struct Masker {
     isa: Isa,
     keys: Arc<Keys>,
     gates_made: u64,
-    mask: Box<Page>,
+    masks: Box<[Page; 2]>,
 }
 
 impl Masker {
     pub fn new(isa: Isa, keys: Arc<Keys>) -> Masker {
-        Masker { isa, keys, gates_made: 0, mask: Box::new([Line::ZERO; PAGE_LINES]) }
+        Masker { isa, keys, gates_made: 0, masks: Box::new([[Line::ZERO; PAGE_LINES]; 2]) }
     }
 
     /// All parties must number their gates in the same order.
-    pub fn next_number(&mut self) -> GateNumber {
+    fn next_number(&mut self) -> GateNumber {
         self.gates_made += 1;
         GateNumber(self.gates_made - 1)
     }
@@ -49,19 +50,10 @@ impl Masker {
         Shared::new([&self.keys.first, &self.keys.second].map(|key| key.masks.plane(stream, len)))
     }
 
-    /// Up to a page of a gate's `z`, from line `first` on, given each product's a, b, c and d and its complements.
-    pub fn write(
-        &mut self,
-        number: &GateNumber,
-        first: usize,
-        z: &mut [Line],
-        products: &[([&[Line]; 4], [bool; 2])],
-    ) {
-        self.keys.first.masks.fill(number.0, first as u64, z);
-        self.keys.second.masks.fill(number.0, first as u64, &mut self.mask[..z.len()]);
-        add_to(self.isa, z, &self.mask[..]);
-        for &(operands, flips) in products {
-            add_product_share(self.isa, z, operands.map(|lines| &lines[first..]), flips);
-        }
+    /// The next gate's `z`.
+    pub fn write<O: Output>(&mut self, out: O, products: &[Product<'_>]) -> O::Made {
+        let GateNumber(stream) = self.next_number();
+        let keys = [&self.keys.first.masks, &self.keys.second.masks];
+        gate_share(self.isa, out, products, (keys, stream), &mut self.masks)
     }
 }

@@ -18,7 +18,7 @@ mod tests;
 
 pub use ahead::Lookahead;
 pub use first_round::FirstRound;
-pub use gate::{add_product_share, add_to};
+pub use gate::{Product, add_to, gate_share};
 pub use grid::Row;
 pub use second_round::{MASK_ROWS, SecondRound};
 

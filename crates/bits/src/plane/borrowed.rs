@@ -2,9 +2,7 @@
 
 use bytemuck::cast_slice;
 
-use super::AHEAD_LINES;
-use crate::lines::Output;
-use crate::simd::{Line, prefetch};
+use crate::Line;
 
 /// The bits of a [`Plane`](super::Plane), wherever they lie. The unused bits of the last line are zero.
 #[derive(Clone, Copy)]
@@ -36,32 +34,5 @@ impl<'a> Bits<'a> {
     pub fn get(self, index: usize) -> bool {
         assert!(index < self.len);
         self.lines[index / Line::BITS].0[index / 64 % 8] >> (index % 64) & 1 == 1
-    }
-}
-
-/// A place for the output of an operation.
-pub struct Room<'a> {
-    /// Just as many as the bits take.
-    pub lines: &'a mut [Line],
-    /// The number of bits.
-    pub len: usize,
-}
-
-impl Output for Room<'_> {
-    type Made = ();
-
-    #[inline(always)]
-    fn bits(&self) -> usize {
-        self.len
-    }
-
-    #[inline(always)]
-    fn write(self, mut line: impl FnMut(usize) -> Line) {
-        let last = self.lines.as_ptr_range().end.wrapping_sub(1);
-        for (index, place) in self.lines.iter_mut().enumerate() {
-            prefetch(std::ptr::from_ref(place).wrapping_add(AHEAD_LINES).min(last));
-            *place = line(index);
-        }
-        Line::clear_from(self.lines, self.len);
     }
 }

@@ -4,6 +4,7 @@ mod assembly;
 mod blocks;
 mod borrowed;
 mod moves;
+mod slab;
 #[cfg(test)]
 mod tests;
 
@@ -17,7 +18,8 @@ use bytemuck::cast_slice;
 use bytes::Bytes;
 
 pub use self::assembly::Assembly;
-pub use self::borrowed::{Bits, Room};
+pub use self::borrowed::Bits;
+pub use self::slab::{Room, Slab};
 use crate::kernels::PAGE_LINES;
 use crate::lines::{self, Output};
 use crate::simd::{Isa, Line, Vector, dispatch, prefetch};
@@ -170,20 +172,14 @@ impl Plane {
     }
 
     #[inline(always)]
-    fn from_line_fn(len: usize, mut line: impl FnMut(usize) -> Line) -> Plane {
+    fn from_line_fn(len: usize, line: impl FnMut(usize) -> Line) -> Plane {
         #[expect(unsafe_code)]
-        // SAFETY: the loop writes every line.
+        // SAFETY: it writes every line.
         unsafe {
             Plane::allocate(
                 len,
                 #[inline(always)]
-                |lines| {
-                    let last = lines.as_ptr_range().end.wrapping_sub(1);
-                    for (index, place) in lines.iter_mut().enumerate() {
-                        prefetch(std::ptr::from_ref(place).wrapping_add(AHEAD_LINES).min(last).cast());
-                        place.write(line(index));
-                    }
-                },
+                |lines| write_lines(lines, line),
             )
         }
     }
@@ -218,6 +214,16 @@ impl Plane {
             own.or_else(|| apart.map(|lines| Memory::Apart(Arc::new(lines.assume_init().into()))))
         };
         Plane { memory: memory.expect("one of the two was made"), first: 0, len }
+    }
+}
+
+/// Initialises every line.
+#[inline(always)]
+fn write_lines(lines: &mut [MaybeUninit<Line>], mut line: impl FnMut(usize) -> Line) {
+    let last = lines.as_ptr_range().end.wrapping_sub(1);
+    for (index, place) in lines.iter_mut().enumerate() {
+        prefetch(std::ptr::from_ref(place).wrapping_add(AHEAD_LINES).min(last).cast());
+        place.write(line(index));
     }
 }
 

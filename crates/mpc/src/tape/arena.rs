@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use trefoil_bits::{Bits, Line, New, Plane, Room};
+use trefoil_bits::{Bits, Line, New, Plane, Room, Slab};
 
 use super::Value;
 use crate::Shared;
@@ -46,8 +46,8 @@ impl Place {
 
 pub(crate) struct Arena {
     layout: Arc<Layout>,
-    /// Each grows as it is first written, so that lines are cleared just before their use, in the cache.
-    slabs: Vec<Vec<Line>>,
+    /// Each gets its memory when it is first written.
+    slabs: Vec<Slab>,
     planes: Vec<Option<Plane>>,
 }
 
@@ -68,7 +68,8 @@ pub(crate) struct Reader<'a> {
 
 impl Arena {
     pub(super) fn new(layout: Arc<Layout>) -> Arena {
-        Arena { slabs: vec![Vec::new(); layout.slab_lines.len()], planes: vec![None; layout.planes], layout }
+        let slabs = layout.slab_lines.iter().map(|_| Slab::default()).collect();
+        Arena { slabs, planes: vec![None; layout.planes], layout }
     }
 
     pub fn reader(&self) -> Reader<'_> {
@@ -95,16 +96,11 @@ impl Arena {
             }
         };
         let (mut slab, end) = (std::mem::take(&mut self.slabs[number]), start + len.div_ceil(Line::BITS));
-        if slab.len() < end {
-            slab.reserve_exact(self.layout.slab_lines[number] - slab.len());
-            slab.resize(end, Line::ZERO);
+        if slab.is_empty() {
+            slab = Slab::new(self.layout.slab_lines[number]);
         }
-        let (rest, after) = slab.split_at_mut(end);
-        let (before, lines) = rest.split_at_mut(start);
-        write(
-            Target::Room(Room { lines, len }),
-            &Reader { arena: self, split: Some((number, before, end, after)) },
-        );
+        let (before, room, after) = slab.room(start, len);
+        write(Target::Room(room), &Reader { arena: self, split: Some((number, before, end, after)) });
         self.slabs[number] = slab;
     }
 
@@ -154,7 +150,7 @@ impl<'a> Reader<'a> {
                     (number, start, Some((written, before, end, after))) if number == written => {
                         if start < end { &before[start..] } else { &after[start - end..] }
                     }
-                    (number, start, _) => &self.arena.slabs[number][start..],
+                    (number, start, _) => &self.arena.slabs[number].lines()[start..],
                 }
             }
         };

@@ -1,8 +1,7 @@
 //! Follows a tape's instructions.
 
 use smallvec::SmallVec;
-use trefoil_bits::kernels::PAGE_LINES;
-use trefoil_bits::{Bits, Line, New, Plane, Room};
+use trefoil_bits::Bits;
 
 use super::arena::{Arena, Target};
 use super::{Instruction, OnRows, Operand, Tape, Value};
@@ -102,25 +101,17 @@ impl Tape {
     }
 }
 
-/// Makes this party's share of a gate, a page at a time, so that the masks and the sum stay in the fastest cache.
+/// Makes this party's share of a gate.
 fn gate(arena: &mut Arena, masker: &mut Masker, to: Value, factors: &[Operand]) {
-    let number = masker.next_number();
     arena.write(to, 0, |target, reader| {
         let product = |&[(x, flips_x), (y, flips_y)]: &[Operand; 2]| {
             let ([a, c], [b, d]) = (reader.lines(x), reader.lines(y));
             ([a, b, c, d], [flips_x, flips_y])
         };
         let products: SmallVec<[_; 4]> = factors.as_chunks().0.iter().map(product).collect();
-        let mut write_page = |first, z: &mut [Line]| masker.write(&number, first, z, &products);
         match target {
-            Target::New(New(len)) => return Some(Plane::from_pages(len, write_page)),
-            Target::Room(Room { lines, len }) => {
-                (0..)
-                    .step_by(PAGE_LINES)
-                    .zip(lines.chunks_mut(PAGE_LINES))
-                    .for_each(|(at, z)| write_page(at, z));
-                Line::clear_from(lines, len);
-            }
+            Target::New(out) => return Some(masker.write(out, &products)),
+            Target::Room(out) => masker.write(out, &products),
         }
         None
     });

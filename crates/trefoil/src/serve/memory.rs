@@ -1,36 +1,57 @@
-//! When a worker gives freed memory back to the system.
+//! Where a worker's memory comes from, and when it goes back to the system.
 //!
 //! Memory that is given back after one query must be faulted in and cleared for the next, which takes longer than
-//! computing on it. So a worker keeps what it has freed, but only while it is within its allowance.
+//! computing on it. So a worker keeps what it has freed, but only while it is within its allowance, and has work.
 
 use std::ffi::c_long;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use mimalloc::MiMalloc;
 use mimalloc::sys::mi_option_purge_delay;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+use trefoil_bits::Region;
 
-/// The allocator keeps its large areas for four times this long.
-const KEEP_MS: c_long = 150_000;
+/// The program's allocator.
+pub static ALLOCATOR: Region<MiMalloc> = Region::new(MiMalloc);
+
+/// Free memory is kept for so long after the last work.
+const KEEP: Duration = Duration::from_secs(600);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A worker that really uses more than its allowance must not fault all of it in again and again.
 const REST_AFTER_GIVING_BACK: Duration = Duration::from_secs(2);
 
-/// Starts a thread that gives all free memory back whenever the process holds more than `allowance_mib`.
-/// Where its size cannot be read, the allocator is left as it is.
+/// Sets a region aside for planes, and starts a thread that gives all free memory back whenever the process holds more
+/// than `allowance_mib`. Where its size cannot be read, the allocator is left as it is.
 pub fn keep_freed_within(allowance_mib: u64) -> std::io::Result<()> {
     let mut system = System::new();
     if resident_mib(&mut system).is_none() {
         return Ok(());
     }
-    mimalloc::option_set(mi_option_purge_delay, KEEP_MS);
+    // With room for gaps.
+    ALLOCATOR.reserve((allowance_mib.min(system_mib(&mut system)) << 20) as usize / 2 * 3)?;
+    // mimalloc keeps its large areas for four times its delay.
+    mimalloc::option_set(mi_option_purge_delay, KEEP.as_millis() as c_long / 4);
     let watch = move || {
+        let mut last_used = Instant::now();
         loop {
             let is_over = resident_mib(&mut system).is_none_or(|mib| mib > allowance_mib);
+            let was_used = ALLOCATOR.was_used();
+            if is_over || (!was_used && last_used.elapsed() > KEEP) {
+                ALLOCATOR.give_back();
+            }
+            if was_used || last_used.elapsed() > KEEP {
+                last_used = Instant::now();
+            }
             mimalloc::collect(is_over);
             std::thread::sleep(if is_over { REST_AFTER_GIVING_BACK } else { LOOK_EVERY });
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(|| trefoil_wire::vital::run(watch)).map(drop)
+}
+
+fn system_mib(system: &mut System) -> u64 {
+    system.refresh_memory();
+    system.total_memory() >> 20
 }
 
 fn resident_mib(system: &mut System) -> Option<u64> {

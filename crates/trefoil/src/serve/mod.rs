@@ -2,7 +2,7 @@
 
 pub mod drain;
 mod http;
-mod memory;
+pub mod memory;
 
 use std::convert::Infallible;
 use std::ffi::CString;
@@ -68,7 +68,8 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     }
     let config = settings(&arguments)?;
     if let Duty::Worker(worker) = &config.duty {
-        memory::keep_freed_within(worker.memory_mib).or_unavailable("cannot start a thread")?;
+        memory::keep_freed_within(worker.memory_mib)
+            .or_unavailable("cannot set the worker's memory aside")?;
     }
     let monitor = Monitor::new(&config);
     if let Some(address) = arguments.monitor {

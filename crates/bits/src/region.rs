@@ -1,0 +1,294 @@
+//! An allocator for long blocks: planes, messages and slabs.
+//!
+//! They all lie in one region of huge pages, each at the lowest free place. So a process holds little more than it once
+//! had in use, and seldom touches a new page. A general allocator rounds a plane of 128 KiB up by half, and wanders.
+//! No lock is taken, since a thread of low priority could lose its processor while it held one.
+#![expect(unsafe_code)]
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::io;
+use std::ops::Range;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use crate::Line;
+
+/// Shorter blocks are left to the other allocator.
+const LONG_BYTES: usize = 32 << 10;
+/// A block is whole units. The five spare lines keep planes from all beginning in one set of the cache.
+const UNIT_BYTES: usize = LONG_BYTES + 5 * size_of::<Line>();
+/// One word says which of so many units are taken.
+const WORD_UNITS: usize = 64;
+const WORD_BYTES: usize = WORD_UNITS * UNIT_BYTES;
+/// No system has longer ordinary pages.
+const PAGE_BYTES: usize = 64 << 10;
+
+/// Stands before another allocator, which serves short blocks, and all others until the region is reserved or when it is full.
+pub struct Region<A> {
+    other: A,
+    units: OnceLock<Units>,
+}
+
+struct Units {
+    /// The address of the first.
+    start: usize,
+    taken: Box<[AtomicU64]>,
+    was_used: AtomicBool,
+}
+
+impl<A> Region<A> {
+    /// With no region yet.
+    pub const fn new(other: A) -> Self {
+        Region { other, units: OnceLock::new() }
+    }
+
+    /// Sets addresses aside for so many bytes, for the life of the process. They take memory only once they are used.
+    pub fn reserve(&self, bytes: usize) -> io::Result<()> {
+        let taken: Box<[AtomicU64]> = (0..bytes.div_ceil(WORD_BYTES)).map(|_| AtomicU64::new(0)).collect();
+        let (len, flags) =
+            (taken.len() * WORD_BYTES, libc::MAP_PRIVATE | libc::MAP_ANON | libc::MAP_NORESERVE);
+        // SAFETY: a new mapping, at a place of the system's choosing, touches no other.
+        let start = unsafe {
+            libc::mmap(std::ptr::null_mut(), len, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0)
+        };
+        if start == libc::MAP_FAILED {
+            return Err(io::Error::last_os_error());
+        }
+        // SAFETY: neither changes any contents. Where they fail, the pages are ordinary ones.
+        #[cfg(target_os = "linux")]
+        unsafe {
+            libc::prctl(libc::PR_SET_THP_DISABLE, 0usize, 0usize, 0usize, 0usize);
+            libc::madvise(start, len, libc::MADV_HUGEPAGE);
+        }
+        let units = Units { start: start.expose_provenance(), taken, was_used: false.into() };
+        self.units.set(units).map_err(|_| io::ErrorKind::AlreadyExists.into())
+    }
+
+    /// Whether a block has been taken since this was last asked.
+    pub fn was_used(&self) -> bool {
+        self.units.get().is_some_and(|units| units.was_used.swap(false, Relaxed))
+    }
+
+    /// Gives the memory of the free words back to the system.
+    pub fn give_back(&self) {
+        let Some(units) = self.units.get() else { return };
+        let mut next = 0;
+        while next < units.taken.len() {
+            // A few at a time, since no block can lie in them meanwhile.
+            let words = units.take_words(next, 32);
+            let [start, end] = [words.start, words.end].map(|word| units.start + word * WORD_BYTES);
+            let pages = start.next_multiple_of(PAGE_BYTES)..end / PAGE_BYTES * PAGE_BYTES;
+            if !pages.is_empty() {
+                // SAFETY: the pages lie within words that this thread has taken.
+                unsafe {
+                    libc::madvise(
+                        std::ptr::with_exposed_provenance_mut(pages.start),
+                        pages.len(),
+                        libc::MADV_DONTNEED,
+                    )
+                };
+            }
+            units.free(words.start * WORD_UNITS..words.end * WORD_UNITS);
+            next = words.end.max(next + 1);
+        }
+    }
+
+    /// The units of a block, if it lies in the region.
+    #[inline]
+    fn units_of(&self, block: *mut u8, layout: Layout) -> Option<(&Units, Range<usize>)> {
+        let units = self.units_for(layout)?;
+        let first = block.addr().checked_sub(units.start)? / UNIT_BYTES;
+        (first < units.taken.len() * WORD_UNITS)
+            .then(|| (units, first..first + layout.size().div_ceil(UNIT_BYTES)))
+    }
+
+    #[inline]
+    fn units_for(&self, layout: Layout) -> Option<&Units> {
+        (layout.size() >= LONG_BYTES && layout.align() <= align_of::<Line>()).then(|| self.units.get())?
+    }
+}
+
+impl Units {
+    /// The address of the lowest free run of so many. One that fits in a word lies in one, and a longer one begins with one.
+    fn take(&self, count: usize) -> Option<usize> {
+        if !self.was_used.load(Relaxed) {
+            self.was_used.store(true, Relaxed);
+        }
+        let first =
+            if count < WORD_UNITS { self.take_within_word(count) } else { self.take_across_words(count) }?;
+        Some(self.start + first * UNIT_BYTES)
+    }
+
+    fn take_within_word(&self, count: usize) -> Option<usize> {
+        let with_run = |taken: u64| first_run(!taken, count).map(|first| taken | bits(first..first + count));
+        self.taken.iter().enumerate().find_map(|(number, word)| {
+            let before = word.fetch_update(Acquire, Relaxed, with_run).ok()?;
+            Some(number * WORD_UNITS + first_run(!before, count)?)
+        })
+    }
+
+    fn take_across_words(&self, count: usize) -> Option<usize> {
+        let wanted = count.div_ceil(WORD_UNITS);
+        let are_free = |words: &[AtomicU64]| words.iter().all(|word| word.load(Relaxed) == 0);
+        self.taken.windows(wanted).enumerate().filter(|(_, words)| are_free(words)).find_map(|(number, _)| {
+            let (words, first) = (self.take_words(number, wanted), number * WORD_UNITS);
+            let is_enough = words.len() == wanted;
+            self.free(first + if is_enough { count } else { 0 }..words.end * WORD_UNITS);
+            is_enough.then_some(first)
+        })
+    }
+
+    /// Takes whole words from number `first` on, while they are free.
+    fn take_words(&self, first: usize, most: usize) -> Range<usize> {
+        let take = |word: &&AtomicU64| word.compare_exchange(0, !0, Acquire, Relaxed).is_ok();
+        first..first + self.taken[first..].iter().take(most).take_while(take).count()
+    }
+
+    fn free(&self, mut units: Range<usize>) {
+        while !units.is_empty() {
+            let (word, first) = (units.start / WORD_UNITS, units.start % WORD_UNITS);
+            let count = units.len().min(WORD_UNITS - first);
+            self.taken[word].fetch_and(!bits(first..first + count), Release);
+            units.start += count;
+        }
+    }
+}
+
+/// A word with these bits set, of which there is at least one.
+fn bits(range: Range<usize>) -> u64 {
+    !0 >> (WORD_UNITS - range.len()) << range.start
+}
+
+/// Where the lowest run of `count` set bits begins.
+fn first_run(mut starts: u64, count: usize) -> Option<usize> {
+    let mut len = 1;
+    while len < count && starts != 0 {
+        let more = len.min(count - len);
+        (starts, len) = (starts & starts >> more, len + more);
+    }
+    (starts != 0).then(|| starts.trailing_zeros() as usize)
+}
+
+// SAFETY: a block of the region is units that its taker alone has marked, until it is freed. They are whole lines from
+// the start of a page. Every other block comes from `other`, and goes back to it.
+unsafe impl<A: GlobalAlloc> GlobalAlloc for &Region<A> {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        match self.units_for(layout).and_then(|units| units.take(layout.size().div_ceil(UNIT_BYTES))) {
+            Some(address) => std::ptr::with_exposed_provenance_mut(address),
+            // SAFETY: the caller's promise.
+            None => unsafe { self.other.alloc(layout) },
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        match self.units_of(block, layout) {
+            Some((units, range)) => units.free(range),
+            // SAFETY: the caller's promise.
+            None => unsafe { self.other.dealloc(block, layout) },
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promise; and a new block has that size.
+        unsafe {
+            if self.units_for(layout).is_none() {
+                return self.other.alloc_zeroed(layout);
+            }
+            let block = self.alloc(layout);
+            if !block.is_null() {
+                block.write_bytes(0, layout.size());
+            }
+            block
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: the caller's promises; and two blocks do not overlap.
+        unsafe {
+            let wanted = Layout::from_size_align_unchecked(size, layout.align());
+            if self.units_for(layout).or(self.units_for(wanted)).is_none() {
+                return self.other.realloc(block, layout, size);
+            }
+            let new = self.alloc(wanted);
+            if !new.is_null() {
+                new.copy_from_nonoverlapping(block, size.min(layout.size()));
+                self.dealloc(block, layout);
+            }
+            new
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::alloc::System;
+
+    use super::*;
+    use crate::Prg;
+
+    fn region(words: usize) -> Region<System> {
+        let region = Region::new(System);
+        region.reserve(words * WORD_BYTES).unwrap();
+        region
+    }
+
+    fn layout(bytes: usize) -> Layout {
+        Layout::from_size_align(bytes, align_of::<Line>()).unwrap()
+    }
+
+    #[test]
+    fn planes_lie_side_by_side_and_a_gap_is_filled_first() {
+        let (region, plane) = (&region(2), layout(128 << 10));
+        // SAFETY: no block is used, and one is freed.
+        let take = || region.units_of(unsafe { region.alloc(plane) }, plane).map(|(_, units)| units.start);
+        assert!((0..32).all(|number| take() == Some(4 * number)) && take().is_none());
+        region.units.get().unwrap().free(20..24);
+        assert_eq!(take(), Some(20));
+        assert!(region.was_used() && !region.was_used());
+    }
+
+    /// The region is often full, and is given back all the while.
+    #[test]
+    fn blocks_keep_their_contents_among_many_threads() {
+        let region = &region(24);
+        let churn = |thread: u8| {
+            let mut held = [None; 5];
+            for Line([slot, size, scale, way, ..]) in Prg::new(&[thread; 16]).lines(0, 300) {
+                let (mark, new) =
+                    (8 * thread + slot as u8 % 5, layout(1 + size as usize % (40_000 << (scale % 8))));
+                let slot = &mut held[usize::from(mark % 8)];
+                // SAFETY: each block is used within its layout, and by this thread alone.
+                unsafe {
+                    let (block, kept, expected) = match slot.take() {
+                        Some((block, old)) if way % 2 == 0 => {
+                            (region.realloc(block, old, new.size()), old.size(), mark)
+                        }
+                        old => {
+                            old.into_iter().for_each(|(block, old)| region.dealloc(block, old));
+                            (region.alloc_zeroed(new), new.size(), 0)
+                        }
+                    };
+                    assert!(block.cast::<Line>().is_aligned());
+                    assert!(
+                        *std::slice::from_raw_parts(block, kept.min(new.size()))
+                            == vec![expected; kept.min(new.size())]
+                    );
+                    block.write_bytes(mark, new.size());
+                    *slot = Some((block, new));
+                }
+                if way % 8 == 1 {
+                    region.give_back();
+                }
+            }
+            // SAFETY: as above.
+            held.into_iter().flatten().for_each(|(block, layout)| unsafe { region.dealloc(block, layout) });
+        };
+        std::thread::scope(|scope| (1..=8).for_each(|thread| _ = scope.spawn(move || churn(thread))));
+        assert!(region.units.get().unwrap().taken.iter().all(|word| word.load(Relaxed) == 0));
+    }
+}
