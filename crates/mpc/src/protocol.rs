@@ -11,7 +11,7 @@ use crate::joined::Flights;
 use crate::keys::Keys;
 use crate::link::Lane;
 use crate::proof::{Proofs, Segment};
-use crate::rows::Rows;
+use crate::rows::{KeptDraw, Rows};
 use crate::tape::arena::Arena;
 use crate::{AttemptId, Error, Peer, Shared};
 
@@ -93,6 +93,7 @@ impl Protocol {
     pub fn on_rows(
         &mut self,
         op: &RowOp,
+        draw: &KeptDraw,
         chunk: usize,
         controls: &[&Shared],
         planes: &[&Shared],
@@ -101,7 +102,7 @@ impl Protocol {
         self.assert_consistent();
         self.confirm()?;
         match op {
-            RowOp::Permute(pass) => self.rows.permute(pass, chunk, planes),
+            RowOp::Permute(pass) => self.rows.permute(pass, draw, chunk, planes),
             RowOp::Open => self.rows.open(self.proofs.finish(arena)?, planes),
             RowOp::Pick { .. } | RowOp::Steer(_) => crate::rows::alone(op, chunk, controls, planes),
         }

@@ -77,6 +77,17 @@ pub fn not<O: Output>(out: O, a: &[Line]) -> O::Made {
     linewise!(out; a; V => a ^ V::splat(!0))
 }
 
+/// The number of set bits.
+pub fn count_ones(words: &[u64]) -> usize {
+    dispatch!(Isa::best(), _V => {
+        let mut count = 0;
+        for word in words {
+            count += word.count_ones() as usize;
+        }
+        count
+    })
+}
+
 /// Each bit is the XOR of those up to it.
 pub fn prefix_xor<O: Output>(out: O, lines: &[Line]) -> O::Made {
     let mut carry = 0;

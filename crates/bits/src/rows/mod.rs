@@ -9,7 +9,7 @@ mod vector;
 pub use self::moves::{advance, gather, scatter};
 pub use self::vector::{RowVector, fold_pieces};
 use crate::Plane;
-use crate::simd::{Line, Vector, prefetch, transpose_eight};
+use crate::simd::{Line, Vector, each_of_eight, prefetch, transpose_eight};
 
 /// The words of 512 rows, or one line of each of 64 planes.
 type Block = [Line; 64];
@@ -28,26 +28,16 @@ fn lines_of<'a>(planes: &[&'a Plane]) -> Vec<&'a [Line]> {
     planes.iter().map(|plane| plane.lines()).collect()
 }
 
-/// Transposes each lane's square of 64 by 64 bits.
+/// Three of the six steps that transpose each lane's square of 64 by 64 bits, on so many groups of eight lines, which fit
+/// in registers. The steps within bytes need only the groups that hold planes.
 #[inline(always)]
-fn transpose<V: Vector>(block: &mut Block) {
-    take_three_steps::<V, 8>(block);
-    take_three_steps::<V, 1>(block);
-}
-
-/// Eight lines fit in registers, and take three of the six steps.
-#[inline(always)]
-fn take_three_steps<V: Vector, const STRIDE: usize>(block: &mut Block) {
-    for group in 0..8 {
+fn take_three_steps<V: Vector, const STRIDE: usize>(block: &mut Block, groups: usize) {
+    for (group, part) in (0..groups.min(8) * V::PARTS).map(|at| (at / V::PARTS, at % V::PARTS)) {
         let at = |k: usize| group * (8 / STRIDE) + k * STRIDE;
         let mut lines = [V::splat(0); 8];
-        for (k, line) in lines.iter_mut().enumerate() {
-            *line = V::load(&block[at(k)]);
-        }
+        each_of_eight!(k => lines[k] = V::load_part(&block[at(k)], part));
         transpose_eight::<V, STRIDE>(&mut lines);
-        for (k, line) in lines.iter().enumerate() {
-            block[at(k)] = line.line();
-        }
+        each_of_eight!(k => lines[k].store_part(&mut block[at(k)], part));
     }
 }
 
@@ -63,7 +53,8 @@ fn read_words<V: Vector>(planes: &[&[Line]], first: usize, strip: &mut [Block]) 
     }
     for block in strip {
         block[planes.len()..].fill(Line::ZERO);
-        transpose::<V>(block);
+        take_three_steps::<V, 1>(block, planes.len().div_ceil(8));
+        take_three_steps::<V, 8>(block, 8);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use super::{Block, EMPTY_BLOCK, STRIP_BLOCKS, lines_of, read_words, transpose, word_of};
+use super::{Block, EMPTY_BLOCK, STRIP_BLOCKS, lines_of, read_words, take_three_steps, word_of};
 use crate::simd::{Isa, Line, Vector, dispatch, prefetch};
 use crate::{Assembly, Plane};
 
@@ -105,7 +105,8 @@ fn write_planes<V: Vector>(count: usize, len: usize, mut fill: impl FnMut(usize,
         let strip = &mut strip[..STRIP_BLOCKS.min(blocks - first)];
         for (block, number) in strip.iter_mut().zip(first..) {
             fill(number, block);
-            transpose::<V>(block);
+            take_three_steps::<V, 8>(block, 8);
+            take_three_steps::<V, 1>(block, count.div_ceil(8));
         }
         for (number, plane) in planes.iter_mut().enumerate() {
             plane.push_lines::<V>(strip.iter().map(|block| &block[number]));

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_bits::Plane;
 
-pub use self::pass::{Pass, Seed};
+pub use self::pass::{Draw, Pass, Seed};
 pub use self::steer::{PLACE_BITS, Steer, list, places};
 use crate::circuit::Op;
 use crate::{Circuit, Linear, Shape, Wire};
@@ -68,7 +68,7 @@ impl RowOp {
         Ok(match self {
             RowOp::Permute(pass) => trefoil_bits::scatter(
                 planes,
-                &pass.destinations(&seeds[pass.share], chunk)?,
+                &pass.destinations(&pass.draw(&seeds[pass.share])?, chunk),
                 pass.result_len(),
             ),
             RowOp::Open => planes.iter().copied().cloned().collect(),

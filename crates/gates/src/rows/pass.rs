@@ -4,7 +4,7 @@
 //! chunk then takes its rows out of them in a random order. Both moves follow from the pair's seed alone.
 
 use serde::{Deserialize, Serialize};
-use trefoil_bits::{Line, Prg};
+use trefoil_bits::{Line, Prg, lines};
 
 use super::{Overflow, RowOp, surely_at_most};
 use crate::digest::digest;
@@ -28,6 +28,13 @@ pub struct Pass {
     deals: bool,
     /// Whether it takes the rows back from where that move put them.
     undoes: bool,
+}
+
+/// What a pass draws for the whole table. It takes several random bits for every row of every chunk, so it is worth keeping.
+pub struct Draw {
+    prg: Prg,
+    /// How many rows go from each chunk to each chunk.
+    counts: Vec<Vec<usize>>,
 }
 
 impl Circuit {
@@ -80,32 +87,38 @@ impl Pass {
         if self.deals != self.undoes { self.shape.chunks * self.slot } else { self.shape.len }
     }
 
-    /// For each row of a chunk, its place after the move. The padding of slots is made as zeros, and has no place after.
-    pub fn destinations(&self, seed: &Seed, chunk: usize) -> Result<Vec<u32>, Overflow> {
-        if self.undoes {
-            let done = Pass { undoes: false, ..self.clone() };
-            let mut origins = vec![u32::MAX; done.result_len()];
-            for (place, row) in done.destinations(seed, chunk)?.into_iter().zip(0..) {
-                if place != u32::MAX {
-                    origins[place as usize] = row;
-                }
-            }
-            return Ok(origins);
-        }
+    /// What the moves of all chunks have in common.
+    pub fn draw(&self, seed: &Seed) -> Result<Draw, Overflow> {
         let key = blake3::Hasher::new_keyed(seed).update(&self.name).update(&[self.share as u8]).finalize();
         let prg = Prg::new(key.as_bytes().first_chunk().expect("a hash is longer than a key"));
         let counts = counts(&mut Dice::new(&prg, 0), self.shape);
         if counts.iter().flatten().any(|&count| count > self.slot) {
             return Err(Overflow);
         }
-        let mut dice = Dice::new(&prg, 1 + 2 * chunk as u64 + u64::from(self.deals));
+        Ok(Draw { prg, counts })
+    }
+
+    /// For each row of a chunk, its place after the move. The padding of slots is made as zeros, and has no place after.
+    pub fn destinations(&self, draw: &Draw, chunk: usize) -> Vec<u32> {
+        if self.undoes {
+            let done = Pass { undoes: false, ..self.clone() };
+            let mut origins = vec![u32::MAX; done.result_len()];
+            for (place, row) in done.destinations(draw, chunk).into_iter().zip(0..) {
+                if place != u32::MAX {
+                    origins[place as usize] = row;
+                }
+            }
+            return origins;
+        }
+        let Draw { prg, counts } = draw;
+        let mut dice = Dice::new(prg, 1 + 2 * chunk as u64 + u64::from(self.deals));
         let rows_of = |(slot, count): (usize, usize)| slot * self.slot..slot * self.slot + count;
         if self.deals {
             let mut places = Vec::with_capacity(self.shape.len);
             for rows in counts[chunk].iter().copied().enumerate().map(rows_of) {
                 places.extend(rows.start as u32..rows.end as u32);
             }
-            return Ok(dice.shuffled(places));
+            return dice.shuffled(places);
         }
         let places = dice.shuffled((0..self.shape.len as u32).collect());
         let (mut destinations, mut rest) = (vec![u32::MAX; self.shape.chunks * self.slot], &places[..]);
@@ -113,7 +126,7 @@ impl Pass {
             let count = rows.len();
             destinations[rows].copy_from_slice(rest.split_off(..count).expect("the counts add up"));
         }
-        Ok(destinations)
+        destinations
     }
 }
 
@@ -160,14 +173,21 @@ impl<'a> Dice<'a> {
         Dice { prg, stream, lines: [Line::ZERO; Dice::LINES], drawn: 0 }
     }
 
+    /// At least one word, and at most so many.
     #[inline]
-    fn word(&mut self) -> u64 {
+    fn words(&mut self, most: usize) -> &[u64] {
         let at = self.drawn % (8 * Dice::LINES);
         if at == 0 {
             self.prg.fill(self.stream, self.drawn as u64 / 8, &mut self.lines);
         }
-        self.drawn += 1;
-        self.lines[at / 8].0[at % 8]
+        let count = most.min(8 * Dice::LINES - at);
+        self.drawn += count;
+        &bytemuck::cast_slice(&self.lines)[at..at + count]
+    }
+
+    #[inline]
+    fn word(&mut self) -> u64 {
+        self.words(1)[0]
     }
 
     /// Lemire's method (TOMACS 2019).
@@ -185,7 +205,11 @@ impl<'a> Dice<'a> {
     /// How many of so many coins show heads.
     fn heads(&mut self, coins: usize) -> usize {
         let odd_ones = self.word() & ((1 << (coins % 64)) - 1);
-        (0..coins / 64).fold(odd_ones.count_ones(), |heads, _| heads + self.word().count_ones()) as usize
+        let (mut heads, end) = (odd_ones.count_ones() as usize, self.drawn + coins / 64);
+        while self.drawn < end {
+            heads += lines::count_ones(self.words(end - self.drawn));
+        }
+        heads
     }
 
     /// Fisher and Yates's method.
@@ -206,7 +230,8 @@ mod tests {
         let seed = *blake3::hash(&seed.to_le_bytes()).as_bytes();
         let moves = |deals| -> Result<Vec<Vec<u32>>, Overflow> {
             let pass = Pass { share: 0, name: [0; 32], shape, slot, deals, undoes: false };
-            (0..shape.chunks).map(|chunk| pass.destinations(&seed, chunk)).collect()
+            let draw = pass.draw(&seed)?;
+            Ok((0..shape.chunks).map(|chunk| pass.destinations(&draw, chunk)).collect())
         };
         let (dealt, taken) = (moves(true)?, moves(false)?);
         let destination = |row: usize| {

@@ -10,6 +10,7 @@ use trefoil_bits::{Isa, Plane};
 use trefoil_gates::rows::{Pass, RowOp, Seed};
 use zeroize::Zeroizing;
 
+pub(crate) use self::permute::KeptDraw;
 use crate::keys::Keys;
 use crate::link::Lane;
 use crate::proof::Proved;

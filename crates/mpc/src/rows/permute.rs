@@ -9,8 +9,11 @@
 //!
 //! Each mover sends the bracket that it knows to the other, and proves it. The order of these lines is the security.
 
+use std::sync::OnceLock;
+
 use trefoil_bits::{Plane, scatter};
-use trefoil_gates::rows::Pass;
+use trefoil_gates::rows::{Draw, Overflow, Pass, Seed};
+use zeroize::Zeroizing;
 
 use super::proof::{Checker, FIRST_TABLE_LEN, Prover, SECOND_TABLE_LEN, Secrets, Statement, opening_len};
 use super::{Rows, shares};
@@ -24,9 +27,27 @@ pub(super) fn side_of(party: Party, pass: &Pass) -> Option<usize> {
     (0..2).find(|side| (party.index() + side) % 3 == pass.share)
 }
 
+/// The draw of one move, which its first attempt at a worker makes for all. A tape serves one job, and so one seed.
+#[derive(Default)]
+pub(crate) struct KeptDraw(OnceLock<(Zeroizing<Seed>, Result<Draw, Overflow>)>);
+
+impl KeptDraw {
+    fn get(&self, pass: &Pass, seed: &Seed) -> Result<&Draw, Overflow> {
+        let (first_seed, draw) = self.0.get_or_init(|| (Zeroizing::new(*seed), pass.draw(seed)));
+        assert!(**first_seed == *seed, "all attempts of a job have the same seeds");
+        draw.as_ref().map_err(|&overflow| overflow)
+    }
+}
+
 impl Rows {
     /// The moved planes, once the proofs of both movers are accepted.
-    pub fn permute(&mut self, pass: &Pass, chunk: usize, planes: &[&Shared]) -> Result<Vec<Shared>, Error> {
+    pub fn permute(
+        &mut self,
+        pass: &Pass,
+        kept: &KeptDraw,
+        chunk: usize,
+        planes: &[&Shared],
+    ) -> Result<Vec<Shared>, Error> {
         self.moves += 1;
         let secrets = [&self.keys.first, &self.keys.second].map(|key| Secrets::new(key, self.moves));
         let statement =
@@ -34,7 +55,8 @@ impl Rows {
         let [first, second] = match side_of(self.lane.party, pass) {
             Some(side) => {
                 let seeds = self.seeds.as_ref().expect("a job that shuffles has seeds");
-                self.as_mover(statement, &pass.destinations(&seeds[side], chunk)?, planes, side, &secrets)?
+                let destinations = pass.destinations(kept.get(pass, &seeds[side])?, chunk);
+                self.as_mover(statement, &destinations, planes, side, &secrets)?
             }
             None => self.as_witness(statement, planes, &secrets)?,
         };

@@ -306,8 +306,14 @@ impl Lowering {
         let is_public = matches!(**op, RowOp::Open | RowOp::Steer(_));
         let to: Vec<Value> = slots.iter().map(|_| draft.value(*len, is_public)).collect();
         slots.iter().zip(&to).for_each(|(&slot, &value)| self.slots[slot as usize] = value);
-        let rows =
-            OnRows { op: op.clone(), controls, planes, to, memory_bytes: cost.peak_memory_bytes as usize };
+        let rows = OnRows {
+            op: op.clone(),
+            draw: Default::default(),
+            controls,
+            planes,
+            to,
+            memory_bytes: cost.peak_memory_bytes as usize,
+        };
         draft.instructions.push(Instruction::Rows(Box::new(rows)));
     }
 

@@ -18,8 +18,9 @@ use trefoil_gates::{Linear, Pattern, Program};
 
 use self::arena::Layout;
 use crate::proof::Segment;
+use crate::rows::KeptDraw;
 
-/// A program, compiled for the protocol.
+/// A program, compiled for the protocol. If it shuffles, it serves one job.
 pub struct Tape {
     instructions: Vec<Instruction>,
     operands: Vec<Operand>,
@@ -151,6 +152,7 @@ enum Instruction {
 
 struct OnRows {
     op: Arc<RowOp>,
+    draw: KeptDraw,
     controls: Vec<Value>,
     planes: Vec<Value>,
     to: Vec<Value>,

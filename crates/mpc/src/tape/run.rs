@@ -88,11 +88,11 @@ impl Tape {
             }
             Instruction::Close(ref segment) => protocol.close(segment.clone()),
             Instruction::Rows(ref rows) => {
-                let OnRows { op, controls, planes, to, .. } = &**rows;
+                let OnRows { op, draw, controls, planes, to, .. } = &**rows;
                 let operands = [controls, planes]
                     .map(|values| Vec::from_iter(values.iter().map(|&it| arena.shared(it))));
                 let [controls, planes] = operands.each_ref().map(Vec::from_iter);
-                let results = protocol.on_rows(op, chunk, &controls, &planes, arena)?;
+                let results = protocol.on_rows(op, draw, chunk, &controls, &planes, arena)?;
                 to.iter().zip(results).for_each(|(&to, result)| arena.put_both(to, result));
             }
             Instruction::Free(number) => arena.free(number),
