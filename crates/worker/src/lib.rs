@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, OnceCell, mpsc};
+use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::task::JoinSet;
 use trefoil_mpc::Tape;
 use trefoil_node::monitor::{Condition, Monitor};
@@ -43,8 +43,9 @@ use self::pace::Stopwatch;
 pub use self::seeds::check_seeds;
 use self::sharing::{JobShare, Resources};
 
-/// How often a worker tells its coordinator that it is alive.
+/// How often a worker tells its coordinator that it is alive, while it has a job and while it has none.
 pub const HEARTBEAT: Duration = Duration::from_millis(20);
+pub const IDLE_HEARTBEAT: Duration = Duration::from_millis(200);
 /// A worker that has had no coordinator for this long forgets its jobs.
 const ORPHANED: Duration = Duration::from_secs(120);
 /// After this long without a word from a coordinator, a worker does not count as ready.
@@ -83,6 +84,8 @@ struct Holdings {
     /// The party's other workers.
     siblings: Vec<Neighbour>,
     jobs: HashMap<JobId, Arc<OpenJob>>,
+    /// Whether `jobs` has any, for the heartbeat.
+    has_jobs: watch::Sender<bool>,
     /// A job's may come before its plan.
     priorities: Vec<Priority>,
     attempts: HashMap<(JobId, AttemptName), Arc<Attempt>>,
@@ -185,10 +188,11 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
     Ok(())
 }
 
-/// Takes no lock, and so says only that the process runs: attempts that are stuck show by being late.
-async fn beat(coordinator: Sender) {
+/// Takes no lock that an attempt does, and so says only that the process runs: attempts that are stuck show by being late.
+async fn beat(coordinator: Sender, mut has_jobs: watch::Receiver<bool>) {
     loop {
         tokio::time::sleep(HEARTBEAT).await;
+        _ = tokio::time::timeout(IDLE_HEARTBEAT - HEARTBEAT, has_jobs.wait_for(|&has| has)).await;
         coordinator.post(&WorkerEvent::Heartbeat);
     }
 }
@@ -217,6 +221,7 @@ impl Holdings {
 
     fn end(&mut self, which: impl Fn(&JobId) -> bool) {
         self.jobs.retain(|job, _| !which(job));
+        self.has_jobs.send_replace(!self.jobs.is_empty());
         self.attempts.extract_if(|(job, _), _| which(job)).for_each(|(_, attempt)| attempt.cancel());
     }
 
@@ -243,7 +248,8 @@ impl Worker {
                     _ = tokio::time::timeout(STORE_CHECK, self.check_store()).await;
                     self.introduce(coordinator.clone());
                     heartbeat.shutdown().await;
-                    heartbeat.spawn(vital::task(beat(coordinator)));
+                    let has_jobs = self.holdings.lock().has_jobs.subscribe();
+                    heartbeat.spawn(vital::task(beat(coordinator, has_jobs)));
                 }
                 ConnectionEvent::Message(command) => self.apply(command),
             }
@@ -342,6 +348,7 @@ impl Worker {
                 let share = Arc::new(JobShare::new(&self.resources));
                 let plan = Arc::new(OpenJob { job, parcel, decoded: OnceCell::new(), share });
                 holdings.jobs.insert(job, plan.clone());
+                holdings.has_jobs.send_replace(true);
                 holdings.apply_priorities();
                 // It is decoded while the parties agree to start.
                 let scratch = self.scratch.clone();

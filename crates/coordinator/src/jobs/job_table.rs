@@ -17,8 +17,8 @@ use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::{Folder, Scratch};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Party, Sender};
-use trefoil_worker::checkpoint;
 use trefoil_worker::checkpoint::Record;
+use trefoil_worker::{IDLE_HEARTBEAT, checkpoint};
 
 use super::Prepared;
 use super::accounts::Accounts;
@@ -53,6 +53,8 @@ struct Session {
     fetch_address: SocketAddr,
     sender: Sender,
     last_heard: Instant,
+    /// When it was last seen to have no job. It then speaks less often.
+    last_idle: Instant,
     pace: Pace,
     impaired_links: Vec<ImpairedLink>,
     /// How many attempts it has lately failed by itself, and when it last did.
@@ -547,6 +549,7 @@ impl JobTable {
             fetch_address: hello.fetch_address,
             sender,
             last_heard: now,
+            last_idle: now,
             pace: Pace::default(),
             impaired_links: Vec::new(),
             failures: None,
@@ -675,9 +678,13 @@ impl JobTable {
         for session in self.workers.values_mut() {
             // A result may be long on its way, and the heartbeats wait behind it.
             session.last_heard = session.last_heard.max(session.sender.last_heard().min(now));
+            if !self.jobs.values().any(|job| job.told.contains(&session.member.id)) {
+                session.last_idle = now;
+            }
+            let due = session.last_idle.clamp(session.last_heard, session.last_heard + 2 * IDLE_HEARTBEAT);
             if now - session.last_heard > GIVE_UP_AFTER.max(GIVE_UP_SUSPICIONS * timeout) {
                 session.sender.close();
-            } else if now - session.last_heard > timeout && !session.member.suspected {
+            } else if now - due > timeout && !session.member.suspected {
                 tracing::warn!(worker = %session.member.id.socket, "a worker is suspected");
                 session.member.suspected = true;
                 suspects.push(session.offer());
