@@ -2,6 +2,8 @@
 //!
 //! A task of a merge or a sort takes a narrow range of all outputs from each task of the stage before. In stripes,
 //! that range can be read and checked without the rest.
+//!
+//! A few outputs may be long, and very many short. So nothing here may look at every output for every stripe.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -23,27 +25,43 @@ pub struct Stripes {
     share_bytes: Vec<usize>,
     /// How many of them go in each stripe.
     piece_bytes: usize,
+    /// Where each stripe begins in the file, and where the last one ends.
+    starts: Vec<usize>,
 }
 
 impl Stripes {
     /// For outputs of so many bits.
     pub fn new(lens: &[usize]) -> Self {
         let piece_bytes = (STRIPE_BYTES / (2 * lens.len()).max(1)).next_power_of_two().max(LEAST_PIECE_BYTES);
-        Self { share_bytes: lens.iter().map(|len| len.div_ceil(8)).collect(), piece_bytes }
+        let share_bytes = Vec::from_iter(lens.iter().map(|len| len.div_ceil(8)));
+        // For each stripe, how many outputs end in it, and the bytes that they have there.
+        let mut ending = vec![(0, 0); share_bytes.iter().max().unwrap_or(&0).div_ceil(piece_bytes)];
+        for last_byte in share_bytes.iter().filter_map(|bytes| bytes.checked_sub(1)) {
+            let (outputs, bytes) = &mut ending[last_byte / piece_bytes];
+            (*outputs, *bytes) = (*outputs + 1, *bytes + last_byte % piece_bytes + 1);
+        }
+        let (mut going_on, mut starts) = (ending.iter().map(|(outputs, _)| outputs).sum::<usize>(), vec![0]);
+        for (stripe, (outputs, bytes)) in ending.into_iter().enumerate() {
+            going_on -= outputs;
+            starts.push(starts[stripe] + 2 * (going_on * piece_bytes + bytes));
+        }
+        Self { share_bytes, piece_bytes, starts }
     }
 
     /// The stripes, in the order of the file.
     pub fn write(&self, outputs: &[Shared]) -> Vec<Bytes> {
+        let mut present = Vec::from_iter(0..outputs.len());
         let stripe = |stripe: usize| {
-            let mut bytes = Vec::with_capacity(self.start_of(stripe + 1) - self.start_of(stripe));
-            for (output, shared) in outputs.iter().enumerate() {
-                for share in shared.shares() {
+            self.narrow(&mut present, stripe);
+            let mut bytes = Vec::with_capacity(self.starts[stripe + 1] - self.starts[stripe]);
+            for &output in &present {
+                for share in outputs[output].shares() {
                     bytes.extend_from_slice(&share.as_ref()[self.piece(output, stripe)]);
                 }
             }
             Bytes::from(bytes)
         };
-        (0..self.share_bytes.iter().max().unwrap_or(&0).div_ceil(self.piece_bytes)).map(stripe).collect()
+        (0..self.starts.len() - 1).map(stripe).collect()
     }
 
     /// The stripes that `spans` lie in, each with its place in the file.
@@ -51,16 +69,19 @@ impl Stripes {
         let ranges: BTreeSet<_> =
             spans.iter().map(|span| self.stripes_of(span)).map(|r| (r.start, r.end)).collect();
         let stripes: BTreeSet<usize> = ranges.into_iter().flat_map(|(start, end)| start..end).collect();
-        let place = |stripe: usize| (stripe, self.start_of(stripe) as u64..self.start_of(stripe + 1) as u64);
+        let place = |stripe: usize| (stripe, self.starts[stripe] as u64..self.starts[stripe + 1] as u64);
         stripes.into_iter().map(place).collect()
     }
 
     /// Cuts `spans` out of the stripes that [`Stripes::holding`] named.
     pub fn read(&self, stripes: &BTreeMap<usize, Bytes>, spans: &[Span]) -> Vec<Shared> {
+        let mut present = Vec::from_iter(0..self.share_bytes.len());
         let split = |(&stripe, bytes): (&usize, &'_ Bytes)| {
-            let sizes = (0..self.share_bytes.len()).map(|output| 2 * self.piece(output, stripe).len());
-            let starts = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size)));
-            (stripe, (bytes.clone(), starts.collect::<Vec<usize>>()))
+            self.narrow(&mut present, stripe);
+            let sizes = present.iter().map(|&output| (output, 2 * self.piece(output, stripe).len()));
+            let starts =
+                sizes.scan(0, |end, (output, size)| Some((output, std::mem::replace(end, *end + size))));
+            (stripe, (bytes.clone(), starts.collect::<Vec<_>>()))
         };
         let stripes: BTreeMap<_, _> = stripes.iter().map(split).collect();
         let mut buffer = Vec::new();
@@ -69,7 +90,8 @@ impl Stripes {
             buffer.clear();
             for (&stripe, (bytes, starts)) in stripes.range(wanted.clone()) {
                 let size = self.piece(span.plane, stripe).len();
-                buffer.extend_from_slice(&bytes[starts[span.plane] + share * size..][..size]);
+                let (_, start) = starts[starts.partition_point(|&(output, _)| output < span.plane)];
+                buffer.extend_from_slice(&bytes[start + share * size..][..size]);
             }
             let whole = Plane::from_bytes(8 * buffer.len(), &buffer).expect("any bytes are a plane");
             whole.slice(span.start - 8 * self.piece_bytes * wanted.start, span.len)
@@ -87,8 +109,9 @@ impl Stripes {
         before(stripe)..before(stripe + 1)
     }
 
-    fn start_of(&self, stripe: usize) -> usize {
-        self.share_bytes.iter().map(|&bytes| 2 * bytes.min(stripe * self.piece_bytes)).sum()
+    /// Keeps those of `outputs` that reach into `stripe`.
+    fn narrow(&self, outputs: &mut Vec<usize>, stripe: usize) {
+        outputs.retain(|&output| !self.piece(output, stripe).is_empty());
     }
 }
 
@@ -119,5 +142,18 @@ mod tests {
                 assert_eq!(read.shares(), outputs[span.plane].slice(span.start, span.len).shares());
             }
         }
+    }
+
+    /// It takes minutes if every stripe looks at every output.
+    #[test]
+    fn many_short_outputs_beside_a_long_one_are_soon_written_and_read() {
+        let lens = Vec::from_iter(std::iter::repeat_n(1, 200_000).chain([1 << 26]));
+        let outputs = Vec::from_iter(lens.iter().map(|&len| Shared::public(Plane::filled(len, true))));
+        let (began, layout) = (std::time::Instant::now(), Stripes::new(&lens));
+        let stripes = BTreeMap::from_iter(layout.write(&outputs).into_iter().enumerate());
+        let spans = [Span { plane: 200_000, start: 0, len: 1 << 26 }];
+        assert_eq!(layout.holding(&spans).len(), stripes.len());
+        assert_eq!(layout.read(&stripes, &spans)[0].shares(), outputs[200_000].shares());
+        assert!(began.elapsed().as_secs() < 20);
     }
 }
