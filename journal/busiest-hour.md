@@ -175,3 +175,15 @@ Counting a researcher's earlier long queries against the next cost 13 s. Factors
 
 **The cost.** The worst wait grows by half, the mean by up to a seventh with one researcher, and the 96th percentile is no better. Of the 40 hours with one researcher, one had a worse p95 than before, by 8 s.
 The first column matters more than any order: **halving the work divides the p95 by four or five.**
+
+**Checkpoints cost more than the model had it** ([K1401](bugs/K1401-a-checkpoint-s-layout-was-quadratic.md)), so we tried to have fewer. With 6 ns a byte, and 1.2 ns for a unit of work:
+
+| | p95 | cores idle in a queue | checkpoints, s of the machine |
+| --- | --- | --- | --- |
+| long jobs' outputs get 20% of the memory, as they do | 44 | 2% | 26 |
+| 40% | 52 | 7% | 18 |
+| 40%, and a long job waits for that room | 69 | 14% | 8 |
+| 20% of twice the memory | 41 | 0% | 17 |
+| checkpoints are free | 36 | 2% | 0 |
+
+Outputs that stay in memory take the room of tasks, so the share stays.

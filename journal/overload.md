@@ -19,7 +19,7 @@ Each row is one run, and adds to the row above. The changes within a row were no
 | admission by the measured slowdown; slower heartbeats; **clients moved to a third core** | 153 in 25 s | 153 | 71% | 153 | 4% | 0 |
 
 The goal is 90%, and is missed. In the last run a query took the workers 0.92 core-seconds against 0.65 when calm, and the coordinators 0.20 against 0.14. We have not found where the workers' extra goes.
-Suspects: threads that poll for a turn, and probes of every link in use.
+Suspects: threads that poll for a turn, and probes of every link in use. For long queries, part of it was [K1401](bugs/K1401-a-checkpoint-s-layout-was-quadratic.md).
 
 With links capped at 16 Mbit/s, on three cores beside a compiler, all of 81 and all of 243 queries in 40 s were answered, in 71 and 198 s, with under 1% of bytes wasted.
 
@@ -46,3 +46,11 @@ Doubling a pause after each merge would ruin a script that sends each batch afte
 A hundred uploads 2 s apart then took 5 merges and 424 MB, against 56 and 2,493 MB. The longest wait was 60 s in that run, and is now 100 s.
 
 The window is in the network file, since it delays every hospital's receipt. A file without one keeps its fingerprint.
+
+## Three hundred workers
+
+With 100 workers a party on seven shared cores, 128 chunks are counted in 3.6 s cold and 1.5 s warm. The workers peak at 12,400 threads, against over 22,000 and no answer before, and no link is called slow.
+The adaptive detectors above were enough, so the scheduler's rewrite was not brought back.
+
+An idle coordinator of 100 workers took 35% of a core, for 50 heartbeats a second from each. A worker with no job now sends five. That leaves 15%, and the 300 workers take 2.1 cores and not 3.6 (one run each).
+A worker that is paused while idle is suspected after 0.42 s. One with a job is suspected as soon as before.
