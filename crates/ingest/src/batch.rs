@@ -3,6 +3,7 @@
 use trefoil_bits::Plane;
 use trefoil_schema::{Column, Datum, Encoding, Field, HOSPITAL_COLUMN, Rule, Schema, Sizes, calendar};
 
+use crate::counts::{self, CellCounts};
 use crate::packed::{PackedRows, put};
 use crate::{BadSizes, TableTally, batch_sizes, padded};
 
@@ -33,6 +34,8 @@ pub struct BatchBuilder<'a> {
     hospital: Option<u32>,
     table_groups: Vec<PackedRows>,
     tables: Vec<TableTally>,
+    /// For each table, the values of its listed partition, and its rows so far.
+    pub(crate) cells: Vec<(Vec<Datum>, CellCounts)>,
 }
 
 impl<'a> BatchBuilder<'a> {
@@ -49,6 +52,7 @@ impl<'a> BatchBuilder<'a> {
             hospital: None,
             table_groups,
             tables: vec![TableTally::default(); schema.tables.len()],
+            cells: schema.tables.iter().map(|table| (table.partition_values(), CellCounts::new())).collect(),
         }
     }
 
@@ -84,6 +88,8 @@ impl<'a> BatchBuilder<'a> {
             return Err(violations);
         }
         self.tables[table].add(columns, values);
+        let (listed, counted) = &mut self.cells[table];
+        *counted.entry(self.schema.tables[table].cell_of(listed, values)).or_default() += 1;
         Ok(())
     }
 
@@ -102,13 +108,25 @@ impl<'a> BatchBuilder<'a> {
         batch_sizes(self.schema, &self.tables.iter().map(|table| padded(table.rows)).collect::<Vec<_>>())
     }
 
+    /// The same, with the counts of partitions that an upload in this year declares.
+    pub fn sizes_in(&self, year: i32) -> Result<Sizes, BadSizes> {
+        let sizes = self.sizes()?;
+        let declared = self.cells.iter().enumerate().filter_map(|(table, (_, counted))| {
+            counts::declared_counts(self.schema, table, sizes.table_rows[table], year, &|cells| {
+                counts::rows_in(counted, cells)
+            })
+        });
+        Ok(Sizes { counts: declared.collect(), ..sizes })
+    }
+
     /// Sorts and pads the rows, all in memory.
     pub fn finish(self) -> Result<Batch, BadSizes> {
         let sizes = self.sizes()?;
         Ok(self.finish_as(sizes))
     }
 
-    pub(crate) fn finish_as(self, sizes: Sizes) -> Batch {
+    /// The same, for sizes that hold the rows.
+    pub fn finish_as(self, sizes: Sizes) -> Batch {
         let planes = self
             .table_groups
             .into_iter()

@@ -13,6 +13,7 @@
 mod batch;
 mod check;
 mod convert;
+mod counts;
 mod derived;
 mod merge;
 mod order;
@@ -21,16 +22,19 @@ mod padding;
 mod projection;
 mod reference;
 mod secondary_indexes;
+mod set;
 mod stored;
 mod tally;
 
 pub use batch::{Batch, BatchBuilder, Violation, rows_in};
 pub use check::check_graph;
 pub use convert::Source;
+pub use counts::{declared_counts, with_declared};
 pub use merge::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, merge_graph, next_part, part_graph};
 pub use order::stored_orders;
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};
 pub use projection::Projection;
-pub use reference::{Timeline, derived_plane, order_planes, with_derived};
+pub use reference::{Timeline, derived_plane, order_planes, set_planes, with_derived};
+pub use set::SetPlanes;
 pub use tally::TableTally;

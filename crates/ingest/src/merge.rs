@@ -5,12 +5,12 @@ use trefoil_circuits::sort::{Rows, sort};
 use trefoil_circuits::word;
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
-use trefoil_schema::{Extent, Layout, Schema, Sizes, Table, TableGroup};
+use trefoil_schema::{Counts, Extent, Layout, Schema, Sizes, Table, TableGroup};
 
 use crate::convert::{Run, Source};
 use crate::derived::derive;
 use crate::stored::sort_planes;
-use crate::{order, projection, secondary_indexes};
+use crate::{order, projection, secondary_indexes, set};
 
 /// The most batches that one job merges. Its plan names every plane of each.
 pub const BATCHES_PER_JOB: usize = 128;
@@ -24,7 +24,7 @@ pub struct Merge {
     pub graph: Graph,
     /// The sizes of the new snapshot.
     pub sizes: Sizes,
-    /// Where the dataset of each of its table groups comes from.
+    /// Where each of its datasets comes from: those of the table groups, and then those of the stored sets.
     pub origins: Vec<Origin>,
 }
 
@@ -67,11 +67,14 @@ pub fn next_part<T>(batches: &mut Vec<T>, most: usize, rows: impl Fn(&T) -> usiz
 fn compile(schema: &Schema, old: Option<Source<'_>>, batches: &[Source<'_>]) -> Merge {
     let sources = || old.into_iter().chain(batches.iter().copied());
     let rows_of = |table: &Table| sources().map(|source| source.rows_of(&table.name)).sum();
-    let mut sizes = Sizes::new(schema, schema.tables.iter().map(rows_of).collect());
+    let counts = Counts::sum(schema, &Vec::from_iter(sources().map(|source| (source.schema, source.sizes))));
+    let mut sizes =
+        Sizes::new(schema, schema.tables.iter().map(rows_of).collect()).with_counts(schema, counts);
     if old.is_none() {
         sizes = sizes.without_derived_structures();
     }
     let (mut c, mut outputs, mut origins) = (Circuit::new(), Vec::new(), Vec::new());
+    let mut sets = Vec::new();
     // A shuffle's seeds come from the salts of a timeline or a part that the job reads.
     c.shuffles =
         if batches.is_empty() || !sizes.orders.is_empty() { Shuffles::WhereCheaper } else { Shuffles::Never };
@@ -86,7 +89,11 @@ fn compile(schema: &Schema, old: Option<Source<'_>>, batches: &[Source<'_>]) -> 
                     .sizes
                     .orders_of(earlier)
                     .map(|it| &it.columns)
-                    .eq(sizes.orders_of(number).map(|it| &it.columns));
+                    .eq(sizes.orders_of(number).map(|it| &it.columns))
+                && old.sizes.sets_of(earlier).map(|it| it.1).eq(sizes.sets_of(number).map(|it| it.1))
+                && layout.tables.iter().all(|it| {
+                    old.schema.tables[it.table].partitioning == schema.tables[it.table].partitioning
+                });
             is_same.then_some((old, earlier))
         });
         if extent.rows == 0 {
@@ -94,11 +101,12 @@ fn compile(schema: &Schema, old: Option<Source<'_>>, batches: &[Source<'_>]) -> 
         } else if let Some((old, earlier)) = unchanged {
             sizes.take_over(layout, number, old.sizes, earlier);
             origins.push(Origin::Unchanged(earlier));
+            sets.extend(old.sizes.sets_of(earlier).map(|(dataset, _)| Err(dataset)));
         } else {
             let (mut runs, mut first_dataset) = (Vec::new(), 0);
             for source in sources() {
                 runs.extend(source.runs(&mut c, first_dataset, schema, layout));
-                first_dataset += source.schema.table_groups.len();
+                first_dataset += source.sizes.extents().count();
             }
             origins.push(Origin::Output(outputs.len()));
             let (shape, mut planes) = dataset(&mut c, schema, &sizes, number, &runs);
@@ -106,8 +114,17 @@ fn compile(schema: &Schema, old: Option<Source<'_>>, batches: &[Source<'_>]) -> 
                 // What no output needs is not computed.
                 planes.truncate(layout.batch_planes);
             }
+            sets.extend(set::datasets(&mut c, schema, &sizes, number, shape, &planes).into_iter().map(Ok));
             outputs.push((shape, planes));
         }
+    }
+    for made_or_kept in sets {
+        origins.push(
+            made_or_kept
+                .as_ref()
+                .map_or_else(|&earlier| Origin::Unchanged(earlier), |_| Origin::Output(outputs.len())),
+        );
+        outputs.extend(made_or_kept);
     }
     Merge { graph: c.finish(&outputs), sizes, origins }
 }

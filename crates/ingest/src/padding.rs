@@ -1,4 +1,4 @@
-//! The only thing that a batch tells about its rows: roughly how many each table has.
+//! All that a batch tells about its rows, unless the schema has partitions: roughly how many each table has.
 
 use trefoil_schema::{Schema, Sizes};
 
@@ -16,6 +16,8 @@ pub enum BadSizes {
     NotPadded(usize),
     #[error("a batch may have at most {MAX_ROWS} rows; send it in several parts")]
     TooLarge,
+    #[error("the batch declares counts of its partitions that are not padded as they must be")]
+    Counts,
 }
 
 /// A row count rounded up as by Padmé (Nikitin et al., PETS 2019). It keeps only

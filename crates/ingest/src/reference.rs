@@ -1,26 +1,29 @@
 //! The timeline that uploads and merges should arrive at, made in the clear.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_schema::{
-    Datum, DerivedColumn, Extent, Field, Layout, OrderLayout, ProjectionLayout, Schema, Sizes,
+    Counts, Datum, DerivedColumn, Extent, Field, Grid, Layout, OrderLayout, ProjectionLayout, Schema, Sizes,
+    StoredSet,
 };
 
-use crate::{BatchBuilder, Violation, projection, secondary_indexes};
+use crate::{BatchBuilder, Violation, counts, projection, secondary_indexes};
 
 /// All stored planes of a snapshot, in the clear: what tests run circuits on, and judge merges by.
 pub struct Timeline {
     pub sizes: Sizes,
-    /// For each table group, its planes with their chunks joined.
+    /// For each dataset, its planes with their chunks joined.
     table_groups: Vec<Vec<Plane>>,
 }
 
 impl Timeline {
     /// The timeline of these rows of each table, from any hospitals. Each table adds `padding`
     /// padding rows, and `chunk_len` is a power of two. Every table that can have a projection has one, and every index its order.
+    /// Every declared set is stored, or else those of the smaller tables. Each year's count of each partition is exact.
     pub fn from_rows(
         schema: &Schema,
         tables: &[Vec<Vec<Datum>>],
@@ -32,7 +35,9 @@ impl Timeline {
             rows.iter().try_for_each(|row| builder.push(table, row)).map_err(|mut all| all.swap_remove(0))?;
         }
         let table_rows = tables.iter().map(|rows| rows.len() + padding).collect();
-        let batch = builder.finish_as(Sizes::with_chunk_len(schema, table_rows, |_| chunk_len));
+        let counts = exact_counts(schema, &builder, padding);
+        let batch =
+            builder.finish_as(Sizes { counts, ..Sizes::with_chunk_len(schema, table_rows, |_| chunk_len) });
 
         let table_group = |(layout, chunks): (&Layout, &Vec<Vec<Plane>>)| {
             let joined =
@@ -55,6 +60,11 @@ impl Timeline {
         let mut timeline =
             Timeline { table_groups, sizes: Sizes { projections, orders, ..batch.sizes.clone() } };
         (0..schema.table_groups.len()).for_each(|table_group| timeline.add_copies(schema, table_group));
+        timeline.sizes.sets = timeline.sizes.possible_sets(schema, 1);
+        for stored in &timeline.sizes.sets {
+            let planes = set_planes(schema, stored, &timeline.table_groups[stored.rows.table_group]);
+            timeline.table_groups.push(planes);
+        }
         Ok(timeline)
     }
 
@@ -108,16 +118,52 @@ impl Timeline {
         }
     }
 
-    /// The number of planes in a table group's dataset.
+    /// The number of planes in a dataset.
     pub fn planes(&self, table_group: usize) -> usize {
         self.table_groups[table_group].len()
     }
 
     /// One chunk of one plane.
-    pub fn plane(&self, table_group: usize, plane: usize, chunk: usize) -> Plane {
-        let len = self.sizes.table_groups[table_group].len;
-        self.table_groups[table_group][plane].slice(chunk * len, len)
+    pub fn plane(&self, dataset: usize, plane: usize, chunk: usize) -> Plane {
+        let len = self.sizes.extents().nth(dataset).expect("the snapshot has the dataset").len;
+        self.table_groups[dataset][plane].slice(chunk * len, len)
     }
+}
+
+/// The tightest counts that could be declared, so that a row too many finds no room.
+fn exact_counts(schema: &Schema, builder: &BatchBuilder<'_>, padding: usize) -> Vec<Counts> {
+    let declared = |(number, table): (usize, &trefoil_schema::Table)| {
+        let counted = &builder.cells[number].1;
+        let years = counted.keys().map(|cell| cell.1).filter(|&year| year > i32::MIN);
+        let starts = BTreeSet::from_iter(years.flat_map(|year| [year, year + 1])).into_iter().collect();
+        let grid = Grid { is_by_value: table.partitioning.listed.is_some(), starts, bounds: Vec::new() };
+        let bounds = grid.boxes(table).iter().map(|cells| counts::rows_in(counted, cells)).collect();
+        Counts {
+            table: number,
+            rows: builder.tallies()[number].rows + padding,
+            grids: vec![Grid { bounds, ..grid }],
+        }
+    };
+    schema.tables.iter().enumerate().filter(|(_, table)| table.is_partitioned()).map(declared).collect()
+}
+
+/// The planes that a merge should store for a set of this `timeline`.
+pub fn set_planes(schema: &Schema, stored: &StoredSet, timeline: &[Plane]) -> Vec<Plane> {
+    let (layout, extent) = (&schema.table_groups[stored.rows.table_group].layout, stored.rows.extent);
+    let mut kept = Vec::new();
+    for (&number, cells) in &stored.rows.set.0 {
+        let (table, tag) = (&schema.tables[number], &timeline[layout.member(number).tag]);
+        let (listed, places) = (table.partition_values(), (0..tag.len()).filter(|&row| tag.get(row)));
+        let rows = places.zip(crate::rows_in(schema, number, timeline));
+        kept.extend(rows.filter(|(_, row)| cells.has(table.cell_of(&listed, row))).map(|(place, _)| place));
+    }
+    kept.sort_unstable();
+    assert!(kept.len() <= extent.rows, "the set has more rows than its bound");
+    let moved = |plane: &Plane| {
+        Plane::from_fn(extent.chunks * extent.len, |row| kept.get(row).is_some_and(|&row| plane.get(row)))
+    };
+    let planes = with_derived(layout, timeline[..layout.batch_planes].iter().map(moved).collect(), 1);
+    stored.planes.iter().map(|&plane| planes[plane].clone()).collect()
 }
 
 /// The planes that a merge should store for `order`.

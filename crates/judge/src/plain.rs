@@ -4,7 +4,7 @@ use anyhow::{Result, anyhow};
 use trefoil_bits::Plane;
 use trefoil_ingest::Timeline;
 use trefoil_operators::Heading;
-use trefoil_plan::{Disclosure, Options, Purpose, Query, Shuffles, SortOptions};
+use trefoil_plan::{Disclosure, Options, Purpose, Query, Sets, Shuffles, SortOptions};
 use trefoil_schema::{Datum, Schema};
 
 use crate::{Data, Rows};
@@ -55,7 +55,9 @@ impl Plain {
         };
         // Nor would they be worked on in their projections.
         let prefers_projections = rows % 2 == 1;
-        let options = Options { sort, prefers_projections, ..Default::default() };
+        // Nor in sets.
+        let sets = [Sets::Never, Sets::Working, Sets::Stored, Sets::Never, Sets::Cheapest][rows % 5];
+        let options = Options { sort, prefers_projections, sets, ..Default::default() };
         Ok(Plain { schema: schema.clone(), timeline, options })
     }
 

@@ -11,6 +11,7 @@ mod precision;
 mod random;
 mod reproductions;
 mod scans;
+mod sets;
 mod sorting;
 mod spellings;
 mod tpch;

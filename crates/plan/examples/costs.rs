@@ -1,9 +1,10 @@
 //! Counts what queries cost on Tidewater at full size, without running them.
 //!
-//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--schema=FILE] [--mbit=N] [--delay-ms=N] [--guarded] workload/queries/cohort/*.sql
+//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--schema=FILE] [--mbit=N] [--delay-ms=N] [--guarded] [--no-sets] workload/queries/cohort/*.sql
 //!
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
 //! A comment such as `-- weight: 5` says how often a query is asked, which the weighted figures take into account.
+//! If the schema has partitions, 18 hospitals declare the shares that `workload/analysts/generate.sql` gives them.
 //! `--obstacles` ranks the causes of sorts by their part of the weighted mean.
 
 use std::collections::BTreeMap;
@@ -12,8 +13,8 @@ use std::path::Path;
 use std::time::Instant;
 
 use rayon::prelude::*;
-use trefoil_plan::{CostModel, Disclosure, Options, Query, compile};
-use trefoil_schema::{Schema, Sizes};
+use trefoil_plan::{CostModel, Disclosure, Options, Query, Sets, compile};
+use trefoil_schema::{Cells, Counts, Schema, Sizes};
 
 /// As in `trefoil`, so that planning takes as long as it does there.
 #[global_allocator]
@@ -21,6 +22,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Patients, encounters and medications.
 const TABLE_ROWS: [usize; 3] = [6_000_000, 60_000_000, 9_000_000];
+
+/// The shares of the values of a listed partition, and those of the years up to `LAST_YEAR`.
+const VALUES: [f64; 5] = [0.7083, 0.1432, 0.0526, 0.0287, 0.0672];
+const YEARS: [f64; 17] = [
+    0.0001, 0.0040, 0.0104, 0.0173, 0.0235, 0.0305, 0.0383, 0.0467, 0.0555, 0.0646, 0.0761, 0.0881, 0.1021,
+    0.1178, 0.1431, 0.1785, 0.0035,
+];
+const LAST_YEAR: i32 = 2026;
 
 /// As much as a party's planner has.
 const STACK_BYTES: usize = 256 << 20;
@@ -41,7 +50,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let option = |name: &str| flags.iter().find_map(|flag| flag.strip_prefix(name));
     let ddl = option("--schema=").map(std::fs::read_to_string).transpose()?;
     let schema = Schema::parse(ddl.as_deref().unwrap_or(include_str!("../../../workload/schema.sql")), 18)?;
-    let sizes = Sizes::new(&schema, TABLE_ROWS.to_vec());
+    let sizes = Sizes::new(&schema, TABLE_ROWS.to_vec()).with_counts(&schema, counts(&schema));
     let disclosure = match (has("--guarded"), has("--self-service")) {
         (true, _) => Some(Disclosure { suppresses: true, ..Disclosure::approved(11) }),
         (_, true) => Some(Disclosure { suppresses: true, ..Disclosure::self_service(11) }),
@@ -54,6 +63,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         disclosure,
         query_bits: Some(1 << 18),
         costs,
+        sets: if has("--no-sets") { Sets::Never } else { Sets::Cheapest },
         prints_plans: has("--physical"),
         ..Options::default()
     };
@@ -93,6 +103,23 @@ fn main() -> Result<(), Box<dyn Error>> {
         print_obstacles(&counted);
     }
     Ok(())
+}
+
+/// What 18 hospitals of equal size would declare.
+fn counts(schema: &Schema) -> Vec<Counts> {
+    let mut batch = Sizes::new(schema, TABLE_ROWS.map(|rows| rows.div_ceil(18)).to_vec());
+    for (table, &rows) in batch.table_rows.iter().enumerate() {
+        let count = |cells: &Cells| {
+            let values = if cells.0.len() == VALUES.len() { &VALUES[..] } else { &[1.0] };
+            let years = || (0..=LAST_YEAR).rev().zip(YEARS.into_iter().rev());
+            let of_value = |value| {
+                years().filter(move |it| cells.has((value, it.0))).map(move |it| it.1 * values[value])
+            };
+            ((0..values.len()).flat_map(of_value).sum::<f64>() * rows as f64) as usize
+        };
+        batch.counts.extend(trefoil_ingest::declared_counts(schema, table, rows, LAST_YEAR + 1, &count));
+    }
+    Counts::sum(schema, &[(schema, &batch); 18])
 }
 
 fn per_row(count: u64) -> f64 {

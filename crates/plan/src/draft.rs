@@ -17,7 +17,10 @@ const FEW_FIRST_ROWS: u64 = 256;
 /// A query, and all that its circuit depends on.
 pub struct Drafter<'a> {
     pub schema: &'a Schema,
+    /// The sizes of the rows that it runs on.
     pub sizes: &'a Sizes,
+    /// Those of the snapshot.
+    pub whole: &'a Sizes,
     pub options: &'a Options,
     pub query: &'a Guarded,
     pub fields: &'a [Field],
@@ -27,31 +30,34 @@ pub struct Drafter<'a> {
 }
 
 /// A circuit that has not been cut into tasks.
-struct Draft<'a> {
-    lowering: Lowering<'a>,
-    result: Finished,
+pub struct Draft<'a> {
+    pub lowering: Lowering<'a>,
+    pub result: Finished,
 }
 
 impl<'a> Drafter<'a> {
     /// A second draft is made only if it would differ, and if the first costs more than a sort.
-    pub fn cheapest(&self) -> Result<Query, PlanError> {
+    pub fn cheapest(&self) -> Result<Draft<'a>, PlanError> {
         let first = self.draft(false)?;
         if !first.lowering.has_asked_to_cross_keys {
-            return Ok(first.into_query());
+            return Ok(first);
         }
         let (cost, is_forced) = (first.cost(), self.options.prefers_sorts);
         if (is_forced || cost > LEAST_GATES_TO_SORT * self.sizes.table_rows.iter().sum::<usize>() as u64)
             && let Ok(Ok(second)) = budget::within(budget::left() / 4, || self.draft(true))
             && (is_forced || second.cost() < cost)
         {
-            return Ok(second.into_query());
+            return Ok(second);
         }
-        Ok(first.into_query())
+        Ok(first)
     }
 
     fn draft(&self, crosses_keys: bool) -> Result<Draft<'a>, PlanError> {
         let Drafter { schema, sizes, options, query, fields, tokens, .. } = *self;
-        let (mut ids, strategy) = (self.ids.clone(), Strategy { tokens, crosses_keys, is_rewritten: false });
+        let (mut ids, strategy) = (
+            self.ids.clone(),
+            Strategy { tokens, crosses_keys, is_rewritten: false, whole: Some(self.whole) },
+        );
         let mut lowering = Lowering::new(schema, sizes, options, ids.clone(), strategy);
         let result = build(&mut lowering, query, fields).unwrap_or_else(|NeedsRewriting(obstacle)| {
             let mut query = query.clone();
@@ -75,18 +81,18 @@ impl<'a> Drafter<'a> {
 }
 
 impl Draft<'_> {
-    fn cost(&self) -> u64 {
+    pub fn cost(&self) -> u64 {
         let circuit = &self.lowering.circuit;
         circuit.costs.weigh_counted(Tally::default().charge(circuit, &self.result.wires))
     }
 
-    fn into_query(self) -> Query {
+    pub fn into_query(self, stored_rows: usize) -> Query {
         let Draft { mut lowering, result: Finished { shape, wires, layout, charged_bits } } = self;
         let sorted_rows = lowering.circuit.sorted_rows();
         lowering.circuit.shortens_stages = true;
         let graph = lowering.circuit.finish(&[(shape, wires)]);
         Query {
-            operators: lowering.steps.in_graph(&graph, &sorted_rows, lowering.sizes.table_rows.iter().sum()),
+            operators: lowering.steps.in_graph(&graph, &sorted_rows, stored_rows),
             graph,
             result: layout,
             charged_bits,

@@ -81,6 +81,8 @@ pub(crate) struct Steps {
     /// For each operator, what it would sort for, and why if that is known.
     reasons: Vec<(Purpose, Option<Obstacle>)>,
     depth: usize,
+    /// The place from which on the operators are the sets that the others read.
+    sources: Option<usize>,
 }
 
 /// An operator that has begun.
@@ -111,6 +113,14 @@ impl Steps {
         c.set_label(step.outer);
     }
 
+    /// Ends a step that makes the `wires` which all earlier ones read. It is listed even if it takes no gate.
+    pub fn precede(&mut self, c: &mut Circuit, step: Step, wires: impl IntoIterator<Item = Wire>) {
+        let place = step.place;
+        self.end(c, step, wires);
+        let (first, delay) = (*self.sources.get_or_insert(place), self.operators[place].round);
+        self.operators[..first].iter_mut().for_each(|operator| operator.round += delay);
+    }
+
     /// The operators that are part of `graph`. One whose result nobody needs has no gates there.
     pub fn in_graph(
         mut self,
@@ -134,8 +144,10 @@ impl Steps {
             }
         }
         let mut kept: Vec<Operator> = Vec::new();
-        for operator in self.operators.into_iter().rev() {
-            if operator.gates > 0 || kept.last().is_some_and(|next| next.depth > operator.depth) {
+        for (place, operator) in self.operators.into_iter().enumerate().rev() {
+            let is_source = self.sources.is_some_and(|first| place >= first);
+            if is_source || operator.gates > 0 || kept.last().is_some_and(|next| next.depth > operator.depth)
+            {
                 kept.push(operator);
             }
         }

@@ -25,6 +25,8 @@ pub(crate) struct Strategy<'a> {
     pub crosses_keys: bool,
     /// Whether the joins are in the form that sorting wants.
     pub is_rewritten: bool,
+    /// The snapshot's sizes, where the query may run on a set.
+    pub whole: Option<&'a Sizes>,
 }
 
 /// The building of one query's circuit.
@@ -211,6 +213,7 @@ impl<'a> Lowering<'a> {
             orders,
             bounds,
             tokens: strategy.tokens,
+            whole: strategy.whole.unwrap_or(sizes),
             schema,
             sizes,
             options: &options.sort,

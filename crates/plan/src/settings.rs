@@ -1,6 +1,6 @@
 //! `SET name = value;` before a query. It is part of the text, so the researcher signs it too.
 
-use crate::{Options, PlanError, Shuffles};
+use crate::{Options, PlanError, Sets, Shuffles};
 
 /// No table with more rows could be held.
 const MAX_JOIN_ROWS: usize = 1 << 32;
@@ -22,7 +22,8 @@ pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanErro
             span: Some(span.clone()),
             help: Some(format!(
                 "the settings are `SET join_rows = N;`, with N from 1 to {MAX_JOIN_ROWS}, `SET sort_method = 'shuffle';`, \
-                 `'network'` or `'cheapest'`, and `SET small_cells = 'mark';`, `'suppress'` or `'withhold'`"
+                 `'network'` or `'cheapest'`, `SET row_sets = 'none';`, `'stored'`, `'working'` or `'cheapest'`, \
+                 and `SET small_cells = 'mark';`, `'suppress'` or `'withhold'`"
             )),
         })?;
         read = span.end;
@@ -45,6 +46,10 @@ fn apply(setting: &str, options: &mut Options) -> Option<()> {
         ("sort_method", "network") => options.sort.shuffles = Shuffles::Never,
         ("sort_method", "shuffle") => options.sort.shuffles = Shuffles::Always,
         ("sort_method", "cheapest") => options.sort.shuffles = Shuffles::WhereCheaper,
+        ("row_sets", "none") => options.sets = Sets::Never,
+        ("row_sets", "stored") => options.sets = Sets::Stored,
+        ("row_sets", "working") => options.sets = Sets::Working,
+        ("row_sets", "cheapest") => options.sets = Sets::Cheapest,
         // On an open network no cell is small.
         ("small_cells", how @ ("mark" | "suppress" | "withhold")) => {
             options.marks_suppression = how == "mark";

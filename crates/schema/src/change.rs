@@ -35,6 +35,7 @@ pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaE
             None => {
                 comparison.allow(&table.name, format!("is a new table, with {}", column_names(table)));
                 comparison.declarations(None, table);
+                comparison.partitions(None, table);
             }
         }
     }
@@ -73,6 +74,7 @@ impl Comparison {
             }
         }
         self.declarations(Some(old), new);
+        self.partitions(Some(old), new);
         self.rules(old, new);
         self.unique_keys(old, new);
         match (old.index(), new.index()) {
@@ -97,6 +99,24 @@ impl Comparison {
                 let subject = format!("{}.{}", new.name, column.name);
                 self.allow(&subject, format!("goes from {before} to {now} for the disclosure policy"));
             }
+        }
+    }
+
+    /// Whoever signs must see what becomes public.
+    fn partitions(&mut self, old: Option<&Table>, new: &Table) {
+        let names = |table: &Table| {
+            let columns = table.partitioning.listed.into_iter().chain(table.partitioning.date);
+            Vec::from_iter(columns.map(|column| format!("{}.{}", table.name, table.columns[column].name)))
+        };
+        let (before, now) = (old.map(names).unwrap_or_default(), names(new));
+        for name in before.iter().filter(|name| !now.contains(name)) {
+            self.allow(name, "is no longer a partition");
+        }
+        for name in now.iter().filter(|name| !before.contains(name)) {
+            self.allow(
+                name,
+                "becomes a partition: the parties will learn each later batch's rough counts by it",
+            );
         }
     }
 

@@ -16,7 +16,8 @@ use sqlparser::tokenizer::{Token, Tokenizer};
 use crate::constant::without_casts;
 use crate::unique_key::UniqueKey;
 use crate::{
-    Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, TablePrivacy, Type, check, clauses, privacy,
+    Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, TablePrivacy, Type, check, clauses,
+    partition, privacy, set,
 };
 
 /// Every byte of declared width is eight planes for every row, used or not.
@@ -46,6 +47,8 @@ pub(crate) struct Tables {
     pub unheeded: Vec<String>,
     /// The tables that PostgreSQL would fill otherwise for that reason, each with the clause.
     pub misread: BTreeMap<String, String>,
+    /// The declarations of stored sets.
+    pub sets: Vec<String>,
 }
 
 pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
@@ -78,8 +81,13 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
                 unheeded.extend(clauses::check_index(create).err().map(|why| format!("`{create}`: {why}")));
             }
             Statement::Comment { object_type: CommentObject::Column, object_name, comment, .. } => {
-                privacy::declare(object_name, comment.as_deref().unwrap_or_default(), &mut tables)
-                    .map_err(|why| SchemaError(format!("the comment on {object_name}: {why}")))?;
+                match comment.as_deref().unwrap_or_default() {
+                    comment if privacy::declares(comment, partition::WORD) => {
+                        partition::declare(object_name, &mut tables)
+                    }
+                    comment => privacy::declare(object_name, comment, &mut tables),
+                }
+                .map_err(|why| SchemaError(format!("the comment on {object_name}: {why}")))?;
             }
             Statement::Comment { .. } => {}
             Statement::Insert(insert) => inserts.push(insert),
@@ -97,11 +105,12 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     privacy::complete(&mut tables).map_err(SchemaError)?;
     unheeded.extend(references.iter().filter_map(|reference| reference.unknown.clone()));
     unheeded.extend(privacy::declare_tables(&statements, &mut tables, &references));
-    Ok(Tables { secret: tables, references, unheeded, misread })
+    let sets = statements.iter().filter_map(set::declaration).map(str::to_owned).collect();
+    Ok(Tables { secret: tables, references, unheeded, misread, sets })
 }
 
 /// Refuses what would overflow the stack. Of a list in brackets, only the longest item counts.
-fn check_depth(ddl: &str) -> Result<(), SchemaError> {
+pub(crate) fn check_depth(ddl: &str) -> Result<(), SchemaError> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, ddl).tokenize();
     // For each open bracket, the longest of its items so far, and the length of the last.
     let (mut enclosing, mut longest, mut length) = (Vec::new(), 0, 0);
@@ -185,6 +194,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
         key_column: None,
         order_column: None,
         further_indexes: Vec::new(),
+        partitioning: Default::default(),
         privacy: TablePrivacy::Undeclared,
     };
     for definition in &create.columns {

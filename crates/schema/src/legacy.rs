@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Extent, OrderLayout, ProjectionLayout, Sizes};
+use crate::{Counts, Extent, OrderLayout, ProjectionLayout, Sizes, StoredSet};
 
 /// The room that a network file declared for one timeline's blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub enum Packing {
     Lapsed,
 }
 
-/// [`Sizes`] as it is encoded. Without stored orders it has the bytes that earlier releases signed.
+/// [`Sizes`] as it is encoded. Without stored orders, counts and sets it has the bytes that earlier releases signed.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EncodedSizes {
     table_groups: Vec<Extent>,
@@ -43,18 +43,22 @@ pub(crate) struct EncodedSizes {
     packing: PackingOrOrders,
 }
 
-/// No snapshot has had both blocks and stored orders.
+/// No snapshot has had both blocks and any of the others.
 #[derive(Serialize, Deserialize)]
 enum PackingOrOrders {
     Complete,
     Due,
     Lapsed,
     Orders(Vec<OrderLayout>),
+    Sets(Vec<OrderLayout>, Vec<Counts>, Vec<StoredSet>),
 }
 
 impl From<Sizes> for EncodedSizes {
-    fn from(Sizes { table_groups, table_rows, projections, indexed, packing, orders }: Sizes) -> Self {
+    fn from(
+        Sizes { table_groups, table_rows, projections, indexed, packing, orders, counts, sets }: Sizes,
+    ) -> Self {
         let packing = match packing {
+            _ if !counts.is_empty() || !sets.is_empty() => PackingOrOrders::Sets(orders, counts, sets),
             _ if !orders.is_empty() => PackingOrOrders::Orders(orders),
             Packing::Complete => PackingOrOrders::Complete,
             Packing::Due => PackingOrOrders::Due,
@@ -66,12 +70,13 @@ impl From<Sizes> for EncodedSizes {
 
 impl From<EncodedSizes> for Sizes {
     fn from(EncodedSizes { table_groups, table_rows, projections, indexed, packing }: EncodedSizes) -> Self {
-        let (packing, orders) = match packing {
-            PackingOrOrders::Complete => (Packing::Complete, Vec::new()),
-            PackingOrOrders::Due => (Packing::Due, Vec::new()),
-            PackingOrOrders::Lapsed => (Packing::Lapsed, Vec::new()),
-            PackingOrOrders::Orders(orders) => (Packing::Complete, orders),
-        };
-        Self { table_groups, table_rows, projections, indexed, packing, orders }
+        let common = Self { table_groups, table_rows, projections, indexed, ..Self::default() };
+        match packing {
+            PackingOrOrders::Complete => common,
+            PackingOrOrders::Due => Self { packing: Packing::Due, ..common },
+            PackingOrOrders::Lapsed => Self { packing: Packing::Lapsed, ..common },
+            PackingOrOrders::Orders(orders) => Self { orders, ..common },
+            PackingOrOrders::Sets(orders, counts, sets) => Self { orders, counts, sets, ..common },
+        }
     }
 }

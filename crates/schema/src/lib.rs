@@ -14,17 +14,20 @@ mod check;
 mod clauses;
 mod column;
 mod constant;
+mod counts;
 mod datum;
 mod ddl;
 mod derived_columns;
 mod layout;
 mod legacy;
 mod order;
+mod partition;
 mod privacy;
 mod projection;
 mod reference;
 mod rule;
 mod secondary_index;
+mod set;
 mod sizes;
 mod unique_key;
 mod version;
@@ -35,17 +38,20 @@ use serde::{Deserialize, Serialize};
 
 pub use change::Change;
 pub use column::{Column, Domain, Encoding};
+pub use counts::{Counts, Grid};
 pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
 pub use derived_columns::DerivedColumn;
 pub use layout::{Field, Layout, TableGroup, TableLayout, Year};
 pub use legacy::{Capacity, Packing};
 pub use order::OrderLayout;
+pub use partition::{Cells, Partitioning, Years};
 pub use privacy::{Privacy, TablePrivacy};
 pub use projection::ProjectionLayout;
 pub use reference::Reference;
 pub use rule::Rule;
 pub use secondary_index::SecondaryIndexLayout;
+pub use set::{Set, SizedSet, StoredSet};
 pub use sizes::{Extent, Sizes};
 pub use unique_key::UniqueKey;
 pub use version::{Definition, SchemaRecord, SchemaVersion};
@@ -66,6 +72,9 @@ pub struct Schema {
     unheeded: Vec<String>,
     /// See [`Schema::why_unknown`].
     misread: BTreeMap<String, String>,
+    /// The sets that merges are to store. A planner goes by the manifest, so it is not sent them.
+    #[serde(skip)]
+    sets: Vec<set::Wanted>,
 }
 
 /// One table of the schema.
@@ -89,6 +98,8 @@ pub struct Table {
     pub order_column: Option<usize>,
     /// The columns of each index after the first.
     pub further_indexes: Vec<Vec<usize>>,
+    /// The columns by which batches declare their counts.
+    pub partitioning: Partitioning,
     /// What the disclosure policy takes the whole table for.
     pub privacy: TablePrivacy,
 }
@@ -97,9 +108,15 @@ impl Schema {
     /// Reads `CREATE TABLE`, `CREATE INDEX`, `COMMENT ON` and `INSERT` statements, for a network whose hospitals are
     /// numbered from 1 to `hospitals`.
     pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
-        let ddl::Tables { secret: mut tables, references, unheeded, misread } = ddl::tables(ddl, hospitals)?;
+        let ddl::Tables { secret: mut tables, references, unheeded, misread, sets } =
+            ddl::tables(ddl, hospitals)?;
         let table_groups = layout::table_groups(&mut tables)?;
-        let mut schema = Schema { tables, table_groups, references, unheeded, misread };
+        let mut schema = Schema { tables, table_groups, references, unheeded, misread, sets: Vec::new() };
+        partition::check(&schema).map_err(SchemaError::new)?;
+        match set::declared(&schema, &sets) {
+            Ok(sets) => schema.sets = sets,
+            Err(why) => schema.unheeded.push(why),
+        }
         if schema.all_orders().len() > order::MAX_ORDERS {
             schema
                 .unheeded

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use sqlparser::ast::{CommentObject, ObjectName, Statement};
 
-use crate::{Column, Domain, Reference, Schema, SchemaError, Table, Type, ddl};
+use crate::{Column, Domain, Reference, Schema, SchemaError, Table, Type, ddl, set};
 
 const PREFIX: &str = "trefoil:";
 /// An integer with more values than a `SMALLINT` could tell patients apart.
@@ -133,6 +133,11 @@ fn declaration(comment: &str) -> Option<Vec<String>> {
     Some(words.filter(|word| !word.is_empty()).map(str::to_owned).collect())
 }
 
+/// Whether a comment is a declaration that begins with this word.
+pub(crate) fn declares(comment: &str, word: &str) -> bool {
+    declaration(comment).is_some_and(|words| words.first().is_some_and(|first| first == word))
+}
+
 /// How often a text has the prefix, however it is spaced.
 fn prefixes(text: &str) -> usize {
     text.to_lowercase().replace(char::is_whitespace, "").matches(PREFIX).count()
@@ -155,7 +160,7 @@ pub(crate) fn declare_tables(
     public: &[Reference],
 ) -> Vec<String> {
     let mut unheeded = Vec::new();
-    for statement in statements {
+    for statement in statements.iter().filter(|statement| set::declaration(statement).is_none()) {
         let (meant, outcome) = match statement {
             Statement::CreateTable(create) if prefixes(&create.to_string()) > 0 => {
                 let name = ddl::last_name(&create.name);
@@ -218,17 +223,26 @@ pub(crate) fn declare(name: &ObjectName, comment: &str, tables: &mut [Table]) ->
     let word = words.first().map(String::as_str);
     let choices = [Privacy::Patient, Privacy::Identifier, Privacy::Sensitive, Privacy::Ordinary];
     let privacy = choices.into_iter().find(|privacy| Some(privacy.name()) == word);
-    let privacy =
-        privacy.ok_or(format!("after `{PREFIX}` write patient, identifier, sensitive or ordinary"))?;
-    let names: Vec<String> = name.0.iter().filter_map(|part| part.as_ident()).map(ddl::name).collect();
-    let [.., table, column] = &names[..] else { return Err("name the column as table.column".to_owned()) };
-    let table = tables.iter_mut().find(|it| it.name == *table).ok_or(format!("there is no table {table}"))?;
-    let number = table.column_number(column).ok_or(format!("there is no column {column}"))?;
+    let privacy = privacy
+        .ok_or(format!("after `{PREFIX}` write patient, identifier, sensitive, ordinary or partition"))?;
+    let (table, number) = commented_column(name, tables)?;
     if table.columns[number].privacy != Privacy::Undeclared {
         return Err("the column is declared twice".to_owned());
     }
     table.columns[number].privacy = privacy;
     Ok(())
+}
+
+/// The table and the number of the column that a comment is on.
+pub(crate) fn commented_column<'t>(
+    name: &ObjectName,
+    tables: &'t mut [Table],
+) -> Result<(&'t mut Table, usize), String> {
+    let names: Vec<String> = name.0.iter().filter_map(|part| part.as_ident()).map(ddl::name).collect();
+    let [.., table, column] = &names[..] else { return Err("name the column as table.column".to_owned()) };
+    let table = tables.iter_mut().find(|it| it.name == *table).ok_or(format!("there is no table {table}"))?;
+    let number = table.column_number(column).ok_or(format!("there is no column {column}"))?;
+    Ok((table, number))
 }
 
 /// Extends each restriction to the undeclared columns of the same name. If no patient is declared, it is the

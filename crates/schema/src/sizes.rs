@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::legacy::EncodedSizes;
 use crate::{
-    Layout, OrderLayout, Packing, ProjectionLayout, Schema, SecondaryIndexLayout, order, projection,
+    Counts, Layout, OrderLayout, Packing, ProjectionLayout, Schema, SecondaryIndexLayout, StoredSet, order,
+    projection,
 };
 
 /// How much is stored, and which derived structures. A merge chooses all of it from the batches' padded row counts,
@@ -24,6 +25,10 @@ pub struct Sizes {
     pub packing: Packing,
     /// The stored orders, in the order of their planes.
     pub orders: Vec<OrderLayout>,
+    /// What batches have declared of their partitions. If a table has any, they are about all its rows.
+    pub counts: Vec<Counts>,
+    /// The stored sets. Their datasets follow those of the table groups.
+    pub sets: Vec<StoredSet>,
 }
 
 /// The size of one table group's dataset. With no rows it has no chunks, and nothing is stored.
@@ -72,7 +77,19 @@ impl Sizes {
         let projections = projection::worthwhile(schema, &table_groups, &table_rows);
         let mut orders = schema.orders();
         orders.retain(|it| table_groups[it.table_group].rows >= order::LEAST_ROWS);
-        Sizes { table_groups, table_rows, projections, indexed, packing: Packing::default(), orders }
+        Sizes { table_groups, table_rows, projections, indexed, orders, ..Sizes::default() }
+            .with_counts(schema, Vec::new())
+    }
+
+    /// The same with these counts, and with the sets that are worth storing by them.
+    pub fn with_counts(mut self, schema: &Schema, counts: Vec<Counts>) -> Sizes {
+        self.counts = counts;
+        Sizes { sets: self.worthwhile_sets(schema), ..self }
+    }
+
+    /// The size of each dataset.
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.table_groups.iter().copied().chain(self.sets.iter().map(|set| set.rows.extent))
     }
 
     /// The stored orders of one timeline.
@@ -92,7 +109,7 @@ impl Sizes {
 
     /// The same for a batch, which holds only rows.
     pub fn without_derived_structures(self) -> Sizes {
-        Sizes { projections: Vec::new(), indexed: Vec::new(), orders: Vec::new(), ..self }
+        Sizes { projections: Vec::new(), indexed: Vec::new(), orders: Vec::new(), sets: Vec::new(), ..self }
     }
 
     /// Says of table group `number` what `old` says of its group `earlier`, whose dataset it keeps. Both have `layout`.

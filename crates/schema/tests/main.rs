@@ -2,3 +2,4 @@
 
 mod changes;
 mod ddl;
+mod sets;

@@ -184,7 +184,7 @@ fn read_runs(input: &Input, keys: &mut Keys, progress: &dyn Fn(Progress)) -> Res
         workspace.relieve(builder, &mut runs)
     };
     read_export(schema, export, &mut builder, keys, &mut relief).map_err(refused)?;
-    let sizes = builder.sizes().map_err(refused)?;
+    let sizes = builder.sizes_in(this_year()).map_err(refused)?;
     runs.take(builder.held()).map_err(refused)?;
     Ok((runs, sizes, builder.tallies().to_vec()))
 }
@@ -231,7 +231,7 @@ impl Chunks {
                 earlier.workspace.relieve(&mut builder, &mut runs)?;
             }
         }
-        let Ok(sizes) = builder.sizes() else { return Ok(None) };
+        let Ok(sizes) = builder.sizes_in(this_year()) else { return Ok(None) };
         runs.take(builder.held())?;
         Ok(Some((runs, sizes, builder.tallies().to_vec())))
     }
@@ -279,6 +279,11 @@ fn content_mac(key: &PrivateKey, input: &Input, sizes: &Sizes) -> blake3::Hasher
     let mut mac = blake3::Hasher::new_keyed(&key.secret("trefoil batch content"));
     mac.update(&encode(&(&input.name, input.schema_id, &sizes.table_rows)));
     mac
+}
+
+fn this_year() -> i32 {
+    let day = i128::from(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 86_400);
+    trefoil_schema::Years::of_days(day, day).first
 }
 
 /// Bad files and a bad work folder are both for the hospital to repair.

@@ -28,7 +28,7 @@ use super::running::Running;
 use super::uploads::Uploads;
 use super::{Ledger, POLL, blocking};
 
-/// A batch's sizes take a few bytes for each table.
+/// A batch's sizes take a few bytes for each table, and up to 1 KB for each that has partitions.
 pub(super) const MAX_SIZES_BYTES: usize = 64 << 10;
 const RECEIPTS_PER_PAGE: usize = 1000;
 /// An export is compared with this many of its hospital's latest batches.
@@ -161,7 +161,9 @@ impl UploadSession {
                 history.sharing_since(new.folder(), 0).is_some(),
             )
         };
-        let describe = |batch: &Batch| (batch.content, batch.manifest.schema, batch.manifest.sizes.clone());
+        // The counts of partitions may differ, since their grid follows the year of the upload.
+        let describe =
+            |batch: &Batch| (batch.content, batch.manifest.schema, batch.manifest.sizes.table_rows.clone());
         let Some(old) = old.filter(|old| describe(old) == describe(new)) else {
             return Err(Failure::Refused(format!(
                 "{} was uploaded before with other rows; choose another name",
@@ -432,6 +434,8 @@ impl Ledger {
 /// Checks that a batch's sizes and datasets are just what the schema makes of its padded row counts.
 pub(crate) fn check_manifest(schema: &Schema, batch: &Batch) -> Result<(), Failure> {
     let sizes = trefoil_ingest::batch_sizes(schema, &batch.manifest.sizes.table_rows);
+    let sizes =
+        sizes.and_then(|sizes| trefoil_ingest::with_declared(schema, sizes, &batch.manifest.sizes.counts));
     let sizes = sizes.map_err(|error| Failure::Refused(error.to_string()))?;
     let expected = schema.table_groups.iter().zip(&sizes.table_groups).map(|(table_group, extent)| {
         (

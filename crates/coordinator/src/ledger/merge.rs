@@ -211,7 +211,7 @@ impl Sources {
 
 /// The datasets of the snapshot that a merge makes of `sources`. Those that it writes to `folder` have no chunks yet.
 fn timelines_after(merge: &Merge, sources: &[Dataset], folder: Folder) -> Vec<Dataset> {
-    let timeline = |(origin, extent): (&Origin, &Extent)| match *origin {
+    let timeline = |(origin, extent): (&Origin, Extent)| match *origin {
         Origin::Empty => Dataset::empty(),
         Origin::Unchanged(earlier) => sources[earlier].clone(),
         Origin::Output(number) => {
@@ -219,7 +219,7 @@ fn timelines_after(merge: &Merge, sources: &[Dataset], folder: Folder) -> Vec<Da
             Dataset { folder, size, chunks: Vec::new() }
         }
     };
-    merge.origins.iter().zip(&merge.sizes.table_groups).map(timeline).collect()
+    merge.origins.iter().zip(merge.sizes.extents()).map(timeline).collect()
 }
 
 /// The merges that are under way, or have lately ended.

@@ -14,6 +14,7 @@ use trefoil_circuits::word::{all, any};
 use trefoil_gates::{Circuit, Graph, Shape, Wire};
 use trefoil_schema::{Field, Schema, Sizes, TableLayout};
 
+use crate::set::is_in;
 use crate::stored::Stored;
 
 /// The check of a batch that `hospital` sent, whose datasets are numbered by table group.
@@ -32,7 +33,7 @@ pub fn check_graph(schema: &Schema, hospital: u32, sizes: &Sizes) -> Graph {
         ];
         let is_bad_row = any(c, &row_faults);
         faults.push(any_row(c, batch.shape, &[is_bad_row]));
-        faults.extend(passed_bounds(c, &batch, sizes));
+        faults.extend(passed_bounds(c, schema, &batch, sizes));
     }
     let is_good = !any(c, &faults);
     circuit.finish(&[(Shape::single(1), vec![is_good])])
@@ -85,12 +86,24 @@ fn is_out_of_order(c: &mut Circuit, batch: &Stored<'_>) -> Wire {
     less(c, &own, &previous)
 }
 
-/// For each table, whether it has more rows than was declared. Queries size their counters by that.
-fn passed_bounds(c: &mut Circuit, batch: &Stored<'_>, sizes: &Sizes) -> Vec<Wire> {
-    let counts = count_rows(c, batch.shape, &batch.tags());
-    let passes = |(place, layout): (usize, &TableLayout)| {
+/// For each table, and each box of its partitions, whether it has more rows than was declared. Queries size their counters
+/// and their sets by that.
+fn passed_bounds(c: &mut Circuit, schema: &Schema, batch: &Stored<'_>, sizes: &Sizes) -> Vec<Wire> {
+    let mut flags = batch.tags();
+    let mut bounds = Vec::from_iter(batch.layout.tables.iter().map(|member| sizes.table_rows[member.table]));
+    for member in &batch.layout.tables {
+        let declared = sizes.counts.iter().filter(|counts| counts.table == member.table);
+        for grid in declared.flat_map(|counts| &counts.grids) {
+            for (cells, &bound) in grid.boxes(&schema.tables[member.table]).iter().zip(&grid.bounds) {
+                flags.push(is_in(c, schema, member.table, cells, &|plane| batch.planes[plane]));
+                bounds.push(bound);
+            }
+        }
+    }
+    let counts = count_rows(c, batch.shape, &flags);
+    let passes = |(place, bound): (usize, usize)| {
         let count: Vec<Wire> = counts.iter().map(|&wire| c.slice(wire, place, 1)).collect();
-        !less_than_constant(c, &count, sizes.table_rows[layout.table] as u128 + 1)
+        !less_than_constant(c, &count, bound as u128 + 1)
     };
-    batch.layout.tables.iter().enumerate().map(passes).collect()
+    bounds.into_iter().enumerate().map(passes).collect()
 }

@@ -5,6 +5,7 @@ mod cheating;
 mod decode;
 mod evolution;
 mod merging;
+mod partitions;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;

@@ -5,7 +5,7 @@ use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_ingest::{
     BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Batch, BatchBuilder, Merge, Origin, Projection, Source, Timeline,
-    derived_plane, merge_graph, next_part, order_planes, part_graph, with_derived,
+    derived_plane, merge_graph, next_part, order_planes, part_graph, set_planes, with_derived,
 };
 use trefoil_schema::{Extent, ProjectionLayout, Schema, Sizes};
 
@@ -39,7 +39,7 @@ impl Snapshot {
     }
 
     fn chunk(&self, dataset: usize, plane: usize, chunk: usize) -> Plane {
-        let len = self.sizes.table_groups[dataset].len;
+        let len = self.sizes.extents().nth(dataset).unwrap().len;
         self.table_groups[dataset][plane].slice(chunk * len, len)
     }
 
@@ -66,12 +66,14 @@ impl Snapshot {
             let chunk =
                 |chunk| planes.clone().map(|plane| timeline.plane(table_group, plane, chunk)).collect();
             decode::joined(
-                &(0..timeline.sizes.table_groups[table_group].chunks).map(chunk).collect::<Vec<_>>(),
+                &(0..timeline.sizes.extents().nth(table_group).unwrap().chunks)
+                    .map(chunk)
+                    .collect::<Vec<_>>(),
             )
         };
         Snapshot {
             schema: schema.clone(),
-            table_groups: (0..schema.table_groups.len()).map(table_group).collect(),
+            table_groups: (0..timeline.sizes.extents().count()).map(table_group).collect(),
             sizes: timeline.sizes.clone(),
         }
     }
@@ -122,6 +124,9 @@ impl Snapshot {
             Projection::all(schema, &self.sizes, table_group)
                 .iter()
                 .for_each(|copy| self.assert_is_copy(schema, copy));
+            for (dataset, stored) in self.sizes.sets_of(table_group) {
+                assert!(self.table_groups[dataset] == set_planes(schema, stored, planes), "a set differs");
+            }
         }
     }
 
@@ -255,6 +260,7 @@ fn a_night_merges_into_a_timeline_of_many_tasks() {
         snapshot.merge(&[batch]);
     }
     assert!(snapshot.sizes.projections.iter().map(|projection| projection.table).eq([0, 1]));
+    assert_eq!(snapshot.sizes.sets.len(), 1);
     snapshot.assert_holds(&all);
 }
 

@@ -22,7 +22,7 @@ use trefoil_sql::{Arithmetic, ColumnId, Comparison, Function, Numeric, Scalar, T
 pub use self::memo::share_tables;
 use crate::Value;
 use crate::number::Ratio;
-pub(crate) use sets::restrictions;
+pub use sets::restrictions;
 use text::Text;
 
 /// Messages of faults, each with the rows that raise it.

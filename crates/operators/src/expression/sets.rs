@@ -85,7 +85,7 @@ pub(super) fn by_operand(terms: &[Scalar]) -> Vec<Vec<&Scalar>> {
 }
 
 /// Sets that columns are in wherever `condition` is true.
-pub(crate) fn restrictions(condition: &Scalar) -> Vec<(ColumnId, Set)> {
+pub fn restrictions(condition: &Scalar) -> Vec<(ColumnId, Set)> {
     let restriction = |term: &Scalar| match term {
         Scalar::Not(inner) if matches!(**inner, Scalar::IsNull(_)) => {
             Some((inner.children()[0].as_column()?, Set::listed([]).complement()))

@@ -18,7 +18,7 @@ use crate::lookup;
 use crate::number::{Number, Ratio, power_of_ten};
 pub use domain::Listing;
 pub(crate) use encoding::{Clear, Encoding, numbers_of};
-pub(crate) use set::Set;
+pub use set::Set;
 
 /// One SQL value in each row of a table. Where it is NULL, its other wires mean nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -35,7 +35,7 @@ impl Point {
 
 /// Ranges of values, by the ascending points at which they begin and end. NULL is in no set.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Set(Vec<Point>);
+pub struct Set(Vec<Point>);
 
 impl Set {
     /// The values `x` for which `x <comparison> constant`, unless that involves NULL.
@@ -117,6 +117,7 @@ impl Set {
         Some(Set::listed(prefixes))
     }
 
+    /// All other values.
     pub fn complement(&self) -> Set {
         match self.0.split_first() {
             Some((Point::Start, rest)) => Set(rest.to_vec()),
@@ -139,8 +140,18 @@ impl Set {
         Set(points)
     }
 
+    /// Whether the constant is a member.
     pub fn contains(&self, constant: &Constant) -> bool {
         Point::of(constant).is_some_and(|point| self.0.partition_point(|flip| *flip <= point) % 2 == 1)
+    }
+
+    /// The least and the greatest member among the numbers from `low` to `high`.
+    pub fn ends_among(&self, low: i128, high: i128) -> Option<(i128, i128)> {
+        let among = Set::shared_by(&[self.clone(), Set::between(low.into(), high.into())], 2);
+        let (Point::Number(first), Point::Number(end)) = among.0.first().zip(among.0.last())? else {
+            return None;
+        };
+        Some((first.try_into().ok()?, (end - 1_u8).try_into().ok()?))
     }
 
     /// The members, if the set is a list of texts.
@@ -155,7 +166,7 @@ impl Set {
     }
 
     /// Where membership flips among the numbers from `low` to `high`, counted from `low`.
-    pub fn flips_among_numbers(&self, low: &BigInt, high: &BigInt) -> Flips {
+    pub(crate) fn flips_among_numbers(&self, low: &BigInt, high: &BigInt) -> Flips {
         self.flips(|point| match point {
             Point::Number(number) => (number <= high).then(|| number.max(low) - low),
             _ => Some(BigInt::zero()),
@@ -163,7 +174,7 @@ impl Set {
     }
 
     /// Where membership flips among the texts of up to `len` bytes, padded to that length.
-    pub fn flips_among_texts(&self, len: usize) -> Flips {
+    pub(crate) fn flips_among_texts(&self, len: usize) -> Flips {
         self.flips(|point| match point {
             Point::Bytes(bytes) => Some(padded(bytes, len) + u8::from(bytes.len() > len)),
             _ => Some(BigInt::zero()),

@@ -4,7 +4,7 @@ use trefoil_circuits::sort::would_shuffle;
 use trefoil_gates::Shape;
 use trefoil_gates::rows::Shuffles;
 use trefoil_operators::Table;
-use trefoil_schema::Extent;
+use trefoil_schema::{Extent, Sizes};
 use trefoil_sql::Rel;
 
 use super::max_rows::max_rows;
@@ -54,13 +54,14 @@ impl General<'_> {
         let mut stored_rows = 0;
         rel.walk(&mut |node| {
             if let Rel::Scan { .. } | Rel::Values { .. } = node {
-                stored_rows += max_rows(node, self.sizes);
+                stored_rows += max_rows(node, self.schema, self.sizes);
             } else if let Rel::Shared { .. } = node {
-                stored_rows += max_rows(node, self.sizes).min(self.sizes.table_rows.iter().sum());
+                stored_rows +=
+                    max_rows(node, self.schema, self.sizes).min(self.sizes.table_rows.iter().sum());
             }
         });
         Side {
-            rows: max_rows(rel, self.sizes).clamp(1, self.bounds.of(&table)),
+            rows: max_rows(rel, self.schema, self.sizes).clamp(1, self.bounds.of(&table)),
             stored_rows,
             table,
             rel: Some(rel),
@@ -79,8 +80,25 @@ impl General<'_> {
         let inputs = left.rows.min(left.stored_rows) + right.rows.min(right.stored_rows);
         let row_bits = (left.table.payload().len() + right.table.payload().len()).max(NARROW_ROW_BITS);
         let if_small = (LEAST_JOIN_ROWS * NARROW_ROW_BITS / row_bits).min(inputs.saturating_mul(MAX_FAN_OUT));
-        let usual = (inputs + inputs / 2).max(if_small);
+        let usual = (inputs + inputs / 2).max(if_small).max(self.least_room([left, right]));
         self.options.join_rows.unwrap_or(usual).clamp(1, left.rows.saturating_mul(right.rows))
+    }
+
+    /// Partitions bound a join's inputs more tightly, but its pairs are as many as without them. So it keeps the room that
+    /// whole tables would give it, up to a tenth of the stored rows.
+    fn least_room(&self, sides: [&Side<'_>; 2]) -> usize {
+        if self.whole.counts.is_empty() {
+            return 0;
+        }
+        let undeclared = Sizes { table_rows: self.whole.table_rows.clone(), ..Sizes::default() };
+        let of_whole_tables = |side: &Side<'_>| {
+            let [wide, narrow] = [&undeclared, self.sizes]
+                .map(|sizes| side.rel.map_or(1, |rel| max_rows(rel, self.schema, sizes).max(1)));
+            (side.rows.min(side.stored_rows) as u128 * wide as u128 / narrow as u128).min(u32::MAX.into())
+                as usize
+        };
+        let inputs: usize = sides.into_iter().map(of_whole_tables).sum();
+        (inputs + inputs / 2).min(self.whole.table_rows.iter().sum::<usize>() / 10)
     }
 
     /// A shape with room for `rows`, whose chunks are a power of two long.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use trefoil_gates::{Shape, Wire};
 use trefoil_operators::Table;
-use trefoil_schema::Sizes;
+use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{AggregateFunction, ColumnId, JoinKind, Rel, Scalar, simplify};
 
 use super::General;
@@ -37,7 +37,7 @@ impl Bounds {
 impl General<'_> {
     /// Notes what the bounds on the inputs of `node` say of its `table`.
     pub(super) fn note_bound(&mut self, node: &Rel, input_rows: &[usize], table: &Table) {
-        self.bounds.note(table, max_rows_given(node, input_rows, self.sizes));
+        self.bounds.note(table, max_rows_given(node, input_rows, self.schema, self.sizes));
     }
 
     /// Notes what the filters at the top of `rel` say of its `table`: that only large groups are kept, or only the first
@@ -77,9 +77,10 @@ impl General<'_> {
                             count.filter == Scalar::TRUE && count.argument.never_null(&not_null),
                         )
                     });
-                    return self
-                        .bounds
-                        .note(table, max_rows(input, self.sizes) / as_rows(sizes.fold(1, i128::max)));
+                    return self.bounds.note(
+                        table,
+                        max_rows(input, self.schema, self.sizes) / as_rows(sizes.fold(1, i128::max)),
+                    );
                 }
                 _ => return,
             }
@@ -112,16 +113,18 @@ fn as_rows(number: i128) -> usize {
 }
 
 /// A bound on the rows of `rel` that holds whatever the data.
-pub(super) fn max_rows(rel: &Rel, sizes: &Sizes) -> usize {
-    rel.fold(&|node, inputs| max_rows_given(node, inputs, sizes))
+pub(super) fn max_rows(rel: &Rel, schema: &Schema, sizes: &Sizes) -> usize {
+    rel.fold(&|node, inputs| max_rows_given(node, inputs, schema, sizes))
 }
 
 /// The same, given the bounds on its inputs.
-fn max_rows_given(rel: &Rel, inputs: &[usize], sizes: &Sizes) -> usize {
+fn max_rows_given(rel: &Rel, inputs: &[usize], schema: &Schema, sizes: &Sizes) -> usize {
     match rel {
         Rel::Scan { table, .. } => sizes.table_rows[*table],
         Rel::Values { rows, .. } => rows.len(),
-
+        Rel::Filter { .. } if let Some((table, _, cells)) = crate::reads::scan(rel, schema) => {
+            inputs[0].min(sizes.rows_in(schema, table, &cells))
+        }
         Rel::Aggregate { keys, .. } if keys.is_empty() => 1,
         Rel::Sort { limit: Some(limit), .. } => inputs[0].min(usize::try_from(*limit).unwrap_or(usize::MAX)),
         Rel::UnionAll { .. } => inputs.iter().copied().fold(0, usize::saturating_add),

@@ -44,6 +44,8 @@ pub(crate) struct General<'a> {
     pub tokens: Option<&'a ColumnSet>,
     pub schema: &'a Schema,
     pub sizes: &'a Sizes,
+    /// See [`Strategy::whole`](crate::lower::Strategy::whole).
+    pub whole: &'a Sizes,
     pub options: &'a SortOptions,
 }
 

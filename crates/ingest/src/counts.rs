@@ -1,0 +1,81 @@
+//! What a batch tells about the partitions of a table: roughly how many rows lie in each box of a grid.
+//!
+//! The grid follows from the table's padded rows and from the year of the upload, and never from the rows. No bound is zero,
+//! so that none shows whether one patient is there.
+
+use std::collections::BTreeMap;
+
+use trefoil_schema::{Cells, Counts, Grid, Schema, Sizes};
+
+use crate::{BadSizes, padded};
+
+/// A table with fewer padded rows declares nothing, and one with fewer than `LEAST_FINE_ROWS` little.
+const LEAST_ROWS: usize = 1 << 10;
+const LEAST_FINE_ROWS: usize = 100_000;
+/// A large table's bounds are multiples of this.
+const FINE_STEP: usize = 1 << 10;
+/// It has a box for each of so many years before the upload's, one for all earlier ones, and one for the rest.
+const FINE_YEARS: i32 = 15;
+/// A small table counts each value in so many parts of its rows, and the rows from before last year in so many.
+const VALUE_PARTS: usize = 16;
+const AGE_PARTS: usize = 4;
+
+/// The rows in each cell of a table, by the place of its value and by its year.
+pub(crate) type CellCounts = BTreeMap<(usize, i32), usize>;
+
+/// The rows in some cells.
+pub(crate) fn rows_in(counted: &CellCounts, cells: &Cells) -> usize {
+    counted.iter().filter(|(cell, _)| cells.has(**cell)).map(|(_, rows)| rows).sum()
+}
+
+/// What a table of so many padded `rows` declares in `year`, given the rows in each box.
+pub fn declared_counts(
+    schema: &Schema,
+    number: usize,
+    rows: usize,
+    year: i32,
+    count: &dyn Fn(&Cells) -> usize,
+) -> Option<Counts> {
+    let table = &schema.tables[number];
+    let [is_listed, is_dated] = [table.partitioning.listed, table.partitioning.date].map(|it| it.is_some());
+    let grid = |is_by_value: bool, starts: Vec<i32>, bound: &dyn Fn(&Cells) -> usize| {
+        let grid = Grid { is_by_value, starts, bounds: Vec::new() };
+        Grid { bounds: grid.boxes(table).iter().map(bound).collect(), ..grid }
+    };
+    let in_parts = |cells: &Cells, parts: usize| count(cells).clamp(1, rows).next_multiple_of(rows / parts);
+    let mut grids = Vec::new();
+    if rows >= LEAST_FINE_ROWS && table.is_partitioned() {
+        let starts = (year - FINE_YEARS..=year).filter(|_| is_dated).collect();
+        grids.push(grid(is_listed, starts, &|cells| {
+            padded(count(cells).clamp(1, rows).next_multiple_of(FINE_STEP))
+        }));
+    } else if rows >= LEAST_ROWS {
+        let by_age = |cells: &Cells| if cells.has((0, year)) { rows } else { in_parts(cells, AGE_PARTS) };
+        grids.extend(is_listed.then(|| grid(true, Vec::new(), &|cells| in_parts(cells, VALUE_PARTS))));
+        grids.extend(is_dated.then(|| grid(false, vec![year - 1], &by_age)));
+    }
+    (!grids.is_empty()).then_some(Counts { table: number, rows, grids })
+}
+
+/// A batch's `sizes` with the counts that it has `declared`, if an uploader could have declared them in some year.
+/// Whether they hold is for [`check_graph`](crate::check_graph) to say.
+pub fn with_declared(schema: &Schema, sizes: Sizes, declared: &[Counts]) -> Result<Sizes, BadSizes> {
+    let is_well_formed = |counts: &Counts| {
+        let (table, rows) = (schema.tables.get(counts.table)?, sizes.table_rows[counts.table]);
+        let latest = counts.grids.last()?.starts.last().map_or(1, |&start| start.clamp(1, 9999));
+        let year = latest + i32::from(rows < LEAST_FINE_ROWS);
+        let is_short = |grid: &&Grid| {
+            grid.starts.len() <= FINE_YEARS as usize + 1 && grid.starts.iter().all(|&it| it > i32::MIN)
+        };
+        let grids = counts.grids.iter().take(2).filter(is_short);
+        let stated =
+            BTreeMap::from_iter(grids.flat_map(|grid| grid.boxes(table).into_iter().zip(&grid.bounds)));
+        declared_counts(schema, counts.table, rows, year, &|cells| {
+            stated.get(cells).map_or(0, |&&bound| bound)
+        })
+        .filter(|it| it == counts)
+    };
+    let is_in_order = declared.is_sorted_by(|a, b| a.table < b.table);
+    let counts = is_in_order.then(|| declared.iter().map(is_well_formed).collect()).flatten();
+    Ok(Sizes { counts: counts.ok_or(BadSizes::Counts)?, ..sizes })
+}

@@ -1,0 +1,194 @@
+//! Cutting a [`Set`] out of a timeline, or out of a larger set. A merge stores the result, and a query works on it.
+//!
+//! The rows keep their order, and are followed by padding up to a bound that batches have declared. So the result is the
+//! timeline of those rows alone. Nothing shows which rows were kept, or how many.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trefoil_circuits::compaction_network::compact_in_strips;
+use trefoil_circuits::compare::{equal_constant, in_range};
+use trefoil_circuits::scan::{Direction, any_so_far};
+use trefoil_circuits::sort::compact;
+use trefoil_gates::rows::Shuffles;
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_schema::{
+    Cells, Datum, DerivedColumn, Encoding, Field, Layout, Schema, Set, SizedSet, Sizes, Years,
+};
+
+use crate::derived::Rows;
+
+/// Some planes of a timeline or of a set, by the numbers that they have in the timeline.
+#[derive(Clone, Debug)]
+pub struct SetPlanes {
+    pub shape: Shape,
+    pub planes: BTreeMap<usize, Wire>,
+}
+
+impl SetPlanes {
+    /// The planes of a snapshot's dataset, which is a timeline or a stored set.
+    pub fn stored(c: &mut Circuit, schema: &Schema, sizes: &Sizes, dataset: usize) -> SetPlanes {
+        let set = dataset.checked_sub(sizes.table_groups.len()).map(|number| &sizes.sets[number]);
+        let extent = set.map_or_else(|| sizes.table_groups[dataset], |set| set.rows.extent);
+        let layout = &schema.table_groups[set.map_or(dataset, |set| set.rows.table_group)].layout;
+        let shape = Shape::new(extent.chunks, extent.len);
+        let numbers = set.map_or_else(|| (0..layout.planes).collect(), |set| set.planes.clone());
+        let stored =
+            numbers.into_iter().enumerate().map(|(place, plane)| (plane, c.stored(dataset, place, shape)));
+        let absent = layout.tables.iter().map(|member| (member.tag, Wire::ZERO));
+        SetPlanes { shape, planes: absent.chain(stored).collect() }
+    }
+
+    /// The `wanted` planes of a set that this one covers. `None` if it lacks a plane that they are made from.
+    pub fn cut(
+        &self,
+        c: &mut Circuit,
+        schema: &Schema,
+        to: &SizedSet,
+        wanted: &BTreeSet<usize>,
+    ) -> Option<SetPlanes> {
+        let (layout, shape) =
+            (&schema.table_groups[to.table_group].layout, Shape::new(to.extent.chunks, to.extent.len));
+        let kept = to
+            .set
+            .0
+            .iter()
+            .map(|(&table, cells)| is_in(c, schema, table, cells, &|plane| self.planes[&plane]));
+        let kept = Vec::from_iter(kept);
+        let keep = c.xor_all(&kept);
+        let Recipe { moved, derived } = Recipe::new(layout, &to.set, wanted);
+        let mut wires =
+            moved.iter().map(|plane| self.planes.get(plane).copied()).collect::<Option<Vec<_>>>()?;
+        // A row begins its key unless an earlier one of that key is kept. So does padding, which moves as zeros.
+        let first_of_key = layout.first_of_key.map(|plane| self.planes[&plane]);
+        wires.extend(
+            first_of_key.map(|first| any_so_far(c, self.shape, Direction::Forward, first, keep).before[0]),
+        );
+        let wires = match c.shuffles {
+            Shuffles::Never => compact_in_strips(c, self.shape, keep, &wires, shape),
+            _ => compact(c, self.shape, keep, &wires, shape).wires,
+        };
+
+        let mut planes = vec![Wire::ZERO; layout.planes];
+        for (plane, wire) in moved.into_iter().chain(layout.first_of_key).zip(wires) {
+            planes[plane] = wire.inverted_if(Some(plane) == layout.first_of_key);
+        }
+        let mut rows = Rows { c, layout, shape, planes: &mut planes };
+        rows.cut_keys_into_days();
+        derived.into_iter().for_each(|(derived, plane)| rows.derive(derived, plane));
+        Some(SetPlanes { shape, planes: wanted.iter().map(|&plane| (plane, planes[plane])).collect() })
+    }
+}
+
+/// How the wanted planes of a set come about. Those that are neither moved nor derived are zero.
+struct Recipe {
+    moved: BTreeSet<usize>,
+    derived: Vec<(DerivedColumn, usize)>,
+}
+
+impl Recipe {
+    fn new(layout: &Layout, set: &Set, wanted: &BTreeSet<usize>) -> Recipe {
+        let mut moved = BTreeSet::from_iter(wanted.range(..layout.batch_planes).copied());
+        let date = || layout.order.iter().flat_map(Field::sort_planes);
+        if layout.first_of_order.is_some_and(|plane| wanted.contains(&plane)) {
+            moved.extend(date());
+        }
+        let mut derived = Vec::new();
+        for (column, plane) in layout.derived_planes().filter(|(_, plane)| wanted.contains(plane)) {
+            match column {
+                // What follows from one table alone stays true if all its rows are kept.
+                DerivedColumn::Record { table, .. } | DerivedColumn::HasRow { table }
+                    if set.0.get(&table).is_some_and(Cells::is_all) =>
+                {
+                    moved.insert(plane);
+                    continue;
+                }
+                DerivedColumn::Record { table, column, .. } => {
+                    let member = layout.member(table);
+                    moved.extend(member.columns[column].sort_planes().chain([member.tag]));
+                }
+                DerivedColumn::HasRow { table } => moved.extend([layout.member(table).tag]),
+                DerivedColumn::Product { plane } => moved.extend([plane, plane + 1]),
+                DerivedColumn::LastOfKey => {}
+                DerivedColumn::LastOfOrder | DerivedColumn::FirstOfSpan { .. } => moved.extend(date()),
+                DerivedColumn::FirstOfYear => {
+                    moved.extend(layout.order.iter().flat_map(|it| it.planes().skip(it.value.len())));
+                }
+            }
+            derived.push((column, plane));
+        }
+        for absent in layout.tables.iter().filter(|member| !set.0.contains_key(&member.table)) {
+            moved.remove(&absent.tag);
+        }
+        Recipe { moved, derived }
+    }
+}
+
+/// The datasets of a timeline's stored sets. Each is cut from the smallest before it that has all it needs.
+pub(crate) fn datasets(
+    c: &mut Circuit,
+    schema: &Schema,
+    sizes: &Sizes,
+    table_group: usize,
+    shape: Shape,
+    timeline: &[Wire],
+) -> Vec<(Shape, Vec<Wire>)> {
+    let whole = SetPlanes { shape, planes: timeline.iter().copied().enumerate().collect() };
+    let mut made: Vec<(&Set, SetPlanes)> = Vec::new();
+    for (_, stored) in sizes.sets_of(table_group) {
+        let wanted = stored.planes.iter().copied().collect();
+        let larger = made.iter().rev().filter(|(set, _)| set.covers(&stored.rows.set)).map(|it| &it.1);
+        let planes = larger.chain([&whole]).find_map(|from| from.cut(c, schema, &stored.rows, &wanted));
+        made.push((&stored.rows.set, planes.expect("the timeline has every plane")));
+    }
+    made.into_iter().map(|(_, set)| (set.shape, set.planes.into_values().collect())).collect()
+}
+
+/// Set in the rows of `table` that lie in these cells. It reads the planes of the partitions only as far as they matter.
+pub(crate) fn is_in(
+    c: &mut Circuit,
+    schema: &Schema,
+    table: usize,
+    cells: &Cells,
+    plane: &dyn Fn(usize) -> Wire,
+) -> Wire {
+    let (layout, table) = (schema.table_layout(table), &schema.tables[table]);
+    let (listed, date) =
+        (table.partitioning.listed, table.partitioning.date.map(|date| &layout.columns[date]));
+    let (values, mut terms) = (table.partition_values(), Vec::new());
+    for years in BTreeSet::from_iter(cells.0.iter().copied().filter(|&years| years != Years::NONE)) {
+        let own = Vec::from_iter(values.iter().zip(&cells.0).filter(|it| *it.1 == years).map(|it| it.0));
+        let has_value = listed.filter(|_| own.len() < values.len()).map_or(Wire::ONE, |number| {
+            let (column, field) = (&table.columns[number], &layout.columns[number]);
+            let bits = Vec::from_iter(field.sort_planes().map(plane));
+            let code = |value: &Datum| match (value, &column.encoding) {
+                (Datum::Text(text), Encoding::Dictionary(strings)) => {
+                    strings.partition_point(|it| it < text) as u128
+                }
+                (_, Encoding::Offset { min, .. }) if let Some(ordinal) = column.ty.ordinal(value) => {
+                    ordinal.abs_diff(*min)
+                }
+                _ => 1 << field.value.len(),
+            };
+            let matches = Vec::from_iter(own.iter().map(|value| equal_constant(c, &bits, code(value))));
+            c.xor_all(&matches)
+        });
+        terms.push((has_value, date.map_or(Wire::ONE, |field| is_in_years(c, field, years, plane))));
+    }
+    let is_in_cells = c.dot(&terms);
+    c.and(plane(layout.tag), is_in_cells)
+}
+
+fn is_in_years(c: &mut Circuit, date: &Field, years: Years, plane: &dyn Fn(usize) -> Wire) -> Wire {
+    if years == Years::ALL {
+        return Wire::ONE;
+    }
+    let stored = date.year.as_ref().expect("a partition's date has its year");
+    let is_within = match years.and(Years { first: stored.first, last: stored.last }) {
+        Years::NONE => Wire::ZERO,
+        Years { first, last } => {
+            let [low, high] = [first, last].map(|year| year.abs_diff(stored.first).into());
+            in_range(c, &Vec::from_iter(stored.planes.clone().map(plane)), low, high)
+        }
+    };
+    c.mux(date.null.map_or(Wire::ZERO, plane), Wire::constant(years.first == i32::MIN), is_within)
+}

@@ -1,0 +1,171 @@
+//! Queries on stored sets and working sets, and under the bounds of partitions, against PostgreSQL.
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use trefoil_judge::{Choices, Class, Data, Oracle, Plain, Verdict, query};
+use trefoil_plan::{Disclosure, Options, Sets, Shuffles};
+
+const PARTITIONED: &str = include_str!("../../../workload/partitioned.sql");
+
+/// Partitions that can be NULL, of a table with no date, and sets with years and with few columns.
+fn awkward() -> String {
+    let tables = PARTITIONED.split("COMMENT ON INDEX").next().unwrap();
+    let tables = tables
+        .replace("NOT NULL CHECK (enc_type", "CHECK (enc_type")
+        .replace("NOT NULL CHECK (admit_date", "CHECK (admit_date");
+    tables + "COMMENT ON COLUMN patients.sex IS 'trefoil: partition';
+        COMMENT ON COLUMN patients.death_date IS 'trefoil: partition';
+        COMMENT ON COLUMN medications.hospital_id IS 'trefoil: ordinary';
+        COMMENT ON INDEX patients_by_patient IS 'trefoil:
+            store patients (birth_year), encounters (dx_group) WHERE admit_date >= ''2020-01-01'', medications (drug_id);
+            store patients WHERE sex = ''F'', encounters WHERE enc_type IN (''IP'', ''ED'') AND admit_date < ''2021-01-01''';"
+}
+
+/// Each `<name>` becomes one of its choices, anew at each place.
+const GRAMMAR: [(&str, &[&str]); 5] = [
+    (
+        "<query>",
+        &[
+            "SELECT enc_type, COUNT(*), COUNT(DISTINCT patient_id), MIN(admit_date) FROM encounters e WHERE <e> GROUP BY 1",
+            "SELECT patient_id, dx_code, charge FROM encounters e WHERE <e>",
+            "SELECT dx_code, COUNT(DISTINCT provider_id) FROM encounters e WHERE <e> GROUP BY 1",
+            "SELECT p.sex, COUNT(DISTINCT p.patient_id), MAX(p.birth_year) FROM patients p JOIN encounters e USING (patient_id) WHERE <e> AND <p> GROUP BY 1",
+            "SELECT MIN(b), MAX(d), COUNT(*) FROM (SELECT patient_id, MIN(birth_year) AS b, MAX(death_date) AS d FROM patients p WHERE <p> GROUP BY 1) p JOIN encounters e USING (patient_id) WHERE <e>",
+            "SELECT COUNT(*) FROM encounters e WHERE <e> AND patient_id IN (SELECT patient_id FROM patients p WHERE <p>)",
+            "SELECT COUNT(*) FROM encounters o WHERE o.enc_type = 'IP' AND NOT EXISTS (SELECT 1 FROM encounters e WHERE e.patient_id = o.patient_id AND e.admit_date BETWEEN o.admit_date + 1 AND o.admit_date + 30 AND <e>)",
+            "SELECT e.dx_group, COUNT(m.drug_id) FROM encounters e LEFT JOIN medications m ON m.patient_id = e.patient_id AND m.start_date BETWEEN e.admit_date - 90 AND e.admit_date AND <m> WHERE <e> GROUP BY 1",
+            "SELECT COUNT(*), COUNT(e.dx_group) FROM medications m LEFT JOIN encounters e ON e.encounter_id = m.encounter_id AND <e> AND <m>",
+            "SELECT COUNT(*), COUNT(m.drug_id) FROM (SELECT * FROM encounters e WHERE <e>) e FULL JOIN medications m ON e.patient_id = m.patient_id AND <m>",
+            "SELECT patient_id, admit_date - LAG(admit_date) OVER (PARTITION BY patient_id ORDER BY admit_date) FROM encounters e WHERE <e>",
+            "SELECT COUNT(*) FROM (SELECT *, RANK() OVER (PARTITION BY patient_id ORDER BY admit_date) AS nth FROM encounters) e WHERE nth = 1 AND <e>",
+            "SELECT patient_id, EXTRACT(YEAR FROM admit_date), COUNT(*) FROM encounters e WHERE <e> GROUP BY 1, 2",
+            "SELECT patient_id FROM encounters e WHERE <e> EXCEPT SELECT patient_id FROM encounters e WHERE <e>",
+            "SELECT patient_id, admit_date FROM encounters e WHERE <e> UNION ALL SELECT patient_id, start_date FROM medications m WHERE <m>",
+            "WITH w AS (SELECT * FROM encounters e WHERE <e>) SELECT (SELECT COUNT(*) FROM w e WHERE <e>), (SELECT SUM(dx_group) FROM w e WHERE <e>)",
+            "SELECT COUNT(*) FILTER (WHERE <e>), SUM(CASE WHEN <e> THEN dx_group END) FROM encounters e WHERE <e>",
+            "SELECT p.race, COUNT(*), SUM(days_supply) FROM patients p JOIN medications m USING (patient_id) WHERE <m> AND <p> GROUP BY 1",
+        ],
+    ),
+    (
+        "<e>",
+        &[
+            "<one>",
+            "<one>",
+            "<one> AND <one>",
+            "(<one> OR <one>)",
+            "(<one> AND <one> OR <one> AND <one>)",
+            "NOT (<one> OR <one>)",
+        ],
+    ),
+    (
+        "<one>",
+        &[
+            "e.enc_type = 'IP'",
+            "e.enc_type = 'IP'",
+            "e.enc_type IN ('ED', 'IP', 'XX')",
+            "e.enc_type <> 'AV'",
+            "e.enc_type LIKE 'I%'",
+            "e.enc_type > 'E'",
+            "e.enc_type IS NULL",
+            "e.enc_type IS DISTINCT FROM 'IP'",
+            "COALESCE(e.enc_type, 'IP') = 'IP'",
+            "e.admit_date >= DATE '2020-01-01'",
+            "e.admit_date > DATE '2019-12-31'",
+            "e.admit_date <= DATE '2020-01-01'",
+            "e.admit_date < DATE '2021-01-01'",
+            "e.admit_date BETWEEN DATE '2020-12-31' AND DATE '2021-01-01'",
+            "e.admit_date + 30 >= DATE '2020-01-15'",
+            "e.admit_date + INTERVAL '1' MONTH < DATE '2020-02-02'",
+            "e.admit_date + e.length_of_stay >= DATE '2020-01-05'",
+            "e.admit_date IS NULL",
+            "e.admit_date IS NOT NULL",
+            "EXTRACT(YEAR FROM e.admit_date) IN (2019, 2021)",
+            "EXTRACT(YEAR FROM e.admit_date) <> 2020",
+            "DATE_TRUNC('year', e.admit_date) = DATE '2020-01-01'",
+            "e.dx_group < 7",
+        ],
+    ),
+    (
+        "<m>",
+        &[
+            "TRUE",
+            "m.drug_id > 7",
+            "m.start_date >= DATE '2020-02-01'",
+            "EXTRACT(YEAR FROM m.start_date) = 2020",
+        ],
+    ),
+    (
+        "<p>",
+        &["TRUE", "p.sex = 'F'", "p.sex <> 'F'", "p.death_date IS NULL", "p.death_date < DATE '2020-02-01'"],
+    ),
+];
+
+fn generated(rng: &mut StdRng) -> Vec<String> {
+    let mut queries = Vec::from_iter(GRAMMAR[0].1.iter().map(|&shape| shape.to_owned()));
+    for (sql, (name, choices)) in (0..queries.len()).flat_map(|sql| GRAMMAR.map(|rule| (sql, rule))) {
+        while queries[sql].contains(name) {
+            queries[sql] = queries[sql].replacen(name, choices.choose(rng).unwrap(), 1);
+        }
+    }
+    queries
+}
+
+fn runs_on_a_set(plain: &Plain, sql: &str) -> bool {
+    let planned = plain.open(sql, &plain.options);
+    planned.is_ok_and(|(query, _)| query.operators.iter().any(|it| it.description.contains(" set of ")))
+}
+
+fn check(ddl: &str, seeds: std::ops::Range<u64>) {
+    let (mut oracle, mut on_sets) = (Oracle::open().unwrap(), [0; 2]);
+    oracle.define(ddl).unwrap();
+    for seed in seeds {
+        oracle.load(&Data::hostile(&oracle.schema, seed, 1 + seed as usize % 3)).unwrap();
+        let options = &mut oracle.plain.options;
+        options.sets = if seed % 4 == 0 { Sets::Stored } else { Sets::Working };
+        options.sort.shuffles =
+            [Shuffles::Always, Shuffles::Never, Shuffles::WhereCheaper][seed as usize % 3];
+        let cohorts = (0..6).map(|nth| query(&mut Choices::random(6 * seed + nth), Class::Cohort));
+        for sql in generated(&mut StdRng::seed_from_u64(seed)).into_iter().chain(cohorts) {
+            let verdict = oracle.judge(&sql).unwrap();
+            assert!(
+                matches!(verdict, Verdict::Right { .. } | Verdict::Unjudged(_)),
+                "{verdict:?} on data {seed}:\n{sql}"
+            );
+            on_sets[usize::from(seed % 4 == 0)] +=
+                usize::from(seed % 4 < 2 && runs_on_a_set(&oracle.plain, &sql));
+        }
+    }
+    assert!(on_sets[0] >= 20 && on_sets[1] >= 5, "{on_sets:?}");
+}
+
+#[test]
+fn generated_queries_are_right_on_sets() {
+    check(PARTITIONED, 0..12);
+}
+
+#[test]
+fn generated_queries_are_right_on_sets_of_awkward_partitions() {
+    check(&awkward(), 12..24);
+}
+
+/// Self-service also counts those whom a filter leaves out.
+#[test]
+fn the_policy_gives_the_same_on_a_set_as_on_the_timeline() {
+    let (schema, mut answered) = (trefoil_schema::Schema::parse(PARTITIONED, 18).unwrap(), 0);
+    for (seed, disclosure) in
+        (0..4).zip([Disclosure::approved(3), Disclosure::self_service(3)].into_iter().cycle())
+    {
+        let plain = Plain::new(&schema, &Data::hostile(&schema, seed, 2)).unwrap();
+        let disclosure = Some(Disclosure { suppresses: seed < 2, ..disclosure });
+        for sql in generated(&mut StdRng::seed_from_u64(seed)) {
+            let [whole, cut] = [Sets::Never, Sets::Working].map(|sets| {
+                let run = plain.run_with(&sql, &Options { sets, disclosure, ..plain.options.clone() });
+                run.map(|run| run.rows).map_err(|error| error.to_string())
+            });
+            assert_eq!(whole, cut, "on data {seed}:\n{sql}");
+            answered += usize::from(whole.is_ok());
+        }
+    }
+    assert!(answered >= 12, "{answered}");
+}

@@ -1,0 +1,172 @@
+//! On which rows a query runs: on whole timelines, on stored sets, or on working sets that it cuts for itself.
+//!
+//! A set is a timeline. So the query is planned as if the snapshot had only the set's rows, and the planes that this plan
+//! reads are then replaced by those of the set. The choice follows from the text and the public sizes.
+
+use std::collections::BTreeMap;
+
+use trefoil_budget as budget;
+use trefoil_gates::Circuit;
+use trefoil_ingest::SetPlanes;
+use trefoil_schema::{Schema, SizedSet, Sizes};
+
+use crate::draft::{Draft, Drafter};
+use crate::reads::{Reads, reads};
+use crate::{PlanError, Purpose, Query};
+
+/// A cut takes at least so many gates for each row that it reads.
+const LEAST_GATES_TO_CUT: u64 = 100;
+/// It is not tried if it would keep more than so many rows in a hundred.
+const MOST_PERCENT_KEPT: usize = 75;
+
+/// Which rows a query runs on. All but the first are for comparisons, and for tests, at whose sizes a set does not pay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Sets {
+    #[default]
+    Cheapest,
+    Never,
+    /// A stored set, wherever one has all that the query reads.
+    Stored,
+    /// A working set, wherever that is shorter.
+    Working,
+}
+
+/// The rows that stand for one timeline.
+#[derive(Clone)]
+struct Source {
+    rows: SizedSet,
+    /// The dataset that they are, or are cut from.
+    dataset: usize,
+    is_cut: bool,
+}
+
+/// A source for some timelines, and the sizes that the planner is to see.
+struct Choice {
+    sources: Vec<Source>,
+    sizes: Sizes,
+}
+
+/// Plans the query on the smallest stored rows that it can run on, and then on others that might cost less.
+pub fn cheapest(drafter: &Drafter<'_>) -> Result<Query, PlanError> {
+    let (Drafter { schema, sizes, options, query, .. }, policy) = (drafter, drafter.options.sets);
+    let reads = if options.scans && policy != Sets::Never { reads(query, schema) } else { BTreeMap::new() };
+    let stored =
+        Vec::from_iter(reads.iter().filter_map(|(&group, reads)| smallest_stored(sizes, group, reads)));
+    let working = reads.values().filter_map(|reads| working(schema, sizes, reads, &stored, policy));
+    let mut working = Vec::from_iter(working);
+    let least_cut: usize = working.iter().map(|it| rows_of(sizes, it.dataset)).sum();
+    let uncut =
+        stored.iter().filter(|it| working.iter().all(|cut| cut.rows.table_group != it.rows.table_group));
+    working.extend(Vec::from_iter(uncut.cloned()));
+    let [whole, stored, working] = [Vec::new(), stored, working].map(|it| Choice::new(schema, sizes, it));
+
+    let first = if policy == Sets::Working { &working } else { &stored };
+    let (mut best, is_whole) = match first.draft(drafter)? {
+        Some(draft) => (draft, first.sources.is_empty()),
+        None => (drafter.cheapest()?, true),
+    };
+    if policy == Sets::Cheapest {
+        let mut cost = None;
+        for other in [&working, &whole] {
+            let may_gain = match other.sources.is_empty() {
+                true => !is_whole && has_help(schema, sizes, &stored, &best),
+                false => {
+                    least_cut > 0
+                        && *cost.get_or_insert_with(|| best.cost()) > LEAST_GATES_TO_CUT * least_cut as u64
+                }
+            };
+            if may_gain
+                && let Ok(Ok(Some(draft))) = budget::within(budget::left() / 2, || other.draft(drafter))
+            {
+                let own = draft.cost();
+                if own < *cost.get_or_insert_with(|| best.cost()) {
+                    (best, cost) = (draft, Some(own));
+                }
+            }
+        }
+    }
+    Ok(best.into_query(sizes.table_rows.iter().sum()))
+}
+
+fn rows_of(sizes: &Sizes, dataset: usize) -> usize {
+    sizes.extents().nth(dataset).map_or(0, |extent| extent.chunks * extent.len)
+}
+
+fn smallest_stored(sizes: &Sizes, table_group: usize, reads: &Reads) -> Option<Source> {
+    let sets = sizes.sets_of(table_group);
+    let covering =
+        sets.filter(|(_, it)| it.rows.set.covers(&reads.set) && it.has_planes(reads.planes.iter().copied()));
+    let (dataset, stored) = covering.min_by_key(|(_, it)| it.rows.extent.rows)?;
+    Some(Source { rows: stored.rows.clone(), dataset, is_cut: false })
+}
+
+/// Just the rows that the query reads, if they are fewer than those that they would be cut from.
+///
+/// A shuffle is named after wires. With fewer rows, the plan has no wire of the cut, and so no shuffle of the same name.
+fn working(schema: &Schema, sizes: &Sizes, reads: &Reads, stored: &[Source], policy: Sets) -> Option<Source> {
+    let rows = sizes.of_set(schema, reads.set.clone())?;
+    let stored = stored.iter().find(|it| it.rows.table_group == rows.table_group);
+    let dataset = stored.map_or(rows.table_group, |stored| stored.dataset);
+    let percent = if policy == Sets::Working { 100 } else { MOST_PERCENT_KEPT };
+    let is_shorter = 100 * rows.extent.chunks * rows.extent.len < percent * rows_of(sizes, dataset);
+    is_shorter.then_some(Source { rows, dataset, is_cut: true })
+}
+
+/// Whether a whole timeline has something that its stored set lacks, and that could make up for its length: a projection of
+/// a table that the query reads, or an order for the `draft`'s sorts.
+fn has_help(schema: &Schema, sizes: &Sizes, stored: &Choice, draft: &Draft<'_>) -> bool {
+    stored.sources.iter().any(|Source { rows, .. }| {
+        let is_projected = |table: &usize| sizes.projections.iter().any(|it| it.table == *table);
+        let group =
+            schema.tables.iter().enumerate().filter(|(_, table)| table.table_group == rows.table_group);
+        group.map(|(number, _)| number).any(|table| rows.set.0.contains_key(&table) && is_projected(&table))
+            || sizes.orders_of(rows.table_group).next().is_some()
+                && !draft.lowering.circuit.sorted_rows().is_empty()
+    })
+}
+
+impl Choice {
+    fn new(schema: &Schema, sizes: &Sizes, sources: Vec<Source>) -> Choice {
+        let sizes =
+            sources.iter().fold(sizes.clone(), |sizes, source| sizes.narrowed_to(schema, &source.rows));
+        Choice { sources, sizes }
+    }
+
+    /// `None` if the plan reads a plane that a stored set lacks.
+    fn draft<'a>(&'a self, drafter: &Drafter<'a>) -> Result<Option<Draft<'a>>, PlanError> {
+        let mut draft = Drafter { sizes: &self.sizes, ids: drafter.ids.clone(), ..*drafter }.cheapest()?;
+        let (lowering, mut planes) = (&mut draft.lowering, BTreeMap::new());
+        for source in &self.sources {
+            let (schema, rows) = (drafter.schema, &source.rows);
+            let kind = if source.is_cut { "working" } else { "stored" };
+            let name = format!("{kind} set of {}: {} rows", rows.set.describe(schema), rows.extent.rows);
+            let step = lowering.begin(name, Purpose::Order);
+            let Some(set) = source.planes(&mut lowering.circuit, drafter, &draft.result.wires) else {
+                return Ok(None);
+            };
+            lowering.steps.precede(&mut lowering.circuit, step, set.planes.values().copied());
+            planes.extend(set.planes.into_iter().map(|(plane, wire)| ((rows.table_group, plane), wire)));
+        }
+        if !planes.is_empty() {
+            draft.result.wires = lowering.circuit.substituted(&draft.result.wires, &planes);
+        }
+        Ok(Some(draft))
+    }
+}
+
+impl Source {
+    /// What stands for each plane of the timeline that `outputs` depend on.
+    fn planes(
+        &self,
+        c: &mut Circuit,
+        drafter: &Drafter<'_>,
+        outputs: &[trefoil_gates::Wire],
+    ) -> Option<SetPlanes> {
+        let wanted = c.planes_read(outputs, self.rows.table_group);
+        let stored = SetPlanes::stored(c, drafter.schema, drafter.sizes, self.dataset);
+        match self.is_cut {
+            true => stored.cut(c, drafter.schema, &self.rows, &wanted),
+            false => wanted.iter().all(|plane| stored.planes.contains_key(plane)).then_some(stored),
+        }
+    }
+}
