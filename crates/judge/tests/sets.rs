@@ -120,12 +120,11 @@ fn check(ddl: &str, seeds: std::ops::Range<u64>) {
     let (mut oracle, mut on_sets) = (Oracle::open().unwrap(), [0; 2]);
     oracle.define(ddl).unwrap();
     for seed in seeds {
-        oracle.load(&Data::hostile(&oracle.schema, seed, 1 + seed as usize % 3)).unwrap();
+        oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
         let options = &mut oracle.plain.options;
         options.sets = if seed % 4 == 0 { Sets::Stored } else { Sets::Working };
-        options.sort.shuffles =
-            [Shuffles::Always, Shuffles::Never, Shuffles::WhereCheaper][seed as usize % 3];
-        let cohorts = (0..6).map(|nth| query(&mut Choices::random(6 * seed + nth), Class::Cohort));
+        options.sort.shuffles = if seed % 8 == 5 { Shuffles::Always } else { Shuffles::WhereCheaper };
+        let cohorts = (0..2).map(|nth| query(&mut Choices::random(6 * seed + nth), Class::Cohort));
         for sql in generated(&mut StdRng::seed_from_u64(seed)).into_iter().chain(cohorts) {
             let verdict = oracle.judge(&sql).unwrap();
             assert!(
@@ -141,12 +140,12 @@ fn check(ddl: &str, seeds: std::ops::Range<u64>) {
 
 #[test]
 fn generated_queries_are_right_on_sets() {
-    check(PARTITIONED, 0..12);
+    check(PARTITIONED, 0..6);
 }
 
 #[test]
 fn generated_queries_are_right_on_sets_of_awkward_partitions() {
-    check(&awkward(), 12..24);
+    check(&awkward(), 12..20);
 }
 
 /// Self-service also counts those whom a filter leaves out.

@@ -1,5 +1,6 @@
 //! The whole workload makes the same traffic on very different data of one padded size, with faults and without.
 
+mod sets;
 mod transcript;
 
 use std::path::{Path, PathBuf};
