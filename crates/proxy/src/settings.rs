@@ -10,7 +10,7 @@ use crate::text::Text;
 use crate::zone::Zone;
 
 /// These are sent along with each query.
-const QUERY_SETTINGS: [&str; 4] = ["join_rows", "small_cells", "patient_counts", "sort_method"];
+const QUERY_SETTINGS: [&str; 5] = ["row_sets", "join_rows", "small_cells", "patient_counts", "sort_method"];
 /// The number of the retained snapshot that queries read. It is no part of their text, but is signed with it.
 const SNAPSHOT: &str = "snapshot";
 /// JDBC sends its machine's, so any is taken. It is not sent on: a query whose answer may depend on it is refused.
@@ -244,7 +244,7 @@ pub fn is_harmless(name: &str) -> bool {
 
 fn unknown(name: &str) -> Error {
     Error::new(UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
-        .with_hint("Trefoil's own are small_cells, snapshot, join_rows and sort_method")
+        .with_hint("Trefoil's own are small_cells, snapshot, join_rows, row_sets and sort_method")
 }
 
 /// A number, and one of PostgreSQL's units.

@@ -1,5 +1,8 @@
 //! Stored sets, working sets and partitions on real nodes, at the least size that has them all.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use trefoil_client::query::{self, QueryError};
 use trefoil_client::upload::{Duplicates, Workspace, upload, withdraw};
 use trefoil_schema::Datum;
@@ -8,7 +11,6 @@ use trefoil_wire::Policy;
 
 use super::transcript::Transcript;
 use super::{Fault, watched};
-use crate::tests::message::Message;
 use crate::tests::tapped::Tapped;
 
 const SCHEMA: &str = "
@@ -104,21 +106,25 @@ async fn sets_follow_a_night_and_a_withdrawal_and_no_party_can_alter_a_cut() {
     withdraw(&network.cluster.hospitals[&2], "all").await.unwrap();
     assert_right(&network, &[MANY]).await;
 
+    // Gates of a job that has failed may still be on their way, and to alter one of those would test nothing.
+    let altered = Arc::new(Mutex::new(Vec::new()));
     for (cheat, query) in QUERIES.into_iter().enumerate() {
-        let mut is_due = true;
+        let altered = altered.clone();
         network.watch(move |message| {
+            let (job, mut altered) = (message.attempt.as_ref().map(|attempt| attempt.job), altered.lock());
             if message.kind != "mesh: gate"
                 || message.path.from.party != cheat
-                || !std::mem::take(&mut is_due)
+                || altered.len() > cheat
+                || altered.contains(&job)
             {
                 return message.pass();
             }
+            altered.push(job);
             let mut payload = message.payload().to_vec();
             payload[0] ^= 1;
             message.with_payload(&payload).pass();
         });
         let answer = ask(&network, query).await;
         assert!(matches!(answer, Err(QueryError::Failed(Failure::Tampered(_)))), "{query:?}: {answer:?}");
-        network.watch(Message::pass);
     }
 }
