@@ -1,6 +1,6 @@
 //! Counts what queries cost on Tidewater at full size, without running them.
 //!
-//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--schema=FILE] [--mbit=N] [--delay-ms=N] [--guarded] [--no-sets] workload/queries/cohort/*.sql
+//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--schema=FILE] [--mbit=N] [--delay-ms=N] [--guarded] [--sets=none|stored|working] workload/queries/cohort/*.sql
 //!
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
 //! A comment such as `-- weight: 5` says how often a query is asked, which the weighted figures take into account.
@@ -13,7 +13,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use rayon::prelude::*;
-use trefoil_plan::{CostModel, Disclosure, Options, Query, Sets, compile};
+use trefoil_plan::{CostModel, Disclosure, Options, Query, compile};
 use trefoil_schema::{Cells, Counts, Schema, Sizes};
 
 /// As in `trefoil`, so that planning takes as long as it does there.
@@ -63,7 +63,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         disclosure,
         query_bits: Some(1 << 18),
         costs,
-        sets: if has("--no-sets") { Sets::Never } else { Sets::Cheapest },
         prints_plans: has("--physical"),
         ..Options::default()
     };
@@ -71,7 +70,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let count = |(file, text): (&String, &String)| {
         let (name, started) =
             (Path::new(file).file_stem().unwrap_or_default().display().to_string(), Instant::now());
-        let query = compile(&schema, &sizes, text, &options).map_err(|error| {
+        let sql = format!("SET row_sets = '{}'; {text}", option("--sets=").unwrap_or("cheapest"));
+        let query = compile(&schema, &sizes, &sql, &options).map_err(|error| {
             format!("{name:<36} failed: {}", error.to_string().lines().next().unwrap_or_default())
         })?;
         let (time_ms, cost) = (started.elapsed().as_secs_f64() * 1e3, query.graph.cost());

@@ -44,14 +44,14 @@ pub fn scan<'r>(rel: &'r Rel, schema: &Schema) -> Option<(usize, &'r Columns, Ce
         _ => (rel, &Scalar::TRUE),
     };
     let Rel::Scan { table: number, columns } = input else { return None };
-    let table = &schema.tables[*number];
+    Some((*number, columns, cells_where(condition.conjuncts(), &schema.tables[*number], columns)))
+}
+
+/// The cells of a table in which all `terms` can be true, or one can fail. Other columns than its own may hold anything.
+pub fn cells_where(terms: &[Scalar], table: &Table, columns: &Columns) -> Cells {
     // A term that can fail meets only the rows of which the others are true.
-    let terms = condition.conjuncts().iter().filter(|term| table.is_partitioned() && !term.can_fail());
-    Some((
-        *number,
-        columns,
-        terms.fold(Cells::all(table), |cells, term| cells.and(&cells_of(term, table, columns))),
-    ))
+    let terms = terms.iter().filter(|term| table.is_partitioned() && !term.can_fail());
+    terms.fold(Cells::all(table), |cells, term| cells.and(&cells_of(term, table, columns)))
 }
 
 /// The cells in which `condition` can be true.

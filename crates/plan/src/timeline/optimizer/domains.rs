@@ -6,8 +6,10 @@ use trefoil_operators::{Faults, Table, Value};
 use trefoil_sql::{Constant, Scalar};
 
 use super::{Memo, Optimizer, RowSet};
+use crate::lower::Lowering;
+use crate::reads::cells_where;
 use crate::timeline::logical::cases::{Case, cases};
-use crate::timeline::logical::form::{Form, Row, Window};
+use crate::timeline::logical::form::{Definition, Form, Row, Window};
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::{Domain, Domains};
@@ -75,6 +77,27 @@ impl Optimizer<'_, '_> {
     /// See [`cases`].
     pub fn cases(&mut self, scalars: &[Scalar], filter: &[Scalar]) -> Planned<Vec<Case>> {
         self.with_context(|cx| cases(cx.form, cx.domains, scalars, filter)).ok_or(Obstacle::ListsPairs)
+    }
+
+    /// A bound on the rows of all keys that pass `filter`, by what it says of their table's partitions.
+    pub fn max_rows_where(&self, row: Row, filter: &[Scalar]) -> usize {
+        let (form, Lowering { schema, sizes, .. }) = (&*self.form, &self.memo.scratch);
+        let mut tables = sizes.counts.iter().map(|counts| counts.table);
+        let is_own = |&table: &usize| {
+            schema.tables[table].table_group == self.memo.table_group() && form.is_of(row, table)
+        };
+        let Some(table) = tables.find(is_own) else { return form.range(row).max_rows };
+        let own_column = |id| match *form.definition(id) {
+            Definition::Stored { row: at, table: of, column, .. } if (at, of) == (row, table) => {
+                Some((id, column))
+            }
+            Definition::Date(at) if at == row => Some((id, schema.tables[table].order_column?)),
+            _ => None,
+        };
+        let columns = Vec::from_iter(filter.iter().flat_map(Scalar::columns).filter_map(own_column));
+        let cells =
+            Some(cells_where(filter, &schema.tables[table], &columns)).filter(|cells| !cells.is_all());
+        cells.map_or(usize::MAX, |cells| sizes.rows_in(schema, table, &cells)).min(form.range(row).max_rows)
     }
 
     /// A bound on one key's rows that pass `filter`. If no two of them are alike in some values, they are no more

@@ -345,7 +345,8 @@ impl Translator<'_, '_> {
         totals: &Totals,
     ) -> Planned<Relation> {
         let input = Box::new(self.appended(layers, columns, parts)?);
-        let max_rows = layers.iter().map(|layer| self.form.range(layer.row).max_rows).sum();
+        let max_rows =
+            layers.iter().map(|layer| self.optimizer().max_rows_where(layer.row, &layer.filter)).sum();
         Ok(Relation::Aggregate { input, max_rows, totals: totals.clone() })
     }
 
