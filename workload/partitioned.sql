@@ -45,6 +45,11 @@ CREATE INDEX patients_by_patient    ON patients    (patient_id);
 CREATE INDEX encounters_by_patient  ON encounters  (patient_id, admit_date);
 CREATE INDEX medications_by_patient ON medications (patient_id, start_date);
 
+-- A hospital names the rows that it corrects by these columns. Several rows may have one key.
+COMMENT ON TABLE patients    IS 'trefoil: key (patient_id)';
+COMMENT ON TABLE encounters  IS 'trefoil: key (encounter_id)';
+COMMENT ON TABLE medications IS 'trefoil: key (patient_id, start_date, drug_id)';
+
 -- The rest is all that this file has beyond schema.sql.
 --
 -- Partitions make more public: each batch's rough counts by setting and year. docs/security.md says how rough.

@@ -57,13 +57,20 @@ pub fn declared_counts(
     (!grids.is_empty()).then_some(Counts { table: number, rows, grids })
 }
 
+/// The year in which a batch's counts were declared. Any will do for those that have no years.
+pub fn declared_year(counts: &[Counts]) -> i32 {
+    let year = |counts: &Counts| {
+        Some(counts.grids.last()?.starts.last()?.clamp(&1, &9999) + i32::from(counts.rows < LEAST_FINE_ROWS))
+    };
+    counts.iter().find_map(year).unwrap_or(1)
+}
+
 /// A batch's `sizes` with the counts that it has `declared`, if an uploader could have declared them in some year.
 /// Whether they hold is for [`check_graph`](crate::check_graph) to say.
 pub fn with_declared(schema: &Schema, sizes: Sizes, declared: &[Counts]) -> Result<Sizes, BadSizes> {
     let is_well_formed = |counts: &Counts| {
         let (table, rows) = (schema.tables.get(counts.table)?, sizes.table_rows[counts.table]);
-        let latest = counts.grids.last()?.starts.last().map_or(1, |&start| start.clamp(1, 9999));
-        let year = latest + i32::from(rows < LEAST_FINE_ROWS);
+        let year = declared_year(std::slice::from_ref(counts));
         let is_short = |grid: &&Grid| {
             grid.starts.len() <= FINE_YEARS as usize + 1 && grid.starts.iter().all(|&it| it > i32::MIN)
         };

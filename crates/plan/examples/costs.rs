@@ -119,7 +119,7 @@ fn counts(schema: &Schema) -> Vec<Counts> {
         };
         batch.counts.extend(trefoil_ingest::declared_counts(schema, table, rows, LAST_YEAR + 1, &count));
     }
-    Counts::sum(schema, &[(schema, &batch); 18])
+    Counts::sum(schema, &TABLE_ROWS, &[(schema, &batch); 18])
 }
 
 fn per_row(count: u64) -> f64 {

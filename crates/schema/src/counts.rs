@@ -91,14 +91,14 @@ impl Counts {
         }
     }
 
-    /// The counts under `schema` of the rows of several batches and snapshots together, each with its own schema.
-    pub fn sum(schema: &Schema, sources: &[(&Schema, &Sizes)]) -> Vec<Counts> {
+    /// The counts under `schema` of a snapshot with so many rows of each table. Among those are all rows of the `sources`,
+    /// which are batches or a snapshot, each with its own schema. Any others count in full.
+    pub fn sum(schema: &Schema, table_rows: &[usize], sources: &[(&Schema, &Sizes)]) -> Vec<Counts> {
         let mut all = Vec::new();
         for (number, table) in schema.tables.iter().enumerate() {
-            let (mut sums, mut rows) = (Vec::<Counts>::new(), 0);
+            let mut sums = Vec::<Counts>::new();
             for (earlier, sizes) in sources {
                 let Some(was) = earlier.table_number(&table.name) else { continue };
-                rows += sizes.table_rows[was];
                 let own = sizes.counts.iter().filter(|counts| counts.table == was);
                 for counts in
                     own.filter_map(|counts| counts.carried_to(&earlier.tables[was], (number, table)))
@@ -111,7 +111,7 @@ impl Counts {
             }
             sums.sort_by_key(|sum| Reverse(sum.rows));
             sums.truncate(MAX_FORMS);
-            let undeclared = rows.saturating_sub(sums.iter().map(|sum| sum.rows).sum());
+            let undeclared = table_rows[number].saturating_sub(sums.iter().map(|sum| sum.rows).sum());
             if !sums.is_empty() && undeclared > 0 {
                 sums.push(Counts { table: number, rows: undeclared, grids: Vec::new() });
             }

@@ -108,7 +108,8 @@ impl SharedBatch {
         }
         let manifest = Manifest::new(input.schema_id, plain.sizes.clone(), datasets);
         let table_macs = table_macs(input, &nonce, &tallies);
-        let batch = Batch { name, content: plain.contents[0], nonce, manifest, table_macs };
+        let replaces = input.export.replaces.clone();
+        let batch = Batch { name, content: plain.contents[0], nonce, manifest, table_macs, replaces };
         Ok(Self { batch, resume_token, tallies, bad_keys: None, spool, plain, objects })
     }
 
@@ -117,7 +118,9 @@ impl SharedBatch {
         if earlier.schema_id == input.schema_id {
             return Ok(self.plain.contents.contains(&content));
         }
-        let Some((runs, sizes, _)) = self.plain.runs_under(&input.schema, earlier)? else { return Ok(false) };
+        let Some((runs, sizes, _)) = self.plain.runs_under(&input.schema, earlier, this_year())? else {
+            return Ok(false);
+        };
         Ok(Chunks::merge(earlier, runs, sizes, &mut || ())?.contents.contains(&content))
     }
 
@@ -128,7 +131,7 @@ impl SharedBatch {
         input: &Input,
         earlier: &Input,
     ) -> io::Result<Option<Self>> {
-        let Some((runs, sizes, tallies)) = self.plain.runs_under(&input.schema, earlier)? else {
+        let Some((runs, sizes, tallies)) = self.plain.runs_under(&input.schema, earlier, lost.year)? else {
             return Ok(None);
         };
         let chunks = Chunks::merge(earlier, runs, sizes, &mut || ())?;
@@ -213,7 +216,7 @@ impl Chunks {
     }
 
     /// These rows of `schema` as the schema of `earlier` encodes them, or `None` if it has no place for one.
-    fn runs_under(&self, schema: &Schema, earlier: &Input) -> io::Result<Option<Rows>> {
+    fn runs_under(&self, schema: &Schema, earlier: &Input, year: i32) -> io::Result<Option<Rows>> {
         let mut runs = Runs::new(earlier.workspace.spool(), earlier.schema.table_groups.len());
         let mut builder = BatchBuilder::new(&earlier.schema, earlier.name.hospital);
         for (number, table) in schema.tables.iter().enumerate() {
@@ -231,7 +234,7 @@ impl Chunks {
                 earlier.workspace.relieve(&mut builder, &mut runs)?;
             }
         }
-        let Ok(sizes) = builder.sizes_in(this_year()) else { return Ok(None) };
+        let Ok(sizes) = builder.sizes_in(year) else { return Ok(None) };
         runs.take(builder.held())?;
         Ok(Some((runs, sizes, builder.tallies().to_vec())))
     }

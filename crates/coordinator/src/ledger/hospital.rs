@@ -117,7 +117,7 @@ impl UploadSession {
         if batch.name.hospital != self.hospital {
             return Err(Failure::Refused(format!("hospital {} can upload only as itself", self.hospital)));
         }
-        check_name(&batch.name.name)?;
+        batch.replaces.iter().chain([&batch.name.name]).try_for_each(|name| check_name(name))?;
         ledger.await_caught_up().await?;
         ledger.schema_of_batch(batch).await?;
         let is_settled = pending.is_settled_in(&ledger.log.history());
@@ -161,9 +161,7 @@ impl UploadSession {
                 history.sharing_since(new.folder(), 0).is_some(),
             )
         };
-        // The counts of partitions may differ, since their grid follows the year of the upload.
-        let describe =
-            |batch: &Batch| (batch.content, batch.manifest.schema, batch.manifest.sizes.table_rows.clone());
+        let describe = |batch: &Batch| (batch.content, batch.manifest.schema, batch.manifest.sizes.clone());
         let Some(old) = old.filter(|old| describe(old) == describe(new)) else {
             return Err(Failure::Refused(format!(
                 "{} was uploaded before with other rows; choose another name",
@@ -299,7 +297,7 @@ impl UploadSession {
             _ = settled => self.receipt(pending).await,
             failure = self.ledger.intake.await_failure(&digest) => Err(failure),
             () = tokio::time::sleep(POLL) => match self.ledger.parts.jobs.status().ready {
-                true if pending.batch().is_none() => {
+                true if pending.withdrawn().is_some() => {
                     check_writable().and(self.uploads.repair.check_withdrawable()).map(|()| Reply::Noted)
                 }
                 true => check_writable().map(|()| self.uploads.commit.report_wait(&digest)),
@@ -314,13 +312,18 @@ impl UploadSession {
         let newest = ledger.pin_newest().await?;
         let (receipt, batch, listed_in) = {
             let history = ledger.log.history();
+            check_replaced(&history, pending)?;
             let (batch, fate) =
                 history.batch(name).ok_or_else(|| Failure::Refused(format!("there is no {name}")))?;
             (receipt_for(&history, batch, fate), batch.clone(), history.last_change_of(name))
         };
         ledger.prepare_receipts(listed_in).await?;
-        let sharing =
-            LostSharing { folder: batch.folder(), schema: batch.manifest.schema, content: batch.content };
+        let sharing = LostSharing {
+            folder: batch.folder(),
+            schema: batch.manifest.schema,
+            content: batch.content,
+            year: trefoil_ingest::declared_year(&batch.manifest.sizes.counts),
+        };
         if receipt.fate.withdrawn.is_none() {
             match self.inspect(batch.manifest.datasets).await? {
                 None => return Ok(Reply::Noted),
@@ -378,6 +381,24 @@ impl UploadSession {
     }
 }
 
+/// Fails if a change that is settled was to replace a batch, and has not done so.
+fn check_replaced(history: &History, pending: &PendingChange) -> Result<(), Failure> {
+    let (new, Some(old)) = (pending.name(), pending.batch().and_then(|_| pending.withdrawn())) else {
+        return Ok(());
+    };
+    let [new_fate, old_fate] = [new, &old].map(|name| history.batch(name).map(|(_, fate)| fate));
+    Err(Failure::Refused(match (new_fate, old_fate.map(|fate| fate.withdrawn)) {
+        (Some(fate), Some(Some(withdrawn))) if fate.added == withdrawn => return Ok(()),
+        (Some(_), _) => {
+            format!("{new} is in already, and has not replaced {:?}; choose another name", old.name)
+        }
+        (None, None) => format!("there is no {old} to replace"),
+        (None, Some(_)) => {
+            format!("{old} was withdrawn or replaced before, so nothing was added in its place")
+        }
+    }))
+}
+
 fn store_refuses() -> Failure {
     Failure::Unavailable("its store refuses the shares, and may be full".into())
 }
@@ -433,6 +454,7 @@ impl Ledger {
 
 /// Checks that a batch's sizes and datasets are just what the schema makes of its padded row counts.
 pub(crate) fn check_manifest(schema: &Schema, batch: &Batch) -> Result<(), Failure> {
+    let schema = &*trefoil_ingest::batch_schema(schema, &batch.manifest.sizes);
     let sizes = trefoil_ingest::batch_sizes(schema, &batch.manifest.sizes.table_rows);
     let sizes =
         sizes.and_then(|sizes| trefoil_ingest::with_declared(schema, sizes, &batch.manifest.sizes.counts));

@@ -43,12 +43,13 @@ impl Snapshot {
         self.table_groups[dataset][plane].slice(chunk * len, len)
     }
 
-    fn run(&mut self, schema: &Schema, merge: Merge, raw: &[&Vec<Vec<Plane>>]) {
-        let read =
-            |dataset: usize, plane: usize, chunk: usize| match dataset.checked_sub(self.table_groups.len()) {
-                Some(number) => raw[number][chunk][plane].clone(),
-                None => self.chunk(dataset, plane, chunk),
-            };
+    pub fn run(&mut self, schema: &Schema, merge: Merge, raw: &[&Vec<Vec<Plane>>]) {
+        let read = |dataset: usize, plane: usize, chunk: usize| match dataset
+            .checked_sub(self.sizes.table_groups.len())
+        {
+            Some(number) => raw[number][chunk][plane].clone(),
+            None => self.chunk(dataset, plane, chunk),
+        };
         let outputs = evaluate(&merge.graph, read);
         let planes = |origin: &Origin| match *origin {
             Origin::Empty => Vec::new(),

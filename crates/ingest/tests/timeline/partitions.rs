@@ -137,7 +137,7 @@ fn counts_add_up_across_batches_and_versions_of_the_schema() {
     let night = batch(&schema, &[(2000, Some("AV"), Some(YEAR))]).sizes;
     let under = |target: &Schema, sources: &[(&Schema, &Sizes)]| {
         let rows = sources.iter().map(|it| it.1.table_rows[1]).sum();
-        Sizes::new(target, vec![0, rows]).with_counts(target, Counts::sum(target, sources))
+        Sizes::new(target, vec![0, rows]).with_counts(target, Counts::sum(target, &[0, rows], sources))
     };
     let sum = under(&schema, &[(&schema, &large), (&plain, &old), (&schema, &night), (&schema, &night)]);
     assert_eq!(sum.rows_in(&schema, 1, &inpatient(&schema, i32::MIN)), 18 * 1024 + 512 + 2 * 128);

@@ -14,9 +14,10 @@ use super::{Fault, watched};
 use crate::tests::tapped::Tapped;
 
 const SCHEMA: &str = "
-    CREATE TABLE people (person INT NOT NULL CHECK (person BETWEEN 0 AND 1023));
+    CREATE TABLE people (person INT NOT NULL CHECK (person BETWEEN 0 AND 1023), hospital_id INT NOT NULL);
     CREATE TABLE visits (
         person INT NOT NULL CHECK (person BETWEEN 0 AND 1023),
+        hospital_id INT NOT NULL,
         kind VARCHAR(2) NOT NULL CHECK (kind IN ('AV', 'ED', 'IP')));
     CREATE INDEX ON people (person); CREATE INDEX by_person ON visits (person);
     COMMENT ON COLUMN visits.kind IS 'trefoil: partition';
@@ -45,10 +46,19 @@ impl Rows {
     async fn upload(self, network: &Tapped, hospital: u32) -> Result<(), Failure> {
         let (folder, workspace) =
             (tempfile::tempdir().unwrap(), Workspace::new(network.cluster.work_folder()));
-        let visits = |(kind, rows)| (0..rows).map(move |row| format!("{},{kind}\n", row % self.visitors));
+        let visits =
+            |(kind, rows)| (0..rows).map(move |row| format!("{},{hospital},{kind}\n", row % self.visitors));
         let files = [
-            ("people", "person\n", String::from_iter((0..512).map(|person| format!("{person}\n")))),
-            ("visits", "person,kind\n", String::from_iter(self.visits.into_iter().flat_map(visits))),
+            (
+                "people",
+                "person,hospital_id\n",
+                String::from_iter((0..512).map(|person| format!("{person},{hospital}\n"))),
+            ),
+            (
+                "visits",
+                "person,hospital_id,kind\n",
+                String::from_iter(self.visits.into_iter().flat_map(visits)),
+            ),
         ];
         let files = files.map(|(table, header, rows)| {
             std::fs::write(folder.path().join(table), format!("{header}{rows}")).unwrap();
@@ -101,10 +111,13 @@ async fn sets_make_the_same_traffic_on_other_rows_with_the_same_counts() {
 async fn sets_follow_a_night_and_a_withdrawal_and_no_party_can_alter_a_cut() {
     let network = Tapped::start(SCHEMA, Policy::Open).await;
     MANY.upload(&network, 1).await.unwrap();
+    let sizes = async || network.cluster.newest(0).await.manifest.sizes;
+    let before = sizes().await;
     NIGHT.upload(&network, 2).await.unwrap();
     assert_right(&network, &[MANY, NIGHT]).await;
     withdraw(&network.cluster.hospitals[&2], "all").await.unwrap();
     assert_right(&network, &[MANY]).await;
+    assert_eq!(sizes().await, before);
 
     // Gates of a job that has failed may still be on their way, and to alter one of those would test nothing.
     let altered = Arc::new(Mutex::new(Vec::new()));
