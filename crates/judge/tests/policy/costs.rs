@@ -9,6 +9,7 @@ use super::*;
 /// See journal/bugs/X1021.
 const STILL_DEAR: &[&str] = &[
     "admissions_by_age_sex",
+    "codes_listed_twice",
     "comorbidity",
     "cost_by_exposure",
     "distinct_demographics",
