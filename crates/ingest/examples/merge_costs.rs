@@ -71,7 +71,7 @@ fn corrected(schema: &Schema, old: &Sizes, night: &[Sizes], listed: &[Sizes], sh
     let sizes = Vec::from_iter(night.iter().zip(listed).map(batch));
     let batches = Vec::from_iter(sizes.iter().map(|sizes| Source { schema, sizes }));
     let lists = batches.iter().copied().zip((1..).map(|hospital| Stamp { hospital, turn: 1 })).collect();
-    let corrections = Corrections { stamps: vec![None; batches.len()], lists, leaving: Vec::new() };
+    let corrections = Corrections { stamps: vec![None; batches.len()], lists, ..Corrections::default() };
     corrected_graph(schema, Some(Source { schema, sizes: old }), &batches, &corrections).graph
 }
 

@@ -127,6 +127,8 @@ pub struct LostSharing {
     pub schema: SchemaId,
     /// The MAC of its rows.
     pub content: Digest,
+    /// The year that the counts of its partitions go by, as those of the new one must.
+    pub year: i32,
 }
 
 /// Why something was not done. The three kinds are the command line's exit codes 2, 3 and 4.

@@ -55,6 +55,8 @@ pub(super) struct Job {
     lists: Vec<Input>,
     /// All batches that the old timelines have of some hospitals. They are not read, and their rows are taken out.
     leaving: Vec<Input>,
+    /// If any leave, all others that the old timelines have.
+    staying: Vec<Input>,
     /// It is read only for its salts, which give the seeds of shuffles.
     seeds: Option<Dataset>,
 }
@@ -151,6 +153,7 @@ impl Job {
             stamps: self.batches.iter().map(|batch| batch.stamp.filter(|_| self.old.is_none())).collect(),
             lists: self.lists.iter().map(Input::stamped).collect(),
             leaving: self.leaving.iter().map(Input::stamped).collect(),
+            staying: self.staying.iter().map(Input::source).collect(),
         };
         let (old, batches) = (self.old.as_ref(), Vec::from_iter(self.batches.iter().map(Input::source)));
         trefoil_ingest::corrected_graph(
@@ -159,6 +162,11 @@ impl Job {
             &batches,
             &corrections,
         )
+    }
+
+    /// All datasets of the old snapshot. The merge reads none of its stored sets, but may leave them as they are.
+    pub(super) fn old_datasets(&self) -> Vec<Dataset> {
+        self.old.iter().flat_map(|old| old.manifest.datasets.clone()).collect()
     }
 
     /// In the order in which the merge numbers them.
@@ -240,6 +248,9 @@ impl Ledger {
             last.old = Some(reader.read(Manifest::empty(target), None).await?);
         } else {
             last.old = Some(reader.read(parent.clone(), None).await?);
+            let staying =
+                reader.live(change, |hospital| !last.leaving.is_empty() && !leaves(hospital)).await?;
+            last.staying = staying.into_iter().map(|(batch, _)| batch).collect();
         }
         last.batches =
             again.into_iter().filter_map(|(batch, stays)| stays.then_some(batch)).chain(added).collect();
