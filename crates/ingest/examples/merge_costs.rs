@@ -1,24 +1,34 @@
 //! Prints what a first load, a night and a change of schema cost, stage by stage, without running them. Sizes are of a party's
 //! two shares; the tasks and pieces that are read are those of a stage's middle task.
 //!
-//!     cargo run --release -p trefoil-ingest --example merge_costs -- 60000000 18
+//!     cargo run --release -p trefoil-ingest --example merge_costs -- [--schema=FILE] [--only=NAME] 60000000 18
 
 use std::time::Instant;
 
 use trefoil_gates::{Graph, Task};
 use trefoil_ingest::{Source, check_graph, merge_graph, padded};
+use trefoil_protocol::job::Class;
+use trefoil_protocol::summary::GraphSummary;
 use trefoil_schema::{Schema, Sizes};
 
 const TIDEWATER: &str = include_str!("../../../workload/schema.sql");
 const NIGHTLY_SHARE: f64 = 0.004 / 7.0;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let encounters: f64 = std::env::args().nth(1).ok_or("give the number of encounters")?.parse()?;
-    let hospitals: u32 = std::env::args().nth(2).map_or(Ok(18), |count| count.parse())?;
-    let schema = Schema::parse(TIDEWATER, hospitals)?;
+    let (flags, numbers): (Vec<_>, Vec<_>) = std::env::args().skip(1).partition(|it| it.starts_with("--"));
+    let option = |name: &str| flags.iter().find_map(|flag| flag.strip_prefix(name));
+    let encounters: f64 = numbers.first().ok_or("give the number of encounters")?.parse()?;
+    let hospitals: u32 = numbers.get(1).map_or(Ok(18), |count| count.parse())?;
+    let ddl = option("--schema=").map_or(Ok(TIDEWATER.to_owned()), std::fs::read_to_string)?;
+    let schema = Schema::parse(&ddl, hospitals)?;
+    let report = |name: &str, compile: &dyn Fn() -> Graph| {
+        if option("--only=").is_none_or(|only| only == name) {
+            print_costs(name, compile);
+        }
+    };
     let [history, night] = [1.0, NIGHTLY_SHARE].map(|share| batches(&schema, hospitals, encounters * share));
 
-    report("check of the largest batch", || check_graph(&schema, 1, &history[0]));
+    report("check of the largest batch", &|| check_graph(&schema, 1, &history[0]));
     let merge = |to: &Schema, old: &Sizes, batches: &[Sizes]| {
         let batches: Vec<Source> = batches.iter().map(|sizes| Source { schema: &schema, sizes }).collect();
         merge_graph(to, Source { schema: &schema, sizes: old }, &batches)
@@ -26,22 +36,22 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let empty = Sizes::empty(&schema);
     let loaded = merge(&schema, &empty, &history).sizes;
     println!("timeline: {:?}", loaded.table_groups[0]);
-    report("first load", || merge(&schema, &empty, &history).graph);
-    report("night", || merge(&schema, &loaded, &night).graph);
-    report("one nightly batch", || merge(&schema, &loaded, &night[night.len() - 1..]).graph);
+    report("first load", &|| merge(&schema, &empty, &history).graph);
+    report("night", &|| merge(&schema, &loaded, &night).graph);
+    report("one nightly batch", &|| merge(&schema, &loaded, &night[night.len() - 1..]).graph);
     for nights in [30, 365] {
         let all: Vec<Sizes> =
             history.iter().chain(night.iter().cycle().take(nights * night.len())).cloned().collect();
-        report(&format!("a withdrawal after {nights} nights"), || merge(&schema, &empty, &all).graph);
+        report(&format!("a withdrawal after {nights} nights"), &|| merge(&schema, &empty, &all).graph);
     }
 
-    let wider = Schema::parse(&TIDEWATER.replace("'AV',", "'AV', 'DC',").replace("1990-", "1980-"), 100)?;
-    report("a code, earlier dates and 100 hospitals", || merge(&wider, &loaded, &[]).graph);
-    report("a withdrawal after that", || merge(&wider, &empty, &history).graph);
+    let wider = Schema::parse(&ddl.replace("'AV',", "'AV', 'DC',").replace("1990-", "1980-"), 100)?;
+    report("a code, earlier dates and 100 hospitals", &|| merge(&wider, &loaded, &[]).graph);
+    report("a withdrawal after that", &|| merge(&wider, &empty, &history).graph);
     let sorted =
-        Schema::parse(&TIDEWATER.replace("(patient_id, admit_date)", "(dx_group, admit_date)"), hospitals)?;
-    report("another index on the largest table", || merge(&sorted, &loaded, &[]).graph);
-    report("a withdrawal after that", || merge(&sorted, &empty, &history).graph);
+        Schema::parse(&ddl.replace("(patient_id, admit_date)", "(dx_group, admit_date)"), hospitals)?;
+    report("another index on the largest table", &|| merge(&sorted, &loaded, &[]).graph);
+    report("a withdrawal after that", &|| merge(&sorted, &empty, &history).graph);
     Ok(())
 }
 
@@ -55,15 +65,16 @@ fn batches(schema: &Schema, hospitals: u32, encounters: f64) -> Vec<Sizes> {
     (1..=hospitals).map(batch).collect()
 }
 
-fn report(name: &str, compile: impl Fn() -> Graph) {
+fn print_costs(name: &str, compile: &dyn Fn() -> Graph) {
     let start = Instant::now();
     let graph = compile();
     let (seconds, cost) = (start.elapsed().as_secs_f64(), graph.cost());
     println!(
-        "{name}: {:.2} G gates, {} rounds, {} planes, compiled in {seconds:.2} s",
+        "{name}: {:.2} G gates, {} rounds, {} planes, {} MB of checkpoints at most, compiled in {seconds:.2} s",
         cost.gates as f64 / 1e9,
         cost.rounds,
-        graph.outputs[0].indices.len()
+        graph.outputs[0].indices.len(),
+        GraphSummary::of(&graph, &Class::Background).peak_output_bytes() / 1_000_000
     );
     println!("  tasks  rounds  M gates a task  peak MB a task  output MB  tasks read  pieces");
     for (number, stage) in graph.stages.iter().enumerate() {

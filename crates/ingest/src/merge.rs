@@ -126,17 +126,15 @@ fn dataset(
         return (shape, appended(c, layout, runs, shape));
     }
     let (planes, is_padding) = merged(c, layout, runs, extent);
+    let mut orders = Vec::new();
     let packed_planes = |c: &mut Circuit, planes: &mut [Wire]| {
+        orders = order::derive_first(c, layout, shape, sizes.orders_of(table_group), planes);
         projection::packed_planes(c, schema, sizes, table_group, planes)
     };
     let mut planes = derive(c, layout, shape, is_padding, planes, packed_planes);
     if sizes.indexed.contains(&table_group) {
         secondary_indexes::derive(c, layout, shape, &mut planes);
     }
-    let first_of_key = planes[layout.first_of_key.expect("the timeline has a key")];
-    let orders =
-        sizes.orders_of(table_group).flat_map(|it| order::derive(c, shape, it, &planes, first_of_key));
-    let orders = Vec::from_iter(orders);
     planes.splice(layout.planes..layout.planes, orders);
     (shape, planes)
 }

@@ -5,7 +5,7 @@ use trefoil_circuits::compare::equal;
 use trefoil_circuits::sort::{Rows, StoredOrder, sort_stably, unsort};
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{OrderLayout, Schema, Sizes};
+use trefoil_schema::{Layout, OrderLayout, Schema, Sizes};
 
 /// The stored orders of all timelines.
 pub fn stored_orders(c: &mut Circuit, schema: &Schema, sizes: &Sizes) -> Vec<StoredOrder> {
@@ -31,19 +31,43 @@ pub(crate) fn plane_count(sizes: &Sizes, table_group: usize) -> usize {
     sizes.orders_of(table_group).map(|order| order.planes(sizes.table_groups[table_group])).sum()
 }
 
-/// The planes of one order, from those of its `timeline`.
-pub(crate) fn derive(
+/// The planes of the `orders`, from those of their `timeline`, which then wait for them.
+///
+/// A sort hands gigabytes from stage to stage. So the sorts take turns, and all else that is derived comes after the last.
+pub(crate) fn derive_first<'o>(
     c: &mut Circuit,
+    layout: &Layout,
     shape: Shape,
-    order: &OrderLayout,
-    timeline: &[Wire],
-    first_of_key: Wire,
+    orders: impl Iterator<Item = &'o OrderLayout>,
+    timeline: &mut [Wire],
 ) -> Vec<Wire> {
-    let key = order.columns.iter().rev().flat_map(|planes| &timeline[planes.clone()]).copied().collect();
-    let key_numbers = prefix_sum(c, shape, &[first_of_key], bits_for(shape.rows() as u128)).through;
-    let (mut sorted, origins) = sort_stably(c, &Rows { shape, key, payload: key_numbers });
-    let numbers =
-        Vec::from_iter((0..bits_for(shape.rows() as u128 - 1)).map(|bit| c.row_index_bit(shape, bit as u32)));
+    let first_of_key = timeline[layout.first_of_key.expect("the timeline has a key")];
+    let (mut planes, mut latest) = (Vec::new(), first_of_key);
+    for order in orders {
+        let start = c.cut(latest);
+        let key = order.columns.iter().rev().flat_map(|planes| &timeline[planes.clone()]);
+        let key = key.map(|&bit| c.after(bit, start)).collect();
+        let payload = prefix_sum(c, shape, &[first_of_key], bits_for(shape.rows() as u128)).through;
+        let own = derive(c, order, &Rows { shape, key, payload });
+        latest = own[0];
+        planes.extend(own);
+    }
+    if !planes.is_empty() {
+        let start = c.cut(latest);
+        timeline.iter_mut().for_each(|plane| *plane = c.after(*plane, start));
+    }
+    planes
+}
+
+/// The planes of one order, from `rows` that have its columns as their key and carry the numbers of the timeline's keys.
+fn derive(c: &mut Circuit, order: &OrderLayout, rows: &Rows) -> Vec<Wire> {
+    let (shape, (mut sorted, origins)) = (rows.shape, sort_stably(c, rows));
+    let number = |bit: u32| {
+        // It is public, so it would be shuffled in the job's first stages, and then wait.
+        let bit = c.row_index_bit(shape, bit);
+        c.after(bit, origins[0])
+    };
+    let numbers = Vec::from_iter((0..origins.len() as u32).map(number));
     let mut planes = unsort(c, shape, &origins, &numbers);
 
     let columns = order.columns.iter().map(|planes| sorted.key.split_off(sorted.key.len() - planes.len()));
