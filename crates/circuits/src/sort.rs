@@ -106,7 +106,7 @@ pub fn sort_stably(c: &mut Circuit, rows: &Rows) -> (Rows, Vec<Wire>) {
 
 /// Wires in the order that [`sort_stably`] made, back in the order before it. `origins` must be what it gave.
 ///
-/// After a shuffle this takes no comparisons: about six gates for each bit of a row's number, and four for each wire.
+/// After a shuffle this takes no comparisons: about five gates for each bit of a row's number, and four for each wire.
 pub fn unsort(c: &mut Circuit, shape: Shape, origins: &[Wire], wires: &[Wire]) -> Vec<Wire> {
     let rows = Rows { shape, key: origins.to_vec(), payload: wires.to_vec() };
     match placement(c, shape, origins) {

@@ -3,17 +3,15 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use trefoil_judge::{Data, Oracle, SCHEMA, Verdict};
-use trefoil_plan::{Options, Shuffles, compile};
+use trefoil_judge::{Data, Oracle, Plain, SCHEMA, Verdict};
+use trefoil_plan::{Disclosure, Options, Shuffles, compile};
 use trefoil_schema::{Schema, Sizes};
 
 const INDEXES: &str = "
-    CREATE INDEX ON encounters (encounter_id); CREATE INDEX ON medications (encounter_id);
-    CREATE INDEX ON encounters (dx_code); CREATE INDEX ON encounters (provider_id, enc_type);
-    CREATE INDEX ON medications (patient_id, drug_id, start_date);";
+    CREATE INDEX ON encounters (provider_id, enc_type); CREATE INDEX ON medications (patient_id, drug_id, start_date);";
 
 /// Each `<name>` becomes one of its choices, anew at each place.
-const GRAMMAR: [(&str, &[&str]); 9] = [
+const GRAMMAR: [(&str, &[&str]); 13] = [
     (
         "<query>",
         &[
@@ -37,8 +35,36 @@ const GRAMMAR: [(&str, &[&str]); 9] = [
             "SELECT patient_id, hospital_id, encounter_id, <of e> FROM encounters e WHERE <e> GROUP BY 1, 2, 3",
             "SELECT patient_id, RANK() OVER (PARTITION BY patient_id, dx_code ORDER BY admit_date DESC) FROM encounters e WHERE <e>",
             "SELECT patient_id, SUM(days_supply) OVER (PARTITION BY patient_id, drug_id ORDER BY start_date) FROM medications m WHERE <m>",
+            "SELECT <of groups>, <of groups>, COUNT(DISTINCT e.patient_id) FROM encounters e <join> (SELECT dx_code, <groups> FROM encounters e WHERE <e> GROUP BY 1) g USING (dx_code) WHERE <e> AND <g>",
+            "SELECT <of groups>, <of e> FROM encounters e <join> (SELECT encounter_id, <groups> FROM medications m WHERE <m> GROUP BY 1) g ON g.encounter_id = e.encounter_id AND <g> WHERE <e>",
+            "SELECT e.enc_type, <of groups> FROM encounters e <join> (SELECT provider_id, <groups> FROM encounters e WHERE <e> GROUP BY 1) g USING (provider_id) WHERE <g> GROUP BY 1",
+            "SELECT <of groups> FROM medications m <join> (SELECT encounter_id, <groups> FROM encounters e GROUP BY 1, enc_type) g USING (encounter_id) WHERE <m> AND <g>",
+            "SELECT <of groups>, <of groups> FROM (SELECT <groups> FROM encounters e WHERE <e> GROUP BY <ordered>) g WHERE <g>",
         ],
     ),
+    ("<ordered>", &["dx_code", "provider_id", "encounter_id", "dx_code, provider_id"]),
+    (
+        "<of groups>",
+        &[
+            "COUNT(DISTINCT g.first)",
+            "COUNT(DISTINCT g.first)",
+            "COUNT(DISTINCT g.first) FILTER (WHERE <g>)",
+            "COUNT(DISTINCT g.n)",
+            "COUNT(g.first)",
+            "MIN(g.first)",
+            "SUM(LEAST(g.n, 2))",
+        ],
+    ),
+    (
+        "<groups>",
+        &[
+            "MIN(patient_id) AS first, COUNT(*) AS n",
+            "MIN(patient_id) AS first, COUNT(DISTINCT patient_id) AS n",
+            "MAX(patient_id) AS first, COUNT(*) AS n",
+            "MIN(patient_id) FILTER (WHERE hospital_id > 1) AS first, SUM(hospital_id) AS n",
+        ],
+    ),
+    ("<g>", &["TRUE", "TRUE", "g.n > 1", "g.n < 3", "COALESCE(g.n, 0) <> 2"]),
     ("<join>", &["JOIN", "JOIN", "LEFT JOIN"]),
     (
         "<on>",
@@ -118,6 +144,50 @@ fn generated_queries_are_right_in_stored_orders() {
             let verdict = oracle.judge(&sql).unwrap();
             assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
         }
+    }
+}
+
+/// The counts that the policy adds behind a join are found in other ways by scans than by sorts.
+#[test]
+fn the_policy_masks_the_same_cells_in_stored_orders_as_without_scans() {
+    let (schema, mut shown) = (schema(), [0; 2]);
+    for seed in 0..6 {
+        let (plain, rng) = (
+            Plain::new(&schema, &Data::hostile(&schema, seed, 1)).unwrap(),
+            &mut StdRng::seed_from_u64(seed),
+        );
+        let mut options = Options { prefers_sorts: true, ..Options::default() };
+        options.disclosure =
+            Some(Disclosure { suppresses: true, ..Disclosure::approved(2 + seed as u32 % 3) });
+        options.sort.shuffles = Shuffles::Always;
+        for sql in [
+            "SELECT COUNT(*) FROM (SELECT patient_id FROM encounters WHERE dx_code IN (SELECT dx_code FROM encounters e WHERE <e>) GROUP BY 1) t",
+            "SELECT COUNT(*) FROM encounters e WHERE <e> AND encounter_id IN (SELECT encounter_id FROM medications m WHERE <m>)",
+            "SELECT COUNT(DISTINCT patient_id) FROM encounters e WHERE <e> AND NOT EXISTS (SELECT 1 FROM medications m WHERE <link> AND <m>)",
+        ] {
+            let sql = expanded(sql, rng);
+            let [by_scans, by_sorts] = [true, false].map(|scans| {
+                let run = plain.run_with(&sql, &Options { scans, ..options.clone() });
+                run.map(|run| run.rows).map_err(|error| error.to_string())
+            });
+            assert_eq!(by_scans, by_sorts, "on data {seed}:\n{sql}");
+            shown[usize::from(by_scans.is_ok_and(|rows| rows.iter().flatten().any(Option::is_some)))] += 1;
+        }
+    }
+    assert!(!shown.contains(&0), "{shown:?}");
+}
+
+#[test]
+fn the_patients_behind_a_join_are_counted_without_a_sort() {
+    let schema = schema();
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    let options = Options { disclosure: Some(Disclosure::approved(11)), ..Options::default() };
+    for sql in [
+        "SELECT COUNT(DISTINCT patient_id) FROM encounters WHERE dx_code IN (SELECT dx_code FROM encounters WHERE dx_group = 9)",
+        "SELECT COUNT(*) FROM encounters e WHERE NOT EXISTS (SELECT 1 FROM medications m WHERE m.encounter_id = e.encounter_id)",
+    ] {
+        let gates = compile(&schema, &sizes, sql, &options).unwrap().graph.cost().gates / 75_000_000;
+        assert!(gates < 600, "{gates}: {sql}");
     }
 }
 

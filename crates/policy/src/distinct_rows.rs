@@ -4,6 +4,7 @@
 use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar, WindowFunction};
 
 use crate::Guard;
+use crate::counting::count_of;
 
 /// A `count` of the different values that some `members` have together, in the rows that pass a `filter`.
 pub(crate) struct DistinctRows {
@@ -13,6 +14,21 @@ pub(crate) struct DistinctRows {
 }
 
 impl Guard<'_> {
+    /// `COUNT(*)` of the distinct values of `x` as `COUNT(DISTINCT x)`, so that nobody is counted for each value first.
+    pub(crate) fn with_values_counted(&self, node: Rel) -> Rel {
+        if let Rel::Aggregate { input, keys, aggregates } = &node
+            && let ([], [(id, count)]) = (&keys[..], &aggregates[..])
+            && let Rel::Aggregate { input: rows, keys, aggregates } = &**input
+            && let (&[value], []) = (&keys[..], &aggregates[..])
+            && *count == Aggregate::count_rows()
+            && self.has_patient(&[value].into(), rows)
+            && rows.not_null(self.schema).contains(&value)
+        {
+            return (**rows).clone().aggregate(Vec::new(), vec![(*id, count_of(value))]);
+        }
+        node
+    }
+
     /// Notes those of the node's aggregates that count distinct rows, and lets them read all the rows.
     pub(crate) fn note_distinct_rows(&mut self, mut node: Rel) -> Rel {
         let (input, keys, aggregates) = match &mut node {

@@ -118,7 +118,7 @@ impl Guard<'_> {
         if let Rel::Sort { input, offset: 0, limit: None, .. } = rel {
             return self.relation(*input, place);
         }
-        let rel = self.note_distinct_rows(rel);
+        let rel = self.note_distinct_rows(self.with_values_counted(rel));
         let (places, mut inputs) = ([0, 1].map(|at| place.below(&rel, at)), Vec::new());
         let mut node = rel.map_inputs(&mut |input| {
             let (input, rows) = self.relation(input, places[inputs.len().min(1)]);

@@ -61,12 +61,6 @@ fn open_bits(c: &mut Circuit, rows: &Lanes) -> Vec<Wire> {
     rows.key().iter().map(|&bit| c.open(rows.shape, bit)).collect()
 }
 
-/// The same, as a list.
-fn open_keys(c: &mut Circuit, rows: &Lanes) -> List {
-    let bits = open_bits(c, rows);
-    as_numbers(c, rows.shape, &bits)
-}
-
 /// The list of the numbers that have these open bits.
 fn as_numbers(c: &mut Circuit, shape: Shape, bits: &[Wire]) -> List {
     if bits.is_empty() {

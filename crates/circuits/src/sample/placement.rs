@@ -3,11 +3,11 @@
 use trefoil_gates::rows::{Steer, surely_at_most};
 use trefoil_gates::{Circuit, Route, Shape, Wire};
 
-use super::{List, open_keys, tags};
+use super::{List, as_numbers, open_bits, tags};
 use crate::network::Lanes;
 use crate::word;
 
-/// The places of a table's rows, shuffled and opened. That takes about six gates for each bit of a place. Each wire then
+/// The places of a table's rows, shuffled and opened. That takes about five gates for each bit of a place. Each wire then
 /// takes four, either way, and nothing more is opened.
 #[derive(Clone, Debug)]
 pub struct Placement {
@@ -37,19 +37,20 @@ impl Placement {
         let (is_added, own_numbers) = (!c.rows_below(shuffled, table.rows()), tags(c, shuffled));
         let added_numbers = word::mask(c, is_added, &own_numbers);
         let numbers = word::xor(c, &places, &added_numbers);
-        let mut rows =
+        let rows =
             Lanes { shape: shuffled, wires: c.shuffle(shuffled, &numbers, &[]), key_bits: numbers.len() };
+        let bits = open_bits(c, &rows);
+        let mut arrived = as_numbers(c, shuffled, &bits);
         let dealing = (shuffled.chunks > 1).then(|| {
             let Shape { chunks: count, len } = shuffled;
-            let (slot, opened) =
-                (surely_at_most(len.div_ceil(count)).next_multiple_of(64).min(len), open_keys(c, &rows));
-            let chunks = c.steer(Steer::Chunk { len }, &[opened]);
-            Dealing { chunks, slot, exchange: Route::exchange(count, slot, slot) }
+            let slot = surely_at_most(len.div_ceil(count)).next_multiple_of(64).min(len);
+            let chunks = c.steer(Steer::Chunk { len }, &[arrived]);
+            let dealing = Dealing { chunks, slot, exchange: Route::exchange(count, slot, slot) };
+            let bits = dealing.forward(c, shuffled, &bits);
+            arrived = as_numbers(c, dealing.exchange.shape(), &bits);
+            dealing
         });
-        if let Some(dealing) = &dealing {
-            (rows.wires, rows.shape) = (dealing.forward(c, shuffled, &rows.wires), dealing.exchange.shape());
-        }
-        Placement { table, shuffled, numbers, dealing, arrived: open_keys(c, &rows) }
+        Placement { table, shuffled, numbers, dealing, arrived }
     }
 
     /// The wires, with each row at its place.

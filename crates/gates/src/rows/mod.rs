@@ -155,11 +155,16 @@ impl Circuit {
     /// Whether every party will know the wire's bits when the circuit runs.
     fn is_open(&self, wire: Wire) -> bool {
         let definition = &self.nodes[wire.node()].definition;
+        let has_open_operands = || definition.operands.iter().all(|&operand| self.is_open(operand));
         match &definition.op {
             Op::Public(_) => true,
-            Op::Rows(op) => matches!(**op, RowOp::Open | RowOp::Steer(_)),
+            Op::Rows(op) => match **op {
+                RowOp::Open | RowOp::Steer(_) => true,
+                RowOp::Pick { .. } => has_open_operands(),
+                RowOp::Permute(_) => false,
+            },
             Op::Linear(Linear::Not | Linear::Slice { .. } | Linear::Concat) | Op::Route(_) => {
-                definition.operands.iter().all(|&operand| self.is_open(operand))
+                has_open_operands()
             }
             _ => false,
         }

@@ -1,6 +1,8 @@
 //! Groups by columns that the timeline has a stored order of.
 //!
-//! The rows go into that order, are added up there, and the totals come back. So the keys never move.
+//! The rows go into that order, and are added up there. Then the totals come back, or the keys follow if they are narrower.
+
+use std::collections::BTreeSet;
 
 use trefoil_circuits::scan::Direction;
 use trefoil_operators::segments::{Gathered, Segments};
@@ -31,14 +33,23 @@ impl General<'_> {
         let counts = self.counts_of_firsts(&mut gathered.table, gathered.runs_of_keys, counts);
 
         let is_first = gathered.runs.first_with(self.c, Direction::Forward, gathered.table.valid);
-        table.valid = gathered.back(self.c, &[is_first])[0];
-        table.columns.retain(|id, _| keys.contains(id));
-        for (id, aggregate) in aggregates.iter().chain(&counts) {
+        let total = |(id, aggregate): &(ColumnId, Aggregate)| {
             let partial = self.partial(&gathered.table, aggregate);
-            let total = so_far(self.c, gathered.runs, Direction::Backward, input.rows, &partial);
-            let back = total.parts.iter().map(|part| gathered.back(self.c, &part.bits)).collect();
-            table.columns.insert(*id, total.with_totals(back).finish(self.c));
+            (*id, so_far(self.c, gathered.runs, Direction::Backward, input.rows, &partial))
+        };
+        let mut totals = Vec::from_iter(aggregates.iter().chain(&counts).map(total));
+        let total_bits = totals.iter().flat_map(|(_, total)| &total.parts).flat_map(|part| &part.bits);
+        if BTreeSet::from_iter(total_bits).len() > bits.len() {
+            table = Table { valid: is_first, ..gathered.table };
+        } else {
+            table.valid = gathered.back(self.c, &[is_first])[0];
+            for (_, total) in &mut totals {
+                *total =
+                    total.with_totals(total.parts.iter().map(|it| gathered.back(self.c, &it.bits)).collect());
+            }
         }
+        table.columns.retain(|id, _| keys.contains(id));
+        table.columns.extend(totals.into_iter().map(|(id, total)| (id, total.finish(self.c))));
         Some(self.tighten(table, input.max_groups(keys)))
     }
 }

@@ -133,6 +133,9 @@ pub fn capped(form: &mut Form, scalar: Scalar, cap: u128) -> Scalar {
         Definition::Moved { row, from, value } => {
             Definition::Moved { row, from, value: capped(form, value, cap) }
         }
+        Definition::OfAnyKey { row, from, value } => {
+            Definition::OfAnyKey { row, from, value: capped(form, value, cap) }
+        }
         Definition::Window(window) if window.cap.is_none() && counts(&window.function) => {
             Definition::Window(Window { cap: Some(cap), ..window })
         }

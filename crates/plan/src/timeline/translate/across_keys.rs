@@ -6,7 +6,7 @@ use super::apart::is_fraction;
 use super::groups::{results, taking};
 use super::{Branch, Translator};
 use crate::timeline::logical::duplicates::apart;
-use crate::timeline::logical::form::{Definition, ONWARD, Row, Select, Window};
+use crate::timeline::logical::form::{Definition, Kind, ONWARD, Row, Select, Window};
 use crate::timeline::logical::layers::{self, Contribution, Layer};
 use crate::timeline::logical::parts::{Part, Parts};
 use crate::timeline::{Obstacle, Planned};
@@ -54,6 +54,17 @@ impl Translator<'_, '_> {
         Ok(vec![branch.with(columns)])
     }
 
+    /// Whether groups by `keys` that are not within a key may stay in the timeline. In a stored order they do so anyway.
+    pub(super) fn may_group_across_keys(&mut self, branches: &[Branch], keys: &[ColumnId]) -> bool {
+        let is_ordered = |value: &Scalar| {
+            matches!(self.form.definition_of(value), Some(&Definition::Stored { table, column, .. })
+                if self.form.ordered.contains(&(table, column)))
+        };
+        let has_order = |key: &ColumnId| branches.iter().all(|branch| is_ordered(&branch.columns[key]));
+        !keys.is_empty()
+            && (self.groups_across_keys || keys.iter().all(has_order) && self.lowering.may_cross_keys())
+    }
+
     /// The groups of some contributions, each stood for by its first row.
     pub(super) fn groups_across_keys(
         &mut self,
@@ -82,6 +93,10 @@ impl Translator<'_, '_> {
         }
         let partition: Vec<Scalar> =
             values.iter().filter(|value| !value.columns().is_empty()).cloned().collect();
+        let is_least_key = |(term, part): (&Scalar, &Part)| {
+            part.kind == Kind::Min && self.form.definition_of(term) == Some(&Definition::Key)
+        };
+        let are_least_keys = Vec::from_iter(terms.iter().zip(&parts.parts).map(is_least_key));
         let mut over = |function: WindowFunction| {
             let (ty, filter, partition) = (function.ty(), filter.clone(), partition.clone());
             let window =
@@ -89,9 +104,12 @@ impl Translator<'_, '_> {
             self.form.define(Definition::AcrossKeys(window), ty)
         };
         let is_first = over(WindowFunction::RowNumber).compare(Comparison::Eq, Scalar::integer(1));
-        let total =
-            |(term, part): (Scalar, &Part)| over(WindowFunction::Aggregate(taking(part.kind, term), ONWARD));
-        let totals = terms.into_iter().zip(&parts.parts).map(total).collect();
+        // Rows keep the timeline's order, so a group's first has its least key.
+        let total = |((term, part), is_least_key): ((Scalar, &Part), bool)| match is_least_key {
+            true => term,
+            false => over(WindowFunction::Aggregate(taking(part.kind, term), ONWARD)),
+        };
+        let totals = terms.into_iter().zip(&parts.parts).zip(are_least_keys).map(total).collect();
         let columns = keys.iter().copied().zip(values).chain(results(parts, totals)).collect();
         Branch { select: Select::of(row, filter).and([is_first]), columns }
     }

@@ -28,7 +28,7 @@ impl Translator<'_, '_> {
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Planned<Vec<Branch>> {
         let are_across_keys = !self.has_key(&branches, keys);
-        if are_across_keys && (!self.groups_across_keys || keys.is_empty()) {
+        if are_across_keys && !self.may_group_across_keys(&branches, keys) {
             return Err(Obstacle::GroupOffKey);
         }
         let parts = Parts { are_across_keys, ..self.parts(aggregates)? };
@@ -222,6 +222,10 @@ impl Translator<'_, '_> {
                     Vec::from_iter(guard.into_iter().chain(values.iter().cloned().map(not_null)));
                 having
                     .extend(self.restrict(branch.clone().with(ids.iter().copied().zip(values)), conditions));
+            }
+            if let (true, [], &[id]) = (parts.are_across_keys, keys, &ids[..]) {
+                having =
+                    having.into_iter().map(|rows| self.matched_rows(&rows, id).unwrap_or(rows)).collect();
             }
             let by = [keys, &ids].concat();
             let are_across_keys = parts.are_across_keys && !self.has_key(&having, &by);

@@ -5,12 +5,13 @@
 
 use std::cmp::Reverse;
 
-use trefoil_sql::{ColumnSet, JoinKind, Rel, Scalar};
+use trefoil_sql::{ColumnId, ColumnSet, JoinKind, Rel, Scalar};
 
 use super::joins::{Side, paired};
 use super::{Branch, Translator};
 use crate::demand::Demand;
-use crate::timeline::logical::form::{Definition, Form, Kind, Row, Select};
+use crate::timeline::logical::form::{Definition, Fold, Form, Kind, Row, Select};
+use crate::timeline::logical::scalars::{not_null, unguarded};
 use crate::timeline::{Obstacle, Planned};
 
 impl Translator<'_, '_> {
@@ -107,13 +108,18 @@ impl Translator<'_, '_> {
         Ok(joined)
     }
 
-    /// A side whose key is needed has to stay. Otherwise the one that the groups are made from had better.
-    fn claim_to_stay(&self, side: &Side, needed: &ColumnSet) -> (bool, usize, usize) {
+    /// A side whose key is needed has to stay, unless it can be looked up as the first rows of groups can. Otherwise the
+    /// one that the groups are made from had better.
+    fn claim_to_stay(&self, side: &Side, needed: &ColumnSet) -> (bool, bool, usize, usize) {
         let needed = needed & &side.columns;
         let has_key = needed
             .iter()
             .any(|&id| side.branches.iter().all(|branch| self.is_key_or_null(branch, &id.into())));
-        (has_key, (&needed & &self.grouped_by).len(), needed.len())
+        let terms = side.branches.iter().flat_map(|branch| &branch.select.filter);
+        let is_of_groups = terms
+            .flat_map(Scalar::columns)
+            .any(|id| matches!(self.form.definition(id), Definition::AcrossKeys(_)));
+        (has_key, has_key && !is_of_groups, (&needed & &self.grouped_by).len(), needed.len())
     }
 
     /// The side as every key sees it, with the columns `read`, if `on` has an equality to sort by.
@@ -150,8 +156,43 @@ impl Translator<'_, '_> {
             columns.iter_mut().filter(|(id, value)| far.columns.contains(id) && !value.columns().is_empty())
         {
             *value = self.form.define_fold(select.clone(), Kind::Last, value.clone());
+            self.only_matches.extend(value.as_column());
         }
         Some(Branch { select: Select::default().and(self.form.exists(select)), columns })
+    }
+
+    /// Rows with the same values of `column` as `branch` has, however often, if those are the keys of its rows' only
+    /// matches: the rows that are matched. They are found by one bit, and their keys are counted by a scan.
+    pub(super) fn matched_rows(&mut self, branch: &Branch, column: ColumnId) -> Option<Branch> {
+        let lookup = branch.columns[&column].as_column().filter(|id| self.only_matches.contains(id))?;
+        let Definition::Fold(Fold { select, argument, .. }) = self.form.definition(lookup).clone() else {
+            return None;
+        };
+        let Definition::OfAnyKey { row: far, from: matched, value } =
+            self.form.definition_of(&argument)?.clone()
+        else {
+            return None;
+        };
+        let asking = branch.select.only_row().filter(|&row| !self.form.is_of_any_key(row))?;
+        let terms = Vec::from_iter(select.filter.iter().chain(&branch.select.filter));
+        let is_plain = |id: ColumnId| match *self.form.definition(id) {
+            Definition::OfAnyKey { row, .. } => row == far,
+            _ => self.form.reads_only(&id.into(), asking),
+        };
+        if self.form.definition_of(&unguarded(value.clone()).1) != Some(&Definition::Key)
+            || [asking, Row::HEAD].contains(&matched)
+            || terms.iter().any(|term| term.can_fail() || !term.columns().into_iter().all(is_plain))
+        {
+            return None;
+        }
+        let row = self.form.new_row_of_any_key(asking);
+        let turned = terms.into_iter().map(|term| turned(&mut self.form, term.clone(), far, [asking, row]));
+        let (own, asked): (Vec<_>, Vec<_>) =
+            Vec::from_iter(turned).into_iter().partition(|term| !self.form.reads(term, row));
+        let is_asked_for = self.form.exists(Select::of(row, asked));
+        let (guard, key) = unguarded(value);
+        let rows = Branch { select: Select::of(matched, own), columns: [(column, key.clone())].into() };
+        self.restrict(rows, [is_asked_for, guard, vec![not_null(key)]].concat())
     }
 }
 
@@ -164,6 +205,16 @@ fn sealed(form: &mut Form, value: Scalar, from: Row, row: Row) -> Scalar {
     }
     let ty = value.ty();
     form.define(Definition::OfAnyKey { row, from, value }, ty)
+}
+
+/// An expression about `from` and a row of any key that is `far`, in which those two have changed their roles.
+fn turned(form: &mut Form, value: Scalar, far: Row, [from, row]: [Row; 2]) -> Scalar {
+    match form.definition_of(&value) {
+        _ if value.columns().is_empty() => value,
+        _ if !form.reads(&value, far) => sealed(form, value, from, row),
+        Some(Definition::OfAnyKey { value, .. }) => value.clone(),
+        _ => value.map_children(&mut |child| turned(form, child, far, [from, row])),
+    }
 }
 
 /// [`Rel::matches_once`], of the rows as they have been translated.

@@ -86,6 +86,8 @@ pub struct Translator<'l, 'a> {
     grouped_by: ColumnSet,
     /// Whether a group of several keys' rows may be stood for by its first row, as on the far side of a join.
     groups_across_keys: bool,
+    /// The folds that read a column of the one row of any key that can match.
+    only_matches: ColumnSet,
 }
 
 impl<'l, 'a> Translator<'l, 'a> {
@@ -104,6 +106,7 @@ impl<'l, 'a> Translator<'l, 'a> {
             asking: Select::default(),
             grouped_by: ColumnSet::new(),
             groups_across_keys: false,
+            only_matches: ColumnSet::new(),
         })
     }
 
