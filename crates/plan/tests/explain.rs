@@ -5,7 +5,8 @@ use trefoil_schema::{Schema, Sizes};
 
 fn plan(sql: &str) -> Query {
     let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 18).unwrap();
-    let sizes = Sizes::new(&schema, vec![60_000, 600_000, 90_000]);
+    // Stored orders would spare some of these sorts.
+    let sizes = Sizes { orders: Vec::new(), ..Sizes::new(&schema, vec![60_000, 600_000, 90_000]) };
     compile(&schema, &sizes, sql, &Options { prints_plans: true, ..Options::default() }).unwrap()
 }
 
