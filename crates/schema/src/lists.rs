@@ -78,8 +78,8 @@ impl Schema {
     }
 
     fn of_nothing() -> Schema {
-        let (tables, table_groups, references, unheeded, misread) = Default::default();
-        Schema { tables, table_groups, references, unheeded, misread }
+        let (tables, table_groups, references, unheeded, misread, sets) = Default::default();
+        Schema { tables, table_groups, references, unheeded, misread, sets }
     }
 
     /// A list has its tag in plane 0, and then the value of each column.
@@ -113,6 +113,7 @@ impl Schema {
             key_column: None,
             order_column: None,
             further_indexes: Vec::new(),
+            partitioning: Default::default(),
             privacy: TablePrivacy::Undeclared,
         });
         self.table_groups.push(TableGroup { name, layout });
