@@ -153,17 +153,17 @@ impl Draft {
     }
 }
 
-/// The datasets of the snapshot that a merge makes of `sources`. Those that it writes to `folder` have no chunks yet.
-fn timelines_after(merge: &Merge, sources: &[Dataset], folder: Folder) -> Vec<Dataset> {
-    let timeline = |(origin, extent): (&Origin, &Extent)| match *origin {
+/// The datasets of the snapshot that a merge makes of the `old` one. Those that it writes to `folder` have no chunks yet.
+fn timelines_after(merge: &Merge, old: &[Dataset], folder: Folder) -> Vec<Dataset> {
+    let timeline = |(origin, extent): (&Origin, Extent)| match *origin {
         Origin::Empty => Dataset::empty(),
-        Origin::Unchanged(earlier) => sources[earlier].clone(),
+        Origin::Unchanged(earlier) => old[earlier].clone(),
         Origin::Output(number) => {
             let size = ChunkSize { planes: merge.graph.outputs[number].indices.len(), rows: extent.len };
             Dataset { folder, size, chunks: Vec::new() }
         }
     };
-    merge.origins.iter().zip(&merge.sizes.table_groups).map(timeline).collect()
+    merge.origins.iter().zip(merge.sizes.extents()).map(timeline).collect()
 }
 
 /// The merges that are under way, or have lately ended.
@@ -236,14 +236,14 @@ impl Commit {
         };
         let ((sources, rest), target) = (sources.split(&schema), schema.clone());
         let remainder = rest.map(|sources| Remainder { merge: order.first_label(), sources });
-        let datasets = sources.datasets();
+        let (datasets, old) = (sources.datasets(), sources.old_datasets());
         let lost = || Failure::Unavailable("some shares that the merge reads are lost".into());
         if !self.repair.restore(&datasets).await? || self.repair.has_still_lost(&datasets).await {
             return Err(lost());
         }
         drop(self.ledger.claim(order.folder()).await?);
         let merge = blocking(move || sources.merge_into(&target)).await?;
-        let timelines = timelines_after(&merge, &datasets, order.folder());
+        let timelines = timelines_after(&merge, &old, order.folder());
         let is_written = |&number: &usize| matches!(merge.origins[number], Origin::Output(_));
         let table_groups: Vec<usize> = (0..timelines.len()).filter(is_written).collect();
         let job = JobSpec {

@@ -44,6 +44,8 @@ pub struct Corrections<'a> {
     /// All batches that the old timelines have of some hospitals. The rows of those hospitals are taken out, and the
     /// sizes shrink by these batches', which are not read.
     pub leaving: Vec<(Source<'a>, Stamp)>,
+    /// If any leave, all other batches of the old timelines. They are not read either.
+    pub staying: Vec<Source<'a>>,
 }
 
 impl Corrections<'_> {
