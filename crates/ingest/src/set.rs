@@ -107,7 +107,13 @@ impl Recipe {
                     moved.extend(member.columns[column].sort_planes().chain([member.tag]));
                 }
                 DerivedColumn::HasRow { table } => moved.extend([layout.member(table).tag]),
-                DerivedColumn::Product { plane } => moved.extend([plane, plane + 1]),
+                DerivedColumn::MonthAndDay { .. } => {
+                    moved.insert(plane);
+                    continue;
+                }
+                DerivedColumn::Product { .. } | DerivedColumn::AtLeast { .. } => {
+                    moved.extend(column.step().into_iter().flat_map(|(digit, _)| digit));
+                }
                 DerivedColumn::LastOfKey => {}
                 DerivedColumn::LastOfOrder | DerivedColumn::FirstOfSpan { .. } => moved.extend(date()),
                 DerivedColumn::FirstOfYear => {

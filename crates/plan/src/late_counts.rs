@@ -19,6 +19,9 @@ const MAX_PAGE_ROWS: u64 = 64;
 /// About what it takes to count the keys of one group, and the rounds from the page to its counts.
 const GATES_TO_COUNT: usize = 6;
 const ROUNDS_TO_COUNT: u64 = 60;
+/// To add up more planes, the rows are clustered by their groups anyway. A count then takes about so many gates.
+const MAX_PLANES_SIDE_BY_SIDE: usize = 8;
+const GATES_IN_CLUSTERS: usize = 180;
 
 /// The rows of a page, without the columns that can wait until it has been picked.
 pub struct Postponed {
@@ -141,9 +144,13 @@ impl Lowering<'_> {
     ) -> Vec<(ColumnId, Value)> {
         let (c, LateCounts { allowed, page_rows, left }) = (&mut self.circuit, &mut self.late_counts);
         let values = Vec::from_iter(keys.iter().map(|key| table.columns[key].clone()));
+        let terms =
+            table.columns.iter().filter(|(id, _)| !keys.contains(id)).flat_map(|(_, value)| value.wires());
+        let is_clustered =
+            terms.filter(|wire| wire.as_constant().is_none()).count() > MAX_PLANES_SIDE_BY_SIDE;
         let pays = |groups: usize| {
             let [now, later] = [
-                Segments::gates_for_kinds(groups)?,
+                if is_clustered { GATES_IN_CLUSTERS } else { Segments::gates_for_kinds(groups)? },
                 *page_rows * (bits_for(groups as u128) + GATES_TO_COUNT),
             ]
             .map(|gates| (gates * table.shape.rows()) as u64);

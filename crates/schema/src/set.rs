@@ -182,8 +182,7 @@ impl Wanted {
             let is_wanted = match derived {
                 DerivedColumn::Record { table, column, .. } => self.columns.contains(&(table, column)),
                 DerivedColumn::HasRow { table } => self.set.0.contains_key(&table),
-                DerivedColumn::Product { plane } => planes.contains(&plane) && planes.contains(&(plane + 1)),
-                _ => true,
+                _ => derived.step().is_none_or(|(mut digit, _)| digit.all(|plane| planes.contains(&plane))),
             };
             planes.extend(is_wanted.then_some(plane));
         }
