@@ -30,6 +30,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [narrow-copies](narrow-copies.md): the small tables kept a second time on their own, and moving a bit there and back.
 - [blocks](blocks.md): patients padded to whole blocks in one timeline; what gains, what loses, and why there are no tiers. They have since been taken out.
 - [fewer-scans](fewer-scans.md): waits between scans that algebra removes, and those that it does not.
+- [cheaper-scans](cheaper-scans.md): thermometers, months, folds by kind, quotients by constants, and counting patients after a `LIMIT`.
+- [planning-time](planning-time.md): fewer operations for wide numbers and for many alike scans.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.

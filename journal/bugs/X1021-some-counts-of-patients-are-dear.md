@@ -4,4 +4,6 @@
 
 **Cause.** The policy asks for nothing but `COUNT(DISTINCT patient)` there. That is dear by hundreds of groups, after a join that sorts, and where a join would otherwise fold its pairs.
 
+**What was mended.** Under a short `LIMIT` only the page's groups are counted, and no count makes a window sort. [cheaper-scans](../cheaper-scans.md#the-policy) has the figures, and why the rest stays.
+
 **Test.** `known_issue_some_counts_of_patients_cost_more_than_their_query` in `judge/tests/policy/costs.rs`. The others in that file hold every other query of `workload/` to the bound.
