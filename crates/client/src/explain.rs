@@ -12,6 +12,7 @@ use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
 pub use crate::explanation::{Explain, Explanation};
 use crate::query::QueryError;
 use crate::schema::{Description, SchemaClient};
+use crate::vocabulary::fetched;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -98,6 +99,14 @@ pub async fn run_on(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result
     let bits_left = permit.budget.map(|budget| budget.day_bits.saturating_sub(spent));
     let (sql, links) = (sql.to_owned(), profile.network.links);
     let schema = schema.version.schema.clone();
-    let explanation = sandbox::run(&Explain { schema, sizes, sql, permit, links }).await?;
+    let work = Explain { schema, sizes, sql, permit, links };
+    let explanation = match (sandbox::run(&work).await, &work.schema.vocabulary) {
+        // A vocabulary can take gigabytes, so it is fetched only for a query that reads it.
+        (Err(refusal), Some(vocabulary)) if sandbox::planning::lacks_vocabulary(&refusal) => {
+            let schema = work.schema.with_vocabulary_at(fetched(profile, vocabulary.id).await?).into();
+            sandbox::run(&Explain { schema, ..work }).await?
+        }
+        (explained, _) => explained?,
+    };
     Ok(Forecast { explanation, snapshot, cores, bits_left })
 }

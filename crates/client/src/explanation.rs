@@ -57,12 +57,18 @@ impl Work for Explain {
 
     fn run(self) -> Result<Explanation, Refusal> {
         let Explain { schema, sizes, sql, permit, links } = self;
-        let Plan { graph, operators, charged_bits, .. } = plan(&schema, &sizes, &sql, &permit, links)?;
+        Ok(Explanation::of(plan(&schema, &sizes, &sql, &permit, links)?, &sizes))
+    }
+}
+
+impl Explanation {
+    /// Of a query that was compiled for these sizes.
+    pub fn of(Plan { graph, operators, charged_bits, .. }: Plan, sizes: &Sizes) -> Explanation {
         let summary = GraphSummary::of(&graph, &Class::Query(String::new()));
         let bytes: Vec<u64> =
             graph.stages.iter().map(|stage| trefoil_mpc::cost(&stage.program).bytes).collect();
         let needed = || (0..summary.tasks.len()).filter(|&task| summary.is_needed(task));
-        Ok(Explanation {
+        Explanation {
             operators,
             output_bits: charged_bits,
             stored_rows: sizes.table_rows.iter().sum(),
@@ -71,11 +77,9 @@ impl Work for Explain {
             bytes_sent: needed().map(|task| bytes[summary.tasks[task].stage]).sum(),
             rounds: flights(&summary, &graph),
             core_seconds: summary.work() as f64 / 1e9,
-        })
+        }
     }
-}
 
-impl Explanation {
     /// The wait on an idle network: the flights, and the processors' or the links' time, whichever is more.
     pub fn expected_seconds(&self, cores: usize, delay_ms: f64, bandwidth_mbit: Option<f64>) -> f64 {
         let sending = bandwidth_mbit.map_or(0.0, |mbit| self.bytes_sent as f64 * 8e-6 / mbit);

@@ -14,3 +14,4 @@ pub mod schema;
 pub mod synth;
 pub mod token;
 pub mod upload;
+pub mod vocabulary;

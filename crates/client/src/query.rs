@@ -124,7 +124,7 @@ pub async fn run(
         submit(profile, sql, basis_of(profile, sql), pinned, &mut progress).await?;
     loop {
         if let Some(outcomes) = submission.outcomes() {
-            return Answer::of(&admission, outcomes);
+            return Answer::of(&admission, outcomes)?.named(&admission.layout, profile).await;
         }
         submission.hear(&mut progress).await?;
     }

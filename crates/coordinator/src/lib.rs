@@ -18,6 +18,7 @@ mod self_test;
 mod testing;
 #[cfg(test)]
 mod tests;
+mod vocabularies;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -29,7 +30,7 @@ use tokio::sync::OnceCell;
 use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::{Config, CoordinatorConfig, NodeError, RELEASE, monitor};
 use trefoil_protocol::audit::{Incomplete, Page};
-use trefoil_protocol::schema::definition_of;
+use trefoil_protocol::schema::{self, definition_of};
 use trefoil_protocol::status::{SelfTest, Status};
 use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_schema::SchemaVersion;
@@ -49,6 +50,7 @@ use crate::records::Records;
 use crate::revocations::StoredRevocations;
 use crate::scheduling::SchedulerInbox;
 use crate::self_test::SelfTests;
+use crate::vocabularies::Vocabularies;
 
 /// How long a standby waits for a sign of life before it takes over.
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -123,6 +125,7 @@ async fn stand_and_serve(
     prober: &Arc<Prober>,
 ) -> Result<(), NodeError> {
     let schema = RecordedSchema::new(SchemaVersion::first(definition_of(&config.network))?);
+    let vocabularies = Vocabularies::new(own.vocabularies.clone(), endpoint.clone(), &schema.version.schema);
     let schemas = Schemas::open(&config.store, schema)?;
     let shares = Shares::open(&config.store)?;
     let mut challenger = Challenger::default();
@@ -173,7 +176,8 @@ async fn stand_and_serve(
 
         let (inbox, schedule) = scheduling::start(jobs.clone());
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(inbox);
-        let queries = Queries::new(jobs.clone(), &storage, audit.clone(), detached, &config.network);
+        let queries =
+            Queries::new(jobs.clone(), &storage, audit.clone(), detached, vocabularies, &config.network);
         queries.resume_detached();
         queries.inherit_resumable(&term).await?;
         let coordinator = Arc::new(Coordinator {
@@ -233,6 +237,7 @@ impl Coordinator {
             audit::keep_restoring(&self.audit, endpoint, self.ledger.signing_key(), knows_revocations),
             self.queries.sweep_detached(),
             self.queries.keep_mending(),
+            self.queries.vocabularies.keep_sound(),
             self.ledger.records().keep_comparing(),
             self.queries.record_resumable(&self.term),
             monitor.keep_noting(|| self.condition()),
@@ -259,9 +264,7 @@ impl Coordinator {
             }
             (Service::SelfTest, _) => channel.sender.post(&self.status(Some(self.test().await))),
             (Service::Ping, _) => self.prober.serve(channel, &self.jobs).await,
-            (Service::Schema, _) => {
-                rpc::serve(channel, |request| self.ledger.clone().describe(request)).await
-            }
+            (Service::Schema, _) => rpc::serve(channel, |request| self.clone().describe(request)).await,
             (Service::Remerge, _) => {
                 rpc::serve(channel, |after| self.storage.commit.clone().remerge_for_auditor(after)).await
             }
@@ -283,6 +286,15 @@ impl Coordinator {
             (Service::Schedule | Service::Fetch | Service::Revocations, _) => {
                 channel.refuse(format!("no {service:?} service here")).await
             }
+        }
+    }
+
+    async fn describe(self: Arc<Self>, request: schema::Request) -> Result<schema::Reply, Failure> {
+        match request {
+            schema::Request::Newest => self.ledger.describe(None).await,
+            schema::Request::Snapshot(number) => self.ledger.describe(Some(number)).await,
+            schema::Request::Record(id) => self.ledger.schema_record(id).await,
+            schema::Request::Vocabulary { id, offset } => self.queries.vocabularies.piece(id, offset).await,
         }
     }
 

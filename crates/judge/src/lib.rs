@@ -9,6 +9,7 @@ mod data;
 mod generate;
 mod mangle;
 mod network;
+pub mod omop;
 mod plain;
 mod postgres;
 mod schemas;

@@ -45,6 +45,10 @@ enum Judge {
     },
     /// Runs TPC-H on a network of three parties on this machine, and prints each query's seconds and bytes.
     Tpch(tpch::Benchmark),
+    /// Tries given queries on synthetic OMOP hospitals.
+    Omop(omop::Queries),
+    /// Counts what queries and cohort definitions cost on such hospitals, at full size.
+    OmopCosts(omop::Costs),
     /// Compiles damaged queries, and prints those that crash the planner.
     Mangle {
         #[arg(long, default_value_t = 0)]
@@ -79,6 +83,8 @@ fn main() -> Result<ExitCode> {
             })?
         }
         Judge::Tpch(benchmark) => benchmark.run()?,
+        Judge::Omop(queries) => queries.run()?,
+        Judge::OmopCosts(costs) => costs.run().map(|()| true)?,
         Judge::Mangle { seed, count } => {
             let schema = Schema::parse(SCHEMA, 18)?;
             let crashing = (seed..seed + count).filter(|&seed| crashes(&schema, &mangled(seed)));

@@ -59,8 +59,9 @@ impl Network {
 
     /// Runs the program, and returns what it printed.
     pub fn call(&self, arguments: &[impl AsRef<std::ffi::OsStr>]) -> Result<String> {
-        let output = Command::new(&self.trefoil).args(arguments).current_dir(&self.folder).output();
-        let output = output.with_context(|| format!("cannot run {}", self.trefoil.display()))?;
+        let mut command = Command::new(&self.trefoil);
+        command.args(arguments).current_dir(&self.folder).env("TREFOIL_VOCABULARIES", "vocabularies");
+        let output = command.output().with_context(|| format!("cannot run {}", self.trefoil.display()))?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(String::from_utf8(output.stdout)?)
     }

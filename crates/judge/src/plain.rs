@@ -89,7 +89,10 @@ impl Plain {
     /// Compiles `sql` with these options, runs its circuit, and decodes the result.
     pub fn run_with(&self, sql: &str, options: &Options) -> Result<Run> {
         let (query, planes) = self.open(sql, options)?;
-        let answer = query.result.decode(&planes)?;
+        let mut answer = query.result.decode(&planes)?;
+        if let Some(vocabulary) = self.schema.vocabulary.as_ref().and_then(|it| it.path.as_ref()) {
+            trefoil_client::vocabulary::look_up(&mut answer, &query.result, vocabulary)?;
+        }
         let cell = |datum: Datum| (datum != Datum::Null).then(|| datum.to_string());
         let rows = answer.rows.into_iter().map(|row| row.into_iter().map(cell).collect()).collect();
         let methods = query.sorts().map(|sort| match sort.purpose {

@@ -60,10 +60,16 @@ impl Postgres {
         Ok(self.client.batch_execute(sql)?)
     }
 
-    /// Adds the rows of a CSV file, which has a header, to a table.
+    /// Adds the rows of a CSV file, which has a header, to a table. It may have tabs.
     pub fn copy(&mut self, table: &str, file: &Path) -> Result<()> {
-        let mut rows = self.client.copy_in(&format!("COPY {table} FROM STDIN (FORMAT csv, HEADER)"))?;
-        rows.write_all(&std::fs::read(file)?)?;
+        let text = std::fs::read_to_string(file)?;
+        let header = text.lines().next().unwrap_or_default();
+        let (delimiter, columns) =
+            (if header.contains('\t') { '\t' } else { ',' }, header.replace('\t', ","));
+        let mut rows = self.client.copy_in(&format!(
+            "COPY {table} ({columns}) FROM STDIN (FORMAT csv, HEADER, DELIMITER '{delimiter}')"
+        ))?;
+        rows.write_all(text.as_bytes())?;
         rows.finish()?;
         self.execute(&format!("ANALYZE {table}"))
     }

@@ -4,6 +4,7 @@ mod analysts;
 mod behaviour;
 mod groups;
 mod numbers;
+mod omop;
 mod orders;
 mod planner;
 mod policy;

@@ -62,6 +62,9 @@ pub struct CoordinatorConfig {
     /// How much it keeps for researchers.
     #[serde(default)]
     pub retention: Retention,
+    /// The folder for vocabularies. By default it is in the user's cache.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vocabularies: Option<PathBuf>,
     /// How long its slow timers run.
     #[serde(default, skip_serializing_if = "Timers::is_default")]
     pub timers: Timers,

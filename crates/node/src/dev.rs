@@ -118,6 +118,7 @@ impl DevNetwork {
             signing_key: self.signing_keys[party].clone(),
             quota: Default::default(),
             retention: Default::default(),
+            vocabularies: Some(party_dir.join("vocabularies")),
             timers: Default::default(),
         });
         self.node(party, Role::Coordinator, duty, party_dir)

@@ -97,7 +97,7 @@ impl Disclosure {
         let guarded = |rel, ids: &mut ColumnIds| {
             let (is_paged, known, totals, findings) = Default::default();
             let mut guard = Guard { disclosure: self, schema, ids, is_paged, known, totals, findings };
-            Ok((guard.answer(rel, fields, implied_order)?, guard.findings.copies_ties))
+            Ok::<_, SqlError>((guard.answer(rel, fields, implied_order)?, guard.findings.copies_ties))
         };
         // A copy that counts patients must choose among peers as its original does. Self-service has no open ties.
         match (guarded(rel, ids)?, with_ties) {

@@ -11,4 +11,5 @@ pub mod schedule;
 pub mod schema;
 pub mod status;
 pub mod summary;
+pub mod vocabulary;
 pub mod work;

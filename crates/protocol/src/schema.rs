@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trefoil_schema::{Change, Definition, SchemaError, Sizes};
+use trefoil_schema::{Change, Definition, SchemaError, Sizes, VocabularyId};
 use trefoil_store::SchemaId;
 use trefoil_wire::Network;
 
@@ -32,6 +32,8 @@ pub enum Request {
     Record(SchemaId),
     /// Asks for the description of the snapshot with this number.
     Snapshot(u64),
+    /// Asks for the piece of a vocabulary's file that begins at `offset`.
+    Vocabulary { id: VocabularyId, offset: u64 },
 }
 
 /// From a coordinator.
@@ -39,7 +41,7 @@ pub enum Request {
 pub enum Reply {
     /// The snapshot that was asked for.
     Snapshot(Description),
-    /// The record that was asked for. The client checks it against its digest.
+    /// The record or the piece that was asked for. The client checks it against its digest.
     Record(Bytes),
 }
 

@@ -9,6 +9,7 @@ pub use trefoil_plan::ZoneUse;
 use trefoil_plan::{CostModel, Options, Parameter, PlanError, Query as Plan};
 use trefoil_protocol::query::Refusal;
 use trefoil_schema::{Schema, Sizes};
+use trefoil_store::upload::Failure;
 use trefoil_wire::Links;
 
 use crate::Work;
@@ -19,6 +20,8 @@ pub const STACK_BYTES: usize = 256 << 20;
 
 /// The list of more could not be sent to a worker.
 const MAX_EXCHANGING_PAIRS: u64 = 1 << 26;
+
+const LACKS_VOCABULARY: &str = "the query must wait: ";
 
 /// Compiles `sql` as far as the `permit` allows, for a network with these `links`. It needs a stack of [`STACK_BYTES`].
 pub fn plan(
@@ -32,8 +35,7 @@ pub fn plan(
     let costs = links.mbit_s.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s.get().into()));
     let query_bits = permit.budget.map(|budget| budget.query_bits);
     let options = Options { disclosure: permit.disclosure, query_bits, costs, ..Options::default() };
-    let query = trefoil_plan::compile(schema, sizes, sql, &options)
-        .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
+    let query = trefoil_plan::compile(schema, sizes, sql, &options).map_err(refusal)?;
     if query.graph.exchanging_pairs() > MAX_EXCHANGING_PAIRS {
         let help = Some("split it into several queries, or lower join_rows".to_owned());
         return Err(Refusal::Sql { message: "the query is too large to plan".to_owned(), span: None, help });
@@ -55,12 +57,25 @@ pub fn plan(
     }
 }
 
+/// The planner's only failure that is not the query's fault is that of reading the vocabulary.
+fn refusal(error: PlanError) -> Refusal {
+    if error.lacks_vocabulary() {
+        return Failure::Unavailable(format!("{LACKS_VOCABULARY}{}", error.message)).into();
+    }
+    let PlanError { message, span, help } = error;
+    Refusal::Sql { message, span, help }
+}
+
+/// Whether the query could be planned if this machine had the vocabulary.
+pub fn lacks_vocabulary(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::Failed(Failure::Unavailable(why)) if why.starts_with(LACKS_VOCABULARY))
+}
+
 /// Refuses a query on a snapshot of `schema` that the `newest` schema's declarations forbid. It changes no plan, so the
 /// parties need not agree on which schema is the newest.
 pub fn check_newest(schema: &Schema, newest: &Schema, sql: &str, permit: &Permit) -> Result<(), Refusal> {
     let Some(disclosure) = permit.disclosure else { return Ok(()) };
-    trefoil_plan::check_policy(schema, newest, sql, disclosure)
-        .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
+    trefoil_plan::check_policy(schema, newest, sql, disclosure).map_err(refusal)
 }
 
 /// Finds the columns that a query, with no settings before it, would return, and what a time zone could change in it.
@@ -76,8 +91,7 @@ impl Work for Describe {
     type Output = (Vec<Heading>, ZoneUse);
 
     fn run(self) -> Result<(Vec<Heading>, ZoneUse), Refusal> {
-        trefoil_plan::describe(&self.schema, &self.sql, self.marks_suppression)
-            .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
+        trefoil_plan::describe(&self.schema, &self.sql, self.marks_suppression).map_err(refusal)
     }
 }
 
@@ -94,7 +108,6 @@ impl Work for TypeParameters {
     type Output = BTreeMap<usize, Parameter>;
 
     fn run(self) -> Result<Self::Output, Refusal> {
-        trefoil_plan::parameters(&self.schema, &self.sql, &self.declared)
-            .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
+        trefoil_plan::parameters(&self.schema, &self.sql, &self.declared).map_err(refusal)
     }
 }

@@ -164,11 +164,19 @@ impl Comparison {
         for reference in &new.references {
             let (name, rows) = (&reference.table.name, reference.rows.len());
             match old.reference(name) {
-                None => self.allow(name, format!("is a new public table of {rows} rows")),
                 Some(earlier) if earlier == reference => {}
+                _ if reference.is_in_vocabulary => {
+                    self.allow(name, "is a public table, with the vocabulary's rows")
+                }
+                None => self.allow(name, format!("is a new public table of {rows} rows")),
                 Some(earlier) => self
                     .allow(name, format!("is replaced: it had {} rows, and has {rows}", earlier.rows.len())),
             }
+        }
+        if old.vocabulary != new.vocabulary {
+            let now =
+                new.vocabulary.as_ref().map_or("is dropped".to_owned(), |it| format!("is now {}", it.id));
+            self.allow("the vocabulary", now);
         }
     }
 }

@@ -15,8 +15,10 @@ use sqlparser::tokenizer::{Token, Tokenizer};
 
 use crate::constant::without_casts;
 use crate::unique_key::UniqueKey;
+use crate::vocabulary::{Declarations, Vocabulary};
 use crate::{
-    Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, TablePrivacy, Type, check, clauses, privacy,
+    Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, TablePrivacy, Type, alter, check, clauses,
+    privacy,
 };
 
 /// Every byte of declared width is eight planes for every row, used or not.
@@ -42,6 +44,7 @@ pub(crate) struct Tables {
     /// They are not yet put in table groups.
     pub secret: Vec<Table>,
     pub references: Vec<Reference>,
+    pub vocabulary: Option<Vocabulary>,
     /// What earlier releases took, and a new schema may not have. See [`crate::Schema::check_declarations`].
     pub unheeded: Vec<String>,
     /// The tables that PostgreSQL would fill otherwise for that reason, each with the clause.
@@ -50,8 +53,10 @@ pub(crate) struct Tables {
 
 pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     check_depth(ddl)?;
-    let statements =
+    let mut statements =
         Parser::parse_sql(&PostgreSqlDialect {}, ddl).map_err(|error| SchemaError(error.to_string()))?;
+    let declared = Declarations::take(&mut statements);
+    let (statements, alterations) = alter::apply(statements, &declared.tables).map_err(SchemaError)?;
     let (mut tables, mut inserts) = (Vec::<Table>::new(), Vec::new());
     let (mut unheeded, mut misread) = (Vec::new(), BTreeMap::new());
     for statement in &statements {
@@ -85,19 +90,21 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
             Statement::Insert(insert) => inserts.push(insert),
             other => {
                 return Err(SchemaError(format!(
-                    "only CREATE TABLE, CREATE INDEX, COMMENT ON and INSERT are allowed, not `{other}`"
+                    "only CREATE TABLE, ALTER TABLE, CREATE INDEX, COMMENT ON and INSERT are allowed, not `{other}`"
                 )));
             }
         }
     }
-    let references = references(&inserts, &mut tables)?;
+    alterations.note_in(&mut tables);
+    let mut references = references(&inserts, &mut tables)?;
+    references.extend(declared.references(&mut tables).map_err(SchemaError)?);
     if tables.is_empty() {
         return Err(SchemaError("there is no CREATE TABLE in it for hospitals to fill".to_owned()));
     }
     privacy::complete(&mut tables).map_err(SchemaError)?;
     unheeded.extend(references.iter().filter_map(|reference| reference.unknown.clone()));
     unheeded.extend(privacy::declare_tables(&statements, &mut tables, &references));
-    Ok(Tables { secret: tables, references, unheeded, misread })
+    Ok(Tables { secret: tables, references, vocabulary: declared.vocabulary, unheeded, misread })
 }
 
 /// Refuses what would overflow the stack. Of a list in brackets, only the longest item counts.
@@ -135,7 +142,12 @@ fn references(inserts: &[&Insert], tables: &mut Vec<Table>) -> Result<Vec<Refere
         let name =
             if let TableObject::TableName(name) = &insert.table { last_name(name) } else { String::new() };
         let filled = tables.extract_if(.., |table| table.name == name);
-        references.extend(filled.map(|table| Reference { table, rows: Vec::new(), unknown: None }));
+        references.extend(filled.map(|table| Reference {
+            table,
+            rows: Vec::new(),
+            is_in_vocabulary: false,
+            unknown: None,
+        }));
         let reference = references.iter_mut().find(|reference| reference.table.name == name);
         let Some(public) = reference else {
             return Err(SchemaError(format!("INSERT INTO {name}: there is no such table")));
@@ -181,6 +193,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
         columns: Vec::new(),
         rules: Vec::new(),
         unique_keys: Vec::new(),
+        former_names: BTreeMap::new(),
         table_group: 0,
         key_column: None,
         order_column: None,

@@ -8,6 +8,7 @@
 //! A network's schema changes. Each [`SchemaVersion`] is recorded with its layouts, and stored data is read by
 //! that record alone.
 
+mod alter;
 pub mod calendar;
 mod change;
 mod check;
@@ -28,6 +29,7 @@ mod secondary_index;
 mod sizes;
 mod unique_key;
 mod version;
+pub mod vocabulary;
 
 use std::collections::BTreeMap;
 
@@ -49,6 +51,7 @@ pub use secondary_index::SecondaryIndexLayout;
 pub use sizes::{Extent, Sizes};
 pub use unique_key::UniqueKey;
 pub use version::{Definition, SchemaRecord, SchemaVersion};
+pub use vocabulary::{Vocabulary, VocabularyId};
 
 /// The column, in any table, in which a hospital's rows must hold its own number.
 pub const HOSPITAL_COLUMN: &str = "hospital_id";
@@ -62,6 +65,8 @@ pub struct Schema {
     pub table_groups: Vec<TableGroup>,
     /// The public tables, which are not among `tables`.
     pub references: Vec<Reference>,
+    /// The file that has the rows of some of those.
+    pub vocabulary: Option<Vocabulary>,
     /// What the DDL says and this release cannot honour. See [`Schema::check_declarations`].
     unheeded: Vec<String>,
     /// See [`Schema::why_unknown`].
@@ -81,6 +86,10 @@ pub struct Table {
     /// They hold only within a batch, so a planner is not sent them either.
     #[serde(skip)]
     pub unique_keys: Vec<UniqueKey>,
+    /// The names that `ALTER TABLE` has done away with, and a hospital's file may still have. Each comes with the column's
+    /// name now, unless that was dropped.
+    #[serde(skip)]
+    pub former_names: BTreeMap<String, Option<String>>,
     /// The number of the table group that stores the table.
     pub table_group: usize,
     /// The column that is the table group's key, if the table has an index.
@@ -94,12 +103,13 @@ pub struct Table {
 }
 
 impl Schema {
-    /// Reads `CREATE TABLE`, `CREATE INDEX`, `COMMENT ON` and `INSERT` statements, for a network whose hospitals are
+    /// Reads `CREATE TABLE`, `ALTER TABLE`, `CREATE INDEX`, `COMMENT ON` and `INSERT` statements, for a network whose hospitals are
     /// numbered from 1 to `hospitals`.
     pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
-        let ddl::Tables { secret: mut tables, references, unheeded, misread } = ddl::tables(ddl, hospitals)?;
+        let ddl::Tables { secret: mut tables, references, vocabulary, unheeded, misread } =
+            ddl::tables(ddl, hospitals)?;
         let table_groups = layout::table_groups(&mut tables)?;
-        let mut schema = Schema { tables, table_groups, references, unheeded, misread };
+        let mut schema = Schema { tables, table_groups, references, vocabulary, unheeded, misread };
         if schema.all_orders().len() > order::MAX_ORDERS {
             schema
                 .unheeded

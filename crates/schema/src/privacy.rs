@@ -139,7 +139,7 @@ fn prefixes(text: &str) -> usize {
 }
 
 /// The one word that a comment declares, if it has the form of a declaration and hides no second one.
-fn declared_word(comment: &str) -> Result<String, String> {
+pub(crate) fn declared_word(comment: &str) -> Result<String, String> {
     let words = declaration(comment).ok_or(format!("a declaration begins with `{PREFIX}`"))?;
     if prefixes(comment) > 1 || words.iter().skip(1).any(|word| word == Privacy::Sensitive.name()) {
         return Err("a comment can declare only one thing".to_owned());

@@ -1,4 +1,4 @@
-//! Public tables, such as code lists, whose rows are part of the schema.
+//! Public tables, such as code lists, whose rows are part of the schema or of its vocabulary.
 
 use std::collections::HashSet;
 
@@ -11,12 +11,14 @@ use crate::constant::{spelling, without_casts};
 use crate::ddl::column_number;
 use crate::{Column, Datum, Table, UniqueKey};
 
-/// A table that the DDL fills with `INSERT`. Everyone knows its rows; no hospital uploads to it, and it is
-/// in no table group.
+/// A table whose rows everyone knows. No hospital uploads to it, and it is in no table group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reference {
     pub table: Table,
+    /// What `INSERT` has put in it.
     pub rows: Vec<Vec<Datum>>,
+    /// Whether its rows are in the vocabulary instead.
+    pub is_in_vocabulary: bool,
     /// Why `rows` are not those that PostgreSQL would have, if they are not. No query may then read them.
     pub unknown: Option<String>,
 }

@@ -96,7 +96,7 @@ impl SchemaVersion {
         for table in &mut schema.tables {
             let Some(earlier) = self.schema.table(&table.name) else { continue };
             for column in &mut table.columns {
-                column.is_added = earlier.column(&column.name).is_none_or(|earlier| earlier.is_added);
+                column.is_added |= earlier.column(&column.name).is_none_or(|earlier| earlier.is_added);
             }
         }
         Ok(SchemaVersion { number: self.number + 1, definition, schema: schema.into() })

@@ -6,6 +6,7 @@ use std::ops::Range;
 use datafusion_common::DataFusionError;
 use datafusion_sql::sqlparser::parser::ParserError;
 use datafusion_sql::sqlparser::tokenizer::{Location, Span};
+use trefoil_vocabulary::VocabularyError;
 
 /// A query that is wrong, or that uses something unsupported.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,7 +20,24 @@ pub struct SqlError {
     pub help: Option<String>,
 }
 
+/// Marks the one error that is a machine's, and not the query's.
+const VOCABULARY_HELP: &str = "try again once the vocabulary has been fetched";
+
+impl From<VocabularyError> for SqlError {
+    fn from(error: VocabularyError) -> SqlError {
+        match error {
+            VocabularyError::Mismatch(_) => SqlError::new(error.to_string()),
+            VocabularyError::Unreadable(_) => SqlError::new(error.to_string()).help(VOCABULARY_HELP),
+        }
+    }
+}
+
 impl SqlError {
+    /// Whether the query could not be planned only because this machine cannot read the vocabulary.
+    pub fn lacks_vocabulary(&self) -> bool {
+        self.help.as_deref() == Some(VOCABULARY_HELP)
+    }
+
     pub(crate) fn new(message: impl Into<String>) -> SqlError {
         SqlError { message: message.into(), span: None, help: None }
     }

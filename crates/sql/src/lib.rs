@@ -6,9 +6,10 @@
 //!    DataFusion plans with PostgreSQL's meaning.
 //! 2. DataFusion, told about the tables by `catalog`, makes a logical plan.
 //! 3. `convert` types that plan, making a [`Rel`]; `decorrelate` turns its subqueries into joins.
-//! 4. `ties` makes the copies of a relation agree, and `normalize` brings the tree to one form, however the query was spelled.
+//! 4. `ties` makes the copies of a relation agree, and `normalize` brings the tree to one form, however the query was spelled,
+//!    once it has read what the query needs of the vocabulary.
 //!
-//! Every party does this for itself, so the result depends on the schema and the text alone.
+//! Every party does this for itself, so the result depends on the schema, its vocabulary and the text alone.
 
 mod bind;
 mod catalog;
@@ -32,7 +33,7 @@ use trefoil_schema::Schema;
 pub use bind::{array_elements, is_reserved};
 pub use convert::{Parameter, ZoneUse};
 pub use error::SqlError;
-pub use normalize::{normalize, simplify};
+pub use normalize::{Name, normalize, simplify};
 pub use places::Places;
 pub use ties::{Ties, break_ties};
 pub use tree::*;
@@ -60,6 +61,10 @@ pub struct Statement {
     pub constants: Vec<Scalar>,
     /// Where its expressions stand in the text.
     pub places: Places,
+    /// The `fields` that hold codes, for which the client shows what the vocabulary has.
+    pub names: Vec<Name>,
+    /// If not, it has nothing to suppress. Tools test a connection with `SELECT 1`, and list columns with `WHERE 0 = 1`.
+    pub reads_shares: bool,
 }
 
 /// One column of a query's answer.
@@ -86,7 +91,18 @@ pub enum DeclaredType {
 
 /// Reads one query, and brings it to normal form (see [`normalize()`]), within the caller's budget.
 pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
-    on_large_stack(|| parse_here(schema, text))
+    on_large_stack(|| normalized(typed_tree(schema, text)?, schema))
+}
+
+/// As [`parse`], for a caller that wants to know of the answer's columns, and need not have the vocabulary. The tree of a
+/// query that reads the vocabulary is not in normal form.
+pub fn describe(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
+    on_large_stack(|| match typed_tree(schema, text)? {
+        typed if normalize::reads_vocabulary(&typed.rel, schema) => {
+            Ok(Statement { reads_shares: reads_shares(&typed.rel, schema), ..typed })
+        }
+        typed => normalized(typed, schema),
+    })
 }
 
 /// The parameters of a prepared query, by their numbers. Types are named as in PostgreSQL's catalog.
@@ -118,19 +134,32 @@ fn on_large_stack<T: Send>(work: impl FnOnce() -> Result<T, SqlError> + Send) ->
     })
 }
 
-fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
-    let Statement { rel, fields, implied_order, mut ids, zone_use, places, .. } = typed_tree(schema, text)?;
-    let wanted = fields.iter().map(|field| field.column).collect();
+fn normalized(typed: Statement, schema: &Schema) -> Result<Statement, SqlError> {
+    let Statement { rel, fields, implied_order, mut ids, zone_use, places, .. } = typed;
+    let wanted = |fields: &[Field]| fields.iter().map(|field| field.column).collect();
     let written = failing_constants::list(&rel);
-    let rel = break_ties(rel, &wanted, Ties::OfCopies, &mut ids);
+    // `describe` must say the same without the vocabulary.
+    let as_described = normalize::reads_vocabulary(&rel, schema).then(|| reads_shares(&rel, schema));
+    let rel = break_ties(rel, &wanted(&fields), Ties::OfCopies, &mut ids);
+    let (rel, fields, names) = normalize::resolve(rel, fields, schema, &mut ids)?;
     let rel = rel.map_shared(&mut |shared, outputs| normalize(shared, outputs, schema, &mut ids));
-    let rel = normalize(rel, &wanted, schema, &mut ids);
+    let rel = normalize(rel, &wanted(&fields), schema, &mut ids);
     // The normal form has dropped what nothing reads, but has made more constants than PostgreSQL sees.
     let constants = Vec::from_iter(&written & &failing_constants::list(&rel));
     if let Some(error) = constants.iter().find_map(failing_constants::error) {
         return Err(SqlError::new(error));
     }
-    Ok(Statement { rel, fields, implied_order, ids, zone_use, constants, places })
+    let reads_shares = as_described.unwrap_or_else(|| reads_shares(&rel, schema));
+    Ok(Statement { rel, fields, implied_order, ids, zone_use, constants, places, names, reads_shares })
+}
+
+fn reads_shares(rel: &Rel, schema: &Schema) -> bool {
+    rel.fold(&|node, inputs| match node {
+        Rel::Sort { limit: Some(0), .. } => false,
+        Rel::Filter { predicate, .. } if *predicate == Scalar::FALSE => false,
+        Rel::Scan { table, .. } => *table < schema.tables.len(),
+        _ => inputs.contains(&true),
+    })
 }
 
 /// The binder knows no types. So where USING turns out to merge a column with one of a wider type, the query is bound

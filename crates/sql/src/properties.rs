@@ -150,7 +150,7 @@ impl Rel {
     pub fn not_null(&self, schema: &Schema) -> ColumnSet {
         let mut known: ColumnSet = match self {
             Rel::Scan { table, columns } => {
-                let declared = &schema.tables[*table].columns;
+                let declared = &schema.all_tables().nth(*table).expect("the binder has found it").columns;
                 columns.iter().filter(|(_, place)| !declared[*place].nullable).map(|(id, _)| *id).collect()
             }
             Rel::Values { columns, rows } => {

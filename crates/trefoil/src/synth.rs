@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use trefoil_client::synth::{Format, Population};
+use trefoil_client::synth::{Format, Population, omop};
 
 use crate::failure::{Blame, Failure};
 use crate::progress::Line;
@@ -18,6 +18,18 @@ pub struct Arguments {
     /// Medications for each encounter, from 0 to 1
     #[arg(long, value_name = "SHARE", default_value_t = Population::USUALLY_PRESCRIBED)]
     medications: f64,
+    /// Write so many patients in the OMOP Common Data Model, and also schema.sql and the files of a vocabulary
+    #[arg(long, value_name = "PATIENTS", conflicts_with_all = ["encounters", "medications"],
+          value_parser = clap::value_parser!(u32).range(1..=i64::from(omop::Population::MAX_PATIENTS)))]
+    omop: Option<u32>,
+    /// The rows of such a patient, on average
+    #[arg(long, value_name = "N", default_value_t = 150, requires = "omop",
+          value_parser = clap::value_parser!(u32).range(10..=i64::from(omop::Population::MAX_ROWS_EACH)))]
+    rows_each: u32,
+    /// The size of that vocabulary. OHDSI's has about 6,000,000
+    #[arg(long, value_name = "N", default_value_t = 5000, requires = "omop",
+          value_parser = clap::value_parser!(u64).range(1..=omop::Concepts::MAX))]
+    concepts: u64,
     /// How many hospitals
     #[arg(long, value_name = "N", default_value_t = 18, value_parser = clap::value_parser!(u32).range(1..=127))]
     hospitals: u32,
@@ -36,7 +48,19 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<(), Failure> {
-    let Arguments { dir, encounters, medications, hospitals, only, nights, seed, csv } = arguments;
+    let Arguments {
+        dir,
+        encounters,
+        medications,
+        omop,
+        rows_each,
+        concepts,
+        hospitals,
+        only,
+        nights,
+        seed,
+        csv,
+    } = arguments;
     if !(0.0..=1.0).contains(&medications) {
         return Err(Failure::bad_input("--medications takes a number from 0 to 1"));
     }
@@ -45,10 +69,19 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     }
     let chosen =
         Vec::from_iter((1..=hospitals).filter(|hospital| only.is_empty() || only.contains(hospital)));
-    let population = Population { encounters, prescribed: medications, hospitals, nights, seed };
     let format = if csv { Format::Csv } else { Format::Parquet };
     let line = Line::new("Writing");
-    let batches = population.write_only(&chosen, &dir, format).or_bad_input(dir.display())?;
+    let batches = if let Some(patients) = omop {
+        let concepts = omop::Concepts::new(concepts);
+        concepts.write(&dir.join("vocabulary")).or_bad_input(dir.display())?;
+        std::fs::write(dir.join("schema.sql"), omop::SCHEMA).or_bad_input(dir.display())?;
+        omop::Population { patients, rows_each, concepts, hospitals, nights, seed }
+            .write(&chosen, &dir, format)
+    } else {
+        Population { encounters, prescribed: medications, hospitals, nights, seed }
+            .write_only(&chosen, &dir, format)
+    };
+    let batches = batches.or_bad_input(dir.display())?;
     drop(line);
     let rows: u64 = batches.iter().map(|batch| batch.rows).sum();
     println!("Wrote {rows} rows in {} batches under {}.", batches.len(), dir.display());

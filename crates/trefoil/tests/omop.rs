@@ -2,10 +2,14 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
 
-use trefoil_judge::{Network, Postgres};
+use trefoil_client::files::build_vocabulary;
+use trefoil_client::synth::omop::SCHEMA;
+use trefoil_judge::omop::plain_ddl;
+use trefoil_judge::{Data, Network, Plain, Postgres};
+use trefoil_schema::Schema;
 
+const COUNT_CONCEPTS: &str = "SELECT COUNT(*) FROM concept";
 const HOSPITALS: usize = 3;
 const TABLES: [&str; 6] =
     ["PERSON", "OBSERVATION_PERIOD", "VISIT_OCCURRENCE", "CONDITION_OCCURRENCE", "DRUG_EXPOSURE", "DEATH"];
@@ -16,6 +20,13 @@ fn upload_part(network: &Network, sample: &Path, hospital: usize) {
     let mut arguments: Vec<String> = command.split(' ').map(str::to_owned).collect();
     for table in TABLES {
         let text = fs::read_to_string(sample.join(format!("{table}.csv"))).unwrap();
+        // The first hospital has the columns of version 5.3.
+        let text = match hospital {
+            0 => text
+                .replace("admitted_from_concept", "admitting_source_concept")
+                .replace("discharged_to", "discharge_to"),
+            _ => text,
+        };
         let lines = || text.split_inclusive('\n');
         let part: String = lines().take(1).chain(lines().skip(1 + hospital).step_by(HOSPITALS)).collect();
         fs::write(network.folder().join(table), part).unwrap();
@@ -24,20 +35,27 @@ fn upload_part(network: &Network, sample: &Path, hospital: usize) {
     network.call(&arguments).unwrap();
 }
 
+fn use_vocabulary(network: &Network, concepts: &Path) {
+    let build =
+        ["vocabulary", "build", "--schema", "schema.sql", "--out", "built", concepts.to_str().unwrap()];
+    network.call(&build).unwrap();
+    network.call(&["dev", "alter", "--dir", "net", "--vocabulary", "built"]).unwrap();
+}
+
 #[test]
 fn the_sample_loads_as_it_is_and_gives_postgresqls_answers() {
     let preset = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../presets/omop");
     let sample = preset.join("sample");
-    let made = Command::new(preset.join("schema")).arg(sample.join("CONCEPT.csv")).output().unwrap();
-    assert!(made.status.success(), "{made:?}");
-    let schema = String::from_utf8(made.stdout).unwrap();
-
     let flags = format!("--hospitals {HOSPITALS} --workers 1");
-    let network = Network::empty(Path::new(env!("CARGO_BIN_EXE_trefoil")), &schema, &flags).unwrap();
+    let network = Network::empty(Path::new(env!("CARGO_BIN_EXE_trefoil")), SCHEMA, &flags).unwrap();
     (0..HOSPITALS).for_each(|hospital| upload_part(&network, &sample, hospital));
+    assert!(network.run(COUNT_CONCEPTS).unwrap_err().to_string().contains("has no vocabulary"));
+    use_vocabulary(&network, &sample.join("CONCEPT.csv"));
     let mut postgres = Postgres::start().unwrap();
-    postgres.load(&schema).unwrap();
-    for table in TABLES {
+    postgres
+        .load(&(plain_ddl(&Schema::parse(SCHEMA, 1).unwrap()) + "ALTER TABLE drug_exposure ADD sig TEXT"))
+        .unwrap();
+    for table in TABLES.into_iter().chain(["CONCEPT"]) {
         postgres.copy(table, &sample.join(format!("{table}.csv"))).unwrap();
     }
 
@@ -48,62 +66,57 @@ fn the_sample_loads_as_it_is_and_gives_postgresqls_answers() {
         // A line break keeps the opening comment from looking like an option.
         assert_eq!(wanted.difference(&network.run(&format!("\n{sql}")).unwrap(), true), None, "{sql}");
     }
+
+    // The client has fetched the vocabulary for the names. So does a party that has lost its copy.
+    assert_eq!(fs::read_dir(network.folder().join("vocabularies")).unwrap().count(), 1);
+    let all = network.run(COUNT_CONCEPTS).unwrap();
+    fs::remove_dir_all(network.folder().join("net/party-1/vocabularies")).unwrap();
+    assert_eq!(network.run(COUNT_CONCEPTS).unwrap(), all);
+
+    let text = fs::read_to_string(sample.join("CONCEPT.csv")).unwrap();
+    let few = network.folder().join("concept.csv");
+    fs::write(&few, text.split_inclusive('\n').take(4).collect::<String>()).unwrap();
+    use_vocabulary(&network, &few);
+    assert_eq!(network.run(COUNT_CONCEPTS).unwrap(), [[Some("3".to_owned())]]);
 }
 
-/// The schema with this vocabulary, unless it is refused.
-fn made_from(vocabulary: &Path) -> Option<String> {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../presets/omop/schema");
-    let made = Command::new(script).arg(vocabulary).output().unwrap();
-    made.status.success().then(|| String::from_utf8(made.stdout).unwrap())
+/// What a query gives on a small table that is made of this file, unless the file is refused.
+fn read_from(file: &str, query: &str) -> Option<String> {
+    let ddl = "CREATE TABLE visit (code INT); COMMENT ON TABLE term IS 'trefoil: vocabulary';
+        CREATE TABLE term (id INT, name VARCHAR(20), since DATE, amount DECIMAL(9, 5));";
+    let folder = tempfile::tempdir().unwrap();
+    let [text, built] = ["term.csv", "built"].map(|name| folder.path().join(name));
+    fs::write(&text, file).unwrap();
+    let files = vec![("term".to_owned(), text)];
+    let id = build_vocabulary(&Schema::parse(ddl, 1).unwrap(), files, &built, |_, _| ()).ok()?;
+    let schema = Schema::parse(&format!("{ddl}{}", id.declaration()), 1).unwrap().with_vocabulary_at(built);
+    let plain = Plain::new(&schema, &Data { tables: vec![Vec::new()], padding: 0, chunk_len: 64 }).unwrap();
+    Some(plain.run(query).unwrap().rows.concat().into_iter().flatten().collect::<Vec<_>>().join("|"))
 }
 
 #[test]
 fn a_vocabulary_with_tabs_does_not_keep_its_quotes_nor_guess_a_date() {
-    let folder = tempfile::tempdir().unwrap();
-    let file = folder.path().join("CONCEPT.csv");
-    fs::write(&file, "\"concept_id\"\t\"concept_code\"\n1\t\"E11\"\n").unwrap();
-    assert!(made_from(&file).is_none());
-    fs::write(&file, "concept_id\tvalid_start_date\n1\t2020111\n").unwrap();
-    assert!(trefoil_schema::Schema::parse(&made_from(&file).unwrap(), 1).is_err());
+    let read = |file: &str| read_from(&file.replace(',', "\t"), "SELECT name, since FROM term");
+    assert_eq!(read("\"id\",\"name\",\"since\",\"amount\"\n1,\"E11\",,\n").unwrap(), "E11");
+    assert_eq!(
+        read("\u{feff}id,name,since,amount\r\n1,\"5\" nail,20201101,\r\n").unwrap(),
+        "\"5\" nail|2020-11-01"
+    );
+    assert_eq!(read("id,name,since,amount\n1,a,2020111,\n"), None);
 }
 
 #[test]
 fn a_vocabulary_is_taken_as_it_is_or_not_at_all() {
-    let folder = tempfile::tempdir().unwrap();
-    let schema = |rows: &str| {
-        let file = folder.path().join("CONCEPT.csv");
-        fs::write(&file, format!("concept_id,concept_name,concept_code\n{rows}\n")).unwrap();
-        made_from(&file)
-    };
-    for rows in ["1,Diabetes, type 2,E11", "1,\"Type\" 2,E11", "1,a,\"E11\n2,b,E12", "1_0,a,E11"] {
-        assert_eq!(schema(rows).map(|it| it.lines().last().map(str::to_owned)), None, "{rows}");
+    let read = |rows: &str| read_from(&format!("since,amount,id,name\n,,{rows}\n"), "SELECT name FROM term");
+    let stray = ["1, \"E11\"", "1,E\"11\"", "1,E\r11"];
+    for rows in ["1,Diabetes, type 2", "1,\"Type\" 2", "1,\"E11\n,,2,E12", "1_0,a"].into_iter().chain(stray) {
+        assert_eq!(read(rows), None, "{rows}");
     }
-    assert!(schema("1,\"a\r\nb\",c\u{85}d").unwrap().contains("(1, 'a\r\nb', 'c\u{85}d')"));
-}
-
-#[test]
-fn a_vocabulary_with_a_stray_quote_or_line_break_is_refused() {
-    let folder = tempfile::tempdir().unwrap();
-    let file = folder.path().join("CONCEPT.csv");
-    for text in ["concept_id,concept_code\n1, \"E11\"\n", "concept_code\nE\"11\"\n", "concept_code\nE\r11\n"]
-    {
-        fs::write(&file, text).unwrap();
-        assert!(made_from(&file).is_none(), "{text}");
-    }
+    assert_eq!(read("1,\"a\r\nb\u{85}\"").unwrap(), "a\r\nb\u{85}");
 }
 
 #[test]
 fn the_numbers_of_a_vocabulary_are_not_compared_as_texts() {
-    let folder = tempfile::tempdir().unwrap();
-    let file = folder.path().join("STRENGTH.csv");
-    let rows = "100,100,100,100,\n20,20,20,2.5e-3,\n";
-    fs::write(&file, format!("concept_id_1,concept_id_2,box_size,amount_value,numerator_value\n{rows}"))
-        .unwrap();
-    let schema = made_from(&file).unwrap();
-    trefoil_schema::Schema::parse(&schema, 1).unwrap();
-    let mut postgres = Postgres::start().unwrap();
-    postgres.load(&schema).unwrap();
-    let sql = "SELECT 1 FROM strength
-               WHERE concept_id_1 < '100' AND concept_id_2 < '100' AND box_size < '100' AND amount_value = '0.0025'";
-    assert_eq!(postgres.run(sql).unwrap().unwrap().rows.len(), 1);
+    let file = "id,name,since,amount\n100,a,,100\n20,b,,2.5e-3\n";
+    assert_eq!(read_from(file, "SELECT name FROM term WHERE id < '100' AND amount = '0.0025'").unwrap(), "b");
 }

@@ -25,6 +25,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+pub use csv::vocabulary::build_vocabulary;
 pub(crate) use dialect::may_mark_null;
 pub use dialect::{Dialect, Encoding, TimeZone};
 use flate2::read::MultiGzDecoder;

@@ -107,7 +107,11 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
                 names.join(", ")
             )))
         };
-        let numbers: Vec<_> = header.iter().map(|name| find_name(&names, name.trim())).collect();
+        let former_names: Vec<&str> = self.table.former_names.keys().map(String::as_str).collect();
+        let successor = |name| Some(&self.table.former_names[former_names[find_name(&former_names, name)?]]);
+        let number_of =
+            |name| find_name(&names, name).or_else(|| self.table.column_number(successor(name)?.as_ref()?));
+        let numbers: Vec<_> = header.iter().map(|name| number_of(name.trim())).collect();
         let is_header = numbers.iter().any(Option::is_some);
         for (place, (name, number)) in header.iter().zip(&numbers).enumerate() {
             let unknown = || format!("it has an unknown column {}", quoted(name));
@@ -121,6 +125,7 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
                         "; a text file needs a header, which --skip-lines, --delimiter or --encoding may find",
                     );
                 }
+                None if successor(name.trim()).is_some() => {}
                 None if !is_spare(name.trim()) && !self.dialect().ignores_extra_columns => {
                     return refuse(unknown(), "; --ignore-extra-columns skips all others");
                 }

@@ -102,7 +102,8 @@ impl RetentionClient {
             let why = "the parties kept the results of different attempts; ask the query again";
             return Err(Failure::Refused(why.into()));
         }
-        Ok(Answer::of(alike(shares.each_ref().map(|(admission, _)| admission))?, outcomes))
+        let admission = alike(shares.each_ref().map(|(admission, _)| admission))?;
+        Ok(async { Answer::of(admission, outcomes)?.named(&admission.layout, &self.profile).await }.await)
     }
 
     /// Cancels a detached query, or deletes its result.

@@ -1,5 +1,6 @@
 //! Writes the files of synthetic Tidewater hospitals, for the demo and for benchmarks.
 
+pub mod omop;
 mod records;
 mod writer;
 
@@ -62,40 +63,43 @@ impl Population {
         format: Format,
     ) -> io::Result<Vec<WrittenBatch>> {
         let schema = Schema::parse(SCHEMA, self.hospitals).map_err(io::Error::other)?;
-        let write = |&hospital| self.write_hospital(&schema, hospital, folder, format);
+        let write = |&hospital| {
+            write_batches(&schema, (hospital, self.nights), self.records(hospital), folder, format)
+        };
         let mut batches = hospitals.par_iter().map(write).collect::<io::Result<Vec<_>>>()?.concat();
         batches.sort_by_key(|batch| batch.night);
         Ok(batches)
     }
+}
 
-    fn write_hospital(
-        &self,
-        schema: &Schema,
-        hospital: u32,
-        folder: &Path,
-        format: Format,
-    ) -> io::Result<Vec<WrittenBatch>> {
-        let (mut batches, mut writers) = (Vec::new(), Vec::new());
-        for night in 0..=self.nights {
-            let folder = folder.join(format!("hospital-{hospital}/night-{night}"));
-            std::fs::create_dir_all(&folder)?;
-            let mut files = Vec::new();
-            for table in &schema.tables {
-                let path = folder.join(&table.name).with_extension(if format == Format::Csv {
-                    "csv"
-                } else {
-                    "parquet"
-                });
-                writers.push(Writer::create(&path, table, format)?);
-                files.push((table.name.clone(), path));
-            }
-            batches.push(WrittenBatch { hospital, night, files, rows: 0 });
+/// Writes one hospital's `records`, in a batch for the history and one for each of so many nights.
+fn write_batches(
+    schema: &Schema,
+    (hospital, nights): (u32, u32),
+    records: impl Iterator<Item = Record>,
+    folder: &Path,
+    format: Format,
+) -> io::Result<Vec<WrittenBatch>> {
+    let (mut batches, mut writers) = (Vec::new(), Vec::new());
+    for night in 0..=nights {
+        let folder = folder.join(format!("hospital-{hospital}/night-{night}"));
+        std::fs::create_dir_all(&folder)?;
+        let mut files = Vec::new();
+        for table in &schema.tables {
+            let path = folder.join(&table.name).with_extension(if format == Format::Csv {
+                "csv"
+            } else {
+                "parquet"
+            });
+            writers.push(Writer::create(&path, table, format)?);
+            files.push((table.name.clone(), path));
         }
-        for Record { table, night, values } in self.records(hospital) {
-            batches[night as usize].rows += 1;
-            writers[night as usize * schema.tables.len() + table].push(values)?;
-        }
-        writers.into_iter().try_for_each(Writer::finish)?;
-        Ok(batches)
+        batches.push(WrittenBatch { hospital, night, files, rows: 0 });
     }
+    for Record { table, night, values } in records {
+        batches[night as usize].rows += 1;
+        writers[night as usize * schema.tables.len() + table].push(values)?;
+    }
+    writers.into_iter().try_for_each(Writer::finish)?;
+    Ok(batches)
 }

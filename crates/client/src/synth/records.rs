@@ -45,7 +45,7 @@ enum Draw {
 
 /// One synthetic row.
 pub struct Record {
-    /// The number of its table: patients, encounters or medications.
+    /// The number of its table in the schema.
     pub table: usize,
     /// The batch that it arrives in; 0 is the historical load.
     pub night: u32,

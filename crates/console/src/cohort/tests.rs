@@ -7,7 +7,7 @@ use trefoil_schema::{Privacy, Sizes};
 
 use super::*;
 
-const OMOP: &str = include_str!("../../../../presets/omop/clinical.sql");
+const OMOP: &str = include_str!("../../../../presets/omop/schema.sql");
 
 /// Draws what the page can put together.
 struct Builder<'a> {

@@ -285,11 +285,8 @@ impl Ledger {
         }
     }
 
-    /// Answers a client.
-    pub(crate) async fn describe(
-        self: Arc<Self>,
-        request: schema::Request,
-    ) -> Result<schema::Reply, Failure> {
+    /// Tells a client of the snapshot with this number, or of the newest.
+    pub(crate) async fn describe(self: &Arc<Self>, number: Option<u64>) -> Result<schema::Reply, Failure> {
         let newest = self.pin_newest().await?;
         let described = |snapshot, manifest: &Manifest| {
             schema::Reply::Snapshot(Description {
@@ -298,14 +295,18 @@ impl Ledger {
                 sizes: manifest.sizes.clone(),
             })
         };
-        match request {
-            schema::Request::Newest => Ok(described(newest.position.number, &newest.manifest)),
-            schema::Request::Snapshot(number) => match self.log.history().snapshot(number) {
+        match number {
+            None => Ok(described(newest.position.number, &newest.manifest)),
+            Some(number) => match self.log.history().snapshot(number) {
                 Some(snapshot) => Ok(described(number, &snapshot.manifest)),
                 None => Err(Failure::Refused(format!("snapshot {number} is not kept"))),
             },
-            schema::Request::Record(id) => self.parts.schemas.record(id).await.map(schema::Reply::Record),
         }
+    }
+
+    pub(crate) async fn schema_record(self: &Arc<Self>, id: SchemaId) -> Result<schema::Reply, Failure> {
+        self.pin_newest().await?;
+        self.parts.schemas.record(id).await.map(schema::Reply::Record)
     }
 
     async fn record_from_anywhere(self: &Arc<Self>, id: SchemaId) -> Result<Bytes, Failure> {

@@ -202,7 +202,10 @@ mod tests {
         let (ledger, audit) = (cluster.ledger(1), open_audit().await);
         let jobs = Jobs::new(ledger.endpoint(), store).unwrap();
         let detached = Detached::open(term.clone(), store, Default::default()).await.unwrap();
-        let mut queries = Queries::new(jobs, &ledger, audit, detached, &cluster.network);
+        let schema = trefoil_protocol::schema::definition_of(&cluster.network).parse().unwrap();
+        let vocabularies =
+            crate::vocabularies::Vocabularies::new(None, ledger.ledger.endpoint().clone(), &schema);
+        let mut queries = Queries::new(jobs, &ledger, audit, detached, vocabularies, &cluster.network);
         assert!(queries.is_taken_over(&query, &question));
         Arc::get_mut(&mut queries).unwrap().in_charge_since -= MAX_OUTAGE;
         assert!(!queries.is_taken_over(&query, &question));

@@ -8,7 +8,7 @@ use trefoil_plan::{Query as Plan, ResultLayout};
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_protocol::query::Refusal;
 use trefoil_sandbox::permit::Permit;
-use trefoil_sandbox::planning::{check_newest, plan};
+use trefoil_sandbox::planning::{check_newest, lacks_vocabulary, plan};
 use trefoil_sandbox::{Limits, Work};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
@@ -77,7 +77,8 @@ impl Queries {
         permit: Permit,
         max_wait: Duration,
     ) -> Result<(Prepared, ResultLayout, u64, Reservation), Refusal> {
-        let schema = self.ledger.schema_of(&snapshot.manifest).await?.version.schema.clone();
+        let schema =
+            self.vocabularies.attach(&self.ledger.schema_of(&snapshot.manifest).await?.version.schema);
         let newest = self.ledger.pin_newest().await?.manifest.clone();
         let newest_schema = self.ledger.schema_of(&newest).await?;
         // Another party can put off a change of schema, but not the declarations that come with it.
@@ -96,9 +97,27 @@ impl Queries {
 
         let began = Instant::now();
         let (Compiled { mut job, layout, charged_bits }, _turn) =
-            self.planners.run(&query.researcher, &work, max_wait).await?;
+            self.plan_in_turn(query, work, max_wait).await?;
         let reservation = self.room.reserve(&query.researcher, job.held_bytes(), max_wait).await?;
         job.planning_skew = MAX_PLANNING_SKEW.min(PLANNING_SKEW * began.elapsed());
         Ok((job, layout, charged_bits, reservation))
+    }
+
+    /// If the query reads a vocabulary that cannot be read here, it waits for the repair of that.
+    async fn plan_in_turn(
+        &self,
+        query: &Query,
+        work: Compile,
+        max_wait: Duration,
+    ) -> Result<(Compiled, impl Sized), Refusal> {
+        match (self.planners.run(&query.researcher, &work, max_wait).await, &work.schema.vocabulary) {
+            (Err(refusal), Some(vocabulary)) if lacks_vocabulary(&refusal) => {
+                let repair = tokio::time::timeout(max_wait, self.vocabularies.repair(vocabulary.id));
+                repair.await.map_err(|_| refusal)??;
+                let work = Compile { schema: self.vocabularies.attach(&work.schema), ..work };
+                self.planners.run(&query.researcher, &work, max_wait).await
+            }
+            (planned, _) => planned,
+        }
     }
 }

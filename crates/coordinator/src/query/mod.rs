@@ -38,6 +38,7 @@ pub(crate) use self::detached::Detached;
 use crate::audit::{Audit, Trail};
 use crate::jobs::{Jobs, View};
 use crate::ledger::{Leases, Ledger, Pinned, Repair, Storage};
+use crate::vocabularies::Vocabularies;
 
 /// The most queries that run or wait, of all researchers and of one. More are refused as unavailable.
 const MAX_QUERIES: usize = 512;
@@ -65,6 +66,7 @@ pub(crate) struct Queries {
     repair: Arc<Repair>,
     audit: Arc<Audit>,
     detached: Detached,
+    pub vocabularies: Arc<Vocabularies>,
     policy: Policy,
     links: Links,
     planners: turns::Planners,
@@ -110,6 +112,7 @@ impl Queries {
         storage: &Storage,
         audit: Arc<Audit>,
         detached: Detached,
+        vocabularies: Arc<Vocabularies>,
         network: &Network,
     ) -> Arc<Self> {
         let planners = turns::Planners::new(std::thread::available_parallelism().map_or(1, usize::from));
@@ -120,6 +123,7 @@ impl Queries {
             repair: storage.repair.clone(),
             audit,
             detached,
+            vocabularies,
             policy: network.policy.clone(),
             links: network.links,
             planners,

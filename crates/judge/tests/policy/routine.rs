@@ -225,7 +225,7 @@ fn a_refusal_points_at_its_expression() {
 
 #[test]
 fn groups_by_an_omop_concept_fit_in_the_budget() {
-    let schema = Schema::parse(include_str!("../../../../presets/omop/clinical.sql"), 18).unwrap();
+    let schema = Schema::parse(include_str!("../../../../presets/omop/schema.sql"), 18).unwrap();
     let options = Options {
         disclosure: Some(Disclosure::self_service(11)),
         query_bits: Some(1 << 18),

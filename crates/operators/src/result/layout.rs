@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use trefoil_bits::Plane;
 use trefoil_schema::Datum;
 use trefoil_schema::calendar::MICROS_PER_DAY;
-use trefoil_sql::{DeclaredType, Field, Type};
+use trefoil_schema::vocabulary::Lookup;
+use trefoil_sql::{DeclaredType, Field, Name, Type};
 
 use super::marks;
 use crate::value::{Clear, Encoding, numbers_of};
@@ -228,6 +229,22 @@ impl ResultLayout {
         if let SmallCells::Suppressed(min_cell) = self.small_cells {
             self.small_cells = SmallCells::Marked(min_cell);
         }
+    }
+
+    /// Notes which columns hold codes in place of `names`. The planes stay the same.
+    pub fn leave_to_client(&mut self, names: Vec<Name>) {
+        for Name { place, field, lookup } in names {
+            let encoding = &mut self.columns[place].encoding;
+            *encoding = Encoding::Code(Box::new((encoding.clone(), lookup, Heading::of(&field).kind)));
+        }
+    }
+
+    /// The columns in which [`ResultLayout::decode`] gives codes, each with what it should show and the kind of that.
+    pub fn lookups(&self) -> impl Iterator<Item = (usize, &Lookup, Kind)> {
+        self.columns.iter().enumerate().filter_map(|(place, column)| match &column.encoding {
+            Encoding::Code(of) => Some((place, &of.1, of.2)),
+            _ => None,
+        })
     }
 
     fn cells(&self, planes: &[Plane]) -> Result<Vec<Row<'_>>, DataError> {

@@ -5,9 +5,11 @@ use num_traits::ToPrimitive;
 use serde::{Deserialize, Serialize};
 use trefoil_bits::Plane;
 use trefoil_gates::Circuit;
+use trefoil_schema::vocabulary::Lookup;
 use trefoil_sql::{Constant, Type};
 
 use super::{Form, Value, ordinal};
+use crate::Kind;
 
 /// What the number that a value's bits spell stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +20,8 @@ pub(crate) enum Encoding {
     Texts(Vec<String>),
     /// Bytes, the first one highest, padded with zeros.
     Bytes,
+    /// A code, for which the client shows a value of this kind from the vocabulary.
+    Code(Box<(Encoding, Lookup, Kind)>),
 }
 
 /// A value in the clear, other than NULL.
@@ -49,6 +53,7 @@ impl Encoding {
     /// The value that `code` stands for, if any.
     pub fn decode(&self, code: &BigInt) -> Option<Clear> {
         Some(match self {
+            Encoding::Code(of) => return of.0.decode(code),
             Encoding::Offset(low) => Clear::Number(low + code),
             Encoding::Numbers(numbers) => Clear::Number(numbers.get(code.to_usize()?)?.clone()),
             Encoding::Texts(texts) => Clear::Text(texts.get(code.to_usize()?)?.clone()),

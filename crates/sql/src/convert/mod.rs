@@ -80,6 +80,8 @@ pub(crate) fn convert(
         ids: converter.ids,
         zone_use,
         constants: Vec::new(),
+        names: Vec::new(),
+        reads_shares: true,
         places: converter.places,
     })
 }
@@ -235,8 +237,8 @@ impl<'a> Converter<'a> {
             return Err(SqlError::new(format!("the rows of {name} are not known: the schema has {why}"))
                 .help("ask the network's operators to change the schema"));
         }
-        let table =
-            self.schema.all_tables().find(|table| table.name == name).expect("the planner has found it");
+        let found = self.schema.all_tables().enumerate().find(|(_, table)| table.name == name);
+        let (number, table) = found.expect("the planner has found it");
         let (mut columns, mut values) = (Vec::new(), Vec::new());
         for column in &table.columns {
             let id = self.ids.fresh(Type::of(column.ty));
@@ -253,19 +255,18 @@ impl<'a> Converter<'a> {
                 _ => Typed { scalar: id.into(), kind },
             });
         }
-        if let Some(table) = self.schema.table_number(name) {
-            let mut rel = Rel::Scan { table, columns: columns.into_iter().zip(0..).collect() };
+        let Some(listed) = self.schema.reference(name).filter(|public| !public.is_in_vocabulary) else {
+            let mut rel = Rel::Scan { table: number, columns: columns.into_iter().zip(0..).collect() };
             self.materialize(&mut rel, &mut values);
             return Ok((rel, values));
-        }
+        };
         values.iter_mut().zip(&columns).for_each(|(value, &id)| value.scalar = id.into());
         let constant = |(datum, column): (&Datum, &schema::Column)| match datum {
             Datum::Text(text) if column.is_padded => Constant::Text(text.trim_end_matches(' ').to_owned()),
-            Datum::Text(text) => Constant::Text(text.clone()),
-            _ => column.ty.ordinal(datum).map_or(Constant::Null, Constant::Number),
+            _ => Constant::of(datum.clone(), column.ty),
         };
-        let rows = self.schema.reference(name).into_iter().flat_map(|reference| &reference.rows);
-        let rows = rows.map(|row| row.iter().zip(&table.columns).map(constant).collect()).collect();
+        let rows =
+            listed.rows.iter().map(|row| row.iter().zip(&table.columns).map(constant).collect()).collect();
         Ok((Rel::Values { columns, rows }, values))
     }
 

@@ -2,6 +2,7 @@
 
 mod aggregates;
 mod calendars;
+mod clear;
 mod constants;
 mod exclusive;
 mod group_joins;
@@ -15,12 +16,15 @@ mod public;
 mod push_down;
 mod rules;
 mod simplify;
+mod vocabulary;
 mod whole_numbers;
 
 pub(crate) use late_errors::without_failures;
 pub(crate) use prune::prune;
 pub use simplify::simplify;
 pub(crate) use simplify::step;
+pub use vocabulary::Name;
+pub(crate) use vocabulary::{reads_vocabulary, resolve};
 
 use trefoil_schema::Schema;
 

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use trefoil_schema::Datum;
+
 use crate::SqlError;
 
 /// The type of an expression. Widths are no part of it: they follow from public ranges.
@@ -59,6 +61,16 @@ pub enum Constant {
     /// An integer, a decimal's units, a date's days, or a Boolean as 0 or 1.
     Number(i128),
     Text(String),
+}
+
+impl Constant {
+    /// A value of a stored column.
+    pub(crate) fn of(datum: Datum, ty: trefoil_schema::Type) -> Constant {
+        match datum {
+            Datum::Text(text) => Constant::Text(text),
+            _ => ty.ordinal(&datum).map_or(Constant::Null, Constant::Number),
+        }
+    }
 }
 
 /// A column. It is made by exactly one node of a query, and keeps its id on the way up.

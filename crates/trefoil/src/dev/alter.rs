@@ -20,6 +20,7 @@ use super::{POLL, READY_TIMEOUT, STATUS_TIMEOUT, existing, lock, up};
 use crate::failure::{Blame, Exit, Failure};
 use crate::files;
 use crate::progress::Line;
+use crate::vocabulary::next_schema;
 
 /// A coordinator gets this long to see its queries out. Its successor carries on those that take longer.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -32,8 +33,11 @@ pub struct Arguments {
     #[arg(long)]
     dir: PathBuf,
     /// The whole new schema, as CREATE TABLE and CREATE INDEX statements
-    #[arg(long, value_name = "FILE", required_unless_present = "hospitals")]
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["hospitals", "vocabulary"])]
     schema: Option<PathBuf>,
+    /// The rows of its vocabulary's tables, from `trefoil vocabulary build`
+    #[arg(long, value_name = "FILE")]
+    vocabulary: Option<PathBuf>,
     /// The new number of member hospitals
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     hospitals: Option<u32>,
@@ -49,13 +53,12 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     ended.map_err(|_| Failure::new(Exit::Unavailable, why))?
 }
 
-async fn alter(Arguments { dir, schema, hospitals, .. }: Arguments) -> Result<(), Failure> {
+async fn alter(Arguments { dir, schema, vocabulary, hospitals, .. }: Arguments) -> Result<(), Failure> {
     let folder = existing(&dir)?;
-    let ddl = schema.as_deref().map(files::read_text).transpose()?;
     let _turn = take_turn(&folder).await?;
     let before = Settings::read(&folder)?.definition();
     let wanted = Definition {
-        ddl: ddl.unwrap_or(before.ddl.clone()),
+        ddl: next_schema(&before.ddl, schema.as_deref(), vocabulary.as_deref())?,
         hospitals: hospitals.unwrap_or(before.hospitals),
         capacities: Vec::new(),
     };
@@ -72,6 +75,9 @@ async fn alter(Arguments { dir, schema, hospitals, .. }: Arguments) -> Result<()
         Err(error) => return Err(Failure::bad_input(error.to_string())),
     }
 
+    if let Some(file) = &vocabulary {
+        folder.install_vocabulary(file).or_bad_input(dir.display())?;
+    }
     match deploy(&folder, &endpoint, &wanted).await? {
         SchemaChange::None | SchemaChange::Pending => eprintln!("Queries see the new schema."),
         SchemaChange::Failed(why) => {

@@ -4,6 +4,7 @@
 //! dev.toml                  keys and settings
 //! profiles/                 the clients' credentials
 //! party-P/store/, catalog/  what must last
+//! party-P/vocabularies/     public, and fetched from another party if lost
 //! party-P/config/, run/, logs/
 //! party-P/worker-0/ ...     each node's own folder, which may be wiped
 //! ```
@@ -11,6 +12,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use trefoil_vocabulary::Library;
 use trefoil_wire::{PARTIES, Party};
 
 use super::process::Process;
@@ -44,6 +46,12 @@ impl std::fmt::Display for Member {
 }
 
 impl Folder {
+    /// Gives each party a copy of a vocabulary.
+    pub fn install_vocabulary(&self, file: &Path) -> std::io::Result<()> {
+        let install = |party| Library::new(self.party(party).join("vocabularies")).add(file).map(drop);
+        (0..PARTIES).try_for_each(install)
+    }
+
     pub fn state(&self) -> PathBuf {
         self.0.join("dev.toml")
     }

@@ -14,6 +14,7 @@ use trefoil_wire::{PARTIES, Policy, Role, Shaping};
 use super::folder::{Folder, Member};
 use crate::failure::{Blame, Failure};
 use crate::files;
+use crate::vocabulary::next_schema;
 
 /// Ports are set aside for a standby whether or not it runs, so that the network file need not change.
 const COORDINATORS: usize = 2;
@@ -27,6 +28,9 @@ pub struct Options {
     /// The tables, as CREATE TABLE and CREATE INDEX statements [default: the Tidewater schema]
     #[arg(long, value_name = "FILE")]
     pub schema: Option<PathBuf>,
+    /// The rows of its vocabulary's tables, from `trefoil vocabulary build`
+    #[arg(long, value_name = "FILE")]
+    pub vocabulary: Option<PathBuf>,
     /// Workers in each party, or three numbers such as 4,2,3 [default: 2]
     #[arg(long, value_name = "N", value_delimiter = ',', value_parser = clap::value_parser!(u16).range(1..=1000))]
     pub workers: Vec<u16>,
@@ -94,15 +98,13 @@ pub struct Settings {
 impl Settings {
     /// Reads the settings in `folder`, or makes a new network there, and applies `options`.
     pub fn establish(folder: &Folder, options: &Options) -> Result<Settings, Failure> {
-        let schema = options.schema.as_deref().map(files::read_text).transpose()?;
-        let old = if folder.state().exists() {
-            Settings::read(folder)?
-        } else {
-            Settings::generate(schema.as_deref().unwrap_or(trefoil_client::synth::SCHEMA), options)?
-        };
+        let old = folder.state().exists().then(|| Settings::read(folder)).transpose()?;
+        let before = old.as_ref().map_or(trefoil_client::synth::SCHEMA, |old| &old.keys.network.schema);
+        let schema = next_schema(before, options.schema.as_deref(), options.vocabulary.as_deref())?;
+        let old = old.map_or_else(|| Settings::generate(&schema, options), Ok)?;
         let network = &old.keys.network;
         let changes = [
-            ("--schema", schema.is_some_and(|schema| schema != network.schema)),
+            (if options.schema.is_some() { "--schema" } else { "--vocabulary" }, schema != network.schema),
             ("--hospitals", options.hospitals.is_some_and(|count| count as usize != network.hospitals.len())),
             (
                 "--policy",
@@ -115,7 +117,9 @@ impl Settings {
         if let Some((option, _)) = changes.iter().find(|(_, changed)| *changed) {
             let dir = folder.0.display();
             let advice = match *option {
-                "--schema" | "--hospitals" => "change it with `trefoil dev alter`, or choose a new --dir",
+                "--schema" | "--vocabulary" | "--hospitals" => {
+                    "change it with `trefoil dev alter`, or choose a new --dir"
+                }
                 _ => "leave the option out, or choose a new --dir",
             };
             return Err(Failure::bad_input(format!(
@@ -140,6 +144,9 @@ impl Settings {
             keys: old.keys,
             timers: old.timers,
         };
+        if let Some(file) = &options.vocabulary {
+            folder.install_vocabulary(file).or_bad_input(folder.0.display())?;
+        }
         files::write_toml(&folder.state(), &settings)?;
         settings.write_profiles(folder)?;
         Ok(settings)

@@ -13,6 +13,7 @@ use super::policy::PolicyOptions;
 use super::{agreed_file, review};
 use crate::failure::{Blame, Failure};
 use crate::files;
+use crate::vocabulary::next_schema;
 
 /// Only the coordinators know which schema the data is stored under, and they never drop what it holds.
 const CALLED_OFF: &str =
@@ -36,6 +37,9 @@ pub struct Draft {
     /// The tables, as CREATE TABLE and CREATE INDEX statements
     #[arg(long, value_name = "FILE", required_unless_present = "replaces")]
     schema: Option<PathBuf>,
+    /// The rows of its vocabulary's tables, from `trefoil vocabulary build`
+    #[arg(long, value_name = "FILE")]
+    vocabulary: Option<PathBuf>,
     /// The hospitals are numbered from 1 to this. It can be raised later
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     #[arg(required_unless_present = "replaces")]
@@ -182,16 +186,12 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
     let in_force = replaced.as_ref().map(NetworkFile::proposed);
     let unchanged = || in_force.expect("the command line demands a schema and hospitals for a first file");
     let hospitals = arguments.hospitals.map_or_else(|| unchanged().hospitals.clone(), |n| (1..=n).collect());
-    let schema = match &arguments.schema {
-        None => unchanged().schema.clone(),
-        Some(path) => {
-            let schema = files::read_text(path)?;
-            let last_hospital = hospitals.last().copied().unwrap_or(1);
-            let tables = Schema::parse(&schema, last_hospital).or_bad_input(path.display())?;
-            tables.check_declarations().or_bad_input(path.display())?;
-            schema
-        }
-    };
+    let before = in_force.map_or("", |network| &network.schema);
+    let schema = next_schema(before, arguments.schema.as_deref(), arguments.vocabulary.as_deref())?;
+    if let Some(path) = &arguments.schema {
+        let tables = Schema::parse(&schema, hospitals.last().copied().unwrap_or(1));
+        tables.and_then(|tables| tables.check_declarations()).or_bad_input(path.display())?;
+    }
     let entry = |party: usize| {
         let entry: PartyEntry = files::read_toml(&arguments.parties[party])?;
         let misplaced =

@@ -132,6 +132,9 @@ pub struct Coordinator {
     /// Each researcher's quota [default: as in the file that is replaced, or 500]
     #[arg(long, value_name = "N")]
     queries_per_day: Option<usize>,
+    /// A folder on its machine for the network's vocabularies [default: ~/.cache/trefoil/vocabularies]
+    #[arg(long, value_name = "DIR")]
+    vocabularies: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -227,7 +230,7 @@ impl NewEntry {
 pub fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Init(arguments) => init(arguments),
-        Command::Coordinator(Coordinator { node, name, listen, catalog, queries_per_day }) => {
+        Command::Coordinator(Coordinator { node, name, listen, catalog, queries_per_day, vocabularies }) => {
             trefoil_store::check_catalog(&catalog).or_bad_input("--catalog")?;
             let (mut quota, retention) = limits_in(&node.issue.out)?;
             quota.queries_per_day = queries_per_day.or(quota.queries_per_day);
@@ -239,6 +242,7 @@ pub fn run(command: Command) -> Result<(), Failure> {
                 signing_key,
                 quota,
                 retention,
+                vocabularies,
                 timers: Default::default(),
             });
             configure(node, Role::Coordinator, duty)

@@ -3,6 +3,7 @@
 //! An empty field is NULL, and `""` is the empty string.
 
 mod records;
+pub mod vocabulary;
 
 use std::io::{BufRead, BufReader, Read};
 

@@ -1,0 +1,74 @@
+//! Queries on the OMOP Common Data Model and its vocabulary, against PostgreSQL.
+
+use std::path::Path;
+
+use trefoil_client::synth::omop::SCHEMA;
+use trefoil_judge::is_ordered;
+use trefoil_judge::omop::{Omop, Outcome, Preset, queries_in};
+use trefoil_plan::{Options, compile, describe};
+use trefoil_schema::{Datum, Definition, Schema, Sizes};
+
+fn queries(file: &str) -> Vec<String> {
+    queries_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/omop").join(file)).unwrap()
+}
+
+fn are_right(file: &str) {
+    let preset = Preset::new(1000, "").unwrap();
+    let records = preset.records(20, 150, 1);
+    let mut omop = Omop::new(preset, records).unwrap();
+    for sql in queries(file) {
+        let outcome = omop.judge(&sql).unwrap();
+        assert!(matches!(outcome, Outcome::Right { rows: 1.. }), "{outcome}\n{sql}");
+    }
+}
+
+#[test]
+fn the_vocabulary_gives_postgresqls_answers() {
+    are_right("vocabulary.sql");
+}
+
+#[test]
+fn queries_that_describe_a_database_give_postgresqls_answers() {
+    are_right("characterisation.sql");
+}
+
+#[test]
+fn the_client_looks_up_the_names_of_a_large_vocabulary() {
+    let preset = Preset::new(17_000, "").unwrap();
+    let (schema, mut records) = (preset.schema.clone(), preset.records(12, 150, 2));
+    let drugs = schema.table_number("drug_exposure").unwrap();
+    let concept = schema.tables[drugs].column_number("drug_concept_id").unwrap();
+    records[drugs].iter_mut().step_by(5).for_each(|row| row[concept] = Datum::Integer(77));
+    let mut omop = Omop::new(preset, records).unwrap();
+    let sizes = Sizes::new(&schema, vec![100; schema.tables.len()]);
+    let without_vocabulary = Schema::parse(SCHEMA, 1).unwrap();
+    for sql in queries("names.sql") {
+        let plan = compile(&schema, &sizes, &sql, &Options::default()).unwrap();
+        assert_eq!(plan.result.lookups().next().is_none(), sql.contains("by the parties"), "{sql}");
+        let (wanted, run) = (omop.postgres.run(&sql).unwrap().unwrap(), omop.plain.run(&sql).unwrap());
+        assert_eq!(wanted.difference(&run.rows, is_ordered(&sql)), None, "{sql}");
+        assert_eq!(describe(&without_vocabulary, &sql, false).unwrap().0, run.columns, "{sql}");
+    }
+    let top = "SELECT concept_name, COUNT(*) FROM drug_exposure JOIN concept ON concept_id = drug_concept_id
+        GROUP BY concept_id, 1 ORDER BY 2 DESC LIMIT 3";
+    assert!(omop.judge(top).unwrap().to_string().contains("concept has no concept_id 77"));
+}
+
+#[test]
+fn a_lean_network_stores_a_fraction_of_the_planes() {
+    let planes = |ddl: &str| Schema::parse(ddl, 18).unwrap().table_groups[0].layout.planes;
+    assert!(
+        3 * planes(&format!("{SCHEMA}{}", include_str!("../../../presets/omop/lean.sql"))) < planes(SCHEMA)
+    );
+}
+
+/// As the changelog says.
+#[test]
+fn a_network_on_the_earlier_preset_can_follow() {
+    let [earlier, now] = [
+        include_str!("omop/preset-e31de846.sql").to_owned(),
+        SCHEMA.replace("drug_exposure DROP sig", "drug_exposure ALTER sig TYPE VARCHAR(100)"),
+    ]
+    .map(|ddl| Definition { ddl, hospitals: 18, capacities: Vec::new() });
+    earlier.changes_to(&now).unwrap();
+}
