@@ -47,6 +47,8 @@ enum Judge {
     Tpch(tpch::Benchmark),
     /// Tries given queries on synthetic OMOP hospitals.
     Omop(omop::Queries),
+    /// Tries cohort definitions on such hospitals, and compares with Circe's scripts.
+    Cohorts(omop::Cohorts),
     /// Counts what queries and cohort definitions cost on such hospitals, at full size.
     OmopCosts(omop::Costs),
     /// Compiles damaged queries, and prints those that crash the planner.
@@ -84,6 +86,7 @@ fn main() -> Result<ExitCode> {
         }
         Judge::Tpch(benchmark) => benchmark.run()?,
         Judge::Omop(queries) => queries.run()?,
+        Judge::Cohorts(cohorts) => try_cohorts(&cohorts)?,
         Judge::OmopCosts(costs) => costs.run().map(|()| true)?,
         Judge::Mangle { seed, count } => {
             let schema = Schema::parse(SCHEMA, 18)?;
@@ -116,6 +119,19 @@ fn report(trials: &Trials, mut summary: Summary, show: usize, show_sorted: usize
     }
     println!("{summary}");
     Ok(summary.failures.is_empty())
+}
+
+fn try_cohorts(cohorts: &omop::Cohorts) -> Result<bool> {
+    let mut right = 0;
+    cohorts.run(|omop::Trial { seed, definition, outcome }| {
+        println!("seed {seed}: {outcome}");
+        match outcome {
+            omop::Outcome::Right { .. } => right += 1,
+            _ => println!("{definition}"),
+        }
+    })?;
+    println!("{right} of {} are right", cohorts.count);
+    Ok(right == cohorts.count)
 }
 
 fn given(oracle: &mut Oracle, query: &str, datasets: u64, schemas: bool) -> Result<bool> {

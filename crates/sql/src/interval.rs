@@ -70,7 +70,7 @@ fn read(text: &str) -> Option<Interval> {
         let (number, after) = rest.split_at(rest.find(|symbol: char| symbol.is_ascii_alphabetic())?);
         let (name, after) = after.split_once(char::is_whitespace).unwrap_or((after, ""));
         let unit = unit(name).filter(|unit| !seen.contains(unit))?;
-        for (sum, part) in sum.iter_mut().zip(parts(number, unit)?) {
+        for (sum, part) in sum.iter_mut().zip(parts(&with_sign_attached(number), unit)?) {
             *sum = sum.checked_add(part)?;
         }
         seen.push(unit);
@@ -91,6 +91,14 @@ fn read(text: &str) -> Option<Interval> {
         days: days.try_into().ok()?,
         micros: micros.try_into().ok()?,
     })
+}
+
+/// Spaces may follow a sign, as in `1 month - 1 day`.
+fn with_sign_attached(number: &str) -> String {
+    match number.split_at_checked(1) {
+        Some((sign @ ("+" | "-"), digits)) => format!("{sign}{}", digits.trim_ascii_start()),
+        _ => number.to_owned(),
+    }
 }
 
 /// The months, days and microseconds of so many of a unit. A part of a month or a day goes to the next smaller.

@@ -36,7 +36,7 @@ impl Text {
 
 /// Where an answer goes.
 #[derive(clap::Args)]
-struct Destination {
+pub struct Destination {
     /// How to write the answer
     #[arg(long, default_value = "table")]
     format: Format,
@@ -53,7 +53,7 @@ struct EarlierStats {
 }
 
 impl Destination {
-    async fn write(&self, answer: impl Future<Output = Result<Answer, Failure>>) -> Result<(), Failure> {
+    pub async fn write(&self, answer: impl Future<Output = Result<Answer, Failure>>) -> Result<(), Failure> {
         self.format.check_destination()?;
         let stats_file = self.stats.as_deref().map(Output::json::<EarlierStats>).transpose()?;
         let answer = answer.await?;

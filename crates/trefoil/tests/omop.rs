@@ -67,7 +67,9 @@ fn the_sample_loads_as_it_is_and_gives_postgresqls_answers() {
         assert_eq!(wanted.difference(&network.run(&format!("\n{sql}")).unwrap(), true), None, "{sql}");
     }
 
-    // The client has fetched the vocabulary for the names. So does a party that has lost its copy.
+    // The client fetches the vocabulary to show a name. So does a party that has lost its copy.
+    let named = "SELECT concept_name FROM death JOIN concept ON concept_id = cause_concept_id WHERE person_id = 7";
+    assert_eq!(network.run(named).unwrap(), postgres.run(named).unwrap().unwrap().rows);
     assert_eq!(fs::read_dir(network.folder().join("vocabularies")).unwrap().count(), 1);
     let all = network.run(COUNT_CONCEPTS).unwrap();
     fs::remove_dir_all(network.folder().join("net/party-1/vocabularies")).unwrap();

@@ -156,9 +156,24 @@ fn parse(field: &str, column: &Column) -> Option<Value> {
         Type::Date if field.len() == 8 && field.bytes().all(|byte| byte.is_ascii_digit()) => {
             column.ty.parse(&format!("{}-{}-{}", &field[..4], &field[4..6], &field[6..]))?
         }
+        Type::Decimal { .. } if let Some((digits, exponent)) = field.split_once(['e', 'E']) => {
+            scaled(column.ty.parse(digits)?, exponent.parse().ok()?)?
+        }
         ty => ty.parse(field)?,
     };
     checked(&datum, column)
+}
+
+/// `number`, times ten to the power of `exponent`.
+fn scaled(number: Datum, exponent: i8) -> Option<Datum> {
+    let (units, scale) = match number {
+        Datum::Integer(whole) => (whole.into(), 0),
+        Datum::Decimal { units, scale } => (units, scale),
+        _ => return None,
+    };
+    let scale = i32::from(scale) - i32::from(exponent);
+    let units = units.checked_mul(10_i128.checked_pow(scale.min(0).unsigned_abs())?)?;
+    Some(Datum::Decimal { units, scale: scale.max(0).try_into().ok()? })
 }
 
 /// A public text takes no planes, so its width is counted in characters, as PostgreSQL counts it.

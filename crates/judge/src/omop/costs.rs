@@ -4,11 +4,13 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Result;
+use trefoil_atlas::{Definition, Periods};
 use trefoil_client::explain::Explanation;
 use trefoil_ingest::{Source, merge_graph};
 use trefoil_plan::{Disclosure, Options, compile};
 use trefoil_schema::{Schema, Sizes};
 
+use super::cohorts::definition;
 use super::{Preset, queries_in};
 
 /// A night brings one row in so many, from so many hospitals.
@@ -35,6 +37,12 @@ pub struct Costs {
     /// Also counts the merge of a night's batches.
     #[arg(long)]
     night: bool,
+    /// Takes no person's observation periods to overlap.
+    #[arg(long)]
+    disjoint_periods: bool,
+    /// Also counts so many of the definitions that `judge cohorts` draws.
+    #[arg(long, default_value_t = 0)]
+    random: u64,
     /// Prints each plan.
     #[arg(long)]
     plans: bool,
@@ -55,17 +63,33 @@ impl Costs {
         }
         println!("{:<32} {:>9} {:>6} {:>5} {:>8}", "query", "bytes/row", "rounds", "sorts", "plan ms");
         let mut costs = Vec::new();
-        for file in &self.files {
-            for (sql, number) in queries_in(file)?.iter().zip(1..) {
-                print!("{:<32}", format!("{}:{number}", file.file_stem().unwrap_or_default().display()));
-                costs.push(self.count(&preset.schema, &sizes, sql));
-            }
+        for (name, sql) in self.queries(&preset)? {
+            print!("{name:<32}");
+            costs.push(self.count(&preset.schema, &sizes, &sql));
         }
         costs.sort_by(f64::total_cmp);
         let percentile =
             |share: usize| costs.get((costs.len() * share).div_ceil(100).saturating_sub(1)).unwrap_or(&0.0);
         println!("median {:.1}, p95 {:.1}", percentile(50), percentile(95));
         Ok(())
+    }
+
+    fn queries(&self, preset: &Preset) -> Result<Vec<(String, String)>> {
+        let periods = if self.disjoint_periods { Periods::Disjoint } else { Periods::Any };
+        let attrition = |json: &str| Definition::parse(json)?.attrition(periods);
+        let mut queries = Vec::new();
+        for seed in 0..self.random {
+            queries.push((format!("seed {seed}"), attrition(&definition(seed, preset.concepts).to_string())?));
+        }
+        for file in &self.files {
+            let name = file.file_stem().unwrap_or_default().display();
+            if file.extension().is_some_and(|extension| extension == "json") {
+                queries.push((name.to_string(), attrition(&std::fs::read_to_string(file)?)?));
+            } else {
+                queries.extend(queries_in(file)?.into_iter().zip(1..).map(|(sql, number)| (format!("{name}:{number}"), sql)));
+            }
+        }
+        Ok(queries)
     }
 
     /// Its bytes a row, which are infinite if it is refused.

@@ -1,5 +1,6 @@
 //! Synthetic hospitals in the OMOP Common Data Model with their vocabulary, on plain bits and in PostgreSQL.
 
+mod cohorts;
 mod costs;
 
 use std::fmt;
@@ -7,6 +8,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
+pub use cohorts::{Cohorts, Trial};
 pub use costs::Costs;
 use tempfile::TempDir;
 use trefoil_client::files::build_vocabulary;
@@ -14,7 +16,7 @@ use trefoil_client::synth::omop::{Concepts, Population, SCHEMA};
 use trefoil_plan::{Disclosure, Options};
 use trefoil_schema::{Datum, Schema};
 
-use crate::{Data, Plain, Postgres};
+use crate::{Data, Plain, Postgres, Rows};
 
 const HOSPITALS: u32 = 3;
 const VOCABULARY: [&str; 3] = ["CONCEPT", "CONCEPT_ANCESTOR", "CONCEPT_RELATIONSHIP"];
@@ -109,16 +111,21 @@ impl Omop {
 
     /// Compares our answer to one query with PostgreSQL's to another.
     pub fn compare(&mut self, ours: &str, theirs: &str) -> Result<Outcome> {
-        let wanted = match self.postgres.run(theirs)? {
-            Ok(answer) => answer,
-            Err(reason) => return Ok(Outcome::Unjudged(reason)),
-        };
-        Ok(match self.plain.run(ours) {
-            Ok(run) => {
-                let difference = wanted.difference(&run.rows, false);
-                difference.map_or(Outcome::Right { rows: run.rows.len() }, Outcome::Wrong)
-            }
-            Err(error) => Outcome::Refused(error.to_string()),
+        let rows = self.plain.run(ours).map(|run| run.rows).map_err(|error| error.to_string());
+        self.outcome(rows, theirs)
+    }
+
+    /// Compares PostgreSQL's answers to two queries.
+    pub fn compare_in_postgresql(&mut self, ours: &str, theirs: &str) -> Result<Outcome> {
+        let rows = self.postgres.run(ours)?.map(|answer| answer.rows);
+        self.outcome(rows, theirs)
+    }
+
+    fn outcome(&mut self, ours: Result<Rows, String>, theirs: &str) -> Result<Outcome> {
+        Ok(match (ours, self.postgres.run(theirs)?) {
+            (_, Err(reason)) => Outcome::Unjudged(reason),
+            (Err(reason), _) => Outcome::Refused(reason),
+            (Ok(rows), Ok(wanted)) => wanted.difference(&rows, false).map_or(Outcome::Right { rows: rows.len() }, Outcome::Wrong),
         })
     }
 

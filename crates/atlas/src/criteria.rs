@@ -1,0 +1,236 @@
+//! The records that one criterion describes.
+
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::definition::{Attributes, Criterion, DateAdjustment, Group, Period};
+use crate::domains::{Attribute, COMMON, DOMAINS, Domain, PERSON};
+use crate::values::{self, all, in_concepts, in_range, plus};
+use crate::writer::Writer;
+use crate::{DefinitionError, Result};
+
+/// The columns of every table of events. `sort_date` differs from `start_date` only for a period that the user has defined.
+pub(crate) const EVENT: &str = "person_id, event_id, start_date, end_date, sort_date, visit_id, concept_id";
+
+/// The attributes that are not conditions on a record.
+const STRUCTURAL: [&str; 5] =
+    ["CodesetId", "First", "CorrelatedCriteria", "DateAdjustment", "UserDefinedPeriod"];
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Selection {
+    codeset_id: Option<u32>,
+    is_exclusion: Option<bool>,
+}
+
+/// What a criterion's attributes ask for.
+#[derive(Default)]
+pub(crate) struct Conditions {
+    /// Of the table's rows, before the first is chosen.
+    sets: Vec<String>,
+    /// Of the record `c`.
+    record: Vec<String>,
+    /// Of its person `r`. One row of `person` must pass them all.
+    person: Vec<String>,
+    /// Of its rows in other tables: what follows `FROM` to find those that pass.
+    joined: Vec<String>,
+}
+
+/// The table of a criterion's records, with the columns [`EVENT`].
+pub(crate) struct Records {
+    pub table: String,
+    /// Whether it also has the column `copies`. Circe's script joins `person` and other tables, and so lists a record once
+    /// for each of their rows that passes. Several hospitals may have sent such a row.
+    pub has_copies: bool,
+}
+
+/// What a reader of events does with several of one person and day.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reading {
+    /// It reads something in which they may differ.
+    pub tells_apart: bool,
+    /// It matters how many they are.
+    pub counts: bool,
+    /// And how often Circe lists each.
+    pub counts_copies: bool,
+}
+
+/// Whether a criterion asks for the first of a person's records.
+pub(crate) fn is_first(criterion: &Criterion) -> bool {
+    criterion.values().all(|attributes| attributes.get("First") == Some(&Value::Bool(true)))
+}
+
+/// Whether SQL reads more of an event than whose it is and its day. If not, a day's events are all alike.
+pub(crate) fn tells_events_apart(sql: &str, alias: &str) -> bool {
+    let name = format!("{alias}.");
+    let reads =
+        sql.match_indices(&name).filter(|(at, _)| !sql[..*at].ends_with(|it: char| it.is_alphanumeric()));
+    let is_alike = |rest: &str| ["person_id", "start_date", "period_"].iter().any(|it| rest.starts_with(it));
+    reads.into_iter().any(|(at, _)| !is_alike(&sql[at + name.len()..]))
+}
+
+impl Writer<'_> {
+    /// Adds the table of a criterion's records.
+    pub(crate) fn records(&mut self, criterion: &Criterion, reading: Reading) -> Result<Records> {
+        let (1, Some((name, attributes))) = (criterion.len(), criterion.first_key_value()) else {
+            return Err(DefinitionError::Invalid("a criterion must name one domain".to_owned()));
+        };
+        let domain = DOMAINS.iter().find(|domain| domain.name == name);
+        let domain = domain.ok_or_else(|| DefinitionError::Unsupported(format!("the domain {name}")))?;
+        let given = |name: &str| attributes.get(name).filter(|value| !value.is_null());
+        let mut conditions = self.conditions(name, domain.attributes, attributes)?;
+        let nested = given("CorrelatedCriteria").map(Group::deserialize).transpose()?.filter(|it| it.len() > 0);
+        let copies = conditions.copies().filter(|_| reading.counts_copies || nested.is_some());
+        let nested = nested.map(|group| self.nested(&group, copies.is_some())).transpose()?;
+        if let Some(id) = given("CodesetId") {
+            conditions.sets.push(self.in_set(domain.concept, u32::deserialize(id)?)?);
+        }
+        let period = given("UserDefinedPeriod").map(Period::deserialize).transpose()?.unwrap_or_default();
+        let dates = defined_dates(&period, &mut conditions)?;
+        let (sets, mut filter) = (all(&conditions.sets), conditions.of_record());
+        let mut columns = own_dates(domain, given("DateAdjustment"))?;
+        if is_first(criterion) {
+            let tells_apart = reading.tells_apart
+                || given("DateAdjustment").is_some()
+                || tells_events_apart(&filter, "c")
+                || nested.as_ref().is_some_and(|nested| tells_events_apart(nested, "e"));
+            columns +=
+                &format!(", {} AS is_first", first_of_person(domain, Reading { tells_apart, ..reading }));
+            filter = format!("c.is_first AND {filter}");
+        }
+        let Domain { table, id, concept, .. } = domain;
+        let visit = if domain.has_visits { "visit_occurrence_id" } else { "CAST(NULL AS INTEGER)" };
+        let (has_copies, copies) = (copies.is_some(), copies.map_or(String::new(), |it| format!(", {it} AS copies")));
+        let table = self.add(
+            table,
+            format!(
+                "SELECT person_id, {id} AS event_id, {dates}, start_date AS sort_date, {visit} AS visit_id, \
+                 COALESCE({concept}, 0) AS concept_id{copies}\nFROM (SELECT *, {columns} FROM {table} WHERE {sets}) c\nWHERE {filter}"
+            ),
+        );
+        let records = Records { table, has_copies };
+        Ok(if let Some(nested) = nested { self.passing(records, &nested) } else { records })
+    }
+
+    /// What `attributes` ask of a record of the domain `name`, which has the attributes `known` beside the common ones.
+    pub(crate) fn conditions(
+        &mut self,
+        name: &str,
+        known: &[(&str, Attribute)],
+        attributes: &Attributes,
+    ) -> Result<Conditions> {
+        let mut conditions = Conditions::default();
+        let asks = |value: &Value| {
+            !matches!(value, Value::Null | Value::Bool(false)) && *value != Value::Array(Vec::new())
+        };
+        for (key, value) in
+            attributes.iter().filter(|(key, value)| asks(value) && !STRUCTURAL.contains(&key.as_str()))
+        {
+            let stem = key.strip_suffix("CS").or(key.strip_suffix("Exclude")).unwrap_or(key);
+            let Some(&(_, attribute)) = known.iter().chain(COMMON).find(|(known, _)| *known == stem) else {
+                return Err(DefinitionError::Unsupported(format!("the attribute {key} of {name}")));
+            };
+            let is_excluded = attributes.get(&format!("{key}Exclude")) == Some(&Value::Bool(true));
+            let mut membership = |column: &str| {
+                if key.ends_with("CS") {
+                    return self.in_selection(column, value);
+                }
+                Ok(format!("{}{}", if is_excluded { "NOT " } else { "" }, in_concepts(column, value)?))
+            };
+            let Conditions { sets, record, person, joined } = &mut conditions;
+            match attribute {
+                _ if key.ends_with("Exclude") => {}
+                Attribute::SourceSet(column) => sets.push(self.in_set(column, u32::deserialize(value)?)?),
+                Attribute::Concepts(column) => record.push(membership(column)?),
+                Attribute::Related(PERSON, column) => person.push(membership(column)?),
+                Attribute::Related(rows, column) => joined.push(format!("{rows} AND {}", membership(column)?)),
+                Attribute::Age(date) => {
+                    person.push(in_range(
+                        &format!("EXTRACT(YEAR FROM {date}) - r.year_of_birth"),
+                        value,
+                        values::integer,
+                    )?);
+                }
+                Attribute::Integer(tested) => record.push(in_range(tested, value, values::integer)?),
+                Attribute::Decimal(tested) => record.push(in_range(tested, value, values::decimal)?),
+                Attribute::Date(tested) => record.push(in_range(tested, value, values::date)?),
+                Attribute::Text(tested) => record.push(values::has_text(tested, value)?),
+                Attribute::Flag(condition) => record.push(condition.to_owned()),
+            }
+        }
+        Ok(conditions)
+    }
+
+    fn in_selection(&mut self, column: &str, selection: &Value) -> Result<String> {
+        let Selection { codeset_id: Some(id), is_exclusion } = Selection::deserialize(selection)? else {
+            return Ok("TRUE".to_owned());
+        };
+        Ok(format!("{}{}", if is_exclusion == Some(true) { "NOT " } else { "" }, self.in_set(column, id)?))
+    }
+}
+
+impl Conditions {
+    /// Asks that there be a row of `person`, whatever it is like.
+    pub fn require_person(&mut self) {
+        if self.person.is_empty() {
+            self.person.push("TRUE".to_owned());
+        }
+    }
+
+    /// That the record `c` and its person are as asked.
+    pub fn of_record(&self) -> String {
+        let joined = self.joins().map(|rows| format!("EXISTS (SELECT 1 FROM {rows})"));
+        all(&self.record.iter().cloned().chain(joined).collect::<Vec<_>>())
+    }
+
+    /// How often Circe lists the record `c`, if it joins anything.
+    fn copies(&self) -> Option<String> {
+        self.joins().map(|rows| format!("(SELECT COUNT(*) FROM {rows})")).reduce(|a, b| format!("{a} * {b}"))
+    }
+
+    fn joins(&self) -> impl Iterator<Item = String> {
+        let person = (!self.person.is_empty()).then(|| format!("{PERSON} AND {}", all(&self.person)));
+        self.joined.iter().cloned().chain(person)
+    }
+}
+
+/// That a row is its person's first. Ties are broken only as far as the reader could tell, since that costs gates.
+fn first_of_person(Domain { start, id, .. }: &Domain, reading: Reading) -> String {
+    match reading {
+        Reading { tells_apart: true, .. } if *id != "person_id" => {
+            format!("ROW_NUMBER() OVER (PARTITION BY person_id ORDER BY {start}, {id}) = 1")
+        }
+        Reading { tells_apart: false, counts: false, .. } => {
+            format!("{start} = MIN({start}) OVER (PARTITION BY person_id)")
+        }
+        _ => format!("ROW_NUMBER() OVER (PARTITION BY person_id ORDER BY {start}) = 1"),
+    }
+}
+
+/// The columns `start_date` and `end_date` of a table's row.
+fn own_dates(domain: &Domain, adjustment: Option<&Value>) -> Result<String> {
+    let (mut start, mut end) = (domain.start.to_owned(), domain.end.to_owned());
+    if let Some(adjustment) = adjustment.map(DateAdjustment::deserialize).transpose()? {
+        let date = |chosen: &Option<String>, usual| match chosen.as_deref().map(str::to_uppercase).as_deref()
+        {
+            None => Ok(usual),
+            Some("START_DATE") => Ok(domain.start),
+            Some("END_DATE") => Ok(domain.end),
+            Some(other) => Err(DefinitionError::Unsupported(format!("the adjustment to {other}"))),
+        };
+        start = plus(date(&adjustment.start_with, domain.start)?, adjustment.start_offset);
+        end = plus(date(&adjustment.end_with, domain.end)?, adjustment.end_offset);
+    }
+    Ok(format!("{start} AS start_date, {end} AS end_date"))
+}
+
+/// The dates of the event. Those that the user has defined must lie within the record's own.
+fn defined_dates(period: &Period, conditions: &mut Conditions) -> Result<String> {
+    let mut columns = Vec::new();
+    for (defined, name) in [(&period.start_date, "start_date"), (&period.end_date, "end_date")] {
+        let day = defined.as_deref().map(values::date_of).transpose()?;
+        conditions.record.extend(day.iter().map(|day| format!("{day} BETWEEN c.start_date AND c.end_date")));
+        columns.push(day.map_or(name.to_owned(), |day| format!("{day} AS {name}")));
+    }
+    Ok(columns.join(", "))
+}

@@ -1,0 +1,69 @@
+//! `trefoil cohort`.
+
+use std::path::PathBuf;
+
+use trefoil_atlas::{Definition, Periods};
+use trefoil_client::query::{Answer, QueryError};
+use trefoil_operators::{Heading, Kind, Rows};
+use trefoil_schema::Datum;
+
+use crate::failure::{Blame, Failure};
+use crate::files::{self, ProfileOption};
+use crate::output;
+use crate::query::{Destination, ask, explain_failure};
+
+/// A rule may leave few people, or take few away, and that should not withhold the other counts.
+const SUPPRESS: &str = "SET small_cells = 'suppress';\n";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    profile: ProfileOption,
+    #[command(flatten)]
+    destination: Destination,
+    /// Print the SQL of the cohort and then that of its attrition, and ask nothing
+    #[arg(long, conflicts_with_all = ["format", "stats", "snapshot"])]
+    sql: bool,
+    /// Take no person's observation periods to overlap. If some do, the counts may differ from Circe's
+    #[arg(long)]
+    disjoint_periods: bool,
+    /// Read this retained snapshot, and not the newest
+    #[arg(long, value_name = "N")]
+    snapshot: Option<u64>,
+    /// The definition, as ATLAS exports it
+    file: PathBuf,
+}
+
+pub async fn run(arguments: Arguments) -> Result<(), Failure> {
+    let Arguments { profile, destination, sql, disjoint_periods, snapshot, file } = arguments;
+    let periods = if disjoint_periods { Periods::Disjoint } else { Periods::Any };
+    let definition = Definition::parse(&files::read_text(&file)?).or_bad_input(file.display())?;
+    let cohort = definition.cohort(periods).or_bad_input(file.display())?;
+    let attrition = definition.attrition(periods).or_bad_input(file.display())?;
+    if sql {
+        return output::print_bytes(format!("{cohort};\n\n{attrition};\n").as_bytes());
+    }
+    let is_dearer = definition.attrition(Periods::Disjoint).is_ok_and(|disjoint| disjoint != attrition);
+    let (profile, sql) = (profile.load()?, format!("{SUPPRESS}{attrition}"));
+    let counts = ask(&profile, &sql, snapshot, |error| failure(error, is_dearer));
+    destination.write(async { Ok(by_step(counts.await?, definition.steps())) }).await
+}
+
+/// The parties give one row, with a column for each step.
+fn by_step(Answer { rows: Rows { rows, suppression, .. }, stats }: Answer, steps: Vec<String>) -> Answer {
+    let counts = rows.into_iter().flatten().chain(std::iter::repeat(Datum::Null));
+    let rows = steps.into_iter().zip(counts).map(|(step, people)| vec![Datum::Text(step), people]).collect();
+    let columns = [("step", Kind::Text), ("people", Kind::Integer)];
+    let columns = columns.map(|(name, kind)| Heading { name: name.to_owned(), kind }).into();
+    Answer { rows: Rows { columns, rows, suppression }, stats }
+}
+
+/// The researcher has not seen the SQL, so no place in it is marked, and no advice on rewriting it is given.
+fn failure(error: QueryError, allows_for_overlaps: bool) -> Failure {
+    let QueryError::Sql { message, .. } = error else { return explain_failure(error, "") };
+    let mut help = "`--sql` prints the query, which a steward can approve".to_owned();
+    if allows_for_overlaps {
+        help += ". If no person's observation periods overlap, `--disjoint-periods` asks a simpler one";
+    }
+    explain_failure(QueryError::Sql { message, span: None, help: Some(help) }, "")
+}
