@@ -63,13 +63,16 @@ impl Search<'_> {
         }
         let is_shared = |side: &Side| open.iter().filter(|term| term.side() == Some(*side)).count() > 1;
         if let Some(side) = SIDES.into_iter().find(is_shared) {
-            let (of_side, others): (Vec<_>, Vec<_>) = open.into_iter().partition(|term| term.side() == Some(side));
+            let (of_side, others): (Vec<_>, Vec<_>) =
+                open.into_iter().partition(|term| term.side() == Some(side));
             known.extend(self.each_with(of_side, &others)?);
         } else if let Some(place) = open.iter().position(|term| matches!(term, Formula::Any(_))) {
             let Formula::Any(ways) = open.remove(place) else { unreachable!("it was just found") };
             known.push(any(self.each_with(ways, &open)?));
         } else if !open.is_empty() {
-            let tests = open.into_iter().filter_map(|term| if let Formula::Test(test) = term { Some(test) } else { None });
+            let tests = open
+                .into_iter()
+                .filter_map(|term| if let Formula::Test(test) = term { Some(test) } else { None });
             known.push(self.served(&tests.collect::<Vec<_>>())?);
         }
         Some(format!("({})", all(&known)))
@@ -98,17 +101,25 @@ impl Search<'_> {
 
         let mut furthest = reach(&spans, &first_day);
         if let Some(Half { offset, records, .. }) = brought.and_then(|test| test.half.as_ref()) {
-            let records = self.writer.add("reaching", format!("SELECT e.*, {} AS reach FROM {records} e", reach(&spans, DAY)));
-            let nearest = format!("(SELECT MAX(a.reach) FROM {records} a WHERE {SAME_PERSON} AND {START} <= {})", plus(DAY, *offset));
+            let records = self
+                .writer
+                .add("reaching", format!("SELECT e.*, {} AS reach FROM {records} e", reach(&spans, DAY)));
+            let nearest = format!(
+                "(SELECT MAX(a.reach) FROM {records} a WHERE {SAME_PERSON} AND {START} <= {})",
+                plus(DAY, *offset)
+            );
             // The two are the furthest days of some first periods, so the lesser is that of those which both have.
             furthest = match -offset >= prior_days {
                 true => nearest,
-                false => format!("CASE WHEN {nearest} > {furthest} THEN {furthest} WHEN {furthest} IS NOT NULL THEN {nearest} END"),
+                false => format!(
+                    "CASE WHEN {nearest} > {furthest} THEN {furthest} WHEN {furthest} IS NOT NULL THEN {nearest} END"
+                ),
             };
         }
         let furthest = self.facts.of(furthest);
         let mut conditions = vec![format!("({furthest} >= {}) IS TRUE", self.observed.last_day())];
-        conditions.extend(compared.map(|test| self.facts.of(test.matches.sql().replace(PERIOD_END, &furthest))));
+        conditions
+            .extend(compared.map(|test| self.facts.of(test.matches.sql().replace(PERIOD_END, &furthest))));
         Some(all(&conditions))
     }
 
@@ -121,7 +132,8 @@ impl Search<'_> {
         for (number, Test { holds, half, .. }) in tests.enumerate() {
             let (half, name) = (half.as_ref()?, format!("counted_{number}"));
             // The count is reached on this day, going from that end of the period towards the event.
-            let day = half.counted_from(if half.is_before { "e.first_day" } else { "e.last_day" }, !half.is_before);
+            let day =
+                half.counted_from(if half.is_before { "e.first_day" } else { "e.last_day" }, !half.is_before);
             columns += &format!(",\n  {day} AS {name}");
             needed.extend(holds.then(|| format!("{name} IS NOT NULL")));
             let beyond = i64::from(!holds);
@@ -134,7 +146,8 @@ impl Search<'_> {
         if columns.is_empty() {
             return Some((periods, day));
         }
-        let first = if let [only] = &firsts[..] { only.clone() } else { format!("GREATEST({})", firsts.join(", ")) };
+        let first =
+            if let [only] = &firsts[..] { only.clone() } else { format!("GREATEST({})", firsts.join(", ")) };
         let query = format!(
             "SELECT person_id, {first} AS first_day, LEAST({}) AS last_day\nFROM (SELECT e.*{columns}\nFROM {periods} e) e WHERE {}",
             lasts.join(", "),

@@ -54,7 +54,9 @@ impl Condition {
             Condition::Plain(_) => true,
             Condition::Matches(matches) => test(matches, helps),
             Condition::Not(inner) => inner.of_all_criteria(!helps, test),
-            Condition::AtLeast(_, members) => members.iter().all(|member| member.of_all_criteria(helps, test)),
+            Condition::AtLeast(_, members) => {
+                members.iter().all(|member| member.of_all_criteria(helps, test))
+            }
         }
     }
 
@@ -64,7 +66,9 @@ impl Condition {
 
     /// Whether an event that passes in any of its periods also passes in the one that ends last.
     pub fn suits_longest_period(&self) -> bool {
-        self.of_all_criteria(true, &|matches, helps| !matches.reads_period() || helps && matches.grows_with_period_end())
+        self.of_all_criteria(true, &|matches, helps| {
+            !matches.reads_period() || helps && matches.grows_with_period_end()
+        })
     }
 }
 
@@ -126,14 +130,17 @@ impl Writer<'_> {
             (0, count) => (count, Some(count + 1)),
             (1, count) => (0, Some(count + 1)),
             (2, count) => (count, None),
-            (other, _) => return Err(DefinitionError::Unsupported(format!("the type of occurrence {other}"))),
+            (other, _) => {
+                return Err(DefinitionError::Unsupported(format!("the type of occurrence {other}")));
+            }
         };
         let own = if correlated.restrict_visit { SAME_VISIT } else { SAME_PERSON };
         let (bounds, counted) = (bounds(correlated, observed), counted(occurrence)?);
         let mut matches = Matches { records: String::new(), own, bounds, counted, at_least: 1 };
         let counts = counted == Counted::Rows && too_many.unwrap_or(least) > 1;
         let tells_apart = tells_events_apart(&format!("{} {}", matches.count(), matches.test()), "a");
-        let records = self.records(&correlated.criteria, Reading { tells_apart, counts, counts_copies: counts })?;
+        let records =
+            self.records(&correlated.criteria, Reading { tells_apart, counts, counts_copies: counts })?;
         matches.records = match counted {
             Counted::Distinct(VISIT) => self.filtered("with_visit", &records.table, "visit_id IS NOT NULL"),
             _ => records.table,
@@ -157,6 +164,8 @@ fn counted(occurrence: &Occurrence) -> Result<Counted> {
         Some("START_DATE") => START,
         Some("END_DATE") => END,
         Some("VISIT_ID" | "VISIT_OCCURRENCE_ID") => VISIT,
-        Some(other) => return Err(DefinitionError::Unsupported(format!("counting distinct values of {other}"))),
+        Some(other) => {
+            return Err(DefinitionError::Unsupported(format!("counting distinct values of {other}")));
+        }
     }))
 }

@@ -79,7 +79,8 @@ impl Writer<'_> {
         let domain = domain.ok_or_else(|| DefinitionError::Unsupported(format!("the domain {name}")))?;
         let given = |name: &str| attributes.get(name).filter(|value| !value.is_null());
         let mut conditions = self.conditions(name, domain.attributes, attributes)?;
-        let nested = given("CorrelatedCriteria").map(Group::deserialize).transpose()?.filter(|it| it.len() > 0);
+        let nested =
+            given("CorrelatedCriteria").map(Group::deserialize).transpose()?.filter(|it| it.len() > 0);
         let copies = conditions.copies().filter(|_| reading.counts_copies || nested.is_some());
         let nested = nested.map(|group| self.nested(&group, copies.is_some())).transpose()?;
         if let Some(id) = given("CodesetId") {
@@ -100,7 +101,8 @@ impl Writer<'_> {
         }
         let Domain { table, id, concept, .. } = domain;
         let visit = if domain.has_visits { "visit_occurrence_id" } else { "CAST(NULL AS INTEGER)" };
-        let (has_copies, copies) = (copies.is_some(), copies.map_or(String::new(), |it| format!(", {it} AS copies")));
+        let (has_copies, copies) =
+            (copies.is_some(), copies.map_or(String::new(), |it| format!(", {it} AS copies")));
         let table = self.add(
             table,
             format!(
@@ -143,7 +145,9 @@ impl Writer<'_> {
                 Attribute::SourceSet(column) => sets.push(self.in_set(column, u32::deserialize(value)?)?),
                 Attribute::Concepts(column) => record.push(membership(column)?),
                 Attribute::Related(PERSON, column) => person.push(membership(column)?),
-                Attribute::Related(rows, column) => joined.push(format!("{rows} AND {}", membership(column)?)),
+                Attribute::Related(rows, column) => {
+                    joined.push(format!("{rows} AND {}", membership(column)?))
+                }
                 Attribute::Age(date) => {
                     person.push(in_range(
                         &format!("EXTRACT(YEAR FROM {date}) - r.year_of_birth"),

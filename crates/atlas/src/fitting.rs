@@ -15,7 +15,8 @@ impl Writer<'_> {
         if matches.grows_with_period_end() {
             return Some(matches.sql());
         }
-        let (of_period, own): (Vec<Bound>, Vec<Bound>) = matches.bounds.iter().partition(|it| it.is_of_period());
+        let (of_period, own): (Vec<Bound>, Vec<Bound>) =
+            matches.bounds.iter().partition(|it| it.is_of_period());
         if matches.at_least > 1 || of_period.iter().any(|bound| bound.is_upper != (bound.day == PERIOD_END)) {
             return None;
         }
@@ -23,8 +24,10 @@ impl Writer<'_> {
         let earliest = if lower == [Bound::FROM_PERIOD] { START } else { EARLIEST };
 
         let reached = reach(&self.all_periods(), &earliest.replace("a.", "e."));
-        let records = self.add("reaching", format!("SELECT e.*, {reached} AS reach FROM {} e", matches.records));
-        let mut tests = vec![matches.own.to_owned(), format!("{earliest} <= {DAY}"), "a.reach IS NOT NULL".to_owned()];
+        let records =
+            self.add("reaching", format!("SELECT e.*, {reached} AS reach FROM {} e", matches.records));
+        let mut tests =
+            vec![matches.own.to_owned(), format!("{earliest} <= {DAY}"), "a.reach IS NOT NULL".to_owned()];
         // A scan can decide one bound that varies, so all that the event's day must not pass become one.
         let mut last_days = vec![plus("a.reach", -post_days.max(0))];
         for bound in &own {
@@ -34,11 +37,14 @@ impl Writer<'_> {
             }
         }
         tests.push(format!("LEAST({}) >= {DAY}", last_days.join(", ")));
-        tests.extend(upper.iter().filter(|it| it.record != earliest).map(|it| format!("{} <= a.reach", it.record)));
+        tests.extend(
+            upper.iter().filter(|it| it.record != earliest).map(|it| format!("{} <= a.reach", it.record)),
+        );
         let early = Matches { records, ..matches.clone() }.exists(&all(&tests));
 
         let bounds = matches.bounds.iter().copied().filter(|bound| bound.day != PERIOD_START).collect();
-        let late = Matches { bounds, ..matches.clone() }.and(Bound { record: earliest, ..Bound::on_start(false, 1) });
+        let late = Matches { bounds, ..matches.clone() }
+            .and(Bound { record: earliest, ..Bound::on_start(false, 1) });
         let may_be_late = matches.window().1.is_none_or(|last_day| last_day > 0);
         Some(any([early].into_iter().chain(may_be_late.then(|| late.sql())).collect()))
     }

@@ -91,7 +91,13 @@ impl Matches {
     /// The condition, for an event that has its period's start and end if the bounds read those. It is never NULL.
     pub fn sql(&self) -> String {
         if self.at_least > 1 {
-            return format!("(SELECT {} FROM {} a WHERE {}) >= {}", self.count(), self.records, self.test(), self.at_least);
+            return format!(
+                "(SELECT {} FROM {} a WHERE {}) >= {}",
+                self.count(),
+                self.records,
+                self.test(),
+                self.at_least
+            );
         }
         let Some(last_day) = self.last_late_start() else { return self.exists(&self.test()) };
         let first_day = self.window().0.unwrap_or(0);

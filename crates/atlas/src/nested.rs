@@ -48,10 +48,15 @@ impl Writer<'_> {
             return Ok(self.in_only_period(&condition));
         }
         if matches!(group.quantifier, Quantifier::All) && group.len() == 1 {
-            return Ok(format!("({} AND {} = 1)", self.nested_group(group, Copies::One)?, self.copies(copies, 2)));
+            return Ok(format!(
+                "({} AND {} = 1)",
+                self.nested_group(group, Copies::One)?,
+                self.copies(copies, 2)
+            ));
         }
         let criteria = self.criteria_of(group, Observed::default())?;
-        let mut members: Vec<String> = criteria.iter().map(|it| it.sql_with(&mut |it| self.in_all_copies(it, copies))).collect();
+        let mut members: Vec<String> =
+            criteria.iter().map(|it| it.sql_with(&mut |it| self.in_all_copies(it, copies))).collect();
         let (empty, groups): (Vec<_>, Vec<_>) = group.groups.iter().partition(|inner| inner.len() == 0);
         for inner in groups {
             members.push(self.nested_group(inner, copies)?);
@@ -65,7 +70,8 @@ impl Writer<'_> {
         };
         // An empty group holds once for each copy by itself.
         let copies = self.copies(copies, wanted + 1);
-        let of_empty = if empty.is_empty() { String::new() } else { format!(" + {} * {copies}", empty.len()) };
+        let of_empty =
+            if empty.is_empty() { String::new() } else { format!(" + {} * {copies}", empty.len()) };
         Ok(format!("({copies} * ({}{of_empty}) {comparison} {wanted})", holding(&members)))
     }
 
@@ -105,9 +111,16 @@ impl Writer<'_> {
             }
             format!("(1 + {})", holding(&further))
         } else {
-            format!("LEAST((SELECT COUNT(*) FROM {spans} o WHERE {}), {enough})", Observed::default().within_period())
+            format!(
+                "LEAST((SELECT COUNT(*) FROM {spans} o WHERE {}), {enough})",
+                Observed::default().within_period()
+            )
         };
-        if copies == Copies::ByPeriodsAndJoins { format!("({periods} * LEAST(e.copies, {enough}))") } else { periods }
+        if copies == Copies::ByPeriodsAndJoins {
+            format!("({periods} * LEAST(e.copies, {enough}))")
+        } else {
+            periods
+        }
     }
 }
 

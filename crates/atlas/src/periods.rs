@@ -15,7 +15,9 @@ pub enum Periods {
 
 /// The furthest `last_day` of the `spans` that the person of `e` has begun by `day`.
 pub(crate) fn reach(spans: &str, day: &str) -> String {
-    format!("(SELECT MAX(o.last_day) FROM {spans} o WHERE o.person_id = e.person_id AND o.first_day <= {day})")
+    format!(
+        "(SELECT MAX(o.last_day) FROM {spans} o WHERE o.person_id = e.person_id AND o.first_day <= {day})"
+    )
 }
 
 impl Observed {
@@ -49,9 +51,12 @@ impl Writer<'_> {
         let (periods, day) = (self.all_periods(), observed.first_day());
         let earlier = reach(&periods, "e.first_day - 1");
         let longest = self.filtered("longest", &periods, &format!("({earlier} >= e.last_day) IS NOT TRUE"));
-        let start = format!("(SELECT MAX(o.first_day) FROM {longest} o WHERE o.person_id = e.person_id AND o.first_day <= {day})");
+        let start = format!(
+            "(SELECT MAX(o.first_day) FROM {longest} o WHERE o.person_id = e.person_id AND o.first_day <= {day})"
+        );
         let end = reach(&periods, &day);
-        let rows = format!("(SELECT e.*,\n  {start} AS period_start,\n  {end} AS period_end\nFROM {events} e)");
+        let rows =
+            format!("(SELECT e.*,\n  {start} AS period_start,\n  {end} AS period_end\nFROM {events} e)");
         self.filtered("observed", &rows, &format!("e.period_end >= {}", observed.last_day()))
     }
 

@@ -68,7 +68,8 @@ impl Test {
 impl Half {
     /// Going away from `day` on this side of it, the day on which the count is reached.
     pub fn counted_from(&self, day: &str, is_before: bool) -> String {
-        let (value, comparison) = if is_before { ("MAX(a.counted_from)", "<=") } else { ("MIN(a.counted_to)", ">=") };
+        let (value, comparison) =
+            if is_before { ("MAX(a.counted_from)", "<=") } else { ("MIN(a.counted_to)", ">=") };
         format!("(SELECT {value} FROM {} a WHERE {SAME_PERSON} AND {START} {comparison} {day})", self.records)
     }
 }
@@ -103,10 +104,17 @@ impl Formula {
             Formula::All(members) => format!("({})", all(&each(members))),
             Formula::Any(members) => any(each(members)),
             Formula::Test(Test { matches, holds, half }) => {
-                let has_matches = half.as_ref().map_or_else(|| matches.sql(), |half| {
-                    let day = facts.of(half.counted_from(&plus(DAY, half.offset), half.is_before));
-                    if half.is_before { format!("{day} >= {PERIOD_START}") } else { format!("{day} <= {PERIOD_END}") }
-                });
+                let has_matches = half.as_ref().map_or_else(
+                    || matches.sql(),
+                    |half| {
+                        let day = facts.of(half.counted_from(&plus(DAY, half.offset), half.is_before));
+                        if half.is_before {
+                            format!("{day} >= {PERIOD_START}")
+                        } else {
+                            format!("{day} <= {PERIOD_END}")
+                        }
+                    },
+                );
                 format!("({has_matches}) IS {}TRUE", if *holds { "" } else { "NOT " })
             }
         }
@@ -119,10 +127,17 @@ impl Formula {
 
 impl Writer<'_> {
     /// That a condition `holds`, or does not. `None` if a group can hold in too many ways.
-    pub(crate) fn formula(&mut self, condition: &Condition, holds: bool, facts: &mut Facts) -> Option<Formula> {
+    pub(crate) fn formula(
+        &mut self,
+        condition: &Condition,
+        holds: bool,
+        facts: &mut Facts,
+    ) -> Option<Formula> {
         match condition {
             Condition::Not(inner) => self.formula(inner, !holds, facts),
-            Condition::Matches(matches) if matches.reads_period() => Some(self.in_halves(matches, holds, facts)),
+            Condition::Matches(matches) if matches.reads_period() => {
+                Some(self.in_halves(matches, holds, facts))
+            }
             Condition::AtLeast(count, members) if *count > 0 && condition.reads_period() => {
                 let members = members.iter().map(|member| self.formula(member, holds, facts));
                 let members: Vec<Formula> = members.collect::<Option<_>>()?;
@@ -137,11 +152,13 @@ impl Writer<'_> {
     fn in_halves(&mut self, matches: &Matches, holds: bool, facts: &mut Facts) -> Formula {
         let (first_day, last_day) = matches.window();
         let is_of_starts = |bound: &Bound| {
-            (bound.record, bound.day) == (START, DAY) || [Bound::FROM_PERIOD, Bound::TO_PERIOD].contains(bound)
+            (bound.record, bound.day) == (START, DAY)
+                || [Bound::FROM_PERIOD, Bound::TO_PERIOD].contains(bound)
         };
         let is_simple = matches.own == SAME_PERSON
             && matches.bounds.iter().all(is_of_starts)
-            && (matches.at_least == 1 || [Counted::Rows, Counted::Distinct(START)].contains(&matches.counted));
+            && (matches.at_least == 1
+                || [Counted::Rows, Counted::Distinct(START)].contains(&matches.counted));
         let has_early = matches.bounds.contains(&Bound::FROM_PERIOD);
         let has_late = !has_early || last_day.is_none_or(|last_day| last_day > 0);
         if !is_simple || has_early && has_late && matches.at_least > MAX_SHARED_COUNT {
@@ -150,19 +167,29 @@ impl Writer<'_> {
         let early = matches.and(Bound::on_start(true, 0));
         let late = if has_early { matches.and(Bound::on_start(false, 1)) } else { matches.clone() };
         let offsets = [last_day.unwrap_or(0).min(0), if has_early { 1 } else { first_day.unwrap_or(1) }];
-        let counts_before = if has_late { 0 } else { matches.at_least }..=if has_early { matches.at_least } else { 0 };
+        let counts_before =
+            if has_late { 0 } else { matches.at_least }..=if has_early { matches.at_least } else { 0 };
         let ways = counts_before.map(|before| {
-            let halves = [(&early, true, offsets[0], before), (&late, false, offsets[1], matches.at_least - before)];
-            let halves = halves.into_iter().filter(|half| half.3 > 0).map(|(matches, is_before, offset, at_least)| {
-                self.half(Matches { at_least, ..matches.clone() }, is_before, offset, holds, facts)
-            });
+            let halves =
+                [(&early, true, offsets[0], before), (&late, false, offsets[1], matches.at_least - before)];
+            let halves =
+                halves.into_iter().filter(|half| half.3 > 0).map(|(matches, is_before, offset, at_least)| {
+                    self.half(Matches { at_least, ..matches.clone() }, is_before, offset, holds, facts)
+                });
             Formula::all_if(holds, halves.collect())
         });
         Formula::all_if(!holds, ways.collect())
     }
 
     /// That the window has enough records, and the period enough of the nearest.
-    fn half(&mut self, matches: Matches, is_before: bool, offset: i64, holds: bool, facts: &mut Facts) -> Formula {
+    fn half(
+        &mut self,
+        matches: Matches,
+        is_before: bool,
+        offset: i64,
+        holds: bool,
+        facts: &mut Facts,
+    ) -> Formula {
         let own_end = if is_before { Bound::FROM_PERIOD } else { Bound::TO_PERIOD };
         let bounds = |keeps: &dyn Fn(&Bound) -> bool| matches.bounds.iter().copied().filter(keeps).collect();
         let in_window = Matches { bounds: bounds(&|bound| !bound.is_of_period()), ..matches.clone() };
@@ -170,7 +197,8 @@ impl Writer<'_> {
         if !matches.bounds.contains(&own_end) {
             return in_window;
         }
-        let matches = Matches { bounds: bounds(&|bound| !bound.is_of_period() || *bound == own_end), ..matches };
+        let matches =
+            Matches { bounds: bounds(&|bound| !bound.is_of_period() || *bound == own_end), ..matches };
         let half = Some(Half { is_before, offset, records: self.counted(&matches) });
         Formula::all_if(holds, vec![in_window, Formula::Test(Test { matches, holds, half })])
     }
@@ -178,9 +206,12 @@ impl Writer<'_> {
     fn counted(&mut self, Matches { records, counted, at_least, .. }: &Matches) -> String {
         let neighbour = |function: &str| match at_least - 1 {
             0 => "start_date".to_owned(),
-            others => format!("{function}(start_date, {others}) OVER (PARTITION BY person_id ORDER BY start_date)"),
+            others => {
+                format!("{function}(start_date, {others}) OVER (PARTITION BY person_id ORDER BY start_date)")
+            }
         };
-        let days = if *at_least > 1 && *counted != Counted::Rows { " GROUP BY person_id, start_date" } else { "" };
+        let days =
+            if *at_least > 1 && *counted != Counted::Rows { " GROUP BY person_id, start_date" } else { "" };
         let (from, to) = (neighbour("LAG"), neighbour("LEAD"));
         self.add("counted", format!("SELECT person_id, start_date, {from} AS counted_from, {to} AS counted_to FROM {records}{days}"))
     }

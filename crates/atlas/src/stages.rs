@@ -21,7 +21,8 @@ impl Definition {
         let (events, steps) = writer.qualified(None)?;
         let (table, passes) = writer.people_passing(events, &steps);
         let flags = passes.iter().enumerate().map(|(step, passes)| format!(",\n{passes} AS step_{step}"));
-        let flagged = writer.add("steps", format!("SELECT person_id{}\nFROM {table} e", flags.collect::<String>()));
+        let flagged =
+            writer.add("steps", format!("SELECT person_id{}\nFROM {table} e", flags.collect::<String>()));
         let count = |step| format!("COUNT(DISTINCT person_id) FILTER (WHERE step_{step}) AS people_{step}");
         let counts: Vec<String> = (0..steps.len()).map(count).collect();
         Ok(writer.finish(&format!("SELECT {}\nFROM {flagged}", counts.join(",\n"))))
@@ -86,7 +87,8 @@ impl Writer<'_> {
 
     /// The events by which people may enter, and what each step asks of them. `exit` is the SQL of their ends, if those are wanted.
     fn qualified(&mut self, exit: Option<&str>) -> Result<(Events, Vec<Condition>)> {
-        let Definition { primary_criteria, additional_criteria, qualified_limit, inclusion_rules, .. } = self.definition;
+        let Definition { primary_criteria, additional_criteria, qualified_limit, inclusion_rules, .. } =
+            self.definition;
         let additional = additional_criteria.iter().map(|group| self.group(group, self.observed()));
         let mut steps = vec![Condition::all(additional.collect::<Result<_>>()?)];
         for rule in inclusion_rules {
@@ -105,7 +107,11 @@ impl Writer<'_> {
                 self.passing_in_each_period(events, additional)
             } else {
                 let (table, passes) = self.people_passing(events.clone(), &[additional]);
-                Events { table: self.filtered("qualified", &table, &passes[0]), rows: Rows::Longest, ..events }
+                Events {
+                    table: self.filtered("qualified", &table, &passes[0]),
+                    rows: Rows::Longest,
+                    ..events
+                }
             };
             events = self.limited(qualified, *qualified_limit, "start_date");
         }
@@ -116,23 +122,37 @@ impl Writer<'_> {
         let criteria = &self.definition.primary_criteria.criteria_list;
         let are_firsts = matches!(&criteria[..], [only] if is_first(only));
         let reading = Reading { tells_apart: are_told_apart, counts: are_firsts, counts_copies: false };
-        let selects = criteria.iter().map(|it| Ok(format!("SELECT {EVENT} FROM {}", self.records(it, reading)?.table)));
+        let selects =
+            criteria.iter().map(|it| Ok(format!("SELECT {EVENT} FROM {}", self.records(it, reading)?.table)));
         let selects: Vec<String> = selects.collect::<Result<_>>()?;
         if selects.is_empty() {
             return Err(DefinitionError::Invalid("it has no entry event".to_owned()));
         }
         let mut table = self.add("events", selects.join("\nUNION ALL "));
         // A scan has one row for a record that two criteria take, and each rule is then asked once.
-        let is_dated_by_user = criteria.iter().flat_map(|it| it.values()).any(|it| it.contains_key("UserDefinedPeriod"));
+        let is_dated_by_user =
+            criteria.iter().flat_map(|it| it.values()).any(|it| it.contains_key("UserDefinedPeriod"));
         if selects.len() > 1 && !are_told_apart && !is_dated_by_user {
             let alike = "0 AS event_id, start_date, start_date AS end_date, start_date AS sort_date, 0 AS visit_id, 0 AS concept_id";
-            table = self.add("days", format!("SELECT person_id, {alike} FROM {table} GROUP BY person_id, start_date"));
+            table = self.add(
+                "days",
+                format!("SELECT person_id, {alike} FROM {table} GROUP BY person_id, start_date"),
+            );
         }
-        Ok(Events { table, rows: Rows::Events, are_told_apart: are_told_apart || is_dated_by_user, are_firsts })
+        Ok(Events {
+            table,
+            rows: Rows::Events,
+            are_told_apart: are_told_apart || is_dated_by_user,
+            are_firsts,
+        })
     }
 
     fn longest(&mut self, events: Events) -> Events {
-        Events { table: self.in_longest_period(&events.table, self.observed()), rows: Rows::Longest, ..events }
+        Events {
+            table: self.in_longest_period(&events.table, self.observed()),
+            rows: Rows::Longest,
+            ..events
+        }
     }
 
     /// The events, each in the periods in which it passes. A period may be left out where a longer one is there.
@@ -155,23 +175,32 @@ impl Writer<'_> {
     }
 
     fn needs_each_period(&self, events: &Events, steps: &[Condition]) -> bool {
-        events.rows == Rows::Events && self.periods == Periods::Any && !steps.iter().all(Condition::suits_longest_period)
+        events.rows == Rows::Events
+            && self.periods == Periods::Any
+            && !steps.iter().all(Condition::suits_longest_period)
     }
 
     /// The events in their periods, and for each of the `steps` the SQL that a row passes that and all before.
     fn tried_in_each_period(&mut self, events: Events, steps: &[Condition]) -> (Events, Vec<String>) {
         let mut facts = Facts::default();
         let (events, passes): (Events, Vec<String>) = if self.needs_each_period(&events, steps) {
-            let in_pair = |step| self.formula(step, true, &mut facts).map_or_else(|| step.sql(), |it| it.in_one_period(&mut facts));
+            let in_pair = |step| {
+                self.formula(step, true, &mut facts)
+                    .map_or_else(|| step.sql(), |it| it.in_one_period(&mut facts))
+            };
             let passes = steps.iter().map(in_pair).collect();
             let table = facts.attach(&events.table, self);
-            (Events { table: self.in_each_period(&table, self.observed()), rows: Rows::Pairs, ..events }, passes)
+            (
+                Events { table: self.in_each_period(&table, self.observed()), rows: Rows::Pairs, ..events },
+                passes,
+            )
         } else if events.rows == Rows::Events {
             (self.longest(events), steps.iter().map(|step| self.in_only_period(step)).collect())
         } else {
             (events, steps.iter().map(Condition::sql).collect())
         };
-        let rules: String = passes.iter().enumerate().map(|(step, sql)| format!(",\n{sql} AS rule_{step}")).collect();
+        let rules: String =
+            passes.iter().enumerate().map(|(step, sql)| format!(",\n{sql} AS rule_{step}")).collect();
         let table = self.add("tried", format!("SELECT e.*{rules}\nFROM {} e", events.table));
         let rules: Vec<String> = (0..steps.len()).map(|step| format!("e.rule_{step}")).collect();
         (Events { table, ..events }, (1..=steps.len()).map(|count| all(&rules[..count])).collect())

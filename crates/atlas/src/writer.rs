@@ -41,7 +41,9 @@ impl<'a> Writer<'a> {
         if self.sets.insert(id) {
             let sets = self.definition.concept_sets.iter().filter(|set| set.id == id);
             let [set] = sets.collect::<Vec<_>>()[..] else {
-                return Err(DefinitionError::Invalid(format!("it does not have exactly one concept set {id}")));
+                return Err(DefinitionError::Invalid(format!(
+                    "it does not have exactly one concept set {id}"
+                )));
             };
             self.tables.push((name.clone(), concept_sets::query(set)));
         }
@@ -79,7 +81,11 @@ impl Facts {
         [false, true].into_iter().fold(events.to_owned(), |events, reads_facts| {
             let facts = self.0.iter().enumerate().filter(|(_, sql)| sql.contains(FACT) == reads_facts);
             let columns: String = facts.map(|(number, sql)| format!(",\n  {sql} AS fact_{number}")).collect();
-            if columns.is_empty() { events } else { writer.add("facts", format!("SELECT e.*{columns}\nFROM {events} e")) }
+            if columns.is_empty() {
+                events
+            } else {
+                writer.add("facts", format!("SELECT e.*{columns}\nFROM {events} e"))
+            }
         })
     }
 }

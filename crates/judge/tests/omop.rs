@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
+use trefoil_atlas::Periods;
 use trefoil_client::synth::omop::SCHEMA;
 use trefoil_judge::is_ordered;
-use trefoil_judge::omop::{Omop, Outcome, Preset, queries_in};
+use trefoil_judge::omop::{Cohorts, Omop, Outcome, Preset, Trial, queries_in};
 use trefoil_plan::{Options, compile, describe};
 use trefoil_schema::{Datum, Definition, Schema, Sizes};
 
@@ -71,4 +72,35 @@ fn a_network_on_the_earlier_preset_can_follow() {
     ]
     .map(|ddl| Definition { ddl, hospitals: 18, capacities: Vec::new() });
     earlier.changes_to(&now).unwrap();
+}
+
+fn are_circes(seed: u64, count: u64, in_postgresql: bool) {
+    let cohorts = Cohorts { seed, count, python: "python3".into(), in_postgresql, files: Vec::new() };
+    let check = |Trial { seed, definition, outcome }| {
+        assert!(matches!(outcome, Outcome::Right { .. }), "seed {seed}: {outcome}\n{definition}");
+    };
+    cohorts.run(check).unwrap();
+}
+
+/// The first seeds have periods that overlap, and the last have none.
+#[test]
+fn random_definitions_give_circes_cohorts() {
+    are_circes(74, 8, false);
+}
+
+#[test]
+fn what_a_definition_may_not_have_is_refused_by_name() {
+    let refusal = |criterion: &str| {
+        let json = format!(r#"{{"PrimaryCriteria": {{"CriteriaList": [{criterion}]}}}}"#);
+        let definition = trefoil_atlas::Definition::parse(&json);
+        definition.and_then(|it| it.attrition(Periods::Any)).unwrap_err().to_string()
+    };
+    assert_eq!(refusal(r#"{"LocationRegion": {}}"#), "the domain LocationRegion is not supported");
+    assert_eq!(
+        refusal(r#"{"DrugExposure": {"DoseUnit": [{}]}}"#),
+        "the attribute DoseUnit of DrugExposure is not supported"
+    );
+    assert_eq!(refusal(r#"{"Death": {"CodesetId": 4}}"#), "it does not have exactly one concept set 4");
+    let injected = r#"{"Death": {"OccurrenceStartDate": {"Op": "gt", "Value": "1' OR '1"}}}"#;
+    assert!(refusal(injected).ends_with("is not a date"));
 }

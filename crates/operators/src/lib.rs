@@ -9,6 +9,7 @@ mod clustered;
 pub mod dated;
 mod expression;
 mod faults;
+mod hashed_set;
 mod lookup;
 mod moves;
 mod number;

@@ -68,7 +68,8 @@ fn the_sample_loads_as_it_is_and_gives_postgresqls_answers() {
     }
 
     // The client fetches the vocabulary to show a name. So does a party that has lost its copy.
-    let named = "SELECT concept_name FROM death JOIN concept ON concept_id = cause_concept_id WHERE person_id = 7";
+    let named =
+        "SELECT concept_name FROM death JOIN concept ON concept_id = cause_concept_id WHERE person_id = 7";
     assert_eq!(network.run(named).unwrap(), postgres.run(named).unwrap().unwrap().rows);
     assert_eq!(fs::read_dir(network.folder().join("vocabularies")).unwrap().count(), 1);
     let all = network.run(COUNT_CONCEPTS).unwrap();
@@ -121,4 +122,43 @@ fn a_vocabulary_is_taken_as_it_is_or_not_at_all() {
 fn the_numbers_of_a_vocabulary_are_not_compared_as_texts() {
     let file = "id,name,since,amount\n100,a,,100\n20,b,,2.5e-3\n";
     assert_eq!(read_from(file, "SELECT name FROM term WHERE id < '100' AND amount = '0.0025'").unwrap(), "b");
+}
+
+#[test]
+fn a_definition_from_atlas_is_counted_on_synthetic_hospitals() {
+    let network =
+        Network::empty(Path::new(env!("CARGO_BIN_EXE_trefoil")), SCHEMA, "--hospitals 2 --workers 1")
+            .unwrap();
+    let call = |command: &str| network.call(&command.split(' ').collect::<Vec<_>>()).unwrap();
+    call("synth --dir data --omop 60 --concepts 500 --hospitals 2 --csv");
+    use_vocabulary(&network, Path::new("data/vocabulary"));
+    let mut postgres = Postgres::start().unwrap();
+    postgres.load(&plain_ddl(&Schema::parse(SCHEMA, 1).unwrap())).unwrap();
+    for table in ["CONCEPT", "CONCEPT_ANCESTOR"] {
+        postgres.copy(table, &network.folder().join(format!("data/vocabulary/{table}.csv"))).unwrap();
+    }
+    for hospital in [1, 2] {
+        let files = ["observation_period", "condition_occurrence"].map(|table| {
+            let file = format!("data/hospital-{hospital}/night-0/{table}.csv");
+            postgres.copy(table, &network.folder().join(&file)).unwrap();
+            format!("{table}={file}")
+        });
+        call(&format!(
+            "upload --profile net/profiles/hospital-{hospital}.toml --batch all {}",
+            files.join(" ")
+        ));
+    }
+    fs::write(
+        network.folder().join("events.json"),
+        include_str!("../../../presets/omop/cohorts/incident_events.json"),
+    )
+    .unwrap();
+    let sql = call("cohort --profile net/profiles/researcher.toml --sql events.json");
+    let wanted = postgres.run(sql.split(";\n").nth(1).unwrap()).unwrap().unwrap().rows.concat();
+    assert!(wanted.iter().all(|people| people.as_deref() != Some("0")), "{wanted:?}");
+    let attrition = call("cohort --profile net/profiles/researcher.toml --format csv events.json");
+    assert!(attrition.starts_with("step,people\nEntry,"), "{attrition}");
+    assert!(
+        attrition.lines().skip(1).map(|line| line.rsplit(',').next()).eq(wanted.iter().map(Option::as_deref))
+    );
 }

@@ -79,14 +79,20 @@ impl Costs {
         let attrition = |json: &str| Definition::parse(json)?.attrition(periods);
         let mut queries = Vec::new();
         for seed in 0..self.random {
-            queries.push((format!("seed {seed}"), attrition(&definition(seed, preset.concepts).to_string())?));
+            queries
+                .push((format!("seed {seed}"), attrition(&definition(seed, preset.concepts).to_string())?));
         }
         for file in &self.files {
             let name = file.file_stem().unwrap_or_default().display();
             if file.extension().is_some_and(|extension| extension == "json") {
                 queries.push((name.to_string(), attrition(&std::fs::read_to_string(file)?)?));
             } else {
-                queries.extend(queries_in(file)?.into_iter().zip(1..).map(|(sql, number)| (format!("{name}:{number}"), sql)));
+                queries.extend(
+                    queries_in(file)?
+                        .into_iter()
+                        .zip(1..)
+                        .map(|(sql, number)| (format!("{name}:{number}"), sql)),
+                );
             }
         }
         Ok(queries)

@@ -125,7 +125,9 @@ impl Omop {
         Ok(match (ours, self.postgres.run(theirs)?) {
             (_, Err(reason)) => Outcome::Unjudged(reason),
             (Err(reason), _) => Outcome::Refused(reason),
-            (Ok(rows), Ok(wanted)) => wanted.difference(&rows, false).map_or(Outcome::Right { rows: rows.len() }, Outcome::Wrong),
+            (Ok(rows), Ok(wanted)) => {
+                wanted.difference(&rows, false).map_or(Outcome::Right { rows: rows.len() }, Outcome::Wrong)
+            }
         })
     }
 

@@ -7,8 +7,8 @@ use trefoil_schema::calendar;
 use trefoil_sql::{Comparison, Type};
 
 use super::{Form, Set, Value};
-use crate::lookup;
 use crate::number::Number;
+use crate::{hashed_set, lookup};
 
 impl Value {
     /// `self <comparison> other`, for two values of one type.
@@ -70,7 +70,7 @@ impl Value {
             }
             Form::Exact { .. } | Form::Ratio(_) => {
                 let Number { bits, low, high } = self.number(c);
-                lookup::evaluate(c, &bits, vec![set.flips_among_numbers(&low, &high)])[0]
+                hashed_set::cheapest_test(c, &bits, set.flips_among_numbers(&low, &high))
             }
         }
     }

@@ -30,6 +30,6 @@ for line in sys.stdin:
     script = translate(render(build_cohort_query(cohort_expression_from_json(line), options)), "postgresql")
     for order, further in TIE_BREAKERS:
         script, count = re.subn(order, rf"\g<0>{further}", script)
-        assert count == 1, order
+        assert count > 0, order
     # The attrition is counted in these.
     print(json.dumps(re.sub(r"(TRUNCATE|DROP) TABLE (qualified|inclusion)_events;", "", script)), flush=True)

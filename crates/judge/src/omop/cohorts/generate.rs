@@ -20,7 +20,7 @@ const KINDS: [(&str, Option<Domain>, usize); 11] = [
     ("Death", None, 1),
 ];
 
-pub(super) fn definition(seed: u64, concepts: Concepts) -> Value {
+pub fn definition(seed: u64, concepts: Concepts) -> Value {
     Drawing { choices: Choices::random(seed), concepts, sets: Vec::new() }.definition()
 }
 
@@ -32,7 +32,8 @@ struct Drawing {
 
 impl Drawing {
     fn definition(mut self) -> Value {
-        let [primary, qualified, expression] = [(); 3].map(|()| self.choices.pick(&["All", "All", "All", "First", "Last"]));
+        let [primary, qualified, expression] =
+            [(); 3].map(|()| self.choices.pick(&["All", "All", "All", "First", "Last"]));
         let additional = self.choices.chance(25).then(|| self.group(1));
         let rules = self.some(&[4, 3, 3, 1], |this| json!({"name": "rule", "expression": this.group(1)}));
         let entries = self.some(&[0, 3, 2], |it| it.criterion(1));

@@ -94,7 +94,8 @@ impl Cohorts {
 fn circes_attrition(steps: usize) -> String {
     let people = |step: usize| {
         let own = "i.person_id = q.person_id AND i.event_id = q.event_id";
-        let passed = format!("(SELECT COUNT(*) FROM inclusion_events i WHERE {own} AND inclusion_rule_id < {step})");
+        let passed =
+            format!("(SELECT COUNT(*) FROM inclusion_events i WHERE {own} AND inclusion_rule_id < {step})");
         format!("(SELECT COUNT(DISTINCT person_id) FROM qualified_events q WHERE {passed} = {step})")
     };
     format!("SELECT {}", (0..steps).map(people).collect::<Vec<_>>().join(", "))
@@ -114,6 +115,7 @@ impl Circe {
         writeln!(self.0.stdin.as_mut().expect("it is piped"), "{definition}")?;
         let mut line = String::new();
         BufReader::new(self.0.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
-        serde_json::from_str(&line).with_context(|| format!("Circe gave no script; scripts/test installs it\n{definition}"))
+        serde_json::from_str(&line)
+            .with_context(|| format!("Circe gave no script; scripts/test installs it\n{definition}"))
     }
 }

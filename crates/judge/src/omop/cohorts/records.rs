@@ -23,7 +23,8 @@ pub(super) fn rough(preset: &Preset, periods: Periods, seed: u64) -> Vec<Vec<Vec
             *day -= if column.name.ends_with("end_date") && choices.chance(3) { 45 } else { 0 };
         }
     }
-    let [of_periods, of_visits] = ["observation_period", "visit_occurrence"].map(|it| preset.schema.table_number(it).expect("the preset has it"));
+    let [of_periods, of_visits] = ["observation_period", "visit_occurrence"]
+        .map(|it| preset.schema.table_number(it).expect("the preset has it"));
     let mut visit_days = BTreeMap::<Datum, Vec<i32>>::new();
     for visit in &tables[of_visits] {
         let [_, person, _, Datum::Date(day), ..] = &visit[..] else { unreachable!("the model says so") };
@@ -34,7 +35,8 @@ pub(super) fn rough(preset: &Preset, periods: Periods, seed: u64) -> Vec<Vec<Vec
         Periods::Disjoint => {
             let mut kept: Vec<Vec<Datum>> = Vec::new();
             for row in std::mem::take(rows) {
-                let overlaps = |other: &Vec<Datum>| other[1] == row[1] && other[2] <= row[3] && row[2] <= other[3];
+                let overlaps =
+                    |other: &Vec<Datum>| other[1] == row[1] && other[2] <= row[3] && row[2] <= other[3];
                 kept.extend((!kept.iter().any(overlaps)).then(|| row.clone()));
             }
             *rows = kept;
