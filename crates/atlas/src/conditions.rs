@@ -136,7 +136,8 @@ impl Writer<'_> {
         };
         let own = if correlated.restrict_visit { SAME_VISIT } else { SAME_PERSON };
         let (bounds, counted) = (bounds(correlated, observed), counted(occurrence)?);
-        let mut matches = Matches { records: String::new(), own, bounds, counted, at_least: 1 };
+        let is_outer = occurrence.comparison == 1;
+        let mut matches = Matches { records: String::new(), own, bounds, counted, at_least: 1, is_outer };
         let counts = counted == Counted::Rows && too_many.unwrap_or(least) > 1;
         let tells_apart = tells_events_apart(&format!("{} {}", matches.count(), matches.test()), "a");
         let records =

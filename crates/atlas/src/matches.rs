@@ -24,6 +24,8 @@ pub(crate) struct Matches {
     pub counted: Counted,
     /// It is at least 1.
     pub at_least: i64,
+    /// Whether Circe finds them by an outer join, which repeats each once more for each copy of a nested record.
+    pub is_outer: bool,
 }
 
 /// What is counted of the records.

@@ -84,21 +84,25 @@ impl Writer<'_> {
         if let Some(fitting) = (matches.at_least == 1).then(|| self.fitting(matches, 0)).flatten() {
             return fitting;
         }
-        let Matches { records, counted, at_least, .. } = matches;
+        let Matches { records, counted, at_least, is_outer, .. } = matches;
         let is_distinct = matches!(counted, Counted::Distinct(_));
         if is_distinct && matches.grows_with_period_end() {
             return matches.sql();
         }
         let (count, test) = (matches.count(), matches.test());
-        if !matches.reads_period() {
-            let count = format!("LEAST((SELECT {count} FROM {records} a WHERE {test}), {at_least})");
-            return format!("{} * {count} >= {at_least}", self.copies(copies, *at_least));
-        }
-        let test = test.replace(PERIOD_START, "o.first_day").replace(PERIOD_END, "o.last_day");
-        let (periods, within) = (self.all_periods(), Observed::default().within_period());
-        let factor = if copies == Copies::ByPeriodsAndJoins && !is_distinct { "e.copies * " } else { "" };
-        let pairs = format!("{records} a JOIN {periods} o ON o.person_id = a.person_id");
-        format!("{factor}(SELECT {count} FROM {pairs} WHERE {within} AND {test}) >= {at_least}")
+        let mut factors = Vec::new();
+        factors.extend((*is_outer && !is_distinct).then(|| self.copies(copies, *at_least)));
+        let rows = if matches.reads_period() {
+            factors.extend((copies == Copies::ByPeriodsAndJoins && !is_distinct).then(|| "e.copies".to_owned()));
+            let test = test.replace(PERIOD_START, "o.first_day").replace(PERIOD_END, "o.last_day");
+            let (periods, within) = (self.all_periods(), Observed::default().within_period());
+            format!("{records} a JOIN {periods} o ON o.person_id = a.person_id WHERE {within} AND {test}")
+        } else {
+            factors.push(self.copies(copies, *at_least));
+            format!("{records} a WHERE {test}")
+        };
+        factors.push(format!("LEAST((SELECT {count} FROM {rows}), {at_least})"));
+        format!("{} >= {at_least}", factors.join(" * "))
     }
 
     /// How often the record `e` is listed, or some number from `enough` on if it is listed more often.

@@ -145,6 +145,7 @@ impl Writer<'_> {
                 let ways = choices(&members, wanted.max(0) as usize)?;
                 Some(Formula::Any(ways.into_iter().map(Formula::All).collect()))
             }
+            Condition::AtLeast(..=0, _) => Some(Formula::all_if(holds, Vec::new())),
             _ => Some(fact(condition.sql(), holds, facts)),
         }
     }
