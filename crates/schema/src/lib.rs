@@ -20,6 +20,7 @@ mod ddl;
 mod derived_columns;
 mod layout;
 mod legacy;
+mod lists;
 mod order;
 mod privacy;
 mod projection;
@@ -42,6 +43,7 @@ pub use ddl::SchemaError;
 pub use derived_columns::DerivedColumn;
 pub use layout::{Field, Layout, TableGroup, TableLayout, Year};
 pub use legacy::{Capacity, Packing};
+pub use lists::List;
 pub use order::OrderLayout;
 pub use privacy::{Privacy, TablePrivacy};
 pub use projection::ProjectionLayout;
@@ -90,6 +92,10 @@ pub struct Table {
     /// name now, unless that was dropped.
     #[serde(skip)]
     pub former_names: BTreeMap<String, Option<String>>,
+    /// The columns by which a hospital names rows that it corrects: the primary key, or one that a comment declares. Any
+    /// number of rows may have one key, so a planner is not sent it.
+    #[serde(skip)]
+    pub row_key: Vec<usize>,
     /// The number of the table group that stores the table.
     pub table_group: usize,
     /// The column that is the table group's key, if the table has an index.

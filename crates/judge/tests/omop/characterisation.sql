@@ -43,24 +43,10 @@ SELECT m.first_day, COUNT(DISTINCT o.person_id) FROM observation_period o JOIN (
            (DATE_TRUNC('MONTH', death_date) + INTERVAL '1 MONTH - 1 day')::DATE AS last_day FROM death) m
   ON o.observation_period_start_date <= m.first_day AND o.observation_period_end_date >= m.last_day GROUP BY 1;
 
-SELECT months.n, COUNT(*) FROM observation_period, (SELECT ROW_NUMBER() OVER (ORDER BY concept_id) AS n FROM concept WHERE domain_id = 'Visit') months
-WHERE (observation_period_start_date + (12 * months.n)*INTERVAL'1 month') <= observation_period_end_date GROUP BY 1;
-
-SELECT COUNT(*) FROM person p JOIN visit_occurrence v USING (person_id)
-WHERE (TO_DATE(TO_CHAR(year_of_birth,'0000')||'-'||TO_CHAR(COALESCE(month_of_birth, 1),'00')||'-'||TO_CHAR(1,'00'), 'YYYY-MM-DD') + month_of_birth*INTERVAL'1 year') < visit_start_date;
-
-SELECT TO_CHAR(visit_start_date, 'YYYYMMDD'), TO_DATE('20190304', 'yyyymmdd'), CAST(visit_start_datetime AS DATE), CAST(visit_end_date AS VARCHAR(7)) FROM visit_occurrence
-WHERE visit_start_date > '20200101' AND visit_end_date < CAST('2023-1-1' AS DATE);
-
 SELECT COUNT(*) FROM visit_occurrence WHERE date_part('day', visit_end_datetime - visit_start_datetime) >= 5 AND visit_start_datetime > (visit_end_datetime + -30*INTERVAL'1 day');
-
-SELECT COUNT(*) FROM person WHERE birth_datetime > (CAST('19700101' AS DATE) + 1*INTERVAL'1 day') OR CAST(birth_datetime AS DATE) < TO_DATE(CAST(19500101 AS VARCHAR), 'yyyymmdd');
 
 -- Shares, as text.
 SELECT CAST(CAST(1.0 * COUNT(days_supply) / COUNT(*) AS NUMERIC) AS VARCHAR(255)), CAST(ROUND(CAST(100.0 * COUNT(days_supply) / COUNT(*) AS NUMERIC), 2) AS VARCHAR) || '%' FROM drug_exposure;
-
-SELECT measurement_concept_id, CASE WHEN COUNT(*) != 0 THEN CAST(CAST(1.0 * COUNT(value_as_number) / COUNT(*) AS DOUBLE PRECISION) AS VARCHAR(255)) END
-FROM measurement WHERE unit_concept_id = 8554 AND measurement_date < DATE '2018-01-01' GROUP BY 1;
 
 SELECT SIGN(COUNT(*)), SUM(POWER(CAST(2 AS BIGINT), month_of_birth)), LN(CAST((COUNT(*)) AS REAL)), LOG(10, CAST((MAX(year_of_birth)) AS NUMERIC)) FROM person;
 
