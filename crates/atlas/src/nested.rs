@@ -93,7 +93,8 @@ impl Writer<'_> {
         let mut factors = Vec::new();
         factors.extend((*is_outer && !is_distinct).then(|| self.copies(copies, *at_least)));
         let rows = if matches.reads_period() {
-            factors.extend((copies == Copies::ByPeriodsAndJoins && !is_distinct).then(|| "e.copies".to_owned()));
+            factors
+                .extend((copies == Copies::ByPeriodsAndJoins && !is_distinct).then(|| "e.copies".to_owned()));
             let test = test.replace(PERIOD_START, "o.first_day").replace(PERIOD_END, "o.last_day");
             let (periods, within) = (self.all_periods(), Observed::default().within_period());
             format!("{records} a JOIN {periods} o ON o.person_id = a.person_id WHERE {within} AND {test}")

@@ -79,7 +79,7 @@ impl Schema {
 
     fn of_nothing() -> Schema {
         let (tables, table_groups, references, unheeded, misread) = Default::default();
-        Schema { tables, table_groups, references, unheeded, misread }
+        Schema { tables, table_groups, references, vocabulary: None, unheeded, misread }
     }
 
     /// A list has its tag in plane 0, and then the value of each column.
@@ -108,6 +108,7 @@ impl Schema {
             columns,
             rules: Vec::new(),
             unique_keys: Vec::new(),
+            former_names: Default::default(),
             row_key: Vec::new(),
             table_group: self.table_groups.len(),
             key_column: None,
