@@ -37,6 +37,7 @@ impl Config {
 /// The two kinds of node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
+#[expect(clippy::large_enum_variant, reason = "a process has one")]
 pub enum Duty {
     /// Takes uploads and queries, once it is elected.
     Coordinator(CoordinatorConfig),

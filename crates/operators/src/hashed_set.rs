@@ -13,7 +13,8 @@
 
 use std::collections::BTreeMap;
 
-use num_traits::ToPrimitive;
+use num_bigint::BigInt;
+use num_traits::{ToPrimitive, Zero};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 
@@ -44,7 +45,15 @@ struct Tables {
 struct Chosen(BTreeMap<(Vec<Wire>, Vec<u64>), Wire>);
 
 /// The function of `bits` with these flips: by hashing or by [`lookup`], whichever costs less.
-pub(crate) fn cheapest_test(c: &mut Circuit, bits: &[Wire], flips: Flips) -> Wire {
+pub(crate) fn cheapest_test(c: &mut Circuit, bits: &[Wire], mut flips: Flips) -> Wire {
+    // One that is true of all large numbers is the complement of a set, whose test it can share.
+    if flips.len() % 2 == 1 && flips.len() > MIN_FLIPS {
+        match flips[0].is_zero() {
+            true => _ = flips.remove(0),
+            false => flips.insert(0, BigInt::ZERO),
+        }
+        return !cheapest_test(c, bits, flips);
+    }
     let Some(members) = members(&flips).filter(|_| bits.len() <= 64) else {
         return lookup::evaluate(c, bits, vec![flips])[0];
     };
