@@ -341,6 +341,34 @@ CREATE INDEX ON dose_era (person_id, dose_era_start_date);
 CREATE INDEX ON condition_era (person_id, condition_era_start_date);
 CREATE INDEX ON episode (person_id, episode_start_date);
 
+-- A cohort definition reads the people, their periods, and a few columns of one or two tables of events. It runs on the
+-- shortest of these sets that has them all, and otherwise cuts its own. Each set adds to the cost of a night.
+COMMENT ON INDEX timeline IS 'trefoil:
+    store person (gender_concept_id, year_of_birth), observation_period (observation_period_end_date), death (death_date),
+        condition_occurrence (condition_concept_id, condition_source_concept_id, condition_end_date);
+    store person (gender_concept_id, year_of_birth), observation_period (observation_period_end_date), death (death_date),
+        condition_occurrence (condition_concept_id, condition_source_concept_id, condition_end_date),
+        observation (observation_concept_id, observation_source_concept_id);
+    store person (gender_concept_id, year_of_birth), observation_period (observation_period_end_date), death (death_date),
+        condition_occurrence (condition_concept_id, condition_source_concept_id, condition_end_date),
+        observation (observation_concept_id, observation_source_concept_id),
+        visit_occurrence (visit_concept_id, visit_end_date);
+    store person (gender_concept_id, year_of_birth), observation_period (observation_period_end_date), death (death_date),
+        condition_occurrence (condition_concept_id, condition_source_concept_id, condition_end_date),
+        observation (observation_concept_id, observation_source_concept_id),
+        visit_occurrence (visit_concept_id, visit_end_date),
+        procedure_occurrence (procedure_concept_id, procedure_source_concept_id);
+    store person (gender_concept_id, year_of_birth), observation_period (observation_period_end_date), death (death_date),
+        procedure_occurrence (procedure_concept_id, procedure_source_concept_id);
+    store person (gender_concept_id, year_of_birth), observation_period (observation_period_end_date), death (death_date),
+        drug_exposure (drug_concept_id, drug_source_concept_id, drug_exposure_end_date, days_supply);
+    store person (gender_concept_id, year_of_birth), observation_period (observation_period_end_date), death (death_date),
+        condition_occurrence (condition_concept_id, condition_source_concept_id, condition_end_date),
+        drug_exposure (drug_concept_id, drug_source_concept_id, drug_exposure_end_date, days_supply);
+    store person (gender_concept_id, year_of_birth), observation_period (observation_period_end_date), death (death_date),
+        condition_occurrence (condition_concept_id, condition_source_concept_id, condition_end_date),
+        measurement (measurement_concept_id, value_as_number, value_as_concept_id, unit_concept_id)';
+
 -- What the disclosure policy takes each column for (docs/stewards.md). Of the patterns, the last that fits a column holds.
 -- Texts that are not declared, such as the source values, are treated as identifiers if they are wide enough.
 COMMENT ON COLUMN "*"."*_id" IS 'trefoil: identifier';

@@ -14,6 +14,7 @@ mod batch;
 mod check;
 mod convert;
 mod corrections;
+mod counts;
 mod derived;
 mod merge;
 mod order;
@@ -22,6 +23,7 @@ mod padding;
 mod projection;
 mod reference;
 mod secondary_indexes;
+mod set;
 mod stored;
 mod tally;
 
@@ -29,6 +31,7 @@ pub use batch::{Batch, BatchBuilder, Violation, rows_in};
 pub use check::check_graph;
 pub use convert::Source;
 pub use corrections::{Corrections, Stamp, batch_schema, can_correct_timelines, can_leave_timelines};
+pub use counts::{declared_counts, declared_year, with_declared};
 pub use merge::{
     BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, merge_graph, next_part, part_graph,
 };
@@ -36,5 +39,6 @@ pub use order::stored_orders;
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};
 pub use projection::Projection;
-pub use reference::{Timeline, derived_plane, order_planes, with_derived};
+pub use reference::{Timeline, derived_plane, order_planes, set_planes, with_derived};
+pub use set::SetPlanes;
 pub use tally::TableTally;

@@ -28,7 +28,7 @@ use super::running::Running;
 use super::uploads::Uploads;
 use super::{Ledger, POLL, blocking};
 
-/// A batch's sizes take a few bytes for each table.
+/// A batch's sizes take a few bytes for each table, and up to 1 KB for each that has partitions.
 pub(super) const MAX_SIZES_BYTES: usize = 64 << 10;
 const RECEIPTS_PER_PAGE: usize = 1000;
 /// An export is compared with this many of its hospital's latest batches.
@@ -318,8 +318,12 @@ impl UploadSession {
             (receipt_for(&history, batch, fate), batch.clone(), history.last_change_of(name))
         };
         ledger.prepare_receipts(listed_in).await?;
-        let sharing =
-            LostSharing { folder: batch.folder(), schema: batch.manifest.schema, content: batch.content };
+        let sharing = LostSharing {
+            folder: batch.folder(),
+            schema: batch.manifest.schema,
+            content: batch.content,
+            year: trefoil_ingest::declared_year(&batch.manifest.sizes.counts),
+        };
         if receipt.fate.withdrawn.is_none() {
             match self.inspect(batch.manifest.datasets).await? {
                 None => return Ok(Reply::Noted),
@@ -452,6 +456,8 @@ impl Ledger {
 pub(crate) fn check_manifest(schema: &Schema, batch: &Batch) -> Result<(), Failure> {
     let schema = &*trefoil_ingest::batch_schema(schema, &batch.manifest.sizes);
     let sizes = trefoil_ingest::batch_sizes(schema, &batch.manifest.sizes.table_rows);
+    let sizes =
+        sizes.and_then(|sizes| trefoil_ingest::with_declared(schema, sizes, &batch.manifest.sizes.counts));
     let sizes = sizes.map_err(|error| Failure::Refused(error.to_string()))?;
     let expected = schema.table_groups.iter().zip(&sizes.table_groups).map(|(table_group, extent)| {
         (
