@@ -60,16 +60,24 @@ impl Postgres {
         Ok(self.client.batch_execute(sql)?)
     }
 
-    /// Adds the rows of a CSV file, which has a header, to a table. It may have tabs.
+    /// Adds the rows of a CSV file, which has a header, to a table.
     pub fn copy(&mut self, table: &str, file: &Path) -> Result<()> {
+        self.copy_with(table, "FROM STDIN (FORMAT csv, HEADER)", &std::fs::read(file)?)
+    }
+
+    /// The same, for a file whose header says which columns it has. It may have tabs.
+    pub fn copy_by_header(&mut self, table: &str, file: &Path) -> Result<()> {
         let text = std::fs::read_to_string(file)?;
         let header = text.lines().next().unwrap_or_default();
         let (delimiter, columns) =
             (if header.contains('\t') { '\t' } else { ',' }, header.replace('\t', ","));
-        let mut rows = self.client.copy_in(&format!(
-            "COPY {table} ({columns}) FROM STDIN (FORMAT csv, HEADER, DELIMITER '{delimiter}')"
-        ))?;
-        rows.write_all(text.as_bytes())?;
+        let options = format!("({columns}) FROM STDIN (FORMAT csv, HEADER, DELIMITER '{delimiter}')");
+        self.copy_with(table, &options, text.as_bytes())
+    }
+
+    fn copy_with(&mut self, table: &str, options: &str, bytes: &[u8]) -> Result<()> {
+        let mut rows = self.client.copy_in(&format!("COPY {table} {options}"))?;
+        rows.write_all(bytes)?;
         rows.finish()?;
         self.execute(&format!("ANALYZE {table}"))
     }

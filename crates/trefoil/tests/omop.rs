@@ -56,7 +56,7 @@ fn the_sample_loads_as_it_is_and_gives_postgresqls_answers() {
         .load(&(plain_ddl(&Schema::parse(SCHEMA, 1).unwrap()) + "ALTER TABLE drug_exposure ADD sig TEXT"))
         .unwrap();
     for table in TABLES.into_iter().chain(["CONCEPT"]) {
-        postgres.copy(table, &sample.join(format!("{table}.csv"))).unwrap();
+        postgres.copy_by_header(table, &sample.join(format!("{table}.csv"))).unwrap();
     }
 
     for file in fs::read_dir(preset.join("queries")).unwrap() {
@@ -135,12 +135,14 @@ fn a_definition_from_atlas_is_counted_on_synthetic_hospitals() {
     let mut postgres = Postgres::start().unwrap();
     postgres.load(&plain_ddl(&Schema::parse(SCHEMA, 1).unwrap())).unwrap();
     for table in ["CONCEPT", "CONCEPT_ANCESTOR"] {
-        postgres.copy(table, &network.folder().join(format!("data/vocabulary/{table}.csv"))).unwrap();
+        postgres
+            .copy_by_header(table, &network.folder().join(format!("data/vocabulary/{table}.csv")))
+            .unwrap();
     }
     for hospital in [1, 2] {
         let files = ["observation_period", "condition_occurrence"].map(|table| {
             let file = format!("data/hospital-{hospital}/night-0/{table}.csv");
-            postgres.copy(table, &network.folder().join(&file)).unwrap();
+            postgres.copy_by_header(table, &network.folder().join(&file)).unwrap();
             format!("{table}={file}")
         });
         call(&format!(

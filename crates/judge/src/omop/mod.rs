@@ -95,7 +95,7 @@ impl Omop {
         let mut postgres = Postgres::start()?;
         postgres.load(&(plain_ddl(&preset.schema) + &data.inserts(&preset.schema)))?;
         for table in VOCABULARY {
-            postgres.copy(table, &preset.folder.path().join(format!("{table}.csv")))?;
+            postgres.copy_by_header(table, &preset.folder.path().join(format!("{table}.csv")))?;
         }
         postgres.execute("ANALYZE")?;
         let mut plain = Plain::new(&preset.schema, &data)?;
