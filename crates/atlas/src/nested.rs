@@ -35,8 +35,8 @@ impl Writer<'_> {
     /// What a group asks of a record `e` in its longest period.
     pub(crate) fn nested(&mut self, group: &Group, has_copies: bool) -> Result<String> {
         let copies = match self.periods {
+            _ if has_copies => Copies::ByPeriodsAndJoins,
             Periods::Disjoint => Copies::One,
-            Periods::Any if has_copies => Copies::ByPeriodsAndJoins,
             Periods::Any => Copies::ByPeriods,
         };
         self.nested_group(group, copies)
