@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trefoil_ingest::Timeline;
 use trefoil_judge::{Data, Method, Oracle, SCHEMA, Verdict};
-use trefoil_plan::{Options, Purpose, Query, Shuffles, compile};
+use trefoil_plan::{Options, Purpose, Query, Sets, Shuffles, compile};
 use trefoil_schema::{Datum, Schema, Sizes};
 
 fn queries(file: &str) -> impl Iterator<Item = &str> {
@@ -125,6 +125,7 @@ struct Odd {
     timeline: Timeline,
     prefers_projections: bool,
     prefers_sorts: bool,
+    sets: Sets,
 }
 
 impl Odd {
@@ -158,13 +159,20 @@ impl Odd {
             schema,
             prefers_projections: rng.random(),
             prefers_sorts: false,
+            sets: Sets::Cheapest,
         }
     }
 
     fn answer(&self, sql: &str, scans: bool) -> (Query, Vec<Vec<Datum>>) {
-        let Odd { prefers_projections, prefers_sorts, .. } = *self;
-        let options =
-            Options { scans, prefers_projections, prefers_sorts, prints_plans: true, ..Options::default() };
+        let Odd { prefers_projections, prefers_sorts, sets, .. } = *self;
+        let options = Options {
+            scans,
+            prefers_projections,
+            prefers_sorts,
+            sets,
+            prints_plans: true,
+            ..Options::default()
+        };
         let query = compile(&self.schema, &self.timeline.sizes, sql, &options).unwrap();
         let planes = trefoil_gates::plain::evaluate(&query.graph, |table_group, plane, chunk| {
             self.timeline.plane(table_group, plane, chunk)
@@ -317,7 +325,8 @@ fn conditions_between_rows_agree_with_the_general_operators() {
 fn check_plans(file: &str, seed: u64, prefers_sorts: bool, is_expected: impl Fn(&str) -> bool) {
     let mut rng = StdRng::seed_from_u64(seed);
     for _ in 0..4 {
-        let odd = Odd { prefers_sorts, ..Odd::new(&mut rng) };
+        // The expected plans are those of a whole timeline: a set has no projection.
+        let odd = Odd { prefers_sorts, sets: Sets::Never, ..Odd::new(&mut rng) };
         for sql in queries(file) {
             let (query, rows) = odd.answer(sql, true);
             assert_eq!(rows, odd.answer(sql, false).1, "{sql}");
