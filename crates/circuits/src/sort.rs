@@ -80,38 +80,73 @@ pub fn sort(c: &mut Circuit, rows: &Rows) -> Rows {
     }
 }
 
-/// As [`sort`], but equal keys keep their order. Also gives the number that each row had, for [`unsort`].
-///
-/// Sorts by one key share their comparisons, whatever else they move.
-pub fn sort_stably(c: &mut Circuit, rows: &Rows) -> (Rows, Vec<Wire>) {
-    c.note_sort(rows.shape.rows());
-    let (packing, tables) = Packing::new(&[rows]);
-    let key_bits = tables[0].key_bits;
-    let numbers = sample::tags(c, rows.shape);
-    if let Some((sizes, passes)) = shuffled_sort(c, rows.shape, key_bits, key_bits + USUAL_PAYLOAD_BITS) {
-        let Some(passes) = passes else {
-            let (sorted, origins) = sample::sort_with_origins(c, &tables[0], &sizes);
-            return (packing.unpack(&sorted), origins);
-        };
-        let numbered = Lanes { wires: [&tables[0].wires[..], &numbers].concat(), ..tables[0] };
-        let mut sorted = counting_sort::sort(c, &numbered, &passes, &sizes);
-        let origins = sorted.wires.split_off(tables[0].wires.len());
-        return (packing.unpack(&sorted), origins);
-    }
-    let tagged = Rows { key: [&numbers[..], &rows.key].concat(), ..rows.clone() };
-    let mut sorted = sort_tiled(c, &tagged, rows.shape, &Tiling::usual, MAX_RANKING_GATES);
-    let origins = sorted.key.drain(..numbers.len()).collect();
-    (sorted, origins)
+/// Where the rows of a stable sort came from.
+#[derive(Clone)]
+pub struct Origins(Way);
+
+#[derive(Clone)]
+enum Way {
+    /// In each sorted row, the number that it had.
+    Numbers(Vec<Wire>),
+    Counted(Vec<Placement>),
+    Compared(Box<sample::Sorting>),
 }
 
-/// Wires in the order that [`sort_stably`] made, back in the order before it. `origins` must be what it gave.
+impl Origins {
+    /// Set where any of some sorted `wires` of this `shape` differs from the row before. Row 0 may leave it clear.
+    pub fn changes(&self, c: &mut Circuit, shape: Shape, wires: &[Wire]) -> Wire {
+        if let Way::Compared(sorting) = &self.0
+            && let Some(changes) = sorting.changes(c, wires)
+        {
+            return changes;
+        }
+        let own = Vec::from_iter(wires.iter().copied().filter(|wire| wire.as_constant().is_none()));
+        let previous = Vec::from_iter(own.iter().map(|&wire| c.shift_rows(shape, wire, 1)));
+        !equal(c, &own, &previous)
+    }
+}
+
+/// As [`sort`], but equal keys keep their order. Also gives what [`unsort`] needs.
 ///
-/// After a shuffle this takes no comparisons: about five gates for each bit of a row's number, and four for each wire.
-pub fn unsort(c: &mut Circuit, shape: Shape, origins: &[Wire], wires: &[Wire]) -> Vec<Wire> {
-    let rows = Rows { shape, key: origins.to_vec(), payload: wires.to_vec() };
-    match placement(c, shape, origins) {
-        Some(placement) => placement.forward(c, wires),
-        None => sort_tiled(c, &rows, shape, &Tiling::usual, MAX_RANKING_GATES).payload,
+/// Sorts by one key share their comparisons, whatever else they move.
+pub fn sort_stably(c: &mut Circuit, rows: &Rows) -> (Rows, Origins) {
+    c.note_sort(rows.shape.rows());
+    let (packing, tables) = Packing::new(&[rows]);
+    let (table, key_bits) = (&tables[0], tables[0].key_bits);
+    match shuffled_sort(c, rows.shape, key_bits, key_bits + USUAL_PAYLOAD_BITS) {
+        Some((sizes, None)) => {
+            let (sorted, sorting) = sample::sort_undoably(c, table, &sizes);
+            (packing.unpack(&sorted), Origins(Way::Compared(Box::new(sorting))))
+        }
+        Some((sizes, Some(passes))) => {
+            let moves = counting_sort::placements(c, rows.shape, table.key(), &passes, &sizes);
+            let wires = moves.iter().fold(table.wires.clone(), |wires, pass| pass.forward(c, &wires));
+            (packing.unpack(&Lanes { wires, ..*table }), Origins(Way::Counted(moves)))
+        }
+        None => {
+            let numbers = sample::tags(c, rows.shape);
+            let tagged = Rows { key: [&numbers[..], &rows.key].concat(), ..rows.clone() };
+            let mut sorted = sort_tiled(c, &tagged, rows.shape, &Tiling::usual, MAX_RANKING_GATES);
+            let numbers = sorted.key.drain(..numbers.len()).collect();
+            (sorted, Origins(Way::Numbers(numbers)))
+        }
+    }
+}
+
+/// Wires in the order that [`sort_stably`] made, back in the order before it.
+///
+/// A sort that shuffled is retraced, which opens nothing, and takes four gates for each wire and shuffle.
+pub fn unsort(c: &mut Circuit, shape: Shape, origins: &Origins, wires: &[Wire]) -> Vec<Wire> {
+    match &origins.0 {
+        Way::Compared(sorting) => sorting.undo(c, wires),
+        Way::Counted(moves) => moves.iter().rfold(wires.to_vec(), |wires, pass| pass.back(c, &wires)),
+        Way::Numbers(numbers) => match placement(c, shape, numbers) {
+            Some(placement) => placement.forward(c, wires),
+            None => {
+                let rows = Rows { shape, key: numbers.clone(), payload: wires.to_vec() };
+                sort_tiled(c, &rows, shape, &Tiling::usual, MAX_RANKING_GATES).payload
+            }
+        },
     }
 }
 

@@ -18,6 +18,8 @@ const GATES_PER_FEWER_PIECE: u64 = 1 << 34;
 const MIN_PIECE_ROUNDS: usize = 200;
 /// A job of fewer rounds is soon run again, and is left as it is.
 const MIN_JOB_ROUNDS: u32 = 1000;
+/// So is one of more gates. It takes minutes of processors, beside which any task's rounds are little.
+const MAX_JOB_GATES: u64 = 1 << 39;
 
 /// A cut that hands over more, in all its tasks, would take more of the store than the whole job otherwise does.
 const MAX_HANDED_OVER_BITS: usize = 3 << 33;
@@ -35,7 +37,7 @@ impl Graph {
     /// The same computation, in which no stage has a large part of a long job's rounds.
     pub(crate) fn with_long_stages_cut(self) -> Graph {
         let Cost { gates, rounds, .. } = self.cost();
-        if rounds < MIN_JOB_ROUNDS {
+        if rounds < MIN_JOB_ROUNDS || gates > MAX_JOB_GATES {
             return self;
         }
         let pieces = MAX_PIECES_PER_JOB.saturating_sub(gates / GATES_PER_FEWER_PIECE).max(MIN_PIECES_PER_JOB);

@@ -1,7 +1,6 @@
 //! The planes of a timeline's stored orders. They lie after the timeline's own, and before its projections.
 
 use trefoil_circuits::compact::prefix_sum;
-use trefoil_circuits::compare::equal;
 use trefoil_circuits::sort::{Rows, StoredOrder, sort_stably, unsort};
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
@@ -62,21 +61,18 @@ pub(crate) fn derive_first<'o>(
 /// The planes of one order, from `rows` that have its columns as their key and carry the numbers of the timeline's keys.
 fn derive(c: &mut Circuit, order: &OrderLayout, rows: &Rows) -> Vec<Wire> {
     let (shape, (mut sorted, origins)) = (rows.shape, sort_stably(c, rows));
-    let number = |bit: u32| {
-        // It is public, so it would be shuffled in the job's first stages, and then wait.
-        let bit = c.row_index_bit(shape, bit);
-        c.after(bit, origins[0])
-    };
-    let numbers = Vec::from_iter((0..origins.len() as u32).map(number));
+    let numbers =
+        Vec::from_iter((0..bits_for(shape.rows() as u128 - 1)).map(|bit| c.row_index_bit(shape, bit as u32)));
     let mut planes = unsort(c, shape, &origins, &numbers);
 
     let columns = order.columns.iter().map(|planes| sorted.key.split_off(sorted.key.len() - planes.len()));
-    let mut is_first = c.rows_below(shape, 1);
+    let (mut is_first, mut firsts) = (c.rows_below(shape, 1), Vec::new());
     for column in columns.chain([sorted.payload]) {
-        let previous = Vec::from_iter(column.iter().map(|&bit| c.shift_rows(shape, bit, 1)));
-        let is_same = equal(c, &column, &previous);
-        is_first = c.or(is_first, !is_same);
-        planes.push(is_first);
+        let changes = origins.changes(c, shape, &column);
+        is_first = c.or(is_first, changes);
+        firsts.push(is_first);
     }
+    // The first takes no gate. It would be read from the buckets in the last stage, and keep all their outputs till then.
+    planes.extend(firsts.into_iter().map(|flag| c.after(flag, is_first)));
     planes
 }

@@ -12,6 +12,7 @@
 
 mod placement;
 mod sizes;
+mod sorting;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use trefoil_gates::{Circuit, Pattern, Piece, Route, Shape, Wire};
 pub use self::placement::Placement;
 use self::sizes::{Buckets, Level};
 pub(crate) use self::sizes::{Sifting, Sizes};
+pub(crate) use self::sorting::Sorting;
 use crate::add::subtract;
 use crate::compact::prefix_sum;
 use crate::compare::less;
@@ -32,16 +34,17 @@ type List = (Wire, Shape);
 
 /// The rows in ascending order of their keys, in the same shape. Equal keys keep their order.
 pub(crate) fn sort(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Lanes {
-    sort_with_origins(c, rows, sizes).0
+    sort_undoably(c, rows, sizes).0
 }
 
-/// As [`sort`], with the number that each row had before.
-pub(crate) fn sort_with_origins(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> (Lanes, Vec<Wire>) {
-    let shuffled = shuffle(c, rows, &[], sizes.shape);
-    let mut origins = sort_shuffled(c, &shuffled, sizes, rows.shape);
-    let wires = origins.split_off(shuffled.key_bits - rows.key_bits);
-    origins.truncate(sizes::tag_bits(rows.shape));
-    (Lanes { wires, ..*rows }, origins)
+/// As [`sort`], with the way back.
+pub(crate) fn sort_undoably(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> (Lanes, Sorting) {
+    let (shuffled, name) = shuffle(c, rows, &[], sizes.shape);
+    let ordered = Ordered::new(c, &shuffled, sizes);
+    let tag_bits = shuffled.key_bits - rows.key_bits;
+    let sorted = Lanes { wires: ordered.laid_out(c, rows.shape).split_off(tag_bits), ..*rows };
+    let lanes = sorted.wires.iter().copied().zip(tag_bits..).collect();
+    (sorted, Sorting { table: rows.shape, name, ordered, lanes })
 }
 
 /// The payload, with each row at the place in its chunk that its key names. A chunk is a power of two long. **The keys
@@ -76,7 +79,7 @@ fn as_numbers(c: &mut Circuit, shape: Shape, bits: &[Wire]) -> List {
 pub(crate) fn sort_thinned(c: &mut Circuit, rows: &Lanes, valid: Wire, sizes: &Sizes, to: Shape) -> Lanes {
     let shape = sizes.shape.with_len(rows.shape.rows().div_ceil(sizes.shape.chunks));
     let is_kept = !marks(c, rows.shape, valid, sizes.shape.rows());
-    let mut shuffled = shuffle(c, rows, &[is_kept], shape);
+    let (mut shuffled, _) = shuffle(c, rows, &[is_kept], shape);
 
     // After the shuffle the marks lie in uniformly random places, so they too tell nothing. Added rows are not kept.
     let is_kept = shuffled.wires.remove(shuffled.key_bits);
@@ -87,9 +90,9 @@ pub(crate) fn sort_thinned(c: &mut Circuit, rows: &Lanes, valid: Wire, sizes: &S
     let route = bounds_route(starts.1);
     let bounds = (c.route(&route, &[starts.0]), route.shape());
     let kept =
-        close(c, &shuffled, [bounds, order], (sizes.shape.len, sizes::stray(shape.rows())), sizes.shape);
+        close(c, &shuffled, &[bounds, order], (sizes.shape.len, sizes::stray(shape.rows())), sizes.shape);
 
-    let mut wires = sort_shuffled(c, &kept, sizes, to).split_off(kept.key_bits - rows.key_bits);
+    let mut wires = Ordered::new(c, &kept, sizes).laid_out(c, to).split_off(kept.key_bits - rows.key_bits);
     let is_left_over = !c.rows_below(to, sizes.shape.rows());
     wires[..rows.key_bits].iter_mut().for_each(|wire| *wire = c.xor(*wire, is_left_over));
     Lanes { shape: to, wires, key_bits: rows.key_bits }
@@ -117,18 +120,48 @@ fn bounds_route(starts: Shape) -> Route {
     Route::new(vec![starts], (0..starts.chunks).map(bounds).collect())
 }
 
-/// The sorted wires, tags and all, in the shape `to`.
-fn sort_shuffled(c: &mut Circuit, rows: &Lanes, sizes: &Sizes, to: Shape) -> Vec<Wire> {
-    match &sizes.buckets {
-        None => {
-            let bounds = all_rows(c, 1, sizes.shape.len);
-            let order = order(c, rows, bounds, &sizes.levels);
-            pick(c, rows, order, 0).map(to.len, |wire| c.rechunk(sizes.shape, wire, to)).wires
-        }
-        Some(buckets) => {
-            let (dealt, bounds) = deal(c, rows, buckets);
-            let order = order(c, &dealt, bounds, &sizes.levels);
-            close(c, &dealt, [bounds, order], (sizes.shape.len, buckets.margin), to).wires
+/// Shuffled rows whose order is known.
+#[derive(Clone)]
+struct Ordered {
+    /// Of the shuffled table.
+    shape: Shape,
+    /// Each bucket in a chunk of its own, still shuffled.
+    rows: Lanes,
+    bounds: List,
+    order: List,
+    /// `None` if there is one bucket.
+    dealing: Option<Dealing>,
+}
+
+/// How the rows got to their buckets.
+#[derive(Clone)]
+struct Dealing {
+    /// Each shuffled row's bucket.
+    gaps: List,
+    slot: usize,
+    margin: usize,
+    /// In one chunk, the rows that end all buckets but the last.
+    splitters: Lanes,
+}
+
+impl Ordered {
+    fn new(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Ordered {
+        let (rows, bounds, dealing) = match &sizes.buckets {
+            None => (rows.clone(), all_rows(c, 1, sizes.shape.len), None),
+            Some(buckets) => {
+                let (dealt, bounds, dealing) = deal(c, rows, buckets);
+                (dealt, bounds, Some(dealing))
+            }
+        };
+        Ordered { shape: sizes.shape, order: order(c, &rows, bounds, &sizes.levels), rows, bounds, dealing }
+    }
+
+    /// The sorted wires, tags and all, in the shape `to`.
+    fn laid_out(&self, c: &mut Circuit, to: Shape) -> Vec<Wire> {
+        let Ordered { shape, ref rows, bounds, order, .. } = *self;
+        match &self.dealing {
+            None => pick(c, rows, order, 0).map(to.len, |wire| c.rechunk(shape, wire, to)).wires,
+            Some(dealing) => close(c, rows, &[bounds, order], (shape.len, dealing.margin), to).wires,
         }
     }
 }
@@ -137,11 +170,11 @@ fn sort_shuffled(c: &mut Circuit, rows: &Lanes, sizes: &Sizes, to: Shape) -> Vec
 fn close(
     c: &mut Circuit,
     rows: &Lanes,
-    controls: [List; 2],
+    controls: &[List],
     (stride, margin): (usize, usize),
     to: Shape,
 ) -> Lanes {
-    let places = c.steer(Steer::Lay { stride, margin }, &controls);
+    let places = c.steer(Steer::Lay { stride, margin }, controls);
     let routes = closing_routes(rows.shape.with_len(stride), margin, to);
     let closed = pick(c, rows, places, 0).map(to.len, |window| {
         let layers: Vec<Wire> = routes.iter().map(|route| c.route(route, &[window])).collect();
@@ -173,24 +206,24 @@ pub(crate) fn tags(c: &mut Circuit, shape: Shape) -> Vec<Wire> {
 
 /// The rows with their numbers at the low end of their keys, shuffled. The rows that `shape` adds sort last.
 /// The `marks` come after the key. They are to be opened, and so the shuffle is named after them too.
-fn shuffle(c: &mut Circuit, rows: &Lanes, marks: &[Wire], shape: Shape) -> Lanes {
+/// Also gives the wires of that name.
+fn shuffle(c: &mut Circuit, rows: &Lanes, marks: &[Wire], shape: Shape) -> (Lanes, Vec<Wire>) {
     let (route, is_added) = (Route::append(&[rows.shape], shape), !c.rows_below(shape, rows.shape.rows()));
     let [key, marks, payload] = [rows.key(), marks, &rows.wires[rows.key_bits..]]
         .map(|wires| wires.iter().map(|&wire| c.route(&route, &[wire])).collect::<Vec<_>>());
     let mut tagged = tags(c, shape);
     tagged.extend(key.iter().map(|&wire| c.xor(wire, is_added)));
-    Lanes {
-        shape,
-        wires: c.shuffle(shape, &[&tagged[..], &marks].concat(), &payload),
-        key_bits: tagged.len(),
-    }
+    let name = [&tagged[..], &marks].concat();
+    (Lanes { shape, wires: c.shuffle(shape, &name, &payload), key_bits: tagged.len() }, name)
 }
 
 /// Each bucket in a chunk of its own, still shuffled; and the buckets' bounds.
-fn deal(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> (Lanes, List) {
+fn deal(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> (Lanes, List, Dealing) {
     let (count, slot) = (rows.shape.chunks, buckets.slot);
     let splitters = splitters(c, rows, buckets);
-    let gaps = search(c, &keys(rows), &splitters);
+    let to = Shape::new(count, count - 1);
+    let pivots = Lanes { shape: to, ..keys(&splitters).map(to.len, |wire| c.replicate(wire, to)) };
+    let gaps = search(c, &keys(rows), &pivots);
     let (places, starts) = (
         c.steer(Steer::Deal { gaps: count, slot }, &[gaps]),
         c.steer(Steer::Starts { gaps: count }, &[gaps]),
@@ -201,21 +234,20 @@ fn deal(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> (Lanes, List) {
     let slots = pick(c, rows, places, 0).map(count * slot, |wire| c.route(&of_rows, &[wire]));
     let bounds = (c.route(&of_bounds, &[starts.0]), of_bounds.shape());
     let taken = c.steer(Steer::Collect { slot, room: buckets.room }, &[bounds]);
-    (pick(c, &slots, taken, 0), bounds)
+    (pick(c, &slots, taken, 0), bounds, Dealing { gaps, slot, margin: buckets.margin, splitters })
 }
 
-/// In every chunk, the keys that end all buckets but the last.
+/// See [`Dealing::splitters`].
 fn splitters(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> Lanes {
     let (count, each) = (rows.shape.chunks, buckets.sampled);
     let shape = Shape::single(count * each);
     let route = Route::append(&[rows.shape], shape);
-    let sample = Lanes { shape, ..keys(rows).map(shape.len, |wire| c.route(&route, &[wire])) };
+    let sample = Lanes { shape, ..rows.map(shape.len, |wire| c.route(&route, &[wire])) };
     let bounds = all_rows(c, 1, shape.len);
     let order = order(c, &sample, bounds, &buckets.sample_levels);
     let sorted = pick(c, &sample, order, 0);
     let ends = fixed_list(c, 1, &(1..count).map(|bucket| (bucket * each - 1) as u32).collect::<Vec<_>>());
-    let to = Shape::new(count, count - 1);
-    Lanes { shape: to, ..pick(c, &sorted, ends, 0).map(to.len, |wire| c.replicate(wire, to)) }
+    pick(c, &sorted, ends, 0)
 }
 
 /// For each chunk, the places of its rows in ascending order. `bounds` says how many of them count.

@@ -97,12 +97,12 @@ impl Dealing {
     }
 }
 
-fn routed(c: &mut Circuit, route: &Route, wires: &[Wire]) -> Vec<Wire> {
+pub(super) fn routed(c: &mut Circuit, route: &Route, wires: &[Wire]) -> Vec<Wire> {
     wires.iter().map(|&wire| c.route(route, &[wire])).collect()
 }
 
 /// A constant is the same in any order.
-fn unless_constant(wires: &[Wire], moved: impl FnOnce(&[Wire]) -> Vec<Wire>) -> Vec<Wire> {
+pub(super) fn unless_constant(wires: &[Wire], moved: impl FnOnce(&[Wire]) -> Vec<Wire>) -> Vec<Wire> {
     let is_secret = |wire: &Wire| wire.as_constant().is_none();
     let mut moved = moved(&Vec::from_iter(wires.iter().copied().filter(is_secret))).into_iter();
     wires

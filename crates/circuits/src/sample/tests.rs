@@ -19,10 +19,11 @@ fn check(shape: Shape, sizes: &Sizes, key: impl Fn(usize) -> u128) {
     let values: Vec<u128> = (0..shape.rows()).map(|row| key(row) % 4096 + ((row as u128) << 12)).collect();
     let mut bench = Bench::default();
     let rows = Lanes { shape, wires: bench.number(shape, 32, &values), key_bits: 12 };
-    let sorted = sort(&mut bench.circuit, &rows, sizes);
-    let mut expected = values;
+    let (sorted, sorting) = sort_undoably(&mut bench.circuit, &rows, sizes);
+    let back = sorting.undo(&mut bench.circuit, &sorted.wires);
+    let mut expected = values.clone();
     expected.sort_by_key(|value| value % 4096);
-    assert!(bench.run(&[(shape, sorted.wires)])[0] == expected);
+    assert!(bench.run(&[(shape, sorted.wires), (shape, back)]) == [expected, values]);
 }
 
 #[test]
@@ -65,19 +66,27 @@ proptest! {
 
     #[test]
     fn a_stable_sort_is_undone(
-        (chunks, len, shuffles) in (1..6usize, 1..60usize, any::<bool>()),
+        (chunks, len, shuffles, width) in (1..6usize, 1..60usize, any::<bool>(), prop_oneof![Just(3), Just(12)]),
         keys in prop::collection::vec(0..8u128, 300),
     ) {
         let (shape, mut bench) = (Shape::new(chunks, len), Bench::default());
         bench.circuit.shuffles = if shuffles { Shuffles::Always } else { Shuffles::Never };
         let numbers: Vec<u128> = (0..shape.rows() as u128).collect();
-        let (key, payload) = (bench.number(shape, 3, &keys[..shape.rows()]), bench.number(shape, 9, &numbers));
+        let (key, payload) = (bench.number(shape, width, &keys[..shape.rows()]), bench.number(shape, 9, &numbers));
         let (sorted, origins) = sort_stably(&mut bench.circuit, &Rows { shape, key, payload });
         let back = unsort(&mut bench.circuit, shape, &origins, &[&sorted.payload[..], &[Wire::ZERO]].concat());
+        let changes = [&sorted.key, &sorted.payload[..1]].map(|wires| origins.changes(&mut bench.circuit, shape, wires));
 
         let mut expected = numbers.clone();
         expected.sort_by_key(|&row| keys[row as usize]);
-        prop_assert_eq!(bench.run(&[(shape, sorted.payload), (shape, back)]), [expected, numbers]);
+        let seen = |rank: usize| expected.get(rank).map_or([0; 2], |&row| [keys[row as usize], row % 2]);
+        let changed = |rank: usize| {
+            let [own, before] = [rank, rank.wrapping_sub(1)].map(seen);
+            u128::from(own[0] != before[0]) + 2 * u128::from(own[1] != before[1])
+        };
+        let changed = Vec::from_iter((0..shape.rows()).map(changed));
+        let got = bench.run(&[(shape, sorted.payload), (shape, back), (shape, changes.to_vec())]);
+        prop_assert_eq!(got, [expected, numbers, changed]);
     }
 }
 

@@ -3,6 +3,8 @@
 //! A row's *gap* is the number of sorted rows that are less than it. The *bounds* of a bucket say, for each chunk,
 //! how many of its rows belong before the bucket, and how many before or in it.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use trefoil_bits::Plane;
 
@@ -42,8 +44,11 @@ pub enum Steer {
     /// From the same two, the order of the sorted rows, and whether each pair's first row is less: the order of all.
     Insert { sorted: usize },
     /// From bounds and an order: the rows by their ranks in the whole table. For bucket `b` it has the ranks
-    /// from `b * stride` to the next bucket's, and a margin at each end. Other buckets' ranks name no row.
+    /// from `b * stride` to the next bucket's, and a margin at each end. Other buckets' ranks name no row. With no
+    /// order, the rows are in theirs already.
     Lay { stride: usize, margin: usize },
+    /// From the same two: for each place in the slots that the bucket was collected from, where [`Steer::Lay`] puts its row.
+    Unlay { stride: usize, margin: usize, slot: usize },
     /// From the rows' numbers in the whole table: the chunks, of `len` rows each, that those lie in.
     Chunk { len: usize },
     /// From the rows' numbers in the whole table: for each of this chunk's `len` numbers, a row that has it.
@@ -65,6 +70,7 @@ impl Steer {
             Steer::Pairs { room, .. } => 2 * room,
             Steer::Insert { sorted } => sorted + lens[1] / PLACE_BITS,
             Steer::Lay { stride, margin } => stride + 2 * margin,
+            Steer::Unlay { slot, .. } => lens[0] / PLACE_BITS / 2 * slot,
             Steer::Chunk { .. } | Steer::Offset { .. } | Steer::Undeal { .. } => lens[0] / PLACE_BITS,
             Steer::Place { len } => len,
         }
@@ -92,10 +98,7 @@ impl Steer {
                 if starts[1] as usize <= room { Ok(rows[..room].to_vec()) } else { Err(Overflow) }
             }
             Steer::Starts { gaps } => Ok(starts(first, gaps)),
-            Steer::Collect { slot, room } => {
-                let slots = first.as_chunks().0.iter().zip((0..).step_by(slot));
-                padded(slots.flat_map(|([start, end], at): (_, u32)| at..at + end - start).collect(), room)
-            }
+            Steer::Collect { slot, room } => padded(collected(first, slot), room),
             Steer::Pairs { sorted, room } => {
                 let (mut pairs, mut count) = (vec![0; len], 0);
                 new_rows(sorted).for_each_pair(|a, b| {
@@ -110,11 +113,20 @@ impl Steer {
                 padded(insert(&places(controls[2])[..sorted], &new_rows(sorted), controls[3]), len)
             }
             Steer::Lay { stride, margin } => {
-                let (ranks, mut window) = (extent(first), vec![u32::MAX; len]);
-                let start = (ranks.start + margin).checked_sub(chunk * stride).ok_or(Overflow)?;
-                let taken = window.get_mut(start..start + ranks.len()).ok_or(Overflow)?;
-                taken.copy_from_slice(&places(controls[1])[..ranks.len()]);
+                let mut window = vec![u32::MAX; len];
+                let taken = &mut window[in_window(first, chunk, stride, margin)?];
+                match controls.get(1) {
+                    Some(order) => taken.copy_from_slice(&places(order)[..taken.len()]),
+                    None => taken.iter_mut().zip(0..).for_each(|(place, row)| *place = row),
+                }
                 Ok(window)
+            }
+            Steer::Unlay { stride, margin, slot } => {
+                let (rows, mut slots) = (collected(first, slot), vec![u32::MAX; len]);
+                for (place, &row) in in_window(first, chunk, stride, margin)?.zip(places(controls[1])) {
+                    slots[rows[row as usize] as usize] = place as u32;
+                }
+                Ok(slots)
             }
             Steer::Chunk { len } => Ok(first.iter().map(|number| number / len as u32).collect()),
             Steer::Offset { len } => Ok(first.iter().map(|number| number % len as u32).collect()),
@@ -144,9 +156,22 @@ fn padded(mut places: Vec<u32>, room: usize) -> Result<Vec<u32>, Overflow> {
 }
 
 /// The ranks that a bucket's rows have in the whole table.
-fn extent(bounds: &[u32]) -> std::ops::Range<usize> {
+fn extent(bounds: &[u32]) -> Range<usize> {
     let sum = |side: usize| bounds.iter().skip(side).step_by(2).map(|&count| count as usize).sum();
     sum(0)..sum(1)
+}
+
+/// The places that they take in its window.
+fn in_window(bounds: &[u32], bucket: usize, stride: usize, margin: usize) -> Result<Range<usize>, Overflow> {
+    let ranks = extent(bounds);
+    let start = (ranks.start + margin).checked_sub(bucket * stride).ok_or(Overflow)?;
+    Some(start..start + ranks.len()).filter(|places| places.end <= stride + 2 * margin).ok_or(Overflow)
+}
+
+/// The places in a bucket's slots that hold its rows.
+fn collected(bounds: &[u32], slot: usize) -> Vec<u32> {
+    let slots = bounds.as_chunks().0.iter().zip((0..).step_by(slot));
+    slots.flat_map(|([start, end], at): (_, u32)| at..at + end - start).collect()
 }
 
 fn starts(gaps: &[u32], count: usize) -> Vec<u32> {

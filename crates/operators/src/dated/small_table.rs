@@ -10,7 +10,7 @@ use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::compare::less;
 use trefoil_circuits::expand::running_xor;
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::sort::{Rows, sort_stably, unsort};
+use trefoil_circuits::sort::{Origins, Rows, sort_stably, unsort};
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Route, Shape, Wire};
 
@@ -62,7 +62,7 @@ struct Sorted {
     of_block: Vec<Wire>,
     /// In a row of the table, for each row of that block, whether it lies beyond.
     are_beyond: Vec<Wire>,
-    origins: Vec<Wire>,
+    origins: Origins,
 }
 
 impl Timeline {

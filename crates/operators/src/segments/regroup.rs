@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::sort::{Placement, Rows, counting_passes, sort_stably, unsort};
+use trefoil_circuits::sort::{Origins, Placement, Rows, counting_passes, sort_stably, unsort};
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
 
@@ -26,8 +26,8 @@ pub struct Regrouped {
 
 /// How the rows got into their order.
 enum Way {
-    /// By comparisons. It has the number that each row had before.
-    Sorted(Vec<Wire>),
+    /// By comparisons.
+    Sorted(Origins),
     /// By the `passes` of a counting sort, which may follow a move into a stored order.
     Placed { stored: Option<Box<Stored>>, passes: Vec<Placement> },
 }
@@ -161,7 +161,10 @@ impl Regrouped {
             return stored.runs(c, passes, None);
         }
         let moved: Vec<Wire> = wires.iter().map(|&wire| self.wire(wire)).collect();
-        Segments::of_equal(c, self.shape, &moved)
+        match &self.way {
+            Way::Sorted(origins) => Segments::new(self.shape, origins.changes(c, self.shape, &moved)),
+            Way::Placed { .. } => Segments::of_equal(c, self.shape, &moved),
+        }
     }
 
     /// The runs, in the new order, of rows that were in one segment and agree in `key`. After [`Regrouped::by_equality`]
