@@ -6,6 +6,11 @@ use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Layout, OrderLayout, Schema, Sizes};
 
+/// A party's memory holds the tasks of a sort for about so many rows. More run in waves, each of which waits for all the
+/// rounds, so those count several times. A larger network has more workers.
+const ROWS_PER_WAVE: usize = 1 << 24;
+const MAX_WAVES: usize = 4;
+
 /// The stored orders of all timelines.
 pub fn stored_orders(c: &mut Circuit, schema: &Schema, sizes: &Sizes) -> Vec<StoredOrder> {
     let mut orders = Vec::new();
@@ -42,6 +47,8 @@ pub(crate) fn derive_first<'o>(
 ) -> Vec<Wire> {
     let first_of_key = timeline[layout.first_of_key.expect("the timeline has a key")];
     let (mut planes, mut latest) = (Vec::new(), first_of_key);
+    let costs = c.costs;
+    c.costs.delay_us *= (shape.rows() / ROWS_PER_WAVE).clamp(1, MAX_WAVES) as u64;
     for order in orders {
         let start = c.cut(latest);
         let key = order.columns.iter().rev().flat_map(|planes| &timeline[planes.clone()]);
@@ -51,6 +58,7 @@ pub(crate) fn derive_first<'o>(
         latest = own[0];
         planes.extend(own);
     }
+    c.costs = costs;
     if !planes.is_empty() {
         let start = c.cut(latest);
         timeline.iter_mut().for_each(|plane| *plane = c.after(*plane, start));
