@@ -118,7 +118,9 @@ impl SharedBatch {
         if earlier.schema_id == input.schema_id {
             return Ok(self.plain.contents.contains(&content));
         }
-        let Some((runs, sizes, _)) = self.plain.runs_under(&input.schema, earlier)? else { return Ok(false) };
+        let Some((runs, sizes, _)) = self.plain.runs_under(&input.schema, earlier, this_year())? else {
+            return Ok(false);
+        };
         Ok(Chunks::merge(earlier, runs, sizes, &mut || ())?.contents.contains(&content))
     }
 
@@ -129,7 +131,7 @@ impl SharedBatch {
         input: &Input,
         earlier: &Input,
     ) -> io::Result<Option<Self>> {
-        let Some((runs, sizes, tallies)) = self.plain.runs_under(&input.schema, earlier)? else {
+        let Some((runs, sizes, tallies)) = self.plain.runs_under(&input.schema, earlier, lost.year)? else {
             return Ok(None);
         };
         let chunks = Chunks::merge(earlier, runs, sizes, &mut || ())?;
@@ -185,7 +187,7 @@ fn read_runs(input: &Input, keys: &mut Keys, progress: &dyn Fn(Progress)) -> Res
         workspace.relieve(builder, &mut runs)
     };
     read_export(schema, export, &mut builder, keys, &mut relief).map_err(refused)?;
-    let sizes = builder.sizes().map_err(refused)?;
+    let sizes = builder.sizes_in(this_year()).map_err(refused)?;
     runs.take(builder.held()).map_err(refused)?;
     Ok((runs, sizes, builder.tallies().to_vec()))
 }
@@ -214,7 +216,7 @@ impl Chunks {
     }
 
     /// These rows of `schema` as the schema of `earlier` encodes them, or `None` if it has no place for one.
-    fn runs_under(&self, schema: &Schema, earlier: &Input) -> io::Result<Option<Rows>> {
+    fn runs_under(&self, schema: &Schema, earlier: &Input, year: i32) -> io::Result<Option<Rows>> {
         let mut runs = Runs::new(earlier.workspace.spool(), earlier.schema.table_groups.len());
         let mut builder = BatchBuilder::new(&earlier.schema, earlier.name.hospital);
         for (number, table) in schema.tables.iter().enumerate() {
@@ -232,7 +234,7 @@ impl Chunks {
                 earlier.workspace.relieve(&mut builder, &mut runs)?;
             }
         }
-        let Ok(sizes) = builder.sizes() else { return Ok(None) };
+        let Ok(sizes) = builder.sizes_in(year) else { return Ok(None) };
         runs.take(builder.held())?;
         Ok(Some((runs, sizes, builder.tallies().to_vec())))
     }
@@ -280,6 +282,11 @@ fn content_mac(key: &PrivateKey, input: &Input, sizes: &Sizes) -> blake3::Hasher
     let mut mac = blake3::Hasher::new_keyed(&key.secret("trefoil batch content"));
     mac.update(&encode(&(&input.name, input.schema_id, &sizes.table_rows)));
     mac
+}
+
+fn this_year() -> i32 {
+    let day = i128::from(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 86_400);
+    trefoil_schema::Years::of_days(day, day).first
 }
 
 /// Bad files and a bad work folder are both for the hospital to repair.
