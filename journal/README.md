@@ -34,6 +34,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
 - [stored-ranks](stored-ranks.md): an order for each further index, kept as ranks and used through a fresh shuffle.
+- [orders-by-default](orders-by-default.md): which indexes pay, where a night's disk went, and the policy's counts behind a join.
 - [review-of-orders](review-of-orders.md): what a model tried against stored orders and the seeds of merges.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
 - [sorting](sorting.md): the cost of the merging network, and why three general queries missed their budget.

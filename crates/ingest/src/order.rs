@@ -9,7 +9,7 @@ use trefoil_schema::{Layout, OrderLayout, Schema, Sizes};
 /// A party's memory holds the tasks of a sort for about so many rows. More run in waves, each of which waits for all the
 /// rounds, so those count several times. A larger network has more workers.
 const ROWS_PER_WAVE: usize = 1 << 24;
-const MAX_WAVES: usize = 4;
+const MAX_WAVES: usize = 3;
 
 /// The stored orders of all timelines.
 pub fn stored_orders(c: &mut Circuit, schema: &Schema, sizes: &Sizes) -> Vec<StoredOrder> {
