@@ -40,6 +40,12 @@ const GRAMMAR: [(&str, &[&str]); 13] = [
             "SELECT e.enc_type, <of groups> FROM encounters e <join> (SELECT provider_id, <groups> FROM encounters e WHERE <e> GROUP BY 1) g USING (provider_id) WHERE <g> GROUP BY 1",
             "SELECT <of groups> FROM medications m <join> (SELECT encounter_id, <groups> FROM encounters e GROUP BY 1, enc_type) g USING (encounter_id) WHERE <m> AND <g>",
             "SELECT <of groups>, <of groups> FROM (SELECT <groups> FROM encounters e WHERE <e> GROUP BY <ordered>) g WHERE <g>",
+            "SELECT p.sex, <of groups> FROM patients p JOIN encounters e USING (patient_id) <join> (SELECT encounter_id, <groups> FROM medications m GROUP BY 1) g USING (encounter_id) WHERE <g> GROUP BY 1",
+            "SELECT <of groups> FROM patients p JOIN encounters e USING (patient_id) <join> (SELECT dx_code, <groups> FROM encounters e GROUP BY 1) g USING (dx_code) WHERE p.sex = 'F' AND <e>",
+            "SELECT p.sex, COUNT(DISTINCT m.patient_id), <of both> FROM patients p JOIN encounters e USING (patient_id) JOIN medications m ON <link> WHERE <e> AND <m> GROUP BY 1",
+            "SELECT m.patient_id FROM medications m WHERE EXISTS (SELECT 1 FROM patients p JOIN encounters e USING (patient_id) WHERE <link> AND p.hospital_id = m.hospital_id AND <e>)",
+            "SELECT patient_id, COUNT(*) OVER w, MAX(start_date) OVER w, SUM(days_supply) OVER w FROM medications m WHERE <m> WINDOW w AS (PARTITION BY encounter_id)",
+            "SELECT admit_date, charge FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY <ordered> ORDER BY admit_date DESC, charge) AS n FROM encounters e WHERE <e>) t WHERE n = 1",
         ],
     ),
     ("<ordered>", &["dx_code", "provider_id", "encounter_id", "dx_code, provider_id"]),
@@ -163,6 +169,7 @@ fn the_policy_masks_the_same_cells_in_stored_orders_as_without_scans() {
         for sql in [
             "SELECT COUNT(*) FROM (SELECT patient_id FROM encounters WHERE dx_code IN (SELECT dx_code FROM encounters e WHERE <e>) GROUP BY 1) t",
             "SELECT COUNT(*) FROM encounters e WHERE <e> AND encounter_id IN (SELECT encounter_id FROM medications m WHERE <m>)",
+            "SELECT enc_type, COUNT(*) FROM encounters e WHERE encounter_id IN (SELECT encounter_id FROM medications m WHERE <m>) GROUP BY 1 ORDER BY 1",
             "SELECT COUNT(DISTINCT patient_id) FROM encounters e WHERE <e> AND NOT EXISTS (SELECT 1 FROM medications m WHERE <link> AND <m>)",
         ] {
             let sql = expanded(sql, rng);
@@ -185,6 +192,8 @@ fn the_patients_behind_a_join_are_counted_without_a_sort() {
     for sql in [
         "SELECT COUNT(DISTINCT patient_id) FROM encounters WHERE dx_code IN (SELECT dx_code FROM encounters WHERE dx_group = 9)",
         "SELECT COUNT(*) FROM encounters e WHERE NOT EXISTS (SELECT 1 FROM medications m WHERE m.encounter_id = e.encounter_id)",
+        "SELECT enc_type, COUNT(*) FROM encounters WHERE encounter_id IN (SELECT encounter_id FROM medications) GROUP BY 1",
+        "SELECT sex, COUNT(DISTINCT p.patient_id) FROM patients p JOIN encounters USING (patient_id) JOIN medications USING (encounter_id) GROUP BY 1",
     ] {
         let gates = compile(&schema, &sizes, sql, &options).unwrap().graph.cost().gates / 75_000_000;
         assert!(gates < 600, "{gates}: {sql}");

@@ -14,6 +14,9 @@ use crate::{Clearance, Options, PlanError, Purpose, Query, rewrite};
 /// To pick so few first rows costs less than to bring all the valid ones together.
 const FEW_FIRST_ROWS: u64 = 256;
 
+/// No plan that moves rows into a stored order takes fewer gates for each.
+const LEAST_GATES_IN_AN_ORDER: u64 = 200;
+
 /// A query, and all that its circuit depends on.
 pub struct Drafter<'a> {
     pub schema: &'a Schema,
@@ -36,14 +39,15 @@ pub struct Draft<'a> {
 }
 
 impl<'a> Drafter<'a> {
-    /// A second draft is made only if it would differ, and if the first costs more than a sort.
+    /// A second draft is made only if it would differ, and if the first costs more than a sort, or than a stored order.
     pub fn cheapest(&self) -> Result<Draft<'a>, PlanError> {
         let first = self.draft(false)?;
         if !first.lowering.has_asked_to_cross_keys {
             return Ok(first);
         }
         let (cost, is_forced) = (first.cost(), self.options.prefers_sorts);
-        if (is_forced || cost > LEAST_GATES_TO_SORT * self.sizes.table_rows.iter().sum::<usize>() as u64)
+        let least = if self.sizes.orders.is_empty() { LEAST_GATES_TO_SORT } else { LEAST_GATES_IN_AN_ORDER };
+        if (is_forced || cost > least * self.sizes.table_rows.iter().sum::<usize>() as u64)
             && let Ok(Ok(second)) = budget::within(budget::left() / 4, || self.draft(true))
             && (is_forced || second.cost() < cost)
         {

@@ -110,6 +110,26 @@ impl Regrouped {
             .unwrap_or_else(|| Regrouped::new(c, shape, key, payload))
     }
 
+    /// Whether a stored order is by just these `bits`.
+    pub fn has_stored_order(c: &mut Circuit, bits: &[Wire]) -> bool {
+        InOrder::find(c, bits, true).is_some_and(|(_, lacking)| lacking.is_empty())
+    }
+
+    /// Set in the first `valid` row by `order` of those that agree in `class`, if a stored order brings them together.
+    /// Of rows that tie it takes the earliest, as a stable sort would.
+    pub fn least_in_stored_order(
+        c: &mut Circuit,
+        valid: Wire,
+        class: &[Wire],
+        order: &[Wire],
+    ) -> Option<Wire> {
+        let order = Vec::from_iter(order.iter().copied().filter(|bit| bit.as_constant().is_none()));
+        let rows = Regrouped::in_stored_order(c, class, &[&order[..], &[valid]].concat(), true)?;
+        let score = Vec::from_iter(order.iter().map(|&bit| !rows.wire(bit)));
+        let firsts = rows.runs(c, class).greatest_row(c, Direction::Forward, rows.wire(valid), &score);
+        Some(rows.wires_back(c, &[firsts])[0])
+    }
+
     fn in_stored_order(
         c: &mut Circuit,
         key: &[Wire],

@@ -233,7 +233,7 @@ pub struct Storage {
 /// The rows and columns of one query. Equal definitions are one column, whatever the rows that they bind.
 pub struct Form {
     /// See [`Storage::ordered`].
-    pub ordered: BTreeSet<(usize, usize)>,
+    ordered: BTreeSet<(usize, usize)>,
     ids: ColumnIds,
     ranges: Vec<Range>,
     signatures: Signatures,
@@ -282,6 +282,12 @@ impl Form {
     pub fn new_row_of(&mut self, table: usize) -> Row {
         let (tags, max_rows) = self.tables[&table];
         self.new_row(tags, max_rows, |form, row| form.define(Definition::Tag { row, table }, Type::Boolean))
+    }
+
+    /// Whether it is a column that has a stored order.
+    pub fn is_ordered(&self, value: &Scalar) -> bool {
+        matches!(self.definition_of(value), Some(&Definition::Stored { table, column, .. })
+            if self.ordered.contains(&(table, column)))
     }
 
     /// Whether all the rows `row` are the table's.

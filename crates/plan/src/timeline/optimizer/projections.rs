@@ -64,6 +64,8 @@ fn is_native(o: &Optimizer<'_, '_>, column: ColumnId, table: usize) -> bool {
         Definition::Flag(row, plane) => is_here(row) && projection.has_plane(plane),
         Definition::Moved { from, .. } => is_here(from),
         Definition::Fold(ref fold) => fold.select.rows.iter().all(|&row| form.is_of(row, table)),
+        // Only the timeline has stored orders.
+        Definition::AcrossKeys(ref window) if window.partition.iter().any(|it| form.is_ordered(it)) => false,
         Definition::Window(ref window)
         | Definition::AcrossKeys(ref window)
         | Definition::Gap { ref window, .. } => form.is_of(window.row, table),

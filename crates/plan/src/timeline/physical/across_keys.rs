@@ -37,6 +37,9 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowAc
         order.extend(value.sort_key(&mut emitter.lowering.circuit, key.descending, key.nulls_first));
     }
     let step = emitter.lowering.begin("order the rows of all keys, and back".to_owned(), Purpose::Window);
+    if window.function == WindowFunction::RowNumber && window.cap == Some(2) && order.is_empty() {
+        emitter.lowering.steps.blame(&step, Obstacle::WideDistinct);
+    }
     let (c, inputs) = (&mut emitter.lowering.circuit, Inputs { shape, rows, partition, arguments });
     let value = by_counting(c, &window.function, &inputs).or_else(|| by_sorting(c, window, inputs, order));
     emitter.lowering.end(step, value.iter().flat_map(Value::wires));
@@ -75,6 +78,28 @@ fn by_sorting(c: &mut Circuit, window: &WindowAcrossKeys, inputs: Inputs, order:
             Segments::new(shape, Wire::ZERO).first_in_stored_order(c, Direction::Forward, rows, &class)
     {
         return Some(first_or_second(firsts));
+    }
+    if let (WindowFunction::RowNumber, Some(2), false) = (&window.function, window.cap, order.is_empty())
+        && let Some(firsts) = Regrouped::least_in_stored_order(c, rows, &class, &order)
+    {
+        return Some(first_or_second(firsts));
+    }
+    // A stored order lacks the flag for NULL. Those rows are one partition, which need not move at all.
+    if let ([value], true) = (&partition[..], order.is_empty())
+        && class.contains(&value.null)
+        && Regrouped::has_stored_order(
+            c,
+            &Vec::from_iter(class.iter().copied().filter(|&bit| bit != value.null)),
+        )
+    {
+        let known = vec![value.clone().with_null(Wire::ZERO)];
+        let [of_null, of_known] =
+            [(value.null, Vec::new()), (!value.null, known)].map(|(is_part, partition)| {
+                let inputs =
+                    Inputs { shape, rows: c.and(rows, is_part), partition, arguments: arguments.clone() };
+                by_sorting(c, window, inputs, Vec::new())
+            });
+        return Some(Value::choose(c, value.null, &of_null?, &of_known?));
     }
     let key = [&order[..], &class].concat();
     let payload: Vec<Wire> = arguments.iter().flat_map(Value::wires).chain([rows]).collect();

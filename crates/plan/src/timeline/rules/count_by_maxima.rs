@@ -4,7 +4,7 @@ use trefoil_operators::dated::Interval;
 use trefoil_sql::{Comparison, Scalar};
 
 use super::{Context, NotApplicable, OtherShape, Rule};
-use crate::timeline::logical::form::{Definition, Kind, Select};
+use crate::timeline::logical::form::{Kind, Select};
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::rises_with;
 
@@ -33,10 +33,8 @@ impl Rule for CountByMaxima {
             return Err(OtherShape);
         }
         let domain = cx.domain(lookup.source, &rows.filter, value)?;
-        let is_ordered = matches!(cx.form.definition_of(value),
-            Some(&Definition::Stored { table, column, .. }) if cx.form.ordered.contains(&(table, column)));
         if domain.is_nullable
-            || is_ordered && cap > 1
+            || cx.form.is_ordered(value) && cap > 1
             || domain
                 .size
                 .is_some_and(|size| size as u128 <= cap * VALUES_PER_MAXIMUM || cap > MAXIMA_PER_SORT)

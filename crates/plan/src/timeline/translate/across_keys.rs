@@ -24,7 +24,8 @@ impl Translator<'_, '_> {
             unreachable!("the caller has matched a window")
         };
         let is_of_keys = matches!(&branches[..], [only] if only.select.rows.is_empty());
-        if !self.groups_across_keys && !self.has_key(&branches, &Vec::from_iter(needed & &input.columns())) {
+        let has_key = self.has_key(&branches, &Vec::from_iter(needed & &input.columns()));
+        if !has_key && !self.groups_across_keys && !self.may_group_across_keys(&branches, partition) {
             return Err(Obstacle::WindowOffKey);
         }
         // Outside the timeline, a mean is rounded once for each partition.
@@ -56,11 +57,8 @@ impl Translator<'_, '_> {
 
     /// Whether groups by `keys` that are not within a key may stay in the timeline. In a stored order they do so anyway.
     pub(super) fn may_group_across_keys(&mut self, branches: &[Branch], keys: &[ColumnId]) -> bool {
-        let is_ordered = |value: &Scalar| {
-            matches!(self.form.definition_of(value), Some(&Definition::Stored { table, column, .. })
-                if self.form.ordered.contains(&(table, column)))
-        };
-        let has_order = |key: &ColumnId| branches.iter().all(|branch| is_ordered(&branch.columns[key]));
+        let has_order =
+            |key: &ColumnId| branches.iter().all(|branch| self.form.is_ordered(&branch.columns[key]));
         !keys.is_empty()
             && (self.groups_across_keys || keys.iter().all(has_order) && self.lowering.may_cross_keys())
     }

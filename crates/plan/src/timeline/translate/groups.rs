@@ -223,9 +223,11 @@ impl Translator<'_, '_> {
                 having
                     .extend(self.restrict(branch.clone().with(ids.iter().copied().zip(values)), conditions));
             }
-            if let (true, [], &[id]) = (parts.are_across_keys, keys, &ids[..]) {
-                having =
-                    having.into_iter().map(|rows| self.matched_rows(&rows, id).unwrap_or(rows)).collect();
+            if let (true, &[id]) = (parts.are_across_keys, &ids[..]) {
+                having = having
+                    .into_iter()
+                    .map(|rows| self.matched_rows(&rows, keys, id).unwrap_or(rows))
+                    .collect();
             }
             let by = [keys, &ids].concat();
             let are_across_keys = parts.are_across_keys && !self.has_key(&having, &by);

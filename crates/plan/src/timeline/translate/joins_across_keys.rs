@@ -5,13 +5,13 @@
 
 use std::cmp::Reverse;
 
-use trefoil_sql::{ColumnId, ColumnSet, JoinKind, Rel, Scalar};
+use trefoil_sql::{ColumnSet, JoinKind, Rel, Scalar};
 
 use super::joins::{Side, paired};
 use super::{Branch, Translator};
 use crate::demand::Demand;
-use crate::timeline::logical::form::{Definition, Fold, Form, Kind, Row, Select};
-use crate::timeline::logical::scalars::{not_null, unguarded};
+use crate::timeline::logical::form::{Definition, Form, Kind, Row, Select};
+use crate::timeline::logical::layers::Contribution;
 use crate::timeline::{Obstacle, Planned};
 
 impl Translator<'_, '_> {
@@ -42,6 +42,7 @@ impl Translator<'_, '_> {
                 term.as_equality_with(&side.columns).is_some_and(|(own, _)| own.reads_only(&joined.columns))
             };
             let on = Scalar::all(conditions.extract_if(.., is_link));
+            let side = if demand.counts_rows { side } else { self.with_one_row(side, &read) };
             let far = self.of_any_key(side, &on, &read)?;
             let is_single =
                 leaves.iter().any(|leaf| leaf.columns() == far.columns && matches_once(leaf, &on, demand));
@@ -76,6 +77,7 @@ impl Translator<'_, '_> {
                 .into_iter()
                 .map(|branch| self.without_repeats(branch, &(&read & &right.columns)))
                 .collect();
+            right = self.with_one_row(right, &read);
         }
         let far = self.of_any_key(right.clone(), on, &read)?;
         if *kind != JoinKind::Left {
@@ -161,43 +163,32 @@ impl Translator<'_, '_> {
         Some(Branch { select: Select::default().and(self.form.exists(select)), columns })
     }
 
-    /// Rows with the same values of `column` as `branch` has, however often, if those are the keys of its rows' only
-    /// matches: the rows that are matched. They are found by one bit, and their keys are counted by a scan.
-    pub(super) fn matched_rows(&mut self, branch: &Branch, column: ColumnId) -> Option<Branch> {
-        let lookup = branch.columns[&column].as_column().filter(|id| self.only_matches.contains(id))?;
-        let Definition::Fold(Fold { select, argument, .. }) = self.form.definition(lookup).clone() else {
-            return None;
-        };
-        let Definition::OfAnyKey { row: far, from: matched, value } =
-            self.form.definition_of(&argument)?.clone()
-        else {
-            return None;
-        };
-        let asking = branch.select.only_row().filter(|&row| !self.form.is_of_any_key(row))?;
-        let terms = Vec::from_iter(select.filter.iter().chain(&branch.select.filter));
-        let is_plain = |id: ColumnId| match *self.form.definition(id) {
-            Definition::OfAnyKey { row, .. } => row == far,
-            _ => self.form.reads_only(&id.into(), asking),
-        };
-        if self.form.definition_of(&unguarded(value.clone()).1) != Some(&Definition::Key)
-            || [asking, Row::HEAD].contains(&matched)
-            || terms.iter().any(|term| term.can_fail() || !term.columns().into_iter().all(is_plain))
-        {
-            return None;
+    /// The same values of the columns `read`, however often, in branches that have one row each if that can be done.
+    /// All but one row's columns must then have few values.
+    fn with_one_row(&mut self, side: Side, read: &ColumnSet) -> Side {
+        let (read, mut branches) = (read & &side.columns, Vec::new());
+        for branch in side.branches {
+            let keys = Vec::from_iter(read.iter().map(|id| branch.columns[id].clone()));
+            let is_safe = !keys.iter().chain(&branch.select.filter).any(Scalar::can_fail);
+            let whole =
+                Contribution { select: branch.select.clone(), keys, terms: Vec::new(), is_plain: true };
+            let has_pairs = branch.select.rows.len() > 1;
+            match (has_pairs && is_safe && self.lowering.may_cross_keys()).then(|| self.split_keys(whole)) {
+                Some(Ok(pieces)) => {
+                    branches.extend(pieces.into_iter().map(|Contribution { select, keys, .. }| {
+                        let piece = Branch { select, ..branch.clone() }.with(read.iter().copied().zip(keys));
+                        self.without_repeats(piece, &read)
+                    }))
+                }
+                _ => branches.push(branch),
+            }
         }
-        let row = self.form.new_row_of_any_key(asking);
-        let turned = terms.into_iter().map(|term| turned(&mut self.form, term.clone(), far, [asking, row]));
-        let (own, asked): (Vec<_>, Vec<_>) =
-            Vec::from_iter(turned).into_iter().partition(|term| !self.form.reads(term, row));
-        let is_asked_for = self.form.exists(Select::of(row, asked));
-        let (guard, key) = unguarded(value);
-        let rows = Branch { select: Select::of(matched, own), columns: [(column, key.clone())].into() };
-        self.restrict(rows, [is_asked_for, guard, vec![not_null(key)]].concat())
+        Side { branches, ..side }
     }
 }
 
 /// An expression about `from` and its key, said of the `row` of any key that stands for it.
-fn sealed(form: &mut Form, value: Scalar, from: Row, row: Row) -> Scalar {
+pub(super) fn sealed(form: &mut Form, value: Scalar, from: Row, row: Row) -> Scalar {
     // What is said of stored columns stays in sight, since it narrows their domains.
     let is_stored = |id| matches!(form.definition(id), Definition::Stored { .. } | Definition::Date(_));
     if value.as_column().is_none() && value.columns().into_iter().all(is_stored) {
@@ -205,16 +196,6 @@ fn sealed(form: &mut Form, value: Scalar, from: Row, row: Row) -> Scalar {
     }
     let ty = value.ty();
     form.define(Definition::OfAnyKey { row, from, value }, ty)
-}
-
-/// An expression about `from` and a row of any key that is `far`, in which those two have changed their roles.
-fn turned(form: &mut Form, value: Scalar, far: Row, [from, row]: [Row; 2]) -> Scalar {
-    match form.definition_of(&value) {
-        _ if value.columns().is_empty() => value,
-        _ if !form.reads(&value, far) => sealed(form, value, from, row),
-        Some(Definition::OfAnyKey { value, .. }) => value.clone(),
-        _ => value.map_children(&mut |child| turned(form, child, far, [from, row])),
-    }
 }
 
 /// [`Rel::matches_once`], of the rows as they have been translated.

@@ -8,6 +8,7 @@ mod groups;
 mod joins;
 mod joins_across_keys;
 mod key_counts;
+mod matched_rows;
 mod one_match;
 mod output;
 mod partitions;
