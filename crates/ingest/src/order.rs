@@ -1,11 +1,15 @@
 //! The planes of a timeline's stored orders. They lie after the timeline's own, and before its projections.
 
 use trefoil_circuits::compact::prefix_sum;
-use trefoil_circuits::compare::equal;
 use trefoil_circuits::sort::{Rows, StoredOrder, sort_stably, unsort};
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Layout, OrderLayout, Schema, Sizes};
+
+/// A party's memory holds the tasks of a sort for about so many rows. More run in waves, each of which waits for all the
+/// rounds, so those count several times. A larger network has more workers.
+const ROWS_PER_WAVE: usize = 1 << 24;
+const MAX_WAVES: usize = 3;
 
 /// The stored orders of all timelines.
 pub fn stored_orders(c: &mut Circuit, schema: &Schema, sizes: &Sizes) -> Vec<StoredOrder> {
@@ -43,6 +47,8 @@ pub(crate) fn derive_first<'o>(
 ) -> Vec<Wire> {
     let first_of_key = timeline[layout.first_of_key.expect("the timeline has a key")];
     let (mut planes, mut latest) = (Vec::new(), first_of_key);
+    let costs = c.costs;
+    c.costs.delay_us *= (shape.rows() / ROWS_PER_WAVE).clamp(1, MAX_WAVES) as u64;
     for order in orders {
         let start = c.cut(latest);
         let key = order.columns.iter().rev().flat_map(|planes| &timeline[planes.clone()]);
@@ -52,6 +58,7 @@ pub(crate) fn derive_first<'o>(
         latest = own[0];
         planes.extend(own);
     }
+    c.costs = costs;
     if !planes.is_empty() {
         let start = c.cut(latest);
         timeline.iter_mut().for_each(|plane| *plane = c.after(*plane, start));
@@ -62,21 +69,18 @@ pub(crate) fn derive_first<'o>(
 /// The planes of one order, from `rows` that have its columns as their key and carry the numbers of the timeline's keys.
 fn derive(c: &mut Circuit, order: &OrderLayout, rows: &Rows) -> Vec<Wire> {
     let (shape, (mut sorted, origins)) = (rows.shape, sort_stably(c, rows));
-    let number = |bit: u32| {
-        // It is public, so it would be shuffled in the job's first stages, and then wait.
-        let bit = c.row_index_bit(shape, bit);
-        c.after(bit, origins[0])
-    };
-    let numbers = Vec::from_iter((0..origins.len() as u32).map(number));
+    let numbers =
+        Vec::from_iter((0..bits_for(shape.rows() as u128 - 1)).map(|bit| c.row_index_bit(shape, bit as u32)));
     let mut planes = unsort(c, shape, &origins, &numbers);
 
     let columns = order.columns.iter().map(|planes| sorted.key.split_off(sorted.key.len() - planes.len()));
-    let mut is_first = c.rows_below(shape, 1);
+    let (mut is_first, mut firsts) = (c.rows_below(shape, 1), Vec::new());
     for column in columns.chain([sorted.payload]) {
-        let previous = Vec::from_iter(column.iter().map(|&bit| c.shift_rows(shape, bit, 1)));
-        let is_same = equal(c, &column, &previous);
-        is_first = c.or(is_first, !is_same);
-        planes.push(is_first);
+        let changes = origins.changes(c, shape, &column);
+        is_first = c.or(is_first, changes);
+        firsts.push(is_first);
     }
+    // The first takes no gate. It would be read from the buckets in the last stage, and keep all their outputs till then.
+    planes.extend(firsts.into_iter().map(|flag| c.after(flag, is_first)));
     planes
 }
