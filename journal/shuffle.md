@@ -78,7 +78,7 @@ The first gather took 31% of a worker's time. It wrote to 64 planes a line at a 
 out once, and prefetching took 172 planes from 72-139 ns a row to 28-45 (four sizes of table, thread time).
 
 On a real network, 2^22 keys took 1.90 GB from each party and 90 to 97 core-seconds in all, against the network's 9.45 GB and 262
-(later runs are in the [benchmarks](../docs/benchmarks.md#sorting)). The first run took 237 core-seconds; the gather has a part in the difference, and so do faster gates
+(later runs are in the [benchmarks](earlier-benchmarks.md#sorting)). The first run took 237 core-seconds; the gather has a part in the difference, and so do faster gates
 and proofs. One key more counts 2.074 GB of gates against 1.831. At 2^20 keys, 5 ms and 100 Mbit/s, the shuffle took 66 s and the network 174.
 
 The general queries at 2 million encounters and 5 ms all gave DuckDB's answers:

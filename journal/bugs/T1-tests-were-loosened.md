@@ -23,7 +23,7 @@ expected failures. One of them [now holds](../spelling.md#the-test).
 | the traffic test ignored `time_s` and `times_s` | now only if they show the present time. It also leaves out `NewestHeld`, a poll, and the bytes of a certificate |
 | a run with a corrupt scheduler begins again if a connection was lost (T4) | needed. What a cheat got out counts in every run |
 | a job with ample memory may checkpoint after 10 s (T11); a cheating hospital asks again while a party is out of reach; the checker knows of empty entries (T12); the canaries take no secrets from audit pages, records or the reserve | needed: each is what the product promises |
-| budgets of gates and rounds rose for quotients, means and deviations, in `costs.rs` and `scans.rs` | the price of PostgreSQL's digits ([benchmarks](../../docs/benchmarks.md#what-the-fixes-cost)) |
+| budgets of gates and rounds rose for quotients, means and deviations, in `costs.rs` and `scans.rs` | the price of PostgreSQL's digits ([benchmarks](../earlier-benchmarks.md#what-the-fixes-cost)) |
 | three long powers in `precision.rs` may be refused; the operators' random test has no `STDDEV`, which is no longer an operator | the product has changed. Shorter powers must still be right, to the last digit |
 | all else | as strict, or stricter |
 

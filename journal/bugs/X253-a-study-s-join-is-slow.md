@@ -6,7 +6,7 @@ At `aae6e307` that happened again (seed 96005, 131 s), and a merge in two parts 
 A coordinator knows a finished part only until it restarts, so the first part was made several times.
 
 **Cause.** The patients of both sides are counted, among all rows and among those that add to a sum, and each count took a sort. It sent 102 MB, against 63 at `8b0ad91` and 15 with no policy
-([benchmarks](../../docs/benchmarks.md#what-the-fixes-cost)).
+([benchmarks](../earlier-benchmarks.md#what-the-fixes-cost)).
 
 **Fix.** `DISTINCT` aggregates of one column share one sort, whatever their filters (`plan/src/general/distinct.rs`). The policy is unchanged. On the same 6,320 rows, with `SET join_rows = 8192`, it sends 64.3 MB
 in 735 rounds, against 61.9 MB in 734 at `8b0ad91`. Without that setting it sends 1.81 GB, against 1.98 then and 3.18 before the fix.
