@@ -12,6 +12,8 @@ pub const SCHEMA: &str = include_str!("../schema.sql");
 pub const TABLES: [&str; 4] = ["claims", "drugs", "patients", "visits"];
 /// The columns of their keys.
 const KEYS: [&str; 4] = ["day", "patient_id,day", "patient_id", "day,code"];
+/// The number of the table of patients.
+pub const PATIENTS: usize = 2;
 /// Of sixteen rows, how many go to each table.
 const SIXTEENTHS: [usize; 4] = [1, 4, 2, 9];
 const DAYS_IN_MONTH: [u32; 12] = [31, 29, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31];
@@ -50,6 +52,8 @@ pub enum Kind {
     Update,
     /// Only their keys are sent.
     Delete,
+    /// The people in its table of patients withdraw.
+    Patients,
 }
 
 impl Row {
@@ -59,7 +63,7 @@ impl Row {
         match table {
             0 => date(day),
             1 => format!("{patient},{}", date(day)),
-            2 => patient.to_string(),
+            PATIENTS => patient.to_string(),
             _ => format!("{},{code}", date(day)),
         }
     }

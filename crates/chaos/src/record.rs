@@ -103,6 +103,20 @@ pub enum Outcome {
     Hung,
 }
 
+impl Outcome {
+    /// The number under which a snapshot lives on, if this is a refusal that names it.
+    pub fn new_number(&self) -> Option<u64> {
+        let Outcome::Failed { stderr, .. } = self else { return None };
+        stderr
+            .split_once("lives on without them as snapshot ")?
+            .1
+            .split(|c: char| !c.is_ascii_digit())
+            .next()?
+            .parse()
+            .ok()
+    }
+}
+
 /// What a call that succeeded gave.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {

@@ -6,7 +6,9 @@
 use std::time::Instant;
 
 use trefoil_gates::{Graph, Task};
-use trefoil_ingest::{Corrections, Source, Stamp, check_graph, corrected_graph, merge_graph, padded};
+use trefoil_ingest::{
+    Corrections, Source, Stamp, check_graph, corrected_graph, erasure_graph, merge_graph, padded,
+};
 use trefoil_schema::{Schema, Sizes};
 
 const TIDEWATER: &str = include_str!("../../../workload/schema.sql");
@@ -29,24 +31,60 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     report("first load", || merge(&schema, &empty, &history).graph);
     report("night", || merge(&schema, &loaded, &night).graph);
     report("one nightly batch", || merge(&schema, &loaded, &night[night.len() - 1..]).graph);
-    report("a night of updates to all tables", || corrected(&schema, &loaded, &night, &night, [1.0; 3]));
-    report("a night with 1% of updates", || corrected(&schema, &loaded, &night, &night, [0.01; 3]));
+    report("a night of updates to all tables", || corrected(&schema, &loaded, &night, &night, [1.0; 3], 0));
+    report("a night with 1% of updates", || corrected(&schema, &loaded, &night, &night, [0.01; 3], 0));
+    report("that, and 6 patients leave each hospital", || {
+        corrected(&schema, &loaded, &night, &night, [0.01; 3], 6)
+    });
+    report("a night in which they only leave", || corrected(&schema, &loaded, &night, &night, [0.0; 3], 6));
+    let source = |sizes| Source { schema: &schema, sizes };
+    let list = Sizes::new(&schema.with_lists(), vec![0, 0, 0, 0, 0, 0, 16]);
+    report("erasing them from the largest batch", || {
+        erasure_graph(&schema, &[source(&history[0])], &[source(&list)])
+    });
+    report("and from 32 nightly batches", || {
+        erasure_graph(&schema, &[source(&night[0]); 32], &[source(&list)])
+    });
     report("a night that deletes 1% of all rows", || {
-        corrected(&schema, &loaded, &night, &history, [0.01; 3])
+        corrected(&schema, &loaded, &night, &history, [0.01; 3], 0)
     });
     for nights in [30, 365] {
         let all: Vec<Sizes> =
             history.iter().chain(night.iter().cycle().take(nights * night.len())).cloned().collect();
-        report(&format!("a withdrawal after {nights} nights"), || merge(&schema, &empty, &all).graph);
+        report(&format!("a merge anew after {nights} nights"), || merge(&schema, &empty, &all).graph);
+    }
+
+    for nights in [30, 365] {
+        report(&format!("the largest hospital's withdrawal after {nights} nights, in one job"), || {
+            let own = Vec::from_iter([&history[0]].into_iter().chain(vec![&night[0]; nights]).map(source));
+            let old = Sizes::new(
+                &schema,
+                (0..3)
+                    .map(|it| {
+                        loaded.table_rows[it]
+                            + nights * night.iter().map(|batch| batch.table_rows[it]).sum::<usize>()
+                    })
+                    .collect(),
+            );
+            let leaving = own.iter().map(|&batch| (batch, Stamp { hospital: 1, turn: 0 })).collect();
+            let corrections = Corrections { stamps: vec![None; nights], lists: Vec::new(), leaving };
+            corrected_graph(
+                &schema,
+                Some(Source { schema: &schema, sizes: &old }),
+                &own[..nights],
+                &corrections,
+            )
+            .graph
+        });
     }
 
     let wider = Schema::parse(&TIDEWATER.replace("'AV',", "'AV', 'DC',").replace("1990-", "1980-"), 100)?;
     report("a code, earlier dates and 100 hospitals", || merge(&wider, &loaded, &[]).graph);
-    report("a withdrawal after that", || merge(&wider, &empty, &history).graph);
+    report("a merge anew after that", || merge(&wider, &empty, &history).graph);
     let sorted =
         Schema::parse(&TIDEWATER.replace("(patient_id, admit_date)", "(dx_group, admit_date)"), hospitals)?;
     report("another index on the largest table", || merge(&sorted, &loaded, &[]).graph);
-    report("a withdrawal after that", || merge(&sorted, &empty, &history).graph);
+    report("a merge anew after that", || merge(&sorted, &empty, &history).graph);
     Ok(())
 }
 
@@ -61,12 +99,22 @@ fn batches(schema: &Schema, hospitals: u32, encounters: f64) -> Vec<Sizes> {
 }
 
 /// Each hospital's batch has lists that are so long, against its batch among the `listed`.
-fn corrected(schema: &Schema, old: &Sizes, night: &[Sizes], listed: &[Sizes], shares: [f64; 3]) -> Graph {
+fn corrected(
+    schema: &Schema,
+    old: &Sizes,
+    night: &[Sizes],
+    listed: &[Sizes],
+    shares: [f64; 3],
+    patients: usize,
+) -> Graph {
     let with_lists = schema.with_lists();
     let batch = |(rows, listed): (&Sizes, &Sizes)| {
         let lists = listed.table_rows.iter().zip(shares);
         let lists = lists.map(|(&rows, share)| padded((rows as f64 * share).ceil() as usize));
-        Sizes::new(&with_lists, rows.table_rows.iter().copied().chain(lists).collect())
+        Sizes::new(
+            &with_lists,
+            rows.table_rows.iter().copied().chain(lists).chain([padded(patients)]).collect(),
+        )
     };
     let sizes = Vec::from_iter(night.iter().zip(listed).map(batch));
     let batches = Vec::from_iter(sizes.iter().map(|sizes| Source { schema, sizes }));

@@ -28,7 +28,9 @@ mod tally;
 pub use batch::{Batch, BatchBuilder, Violation, rows_in};
 pub use check::check_graph;
 pub use convert::Source;
-pub use corrections::{Corrections, Stamp, batch_schema, can_correct_timelines, can_leave_timelines};
+pub use corrections::{
+    Corrections, Stamp, batch_schema, can_correct_timelines, can_leave_timelines, erasure_graph,
+};
 pub use merge::{
     BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, merge_graph, next_part, part_graph,
 };

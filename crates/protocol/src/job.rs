@@ -33,7 +33,7 @@ pub struct JobSpec {
 
 impl JobSpec {
     pub fn id(&self) -> JobId {
-        Digest::of("trefoil job", &(self.label, self.graph.digest(), &self.datasets, self.sink, &self.class))
+        Digest::of("trefoil job", &(self.label, self.graph.digest(), &self.datasets, &self.sink, &self.class))
     }
 }
 
@@ -45,12 +45,37 @@ pub struct Plan {
 }
 
 /// What is done with a job's outputs, once all that they depend on is verified.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Sink {
     /// The party's shares go to its coordinator.
     Return,
     /// They are stored durably in this folder.
     Store(Folder),
+    /// Likewise, but each group in a folder of its own.
+    StoreEach {
+        /// That of the merge which the job is a part of.
+        merge: Folder,
+        /// By the group's number.
+        folders: Vec<Folder>,
+    },
+}
+
+impl Sink {
+    /// The folder of the merge that the job is a part of, if it stores its outputs.
+    pub fn merge(&self) -> Option<Folder> {
+        match *self {
+            Self::Return => None,
+            Self::Store(merge) | Self::StoreEach { merge, .. } => Some(merge),
+        }
+    }
+
+    /// Where the group of outputs with this number is stored, unless it is returned.
+    pub fn folder_of(&self, group: usize) -> Option<Folder> {
+        match self {
+            Self::StoreEach { folders, merge } => Some(*folders.get(group).unwrap_or(merge)),
+            _ => self.merge(),
+        }
+    }
 }
 
 /// Who waits for a job.

@@ -41,7 +41,7 @@ pub use ddl::SchemaError;
 pub use derived_columns::DerivedColumn;
 pub use layout::{Field, Layout, TableGroup, TableLayout, Year};
 pub use legacy::{Capacity, Packing};
-pub use lists::List;
+pub use lists::{List, WITHDRAWN_PATIENTS};
 pub use order::OrderLayout;
 pub use privacy::{Privacy, TablePrivacy};
 pub use projection::ProjectionLayout;

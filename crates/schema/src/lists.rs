@@ -5,6 +5,9 @@
 
 use crate::{Column, Field, Layout, Schema, Table, TableGroup, TableLayout, TablePrivacy};
 
+/// The name of the list of patients who have withdrawn.
+pub const WITHDRAWN_PATIENTS: &str = "the withdrawn patients";
+
 /// One of the lists that a batch can bring.
 #[derive(Clone, Debug)]
 pub struct List {
@@ -45,14 +48,21 @@ impl Table {
 }
 
 impl Schema {
-    /// A list of deletions for each table that has a key.
+    /// A list of deletions for each table that has a key. Then one of patients, if all columns of patients are alike.
     pub fn lists(&self) -> Vec<List> {
         let keyed = self.tables.iter().enumerate().filter(|(_, table)| !table.row_key.is_empty());
         let deletions = |(number, table): (usize, &Table)| List {
             name: table.deletions_name(),
             targets: vec![(number, table.row_key.clone())],
         };
-        keyed.map(deletions).collect()
+        let patients =
+            self.tables.iter().enumerate().filter_map(|(at, it)| Some((at, vec![it.patient_column()?])));
+        let patients = List { name: WITHDRAWN_PATIENTS.into(), targets: patients.collect() };
+        let mut columns = patients.targets.iter().map(|(table, key)| &self.tables[*table].columns[key[0]]);
+        let first = columns.next();
+        let are_alike =
+            first.is_some_and(|first| columns.all(|it| (it.ty, &it.domain) == (first.ty, &first.domain)));
+        keyed.map(deletions).chain(are_alike.then_some(patients)).collect()
     }
 
     /// The schema of a batch that has lists: these tables, and then the lists, each in a table group of its own.
@@ -70,10 +80,14 @@ impl Schema {
         self.lists().iter().filter(|list| self.table(&list.name).is_some()).count()
     }
 
-    /// A list alone, as if it were a table with this number that has only these columns.
-    pub fn of_list(&self, table: usize, columns: &[usize]) -> Schema {
-        let mut schema = Schema::of_nothing();
-        schema.add_list(self.tables[table].name.clone(), &self.tables[table], columns);
+    /// A list alone, as if it were the table of one of its targets, with only those columns.
+    pub fn of_list(&self, list: &List, target: usize) -> Schema {
+        let (mut schema, (first, encoded), (table, columns)) =
+            (Schema::of_nothing(), &list.targets[0], &list.targets[target]);
+        schema.add_list(self.tables[*table].name.clone(), &self.tables[*first], encoded);
+        for (own, &column) in schema.tables[0].columns.iter_mut().zip(columns) {
+            own.name.clone_from(&self.tables[*table].columns[column].name);
+        }
         schema
     }
 

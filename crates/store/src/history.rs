@@ -1,12 +1,13 @@
 //! The log as it lies in memory, with an index of its batches.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{PrivateKey, PublicKey, Signature, SigningKey, SigningKeys};
 
-use crate::{Batch, BatchName, Dataset, Folder, Position, Snapshot, encode};
+use crate::{Batch, BatchKind, BatchName, Dataset, Folder, Position, Snapshot, encode};
 
 const SIGNING_CONTEXT: &str = "trefoil snapshot signature";
 const CO_SIGNERS_CONTEXT: &str = "trefoil snapshot signature, with these keys only";
@@ -159,6 +160,12 @@ pub struct History {
     batches: BTreeMap<BatchName, (Fate, Place)>,
     /// See [`History::turn_of`].
     turns: BTreeMap<BatchName, usize>,
+    /// The lists of patients that are not withdrawn, by hospital and turn.
+    patient_lists: BTreeMap<(u32, usize), BatchName>,
+    /// By hospital.
+    first_snapshots: BTreeMap<u32, u64>,
+    /// For each snapshot that has been revised, the number of its latest revision.
+    revisions: BTreeMap<u64, u64>,
     /// Where the sharing in each folder is listed, and the number of the entry that withdrew or replaced it, if any.
     uploads: BTreeMap<Folder, (Place, Option<u64>)>,
 }
@@ -224,15 +231,81 @@ impl History {
 
     /// A batch that is in the snapshot with this number, and has been withdrawn since.
     pub fn withdrawn_from(&self, number: u64) -> Option<&BatchName> {
-        self.first_withdrawal_from(number).map(|(name, _)| name)
+        let mut withdrawn = self.after(number).flat_map(|entry| &entry.snapshot.change.withdrawn);
+        withdrawn.find(|name| self.was_added_by(name, number))
     }
 
-    /// The first such batch, and the entry that withdrew it.
-    pub fn first_withdrawal_from(&self, number: u64) -> Option<(&BatchName, &Snapshot)> {
-        let was_in =
-            |name: &&BatchName| self.batches.get(name).is_some_and(|(fate, _)| fate.added.number <= number);
-        self.after(number)
-            .find_map(|entry| Some((entry.snapshot.change.withdrawn.iter().find(was_in)?, &*entry.snapshot)))
+    /// The first entry that has withdrawn a batch of the snapshot with this number, or patients who may be in it. From
+    /// then on no query begins on that snapshot, and its timelines are erased.
+    pub fn erasure_of(&self, number: u64) -> Option<&Snapshot> {
+        let may_reach = |it: &Batch| {
+            it.kind == BatchKind::Patients
+                && !self.was_added_by(&it.name, number)
+                && self.first_snapshot_of(it.name.hospital) <= number
+        };
+        self.after(number).map(|entry| &*entry.snapshot).find(|Snapshot { change, .. }| {
+            change.withdrawn.iter().any(|name| self.was_added_by(name, number))
+                || change.added.iter().any(may_reach)
+        })
+    }
+
+    fn was_added_by(&self, name: &BatchName, number: u64) -> bool {
+        self.batches.get(name).is_some_and(|(fate, _)| fate.added.number <= number)
+    }
+
+    /// The number of the first snapshot with a batch of this hospital. It is past all if there is none.
+    pub fn first_snapshot_of(&self, hospital: u32) -> u64 {
+        self.first_snapshots.get(&hospital).copied().unwrap_or(u64::MAX)
+    }
+
+    /// The lists of patients that apply to this batch of the log, and whose patients its shares may still have.
+    pub fn lists_to_erase_from(&self, batch: &Batch) -> impl Iterator<Item = &Batch> + use<'_> {
+        let through = match batch.kind {
+            BatchKind::Rows if batch.manifest.rows() > 0 => self.turn_of(batch, 0),
+            BatchKind::Rewritten { through, .. } => through,
+            BatchKind::Rows | BatchKind::Patients => usize::MAX,
+        };
+        let [after, end] = [through, usize::MAX].map(|turn| (batch.name.hospital, turn));
+        let lists = self.patient_lists.range((Bound::Excluded(after), Bound::Included(end)));
+        lists.filter_map(|(_, name)| Some(self.batch(name)?.0))
+    }
+
+    /// Whether some raw batch may still have the patients of this list.
+    pub fn is_being_erased(&self, list: &BatchName) -> bool {
+        let Some(&turn) = self
+            .turns
+            .get(list)
+            .filter(|&&turn| self.patient_lists.get(&(list.hospital, turn)) == Some(list))
+        else {
+            return false;
+        };
+        let own = self.live_batches().filter(|batch| batch.name.hospital == list.hospital);
+        own.filter_map(|batch| self.lists_to_erase_from(batch).next())
+            .any(|first| self.turn_of(first, 0) <= turn)
+    }
+
+    /// The number of the snapshot of which this one is a revision, or else its own.
+    pub fn origin_of(&self, number: u64) -> u64 {
+        self.snapshot(number)
+            .and_then(|it| it.change.revision.as_ref())
+            .map_or(number, |revision| revision.of)
+    }
+
+    /// The number under which a snapshot can be read now: that of its origin, or of a revision of that.
+    pub fn form_of(&self, number: u64) -> Option<u64> {
+        let origin = self.origin_of(number);
+        let latest = self.revisions.get(&origin).copied().unwrap_or(origin);
+        self.erasure_of(latest).is_none().then_some(latest)
+    }
+
+    /// The last number up to this one that names no revision. Both entries have the same timelines.
+    pub fn without_revisions(&self, number: u64) -> u64 {
+        (0..=number).rev().find(|&earlier| self.origin_of(earlier) == earlier).unwrap_or(0)
+    }
+
+    /// The next entry after this number that is no revision.
+    pub fn successor_of(&self, number: u64) -> Option<&Snapshot> {
+        self.after(number).map(|entry| &*entry.snapshot).find(|snapshot| snapshot.change.revision.is_none())
     }
 
     /// The number of the last entry that added a batch, replaced its shares or withdrew it, or 0.
@@ -266,9 +339,9 @@ impl History {
             Folder::Timelines { snapshot, .. } => oldest.max(snapshot).saturating_sub(1),
             Folder::Upload(_) => self.head().number,
         };
-        let manifests = self.after(first).map(|entry| &entry.snapshot.manifest);
-        let manifests = manifests.chain(self.sharing_since(folder, oldest).map(|batch| &batch.manifest));
-        manifests.flat_map(|manifest| &manifest.datasets).filter(move |dataset| dataset.folder == folder)
+        let timelines = self.after(first).flat_map(|entry| entry.snapshot.timelines());
+        let raw = self.sharing_since(folder, oldest).into_iter().flat_map(|batch| &batch.manifest.datasets);
+        timelines.chain(raw).filter(move |dataset| dataset.folder == folder)
     }
 
     /// The batch whose shares lie in `folder`, if they are part of some snapshot from number `oldest` on.
@@ -290,14 +363,21 @@ impl History {
         let (position, snapshot) = (entry.snapshot.position(), entry.snapshot.clone());
         self.entries.push((position, entry));
         for (index, batch) in snapshot.change.added.iter().enumerate() {
-            self.turns.insert(batch.name.clone(), self.turn_of(batch, 0));
+            let (hospital, turn) = (batch.name.hospital, self.turn_of(batch, 0));
+            self.turns.insert(batch.name.clone(), turn);
+            self.first_snapshots.entry(hospital).or_insert(position.number);
+            if batch.kind == BatchKind::Patients {
+                self.patient_lists.insert((hospital, turn), batch.name.clone());
+            }
             // A new sharing of the same rows changes nothing that a receipt says.
             let fate = self.end_sharing(&batch.name, position.number);
             let fate = fate.unwrap_or(Fate { added: position, withdrawn: None });
             self.batches.insert(batch.name.clone(), (fate, (position.number, index)));
             self.uploads.insert(batch.folder(), ((position.number, index), None));
         }
+        self.revisions.extend(snapshot.change.revision.as_ref().map(|it| (it.of, position.number)));
         for name in &snapshot.change.withdrawn {
+            self.patient_lists.retain(|_, list| list != name);
             self.end_sharing(name, position.number);
             self.batches.entry(name.clone()).and_modify(|(fate, _)| fate.withdrawn = Some(position));
         }

@@ -1,4 +1,5 @@
-//! The forms of a batch's description. The first has no MACs of tables, and only the third can replace another batch.
+//! The forms of a batch's description. The first has no MACs of tables, and only the third has a kind, or replaces another batch.
+//! A change without a revision has a first form too.
 //!
 //! An entry of the log is hashed and signed as it is encoded, so a batch keeps the first form that can describe it.
 //! The later ones are marked by the number of a hospital that cannot exist.
@@ -8,20 +9,27 @@ use std::fmt;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Batch, BatchName};
+use crate::{Batch, BatchKind, BatchName, Change};
 
 /// Hospitals are numbered from 1.
 const NO_HOSPITAL: u32 = 0;
 const NO_OTHER_HOSPITAL: u32 = u32::MAX;
 /// The fields of the last form, with its mark.
-const MAX_FIELDS: usize = 8;
+const MAX_FIELDS: usize = 9;
 
 impl Serialize for Batch {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Batch { name: BatchName { hospital, name }, content, nonce, manifest, table_macs, replaces } =
-            self;
-        if replaces.is_some() {
-            (NO_OTHER_HOSPITAL, hospital, name, content, nonce, manifest, table_macs, replaces)
+        let Batch {
+            name: BatchName { hospital, name },
+            content,
+            nonce,
+            manifest,
+            table_macs,
+            replaces,
+            kind,
+        } = self;
+        if replaces.is_some() || *kind != BatchKind::Rows {
+            (NO_OTHER_HOSPITAL, hospital, name, content, nonce, manifest, table_macs, replaces, kind)
                 .serialize(serializer)
         } else if table_macs.is_empty() && ![NO_HOSPITAL, NO_OTHER_HOSPITAL].contains(hospital) {
             (hospital, name, content, nonce, manifest).serialize(serializer)
@@ -57,12 +65,51 @@ impl<'de> Visitor<'de> for EitherForm {
             manifest: next(&mut fields)?,
             table_macs: if is_marked { next(&mut fields)? } else { Vec::new() },
             replaces: if first == NO_OTHER_HOSPITAL { next(&mut fields)? } else { None },
+            kind: if first == NO_OTHER_HOSPITAL { next(&mut fields)? } else { BatchKind::Rows },
         })
     }
 }
 
+/// A change has a revision if its last withdrawal is of this batch.
+fn no_batch() -> BatchName {
+    BatchName { hospital: NO_HOSPITAL, name: String::new() }
+}
+
+impl Serialize for Change {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Change { added, withdrawn, revision } = self;
+        if revision.is_none() && withdrawn.last() != Some(&no_batch()) {
+            (added, withdrawn).serialize(serializer)
+        } else {
+            (added, [&withdrawn[..], &[no_batch()]].concat(), revision).serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Change {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(3, EitherChange)
+    }
+}
+
+struct EitherChange;
+
+impl<'de> Visitor<'de> for EitherChange {
+    type Value = Change;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a change")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Change, A::Error> {
+        let (added, mut withdrawn): (_, Vec<BatchName>) = (next(&mut fields)?, next(&mut fields)?);
+        let is_marked = withdrawn.pop_if(|last| *last == no_batch()).is_some();
+        Ok(Change { added, withdrawn, revision: if is_marked { next(&mut fields)? } else { None } })
+    }
+}
+
 fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
-    fields.next_element()?.ok_or_else(|| Error::custom("a batch is cut short"))
+    fields.next_element()?.ok_or_else(|| Error::custom("it is cut short"))
 }
 
 #[cfg(test)]
@@ -73,7 +120,7 @@ mod tests {
     #[test]
     fn a_batch_without_macs_of_tables_keeps_its_first_form() {
         let batch = |hospital, table_macs| {
-            let (content, nonce, manifest, replaces) = Default::default();
+            let (content, nonce, manifest, replaces, kind) = Default::default();
             Batch {
                 name: BatchName { hospital, name: "new".into() },
                 content,
@@ -81,6 +128,7 @@ mod tests {
                 manifest,
                 table_macs,
                 replaces,
+                kind,
             }
         };
         let old = batch(3, Vec::new());
@@ -90,5 +138,16 @@ mod tests {
         let mut batches = vec![batch(3, vec![crate::Digest([7; 32]); 2]), replacing, old];
         batches.extend([NO_HOSPITAL, NO_OTHER_HOSPITAL].map(|hospital| batch(hospital, Vec::new())));
         assert_eq!(decode::<Vec<Batch>>(&encode(&batches)), Some(batches));
+    }
+
+    #[test]
+    fn a_change_without_a_revision_keeps_its_first_form() {
+        let plain =
+            Change { withdrawn: vec![BatchName { hospital: 1, name: "old".into() }], ..Change::default() };
+        assert_eq!(encode(&plain), encode(&(&plain.added, &plain.withdrawn)));
+        let revision = Some(crate::Revision { of: 3, manifest: Default::default() });
+        let odd = Change { withdrawn: vec![no_batch()], ..Change::default() };
+        let changes = vec![Change { revision, ..Change::default() }, odd, plain];
+        assert_eq!(decode::<Vec<Change>>(&encode(&changes)), Some(changes));
     }
 }

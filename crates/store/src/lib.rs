@@ -51,7 +51,7 @@ pub use owner::Owner;
 pub use scratch::{Scratch, StoreToken};
 pub use servers::Servers;
 pub use shares::Shares;
-pub use snapshot::{Batch, BatchName, Change, Position, Snapshot};
+pub use snapshot::{Batch, BatchKind, BatchName, Change, Position, Revision, Snapshot};
 pub use stored_log::StoredLog;
 pub use strays::Shortfall;
 

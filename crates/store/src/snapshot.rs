@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Folder, Manifest};
+use crate::{Dataset, Digest, Folder, Manifest};
 
 /// A place in the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -52,6 +52,25 @@ pub struct Batch {
     pub table_macs: Vec<Digest>,
     /// The name of its hospital's batch whose place it takes. The entry that adds this one withdraws that one.
     pub replaces: Option<String>,
+    /// What its shares hold.
+    pub kind: BatchKind,
+}
+
+/// What the shares of a batch hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BatchKind {
+    /// Rows and deletions, as the hospital has sent them.
+    #[default]
+    Rows,
+    /// A list of patients who have withdrawn, and nothing else.
+    Patients,
+    /// Rows and deletions that the parties have shared anew, without some of those patients.
+    Rewritten {
+        /// The [turn](crate::History::turn_of) of the last list whose patients are gone.
+        through: usize,
+        /// Names the folder, in the place of the hospital's nonce.
+        nonce: Digest,
+    },
 }
 
 impl Batch {
@@ -62,18 +81,44 @@ impl Batch {
 
     /// Where its raw shares lie.
     pub fn folder(&self) -> Folder {
-        self.name.folder(&self.nonce)
+        match &self.kind {
+            BatchKind::Rewritten { nonce, .. } => self.name.folder(nonce),
+            BatchKind::Rows | BatchKind::Patients => self.name.folder(&self.nonce),
+        }
     }
 }
 
 /// What makes a snapshot differ from the one before.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Change {
     /// The new batches, in their turn. One whose name the log has already is a new sharing of
-    /// the same rows, in the place of one that is lost.
+    /// the same rows, in the place of one that is lost or has patients who have withdrawn.
     pub added: Vec<Batch>,
     /// The batches that their hospitals have taken back.
     pub withdrawn: Vec<BatchName>,
+    /// If there is one, nothing else changes, and this entry's number names the revision.
+    pub revision: Option<Revision>,
+}
+
+/// A kept snapshot that is made again, without the patients who have withdrawn since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    /// The number of that snapshot, which is no revision itself.
+    pub of: u64,
+    /// Its new timelines.
+    pub manifest: Manifest,
+}
+
+impl Change {
+    /// Whether some rows of earlier snapshots must be erased.
+    pub fn erases(&self) -> bool {
+        !self.withdrawn.is_empty() || self.added.iter().any(|batch| batch.kind == BatchKind::Patients)
+    }
+
+    /// Whether the parties have made it by themselves, after patients have withdrawn.
+    pub fn is_upkeep(&self) -> bool {
+        self.revision.is_some() || self.added.iter().any(|it| matches!(it.kind, BatchKind::Rewritten { .. }))
+    }
 }
 
 /// An entry of the log: all that a query needs to know about the data that it reads.
@@ -90,6 +135,31 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// What a query on its number reads.
+    pub fn readable(&self) -> &Manifest {
+        self.change.revision.as_ref().map_or(&self.manifest, |revision| &revision.manifest)
+    }
+
+    /// Its timelines, and then those of its revision.
+    pub fn timelines(&self) -> impl Iterator<Item = &Dataset> {
+        self.manifest.datasets.iter().chain(self.change.revision.iter().flat_map(|it| &it.manifest.datasets))
+    }
+
+    /// The datasets at these places among its [timelines](Snapshot::timelines) and then those of its batches.
+    pub fn datasets_at(&self, places: &[usize]) -> Vec<&Dataset> {
+        let raw = self.change.added.iter().flat_map(|batch| &batch.manifest.datasets);
+        let all = Vec::from_iter(self.timelines().chain(raw));
+        places.iter().map(|&place| all[place]).collect()
+    }
+
+    /// All those datasets, in that order.
+    pub fn datasets_mut(&mut self) -> Vec<&mut Dataset> {
+        let Change { added, revision, .. } = &mut self.change;
+        let others =
+            revision.iter_mut().map(|it| &mut it.manifest).chain(added.iter_mut().map(|it| &mut it.manifest));
+        [&mut self.manifest].into_iter().chain(others).flat_map(|manifest| &mut manifest.datasets).collect()
+    }
+
     /// The place of this entry.
     pub fn position(&self) -> Position {
         Position {

@@ -49,6 +49,8 @@ pub enum Request {
     /// Asks for the MACs of tables in the hospital's latest batches that are not withdrawn. If the log has a batch of
     /// this name, only that one is listed, since a repeat adds no rows.
     TableMacs(String),
+    /// Asks for the patients of the list with this name to be erased at once, and whether they are.
+    Erase(String),
 }
 
 /// Each batch's nonce and [`Batch::table_macs`], by its name.
@@ -84,6 +86,8 @@ pub enum Reply {
     TableMacs(TableMacs),
     /// As [`Reply::Noted`], from the party that knows why.
     Waiting(Wait),
+    /// The party's store has no shares of those patients' rows any more.
+    Erased,
 }
 
 /// What an upload waits for, once its shares have arrived.

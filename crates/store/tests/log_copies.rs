@@ -117,7 +117,11 @@ fn present(key: &PrivateKey) -> SigningKey {
 }
 
 fn change_of(bytes: usize) -> Change {
-    Change { added: Vec::new(), withdrawn: vec![BatchName { hospital: 1, name: "x".repeat(bytes) }] }
+    Change {
+        added: Vec::new(),
+        withdrawn: vec![BatchName { hospital: 1, name: "x".repeat(bytes) }],
+        revision: None,
+    }
 }
 
 #[tokio::test]

@@ -135,3 +135,65 @@ fn a_batch_is_replaced_in_one_snapshot_and_later_corrections_still_apply() {
         .fails(2, &["there is no batch"]);
     assert_eq!(rows(&network, "visits"), "1,1,10,4 1,1,11,3 1,1,12,5");
 }
+
+fn withdraw(network: &Network, options: &str, people: &str) -> Ended {
+    let file = network.write("list.csv", &people.replace(' ', "\n"));
+    Ended::of(network.client(&format!("withdraw {options}--patients"), "hospital-1").arg(file))
+}
+
+fn ask_kept(network: &Network, number: &str) -> Ended {
+    let sql = "SELECT person, hospital_id FROM visits ORDER BY 1, 2";
+    Ended::of(network.client("query --format csv", "researcher").args(["--snapshot", number, sql]))
+}
+
+/// The number under which a kept snapshot lives on.
+fn new_number(network: &Network, old: &str) -> String {
+    loop {
+        let ended = ask_kept(network, old);
+        assert!(ended.stderr.contains("patients who have withdrawn"), "{}{}", ended.stdout, ended.stderr);
+        if let Some((_, rest)) = ended.stderr.split_once("lives on without them as snapshot ") {
+            return rest.chars().take_while(char::is_ascii_digit).collect();
+        }
+    }
+}
+
+#[test]
+fn a_patient_who_withdraws_leaves_every_answer_and_a_kept_snapshot_lives_on() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "2"]);
+    let first = visits("1,1,10,1 2,1,11,2 3,1,12,3");
+    upload(&network, 1, "a", &[("", "visits", &first), ("", "notes", "person,id 1,1 2,2")]).succeeds();
+    upload(&network, 2, "a", &[("", "visits", &visits("1,2,10,4")), ("", "notes", "person,id 1,3")])
+        .succeeds();
+    assert_eq!(Ended::of(&mut network.client("snapshots keep", "researcher")).succeeds(), "2\n");
+    upload(&network, 1, "b", &[("--update", "visits", &visits("4,1,12,5 1,1,13,6"))]).succeeds();
+
+    assert!(withdraw(&network, "--wait ", "person 1 99").succeeds().contains("have erased"));
+    assert_holds(&network, "visits", "1,2,10,4 2,1,11,2 4,1,12,5");
+    assert_eq!(rows(&network, "notes"), "1,3 2,2");
+    let revised = new_number(&network, "2");
+    assert_eq!(ask_kept(&network, &revised).succeeds(), "person,hospital_id\n1,2\n2,1\n3,1\n");
+
+    // The newest snapshot is still the one before, to queries, to leases and to the next merge.
+    assert_eq!(rows(&network, "visits"), "1,2,10,4 2,1,11,2 4,1,12,5");
+    assert_ne!(Ended::of(&mut network.client("snapshots keep", "researcher")).succeeds().trim(), revised);
+    network.kill(|_| true);
+    Ended::of(&mut network.dev("up")).succeeds();
+    upload(&network, 2, "b", &[("", "visits", &visits("5,2,14,7"))]).succeeds();
+    assert_eq!(ask_kept(&network, &revised).succeeds(), "person,hospital_id\n1,2\n2,1\n3,1\n");
+
+    // Its batches have only just been rewritten, so this time they wait.
+    withdraw(&network, "--name second ", "person 2").succeeds();
+    Ended::of(&mut network.client("withdraw --batch second", "hospital-1")).fails(2, &["not yet erased"]);
+    let again = new_number(&network, &revised);
+    assert_eq!(new_number(&network, "2"), again);
+    assert_eq!(ask_kept(&network, &again).succeeds(), "person,hospital_id\n1,2\n3,1\n");
+    upload(&network, 1, "c --replaces a", &[("", "visits", &first)]).succeeds();
+    assert_holds(&network, "visits", "1,2,10,4 4,1,12,5 5,2,14,7");
+    ask_kept(&network, &again).fails(2, &["is erased", "batch \"a\""]);
+    withdraw(&network, "--name second --wait ", "person 2").succeeds();
+    Ended::of(&mut network.client("withdraw --batch second", "hospital-1")).succeeds();
+    assert_holds(&network, "visits", "1,2,10,4 4,1,12,5 5,2,14,7");
+
+    withdraw(&network, "", "person").fails(2, &["names no patient"]);
+    withdraw(&network, "", "patient 1").fails(2, &["unknown column", "person"]);
+}

@@ -2,7 +2,7 @@
 
 use trefoil_gates::Outputs;
 use trefoil_mpc::{AttemptId, Session, Shared, Verified, reshare};
-use trefoil_protocol::job::{Delivery, Packed, Sink};
+use trefoil_protocol::job::{Delivery, Packed};
 use trefoil_protocol::work::{Fault, Lineage, Settlement};
 use trefoil_store::{ChunkSize, Commitment, Digest, Folder, Object, Salt, Seed, shares_of};
 use trefoil_wire::PARTIES;
@@ -62,11 +62,11 @@ impl Settled {
         let groups = run.plan.spec.graph.outputs.iter().enumerate();
         let deliver = |(number, group): (usize, &Outputs)| {
             let planes: Vec<&Shared> = group.indices.iter().map(|&index| &outputs[index]).collect();
-            Ok(match run.plan.spec.sink {
-                Sink::Return => {
+            Ok(match run.plan.spec.sink.folder_of(number) {
+                None => {
                     Delivery::Shares([0, 1].map(|side| Packed::new(planes.iter().map(|x| x.shares()[side]))))
                 }
-                Sink::Store(folder) => {
+                Some(folder) => {
                     let salts = salts.map(|salt| Digest::of("trefoil stored group", &(salt, number)).0);
                     let [first, second] = self.objects(run, &planes, salts, task.chunk % PARTIES)?;
                     Delivery::Stored([store(run, folder, first)?, store(run, folder, second)?])

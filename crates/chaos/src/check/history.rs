@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Promise, REFUSED, Verdict};
-use crate::data::{Content, Kind, Tables};
+use crate::data::{Content, Kind, PATIENTS, Tables};
 use crate::record::{Call, Entry, Name, Outcome, Phase, Receipt, Reply};
 
 /// A batch that came to be in a snapshot.
@@ -14,7 +14,11 @@ pub struct Batch {
     content: Content,
 }
 
-pub struct History(BTreeMap<Name, Batch>);
+pub struct History {
+    batches: BTreeMap<Name, Batch>,
+    /// For each number that a refusal has named as a kept snapshot's new one, the first that it had.
+    origins: BTreeMap<u64, u64>,
+}
 
 impl History {
     /// Returns `None` if some hospital's last list is missing.
@@ -34,11 +38,25 @@ impl History {
         if hospitals.is_empty() || !hospitals.iter().all(|hospital| lists.contains_key(hospital)) {
             return None;
         }
-        let mut history = History(BTreeMap::new());
+        let mut history = History { batches: BTreeMap::new(), origins: BTreeMap::new() };
+        for entry in record {
+            if let (Call::Keep(old) | Call::Pinned(old, _), Some(new)) =
+                (&entry.call, entry.outcome.new_number())
+            {
+                let origin = history.origin_of(*old);
+                if *history.origins.entry(new).or_insert(origin) != origin {
+                    verdict.breach(
+                        Promise::Kept,
+                        entry,
+                        format!("{new} is the new number of another snapshot"),
+                    );
+                }
+            }
+        }
         for (entry, list) in lists.into_values() {
             for receipt in list {
                 match Batch::find(receipt, record) {
-                    Some(batch) => drop(history.0.insert(receipt.name.clone(), batch)),
+                    Some(batch) => drop(history.batches.insert(receipt.name.clone(), batch)),
                     None => verdict.breach(Promise::OneSnapshot, entry, format!("nobody sent {receipt:?}")),
                 }
             }
@@ -47,43 +65,66 @@ impl History {
         Some(history)
     }
 
+    pub fn origin_of(&self, number: u64) -> u64 {
+        self.origins.get(&number).copied().unwrap_or(number)
+    }
+
+    /// The snapshot in which this batch was added, if it is a list of patients.
+    pub fn patients_withdrawn_in(&self, name: &Name) -> Option<u64> {
+        Some(self.batches.get(name).filter(|it| it.content.kind == Kind::Patients)?.receipt.added)
+    }
+
     /// The batches in the snapshot with this number.
     pub fn in_snapshot(&self, number: u64) -> impl Iterator<Item = &Batch> {
-        let is_in = move |it: &Receipt| it.added <= number && it.withdrawn.is_none_or(|gone| number < gone);
-        self.0.values().filter(move |batch| is_in(&batch.receipt))
+        let number = self.origin_of(number);
+        self.batches.values().filter(move |batch| batch.is_in(number))
     }
 
     /// Its rows: each batch's in their turn, once its keys have taken out its hospital's earlier ones.
     pub fn rows_in(&self, number: u64) -> Tables {
         let (mut batches, mut tables) = (Vec::from_iter(self.in_snapshot(number)), Tables::default());
-        batches.sort_by_key(|batch| self.turn_of(&batch.receipt));
-        for Batch { receipt, tables: own, content, .. } in batches {
-            for (table, (rows, own)) in tables.iter_mut().zip(own).enumerate() {
+        let since = self.origin_of(number) + 1..number;
+        batches.extend(
+            self.batches
+                .values()
+                .filter(|it| it.content.kind == Kind::Patients && since.contains(&it.receipt.added)),
+        );
+        batches.sort_by_key(|batch| self.turn_of(batch));
+        for Batch { receipt, tables: sent, content, .. } in batches {
+            for (table, (rows, own)) in tables.iter_mut().zip(sent).enumerate() {
                 if content.kind != Kind::Insert {
-                    let keys = BTreeSet::from_iter(own.iter().map(|row| row.key(table)));
+                    let table = if content.kind == Kind::Patients { PATIENTS } else { table };
+                    let keys = BTreeSet::from_iter(sent[table].iter().map(|row| row.key(table)));
                     rows.retain(|row| {
                         row.hospital != receipt.name.hospital || !keys.contains(&row.key(table))
                     });
                 }
-                rows.extend(own.iter().filter(|_| content.kind != Kind::Delete));
+                rows.extend(own.iter().filter(|_| matches!(content.kind, Kind::Insert | Kind::Update)));
             }
         }
         tables
     }
 
-    /// Within a snapshot, batches go by name. One that replaces another takes its turn.
-    fn turn_of<'a>(&'a self, receipt: &'a Receipt) -> (u64, &'a Name) {
-        let replaced = receipt.name.replaced().and_then(|old| self.0.get(&old));
-        replaced.map_or((receipt.added, &receipt.name), |old| self.turn_of(&old.receipt))
+    /// Within a snapshot, batches go by name, and lists of patients last. One that replaces another takes its turn.
+    fn turn_of<'a>(&'a self, batch: &'a Batch) -> (u64, bool, &'a Name) {
+        let Batch { receipt, content, .. } = batch;
+        let replaced = receipt.name.replaced().and_then(|old| self.batches.get(&old));
+        replaced
+            .map_or((receipt.added, content.kind == Kind::Patients, &receipt.name), |old| self.turn_of(old))
     }
 
     /// The first snapshot after `number` that adds a batch. An entry before it may be empty.
     pub fn next_addition(&self, number: u64) -> Option<u64> {
-        self.0.values().map(|batch| batch.receipt.added).filter(|&added| added > number).min()
+        self.batches.values().map(|batch| batch.receipt.added).filter(|&added| added > number).min()
+    }
+
+    /// Whether the newest snapshot had this batch when the log ended at this number.
+    pub fn has_at(&self, name: &Name, number: u64) -> bool {
+        self.batches.get(name).is_some_and(|batch| batch.is_in(number))
     }
 
     pub fn withdrawn_in(&self, name: &Name) -> Option<u64> {
-        self.0.get(name)?.receipt.withdrawn
+        self.batches.get(name)?.receipt.withdrawn
     }
 
     /// The batches of this snapshot that were withdrawn later.
@@ -92,7 +133,7 @@ impl History {
     }
 
     pub fn is_taken_by_other(&self, name: &Name, content: &Content) -> bool {
-        self.0.get(name).is_some_and(|batch| batch.content != *content)
+        self.batches.get(name).is_some_and(|batch| batch.content != *content)
     }
 
     /// Whatever a hospital was once told must still be so at the end.
@@ -118,7 +159,7 @@ impl History {
             _ => return,
         };
         for receipt in receipts {
-            let last = self.0.get(&receipt.name).map(|batch| &batch.receipt);
+            let last = self.batches.get(&receipt.name).map(|batch| &batch.receipt);
             let was_withdrawn =
                 || record.iter().any(|it| it.call.withdrawn().as_ref() == Some(&receipt.name));
             let stands = |last: &Receipt| {
@@ -138,6 +179,10 @@ impl History {
 }
 
 impl Batch {
+    fn is_in(&self, number: u64) -> bool {
+        self.receipt.added <= number && self.receipt.withdrawn.is_none_or(|gone| number < gone)
+    }
+
     /// Its content is the one that was first acknowledged. If none was, it is the first that was never refused
     /// for good. That is a guess only if two rivals both hung, and such a record fails anyway.
     fn find(receipt: &Receipt, record: &[Entry]) -> Option<Batch> {

@@ -38,7 +38,8 @@ pub enum Promise {
     NoHang,
     /// A fault is reported as "unavailable", never as bad input, tampering or a crash.
     ExitCodes,
-    /// A retained snapshot is read until it is released, but never after a batch of it is withdrawn.
+    /// A retained snapshot is read until it is released, but never after a batch of it is withdrawn. Once patients have
+    /// withdrawn, it is read without them, under a new number.
     Kept,
     /// A detached query's result waits until it is discarded, unless a party loses a disk or is long away.
     Detached,
@@ -167,14 +168,20 @@ fn check_order(record: &[Entry], answered: &[Answered], history: &History, verdi
         (Call::Withdraw(name), Outcome::Done(_)) => Some((entry, history.withdrawn_in(name)?)),
         _ => None,
     });
-    let witnessed: Vec<_> =
-        witnessed.chain(answered.iter().map(|&(entry, _, it)| (entry, it.snapshot))).collect();
+    let read = answered.iter().map(|&(entry, _, it)| (entry, history.origin_of(it.snapshot)));
+    let witnessed: Vec<_> = witnessed.chain(read).collect();
     for &(entry, _, Answer { snapshot, .. }) in answered {
         let mut earlier = witnessed.iter().filter(|(other, _)| other.ended_ms < entry.began_ms);
         if let Call::Pinned(number, _) = entry.call {
             if number != *snapshot {
                 verdict.breach(Promise::Kept, entry, format!("it read snapshot {snapshot}"));
             }
+        } else if history.origin_of(*snapshot) != *snapshot {
+            verdict.breach(
+                Promise::Durable,
+                entry,
+                format!("it read {snapshot}, a kept snapshot's new number"),
+            );
         } else if let Some((other, newer)) = earlier.find(|(_, number)| number > snapshot) {
             let why = format!("it read snapshot {snapshot}, after {:?} had seen {newer}", other.call);
             verdict.breach(Promise::Durable, entry, why);

@@ -26,6 +26,12 @@ pub fn check(entry: &Entry, record: &[Entry], history: &History, verdict: &mut V
         (Call::Keep(number), Some(why)) if why.contains("is not kept") => {
             (Promise::Kept, past.may_be_replaced(*number))
         }
+        (Call::Keep(number) | Call::Pinned(number, _), Some(why))
+            if why.contains("patients who have withdrawn") =>
+        {
+            let lives_on = matches!(entry.call, Call::Keep(_)) || entry.outcome.new_number() > Some(*number);
+            (Promise::Kept, lives_on && past.begun().any(|it| past.outdates(&it.call, *number)))
+        }
         (Call::Keep(number) | Call::Pinned(number, _), Some(why)) => {
             (Promise::Kept, why.contains("is erased") && past.may_be_erased(*number))
         }
@@ -64,7 +70,7 @@ impl Past<'_> {
     }
 
     fn is_erased(&self, number: u64) -> bool {
-        self.done().any(|it| self.erases(&it.call, number))
+        self.done().any(|it| self.erases(&it.call, number) || self.outdates(&it.call, number))
     }
 
     fn may_be_erased(&self, number: u64) -> bool {
@@ -73,6 +79,13 @@ impl Past<'_> {
 
     fn erases(&self, call: &Call, number: u64) -> bool {
         call.withdrawn().is_some_and(|name| self.history.withdrawn_from(number).any(|it| *it == name))
+    }
+
+    /// Whether the call has withdrawn patients after this snapshot, or after a new number any batch that was there by then.
+    fn outdates(&self, call: &Call, number: u64) -> bool {
+        let is_new = self.history.origin_of(number) != number;
+        matches!(call, Call::Upload(name, _) if self.history.patients_withdrawn_in(name) > Some(number))
+            || is_new && call.withdrawn().is_some_and(|name| self.history.has_at(&name, number))
     }
 
     fn may_be_replaced(&self, number: u64) -> bool {

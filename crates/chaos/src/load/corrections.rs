@@ -6,14 +6,17 @@ use rand::RngExt;
 use super::{Hospital, name};
 use crate::data::{Content, Kind};
 use crate::questions::Question;
-use crate::record::{Call, Name};
+use crate::record::{Call, Name, Phase};
 
 impl Hospital<'_> {
-    /// Updates or deletes rows of all its batches, or replaces or withdraws one of its earlier corrections. The uploader
-    /// may die first.
+    /// Updates or deletes rows of all its batches, or replaces or withdraws one of its earlier corrections, or withdraws
+    /// patients. The uploader may die first.
     pub(super) fn correct(&mut self, new: Name) -> Result<()> {
         let (action, detail): (u32, u32) = (self.random.random_range(0..8), self.random.random());
         let kind = [Kind::Update, Kind::Update, Kind::Delete, Kind::Insert][detail as usize / 7 % 4];
+        // A kept snapshot is then unavailable for a while, which no drain may make it.
+        let kind =
+            if action == 7 && self.load.recorder.phase().0 != Phase::Drains { Kind::Patients } else { kind };
         let content = Content { kind, ..self.content() };
         let old = (detail as usize).checked_rem(self.kept.len()).filter(|_| action < 3);
         let new = match old.map(|old| self.kept.swap_remove(old).0) {
@@ -25,7 +28,7 @@ impl Hospital<'_> {
         if detail.is_multiple_of(3) {
             self.load.interrupt(&call, detail % 1500)?;
         }
-        if self.load.persist(&call)?.is_some() {
+        if self.load.persist(&call)?.is_some() && kind != Kind::Patients {
             self.kept.push((new, content));
         }
         self.load.call(&Call::Query(Question::Census)).map(drop)

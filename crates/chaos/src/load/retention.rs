@@ -21,7 +21,10 @@ impl Load {
             let is_kept = self.persist(&Call::Keep(number))?.is_some();
             for _ in 0..random.random_range(1..4) {
                 for number in is_kept.then_some(number).into_iter().chain(paper) {
-                    self.call(&Call::Pinned(number, draw(&Question::USUAL[..3], &mut random)))?;
+                    let question = draw(&Question::USUAL[..3], &mut random);
+                    if let Some(new) = self.call(&Call::Pinned(number, question))?.new_number() {
+                        self.call(&Call::Pinned(new, question))?;
+                    }
                 }
                 rest(&mut random);
             }

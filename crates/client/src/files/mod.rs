@@ -35,7 +35,8 @@ pub use problem::{Problem, RowPlace};
 use sink::{Reading, Sink};
 pub use times::DateFormat;
 use trefoil_ingest::{BatchBuilder, PackedRows};
-use trefoil_schema::{Schema, Table};
+use trefoil_schema::{Schema, Table, WITHDRAWN_PATIENTS};
+use trefoil_store::BatchKind;
 
 use crate::upload::Workspace;
 
@@ -61,6 +62,18 @@ pub enum Action {
     Update(String),
     /// They are keys, and the hospital's earlier rows with those keys are taken out.
     Delete(String),
+    /// They are patients who have withdrawn. Their batch has nothing else.
+    Withdraw,
+}
+
+impl Action {
+    /// The name of the table, as it was given.
+    fn table(&self) -> &str {
+        match self {
+            Self::Insert(table) | Self::Update(table) | Self::Delete(table) => table,
+            Self::Withdraw => WITHDRAWN_PATIENTS,
+        }
+    }
 }
 
 impl Export {
@@ -75,6 +88,11 @@ impl Export {
     pub(crate) fn batch_schema(&self, schema: &Arc<Schema>) -> Arc<Schema> {
         let has_lists = self.actions().iter().any(|action| !matches!(action, Action::Insert(_)));
         if has_lists { schema.with_lists().into() } else { schema.clone() }
+    }
+
+    /// What the shares of its batch hold.
+    pub(crate) fn kind(&self) -> BatchKind {
+        if self.actions().contains(&&Action::Withdraw) { BatchKind::Patients } else { BatchKind::Rows }
     }
 
     /// Whether it adds rows to this table that replace no others.
@@ -156,8 +174,9 @@ fn read_sources(sources: &Sources, reading: &mut Reading<'_, '_>) -> Result<(), 
         Sources::Queries(database, queries) => {
             let mut transaction = database.begin().map_err(|why| Problem::unreadable("the database", why))?;
             queries.iter().try_for_each(|(action, query)| {
-                let (Action::Insert(table) | Action::Update(table) | Action::Delete(table)) = action;
-                reading.take(action, format!("the query for {table}"), |sink| transaction.read(query, sink))
+                reading.take(action, format!("the query for {}", action.table()), |sink| {
+                    transaction.read(query, sink)
+                })
             })
         }
     }

@@ -230,21 +230,28 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
 
 /// The table of a batch's `schema` that gets a source's rows, and the list that gets their keys.
 fn destination(schema: &Schema, action: &Action) -> Result<(usize, Option<usize>), String> {
-    let (Action::Insert(name) | Action::Update(name) | Action::Delete(name)) = action;
+    let name = action.table();
     let tables = &schema.tables[..schema.tables.len() - schema.list_count()];
     let names: Vec<&str> = tables.iter().map(|table| table.name.as_str()).collect();
-    let number = find_name(&names, name)
-        .ok_or_else(|| format!("there is no table {name}; the tables are {}", names.join(", ")))?;
+    let number = || {
+        find_name(&names, name)
+            .ok_or_else(|| format!("there is no table {name}; the tables are {}", names.join(", ")))
+    };
     let list = || {
-        schema.table_number(&tables[number].deletions_name()).ok_or(format!(
+        schema.table_number(&tables[number()?].deletions_name()).ok_or(format!(
             "{name} has no key by which to correct it. The schema can give it a PRIMARY KEY, or \
              COMMENT ON TABLE {name} IS 'trefoil: key (COLUMN, ...)'; until then, send a whole batch with --replaces"
         ))
     };
     Ok(match action {
-        Action::Insert(_) => (number, None),
-        Action::Update(_) => (number, Some(list()?)),
+        Action::Insert(_) => (number()?, None),
+        Action::Update(_) => (number()?, Some(list()?)),
         Action::Delete(_) => (list()?, None),
+        Action::Withdraw => {
+            let why =
+                "patients can withdraw only if the schema has columns of patients, all of one type and range";
+            (schema.table_number(name).ok_or(why)?, None)
+        }
     })
 }
 

@@ -240,6 +240,13 @@ pub async fn withdraw(profile: &Profile, name: &str) -> Result<Acknowledgment, F
     }
 }
 
+/// Has the patients of an acknowledged list erased at once, and waits until all three parties say that they are.
+pub async fn await_erasure(profile: &Profile, list: &str) -> Result<(), Failure> {
+    let hospital = Hospital::new(profile)?;
+    let name = hospital.batch_name(list)?;
+    verdict::of(|party| hospital.parties[party].await_erasure(&name.name)).await.map(drop)
+}
+
 /// A hospital's batches, oldest first.
 #[derive(Clone, Debug, Default)]
 pub struct Listing {

@@ -117,6 +117,15 @@ impl Conversation {
         persist(|| async { self.receipt_in(self.call(&request, CALL_TIMEOUT).await?) }).await
     }
 
+    /// Waits until the party says that it has erased the patients of this list.
+    pub(super) async fn await_erasure(&self, name: &str) -> Result<(), Failure> {
+        let request = Request::Erase(name.to_owned());
+        persist(|| async {
+            Ok(matches!(self.call(&request, CALL_TIMEOUT).await?, Reply::Erased).then_some(()))
+        })
+        .await
+    }
+
     /// What the party says of each of the hospital's batches.
     pub(super) async fn list(&self) -> Result<Vec<Statement>, Failure> {
         let is_forged =

@@ -13,8 +13,8 @@ use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat, TableTally, rows_in};
 use trefoil_schema::{Datum, Schema, Sizes, Table};
 use trefoil_store::upload::LostSharing;
 use trefoil_store::{
-    Batch, BatchName, ChunkSize, Commitment, Dataset, Digest, Manifest, Object, SchemaId, Seed, encode,
-    shares_of,
+    Batch, BatchKind, BatchName, ChunkSize, Commitment, Dataset, Digest, Manifest, Object, SchemaId, Seed,
+    encode, shares_of,
 };
 use trefoil_wire::{PrivateKey, Profile};
 
@@ -108,8 +108,8 @@ impl SharedBatch {
         }
         let manifest = Manifest::new(input.schema_id, plain.sizes.clone(), datasets);
         let table_macs = table_macs(input, &nonce, &tallies);
-        let replaces = input.export.replaces.clone();
-        let batch = Batch { name, content: plain.contents[0], nonce, manifest, table_macs, replaces };
+        let (replaces, kind) = (input.export.replaces.clone(), input.export.kind());
+        let batch = Batch { name, content: plain.contents[0], nonce, manifest, table_macs, replaces, kind };
         Ok(Self { batch, resume_token, tallies, bad_keys: None, spool, plain, objects })
     }
 
@@ -186,6 +186,9 @@ fn read_runs(input: &Input, keys: &mut Keys, progress: &dyn Fn(Progress)) -> Res
     };
     read_export(schema, export, &mut builder, keys, &mut relief).map_err(refused)?;
     let sizes = builder.sizes().map_err(refused)?;
+    if export.kind() == BatchKind::Patients && builder.tallies().iter().all(|tally| tally.rows == 0) {
+        return Err(refused("the list names no patient"));
+    }
     runs.take(builder.held()).map_err(refused)?;
     Ok((runs, sizes, builder.tallies().to_vec()))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
-use trefoil_protocol::job::{Class, JobError, JobId, Plan, Sink};
+use trefoil_protocol::job::{Class, JobError, JobId, Plan};
 use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
 use trefoil_protocol::parcel::Parcel;
 use trefoil_protocol::schedule::{
@@ -199,7 +199,7 @@ impl JobTable {
     }
 
     pub fn end_merges(&mut self, is_over: impl Fn(Folder) -> bool) {
-        let is_over = |job: &Job| matches!(job.plan.spec.sink, Sink::Store(folder) if is_over(folder));
+        let is_over = |job: &Job| job.plan.spec.sink.merge().is_some_and(&is_over);
         let over: Vec<JobId> = self.jobs.iter().filter(|(_, job)| is_over(job)).map(|(&id, _)| id).collect();
         for id in over {
             let is_running = self.jobs[&id].view.borrow().ended.is_none();

@@ -113,6 +113,16 @@ impl Custodian {
         self.rules.lock().await
     }
 
+    /// The folder of the merge under way that writes to `folder`, if that is another.
+    pub(super) fn merge_of(&self, folder: Folder) -> Folder {
+        let drafts = self.drafts.lock();
+        drafts
+            .open
+            .iter()
+            .find(|order| order.folders().contains(&folder))
+            .map_or(folder, MergeCommand::folder)
+    }
+
     pub(super) async fn mend_record(&self) -> Result<(), StoreError> {
         self.record.mend().await
     }
@@ -131,6 +141,11 @@ impl Ledger {
             }
         }
         Ok(rules)
+    }
+
+    /// The place of the last entry, which may be a revision.
+    pub(super) fn head(&self) -> Position {
+        self.log.history().head()
     }
 
     /// The number that the next entry will have.
@@ -217,7 +232,7 @@ impl Collector {
         let is_outranked = {
             let history = self.ledger.log.history();
             let mut later = history.after(head).take(erasable.saturating_sub(head) as usize);
-            later.any(|entry| !entry.snapshot.change.withdrawn.is_empty())
+            later.any(|entry| entry.snapshot.change.erases())
         };
         if is_outranked {
             let mut rules = self.ledger.custodian.lock().await;

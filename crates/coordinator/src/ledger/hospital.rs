@@ -11,14 +11,14 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
-use trefoil_schema::Schema;
+use trefoil_schema::{Schema, WITHDRAWN_PATIENTS};
 use trefoil_store::upload::{
     Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply, Request, SignedReceipt,
     Statement, TableMacs, check_name,
 };
 use trefoil_store::{
-    Batch, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Manifest, Object, ObjectId,
-    RecordedSchema, StoreError, encode,
+    Batch, BatchKind, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Manifest, Object,
+    ObjectId, RecordedSchema, StoreError, encode,
 };
 use trefoil_wire::Sender;
 
@@ -109,6 +109,7 @@ impl UploadSession {
             Request::Withdraw(name) => self.withdraw(BatchName { hospital: self.hospital, name }).await,
             Request::List(after) => self.list(after).await,
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
+            Request::Erase(name) => self.await_erasure(BatchName { hospital: self.hospital, name }).await,
         }
     }
 
@@ -125,6 +126,7 @@ impl UploadSession {
             if matches!(pending, PendingChange::Resend { .. }) && !self.may_replace(batch).await? {
                 return Ok(Reply::Noted);
             }
+            check_erased(&ledger.log.history(), &pending)?;
             self.uploads.check_room(batch).await?;
         }
         let is_arriving = !is_settled && {
@@ -273,9 +275,26 @@ impl UploadSession {
         }
         let pending = PendingChange::Withdraw(name);
         if !pending.is_settled_in(&ledger.log.history()) {
+            check_erased(&ledger.log.history(), &pending)?;
             ledger.intake.enter(pending.clone(), Stage::Passed)?;
         }
         self.await_outcome(&pending).await
+    }
+
+    /// Waits a moment for the patients of a list to be erased here.
+    async fn await_erasure(&self, list: BatchName) -> Result<Reply, Failure> {
+        self.ledger.await_caught_up().await?;
+        if self.uploads.commit.has_erased(&list).await? {
+            return Ok(Reply::Erased);
+        }
+        let lost = self.uploads.repair.lost_batches().into_iter().find(|it| it.hospital == self.hospital);
+        if let Some(lost) = lost {
+            return Err(Failure::Unavailable(format!(
+                "the erasure waits until {lost} is uploaded again, or withdrawn"
+            )));
+        }
+        tokio::time::sleep(POLL).await;
+        Ok(Reply::Noted)
     }
 
     /// Waits a moment for a pending change to be settled or to fail.
@@ -377,6 +396,16 @@ impl UploadSession {
     }
 }
 
+/// Fails if the change would withdraw a list of patients who could then come back.
+fn check_erased(history: &History, pending: &PendingChange) -> Result<(), Failure> {
+    match pending.withdrawn().filter(|name| history.is_being_erased(name)) {
+        Some(list) => {
+            Err(Failure::Refused(format!("{list} names patients who are not yet erased, so it must stay")))
+        }
+        None => Ok(()),
+    }
+}
+
 /// Fails if a change that is settled was to replace a batch, and has not done so.
 fn check_replaced(history: &History, pending: &PendingChange) -> Result<(), Failure> {
     let (new, Some(old)) = (pending.name(), pending.batch().and_then(|_| pending.withdrawn())) else {
@@ -411,7 +440,10 @@ fn check_size(request: &Request) -> Result<(), Failure> {
                 && encode(batch).len() <= PART_BYTES
         }
         Request::Put(part) => part.bytes.len() <= PART_BYTES,
-        Request::Withdraw(name) | Request::List(Some(name)) | Request::TableMacs(name) => {
+        Request::Withdraw(name)
+        | Request::List(Some(name))
+        | Request::TableMacs(name)
+        | Request::Erase(name) => {
             return check_name(name);
         }
         Request::Announce | Request::List(None) => true,
@@ -462,7 +494,13 @@ pub(crate) fn check_manifest(schema: &Schema, batch: &Batch) -> Result<(), Failu
     });
     let datasets =
         batch.manifest.datasets.iter().map(|dataset| (dataset.folder, dataset.size, dataset.chunks.len()));
-    if batch.manifest.sizes != sizes || !datasets.eq(expected) {
+    let patients = schema.table_number(WITHDRAWN_PATIENTS).map_or(0, |list| sizes.table_rows[list]);
+    let is_of_its_kind = match batch.kind {
+        BatchKind::Rows => patients == 0,
+        BatchKind::Patients => patients > 0 && patients == batch.manifest.rows() && batch.replaces.is_none(),
+        BatchKind::Rewritten { .. } => false,
+    };
+    if batch.manifest.sizes != sizes || !is_of_its_kind || !datasets.eq(expected) {
         return Err(Failure::Refused(format!(
             "the shares of {} do not fit the network's schema",
             batch.name

@@ -2,7 +2,8 @@
 //!
 //! A lease is a certified record. This file says when a party votes for one, and what it then reads and saves.
 //!
-//! A withdrawal outranks a lease: a snapshot that has a withdrawn batch is no longer read, and is erased. And a lease is on
+//! A withdrawal outranks a lease: a snapshot that has a withdrawn batch is no longer read, and is erased. So is
+//! one that patients have left, but its lease then keeps its revision. And a lease is on
 //! one snapshot, not on its number. If operators drop that snapshot, the lease saves nothing, and keeps any other from
 //! being read or kept by that number.
 
@@ -11,9 +12,11 @@ use std::sync::Arc;
 
 use trefoil_protocol::retention::{self, LeaseTerms};
 use trefoil_records::{Lease, LeaseStatus, RecordId, SignedVote, SnapshotName, State};
+use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Dataset, Digest, History};
 
+use super::parties::Request;
 use super::room::{MIB, least_bytes};
 use super::{Ledger, Pinned, Repair};
 use crate::audit::DAY_S;
@@ -40,8 +43,11 @@ impl Ledger {
         let history = self.log.history();
         let lasting = state.leases.iter().filter(|lease| lease.until_s > time_s && lease.status >= status);
         let mut is_whole = BTreeMap::new();
-        let mut is_whole =
-            |number| *is_whole.entry(number).or_insert_with(|| history.withdrawn_from(number).is_none());
+        let mut is_whole = |number| {
+            *is_whole
+                .entry(number)
+                .or_insert_with(|| history.withdrawn_from(history.origin_of(number)).is_none())
+        };
         lasting.filter(|lease| is_whole(lease.snapshot.number)).cloned().collect()
     }
 
@@ -50,13 +56,20 @@ impl Ledger {
         self.leases_in(&self.records().state(), status, self.records().seconded_time_s())
     }
 
-    fn numbers_of(&self, leases: Vec<Lease>) -> BTreeSet<u64> {
-        let history = self.log.history();
+    /// Whether this snapshot, which is no revision, is kept by its own number or by that of a revision.
+    pub(super) fn is_leased(&self, origin: u64) -> bool {
+        let (leases, history) = (self.leases(LeaseStatus::Granted), self.log.history());
         leases
             .iter()
-            .filter(|lease| is_in(&history, lease.snapshot))
-            .map(|lease| lease.snapshot.number)
-            .collect()
+            .any(|it| is_in(&history, it.snapshot) && history.origin_of(it.snapshot.number) == origin)
+    }
+
+    /// The numbers under which their snapshots can be read now.
+    fn numbers_of(&self, leases: Vec<Lease>) -> BTreeSet<u64> {
+        let history = self.log.history();
+        let leases = leases.iter().filter(|lease| is_in(&history, lease.snapshot));
+        let numbers = BTreeSet::from_iter(leases.map(|lease| lease.snapshot.number));
+        numbers.into_iter().filter_map(|number| history.form_of(number)).collect()
     }
 
     /// The snapshots that this party answers for, and so has to keep sound.
@@ -79,11 +92,11 @@ impl Ledger {
 
     fn timelines_of(&self, numbers: impl IntoIterator<Item = u64>) -> Vec<Dataset> {
         let history = self.log.history();
-        let whole = |number| history.snapshot(number).filter(|_| history.withdrawn_from(number).is_none());
+        let whole = |number| history.snapshot(number).filter(|_| history.erasure_of(number).is_none());
         numbers
             .into_iter()
             .filter_map(whole)
-            .flat_map(|snapshot| snapshot.manifest.datasets.clone())
+            .flat_map(|snapshot| snapshot.readable().datasets.clone())
             .collect()
     }
 }
@@ -207,7 +220,7 @@ impl Leases {
         if !is_saved() || timelines.is_empty() || self.why_dropped(number).is_some() {
             return Err(refusal);
         }
-        let pinned = self.ledger.for_own_work(self.ledger.pin(number).await?);
+        let pinned = self.ledger.for_own_work(self.ledger.pin_named(number)?);
         let is_whole = is_saved()
             && !self.has_deleted(&timelines).await?
             && self.repair.restore(&timelines).await.unwrap_or(false);
@@ -239,16 +252,32 @@ impl Leases {
         if let Some(why) = self.why_dropped(number) {
             return Err(Failure::Refused(why));
         }
-        let (head, withdrawn) = {
+        let (head, latest, origin, is_erased) = {
             let history = self.ledger.log.history();
-            (history.head().number, history.withdrawn_from(number).cloned())
+            let head = history.head().number;
+            (
+                head,
+                history.without_revisions(head),
+                history.origin_of(number),
+                history.erasure_of(number).is_some(),
+            )
         };
+        let withdrawn = self.ledger.log.history().withdrawn_from(origin).cloned();
+        let is_new = number >= newest.position.number && origin == number;
         let refusal = match withdrawn {
             Some(batch) => format!("snapshot {number} is erased: it had {batch}, which was withdrawn"),
-            None if number > head => format!("there is no snapshot {number}; the newest is {head}"),
-            None if number < head && self.repair.is_lost_for_good(number).await? => why_lost(number),
-            None if number >= newest.position.number || self.ledger.retained_numbers().contains(&number) => {
-                return self.ledger.pin(number).await;
+            None if is_erased => {
+                let failure = self.why_revised(number);
+                if matches!(failure, Failure::Unavailable(_)) {
+                    // If it does not get through, the next query asks again.
+                    _ = self.ledger.ask::<()>(PROPOSER, &Request::Revise(origin)).await;
+                }
+                return Err(failure);
+            }
+            None if number > head => format!("there is no snapshot {number}; the newest is {latest}"),
+            None if number != latest && self.repair.is_lost_for_good(number).await? => why_lost(number),
+            None if is_new || self.ledger.retained_numbers().contains(&number) => {
+                return self.ledger.pin_named(number);
             }
             None if self.ledger.saved_numbers(&self.ledger.records().state()).contains(&number) => format!(
                 "snapshot {number} is not kept, but its files are still there; `trefoil snapshots keep {number}` renews it"
@@ -256,6 +285,22 @@ impl Leases {
             None => format!("snapshot {number} is not kept; `trefoil snapshots list` shows those that are"),
         };
         Err(Failure::Refused(refusal))
+    }
+
+    /// What a researcher is told of a snapshot that is erased, though it had no batch that is withdrawn.
+    fn why_revised(&self, number: u64) -> Failure {
+        let (origin, form) = {
+            let history = self.ledger.log.history();
+            (history.origin_of(number), history.form_of(number))
+        };
+        let why = format!("snapshot {number} is erased: it had patients who have withdrawn");
+        match form {
+            _ if !self.ledger.is_leased(origin) => Failure::Refused(why),
+            Some(new) => Failure::Refused(format!("{why}. It lives on without them as snapshot {new}")),
+            None => Failure::Unavailable(format!(
+                "{why}. A query on it has it made again without them, and is then told the new number"
+            )),
+        }
     }
 
     /// Why this number must not be read, if it was kept for a snapshot that the log no longer has. This party must have
@@ -275,6 +320,10 @@ impl Leases {
         let (mut unreadable, leases) = (Vec::new(), self.ledger.leases(LeaseStatus::Granted));
         if self.ledger.is_caught_up() {
             for number in BTreeSet::from_iter(leases.iter().map(|lease| lease.snapshot.number)) {
+                if self.ledger.log.history().erasure_of(number).is_some() {
+                    unreadable.push((number, self.why_revised(number).to_string()));
+                    continue;
+                }
                 let lost = match self.repair.is_lost_for_good(number).await {
                     Ok(is_lost) => is_lost.then(|| why_lost(number)),
                     Err(failure) => Some(failure.to_string()),

@@ -22,7 +22,7 @@ impl Repair {
     /// What `status` reports.
     pub(crate) fn losses(&self) -> Losses {
         let mut numbers = self.ledger.retained_numbers();
-        numbers.insert(self.ledger.next_number() - 1);
+        numbers.insert(self.ledger.newest_known().position.number);
         let snapshots = numbers.into_iter().filter(|&number| self.has_lost_snapshot(number)).collect();
         Losses { batches: self.lost_batches().into_iter().collect(), snapshots }
     }
@@ -69,7 +69,7 @@ impl Repair {
             )));
         }
         // They may have been mounted since the last look.
-        let timelines = self.ledger.log.history().snapshot(number).map(|it| it.manifest.datasets.clone());
+        let timelines = self.ledger.log.history().snapshot(number).map(|it| it.readable().datasets.clone());
         for id in timelines
             .iter()
             .flatten()
@@ -93,7 +93,7 @@ impl Repair {
 
     pub(crate) fn has_lost_snapshot(&self, number: u64) -> bool {
         let snapshot = self.ledger.log.history().snapshot(number).cloned();
-        snapshot.is_some_and(|snapshot| self.has_lost(&snapshot.manifest.datasets))
+        snapshot.is_some_and(|snapshot| self.has_lost(&snapshot.readable().datasets))
     }
 
     pub(super) fn has_lost(&self, datasets: &[Dataset]) -> bool {

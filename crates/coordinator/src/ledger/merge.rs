@@ -8,17 +8,19 @@ use std::sync::Arc;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
+use trefoil_gates::Graph;
 use trefoil_ingest::{Merge, Origin};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
 use trefoil_schema::Extent;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
-    Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position, RecordedSchema,
-    SchemaId, Snapshot, shares_of,
+    Batch, BatchKind, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position,
+    RecordedSchema, Revision, SchemaId, Snapshot, shares_of,
 };
 use trefoil_wire::{Party, Signature};
 
 use super::collect::Collector;
+use super::erasure::{Erasure, Erasures};
 use super::intake::{PendingChange, Stage};
 use super::pacing::Pacing;
 use super::remerge::Remerges;
@@ -38,6 +40,8 @@ pub(crate) struct MergeCommand {
     /// In all but the merge's first job: the label of the job before, and the commitments to its part.
     #[serde(deserialize_with = "bounded_part")]
     pub(super) after: Option<(Digest, AllCommitments)>,
+    /// If there is one, the entry does nothing else.
+    pub(super) erasure: Option<Erasure>,
 }
 
 impl MergeCommand {
@@ -46,7 +50,7 @@ impl MergeCommand {
     }
 
     /// The same for all jobs of one merge.
-    fn first_label(&self) -> Digest {
+    pub(super) fn first_label(&self) -> Digest {
         Self { after: None, ..self.clone() }.label()
     }
 
@@ -57,7 +61,10 @@ impl MergeCommand {
 
     /// Whether it is for an entry that only takes the number after `parent`.
     pub(super) fn is_empty(&self, parent: &Manifest) -> bool {
-        !self.anew && self.pending_changes.is_empty() && self.schema == parent.schema
+        !self.anew
+            && self.erasure.is_none()
+            && self.pending_changes.is_empty()
+            && self.schema == parent.schema
     }
 
     pub(super) fn folder(&self) -> Folder {
@@ -117,19 +124,19 @@ fn bounded_part<'de, D: Deserializer<'de>>(input: D) -> Result<Option<(Digest, A
 /// A merge that has ended here: a snapshot that lacks only its time, and the commitments to the third shares.
 pub(super) struct Draft {
     /// The new timelines have no chunks yet.
-    snapshot: Snapshot,
-    schema: Arc<RecordedSchema>,
-    /// The table groups that have a new timeline.
-    table_groups: Vec<usize>,
-    own: OwnCommitments,
+    pub(super) snapshot: Snapshot,
+    pub(super) schema: Arc<RecordedSchema>,
+    /// The [places](Snapshot::datasets_at) of the datasets that the job has written.
+    pub(super) written: Vec<usize>,
+    pub(super) own: OwnCommitments,
     /// Whether it was made without the timelines, which it lists as they were. They may be lost.
-    changes_no_row: bool,
+    pub(super) changes_no_row: bool,
     /// If there is any, the snapshot's manifest is only that of a part, and must never be signed.
-    remainder: Option<Remainder>,
+    pub(super) remainder: Option<Remainder>,
 }
 
 /// What a merge has yet to read, besides its latest part.
-struct Remainder {
+pub(super) struct Remainder {
     /// The label of its first job.
     merge: Digest,
     sources: Sources,
@@ -146,8 +153,9 @@ impl Draft {
             return None;
         }
         let mut snapshot = self.snapshot.clone();
-        for (&table_group, chunks) in self.table_groups.iter().zip(commitments) {
-            snapshot.manifest.datasets[table_group].chunks = chunks;
+        let mut datasets = snapshot.datasets_mut();
+        for (&place, chunks) in self.written.iter().zip(commitments) {
+            datasets[place].chunks = chunks;
         }
         Some(snapshot)
     }
@@ -177,6 +185,7 @@ pub(crate) struct Commit {
     pub(super) merges: Arc<Merges>,
     pub(super) pacing: parking_lot::Mutex<Pacing>,
     pub(super) remerges: Remerges,
+    pub(super) erasures: Erasures,
     /// The number for which this party last began to merge anew, and when.
     pub(super) last_remerge: parking_lot::Mutex<Option<(u64, tokio::time::Instant)>>,
     /// The snapshot after which an auditor has last asked this party for a merge anew.
@@ -190,8 +199,18 @@ impl Commit {
         collector: Arc<Collector>,
         merges: Arc<Merges>,
     ) -> Self {
-        let (pacing, remerges, last_remerge, auditor_asked_after) = Default::default();
-        Self { ledger, repair, collector, merges, pacing, remerges, last_remerge, auditor_asked_after }
+        let (pacing, remerges, erasures, last_remerge, auditor_asked_after) = Default::default();
+        Self {
+            ledger,
+            repair,
+            collector,
+            merges,
+            pacing,
+            remerges,
+            erasures,
+            last_remerge,
+            auditor_asked_after,
+        }
     }
 
     pub(super) async fn poll_merge(
@@ -219,7 +238,7 @@ impl Commit {
             return Ok(Arc::new(Draft {
                 snapshot,
                 schema,
-                table_groups: vec![],
+                written: vec![],
                 own: vec![],
                 changes_no_row,
                 remainder: None,
@@ -229,44 +248,76 @@ impl Commit {
         if order.anew && order.pending_changes.is_empty() {
             self.ration_remerges(order.parent.number + 1).await?;
         }
-        let schema = self.schema_for(&order, &parent).await?;
-        let sources = match &order.after {
-            None => self.ledger.sources(&parent.manifest, &change, &schema, order.anew).await?,
-            Some((label, commitments)) => self.sources_after(&order, label, commitments)?,
+        let (schema, revised) = match &order.erasure {
+            None => (self.schema_for(&order, &parent).await?, None),
+            Some(Erasure::Batches(_)) => {
+                return self.rewrite_batches(&order, &parent.manifest).await.map(Arc::new);
+            }
+            Some(Erasure::Snapshot(number)) => {
+                (self.ledger.schema_of(&parent.manifest).await?, Some(*number))
+            }
+        };
+        let sources = match (&order.after, revised) {
+            (None, None) => self.ledger.sources(&parent.manifest, &change, &schema, order.anew).await?,
+            (None, Some(number)) => self.ledger.sources_of_revision(number, &schema).await?,
+            (Some((label, commitments)), _) => self.sources_after(&order, label, commitments)?,
         };
         let ((sources, rest), target) = (sources.split(&schema), schema.clone());
         let remainder = rest.map(|sources| Remainder { merge: order.first_label(), sources });
         let datasets = sources.datasets();
-        let lost = || Failure::Unavailable("some shares that the merge reads are lost".into());
-        if !self.repair.restore(&datasets).await? || self.repair.has_still_lost(&datasets).await {
-            return Err(lost());
-        }
-        drop(self.ledger.claim(order.folder()).await?);
+        self.prepare_job(&order, &datasets).await?;
         let merge = blocking(move || sources.merge_into(&target)).await?;
         let timelines = timelines_after(&merge, &datasets, order.folder());
         let is_written = |&number: &usize| matches!(merge.origins[number], Origin::Output(_));
-        let table_groups: Vec<usize> = (0..timelines.len()).filter(is_written).collect();
-        let job = JobSpec {
-            label: order.label(),
-            account: self.account_for(order.parent),
-            graph: merge.graph,
-            datasets,
-            sink: Sink::Store(order.folder()),
-            class: Class::Background,
-        };
-        let own = if table_groups.is_empty() {
+        let mut written: Vec<usize> = (0..timelines.len()).filter(is_written).collect();
+        let own = if written.is_empty() {
             Vec::new()
         } else {
-            self.ration_drafts(&order, remainder.as_ref().map(|rest| rest.sources.batches_left())).await?;
-            let loss = self.repair.await_loss_in(job.datasets.clone());
-            tokio::select! {
-                outcome = self.ledger.parts.jobs.run(job) => commitments_in(outcome?),
-                () = loss => return Err(lost()),
-            }
+            let left = remainder.as_ref().map(|rest| rest.sources.batches_left());
+            self.run_job(&order, merge.graph, datasets, Sink::Store(order.folder()), left).await?
         };
         let manifest = Manifest::new(schema.id, merge.sizes, timelines);
-        let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };
-        Ok(Arc::new(Draft { snapshot, schema, table_groups, own, changes_no_row, remainder }))
+        let mut snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };
+        if let (Some(of), None) = (revised, &remainder) {
+            let manifest = std::mem::replace(&mut snapshot.manifest, parent.manifest.clone());
+            snapshot.change.revision = Some(Revision { of, manifest });
+            written.iter_mut().for_each(|place| *place += parent.manifest.datasets.len());
+        }
+        Ok(Arc::new(Draft { snapshot, schema, written, own, changes_no_row: revised.is_some(), remainder }))
+    }
+
+    /// Sees to what a job of this order reads, and claims the folders that it writes to.
+    pub(super) async fn prepare_job(
+        &self,
+        order: &MergeCommand,
+        datasets: &[Dataset],
+    ) -> Result<(), Failure> {
+        if !self.repair.restore(datasets).await? || self.repair.has_still_lost(datasets).await {
+            return Err(lost_sources());
+        }
+        for folder in order.folders() {
+            drop(self.ledger.claim(folder).await?);
+        }
+        Ok(())
+    }
+
+    /// Runs one job of this order, which leaves so many batches to later ones, if there are any.
+    pub(super) async fn run_job(
+        &self,
+        order: &MergeCommand,
+        graph: Graph,
+        datasets: Vec<Dataset>,
+        sink: Sink,
+        left: Option<usize>,
+    ) -> Result<OwnCommitments, Failure> {
+        self.ration_drafts(order, left).await?;
+        let (label, account) = (order.label(), self.account_for(order.parent));
+        let loss = self.repair.await_loss_in(datasets.clone());
+        let job = JobSpec { label, account, graph, datasets, sink, class: Class::Background };
+        tokio::select! {
+            outcome = self.ledger.parts.jobs.run(job) => Ok(commitments_in(outcome?)),
+            () = loss => Err(lost_sources()),
+        }
     }
 
     /// What is left to merge after the job with this label, if this party has itself made that part for that merge.
@@ -348,7 +399,16 @@ impl Commit {
             }
         }
         // Their order decides which rows their lists reach, so it is not the proposer's to choose.
-        change.added.sort_by(|one, other| one.name.cmp(&other.name));
+        change.added.sort_by_key(|batch| (batch.kind == BatchKind::Patients, batch.name.clone()));
+        if let Some(erasure) = &order.erasure {
+            if !names.is_empty() || order.anew || order.schema != parent.manifest.schema {
+                return stale("that would erase and change rows too");
+            }
+            drop(history);
+            if matches!(*erasure, Erasure::Snapshot(number) if !self.ledger.is_revision_due(number)) {
+                return stale("for a snapshot that needs no revision");
+            }
+        }
         let keeps_rows = names.len() == resent && !order.anew && order.schema == parent.manifest.schema;
         if resent > 0 && !keeps_rows {
             return stale("that would replace lost shares and change rows too");
@@ -373,17 +433,20 @@ impl Commit {
             return Err(unavailable("a hospital has abandoned what that merge was for"));
         }
         let raw = snapshot.change.added.iter().flat_map(|batch| &batch.manifest.datasets);
-        let drafted = draft.table_groups.iter().map(|&group| &snapshot.manifest.datasets[group]);
+        let new = raw.chain(snapshot.datasets_at(&draft.written));
         // Before the look at the shares, so that none of them can be deleted after it.
-        let folders = raw.clone().chain(drafted).map(|dataset| dataset.folder).collect();
+        // An erasure counts among the merges that are signed for one number, though it may have no timeline.
+        let merge = order.erasure.is_some().then(|| order.folder());
+        let folders = new.clone().map(|dataset| dataset.folder).chain(merge).collect();
         let number = snapshot.position().number;
-        self.ration_empty_entries(number, draft.changes_no_row && snapshot.change.added.is_empty())?;
+        self.ration_empty_entries(number, draft.changes_no_row && snapshot.change == Change::default())?;
         self.record_signature(number, folders).await?;
         self.repair.await_restored().await?;
         self.ledger.restore_schemas().await?;
         self.ledger.parts.schemas.store(&draft.schema).await?;
         let timelines = if draft.changes_no_row { &[][..] } else { &snapshot.manifest.datasets };
-        if !self.repair.restore(&raw.chain(timelines).cloned().collect::<Vec<_>>()).await? {
+        let kept = timelines.iter().filter(|&timeline| !new.clone().any(|it| it == timeline));
+        if !self.repair.restore(&new.clone().chain(kept).cloned().collect::<Vec<_>>()).await? {
             return Err(unavailable("some shares of the proposed snapshot are lost"));
         }
         Ok(snapshot)
@@ -403,7 +466,8 @@ impl Commit {
     /// signed snapshot lists it.
     pub(super) async fn has_lost_draft(&self, order: &MergeCommand) -> Result<bool, Failure> {
         let Some(draft) = self.merges.result(&order.job_name()) else { return Ok(false) };
-        let present = self.ledger.parts.shares.list(order.folder()).await?;
+        let present = self.ledger.parts.shares.list_all(order.folders().into_iter().collect()).await?;
+        let present = BTreeSet::from_iter(present.into_iter().map(|(_, commitment)| commitment));
         Ok(draft.own.iter().flatten().flatten().any(|commitment| !present.contains(commitment)))
     }
 
@@ -412,8 +476,15 @@ impl Commit {
     pub(super) async fn abandon(&self, order: &MergeCommand) -> Result<(), Failure> {
         self.ledger.parts.jobs.end_merges(|folder| folder == order.folder());
         self.merges.stop_all(|name| name.0 == order.folder());
-        Ok(self.collector.discard(order.folder()).await?)
+        for folder in order.folders() {
+            self.collector.discard(folder).await?;
+        }
+        Ok(())
     }
+}
+
+fn lost_sources() -> Failure {
+    Failure::Unavailable("some shares that the merge reads are lost".into())
 }
 
 fn commitments_in(outcome: Outcome) -> OwnCommitments {
@@ -442,7 +513,7 @@ mod tests {
             let draft = Draft {
                 snapshot,
                 schema: schema.clone(),
-                table_groups: vec![0],
+                written: vec![0],
                 own,
                 changes_no_row: false,
                 remainder: None,
@@ -474,12 +545,13 @@ mod tests {
             anew: true,
             nonce,
             after: None,
+            erasure: None,
         });
         let schema = ledger.schema_of(&ledger.newest_known().manifest).await.unwrap();
         let part = Arc::new(Draft {
             snapshot: Snapshot::default(),
             schema,
-            table_groups: vec![],
+            written: vec![],
             own: vec![],
             changes_no_row: false,
             remainder: Some(Remainder { merge: own.label(), sources: Sources::default() }),

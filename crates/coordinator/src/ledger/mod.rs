@@ -20,6 +20,7 @@ mod clock;
 mod collect;
 mod custody;
 mod empty_entry;
+mod erasure;
 pub(crate) mod hospital;
 mod intake;
 mod leases;

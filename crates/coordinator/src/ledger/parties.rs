@@ -71,6 +71,8 @@ pub(crate) enum Request {
     Clock,
     /// Have this party and their other holder lost a share of this snapshot's timelines?
     HasLostSnapshot(u64),
+    /// To the proposer: a researcher asks for this kept snapshot, which patients have left.
+    Revise(u64),
 }
 
 impl Request {
@@ -121,6 +123,10 @@ impl Storage {
                 Request::HasLostSnapshot(number) => reply(Ok(self.repair.has_lost_snapshot(number))),
                 Request::EmptyEntry(number) => {
                     self.ledger.note_empty_entry_wanted(number);
+                    reply(Ok(()))
+                }
+                Request::Revise(number) => {
+                    self.commit.want_revision(number);
                     reply(Ok(()))
                 }
                 _ if asker != PROPOSER => Err(Failure::Refused("only the proposer may ask for that".into())),

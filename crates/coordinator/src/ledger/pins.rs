@@ -53,7 +53,8 @@ impl Ledger {
     /// Pins the newest snapshot, perhaps from an old disk. Good for a report, and not for an answer.
     pub(crate) fn newest_known(&self) -> Pinned {
         let history = self.log.history();
-        self.pin_in(&history, history.head())
+        let newest = history.position(history.without_revisions(history.head().number));
+        self.pin_in(&history, newest.expect("it is in the log"))
     }
 
     /// For a repair, a receipt, a merge and the like. Another party can draw those out by answering slowly, so they put an
@@ -67,17 +68,24 @@ impl Ledger {
         Pinned { _pin: self.pins.pin(pinned.position.number, None), ..pinned }
     }
 
-    /// Pins the snapshot with this number, which the caller knows to be pinned somewhere or newest.
+    /// Pins the snapshot that was the newest when the log ended at this number. The caller knows it to be pinned
+    /// somewhere or newest.
     pub async fn pin(self: &Arc<Self>, number: u64) -> Result<Pinned, Failure> {
         self.await_caught_up().await?;
         self.learn_up_to(number).await?;
+        let newest = self.log.history().without_revisions(number);
+        self.pin_named(newest)
+    }
+
+    /// Pins the snapshot or the revision with this number. This party must have caught up.
+    pub(super) fn pin_named(&self, number: u64) -> Result<Pinned, Failure> {
         let history = self.log.history();
         let position = history.position(number);
         let position =
             position.ok_or_else(|| Failure::Unavailable(format!("there is no snapshot {number}")))?;
-        if let Some(batch) = history.withdrawn_from(number) {
+        if history.erasure_of(number).is_some() {
             // Or another party could put off its erasure, by asking for work on it.
-            return Err(Failure::Unavailable(format!("snapshot {number} has {batch}, which was withdrawn")));
+            return Err(Failure::Unavailable(format!("snapshot {number} has rows that were withdrawn")));
         }
         Ok(self.pin_in(&history, position))
     }
@@ -114,12 +122,13 @@ impl Ledger {
     ) -> Result<Pinned, Refusal> {
         self.learn_up_to(position.number).await?;
         let pinned = self.pin_again(position).ok_or(Refusal::SnapshotGone(position.number))?;
-        let (replaced_s, is_withdrawn) = {
-            let history = self.log.history();
-            let successor = history.snapshot(position.number.saturating_add(1));
-            (successor.map(|snapshot| snapshot.time_s), history.withdrawn_from(position.number).is_some())
+        let (replaced_s, is_withdrawn, is_revision) = {
+            let (history, number) = (self.log.history(), position.number);
+            let replaced_s = history.successor_of(number).map(|snapshot| snapshot.time_s);
+            (replaced_s, history.erasure_of(number).is_some(), history.origin_of(number) != number)
         };
         let is_readable = match replaced_s {
+            _ if is_revision && !was_admitted => false,
             None => true,
             Some(replaced_s) => {
                 let is_recent = self.clock_s().abs_diff(replaced_s) < MAX_OUTAGE.as_secs();
@@ -136,7 +145,7 @@ impl Ledger {
     pub(crate) fn await_erasure_due(self: &Arc<Self>, number: u64) -> impl Future<Output = ()> + use<> {
         let (mut history, ledger) = (self.log.subscribe(), self.clone());
         async move {
-            _ = history.wait_for(|history| history.withdrawn_from(number).is_some()).await;
+            _ = history.wait_for(|history| history.erasure_of(number).is_some()).await;
             tokio::time::sleep(ledger.time_to_erasure(number).await.unwrap_or_default()).await;
         }
     }
@@ -144,7 +153,7 @@ impl Ledger {
     /// For how much longer a query may read the snapshot with this number, if a batch of it is withdrawn. One clock that
     /// is ahead does not shorten that.
     pub(crate) async fn time_to_erasure(self: &Arc<Self>, number: u64) -> Option<Duration> {
-        let withdrawn_s = self.log.history().first_withdrawal_from(number)?.1.time_s;
+        let withdrawn_s = self.log.history().erasure_of(number)?.time_s;
         let (began, passed_s) = (Instant::now(), self.clock_s().saturating_sub(withdrawn_s));
         // If hardly any time has passed, as in most cases, nobody has to be asked.
         let lead_s = if passed_s > MAX_SKEW_S { self.clock_lead_s().await } else { 0 };
@@ -155,7 +164,7 @@ impl Ledger {
     /// Whether that time is over. It is for a start, at which no other party need answer.
     pub(crate) async fn is_erasure_overdue(self: &Arc<Self>, number: u64) -> bool {
         let longest = seconds(self.parts.timers.erasure_s) * OWN_QUERIES_FACTOR;
-        let withdrawn_s = self.log.history().first_withdrawal_from(number).map(|(_, entry)| entry.time_s);
+        let withdrawn_s = self.log.history().erasure_of(number).map(|entry| entry.time_s);
         let Some(withdrawn_s) = withdrawn_s else { return false };
         self.has_passed(withdrawn_s.saturating_add(longest.as_secs())).await
     }
@@ -171,7 +180,7 @@ impl Ledger {
     pub(super) fn oldest_with_withdrawn(&self) -> u64 {
         let grace = seconds(self.parts.timers.erasure_s);
         self.oldest_pinned(|history, number, since| {
-            since.is_none_or(|since| since.elapsed() < grace) && history.withdrawn_from(number).is_some()
+            since.is_none_or(|since| since.elapsed() < grace) && history.erasure_of(number).is_some()
         })
     }
 
@@ -194,7 +203,7 @@ impl Ledger {
 
     fn pin_in(&self, history: &History, position: Position) -> Pinned {
         let manifest = match history.snapshot(position.number) {
-            Some(snapshot) => snapshot.manifest.clone(),
+            Some(snapshot) => snapshot.readable().clone(),
             None => self.parts.schemas.empty_manifest(),
         };
         Pinned { position, manifest, _pin: self.pins.pin(position.number, None) }

@@ -101,7 +101,9 @@ impl Commit {
                 Ok(Ending::Spoiled(failure)) | Err(failure) => {
                     spoiled = 0;
                     self.remerges.note_ending(&order, Err(failure.clone()));
-                    if order.pending_changes.is_empty() && !order.anew {
+                    if order.erasure.is_some() {
+                        self.erasures.note_failure();
+                    } else if order.pending_changes.is_empty() && !order.anew {
                         schema_failed_at = Some(Instant::now());
                         self.ledger.parts.schemas.note_failure(Some(failure.clone()));
                     }
@@ -169,7 +171,7 @@ impl Commit {
         called_off: &CalledOff,
     ) -> MergeCommand {
         let (parent, stored_schema, targets) = loop {
-            let Pinned { position, manifest, .. } = self.ledger.newest_known();
+            let (position, Pinned { manifest, .. }) = (self.ledger.head(), self.ledger.newest_known());
             match self.ledger.targets_after(&manifest).await {
                 Ok(targets) => break (position, manifest.schema, targets),
                 Err(failure) => tracing::error!(%failure, "nothing can be merged"),
@@ -184,11 +186,16 @@ impl Commit {
             }
             self.gather(called_off).await
         };
+        let do_hospitals_wait = || !admitted(&self.ledger.intake.subscribe().borrow()).is_empty();
         let (pending_changes, schema, anew) = tokio::select! {
             biased;
             () = self.ledger.empty_entries.await_due(parent.number + 1) => (Vec::new(), stored_schema, false),
             () = self.remerges.await_request() => (Vec::new(), targets.unchanged.id, true),
             schema = self.await_agreement_on(next_version, schema_failed_at, head_since) => (Vec::new(), schema, false),
+            erasure = self.await_erasure(do_hospitals_wait) => {
+                let (pending_changes, schema, erasure) = (Vec::new(), stored_schema, Some(erasure));
+                return MergeCommand { parent, pending_changes, schema, anew: false, nonce: random_number(), after: None, erasure };
+            }
             pending_changes = gathered => {
                 let is_resent = |it| matches!(self.ledger.intake.look_up(it), Some((PendingChange::Resend { .. }, _)));
                 let schema = if pending_changes.iter().any(is_resent) { stored_schema } else { targets.unchanged.id };
@@ -200,7 +207,15 @@ impl Commit {
         let withdraws = |it| self.ledger.intake.look_up(it).is_some_and(|(it, _)| it.withdrawn().is_some());
         let anew =
             anew || pending_changes.iter().any(withdraws) && self.is_lost_anywhere(parent.number).await;
-        MergeCommand { parent, pending_changes, schema, anew, nonce: random_number(), after: None }
+        MergeCommand {
+            parent,
+            pending_changes,
+            schema,
+            anew,
+            nonce: random_number(),
+            after: None,
+            erasure: None,
+        }
     }
 
     /// The uploads and withdrawals that go with a merge anew, so that no number of those can keep them waiting.
@@ -565,8 +580,15 @@ mod tests {
         cluster.upload(1, "first", &[1]).await.unwrap();
         let (ledger, parent, schema) =
             (cluster.ledger(1), cluster.newest(1).await.position(), cluster.first_schema);
-        let order =
-            MergeCommand { parent, pending_changes: vec![], schema, anew: true, nonce: 0, after: None };
+        let order = MergeCommand {
+            parent,
+            pending_changes: vec![],
+            schema,
+            anew: true,
+            nonce: 0,
+            after: None,
+            erasure: None,
+        };
         for (stored, is_own) in [(encode(&order), true), (encode(&(&order, 7_u8)), false)] {
             ledger.parts.term.write(&[(ORDER_KEY, Some(&stored))]).await.unwrap();
             assert_eq!(ledger.commit.interrupted_order().await.is_some(), is_own);

@@ -127,6 +127,7 @@ impl Commit {
 
     /// Whether part of this snapshot's timelines is lost here, or at both other parties.
     pub(super) async fn is_lost_anywhere(self: &Arc<Self>, number: u64) -> bool {
+        let number = self.ledger.log.history().without_revisions(number);
         let request = Request::HasLostSnapshot(number);
         self.repair.has_lost_snapshot(number)
             || join_all(self.ledger.peers().map(|peer| self.ledger.ask(peer, &request)))

@@ -273,7 +273,11 @@ impl Repair {
             }
         };
         let inspected = self.inspections.poll(name, 0, inspect).await;
-        Ok(inspected.inspect_err(|_| _ = self.inspections.stop(&name))?.map(|()| newest.position.number))
+        Ok(inspected.inspect_err(|_| _ = self.inspections.stop(&name))?.map(|()| {
+            // Revisions since then have the same timelines.
+            let history = self.ledger.log.history();
+            history.successor_of(newest.position.number).map_or(history.head(), |it| it.parent).number
+        }))
     }
 
     /// After a start, fetches what is missing. From then on reads everything now and again, and at

@@ -301,7 +301,7 @@ impl Ledger {
         match request {
             schema::Request::Newest => Ok(described(newest.position.number, &newest.manifest)),
             schema::Request::Snapshot(number) => match self.log.history().snapshot(number) {
-                Some(snapshot) => Ok(described(number, &snapshot.manifest)),
+                Some(snapshot) => Ok(described(number, snapshot.readable())),
                 None => Err(Failure::Refused(format!("snapshot {number} is not kept"))),
             },
             schema::Request::Record(id) => self.parts.schemas.record(id).await.map(schema::Reply::Record),

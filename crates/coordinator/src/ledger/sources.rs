@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use trefoil_ingest::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Corrections, Merge, Source, Stamp};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Change, Dataset, Manifest, RecordedSchema, SchemaId};
+use trefoil_store::{Batch, BatchKind, Change, Dataset, Manifest, RecordedSchema, SchemaId};
 
 use super::Ledger;
 
@@ -175,7 +175,11 @@ struct Reader<'a> {
     schemas: BTreeMap<(u32, SchemaId), Arc<RecordedSchema>>,
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
+    fn new(ledger: &'a Arc<Ledger>, target: &Arc<RecordedSchema>) -> Self {
+        Reader { ledger, schemas: [((Manifest::FORMAT, target.id), target.clone())].into() }
+    }
+
     async fn read(&mut self, manifest: Manifest, stamp: Option<Stamp>) -> Result<Input, Failure> {
         let recorded = match self.schemas.entry((manifest.format, manifest.schema)) {
             Entry::Occupied(known) => known.get().clone(),
@@ -184,16 +188,18 @@ impl Reader<'_> {
         Ok(Input { manifest: manifest.into(), recorded, stamp })
     }
 
-    /// The batches of the newest snapshot whose hospitals are `wanted`, each with whether it stays in the next.
+    /// The batches of the newest snapshot that are `wanted`, given when they were added. Each comes with whether it stays in the next.
     async fn live(
         &mut self,
         change: &Change,
-        wanted: impl Fn(u32) -> bool,
+        wanted: impl Fn(&Batch, u64) -> bool,
     ) -> Result<Vec<(Input, bool)>, Failure> {
         let batches: Vec<_> = {
             let history = self.ledger.log.history();
-            let batches = history.live_batches().filter(|batch| wanted(batch.name.hospital));
-            batches.map(|batch| (batch.clone(), history.turn_of(batch, 0))).collect()
+            let batches = history
+                .batches()
+                .filter(|(it, fate)| fate.withdrawn.is_none() && wanted(it, fate.added.number));
+            batches.map(|(batch, _)| (batch.clone(), history.turn_of(batch, 0))).collect()
         };
         let mut inputs = Vec::new();
         for (batch, turn) in batches {
@@ -219,8 +225,7 @@ impl Ledger {
         target: &Arc<RecordedSchema>,
         anew: bool,
     ) -> Result<Sources, Failure> {
-        let mut reader =
-            Reader { ledger: self, schemas: [((Manifest::FORMAT, target.id), target.clone())].into() };
+        let mut reader = Reader::new(self, target);
         let mut added = Vec::new();
         for (place, batch) in change.added.iter().enumerate() {
             self.schema_of_batch(batch).await?;
@@ -232,11 +237,11 @@ impl Ledger {
         let is_for_timelines = |batch: &&Input| batch.has_entries() && !batch.hospital().is_some_and(leaves);
         let mut last =
             Job { lists: added.iter().filter(is_for_timelines).cloned().collect(), ..Job::default() };
-        let mut again = reader.live(change, leaves).await?;
+        let mut again = reader.live(change, |batch, _| leaves(batch.name.hospital)).await?;
         last.leaving = again.iter().map(|(batch, _)| batch.clone()).collect();
         // Before the first batch, the schema need not follow from the parent's.
         if anew || !self.has_had_a_batch() || !last.can_start_from(parent, target) {
-            (last, again) = (Job::default(), reader.live(change, |_| true).await?);
+            (last, again) = (Job::default(), reader.live(change, |_, _| true).await?);
             last.old = Some(reader.read(Manifest::empty(target), None).await?);
         } else {
             last.old = Some(reader.read(parent.clone(), None).await?);
@@ -244,13 +249,34 @@ impl Ledger {
         last.batches =
             again.into_iter().filter_map(|(batch, stays)| stays.then_some(batch)).chain(added).collect();
 
+        Ok(Sources::of(last))
+    }
+
+    /// What the snapshot with this number is made from again: its batches, and all lists of patients.
+    pub(super) async fn sources_of_revision(
+        self: &Arc<Self>,
+        number: u64,
+        target: &Arc<RecordedSchema>,
+    ) -> Result<Sources, Failure> {
+        let mut reader = Reader::new(self, target);
+        let is_wanted = |batch: &Batch, added| added <= number || batch.kind == BatchKind::Patients;
+        let batches =
+            reader.live(&Change::default(), is_wanted).await?.into_iter().map(|(batch, _)| batch).collect();
+        let old = Some(reader.read(Manifest::empty(target), None).await?);
+        Ok(Sources::of(Job { old, batches, ..Job::default() }))
+    }
+}
+
+impl Sources {
+    /// For a merge that could be this one job, if it had no limits and none of its batches corrected another.
+    fn of(last: Job) -> Self {
         let mut earliest = BTreeMap::new();
         for batch in &last.batches {
             let stamp = earliest.entry(batch.hospital()).or_insert(batch.stamp);
             *stamp = batch.stamp.min(*stamp);
         }
         let applies = |batch: &&Input| batch.has_entries() && earliest[&batch.hospital()] < batch.stamp;
-        Ok(Sources { lists: last.batches.iter().filter(applies).cloned().collect(), last, stamp: None })
+        Sources { lists: last.batches.iter().filter(applies).cloned().collect(), last, stamp: None }
     }
 }
 

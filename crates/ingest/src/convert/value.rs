@@ -44,7 +44,7 @@ pub(super) fn reencode(
 
 /// An indexed column's encoding also covers the other tables of its group. So the new one can be the narrower, and
 /// lack values that the old one had; this column never held them.
-fn recode(c: &mut Circuit, code: &[Wire], old: &Column, new: &Column) -> Vec<Wire> {
+pub(crate) fn recode(c: &mut Circuit, code: &[Wire], old: &Column, new: &Column) -> Vec<Wire> {
     let width = new.encoding.bits();
     match (&old.encoding, &new.encoding) {
         (&Encoding::Offset { min, .. }, &Encoding::Offset { min: new_min, .. }) => {

@@ -1,15 +1,17 @@
 //! Which rows a tombstone names. Only their keys are sorted, and one bit for each row comes back.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use trefoil_bits::bits_for;
 use trefoil_circuits::compact::prefix_sum;
-use trefoil_circuits::compare::equal;
+use trefoil_circuits::compare::{equal, equal_constant, less_than_constant};
 use trefoil_circuits::scan::{Direction, any_so_far};
 use trefoil_circuits::sort::{Rows, sort_stably, unsort};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Field, Schema};
 
-use super::{Pass, select};
+use super::select;
 use crate::stored::Stored;
 
 /// Rows and tombstones, in their table group's order.
@@ -21,7 +23,13 @@ pub(super) struct Stamped<'a> {
 
 impl Stamped<'_> {
     /// For each row, whether a tombstone has its table, owner and key, and no earlier time.
-    pub fn are_named(&self, c: &mut Circuit, schema: &Schema, pass: &Pass, is_tombstone: Wire) -> Wire {
+    pub fn are_named(
+        &self,
+        c: &mut Circuit,
+        schema: &Schema,
+        pass: &BTreeMap<usize, Vec<usize>>,
+        is_tombstone: Wire,
+    ) -> Wire {
         let shape = self.stored.shape;
         let of_table = |((&table, columns), number): ((&usize, &Vec<usize>), u128)| {
             let tag = self.stored.planes[self.stored.layout.member(table).tag];
@@ -30,11 +38,34 @@ impl Stamped<'_> {
             (tag, [number, self.key_of(c, schema, table, columns)].concat())
         };
         let keys = Vec::from_iter(pass.iter().zip(1..).map(of_table));
-        let key = [&[is_tombstone], self.time, self.owner, &select(c, &keys)].concat();
-        let (sorted, origins) = sort_stably(c, &Rows { shape, key, payload: Vec::new() });
-        let is_last = differs_from(c, shape, &sorted.key[1 + self.time.len()..], -1);
-        let are_named = any_so_far(c, shape, Direction::Backward, is_last, sorted.key[0]).through;
-        unsort(c, shape, &origins, &are_named)[0]
+        let key = [self.owner, &select(c, &keys)].concat();
+        is_followed_by_tombstone(c, shape, is_tombstone, self.time, &key)
+    }
+
+    /// For each row, whether a tombstone has its owner and its table group's key, and no earlier time. Each pair of an
+    /// owner and a time that tombstones can have takes two scans.
+    pub fn have_named_key(
+        &self,
+        c: &mut Circuit,
+        senders: &BTreeSet<(u32, usize)>,
+        is_tombstone: Wire,
+    ) -> Wire {
+        let Stored { layout, shape, .. } = *self.stored;
+        let key = self.stored.wires(layout.key.iter().flat_map(Field::sort_planes));
+        let is_padding = !c.xor_all(&self.stored.tags());
+        let is_first = differs_from(c, shape, &[&key[..], &[is_padding]].concat(), 1);
+        let is_last = !c.shift_rows(shape, !is_first, -1);
+        let mut named = Vec::new();
+        for &(hospital, time) in senders {
+            let is_own = equal_constant(c, self.owner, hospital.into());
+            let is_its = [is_tombstone, is_own, equal_constant(c, self.time, time as u128)];
+            let is_its = word::all(c, &is_its);
+            let [earlier, later] = [(Direction::Forward, is_first), (Direction::Backward, is_last)]
+                .map(|(direction, boundary)| any_so_far(c, shape, direction, boundary, is_its).through[0]);
+            let is_named = [is_own, less_than_constant(c, self.time, time as u128 + 1), c.or(earlier, later)];
+            named.push(word::all(c, &is_named));
+        }
+        word::any(c, &named)
     }
 
     /// Rows are in order of the group's key and order. So one short number stands for those, where they are in the key.
@@ -54,6 +85,21 @@ impl Stamped<'_> {
         }
         [wires(&others), key].concat()
     }
+}
+
+/// For each row, whether a tombstone has the same `key`, and no earlier `time`.
+pub(super) fn is_followed_by_tombstone(
+    c: &mut Circuit,
+    shape: Shape,
+    is_tombstone: Wire,
+    time: &[Wire],
+    key: &[Wire],
+) -> Wire {
+    let key = [&[is_tombstone], time, key].concat();
+    let (sorted, origins) = sort_stably(c, &Rows { shape, key, payload: Vec::new() });
+    let is_last = differs_from(c, shape, &sorted.key[1 + time.len()..], -1);
+    let are_named = any_so_far(c, shape, Direction::Backward, is_last, sorted.key[0]).through;
+    unsort(c, shape, &origins, &are_named)[0]
 }
 
 /// Whether a row's `word` is not that of the row so many places before it.

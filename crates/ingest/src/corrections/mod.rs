@@ -4,6 +4,7 @@
 //! together, each with a stamp that says whose it is and how early. `matching` finds the rows that a later tombstone
 //! of their own hospital names, and one compaction takes those out, and the tombstones too.
 
+mod erasing;
 mod matching;
 
 use std::borrow::Cow;
@@ -15,8 +16,9 @@ use trefoil_circuits::compare::equal_constant;
 use trefoil_circuits::sort::{compact, would_shuffle};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Encoding, Extent, HOSPITAL_COLUMN, Layout, Schema, Sizes};
+use trefoil_schema::{Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes};
 
+pub use self::erasing::erasure_graph;
 use crate::convert::value::add_constant;
 use crate::convert::{Run, Source};
 use crate::merge::{appended, merged};
@@ -62,8 +64,10 @@ pub fn batch_schema<'a>(schema: &'a Schema, sizes: &Sizes) -> Cow<'a, Schema> {
 /// Whether the rows of a timeline that this batch's lists can name say which hospital sent them. If not, the lists can
 /// only be applied to raw batches.
 pub fn can_correct_timelines(batch: Source<'_>) -> bool {
-    Entries::all(batch, Stamp { hospital: 0, turn: 0 }, 0)
-        .all(|entries| batch.schema.tables[entries.table].column(HOSPITAL_COLUMN).is_some())
+    let lists = Entries::all(batch, Stamp { hospital: 0, turn: 0 }, 0);
+    lists
+        .flat_map(|it| it.list.targets)
+        .all(|(table, _)| batch.schema.tables[table].column(HOSPITAL_COLUMN).is_some())
 }
 
 /// Whether the rows of this batch say in a timeline which hospital sent them.
@@ -72,15 +76,15 @@ pub fn can_leave_timelines(batch: Source<'_>) -> bool {
     tables.all(|(table, &rows)| rows == 0 || table.column(HOSPITAL_COLUMN).is_some())
 }
 
-/// One list of one batch, as it applies to one table.
+/// One list of one batch.
+#[derive(Clone)]
 struct Entries<'a> {
     stamp: Stamp,
     dataset: usize,
-    sizes: Sizes,
-    /// The batch's own, in which these are the numbers of the table and of the key's columns.
+    extent: Extent,
+    /// The batch's own.
     schema: &'a Schema,
-    table: usize,
-    columns: Vec<usize>,
+    list: List,
 }
 
 impl<'a> Entries<'a> {
@@ -89,40 +93,38 @@ impl<'a> Entries<'a> {
         let Source { schema, sizes } = batch;
         let extents = sizes.table_groups.iter().copied().zip(first_dataset..).skip(schema.table_groups.len());
         let lists = schema.lists().into_iter().zip(extents).filter(|(_, (extent, _))| extent.rows > 0);
-        lists.flat_map(move |(list, (extent, dataset))| {
-            let sizes =
-                Sizes { table_groups: vec![extent], table_rows: vec![extent.rows], ..Sizes::default() };
-            let of_target = move |(table, columns)| Entries {
-                stamp,
-                dataset,
-                sizes: sizes.clone(),
-                schema,
-                table,
-                columns,
-            };
-            list.targets.into_iter().map(of_target)
-        })
+        lists.map(move |(list, (extent, dataset))| Entries { stamp, dataset, extent, schema, list })
     }
 
-    /// The numbers that the table and the key's columns have in a later `schema`.
-    fn key_in(&self, schema: &Schema) -> (usize, Vec<usize>) {
-        let own = &self.schema.tables[self.table];
-        let table = schema.table_number(&own.name).expect("no table is dropped");
-        let number = |&column: &usize| schema.tables[table].column_number(&own.columns[column].name);
-        (table, self.columns.iter().map(number).collect::<Option<_>>().expect("no column is dropped"))
+    /// Its targets in one table group of a later `schema`, each with the numbers that its table and columns have there.
+    fn targets_in(&self, schema: &Schema, layout: &Layout) -> Vec<(usize, (usize, Vec<usize>))> {
+        let renumbered = |(table, columns): &(usize, Vec<usize>)| {
+            let own = &self.schema.tables[*table];
+            let table = schema.table_number(&own.name).expect("no table is dropped");
+            let number = |&column: &usize| schema.tables[table].column_number(&own.columns[column].name);
+            (table, columns.iter().map(number).collect::<Option<_>>().expect("no column is dropped"))
+        };
+        let targets = self.list.targets.iter().map(renumbered).enumerate();
+        targets.filter(|(_, (table, _))| layout.tables.iter().any(|member| member.table == *table)).collect()
     }
 }
 
-/// For some tables, the columns by which their rows are matched. A table whose key has changed needs several.
-type Pass = BTreeMap<usize, Vec<usize>>;
+/// One way in which rows are matched.
+#[derive(PartialEq)]
+enum Pass {
+    /// Some tables, each by some of its columns. That takes a sort, and a table whose key has changed needs several.
+    ByColumns(BTreeMap<usize, Vec<usize>>),
+    /// All tables by the table group's key, as for patients. The rows are in that order already.
+    ByGroupKey,
+}
 
 /// All that a merge takes out of one table group.
 pub(crate) struct Purge<'a> {
     schema: &'a Schema,
     layout: &'a Layout,
     stamps: &'a [Option<Stamp>],
-    /// Each with the number of its pass.
-    lists: Vec<(Entries<'a>, usize)>,
+    /// Each with the numbers of one of its targets, and of the pass for that.
+    lists: Vec<(Entries<'a>, usize, usize)>,
     passes: Vec<Pass>,
     /// The hospitals whose rows leave the old timeline.
     leaving: BTreeSet<u32>,
@@ -139,13 +141,25 @@ impl<'a> Purge<'a> {
         let (mut lists, mut passes) = (Vec::new(), Vec::<Pass>::new());
         for &(batch, stamp) in &corrections.lists {
             for entries in Entries::all(batch, stamp, first_dataset) {
-                let (table, key) = entries.key_in(schema);
-                if layout.tables.iter().any(|member| member.table == table) {
-                    let fits = |pass: &Pass| pass.get(&table).is_none_or(|known| *known == key);
-                    let pass = passes.iter().position(fits).unwrap_or(passes.len());
-                    passes.resize_with(passes.len().max(pass + 1), Pass::new);
-                    passes[pass].insert(table, key);
-                    lists.push((entries, pass));
+                let targets = entries.targets_in(schema, layout);
+                let is_by_key = |(_, (table, key)): &(_, (usize, Vec<_>))| {
+                    schema.tables[*table].key_column.as_slice() == key
+                };
+                if targets.len() == layout.tables.len() && targets.iter().all(is_by_key) {
+                    let pass =
+                        passes.iter().position(|pass| *pass == Pass::ByGroupKey).unwrap_or(passes.len());
+                    passes.extend((pass == passes.len()).then_some(Pass::ByGroupKey));
+                    lists.push((entries, targets[0].0, pass));
+                    continue;
+                }
+                for (target, (table, key)) in targets {
+                    let takes = |pass: &mut Pass| match pass {
+                        Pass::ByColumns(keys) => *keys.entry(table).or_insert(key.clone()) == key,
+                        Pass::ByGroupKey => false,
+                    };
+                    let pass = passes.iter_mut().position(takes).unwrap_or(passes.len());
+                    passes.extend((pass == passes.len()).then(|| Pass::ByColumns([(table, key)].into())));
+                    lists.push((entries.clone(), target, pass));
                 }
             }
             first_dataset += batch.sizes.table_groups.len();
@@ -198,8 +212,16 @@ impl<'a> Purge<'a> {
         let (time, tombstones) = stamp.split_at(self.time_bits());
         let rows = matching::Stamped { stored: &stored, owner, time };
         let mut stays = vec![c.xor_all(&stored.tags()), !leaves];
-        for (pass, &is_tombstone) in self.passes.iter().zip(tombstones) {
-            stays.extend([!is_tombstone, !rows.are_named(c, self.schema, pass, is_tombstone)]);
+        for ((number, pass), &is_tombstone) in self.passes.iter().enumerate().zip(tombstones) {
+            let are_named = match pass {
+                Pass::ByColumns(keys) => rows.are_named(c, self.schema, keys, is_tombstone),
+                Pass::ByGroupKey => {
+                    let stamps = self.lists.iter().filter(|(.., pass)| *pass == number).map(|it| it.0.stamp);
+                    let senders = stamps.map(|stamp| (stamp.hospital, self.time(stamp, true)));
+                    rows.have_named_key(c, &senders.collect(), is_tombstone)
+                }
+            };
+            stays.extend([!is_tombstone, !are_named]);
         }
         let (stays, to) = (word::all(c, &stays), Shape::new(extent.chunks, extent.len));
         let planes = closed_up(c, &stored, stays, to);
@@ -209,9 +231,11 @@ impl<'a> Purge<'a> {
     /// The entries of all lists, end to end, as rows in the `wide` layout.
     fn tombstones<'w>(&self, c: &mut Circuit, wide: &'w Layout) -> Run<'w> {
         let mut runs = Vec::new();
-        for (entries, pass) in &self.lists {
-            let schema = entries.schema.of_list(entries.table, &entries.columns);
-            let list = Source { schema: &schema, sizes: &entries.sizes };
+        for (entries, target, pass) in &self.lists {
+            let (schema, extent) = (entries.schema.of_list(&entries.list, *target), entries.extent);
+            let sizes =
+                Sizes { table_groups: vec![extent], table_rows: vec![extent.rows], ..Sizes::default() };
+            let list = Source { schema: &schema, sizes: &sizes };
             for run in list.runs(c, entries.dataset, self.schema, self.layout) {
                 // A list's padding is no tombstone.
                 let is_entry = c.xor_all(&run.stored.tags());
@@ -228,23 +252,21 @@ impl<'a> Purge<'a> {
 
     /// The further planes of a row, or of a tombstone for some pass: whether it leaves with its hospital, its owner, its
     /// time, and a flag for each pass.
-    ///
-    /// A tombstone's time counts its hospital's earlier batches with lists, and a row's counts its own batch too. So a
-    /// tombstone applies to the rows whose time is no later than its own. No hospital has the number 0.
     fn stamp(&self, stamp: Option<Stamp>, pass: Option<usize>) -> Vec<Wire> {
-        let (owner, time) = stamp.map_or((0, 0), |Stamp { hospital, turn }| {
-            let is_earlier = |&other: &usize| other < turn + usize::from(pass.is_none());
-            (hospital, self.turns(hospital).into_iter().filter(is_earlier).count())
-        });
+        // No hospital has the number 0.
+        let (owner, time) = stamp.map_or((0, 0), |stamp| (stamp.hospital, self.time(stamp, pass.is_some())));
         let flags = (0..self.passes.len()).map(|number| Wire::constant(pass == Some(number)));
         let numbers = [(0, 1), (owner.into(), OWNER_BITS), (time as u128, self.time_bits())];
         numbers.into_iter().flat_map(|(number, bits)| word::constant(number, bits)).chain(flags).collect()
     }
 
-    /// Those of a hospital's batches with lists.
-    fn turns(&self, hospital: u32) -> BTreeSet<usize> {
-        let stamps = self.lists.iter().map(|(entries, _)| entries.stamp);
-        stamps.filter(|it| it.hospital == hospital).map(|it| it.turn).collect()
+    /// A tombstone's time counts its hospital's earlier batches with lists, and a row's counts its own batch too. So a
+    /// tombstone applies to the rows whose time is no later than its own.
+    fn time(&self, Stamp { hospital, turn }: Stamp, is_tombstone: bool) -> usize {
+        let stamps = self.lists.iter().map(|(entries, ..)| entries.stamp);
+        let earlier =
+            stamps.filter(|it| it.hospital == hospital && it.turn < turn + usize::from(!is_tombstone));
+        BTreeSet::from_iter(earlier).len()
     }
 
     fn time_bits(&self) -> usize {

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use trefoil_client::files::{Action, Export, check_export};
 use trefoil_client::notes::Notes;
 use trefoil_client::upload::{self, Acknowledgment, Duplicates, Progress, Receipt, Wait, Workspace};
-use trefoil_wire::{Profile, Role};
+use trefoil_wire::{Profile, Role, random_bytes};
 
 use crate::failure::{Blame, Failure};
 use crate::files::{Output, ProfileOption, schema_of};
@@ -39,10 +39,21 @@ pub struct Upload {
     #[arg(long)]
     allow_duplicates: bool,
     /// Report every problem in the files, and send nothing
-    #[arg(long)]
+    #[arg(long, conflicts_with = "receipt")]
     check: bool,
+    #[command(flatten)]
+    sending: Sending,
+    /// Parquet files, CSV files with a header line, or folders of such parts
+    #[arg(value_name = "TABLE=FILE", required_unless_present_any = ["update", "delete"], value_parser = table_and_file)]
+    files: Vec<(String, String)>,
+    #[command(flatten)]
+    options: export::ExportOptions,
+}
+
+#[derive(clap::Args)]
+struct Sending {
     /// Write the acknowledgment, signed by the three parties, to this file
-    #[arg(long, value_name = "FILE", conflicts_with = "check")]
+    #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
     /// The memory for rows and shares; what does not fit goes to the work folder, encrypted
     #[arg(long, value_name = "MIB", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(16..))]
@@ -50,11 +61,6 @@ pub struct Upload {
     /// The work folder, which also lets an interrupted upload resume [default: ~/.cache/trefoil]
     #[arg(long, value_name = "DIR", env = "TREFOIL_WORK_DIR")]
     work_dir: Option<PathBuf>,
-    /// Parquet files, CSV files with a header line, or folders of such parts
-    #[arg(value_name = "TABLE=FILE", required_unless_present_any = ["update", "delete"], value_parser = table_and_file)]
-    files: Vec<(String, String)>,
-    #[command(flatten)]
-    options: export::ExportOptions,
 }
 
 #[derive(clap::Args)]
@@ -71,8 +77,22 @@ pub struct Withdraw {
     #[command(flatten)]
     profile: ProfileOption,
     /// The batch's name
+    #[arg(long, value_name = "NAME", required_unless_present = "patients")]
+    #[arg(conflicts_with_all = ["patients", "name", "wait", "receipt"])]
+    batch: Option<String>,
+    /// Withdraw these patients instead, from all that you have sent. The file has one column, named as in the tables
+    #[arg(long, value_name = "FILE")]
+    patients: Option<String>,
+    /// What to call the list of patients. Repeating a name with the same patients withdraws nothing more [default: a new one]
     #[arg(long, value_name = "NAME")]
-    batch: String,
+    name: Option<String>,
+    /// Have their shares erased at once, and wait for that
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    sending: Sending,
+    #[command(flatten)]
+    options: export::ExportOptions,
 }
 
 fn table_and_file(text: &str) -> Result<(String, String), &'static str> {
@@ -88,43 +108,63 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
         .chain(arguments.update.into_iter().map(with(Action::Update)))
         .chain(arguments.delete.into_iter().map(with(Action::Delete)));
     let export = Export { replaces: arguments.replaces, ..arguments.options.export(sources.collect())? };
-    let cache = || std::env::home_dir().unwrap_or_else(std::env::temp_dir).join(".cache/trefoil");
-    let workspace = Workspace {
-        folder: arguments.work_dir.unwrap_or_else(cache),
-        memory_bytes: (arguments.memory_mib as usize) << 20,
-    };
     let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
-        return check(&profile, &export, &workspace).await;
-    };
-    let receipt_file = arguments.receipt.as_deref().map(Output::json::<Acknowledgment>).transpose()?;
-    let line = Line::new("Starting");
-    let show = |progress| match progress {
-        Progress::Reading { rows } => line.waiting(&format!("Reading and checking: {rows} rows")),
-        Progress::Sharing { done, total } => line.advancing("Sorting and sharing", done, total),
-        Progress::Sending { sent_bytes, total_bytes } => {
-            line.advancing("Sending shares", sent_bytes, total_bytes)
-        }
-        Progress::Waiting(Wait::Check) => line.waiting("The parties are checking the batch"),
-        Progress::Waiting(Wait::EarlierMerge) => line.waiting("Waiting for an earlier merge to end"),
-        Progress::Waiting(Wait::OtherUploads) => {
-            line.waiting("Waiting for other uploads, to merge them together")
-        }
-        Progress::Waiting(Wait::Merge) => line.waiting("The parties are merging the batch"),
-        Progress::Waiting(Wait::Window(window)) => line
-            .waiting_long(&format!("Waiting for every hospital, or for the end of the window {window} UTC")),
+        return check(&profile, &export, &arguments.sending.workspace()).await;
     };
     let duplicates = if arguments.allow_duplicates { Duplicates::Allow } else { Duplicates::Refuse };
-    let acknowledgment = upload::upload(&profile, &name, export, duplicates, &workspace, show).await?;
-    drop(line);
-    save_receipt(&arguments.profile.notes(), &acknowledgment);
-    if let Some(Err(failure)) = receipt_file.map(|file| file.write(&(json(&acknowledgment) + "\n"))) {
-        warn(&format!("The receipt could not be written, and `trefoil batches --json` has it: {failure}"));
-    }
+    let acknowledgment = arguments.sending.send(&arguments.profile, &name, export, duplicates).await?;
     confirm(&format!(
         "All three parties hold {name}, since snapshot {}.",
         acknowledgment.receipt.fate.added.number
     ));
     Ok(())
+}
+
+impl Sending {
+    fn workspace(&self) -> Workspace {
+        let cache = || std::env::home_dir().unwrap_or_else(std::env::temp_dir).join(".cache/trefoil");
+        Workspace {
+            folder: self.work_dir.clone().unwrap_or_else(cache),
+            memory_bytes: (self.memory_mib as usize) << 20,
+        }
+    }
+
+    async fn send(
+        &self,
+        profile: &ProfileOption,
+        name: &str,
+        export: Export,
+        duplicates: Duplicates,
+    ) -> Result<Acknowledgment, Failure> {
+        let receipt_file = self.receipt.as_deref().map(Output::json::<Acknowledgment>).transpose()?;
+        let line = Line::new("Starting");
+        let show = |progress| match progress {
+            Progress::Reading { rows } => line.waiting(&format!("Reading and checking: {rows} rows")),
+            Progress::Sharing { done, total } => line.advancing("Sorting and sharing", done, total),
+            Progress::Sending { sent_bytes, total_bytes } => {
+                line.advancing("Sending shares", sent_bytes, total_bytes)
+            }
+            Progress::Waiting(Wait::Check) => line.waiting("The parties are checking the batch"),
+            Progress::Waiting(Wait::EarlierMerge) => line.waiting("Waiting for an earlier merge to end"),
+            Progress::Waiting(Wait::OtherUploads) => {
+                line.waiting("Waiting for other uploads, to merge them together")
+            }
+            Progress::Waiting(Wait::Merge) => line.waiting("The parties are merging the batch"),
+            Progress::Waiting(Wait::Window(window)) => line.waiting_long(&format!(
+                "Waiting for every hospital, or for the end of the window {window} UTC"
+            )),
+        };
+        let acknowledgment =
+            upload::upload(&profile.load()?, name, export, duplicates, &self.workspace(), show).await?;
+        drop(line);
+        save_receipt(&profile.notes(), &acknowledgment);
+        if let Some(Err(failure)) = receipt_file.map(|file| file.write(&(json(&acknowledgment) + "\n"))) {
+            warn(&format!(
+                "The receipt could not be written, and `trefoil batches --json` has it: {failure}"
+            ));
+        }
+        Ok(acknowledgment)
+    }
 }
 
 /// The change is made, so an output that cannot be written must not turn it into a failure.
@@ -178,11 +218,33 @@ fn row(receipt: &Receipt) -> Vec<String> {
 
 pub async fn withdraw(arguments: Withdraw) -> Result<(), Failure> {
     let profile = arguments.profile.load()?;
+    let Some(batch) = &arguments.batch else { return withdraw_patients(&profile, arguments).await };
     let line = Line::new("The parties are rebuilding the timeline");
-    let acknowledgment = upload::withdraw(&profile, &arguments.batch).await?;
+    let acknowledgment = upload::withdraw(&profile, batch).await?;
     drop(line);
     save_receipt(&arguments.profile.notes(), &acknowledgment);
-    confirm(&format!("{} is withdrawn.", arguments.batch));
+    confirm(&format!("{batch} is withdrawn."));
+    Ok(())
+}
+
+async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(), Failure> {
+    // The same patients may have been sent again since an earlier list, so the name cannot follow from them.
+    let name =
+        arguments.name.unwrap_or_else(|| format!("patients-{:016x}", u64::from_le_bytes(random_bytes())));
+    let export =
+        arguments.options.export(Vec::from_iter(arguments.patients.map(|file| (Action::Withdraw, file))))?;
+    let acknowledgment = arguments.sending.send(&arguments.profile, &name, export, Duplicates::Allow).await?;
+    let number = acknowledgment.receipt.fate.added.number;
+    let done = format!("The patients of {name} are in no answer, since snapshot {number}.");
+    if arguments.wait {
+        let _line = Line::new(&format!("{done} The parties are erasing their shares"));
+        upload::await_erasure(profile, &name).await?;
+    }
+    confirm(&if arguments.wait {
+        format!("{done} All three parties have erased their shares.")
+    } else {
+        done
+    });
     Ok(())
 }
 

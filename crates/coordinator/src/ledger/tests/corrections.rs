@@ -1,13 +1,18 @@
 //! Lists and replacements where the parties have to be careful.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use trefoil_client::files::Action;
+use trefoil_client::upload::await_erasure;
 use trefoil_ingest::BATCHES_PER_JOB;
+use trefoil_store::BatchKind;
 
 use super::cluster::KEYED_SCHEMA;
 use super::*;
+use crate::ledger::erasure::Erasure;
+use crate::ledger::proposer::assemble;
 
 fn keyed() -> Cluster {
     Cluster::stopped(KEYED_SCHEMA, trefoil_wire::Policy::Open).started()
@@ -78,4 +83,117 @@ async fn a_withdrawal_reads_no_other_hospital_s_batch() {
     right.sort_unstable();
     assert_eq!(visits(&cluster).await, right);
     assert_eq!(cluster.newest(0).await.manifest.sizes.table_rows, [112 + 16, 0]);
+}
+
+async fn withdraw_patients(cluster: &Cluster, name: &str, people: &[u64]) {
+    cluster.correct(1, name, Action::Withdraw, people, None).await.unwrap();
+}
+
+/// The visits in all shares that the three stores have: of the raw batches, and of the timelines.
+async fn on_the_disks(cluster: &Cluster) -> BTreeSet<u64> {
+    let (mut people, mut folders) = (BTreeSet::new(), BTreeSet::new());
+    for party in 0..PARTIES {
+        folders.extend(cluster.shares(party).folders().await.unwrap());
+    }
+    for snapshot in cluster.log(0).await {
+        let batches = snapshot.change.added.iter().map(|batch| &batch.manifest);
+        for visits in batches.chain([snapshot.readable()]).map(|manifest| &manifest.datasets[0]) {
+            let mut objects =
+                (0..PARTIES).flat_map(|party| visits.objects_of_party(party).map(move |(_, id)| (party, id)));
+            if objects.any(|(party, id)| cluster.path(party, &format!("store/{id}")).exists()) {
+                people.extend(cluster.first_column(0, visits).await);
+            }
+            folders.remove(&visits.folder);
+        }
+    }
+    let timelines = cluster.newest(0).await.manifest.datasets;
+    assert!(
+        folders.iter().all(|&folder| timelines.iter().any(|it| it.folder == folder)),
+        "{folders:?} are in no entry"
+    );
+    people
+}
+
+#[tokio::test]
+async fn patients_leave_the_disks_and_a_lost_batch_does_not_bring_them_back() {
+    let cluster = keyed();
+    let receipt = cluster.upload(1, "first", &[1, 2, 3]).await.unwrap().receipt;
+    crate::records::tests::client(&cluster, "ada").keep(1, 1).await.unwrap();
+    cluster.correct(1, "second", update(), &[2, 4], None).await.unwrap();
+    withdraw_patients(&cluster, "list", &[2]).await;
+    await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+    assert_eq!(on_the_disks(&cluster).await, [1, 3, 4].into());
+
+    let rewritten = cluster.ledger(0).log.history().batch(&receipt.name).unwrap().0.folder();
+    for party in 0..PARTIES {
+        cluster.shares(party).retain(rewritten, &BTreeSet::new()).await.unwrap();
+    }
+    assert_eq!(cluster.upload(1, "first", &[1, 2, 3]).await.unwrap().receipt, receipt);
+    remerge(&cluster).await;
+    assert_eq!(visits(&cluster).await, [1, 3, 4]);
+    await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+    assert_eq!(on_the_disks(&cluster).await, [1, 3, 4].into());
+    assert_eq!(cluster.upload(1, "first", &[1, 2, 3]).await.unwrap().receipt, receipt);
+}
+
+#[tokio::test]
+async fn a_proposer_gets_no_erasure_but_one_that_is_due_and_no_signature_without_the_new_shares() {
+    let cluster = keyed();
+    let mut names = Vec::new();
+    for hospital in [1, 2] {
+        names.push(cluster.upload(hospital, "first", &[1, 2, 3]).await.unwrap().receipt.name);
+    }
+    withdraw_patients(&cluster, "early", &[1]).await;
+    await_erasure(&cluster.hospitals[&1], "early").await.unwrap();
+    // An honest proposer now lets the batch rest.
+    withdraw_patients(&cluster, "late", &[2]).await;
+    let (parent, schema) = (cluster.newest(0).await.position(), cluster.first_schema);
+    let order = |erasure| MergeCommand {
+        parent,
+        pending_changes: vec![],
+        schema,
+        anew: false,
+        nonce: 0,
+        after: None,
+        erasure: Some(erasure),
+    };
+    let run = async |order: &MergeCommand| {
+        cluster.ledger(0).poll_all::<OwnCommitments>(&Request::Merge { order: order.clone(), round: 0 }).await
+    };
+    let [own, other] = [0, 1].map(|at| names[at].clone());
+    let due = order(Erasure::Batches(vec![own.clone()]));
+    let needless = [vec![], vec![other], names, vec![own.clone(), own]].map(Erasure::Batches);
+    for order in needless
+        .into_iter()
+        .chain([Erasure::Snapshot(2)])
+        .map(order)
+        .chain([MergeCommand { anew: true, ..due.clone() }])
+    {
+        assert!(run(&order).await.unwrap_err().to_string().contains("was proposed"));
+    }
+
+    let commitments = assemble(&run(&due).await.unwrap()).unwrap();
+    cluster.shares(1).retain(due.folders()[0], &BTreeSet::new()).await.unwrap();
+    let sign = Request::Sign { order: due.clone(), commitments, time_s: now_s() };
+    assert!(cluster.ledger(1).answer(0, sign.clone()).await.is_err());
+    // Party 2 signs, and the entry is held back. Neither sharing may go.
+    cluster.ledger(2).answer(0, sign).await.unwrap();
+    cluster.ledger(2).answer(0, Request::Abandon(due.clone())).await.unwrap();
+    assert!(!cluster.shares(2).list(due.folders()[0]).await.unwrap().is_empty());
+    remerge(&cluster).await;
+    assert_eq!(visits(&cluster).await, [1, 2, 3, 3]);
+}
+
+#[tokio::test]
+async fn a_hospital_cannot_mislabel_a_batch() {
+    let cluster = keyed();
+    cluster.upload(1, "rows", &[1]).await.unwrap();
+    withdraw_patients(&cluster, "list", &[1]).await;
+    let log = cluster.log(0).await;
+    let [rows, list] = [0, 1].map(|at| log[at].change.added[0].clone());
+    let rewritten = BatchKind::Rewritten { through: usize::MAX, nonce: rows.nonce };
+    for (batch, kind) in [(&rows, BatchKind::Patients), (&rows, rewritten), (&list, BatchKind::Rows)] {
+        let check = |batch: &Batch| crate::ledger::hospital::check_manifest(&cluster.schema, batch);
+        assert!(check(batch).is_ok() && check(&Batch { kind, ..batch.clone() }).is_err());
+    }
 }

@@ -15,7 +15,15 @@ fn timelines_at(cluster: &Cluster, party: usize) -> usize {
 /// An order that needs no hospital's word.
 async fn order_anew(cluster: &Cluster, nonce: u64) -> MergeCommand {
     let (parent, schema) = (cluster.newest(0).await.position(), cluster.first_schema);
-    MergeCommand { parent, pending_changes: Vec::new(), schema, anew: true, nonce, after: None }
+    MergeCommand {
+        parent,
+        pending_changes: Vec::new(),
+        schema,
+        anew: true,
+        nonce,
+        after: None,
+        erasure: None,
+    }
 }
 
 /// Has all three parties merge, as the proposer does.

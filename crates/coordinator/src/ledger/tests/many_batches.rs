@@ -38,7 +38,15 @@ async fn ask<T: serde::de::DeserializeOwned>(
 async fn assert_parts_cannot_be_misused(cluster: &Cluster) {
     let newest = cluster.newest(0).await;
     let (parent, schema) = (newest.position(), newest.manifest.schema);
-    let first = MergeCommand { parent, pending_changes: vec![], schema, anew: true, nonce: 0, after: None };
+    let first = MergeCommand {
+        parent,
+        pending_changes: vec![],
+        schema,
+        anew: true,
+        nonce: 0,
+        after: None,
+        erasure: None,
+    };
     let merge = |order: &MergeCommand| Request::Merge { order: order.clone(), round: 0 };
     let commitments = assemble(&cluster.ledger(0).poll_all(&merge(&first)).await.unwrap()).unwrap();
 
@@ -60,7 +68,15 @@ async fn assert_parts_cannot_be_misused(cluster: &Cluster) {
 async fn assert_every_try_may_run(cluster: &Cluster) {
     let newest = cluster.newest(0).await;
     let (parent, schema) = (newest.position(), newest.manifest.schema);
-    let first = MergeCommand { parent, pending_changes: vec![], schema, anew: true, nonce: 2, after: None };
+    let first = MergeCommand {
+        parent,
+        pending_changes: vec![],
+        schema,
+        anew: true,
+        nonce: 2,
+        after: None,
+        erasure: None,
+    };
     for round in 0..4 {
         let mut order = first.clone();
         loop {

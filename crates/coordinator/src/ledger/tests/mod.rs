@@ -203,6 +203,7 @@ fn batch_of_ones(cluster: &Cluster, hospital: u32, name: u64) -> (upload::Reques
             manifest,
             table_macs: Vec::new(),
             replaces: None,
+            kind: Default::default(),
         }),
         objects,
     )
@@ -317,6 +318,7 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
             let order = MergeCommand {
                 anew: false,
                 after: None,
+                erasure: None,
                 parent,
                 pending_changes: vec![pending.digest()],
                 schema: cluster.first_schema,
@@ -361,6 +363,7 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
     let order = MergeCommand {
         anew: false,
         after: None,
+        erasure: None,
         parent,
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
         schema: cluster.first_schema,

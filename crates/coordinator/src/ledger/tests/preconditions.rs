@@ -32,7 +32,7 @@ fn shared_afresh(batch: &Batch) -> Batch {
 
 async fn order_for(cluster: &Cluster, pending_changes: Vec<Digest>) -> MergeCommand {
     let (parent, schema) = (cluster.newest(0).await.position(), cluster.first_schema);
-    MergeCommand { parent, pending_changes, schema, anew: true, nonce: 0, after: None }
+    MergeCommand { parent, pending_changes, schema, anew: true, nonce: 0, after: None, erasure: None }
 }
 
 async fn merge(cluster: &Cluster, order: &MergeCommand) -> AllCommitments {
@@ -389,7 +389,15 @@ async fn so_do_the_pages_of_the_audit_log() {
 #[test]
 fn another_party_s_request_does_not_swell_as_it_is_decoded() {
     let (parent, schema) = (Position::default(), Default::default());
-    let order = MergeCommand { parent, pending_changes: vec![], schema, anew: true, nonce: 0, after: None };
+    let order = MergeCommand {
+        parent,
+        pending_changes: vec![],
+        schema,
+        anew: true,
+        nonce: 0,
+        after: None,
+        erasure: None,
+    };
     // An empty list takes one byte on its way, and 24 in memory.
     for (timelines, is_taken) in [(1000, true), (1 << 20, false)] {
         let commitments = vec![Vec::new(); timelines];

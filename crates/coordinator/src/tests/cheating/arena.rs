@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use trefoil_client::files::Action;
 use trefoil_client::query::{self, Answer, QueryError};
 use trefoil_client::retention::RetentionClient;
-use trefoil_client::upload::withdraw;
+use trefoil_client::upload::{await_erasure, withdraw};
 use trefoil_schema::Datum;
 use trefoil_store::upload::Failure;
 use trefoil_store::{ObjectId, Snapshot};
@@ -23,6 +23,8 @@ const SMALL: &str = "small";
 
 /// The only one that corrections reach.
 const LARGE: &str = "large";
+/// The patient who withdraws.
+const LEAVING: u64 = 1000;
 
 /// What the clients do in a trial.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +40,8 @@ pub enum Operation {
     Repair,
     /// A batch that deletes a person's visits replaces another.
     Correction,
+    /// A patient withdraws, and a raw batch is rewritten.
+    Erasure,
 }
 
 pub struct Arena {
@@ -48,10 +52,10 @@ pub struct Arena {
     /// Those that were acknowledged, and that nobody has asked to withdraw.
     kept: BTreeSet<String>,
     withdrawn: BTreeSet<String>,
-    /// The person whom each correction deletes from the large batch.
-    deleted: BTreeMap<String, u64>,
-    /// Those who are gone from the newest snapshot.
-    gone: BTreeSet<u64>,
+    /// For each batch with a list, another batch and the person whose visits it takes out of that.
+    deleted: BTreeMap<String, (String, u64)>,
+    /// Those that are gone from the newest snapshot.
+    gone: BTreeSet<(String, u64)>,
     /// The three shares of the small batch.
     pub raw: Vec<ObjectId>,
 }
@@ -87,6 +91,14 @@ impl Arena {
             self.upload(&format!("taken-{number}"), [vec![], vec![number % 1000]]).await.unwrap();
             self.newest = self.network.cluster.newest(0).await;
         }
+        if operation == Operation::Erasure {
+            // Of a hospital of its own, so that no other batch is rewritten.
+            let (name, cluster) = (format!("visited-{number}"), &self.network.cluster);
+            cluster.upload_tables(3, &name, [&[LEAVING, 999], &[]]).await.unwrap();
+            self.newest = cluster.newest(0).await;
+            self.sent.insert(name.clone(), [vec![LEAVING, 999], vec![]]);
+            self.kept.insert(name);
+        }
         if operation == Operation::Repair {
             let (next, cluster) = ((cheat + 1) % PARTIES, &self.network.cluster);
             for (party, share) in [(cheat, cheat), (next, next)] {
@@ -97,7 +109,7 @@ impl Arena {
 
     /// What a batch has in the newest snapshot.
     fn rows(&self, name: &str, table: usize) -> Vec<u64> {
-        let is_gone = |person: &u64| (name, table) == (LARGE, 0) && self.gone.contains(person);
+        let is_gone = |person: &u64| table == 0 && self.gone.contains(&(name.into(), *person));
         self.sent[name][table].iter().copied().filter(|person| !is_gone(person)).collect()
     }
 
@@ -159,7 +171,7 @@ impl Arena {
                 let person = *people.find(is_only_in_large).unwrap();
                 self.kept.remove(&old);
                 self.sent.insert(new.clone(), Default::default());
-                self.deleted.insert(new.clone(), person);
+                self.deleted.insert(new.clone(), (LARGE.into(), person));
                 self.network
                     .cluster
                     .correct(1, &new, Action::Delete("visits".into()), &[person], Some(&old))
@@ -167,6 +179,14 @@ impl Arena {
                 self.kept.insert(new);
                 self.withdrawn.insert(old);
                 Ok(())
+            }
+            Operation::Erasure => {
+                let (list, cluster) = (format!("list-{number}"), &self.network.cluster);
+                self.sent.insert(list.clone(), Default::default());
+                self.deleted.insert(list.clone(), (format!("visited-{number}"), LEAVING));
+                cluster.correct(3, &list, Action::Withdraw, &[LEAVING], None).await?;
+                self.kept.insert(list.clone());
+                await_erasure(&cluster.hospitals[&3], &list).await
             }
             // A party gives its receipt again only when it has all its shares.
             Operation::Repair => self.upload(SMALL, self.sent[SMALL].clone()).await,
@@ -188,8 +208,8 @@ impl Arena {
         assert!(self.withdrawn.is_disjoint(&live), "a withdrawn batch is still there");
         assert!(live.iter().all(|name| self.sent.contains_key(name)), "a bad batch was merged");
         self.newest = logs[0].last().unwrap().clone();
-        self.gone = live.iter().filter_map(|name| self.deleted.get(name).copied()).collect();
-        for new in self.deleted.keys() {
+        self.gone = live.iter().filter_map(|name| self.deleted.get(name).cloned()).collect();
+        for new in self.deleted.keys().filter(|name| name.starts_with("corrected")) {
             assert!(
                 live.contains(new) != live.contains(&new.replace("corrected", "taken")),
                 "half a replacement"

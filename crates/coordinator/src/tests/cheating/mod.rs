@@ -23,7 +23,7 @@ use self::arena::{Arena, FEW_VISITS, MANY_VISITS, Operation};
 use self::forger::{Earlier, Way};
 use self::trial::{Ending, Mishap, Report, Setting, Target};
 
-const SCENES: [(Operation, Option<Mishap>); 11] = [
+const SCENES: [(Operation, Option<Mishap>); 12] = [
     (Operation::DetachedQuery, None),
     (Operation::Query, None),
     (Operation::Query, Some(Mishap::Break)),
@@ -35,6 +35,7 @@ const SCENES: [(Operation, Option<Mishap>); 11] = [
     (Operation::Withdrawal, None),
     (Operation::Repair, None),
     (Operation::Correction, None),
+    (Operation::Erasure, None),
 ];
 /// Every batch makes the later merges more expensive.
 const BATCHES_PER_ARENA: usize = 12;

@@ -23,6 +23,11 @@ async fn record(first: u64) -> (Vec<Transcript>, Vec<u64>) {
         assert!(acknowledged.is_ok() && transcript.messages > 0);
         transcripts.push(transcript);
     }
+    let withdrawing = async {
+        cluster.correct(1, "patients", Action::Withdraw, &listed, None).await.unwrap();
+        trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "patients").await.unwrap();
+    };
+    transcripts.push(watched(&network, Fault::None, withdrawing).await.1);
     (transcripts, cluster.first_column(0, &cluster.newest(0).await.manifest.datasets[0]).await)
 }
 

@@ -1,0 +1,271 @@
+//! What follows once patients have withdrawn. `docs/corrections.md` has the argument.
+//!
+//! The merge that adds their list takes them out of the timelines, and `collect` erases every older one. Here the
+//! parties rewrite the raw batches without them; and make a kept snapshot again, when a researcher asks for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+use trefoil_ingest::{BATCHES_PER_JOB, Source};
+use trefoil_protocol::job::Sink;
+use trefoil_store::upload::Failure;
+use trefoil_store::{
+    Batch, BatchKind, BatchName, Change, Dataset, Digest, Folder, History, Manifest, ObjectId, Snapshot,
+    shares_of,
+};
+
+use super::merge::{Commit, Draft, MergeCommand};
+use super::proposer::random_number;
+use super::{Ledger, POLL, blocking};
+use crate::audit::DAY_S;
+
+/// The plan has a compaction for each.
+const BATCHES_PER_REWRITE: usize = 32;
+/// Each rewrite lists its batch in the log again. So none comes sooner after the last, unless the hospital waits for it.
+const REWRITE_PERIOD_S: u64 = 7 * DAY_S;
+/// A hospital that has not asked for this long no longer waits.
+const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_secs(10);
+
+/// The work of an entry that changes no row of the newest snapshot.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Erasure {
+    /// These batches get new shares, without the patients of the lists that they have yet to lose.
+    Batches(Vec<BatchName>),
+    /// The kept snapshot with this number is made again, from the raw batches.
+    Snapshot(u64),
+}
+
+/// What the proposer knows of erasures that somebody waits for. Whoever asks is the memory, and asks again.
+#[derive(Default)]
+pub(super) struct Erasures {
+    hospitals: Mutex<BTreeMap<u32, Instant>>,
+    snapshots: Mutex<BTreeSet<u64>>,
+    failed_at: Mutex<Option<Instant>>,
+    is_wanted: Notify,
+}
+
+impl Erasures {
+    pub(super) fn note_failure(&self) {
+        *self.failed_at.lock() = Some(Instant::now());
+        self.snapshots.lock().clear();
+    }
+}
+
+impl MergeCommand {
+    /// The batches that it rewrites.
+    fn rewritten(&self) -> &[BatchName] {
+        if let Some(Erasure::Batches(names)) = &self.erasure { names } else { &[] }
+    }
+
+    fn nonce_of_rewrites(&self) -> Digest {
+        Digest::of("trefoil rewritten batches", &self.first_label())
+    }
+
+    /// All that it writes to.
+    pub(super) fn folders(&self) -> Vec<Folder> {
+        let (names, nonce) = (self.rewritten().iter().take(BATCHES_PER_REWRITE), self.nonce_of_rewrites());
+        names.map(|name| name.folder(&nonce)).chain([self.folder()]).collect()
+    }
+}
+
+impl Commit {
+    /// At the proposer: waits until some erasure is due. It goes before hospitals that wait only if it had no turn in
+    /// the newest entry.
+    pub(super) async fn await_erasure(self: &Arc<Self>, do_hospitals_wait: impl Fn() -> bool) -> Erasure {
+        let mut grown = self.ledger.log.subscribe();
+        loop {
+            let is_paused = self.erasures.failed_at.lock().is_some_and(|at| at.elapsed() < RETRY_PAUSE);
+            let had_turn = self
+                .ledger
+                .log
+                .history()
+                .after(self.ledger.next_number().saturating_sub(2))
+                .any(|it| it.snapshot.change.is_upkeep());
+            if is_paused || had_turn && do_hospitals_wait() {
+                sleep(POLL).await;
+            } else if let Some(erasure) = self.due_erasure().await {
+                return erasure;
+            } else {
+                tokio::select! {
+                    _ = grown.changed() => {}
+                    () = self.erasures.is_wanted.notified() => {}
+                    () = sleep(PATIENCE) => {}
+                }
+            }
+        }
+    }
+
+    async fn due_erasure(self: &Arc<Self>) -> Option<Erasure> {
+        let mut snapshots = self.erasures.snapshots.lock().clone();
+        snapshots.retain(|&number| self.ledger.is_revision_due(number));
+        let mut due = Vec::from_iter(snapshots.into_iter().map(Erasure::Snapshot));
+        if !self.due_batches(&BTreeSet::new()).is_empty() {
+            due.extend(
+                self.due_batches(&self.repair.batches_lost_anywhere().await)
+                    .into_iter()
+                    .map(Erasure::Batches),
+            );
+        }
+        // By chance, so that one which keeps failing holds up no other.
+        let chosen = (random_number() as usize).checked_rem(due.len())?;
+        Some(due.swap_remove(chosen))
+    }
+
+    /// The batches that are to be rewritten now, but for the `lost` ones. Those that go together have the same lists.
+    fn due_batches(&self, lost: &BTreeSet<BatchName>) -> Vec<Vec<BatchName>> {
+        let (history, now_s) = (self.ledger.log.history(), self.ledger.clock_s());
+        let is_waited_for = |hospital| {
+            self.erasures.hospitals.lock().get(&hospital).is_some_and(|at| at.elapsed() < PATIENCE)
+        };
+        let mut by_list = BTreeMap::<_, Vec<_>>::new();
+        for batch in history.live_batches().filter(|batch| !lost.contains(&batch.name)) {
+            let Some(list) = history.lists_to_erase_from(batch).next() else { continue };
+            let listed_s = history.snapshot(history.last_change_of(&batch.name)).map_or(0, |it| it.time_s);
+            let has_rested =
+                batch.kind == BatchKind::Rows || now_s.saturating_sub(listed_s) >= REWRITE_PERIOD_S;
+            if !lost.contains(&list.name) && (has_rested || is_waited_for(batch.name.hospital)) {
+                by_list.entry(&list.name).or_default().push(batch.name.clone());
+            }
+        }
+        by_list.values().flat_map(|names| names.chunks(BATCHES_PER_REWRITE)).map(<[_]>::to_vec).collect()
+    }
+
+    /// At the proposer: a researcher has asked for this snapshot.
+    pub(super) fn want_revision(&self, number: u64) {
+        if self.ledger.is_revision_due(number) {
+            self.erasures.snapshots.lock().insert(number);
+            self.erasures.is_wanted.notify_one();
+        }
+    }
+
+    /// Makes the new shares of the order's batches, and reads them back.
+    pub(super) async fn rewrite_batches(
+        self: &Arc<Self>,
+        order: &MergeCommand,
+        parent: &Manifest,
+    ) -> Result<Draft, Failure> {
+        let unneeded = || Failure::Unavailable("a rewrite was proposed of batches that need none".into());
+        let (batches, lists) =
+            rewrite_for(&self.ledger.log.history(), order.rewritten()).ok_or_else(unneeded)?;
+        let through = self.ledger.log.history().turn_of(&lists[lists.len() - 1], 0);
+        let kind = BatchKind::Rewritten { through, nonce: order.nonce_of_rewrites() };
+        let added = Vec::from_iter(batches.iter().map(|batch| without_shares(batch, kind)));
+        let (schema, mut inputs) = (self.ledger.schema_of(parent).await?, Vec::new());
+        for batch in batches.into_iter().chain(lists) {
+            inputs.push((self.ledger.schema_of(&batch.manifest).await?, batch.manifest));
+        }
+        let seeds = parent.datasets.iter().find(|it| it.has_secret_salts());
+        let datasets: Vec<Dataset> =
+            inputs.iter().flat_map(|(_, it)| &it.datasets).chain(seeds).cloned().collect();
+        self.prepare_job(order, &datasets).await?;
+
+        let (newest, count) = (schema.clone(), added.len());
+        let graph = blocking(move || {
+            let sources = inputs
+                .iter()
+                .map(|(recorded, it)| Source { schema: &recorded.version.schema, sizes: &it.sizes });
+            let sources = Vec::from_iter(sources);
+            trefoil_ingest::erasure_graph(&newest.version.schema, &sources[..count], &sources[count..])
+        });
+        let extents = added.iter().flat_map(|batch| &batch.manifest.sizes.table_groups);
+        let written = extents.zip(parent.datasets.len()..).filter(|(extent, _)| extent.rows > 0);
+        let written = Vec::from_iter(written.map(|(_, place)| place));
+        let change = Change { added, ..Change::default() };
+        let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: parent.clone() };
+        let new = snapshot.datasets_at(&written);
+        let sink =
+            Sink::StoreEach { merge: order.folder(), folders: new.iter().map(|it| it.folder).collect() };
+        let own = self.run_job(order, graph.await?, datasets, sink, None).await?;
+
+        // The old shares go on the strength of the three signatures.
+        for (&Dataset { folder, size, .. }, chunks) in new.into_iter().zip(&own) {
+            for (share, commitment) in
+                chunks.iter().flat_map(|&pair| shares_of(self.ledger.party).into_iter().zip(pair))
+            {
+                self.ledger.parts.shares.get(&ObjectId { folder, share, commitment, size }).await?;
+            }
+        }
+        Ok(Draft { snapshot, schema, written, own, changes_no_row: true, remainder: None })
+    }
+
+    /// Whether this party's store has no shares left with the patients of this list, whose hospital waits for that.
+    pub(super) async fn has_erased(&self, list: &BatchName) -> Result<bool, Failure> {
+        let shares = &self.ledger.parts.shares;
+        let (added, first, timelines) = {
+            let history = self.ledger.log.history();
+            let added = history.batch(list).filter(|(batch, _)| batch.kind == BatchKind::Patients);
+            let added = added
+                .ok_or_else(|| Failure::Refused(format!("{list} is no list of patients")))?
+                .1
+                .added
+                .number;
+            if history.is_being_erased(list) {
+                self.erasures.hospitals.lock().insert(list.hospital, Instant::now());
+                self.erasures.is_wanted.notify_one();
+                return Ok(false);
+            }
+            (
+                added,
+                history.first_snapshot_of(list.hospital),
+                history.snapshot(added).map(|it| it.manifest.datasets.clone()),
+            )
+        };
+        let objects = timelines.iter().flatten().flat_map(|it| it.objects_of_party(self.ledger.party));
+        let clean = BTreeSet::from_iter(objects.map(|(_, id)| id.commitment));
+        for folder in shares.folders().await? {
+            let is_left = match folder {
+                Folder::Timelines { snapshot, .. } => {
+                    (first..=added).contains(&snapshot) && !shares.list(folder).await?.is_subset(&clean)
+                }
+                Folder::Upload(_) => {
+                    let history = self.ledger.log.history();
+                    let is_own =
+                        history.sharing_since(folder, 0).is_some_and(|it| it.name.hospital == list.hospital);
+                    is_own && history.end_of(folder).is_some()
+                }
+            };
+            if is_left {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// The batches with these names, and the next lists of patients that they have yet to lose, if those are the same for all.
+fn rewrite_for(history: &History, names: &[BatchName]) -> Option<(Vec<Batch>, Vec<Batch>)> {
+    (names.len() <= BATCHES_PER_REWRITE && names.is_sorted_by(|one, next| one < next)).then_some(())?;
+    let live = |name| {
+        history.batch(name).filter(|(_, fate)| fate.withdrawn.is_none()).map(|(batch, _)| batch.clone())
+    };
+    let batches: Vec<Batch> = names.iter().map(live).collect::<Option<_>>()?;
+    let first = history.lists_to_erase_from(batches.first()?).next()?;
+    batches.iter().all(|batch| history.lists_to_erase_from(batch).next() == Some(first)).then_some(())?;
+    let lists =
+        history.lists_to_erase_from(&batches[0]).take_while(|it| it.manifest.schema == first.manifest.schema);
+    let lists = lists.take(BATCHES_PER_JOB).cloned().collect();
+    Some((batches, lists))
+}
+
+/// The batch as one of this `kind`, in its new folder. Its receipts stay as they are.
+fn without_shares(batch: &Batch, kind: BatchKind) -> Batch {
+    let mut batch = Batch { kind, ..batch.clone() };
+    let folder = batch.folder();
+    for dataset in &mut batch.manifest.datasets {
+        *dataset = Dataset { folder, size: dataset.size, chunks: Vec::new() };
+    }
+    batch
+}
+
+impl Ledger {
+    /// Whether a researcher keeps this snapshot, which patients have left, and it has yet to be made again.
+    pub(super) fn is_revision_due(&self, number: u64) -> bool {
+        self.is_leased(number) && self.log.history().form_of(number).is_none()
+    }
+}

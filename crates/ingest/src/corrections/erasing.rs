@@ -1,0 +1,122 @@
+//! Rewriting raw batches without the patients who have withdrawn. Each keeps its schema, its sizes and its order.
+
+use trefoil_bits::bits_for;
+use trefoil_circuits::word;
+use trefoil_gates::rows::Shuffles;
+use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
+use trefoil_schema::{Column, Extent, Schema, WITHDRAWN_PATIENTS};
+
+use super::matching::is_followed_by_tombstone;
+use super::{batch_schema, closed_up, select};
+use crate::convert::Source;
+use crate::convert::value::recode;
+use crate::stored::Stored;
+
+/// The job that takes the patients of `lists` out of `batches`: out of their rows, and out of their deletions. The lists
+/// are of one version of the schema, and `newest` is no older than any.
+///
+/// It reads the datasets of the batches and then those of the lists, and shuffles. It has an output for each dataset of
+/// the batches that has rows.
+pub fn erasure_graph(newest: &Schema, batches: &[Source<'_>], lists: &[Source<'_>]) -> Graph {
+    let (mut circuit, mut datasets) = (Circuit::new(), 0..);
+    circuit.shuffles = Shuffles::WhereCheaper;
+    let (c, patients) = (&mut circuit, Patients::new(newest, lists[0].schema));
+    let schemas = Vec::from_iter(batches.iter().map(|batch| batch_schema(batch.schema, batch.sizes)));
+    let (mut tables, mut keys) = (Vec::new(), Vec::new());
+    for (batch, schema) in batches.iter().zip(&schemas) {
+        for ((group, &extent), dataset) in
+            schema.table_groups.iter().zip(&batch.sizes.table_groups).zip(&mut datasets)
+        {
+            if extent.rows > 0 {
+                let rows = Stored::new(c, dataset, &group.layout, extent);
+                keys.push((
+                    extent,
+                    [vec![Wire::ZERO], patients.of_rows(c, batch.schema, schema, &rows)].concat(),
+                ));
+                tables.push(rows);
+            }
+        }
+    }
+    let with_lists = lists[0].schema.with_lists();
+    let table = with_lists.table(WITHDRAWN_PATIENTS).expect("the schema has lists of patients");
+    for list in lists {
+        let first_dataset = datasets.start;
+        datasets.start += list.sizes.table_groups.len();
+        let (layout, extent) =
+            (&with_lists.table_groups[table.table_group].layout, list.sizes.table_groups[table.table_group]);
+        let entries = Stored::new(c, first_dataset + table.table_group, layout, extent);
+        let (is_entry, value) = (entries.planes[0], &entries.planes[1..]);
+        for target in 0..patients.0.len() {
+            let key = patients.key(c, target, value, &table.columns[0]);
+            keys.push((extent, [vec![is_entry], word::mask(c, is_entry, &key)].concat()));
+        }
+    }
+    let named = are_named(c, &keys, tables.len());
+    let erased = |(rows, is_named): (&Stored<'_>, Wire)| {
+        let is_row = c.xor_all(&rows.tags());
+        let stays = c.and(is_row, !is_named);
+        match rows.layout.key {
+            Some(_) => (rows.shape, closed_up(c, rows, stays, rows.shape)),
+            None => (rows.shape, word::mask(c, stays, &rows.planes)),
+        }
+    };
+    let outputs = Vec::from_iter(tables.iter().zip(named).map(erased));
+    circuit.finish(&outputs)
+}
+
+/// The name of each table that the lists apply to, and its patient column in the newest schema.
+struct Patients<'a>(Vec<(&'a str, &'a Column)>);
+
+impl<'a> Patients<'a> {
+    fn new(newest: &'a Schema, of_lists: &'a Schema) -> Self {
+        let target = |table: &'a trefoil_schema::Table| {
+            let column = &table.columns[table.patient_column()?];
+            Some((table.name.as_str(), newest.table(&table.name)?.column(&column.name)?))
+        };
+        Patients(of_lists.tables.iter().filter_map(target).collect())
+    }
+
+    /// The number of the table, from 1, and the patient.
+    fn key(&self, c: &mut Circuit, target: usize, value: &[Wire], column: &Column) -> Vec<Wire> {
+        let number = word::constant(target as u128 + 1, bits_for(self.0.len() as u128));
+        [number, recode(c, value, column, self.0[target].1)].concat()
+    }
+
+    /// Zero in a row with no patient. `schema` is `plain`, perhaps with its lists.
+    fn of_rows(&self, c: &mut Circuit, plain: &Schema, schema: &Schema, rows: &Stored<'_>) -> Vec<Wire> {
+        let mut keys = Vec::new();
+        for member in &rows.layout.tables {
+            let list = member.table.checked_sub(plain.tables.len());
+            let named = &plain.tables[list.map_or(member.table, |list| plain.lists()[list].targets[0].0)];
+            let Some(target) = self.0.iter().position(|(name, _)| *name == named.name) else { continue };
+            let table = &schema.tables[member.table];
+            let Some(column) = table.column_number(&self.0[target].1.name) else { continue };
+            let field = &member.columns[column];
+            let is_null = field.null.map_or(Wire::ZERO, |plane| rows.planes[plane]);
+            let key = self.key(c, target, &rows.wires(field.value.clone()), &table.columns[column]);
+            keys.push((c.and(rows.planes[member.tag], !is_null), key));
+        }
+        select(c, &keys)
+    }
+}
+
+/// Sorts all `keys` together, each of which begins with whether it is an entry. For each of the first `tables`, says
+/// which of its rows have an entry's key.
+fn are_named(c: &mut Circuit, keys: &[(Extent, Vec<Wire>)], tables: usize) -> Vec<Wire> {
+    let shapes = Vec::from_iter(keys.iter().map(|(extent, _)| Shape::new(extent.chunks, extent.len)));
+    let rows: usize = keys.iter().map(|(extent, _)| extent.rows).sum();
+    let all = Shape::new(rows.div_ceil(Extent::usual_len(rows)), Extent::usual_len(rows));
+    let pieces =
+        keys.iter().enumerate().flat_map(|(i, (extent, _))| Route::rows_of(i, shapes[i], 0..extent.rows));
+    let (joined, width) =
+        (Route::packed(shapes.clone(), pieces, all), keys.iter().map(|(_, key)| key.len()).max());
+    let bit = |place| c.route(&joined, &Vec::from_iter(keys.iter().map(|(_, key)| word::bit(key, place))));
+    let key = Vec::from_iter((0..width.unwrap_or(0)).map(bit));
+    let (are_named, mut start) = (is_followed_by_tombstone(c, all, key[0], &[], &key[1..]), 0);
+    let of_table = |table: usize| {
+        let rows = start..start + keys[table].0.rows;
+        start = rows.end;
+        c.route(&Route::packed(vec![all], Route::rows_of(0, all, rows), shapes[table]), &[are_named])
+    };
+    (0..tables).map(of_table).collect()
+}
