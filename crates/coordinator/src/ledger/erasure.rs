@@ -16,11 +16,12 @@ use trefoil_protocol::job::Sink;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
     Batch, BatchKind, BatchName, Change, Dataset, Digest, Folder, History, Manifest, ObjectId, Snapshot,
-    shares_of,
+    encode, shares_of,
 };
 
 use super::merge::{Commit, Draft, MergeCommand};
-use super::proposer::random_number;
+use super::pacing::LONGEST_GATHERING;
+use super::proposer::{BATCH_BYTES_PER_MERGE, random_number};
 use super::{Ledger, POLL, blocking};
 use crate::audit::DAY_S;
 
@@ -75,19 +76,15 @@ impl MergeCommand {
 }
 
 impl Commit {
-    /// At the proposer: waits until some erasure is due. It goes before hospitals that wait only if it had no turn in
-    /// the newest entry.
+    /// At the proposer: waits until some erasure is due. If it has had its turn in the newest entry, hospitals
+    /// that wait go first, but only for as long as gathering them takes: a window, or a lost batch, may hold them up.
     pub(super) async fn await_erasure(self: &Arc<Self>, do_hospitals_wait: impl Fn() -> bool) -> Erasure {
-        let mut grown = self.ledger.log.subscribe();
+        let (mut grown, began) = (self.ledger.log.subscribe(), Instant::now());
         loop {
             let is_paused = self.erasures.failed_at.lock().is_some_and(|at| at.elapsed() < RETRY_PAUSE);
-            let had_turn = self
-                .ledger
-                .log
-                .history()
-                .after(self.ledger.next_number().saturating_sub(2))
-                .any(|it| it.snapshot.change.is_upkeep());
-            if is_paused || had_turn && do_hospitals_wait() {
+            let head = self.ledger.head().number;
+            let had_turn = self.ledger.log.history().snapshot(head).is_some_and(|it| it.change.is_upkeep());
+            if is_paused || had_turn && do_hospitals_wait() && began.elapsed() < LONGEST_GATHERING {
                 sleep(POLL).await;
             } else if let Some(erasure) = self.due_erasure().await {
                 return erasure;
@@ -117,23 +114,27 @@ impl Commit {
         Some(due.swap_remove(chosen))
     }
 
-    /// The batches that are to be rewritten now, but for the `lost` ones. Those that go together have the same lists.
+    /// Sets of batches that can be rewritten next, without the `lost` ones. Those of a set have the same lists.
     fn due_batches(&self, lost: &BTreeSet<BatchName>) -> Vec<Vec<BatchName>> {
         let (history, now_s) = (self.ledger.log.history(), self.ledger.clock_s());
         let is_waited_for = |hospital| {
             self.erasures.hospitals.lock().get(&hospital).is_some_and(|at| at.elapsed() < PATIENCE)
         };
-        let mut by_list = BTreeMap::<_, Vec<_>>::new();
+        let mut by_list = BTreeMap::<_, (Vec<_>, usize)>::new();
         for batch in history.live_batches().filter(|batch| !lost.contains(&batch.name)) {
             let Some(list) = history.lists_to_erase_from(batch).next() else { continue };
             let listed_s = history.snapshot(history.last_change_of(&batch.name)).map_or(0, |it| it.time_s);
             let has_rested =
                 batch.kind == BatchKind::Rows || now_s.saturating_sub(listed_s) >= REWRITE_PERIOD_S;
             if !lost.contains(&list.name) && (has_rested || is_waited_for(batch.name.hospital)) {
-                by_list.entry(&list.name).or_default().push(batch.name.clone());
+                let (names, bytes) = by_list.entry(&list.name).or_default();
+                if names.len() < BATCHES_PER_REWRITE && *bytes < BATCH_BYTES_PER_MERGE {
+                    names.push(batch.name.clone());
+                    *bytes += encode(batch).len();
+                }
             }
         }
-        by_list.values().flat_map(|names| names.chunks(BATCHES_PER_REWRITE)).map(<[_]>::to_vec).collect()
+        by_list.into_values().map(|(names, _)| names).collect()
     }
 
     /// At the proposer: a researcher has asked for this snapshot.

@@ -24,7 +24,7 @@ const ORDER_KEY: &str = "merge/order";
 /// An upload whose hospital has been silent for this long is not waited for.
 const SILENCE: Duration = Duration::from_secs(5);
 /// No further batch is gathered once their descriptions take this much, so that all three parties will sign the entry.
-const BATCH_BYTES_PER_MERGE: usize = 1 << 20;
+pub(super) const BATCH_BYTES_PER_MERGE: usize = 1 << 20;
 /// So that an upload's merge makes one part at most.
 const PENDING_CHANGES_PER_MERGE: usize = trefoil_ingest::BATCHES_PER_JOB;
 /// A withdrawal takes only a name there, and those of lost batches have to go together.
