@@ -138,7 +138,9 @@ fn a_batch_is_replaced_in_one_snapshot_and_later_corrections_still_apply() {
 
 fn withdraw(network: &Network, options: &str, people: &str) -> Ended {
     let file = network.write("list.csv", &people.replace(' ', "\n"));
-    Ended::of(network.client(&format!("withdraw {options}--patients"), "hospital-1").arg(file))
+    Ended::of(
+        network.client(format!("withdraw {options}").trim_end(), "hospital-1").arg("--patients").arg(file),
+    )
 }
 
 fn ask_kept(network: &Network, number: &str) -> Ended {

@@ -45,7 +45,8 @@ pub(crate) enum Erasure {
 /// What the proposer knows of erasures that somebody waits for. Whoever asks is the memory, and asks again.
 #[derive(Default)]
 pub(super) struct Erasures {
-    hospitals: Mutex<BTreeMap<u32, Instant>>,
+    /// The lists of patients, by hospital and turn, and when each was last asked about.
+    lists: Mutex<BTreeMap<(u32, usize), Instant>>,
     snapshots: Mutex<BTreeSet<u64>>,
     failed_at: Mutex<Option<Instant>>,
     is_wanted: Notify,
@@ -117,8 +118,9 @@ impl Commit {
     /// Sets of batches that can be rewritten next, without the `lost` ones. Those of a set have the same lists.
     fn due_batches(&self, lost: &BTreeSet<BatchName>) -> Vec<Vec<BatchName>> {
         let (history, now_s) = (self.ledger.log.history(), self.ledger.clock_s());
-        let is_waited_for = |hospital| {
-            self.erasures.hospitals.lock().get(&hospital).is_some_and(|at| at.elapsed() < PATIENCE)
+        let is_waited_for = |list: &Batch| {
+            let [own, last] = [history.turn_of(list, 0), usize::MAX].map(|turn| (list.name.hospital, turn));
+            self.erasures.lists.lock().range(own..=last).any(|(_, at)| at.elapsed() < PATIENCE)
         };
         let mut by_list = BTreeMap::<_, (Vec<_>, usize)>::new();
         for batch in history.live_batches().filter(|batch| !lost.contains(&batch.name)) {
@@ -126,7 +128,7 @@ impl Commit {
             let listed_s = history.snapshot(history.last_change_of(&batch.name)).map_or(0, |it| it.time_s);
             let has_rested =
                 batch.kind == BatchKind::Rows || now_s.saturating_sub(listed_s) >= REWRITE_PERIOD_S;
-            if !lost.contains(&list.name) && (has_rested || is_waited_for(batch.name.hospital)) {
+            if !lost.contains(&list.name) && (has_rested || is_waited_for(list)) {
                 let (names, bytes) = by_list.entry(&list.name).or_default();
                 if names.len() < BATCHES_PER_REWRITE && *bytes < BATCH_BYTES_PER_MERGE {
                     names.push(batch.name.clone());
@@ -200,14 +202,12 @@ impl Commit {
         let shares = &self.ledger.parts.shares;
         let (added, first, timelines) = {
             let history = self.ledger.log.history();
-            let added = history.batch(list).filter(|(batch, _)| batch.kind == BatchKind::Patients);
-            let added = added
-                .ok_or_else(|| Failure::Refused(format!("{list} is no list of patients")))?
-                .1
-                .added
-                .number;
+            let found = history.batch(list).filter(|(batch, _)| batch.kind == BatchKind::Patients);
+            let (batch, fate) =
+                found.ok_or_else(|| Failure::Refused(format!("{list} is no list of patients")))?;
+            let added = fate.added.number;
             if history.is_being_erased(list) {
-                self.erasures.hospitals.lock().insert(list.hospital, Instant::now());
+                self.erasures.lists.lock().insert((list.hospital, history.turn_of(batch, 0)), Instant::now());
                 self.erasures.is_wanted.notify_one();
                 return Ok(false);
             }
