@@ -1,7 +1,7 @@
 //! Prints what a first load, a night and a change of schema cost, stage by stage, without running them. Sizes are of a party's
 //! two shares; the tasks and pieces that are read are those of a stage's middle task.
 //!
-//!     cargo run --release -p trefoil-ingest --example merge_costs -- 60000000 18
+//!     cargo run --release -p trefoil-ingest --example merge_costs -- [--schema=FILE] [--only=NAME] 60000000 18
 
 use std::time::Instant;
 
@@ -9,18 +9,28 @@ use trefoil_gates::{Graph, Task};
 use trefoil_ingest::{
     Corrections, Source, Stamp, check_graph, corrected_graph, erasure_graph, merge_graph, padded,
 };
-use trefoil_schema::{Schema, Sizes};
+use trefoil_protocol::job::Class;
+use trefoil_protocol::summary::GraphSummary;
+use trefoil_schema::{List, Schema, Sizes, WITHDRAWN_PATIENTS};
 
 const TIDEWATER: &str = include_str!("../../../workload/schema.sql");
 const NIGHTLY_SHARE: f64 = 0.004 / 7.0;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let encounters: f64 = std::env::args().nth(1).ok_or("give the number of encounters")?.parse()?;
-    let hospitals: u32 = std::env::args().nth(2).map_or(Ok(18), |count| count.parse())?;
-    let schema = Schema::parse(TIDEWATER, hospitals)?;
+    let (flags, numbers): (Vec<_>, Vec<_>) = std::env::args().skip(1).partition(|it| it.starts_with("--"));
+    let option = |name: &str| flags.iter().find_map(|flag| flag.strip_prefix(name));
+    let encounters: f64 = numbers.first().ok_or("give the number of encounters")?.parse()?;
+    let hospitals: u32 = numbers.get(1).map_or(Ok(18), |count| count.parse())?;
+    let ddl = option("--schema=").map_or(Ok(TIDEWATER.to_owned()), std::fs::read_to_string)?;
+    let schema = Schema::parse(&ddl, hospitals)?;
+    let report = |name: &str, compile: &dyn Fn() -> Graph| {
+        if option("--only=").is_none_or(|only| only == name) {
+            print_costs(name, compile);
+        }
+    };
     let [history, night] = [1.0, NIGHTLY_SHARE].map(|share| batches(&schema, hospitals, encounters * share));
 
-    report("check of the largest batch", || check_graph(&schema, 1, &history[0]));
+    report("check of the largest batch", &|| check_graph(&schema, 1, &history[0]));
     let merge = |to: &Schema, old: &Sizes, batches: &[Sizes]| {
         let batches: Vec<Source> = batches.iter().map(|sizes| Source { schema: &schema, sizes }).collect();
         merge_graph(to, Source { schema: &schema, sizes: old }, &batches)
@@ -28,63 +38,40 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let empty = Sizes::empty(&schema);
     let loaded = merge(&schema, &empty, &history).sizes;
     println!("timeline: {:?}", loaded.table_groups[0]);
-    report("first load", || merge(&schema, &empty, &history).graph);
-    report("night", || merge(&schema, &loaded, &night).graph);
-    report("one nightly batch", || merge(&schema, &loaded, &night[night.len() - 1..]).graph);
-    report("a night of updates to all tables", || corrected(&schema, &loaded, &night, &night, [1.0; 3], 0));
-    report("a night with 1% of updates", || corrected(&schema, &loaded, &night, &night, [0.01; 3], 0));
-    report("that, and 6 patients leave each hospital", || {
-        corrected(&schema, &loaded, &night, &night, [0.01; 3], 6)
-    });
-    report("a night in which they only leave", || corrected(&schema, &loaded, &night, &night, [0.0; 3], 6));
+    report("first load", &|| merge(&schema, &empty, &history).graph);
+    report("night", &|| merge(&schema, &loaded, &night).graph);
+    report("one nightly batch", &|| merge(&schema, &loaded, &night[night.len() - 1..]).graph);
+    for (name, listed, share, patients) in [
+        ("a night of updates to all tables", &night, 1.0, 0),
+        ("a night with 1% of updates", &night, 0.01, 0),
+        ("a night in which 6 patients leave each hospital", &night, 0.0, 6),
+        ("a night with both", &night, 0.01, 6),
+        ("a night that deletes 1% of all rows", &history, 0.01, 0),
+    ] {
+        report(name, &|| corrected(&schema, &loaded, &night, listed, share, patients));
+    }
     let source = |sizes| Source { schema: &schema, sizes };
-    let list = Sizes::new(&schema.with_lists(), vec![0, 0, 0, 0, 0, 0, 16]);
-    report("erasing them from the largest batch", || {
+    let list = with_lists(&schema, &empty, &empty, 0.0, 6);
+    report("erasing them from the largest batch", &|| {
         erasure_graph(&schema, &[source(&history[0])], &[source(&list)])
     });
-    report("and from 32 nightly batches", || {
+    report("and from 32 nightly batches", &|| {
         erasure_graph(&schema, &[source(&night[0]); 32], &[source(&list)])
-    });
-    report("a night that deletes 1% of all rows", || {
-        corrected(&schema, &loaded, &night, &history, [0.01; 3], 0)
     });
     for nights in [30, 365] {
         let all: Vec<Sizes> =
             history.iter().chain(night.iter().cycle().take(nights * night.len())).cloned().collect();
-        report(&format!("a merge anew after {nights} nights"), || merge(&schema, &empty, &all).graph);
+        report(&format!("a merge anew after {nights} nights"), &|| merge(&schema, &empty, &all).graph);
+        report(&format!("a withdrawal after {nights} nights"), &|| withdrawal(&schema, &all, night.len()));
     }
 
-    for nights in [30, 365] {
-        report(&format!("the largest hospital's withdrawal after {nights} nights, in one job"), || {
-            let own = Vec::from_iter([&history[0]].into_iter().chain(vec![&night[0]; nights]).map(source));
-            let old = Sizes::new(
-                &schema,
-                (0..3)
-                    .map(|it| {
-                        loaded.table_rows[it]
-                            + nights * night.iter().map(|batch| batch.table_rows[it]).sum::<usize>()
-                    })
-                    .collect(),
-            );
-            let leaving = own.iter().map(|&batch| (batch, Stamp { hospital: 1, turn: 0 })).collect();
-            let corrections = Corrections { stamps: vec![None; nights], lists: Vec::new(), leaving };
-            corrected_graph(
-                &schema,
-                Some(Source { schema: &schema, sizes: &old }),
-                &own[..nights],
-                &corrections,
-            )
-            .graph
-        });
-    }
-
-    let wider = Schema::parse(&TIDEWATER.replace("'AV',", "'AV', 'DC',").replace("1990-", "1980-"), 100)?;
-    report("a code, earlier dates and 100 hospitals", || merge(&wider, &loaded, &[]).graph);
-    report("a merge anew after that", || merge(&wider, &empty, &history).graph);
+    let wider = Schema::parse(&ddl.replace("'AV',", "'AV', 'DC',").replace("1990-", "1980-"), 100)?;
+    report("a code, earlier dates and 100 hospitals", &|| merge(&wider, &loaded, &[]).graph);
+    report("a merge anew after that", &|| merge(&wider, &empty, &history).graph);
     let sorted =
-        Schema::parse(&TIDEWATER.replace("(patient_id, admit_date)", "(dx_group, admit_date)"), hospitals)?;
-    report("another index on the largest table", || merge(&sorted, &loaded, &[]).graph);
-    report("a merge anew after that", || merge(&sorted, &empty, &history).graph);
+        Schema::parse(&ddl.replace("(patient_id, admit_date)", "(dx_group, admit_date)"), hospitals)?;
+    report("another index on the largest table", &|| merge(&sorted, &loaded, &[]).graph);
+    report("a merge anew after that", &|| merge(&sorted, &empty, &history).graph);
     Ok(())
 }
 
@@ -98,40 +85,54 @@ fn batches(schema: &Schema, hospitals: u32, encounters: f64) -> Vec<Sizes> {
     (1..=hospitals).map(batch).collect()
 }
 
-/// Each hospital's batch has lists that are so long, against its batch among the `listed`.
+/// A batch of these `rows`, whose deletions are a `share` of the `listed` rows, and whose list has so many `patients`.
+fn with_lists(schema: &Schema, rows: &Sizes, listed: &Sizes, share: f64, patients: usize) -> Sizes {
+    let entries = |list: List| match list.name == WITHDRAWN_PATIENTS {
+        true => padded(patients),
+        false => padded((listed.table_rows[list.targets[0].0] as f64 * share).ceil() as usize),
+    };
+    let lists = schema.lists().into_iter().map(entries);
+    Sizes::new(&schema.with_lists(), rows.table_rows.iter().copied().chain(lists).collect())
+}
+
+/// A night in which each hospital's batch has such lists.
 fn corrected(
     schema: &Schema,
     old: &Sizes,
     night: &[Sizes],
     listed: &[Sizes],
-    shares: [f64; 3],
+    share: f64,
     patients: usize,
 ) -> Graph {
-    let with_lists = schema.with_lists();
-    let batch = |(rows, listed): (&Sizes, &Sizes)| {
-        let lists = listed.table_rows.iter().zip(shares);
-        let lists = lists.map(|(&rows, share)| padded((rows as f64 * share).ceil() as usize));
-        Sizes::new(
-            &with_lists,
-            rows.table_rows.iter().copied().chain(lists).chain([padded(patients)]).collect(),
-        )
-    };
-    let sizes = Vec::from_iter(night.iter().zip(listed).map(batch));
+    let sizes =
+        night.iter().zip(listed).map(|(rows, listed)| with_lists(schema, rows, listed, share, patients));
+    let sizes = Vec::from_iter(sizes);
     let batches = Vec::from_iter(sizes.iter().map(|sizes| Source { schema, sizes }));
     let lists = batches.iter().copied().zip((1..).map(|hospital| Stamp { hospital, turn: 1 })).collect();
-    let corrections = Corrections { stamps: vec![None; batches.len()], lists, leaving: Vec::new() };
+    let corrections = Corrections { stamps: vec![None; batches.len()], lists, ..Corrections::default() };
     corrected_graph(schema, Some(Source { schema, sizes: old }), &batches, &corrections).graph
 }
 
-fn report(name: &str, compile: impl Fn() -> Graph) {
+/// The largest of the `hospitals`, whose batches take turns in `all`, withdraws its last. It is counted as one job.
+fn withdrawal(schema: &Schema, all: &[Sizes], hospitals: usize) -> Graph {
+    let rows = |table: usize| all.iter().map(|batch| batch.table_rows[table]).sum();
+    let old = Sizes::new(schema, (0..schema.tables.len()).map(rows).collect());
+    let own = Vec::from_iter(all.iter().step_by(hospitals).map(|sizes| Source { schema, sizes }));
+    let leaving = own.iter().map(|&batch| (batch, Stamp { hospital: 1, turn: 0 })).collect();
+    let corrections = Corrections { stamps: vec![None; own.len()], leaving, ..Corrections::default() };
+    corrected_graph(schema, Some(Source { schema, sizes: &old }), &own[..own.len() - 1], &corrections).graph
+}
+
+fn print_costs(name: &str, compile: &dyn Fn() -> Graph) {
     let start = Instant::now();
     let graph = compile();
     let (seconds, cost) = (start.elapsed().as_secs_f64(), graph.cost());
     println!(
-        "{name}: {:.2} G gates, {} rounds, {} planes, compiled in {seconds:.2} s",
+        "{name}: {:.2} G gates, {} rounds, {} planes, {} MB of checkpoints at most, compiled in {seconds:.2} s",
         cost.gates as f64 / 1e9,
         cost.rounds,
-        graph.outputs[0].indices.len()
+        graph.outputs[0].indices.len(),
+        GraphSummary::of(&graph, &Class::Background).peak_output_bytes() / 1_000_000
     );
     println!("  tasks  rounds  M gates a task  peak MB a task  output MB  tasks read  pieces");
     for (number, stage) in graph.stages.iter().enumerate() {

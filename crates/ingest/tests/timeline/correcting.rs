@@ -93,6 +93,7 @@ fn merge(snapshot: &mut Snapshot, schema: &Schema, batches: &[&Sent], lists: &[&
         stamps: batches.iter().map(|sent| Some(sent.stamp)).collect(),
         lists: lists.iter().map(|sent| sent.stamped()).collect(),
         leaving: leaving.iter().map(|sent| sent.stamped()).collect(),
+        staying: Vec::new(),
     };
     let (old, sources) = (
         Source { schema: &snapshot.schema, sizes: &snapshot.sizes },
