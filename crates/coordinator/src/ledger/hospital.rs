@@ -310,13 +310,14 @@ impl UploadSession {
         // Or a call whose connections keep breaking would never have waited long. A new one still has a grace.
         let since = since.min(self.ledger.intake.note_awaited(&digest, since) + OBSTACLE_AFTER);
         let check_writable = || self.uploads.check_writable(since.elapsed());
+        let reads_raw_batches = self.ledger.reads_raw_batches(pending).await;
         let settled = async { history.wait_for(|history| pending.is_settled_in(history)).await.map(drop) };
         tokio::select! {
             biased;
             _ = settled => self.receipt(pending).await,
             failure = self.ledger.intake.await_failure(&digest) => Err(failure),
             () = tokio::time::sleep(POLL) => match self.ledger.parts.jobs.status().ready {
-                true if pending.withdrawn().is_some() => {
+                true if reads_raw_batches => {
                     check_writable().and(self.uploads.repair.check_withdrawable()).map(|()| Reply::Noted)
                 }
                 true => check_writable().map(|()| self.uploads.commit.report_wait(&digest)),

@@ -121,7 +121,7 @@ impl Repair {
         }
     }
 
-    /// A withdrawal merges all other batches anew. So it waits while any is lost that is not being withdrawn too.
+    /// A withdrawal may merge all other batches anew. So it waits while any is lost that is not being withdrawn too.
     pub(super) fn check_withdrawable(&self) -> Result<(), Failure> {
         let in_the_way = &self.lost_batches() - &self.ledger.intake.withdrawals();
         if in_the_way.is_empty() {

@@ -128,7 +128,7 @@ impl Commit {
             Ok(Ending::Postponed)
         } else if let forgotten @ [_, ..] = &self.readmit_forgotten(order).await[..] {
             Ok(Ending::Forgotten(forgotten.iter().filter_map(|it| hospitals.get(it).copied()).collect()))
-        } else if self.are_withdrawals_blocked(pending_changes.iter()).await {
+        } else if !self.blocked(&pending_changes).await.is_empty() {
             Ok(Ending::Postponed)
         } else if self.ledger.empty_entries.is_wanted(order.parent.number + 1) {
             Ok(Ending::Spoiled(failure))
@@ -345,19 +345,24 @@ impl Commit {
         if admitted.iter().any(is_resent) {
             // Their entry reads no timeline, so it can be made whatever else is lost.
             admitted.retain(is_resent);
-        } else if self.are_withdrawals_blocked(admitted.iter().map(|(.., pending)| pending)).await {
-            admitted.retain(|(.., pending)| pending.withdrawn().is_none());
+        } else {
+            let blocked = self.blocked(&Vec::from_iter(admitted.iter().map(|it| it.2.clone()))).await;
+            admitted.retain(|(_, digest, _)| !blocked.contains(digest));
         }
         admitted
     }
 
-    /// Whether there are withdrawals among these, and their merge would have to read a batch that is lost.
-    async fn are_withdrawals_blocked(
-        self: &Arc<Self>,
-        changes: impl Iterator<Item = &PendingChange>,
-    ) -> bool {
-        let withdrawn: BTreeSet<_> = changes.filter_map(PendingChange::withdrawn).collect();
-        !withdrawn.is_empty() && !self.repair.batches_lost_anywhere().await.is_subset(&withdrawn)
+    /// Those of these changes whose merge may have to read a batch that is lost.
+    async fn blocked(self: &Arc<Self>, changes: &[PendingChange]) -> BTreeSet<Digest> {
+        let mut blocked = BTreeSet::new();
+        for change in changes {
+            blocked.extend(self.ledger.reads_raw_batches(change).await.then(|| change.digest()));
+        }
+        let withdrawn = changes.iter().filter_map(PendingChange::withdrawn).collect();
+        if !blocked.is_empty() && self.repair.batches_lost_anywhere().await.is_subset(&withdrawn) {
+            blocked.clear();
+        }
+        blocked
     }
 
     /// One try at the merge and at both phases of the commit. It leaves `order` at the last job that was begun.

@@ -12,6 +12,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, BatchKind, Change, Dataset, Manifest, RecordedSchema, SchemaId};
 
 use super::Ledger;
+use super::intake::PendingChange;
 
 /// Stored rows, and the schema that they are encoded under.
 #[derive(Clone)]
@@ -222,6 +223,17 @@ impl<'a> Reader<'a> {
 }
 
 impl Ledger {
+    /// Whether the merge of this change may need earlier batches, and not only the timelines.
+    pub(super) async fn reads_raw_batches(self: &Arc<Self>, pending: &PendingChange) -> bool {
+        let (PendingChange::Add(batch), None) = (pending, pending.withdrawn()) else {
+            return pending.withdrawn().is_some();
+        };
+        self.schema_of(&batch.manifest).await.is_ok_and(|recorded| {
+            let source = Source { schema: &recorded.version.schema, sizes: &batch.manifest.sizes };
+            !trefoil_ingest::can_correct_timelines(source)
+        })
+    }
+
     /// What the snapshot after the newest is made from, whose timelines are the `parent`'s.
     ///
     /// A timeline's row says whose it is, but not which batch it came in. So for a withdrawal all rows of the hospital

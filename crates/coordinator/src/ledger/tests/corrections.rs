@@ -197,3 +197,28 @@ async fn a_hospital_cannot_mislabel_a_batch() {
         assert!(check(batch).is_ok() && check(&Batch { kind, ..batch.clone() }).is_err());
     }
 }
+
+#[tokio::test]
+async fn a_correction_that_needs_a_lost_batch_holds_up_no_upload() {
+    let ddl = format!(
+        "{KEYED_SCHEMA} COMMENT ON COLUMN visits.person IS 'trefoil: patient'; COMMENT ON COLUMN notes.note IS 'trefoil: patient';"
+    );
+    let cluster = Cluster::stopped(&ddl, trefoil_wire::Policy::Open).started();
+    cluster.upload(1, "first", &[1, 2]).await.unwrap();
+    cluster.upload(2, "lost", &[3]).await.unwrap();
+    let lost = cluster.newest(0).await.change.added[0].folder();
+    for party in 0..PARTIES {
+        cluster.shares(party).retain(lost, &BTreeSet::new()).await.unwrap();
+    }
+    assert!(trefoil_client::upload::list_batches(&cluster.hospitals[&2]).await.is_err());
+    // The notes do not say whose they are.
+    let others = async {
+        eventually(async || cluster.ledger(0).uploads.backlog().0 > 0).await;
+        cluster.upload(3, "plain", &[4]).await.unwrap();
+        cluster.upload(2, "lost", &[3]).await.unwrap();
+    };
+    let withdrawing =
+        async { while cluster.correct(1, "list", Action::Withdraw, &[1], None).await.is_err() {} };
+    tokio::join!(others, withdrawing);
+    assert_eq!(visits(&cluster).await, [2, 3, 4]);
+}
