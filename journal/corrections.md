@@ -45,7 +45,7 @@ Parts are merged smallest first, which loses the order. So a hospital with lists
 | --- | --- |
 | fold each hospital's batches into one | one entry and one job, but no single batch could be withdrawn, listed or sent again |
 | many batches in one folder of a new kind | custody, losses and repair all go by folder |
-| **a new sharing of each, as for a lost batch** | chosen. The collector needed no new ground. A job's sink now names a folder for each output |
+| **a new sharing of each, as for a lost batch** | chosen. A job's sink now names a folder for each output |
 
 Each rewrite lists a batch in the log again, some 500 bytes. With opt-outs every night that would be about 550 MB in the first year, so a batch rests for a week unless its hospital waits. It still grows with the square of the years.
 The list stays, since a batch that is sent again must lose the patients again.
@@ -62,6 +62,9 @@ code that knows nothing of revisions reads and keeps the current timelines.
 
 - A list's padding carried the tombstone's stamp, and named every row of the tables that had no list. The test with Tidewater passed, since it had lists for all three.
 - A hospital that had waited for one list was taken to wait for the next, which was then erased ahead of its time.
+- A rewrite first went into a folder like an upload's, so that the collector needed no change. A review, by a model that had not written it, found two holes. A rewrite that came to nothing kept
+  a copy of the batch while `--wait` said "erased", since nothing dated its folder. And the old shares waited for queries, which never read them, and which a corrupt scheduler can keep running.
+  The folder now has its entry's number.
 - The first client of the simulator made three corrections a run, and in eight runs no replacement. Counting the calls in the records showed it.
 
 ## Left

@@ -324,6 +324,7 @@ impl Coordinator {
         let (mut status, probes) = (self.jobs.status(), self.prober.probes());
         status.alarms.extend(self.ledger.conflict());
         status.obstacles.extend(self.ledger.shortfall());
+        status.obstacles.extend(self.ledger.overdue_erasure());
         let Pinned { position, manifest, .. } = self.ledger.newest_known();
         let is_tested = self_test.as_ref().is_none_or(SelfTest::has_passed);
         let ready = status.ready && self.ledger.is_caught_up() && probes.are_answered() && is_tested;

@@ -78,16 +78,41 @@ pub enum Folder {
         /// Tells apart the merges that were begun for that snapshot.
         nonce: u64,
     },
+    /// The raw shares from one try at rewriting a batch.
+    Rewrite {
+        /// The number of the entry that they were made for.
+        snapshot: u64,
+        /// Tells apart the batches, and the tries.
+        id: Digest,
+    },
 }
 
 impl Folder {
     pub(crate) const UPLOADS: &str = "uploads";
     pub(crate) const TIMELINES: &str = "timelines";
 
+    /// Whether it is for the shares of a batch.
+    pub fn is_raw(self) -> bool {
+        !matches!(self, Self::Timelines { .. })
+    }
+
+    /// The number of the only entry that can be the first to list it. Any can list an upload.
+    pub fn made_for(self) -> Option<u64> {
+        match self {
+            Self::Upload(_) => None,
+            Self::Timelines { snapshot, .. } | Self::Rewrite { snapshot, .. } => Some(snapshot),
+        }
+    }
+
     /// Reads back what `Display` wrote.
     pub(crate) fn parse(path: &str) -> Option<Self> {
         match path.split_once('/')? {
-            (Self::UPLOADS, id) => Digest::parse(id).map(Self::Upload),
+            (Self::UPLOADS, name) => match name.split_once('-') {
+                Some((snapshot, id)) => {
+                    Some(Self::Rewrite { snapshot: snapshot.parse().ok()?, id: Digest::parse(id)? })
+                }
+                None => Digest::parse(name).map(Self::Upload),
+            },
             (Self::TIMELINES, name) => {
                 let (snapshot, nonce) = name.split_once('-')?;
                 Some(Self::Timelines { snapshot: snapshot.parse().ok()?, nonce: nonce.parse().ok()? })
@@ -101,6 +126,7 @@ impl fmt::Display for Folder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Upload(id) => write!(f, "{}/{id}", Self::UPLOADS),
+            Self::Rewrite { snapshot, id } => write!(f, "{}/{snapshot}-{id}", Self::UPLOADS),
             Self::Timelines { snapshot, nonce } => write!(f, "{}/{snapshot}-{nonce}", Self::TIMELINES),
         }
     }

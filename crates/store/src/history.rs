@@ -318,6 +318,13 @@ impl History {
         self.uploads.get(&folder)?.1
     }
 
+    /// The rewritten batch that has since taken the place of the shares in `folder`.
+    pub fn rewrite_of(&self, folder: Folder) -> Option<&Batch> {
+        let (batch, fate) = self.batch(&self.sharing_since(folder, 0)?.name)?;
+        let is_rewritten = matches!(batch.kind, BatchKind::Rewritten { .. }) && batch.folder() != folder;
+        (is_rewritten && fate.withdrawn.is_none()).then_some(batch)
+    }
+
     /// The number of the last snapshot before number `number` that has other timelines, or 0.
     pub fn before_timelines_of(&self, number: u64) -> u64 {
         let timelines = |number| self.snapshot(number).map(|snapshot| &snapshot.manifest.datasets);
@@ -337,7 +344,7 @@ impl History {
         // A timeline is in no snapshot before the one that it was made for.
         let first = match folder {
             Folder::Timelines { snapshot, .. } => oldest.max(snapshot).saturating_sub(1),
-            Folder::Upload(_) => self.head().number,
+            Folder::Upload(_) | Folder::Rewrite { .. } => self.head().number,
         };
         let timelines = self.after(first).flat_map(|entry| entry.snapshot.timelines());
         let raw = self.sharing_since(folder, oldest).into_iter().flat_map(|batch| &batch.manifest.datasets);

@@ -113,7 +113,7 @@ impl Shares {
     ) -> Result<BTreeSet<(Folder, Commitment)>, StoreError> {
         let is_sweep = folders.len() > MAX_SINGLE_LISTINGS;
         let prefix = |folder: Folder| match folder {
-            Folder::Upload(_) if is_sweep => Folder::UPLOADS.to_owned(),
+            _ if is_sweep && folder.is_raw() => Folder::UPLOADS.to_owned(),
             _ => folder.to_string(),
         };
         let parse = |file: &Path| {

@@ -68,8 +68,8 @@ pub enum BatchKind {
     Rewritten {
         /// The [turn](crate::History::turn_of) of the last list whose patients are gone.
         through: usize,
-        /// Names the folder, in the place of the hospital's nonce.
-        nonce: Digest,
+        /// Where they lie.
+        folder: Folder,
     },
 }
 
@@ -81,8 +81,8 @@ impl Batch {
 
     /// Where its raw shares lie.
     pub fn folder(&self) -> Folder {
-        match &self.kind {
-            BatchKind::Rewritten { nonce, .. } => self.name.folder(nonce),
+        match self.kind {
+            BatchKind::Rewritten { folder, .. } => folder,
             BatchKind::Rows | BatchKind::Patients => self.name.folder(&self.nonce),
         }
     }

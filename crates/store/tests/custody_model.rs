@@ -227,6 +227,8 @@ mod rewriting {
         has_old: bool,
         /// Whether they are sound, if they are there.
         new: Option<bool>,
+        /// The number in the name of their folder.
+        made_for: u64,
         /// The number of the entry for which this run has made them, and whether it has read them.
         draft: Option<(u64, bool)>,
         custody: Custody<()>,
@@ -268,11 +270,12 @@ mod rewriting {
         /// A merge that is under way puts this off only for a while, so it may come at any moment.
         fn sweep(&self, world: &mut World) {
             let listed_in = world.rewritten_in.filter(|&number| number <= world.own_head);
-            let is_over = listed_in.is_some_and(|number| number <= world.stored);
+            let is_over = listed_in.is_some_and(|number| number <= world.stored || number < world.own_head);
             world.has_old &= !(is_over || self.left_out == Some(Rule::Entry) && !world.signed.is_empty());
             if listed_in.is_none() && world.new.is_some() {
                 self.claim(world);
-                world.new.take_if(|_| world.custody.is_released((), world.stored));
+                let is_decided = world.made_for <= world.stored;
+                world.new.take_if(|_| is_decided || world.custody.is_released((), world.stored));
             }
             let is_gone = world.new.is_none();
             world.custody.forget(world.stored, |()| is_gone);
@@ -289,6 +292,7 @@ mod rewriting {
             let custody = Custody::recover([].into());
             vec![World {
                 has_old: true,
+                made_for: 0,
                 new,
                 draft,
                 custody,
@@ -334,7 +338,7 @@ mod rewriting {
             match step {
                 Step::Write { is_sound } => {
                     self.claim(&mut world);
-                    (world.new, world.draft) = (Some(is_sound), Some((next, false)));
+                    (world.new, world.made_for, world.draft) = (Some(is_sound), next, Some((next, false)));
                 }
                 Step::Read => world.draft = world.draft.map(|(number, _)| (number, true)),
                 Step::Sign => {

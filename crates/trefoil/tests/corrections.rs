@@ -196,6 +196,9 @@ fn a_patient_who_withdraws_leaves_every_answer_and_a_kept_snapshot_lives_on() {
     Ended::of(&mut network.client("withdraw --batch second", "hospital-1")).succeeds();
     assert_holds(&network, "visits", "1,2,10,4 4,1,12,5 5,2,14,7");
 
+    let wider = network.write("new.sql", &format!("{SCHEMA} CREATE TABLE labs (visit INT);"));
+    Ended::of(network.dev("alter").arg("--schema").arg(wider)).succeeds();
+    assert!(withdraw(&network, "", "person 7").stderr.contains("labs has no column of patients"));
     withdraw(&network, "", "person").fails(2, &["names no patient"]);
     withdraw(&network, "", "patient 1").fails(2, &["unknown column", "person"]);
 }

@@ -92,11 +92,7 @@ impl Custodian {
         let record = Mirrored::<Signed>::open(term, store, KEY).await?;
         let Signed { number, folders } = record.get("").unwrap_or_default();
         let mut rules = Custody::recover(folders.into_iter().map(|folder| (folder, number)).collect());
-        for folder in present {
-            if let Folder::Timelines { snapshot, .. } = *folder {
-                rules.note_reached(snapshot);
-            }
-        }
+        present.iter().filter_map(|folder| folder.made_for()).for_each(|number| rules.note_reached(number));
         let (drafts, unclaimed, lacks_room) = Default::default();
         Ok(Self {
             rules: Mutex::new(rules),

@@ -65,14 +65,15 @@ impl MergeCommand {
         if let Some(Erasure::Batches(names)) = &self.erasure { names } else { &[] }
     }
 
-    fn nonce_of_rewrites(&self) -> Digest {
-        Digest::of("trefoil rewritten batches", &self.first_label())
+    fn folder_for(&self, batch: &BatchName) -> Folder {
+        let id = Digest::of("trefoil rewritten batch", &(self.first_label(), batch));
+        Folder::Rewrite { snapshot: self.parent.number.saturating_add(1), id }
     }
 
     /// All that it writes to.
     pub(super) fn folders(&self) -> Vec<Folder> {
-        let (names, nonce) = (self.rewritten().iter().take(BATCHES_PER_REWRITE), self.nonce_of_rewrites());
-        names.map(|name| name.folder(&nonce)).chain([self.folder()]).collect()
+        let names = self.rewritten().iter().take(BATCHES_PER_REWRITE);
+        names.map(|name| self.folder_for(name)).chain([self.folder()]).collect()
     }
 }
 
@@ -125,9 +126,8 @@ impl Commit {
         let mut by_list = BTreeMap::<_, (Vec<_>, usize)>::new();
         for batch in history.live_batches().filter(|batch| !lost.contains(&batch.name)) {
             let Some(list) = history.lists_to_erase_from(batch).next() else { continue };
-            let listed_s = history.snapshot(history.last_change_of(&batch.name)).map_or(0, |it| it.time_s);
-            let has_rested =
-                batch.kind == BatchKind::Rows || now_s.saturating_sub(listed_s) >= REWRITE_PERIOD_S;
+            let has_rested = batch.kind == BatchKind::Rows
+                || now_s.saturating_sub(listed_s(&history, batch)) >= REWRITE_PERIOD_S;
             if !lost.contains(&list.name) && (has_rested || is_waited_for(list)) {
                 let (names, bytes) = by_list.entry(&list.name).or_default();
                 if names.len() < BATCHES_PER_REWRITE && *bytes < BATCH_BYTES_PER_MERGE {
@@ -157,8 +157,8 @@ impl Commit {
         let (batches, lists) =
             rewrite_for(&self.ledger.log.history(), order.rewritten()).ok_or_else(unneeded)?;
         let through = self.ledger.log.history().turn_of(&lists[lists.len() - 1], 0);
-        let kind = BatchKind::Rewritten { through, nonce: order.nonce_of_rewrites() };
-        let added = Vec::from_iter(batches.iter().map(|batch| without_shares(batch, kind)));
+        let added =
+            Vec::from_iter(batches.iter().map(|it| without_shares(it, through, order.folder_for(&it.name))));
         let (schema, mut inputs) = (self.ledger.schema_of(parent).await?, Vec::new());
         for batch in batches.into_iter().chain(lists) {
             inputs.push((self.ledger.schema_of(&batch.manifest).await?, batch.manifest));
@@ -224,11 +224,14 @@ impl Commit {
                 Folder::Timelines { snapshot, .. } => {
                     (first..=added).contains(&snapshot) && !shares.list(folder).await?.is_subset(&clean)
                 }
-                Folder::Upload(_) => {
+                Folder::Upload(_) | Folder::Rewrite { .. } => {
                     let history = self.ledger.log.history();
-                    let is_own =
-                        history.sharing_since(folder, 0).is_some_and(|it| it.name.hospital == list.hospital);
-                    is_own && history.end_of(folder).is_some()
+                    match history.sharing_since(folder, 0) {
+                        Some(batch) => {
+                            batch.name.hospital == list.hospital && history.end_of(folder).is_some()
+                        }
+                        None => folder.made_for().is_some_and(|number| number <= history.head().number),
+                    }
                 }
             };
             if is_left {
@@ -237,6 +240,11 @@ impl Commit {
         }
         Ok(true)
     }
+}
+
+/// The time of the entry that lists the batch's present shares.
+fn listed_s(history: &History, batch: &Batch) -> u64 {
+    history.snapshot(history.last_change_of(&batch.name)).map_or(0, |it| it.time_s)
 }
 
 /// The batches with these names, and the next lists of patients that they have yet to lose, if those are the same for all.
@@ -254,10 +262,9 @@ fn rewrite_for(history: &History, names: &[BatchName]) -> Option<(Vec<Batch>, Ve
     Some((batches, lists))
 }
 
-/// The batch as one of this `kind`, in its new folder. Its receipts stay as they are.
-fn without_shares(batch: &Batch, kind: BatchKind) -> Batch {
-    let mut batch = Batch { kind, ..batch.clone() };
-    let folder = batch.folder();
+/// The batch as it is rewritten into `folder`. Its receipts stay as they are.
+fn without_shares(batch: &Batch, through: usize, folder: Folder) -> Batch {
+    let mut batch = Batch { kind: BatchKind::Rewritten { through, folder }, ..batch.clone() };
     for dataset in &mut batch.manifest.datasets {
         *dataset = Dataset { folder, size: dataset.size, chunks: Vec::new() };
     }
@@ -265,6 +272,18 @@ fn without_shares(batch: &Batch, kind: BatchKind) -> Batch {
 }
 
 impl Ledger {
+    /// What `status` says if patients should have left some raw batch a day ago. It goes by this party's own log, since
+    /// the proposer could just never begin.
+    pub(crate) fn overdue_erasure(&self) -> Option<String> {
+        let (history, due_s) = (self.log.history(), self.clock_s().saturating_sub(REWRITE_PERIOD_S + DAY_S));
+        history.live_batches().find_map(|batch| {
+            let list = history.lists_to_erase_from(batch).next()?;
+            (listed_s(&history, batch).max(listed_s(&history, list)) < due_s).then(|| {
+                format!("the patients of {} are overdue to be erased from {}", list.name, batch.name)
+            })
+        })
+    }
+
     /// Whether a researcher keeps this snapshot, which patients have left, and it has yet to be made again.
     pub(super) fn is_revision_due(&self, number: u64) -> bool {
         self.is_leased(number) && self.log.history().form_of(number).is_none()

@@ -350,6 +350,9 @@ impl Repair {
     pub(super) fn is_needed(&self, id: &ObjectId) -> bool {
         let lists =
             |set: &Dataset| set.folder == id.folder && set.objects_of_share(id.share).any(|it| it == *id);
+        if self.ledger.log.history().rewrite_of(id.folder).is_some() {
+            return false;
+        }
         let in_use = self.ledger.oldest_in_use();
         self.ledger.intake.datasets().iter().any(lists)
             || self.ledger.retained_timelines().iter().any(lists)

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use trefoil_client::files::{Action, Export, check_export};
 use trefoil_client::notes::Notes;
 use trefoil_client::upload::{self, Acknowledgment, Duplicates, Progress, Receipt, Wait, Workspace};
+use trefoil_schema::{Table, TablePrivacy};
 use trefoil_wire::{Profile, Role, random_bytes};
 
 use crate::failure::{Blame, Failure};
@@ -228,6 +229,10 @@ pub async fn withdraw(arguments: Withdraw) -> Result<(), Failure> {
 }
 
 async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(), Failure> {
+    let is_unreached =
+        |table: &&Table| table.patient_column().is_none() && table.privacy != TablePrivacy::Public;
+    let schema = schema_of(profile).await?;
+    let unreached = schema.tables.iter().filter(is_unreached).map(|table| &table.name);
     // The same patients may have been sent again since an earlier list, so the name cannot follow from them.
     let name =
         arguments.name.unwrap_or_else(|| format!("patients-{:016x}", u64::from_le_bytes(random_bytes())));
@@ -235,6 +240,11 @@ async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(),
         arguments.options.export(Vec::from_iter(arguments.patients.map(|file| (Action::Withdraw, file))))?;
     let acknowledgment = arguments.sending.send(&arguments.profile, &name, export, Duplicates::Allow).await?;
     let number = acknowledgment.receipt.fate.added.number;
+    for table in unreached {
+        warn(&format!(
+            "The table {table} has no column of patients, so none of its rows is taken out. Use --replaces for those."
+        ));
+    }
     let done = format!("The patients of {name} are in no answer, since snapshot {number}.");
     if arguments.wait {
         let _line = Line::new(&format!("{done} The parties are erasing their shares"));

@@ -333,3 +333,22 @@ async fn a_party_that_has_not_caught_up_erases_only_what_its_log_lists() {
         () = two_passes => assert!(rival.exists()),
     }
 }
+
+#[tokio::test]
+async fn a_rewritten_batch_s_old_shares_go_by_a_later_entry_alone_but_stay_while_the_new_are_missing() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1, 2]).await.unwrap();
+    let old = cluster.newest(1).await.change.added[0].folder();
+    cluster.correct(1, "list", trefoil_client::files::Action::Withdraw, &[1], None).await.unwrap();
+    trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+    let new = cluster.newest(1).await.change.added[0].folder();
+    assert!(!is_condemned(&cluster.ledger(1), old, evidence(2, 2, 3)).await);
+    cluster.upload(2, "later", &[3]).await.unwrap();
+    let ledger = halted(&cluster);
+    assert!(is_condemned(&ledger, old, Evidence::default()).await);
+
+    let path = put_folder(&cluster, old);
+    cluster.shares(1).retain(new, &BTreeSet::new()).await.unwrap();
+    ledger.collector.sweep_folder(old, evidence(4, 4, 4)).await.unwrap();
+    assert!(path.exists());
+}

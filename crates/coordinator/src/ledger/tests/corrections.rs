@@ -138,31 +138,15 @@ async fn patients_leave_the_disks_and_a_lost_batch_does_not_bring_them_back() {
 
 #[tokio::test]
 async fn a_proposer_gets_no_erasure_but_one_that_is_due_and_no_signature_without_the_new_shares() {
-    let cluster = keyed();
-    let mut names = Vec::new();
-    for hospital in [1, 2] {
-        names.push(cluster.upload(hospital, "first", &[1, 2, 3]).await.unwrap().receipt.name);
-    }
-    withdraw_patients(&cluster, "early", &[1]).await;
-    await_erasure(&cluster.hospitals[&1], "early").await.unwrap();
-    // An honest proposer now lets the batch rest.
-    withdraw_patients(&cluster, "late", &[2]).await;
-    let (parent, schema) = (cluster.newest(0).await.position(), cluster.first_schema);
-    let order = |erasure| MergeCommand {
-        parent,
-        pending_changes: vec![],
-        schema,
-        anew: false,
-        nonce: 0,
-        after: None,
-        erasure: Some(erasure),
-    };
+    let (cluster, own) = with_a_resting_batch().await;
+    let other = cluster.upload(2, "first", &[1, 2]).await.unwrap().receipt.name;
+    let order = |erasure| erasure_after(&cluster, erasure);
     let run = async |order: &MergeCommand| {
         cluster.ledger(0).poll_all::<OwnCommitments>(&Request::Merge { order: order.clone(), round: 0 }).await
     };
-    let [own, other] = [0, 1].map(|at| names[at].clone());
     let due = order(Erasure::Batches(vec![own.clone()]));
-    let needless = [vec![], vec![other], names, vec![own.clone(), own]].map(Erasure::Batches);
+    let needless =
+        [vec![], vec![other.clone()], vec![own.clone(), other], vec![own.clone(), own]].map(Erasure::Batches);
     for order in needless
         .into_iter()
         .chain([Erasure::Snapshot(2)])
@@ -181,7 +165,7 @@ async fn a_proposer_gets_no_erasure_but_one_that_is_due_and_no_signature_without
     cluster.ledger(2).answer(0, Request::Abandon(due.clone())).await.unwrap();
     assert!(!cluster.shares(2).list(due.folders()[0]).await.unwrap().is_empty());
     remerge(&cluster).await;
-    assert_eq!(visits(&cluster).await, [1, 2, 3, 3]);
+    assert_eq!(visits(&cluster).await, [1, 2, 3, 4]);
 }
 
 #[tokio::test]
@@ -191,7 +175,7 @@ async fn a_hospital_cannot_mislabel_a_batch() {
     withdraw_patients(&cluster, "list", &[1]).await;
     let log = cluster.log(0).await;
     let [rows, list] = [0, 1].map(|at| log[at].change.added[0].clone());
-    let rewritten = BatchKind::Rewritten { through: usize::MAX, nonce: rows.nonce };
+    let rewritten = BatchKind::Rewritten { through: usize::MAX, folder: rows.folder() };
     for (batch, kind) in [(&rows, BatchKind::Patients), (&rows, rewritten), (&list, BatchKind::Rows)] {
         let check = |batch: &Batch| crate::ledger::hospital::check_manifest(&cluster.schema, batch);
         assert!(check(batch).is_ok() && check(&Batch { kind, ..batch.clone() }).is_err());
@@ -221,4 +205,41 @@ async fn a_correction_that_needs_a_lost_batch_holds_up_no_upload() {
         async { while cluster.correct(1, "list", Action::Withdraw, &[1], None).await.is_err() {} };
     tokio::join!(others, withdrawing);
     assert_eq!(visits(&cluster).await, [2, 3, 4]);
+}
+
+/// The first batch has been rewritten, and rests, though the patient 2 is yet to leave it.
+async fn with_a_resting_batch() -> (Cluster, BatchName) {
+    let cluster = keyed();
+    let name = cluster.upload(1, "first", &[1, 2, 3, 4]).await.unwrap().receipt.name;
+    withdraw_patients(&cluster, "early", &[1]).await;
+    await_erasure(&cluster.hospitals[&1], "early").await.unwrap();
+    withdraw_patients(&cluster, "late", &[2]).await;
+    (cluster, name)
+}
+
+fn erasure_after(cluster: &Cluster, erasure: Erasure) -> MergeCommand {
+    let (parent, schema, erasure) = (cluster.ledger(0).head(), cluster.first_schema, Some(erasure));
+    MergeCommand { parent, pending_changes: vec![], schema, anew: false, nonce: 0, after: None, erasure }
+}
+
+/// No query reads a raw batch, and a corrupt scheduler can keep one from ever ending.
+#[tokio::test]
+async fn a_query_that_never_ends_keeps_no_raw_shares_of_patients_who_have_withdrawn() {
+    let (cluster, _) = with_a_resting_batch().await;
+    let _queries = [1, 2].map(|party| cluster.ledger(party).newest_known());
+    let erasure = await_erasure(&cluster.hospitals[&1], "late");
+    let erased = tokio::time::timeout(std::time::Duration::from_secs(40), erasure).await;
+    erased.expect("the query puts the erasure off").unwrap();
+    assert_eq!(on_the_disks(&cluster).await, [3, 4].into());
+}
+
+/// It is a copy of its batches, with all patients but those of its own lists.
+#[tokio::test]
+async fn no_rewrite_that_came_to_nothing_outlasts_a_later_erasure() {
+    let (cluster, name) = with_a_resting_batch().await;
+    let order = erasure_after(&cluster, Erasure::Batches(vec![name]));
+    cluster.ledger(0).poll_all::<OwnCommitments>(&Request::Merge { order, round: 0 }).await.unwrap();
+    withdraw_patients(&cluster, "last", &[3]).await;
+    await_erasure(&cluster.hospitals[&1], "last").await.unwrap();
+    assert_eq!(on_the_disks(&cluster).await, [4].into());
 }
