@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::sort::{Placement, Rows, counting_passes, sort_stably, unsort};
+use trefoil_circuits::sort::{Origins, Placement, Rows, counting_passes, sort_stably, unsort};
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
 
@@ -26,8 +26,8 @@ pub struct Regrouped {
 
 /// How the rows got into their order.
 enum Way {
-    /// By comparisons. It has the number that each row had before.
-    Sorted(Vec<Wire>),
+    /// By comparisons.
+    Sorted(Origins),
     /// By the `passes` of a counting sort, which may follow a move into a stored order.
     Placed { stored: Option<Box<Stored>>, passes: Vec<Placement> },
 }
@@ -110,6 +110,26 @@ impl Regrouped {
             .unwrap_or_else(|| Regrouped::new(c, shape, key, payload))
     }
 
+    /// Whether a stored order is by just these `bits`.
+    pub fn has_stored_order(c: &mut Circuit, bits: &[Wire]) -> bool {
+        InOrder::find(c, bits, true).is_some_and(|(_, lacking)| lacking.is_empty())
+    }
+
+    /// Set in the first `valid` row by `order` of those that agree in `class`, if a stored order brings them together.
+    /// Of rows that tie it takes the earliest, as a stable sort would.
+    pub fn least_in_stored_order(
+        c: &mut Circuit,
+        valid: Wire,
+        class: &[Wire],
+        order: &[Wire],
+    ) -> Option<Wire> {
+        let order = Vec::from_iter(order.iter().copied().filter(|bit| bit.as_constant().is_none()));
+        let rows = Regrouped::in_stored_order(c, class, &[&order[..], &[valid]].concat(), true)?;
+        let score = Vec::from_iter(order.iter().map(|&bit| !rows.wire(bit)));
+        let firsts = rows.runs(c, class).greatest_row(c, Direction::Forward, rows.wire(valid), &score);
+        Some(rows.wires_back(c, &[firsts])[0])
+    }
+
     fn in_stored_order(
         c: &mut Circuit,
         key: &[Wire],
@@ -161,7 +181,10 @@ impl Regrouped {
             return stored.runs(c, passes, None);
         }
         let moved: Vec<Wire> = wires.iter().map(|&wire| self.wire(wire)).collect();
-        Segments::of_equal(c, self.shape, &moved)
+        match &self.way {
+            Way::Sorted(origins) => Segments::new(self.shape, origins.changes(c, self.shape, &moved)),
+            Way::Placed { .. } => Segments::of_equal(c, self.shape, &moved),
+        }
     }
 
     /// The runs, in the new order, of rows that were in one segment and agree in `key`. After [`Regrouped::by_equality`]
