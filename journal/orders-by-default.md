@@ -71,3 +71,15 @@ Behind a join that is not on the patient, the policy counts the *witnesses* of t
 The least key first made `ever_had_a_bleed` twice as dear: the side of groups now had a key too, claimed to stay in place, and its pairs were listed.
 
 Groups in a stored order sent each total back to the timeline. Now the keys follow the rows instead, if they have fewer bits than the totals.
+
+The survey has few joins on the encounter alone, so we wrote 28 plain ones, and eleven cost over 2,000. Under the default policy:
+
+| shape | before | after | by |
+| --- | --- | --- | --- |
+| `encounter_id IN (...)`, by 5 groups; by 18 | 2,983; 3,215 | 446; 933 | the matched rows are found for each group; a NULL partition is scanned in place, and takes no pass of a counting sort |
+| patients, their visits, and fills on the encounter | 21,222 | 281 | a far side of several rows is split by its small columns |
+| `ROW_NUMBER() = 1` by an indexed column | 2,940 | 292 | a scan for the least, in the order |
+| a count of the groups of an indexed column | 461 | 173 | the second draft is tried from 200 gates on |
+
+Still dear: such an `IN` below `GROUP BY patient_id HAVING` (5,058) or by 80 years (2,804); `INTERSECT` of encounter ids (13,486) and their `UNION` (2,411); drugs by the visit's diagnosis, joined on the encounter alone (10,509);
+and a window of days in such a join (6,314). All but the union and the window are the policy's counts.
