@@ -33,6 +33,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
+- [sets](sets.md): a query runs on only the tables, settings and years that it reads.
 - [stored-ranks](stored-ranks.md): an order for each further index, kept as ranks and used through a fresh shuffle.
 - [review-of-orders](review-of-orders.md): what a model tried against stored orders and the seeds of merges.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.

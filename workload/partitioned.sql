@@ -2,8 +2,8 @@
 -- researcher has it. It is standard SQL, and loads unchanged into DuckDB and PostgreSQL.
 --
 -- A CHECK states a column's public domain, which fixes how many secret bits the column takes.
--- An index states the order in which a table's shares are kept. Tables whose indexes begin with
--- a column of the same name are kept together.
+-- A table's first index states the order in which its shares are kept. Tables whose first indexes
+-- begin with a column of the same name are kept together. Each further index stores another order.
 --
 -- patient_id is a network-wide linkage token: one person has the same token at every hospital.
 -- Each hospital that has seen a person sends its own row in patients, so patient_id is not
@@ -44,6 +44,11 @@ CREATE TABLE medications (
 CREATE INDEX patients_by_patient    ON patients    (patient_id);
 CREATE INDEX encounters_by_patient  ON encounters  (patient_id, admit_date);
 CREATE INDEX medications_by_patient ON medications (patient_id, start_date);
+
+CREATE INDEX encounters_by_id       ON encounters  (encounter_id);
+CREATE INDEX medications_by_visit   ON medications (encounter_id);
+CREATE INDEX encounters_by_code     ON encounters  (dx_code);
+CREATE INDEX encounters_by_provider ON encounters  (provider_id);
 
 -- A hospital names the rows that it corrects by these columns. Several rows may have one key.
 COMMENT ON TABLE patients    IS 'trefoil: key (patient_id)';

@@ -140,7 +140,9 @@ fn check(ddl: &str, seeds: std::ops::Range<u64>) {
 
 #[test]
 fn generated_queries_are_right_on_sets() {
-    check(PARTITIONED, 0..6);
+    let more = "COMMENT ON INDEX patients_by_patient IS 'trefoil: store patients, medications;
+        store patients, medications, encounters WHERE enc_type IN (''ED'', ''IP'')';";
+    check(&format!("{PARTITIONED}{more}"), 0..6);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use trefoil_budget as budget;
-use trefoil_gates::Circuit;
+use trefoil_gates::{Circuit, Wire};
 use trefoil_ingest::SetPlanes;
 use trefoil_schema::{Schema, SizedSet, Sizes};
 
@@ -14,10 +14,12 @@ use crate::draft::{Draft, Drafter};
 use crate::reads::{Reads, reads};
 use crate::{PlanError, Purpose, Query};
 
-/// A cut takes at least so many gates for each row that it reads.
-const LEAST_GATES_TO_CUT: u64 = 100;
-/// It is not tried if it would keep more than so many rows in a hundred.
-const MOST_PERCENT_KEPT: usize = 75;
+/// For each row that it reads, a cut takes at least so many gates, and so many more for each plane of the query's columns.
+/// Those that the plan leaves unread, as it does most of a key's, are allowed for.
+const LEAST_GATES_TO_CUT: u64 = 40;
+const LEAST_GATES_A_PLANE: u64 = 2;
+/// A plan on the whole timeline takes at least so many gates a row, if it moves bits to a projection or an order.
+const LEAST_GATES_TO_MOVE: u64 = 32;
 
 /// Which rows a query runs on. All but the first are for comparisons, and for tests, at whose sizes a set does not pay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -52,12 +54,9 @@ pub fn cheapest(drafter: &Drafter<'_>) -> Result<Query, PlanError> {
     let reads = if options.scans && policy != Sets::Never { reads(query, schema) } else { BTreeMap::new() };
     let stored =
         Vec::from_iter(reads.iter().filter_map(|(&group, reads)| smallest_stored(sizes, group, reads)));
-    let working = reads.values().filter_map(|reads| working(schema, sizes, reads, &stored, policy));
-    let mut working = Vec::from_iter(working);
-    let least_cut: usize = working.iter().map(|it| rows_of(sizes, it.dataset)).sum();
-    let uncut =
-        stored.iter().filter(|it| working.iter().all(|cut| cut.rows.table_group != it.rows.table_group));
-    working.extend(Vec::from_iter(uncut.cloned()));
+    let cut = Vec::from_iter(reads.values().filter_map(|reads| working(schema, sizes, reads, &stored)));
+    let uncut = stored.iter().filter(|it| cut.iter().all(|cut| cut.rows.table_group != it.rows.table_group));
+    let working = cut.iter().chain(uncut).cloned().collect();
     let [whole, stored, working] = [Vec::new(), stored, working].map(|it| Choice::new(schema, sizes, it));
 
     let first = if policy == Sets::Working { &working } else { &stored };
@@ -65,23 +64,23 @@ pub fn cheapest(drafter: &Drafter<'_>) -> Result<Query, PlanError> {
         Some(draft) => (draft, first.sources.is_empty()),
         None => (drafter.cheapest()?, true),
     };
-    if policy == Sets::Cheapest {
-        let mut cost = None;
-        for other in [&working, &whole] {
-            let may_gain = match other.sources.is_empty() {
-                true => !is_whole && has_help(schema, sizes, &stored, &best),
-                false => {
-                    least_cut > 0
-                        && *cost.get_or_insert_with(|| best.cost()) > LEAST_GATES_TO_CUT * least_cut as u64
-                }
-            };
-            if may_gain
-                && let Ok(Ok(Some(draft))) = budget::within(budget::left() / 2, || other.draft(drafter))
+    if policy == Sets::Cheapest && !(is_whole && cut.is_empty()) {
+        let mut cost = best.cost();
+        let cut_may_gain =
+            cut.iter().any(|source| source.may_pay(sizes, &reads[&source.rows.table_group], cost));
+        let whole_may_gain = !is_whole
+            && stored.sources.iter().any(|source| {
+                let table_group = source.rows.table_group;
+                has_help(sizes, table_group, &reads[&table_group], &best, cost)
+            });
+        for other in
+            [cut_may_gain.then_some(&working), whole_may_gain.then_some(&whole)].into_iter().flatten()
+        {
+            if let Ok(Ok(Some(draft))) = budget::within(budget::left() / 2, || other.draft(drafter))
+                && let own = draft.cost()
+                && own < cost
             {
-                let own = draft.cost();
-                if own < *cost.get_or_insert_with(|| best.cost()) {
-                    (best, cost) = (draft, Some(own));
-                }
+                (best, cost) = (draft, own);
             }
         }
     }
@@ -103,26 +102,23 @@ fn smallest_stored(sizes: &Sizes, table_group: usize, reads: &Reads) -> Option<S
 /// Just the rows that the query reads, if they are fewer than those that they would be cut from.
 ///
 /// A shuffle is named after wires. With fewer rows, the plan has no wire of the cut, and so no shuffle of the same name.
-fn working(schema: &Schema, sizes: &Sizes, reads: &Reads, stored: &[Source], policy: Sets) -> Option<Source> {
+fn working(schema: &Schema, sizes: &Sizes, reads: &Reads, stored: &[Source]) -> Option<Source> {
     let rows = sizes.of_set(schema, reads.set.clone())?;
     let stored = stored.iter().find(|it| it.rows.table_group == rows.table_group);
     let dataset = stored.map_or(rows.table_group, |stored| stored.dataset);
-    let percent = if policy == Sets::Working { 100 } else { MOST_PERCENT_KEPT };
-    let is_shorter = 100 * rows.extent.chunks * rows.extent.len < percent * rows_of(sizes, dataset);
+    let is_shorter = rows.extent.chunks * rows.extent.len < rows_of(sizes, dataset);
     is_shorter.then_some(Source { rows, dataset, is_cut: true })
 }
 
-/// Whether a whole timeline has something that its stored set lacks, and that could make up for its length: a projection of
-/// a table that the query reads, or an order for the `draft`'s sorts.
-fn has_help(schema: &Schema, sizes: &Sizes, stored: &Choice, draft: &Draft<'_>) -> bool {
-    stored.sources.iter().any(|Source { rows, .. }| {
-        let is_projected = |table: &usize| sizes.projections.iter().any(|it| it.table == *table);
-        let group =
-            schema.tables.iter().enumerate().filter(|(_, table)| table.table_group == rows.table_group);
-        group.map(|(number, _)| number).any(|table| rows.set.0.contains_key(&table) && is_projected(&table))
-            || sizes.orders_of(rows.table_group).next().is_some()
-                && !draft.lowering.circuit.sorted_rows().is_empty()
-    })
+/// Whether a whole timeline has something that its stored set lacks, and that could make up for its length: projections of
+/// the tables that the query reads, or an order for the sorts of a `draft` of this `cost`.
+fn has_help(sizes: &Sizes, table_group: usize, reads: &Reads, draft: &Draft<'_>, cost: u64) -> bool {
+    let projected =
+        reads.set.0.keys().filter(|&&table| sizes.projections.iter().any(|it| it.table == table)).count();
+    let has_order =
+        sizes.orders_of(table_group).next().is_some() && !draft.lowering.circuit.sorted_rows().is_empty();
+    let is_dear = cost > LEAST_GATES_TO_MOVE * rows_of(sizes, table_group) as u64;
+    projected == reads.set.0.len() || is_dear && (projected > 0 || has_order)
 }
 
 impl Choice {
@@ -155,13 +151,15 @@ impl Choice {
 }
 
 impl Source {
+    /// Whether cutting it could take less than it saves of a plan that has this `cost`.
+    fn may_pay(&self, sizes: &Sizes, reads: &Reads, cost: u64) -> bool {
+        let (all, kept) = (rows_of(sizes, self.dataset) as u64, self.rows.extent.rows as u64);
+        cost / all * (all - kept)
+            > (LEAST_GATES_TO_CUT + LEAST_GATES_A_PLANE * reads.planes.len() as u64) * all
+    }
+
     /// What stands for each plane of the timeline that `outputs` depend on.
-    fn planes(
-        &self,
-        c: &mut Circuit,
-        drafter: &Drafter<'_>,
-        outputs: &[trefoil_gates::Wire],
-    ) -> Option<SetPlanes> {
+    fn planes(&self, c: &mut Circuit, drafter: &Drafter<'_>, outputs: &[Wire]) -> Option<SetPlanes> {
         let wanted = c.planes_read(outputs, self.rows.table_group);
         let stored = SetPlanes::stored(c, drafter.schema, drafter.sizes, self.dataset);
         match self.is_cut {

@@ -116,8 +116,8 @@ impl Sizes {
         let mut sets = self.possible_sets(schema, CHOSEN_RATIO);
         sets.retain(|StoredSet { rows, .. }| {
             let is_projected = |table: &usize| self.projections.iter().any(|it| it.table == *table);
-            let is_needless =
-                schema.sets.is_empty() && rows.set.0.len() == 1 && rows.set.0.keys().all(is_projected);
+            // Projections already do most of what such a set would: it saves 1% of the gates (journal/sets.md).
+            let is_needless = schema.sets.is_empty() && rows.set.0.keys().all(is_projected);
             !is_needless
                 && self.table_groups[rows.table_group].rows >= LEAST_ROWS.max(LEAST_RATIO * rows.extent.rows)
         });

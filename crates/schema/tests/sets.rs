@@ -12,8 +12,10 @@ fn stored(ddl: &str, rows: &[usize]) -> Vec<String> {
 
 #[test]
 fn without_a_declaration_the_smaller_tables_are_stored_once_that_pays() {
-    assert_eq!(stored(TIDEWATER, &[6_000_000, 60_000_000, 9_000_000]), ["patients, medications"]);
-    assert_eq!(stored(TIDEWATER, &[6000, 60_000, 9000]), [""; 0]);
+    assert_eq!(stored(TIDEWATER, &[6_000_000, 60_000_000, 18_000_000]), ["patients, medications"]);
+    assert_eq!(stored(TIDEWATER, &[6000, 60_000, 18_000]), [""; 0]);
+    // Both small tables have projections.
+    assert_eq!(stored(TIDEWATER, &[6_000_000, 60_000_000, 9_000_000]), [""; 0]);
     assert_eq!(stored(TIDEWATER, &[6_000_000, 60_000_000, 60_000_000]), [""; 0]);
     let declared = format!(
         "{TIDEWATER} COMMENT ON INDEX any_name IS 'Trefoil: STORE Patients (sex); store encounters;';"

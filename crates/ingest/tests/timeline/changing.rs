@@ -128,6 +128,6 @@ fn a_change_that_moves_no_bit_rewrites_nothing() {
         TIDEWATER.replace("AND 530", "AND 1000").replace("'TH')", "'TH', 'UN')") + "CREATE TABLE t (a INT);";
     let next = first.next(&Definition { ddl, hospitals: 30, capacities: Vec::new() }).unwrap();
     let merge = merge_graph(&next.schema, Source { schema: &first.schema, sizes: &sizes }, &[]);
-    assert_eq!(merge.origins, [Origin::Unchanged(0), Origin::Empty, Origin::Unchanged(1)]);
+    assert_eq!(merge.origins, [Origin::Unchanged(0), Origin::Empty]);
     assert_eq!((merge.sizes.projections, merge.sizes.indexed), (sizes.projections, sizes.indexed));
 }

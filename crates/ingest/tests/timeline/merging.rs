@@ -261,7 +261,6 @@ fn a_night_merges_into_a_timeline_of_many_tasks() {
         snapshot.merge(&[batch]);
     }
     assert!(snapshot.sizes.projections.iter().map(|projection| projection.table).eq([0, 1]));
-    assert_eq!(snapshot.sizes.sets.len(), 1);
     snapshot.assert_holds(&all);
 }
 
