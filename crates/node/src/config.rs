@@ -37,6 +37,7 @@ impl Config {
 /// The two kinds of node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
+#[expect(clippy::large_enum_variant, reason = "a process has one")]
 pub enum Duty {
     /// Takes uploads and queries, once it is elected.
     Coordinator(CoordinatorConfig),
@@ -62,6 +63,9 @@ pub struct CoordinatorConfig {
     /// How much it keeps for researchers.
     #[serde(default)]
     pub retention: Retention,
+    /// The folder for vocabularies. By default it is in the user's cache.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vocabularies: Option<PathBuf>,
     /// How long its slow timers run.
     #[serde(default, skip_serializing_if = "Timers::is_default")]
     pub timers: Timers,
