@@ -63,8 +63,5 @@ COMMENT ON COLUMN encounters.enc_type    IS 'trefoil: partition';
 COMMENT ON COLUMN encounters.admit_date  IS 'trefoil: partition';
 COMMENT ON COLUMN medications.start_date IS 'trefoil: partition';
 
--- Each merge also keeps these rows as shorter timelines.
-COMMENT ON INDEX encounters_by_patient IS 'trefoil:
-    store patients, medications, encounters WHERE enc_type IN (''ED'', ''IP'', ''OS'');
-    store patients, encounters WHERE enc_type = ''IP'';
-    store patients, medications';
+-- Each merge also keeps these rows as a shorter timeline, on which a query about stays alone runs as it is.
+COMMENT ON INDEX encounters_by_patient IS 'trefoil: store patients, encounters WHERE enc_type = ''IP''';
