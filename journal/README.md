@@ -22,6 +22,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [short-stages](short-stages.md): stages that do not wait for gates which a later stage can finish.
 - [sweeps](sweeps.md): free steps fused tile by tile, which gained little; and room in memory, which gained more.
 - [tapes](tapes.md): every address fixed before the run, in place of the sweeps; and why it gained far less than its prototype.
+- [processor-time](processor-time.md): a bit's cost against its limit; a cheaper proof, one region of huge pages, and a shuffle that was quadratic.
 - [joined-rounds](joined-rounds.md): two rounds of gates in one flight, for a third fewer flights.
 
 ## Circuits and operators

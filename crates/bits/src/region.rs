@@ -21,8 +21,10 @@ const UNIT_BYTES: usize = LONG_BYTES + 5 * size_of::<Line>();
 /// One word says which of so many units are taken.
 const WORD_UNITS: usize = 64;
 const WORD_BYTES: usize = WORD_UNITS * UNIT_BYTES;
-/// No system has longer ordinary pages.
-const PAGE_BYTES: usize = 64 << 10;
+/// Memory goes back in whole huge pages. One that was split would be faulted in again 4 KiB at a time.
+const PAGE_BYTES: usize = 2 << 20;
+/// So many go back before it is asked whether that is enough.
+const BATCH_PAGES: usize = 32;
 
 /// Stands before another allocator, which serves short blocks, and all others until the region is reserved or when it is full.
 pub struct Region<A> {
@@ -70,27 +72,16 @@ impl<A> Region<A> {
         self.units.get().is_some_and(|units| units.was_used.swap(false, Relaxed))
     }
 
-    /// Gives the memory of the free words back to the system.
-    pub fn give_back(&self) {
+    /// Gives free memory back to the system until `is_enough`. The highest goes first, since it is needed last.
+    pub fn give_back(&self, mut is_enough: impl FnMut() -> bool) {
         let Some(units) = self.units.get() else { return };
-        let mut next = 0;
-        while next < units.taken.len() {
-            // A few at a time, since no block can lie in them meanwhile.
-            let words = units.take_words(next, 32);
-            let [start, end] = [words.start, words.end].map(|word| units.start + word * WORD_BYTES);
-            let pages = start.next_multiple_of(PAGE_BYTES)..end / PAGE_BYTES * PAGE_BYTES;
-            if !pages.is_empty() {
-                // SAFETY: the pages lie within words that this thread has taken.
-                unsafe {
-                    libc::madvise(
-                        std::ptr::with_exposed_provenance_mut(pages.start),
-                        pages.len(),
-                        libc::MADV_DONTNEED,
-                    )
-                };
+        let pages =
+            units.start.div_ceil(PAGE_BYTES)..(units.start + units.taken.len() * WORD_BYTES) / PAGE_BYTES;
+        for (count, page) in pages.rev().enumerate() {
+            if count % BATCH_PAGES == 0 && is_enough() {
+                return;
             }
-            units.free(words.start * WORD_UNITS..words.end * WORD_UNITS);
-            next = words.end.max(next + 1);
+            units.give_back(page * PAGE_BYTES);
         }
     }
 
@@ -143,6 +134,19 @@ impl Units {
     fn take_words(&self, first: usize, most: usize) -> Range<usize> {
         let take = |word: &&AtomicU64| word.compare_exchange(0, !0, Acquire, Relaxed).is_ok();
         first..first + self.taken[first..].iter().take(most).take_while(take).count()
+    }
+
+    /// Gives back the page at `address`, unless a block lies in its words.
+    fn give_back(&self, address: usize) {
+        let [first, last] = [0, PAGE_BYTES - 1].map(|byte| (address + byte - self.start) / WORD_BYTES);
+        let words = self.take_words(first, last + 1 - first);
+        if words.contains(&last) {
+            // SAFETY: the page lies within words that this thread has taken.
+            unsafe {
+                libc::madvise(std::ptr::with_exposed_provenance_mut(address), PAGE_BYTES, libc::MADV_DONTNEED)
+            };
+        }
+        self.free(words.start * WORD_UNITS..words.end * WORD_UNITS);
     }
 
     fn free(&self, mut units: Range<usize>) {
@@ -252,6 +256,23 @@ mod tests {
         assert!(region.was_used() && !region.was_used());
     }
 
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn only_as_much_goes_back_as_is_asked_for_and_from_the_top() {
+        let (region, bytes) = (&region(2 * BATCH_PAGES), 2 * BATCH_PAGES * WORD_BYTES);
+        // SAFETY: the block is read within its layout, and is given back only while it is free.
+        let marks = || unsafe {
+            let block = region.alloc(layout(bytes));
+            let marks = [bytes / 4, bytes / 4 * 3].map(|at| block.add(at).replace(7));
+            region.dealloc(block, layout(bytes));
+            marks
+        };
+        marks();
+        let mut batches = 0..1;
+        region.give_back(|| batches.next().is_none());
+        assert_eq!(marks(), [7, 0]);
+    }
+
     /// The region is often full, and is given back all the while.
     #[test]
     fn blocks_keep_their_contents_among_many_threads() {
@@ -282,7 +303,7 @@ mod tests {
                     *slot = Some((block, new));
                 }
                 if way % 8 == 1 {
-                    region.give_back();
+                    region.give_back(|| false);
                 }
             }
             // SAFETY: as above.

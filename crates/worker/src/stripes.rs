@@ -18,6 +18,8 @@ use crate::inputs::Span;
 const STRIPE_BYTES: usize = 64 << 10;
 /// A stripe has at least this much of each share, since smaller pieces are slow to copy.
 const LEAST_PIECE_BYTES: usize = 128;
+/// So many stripes are written or read side by side, so that each visit to an output copies a longer run of it.
+const STRIPES_AT_ONCE: usize = 16;
 
 /// Where the outputs of one task lie.
 pub struct Stripes {
@@ -51,17 +53,16 @@ impl Stripes {
     /// The stripes, in the order of the file.
     pub fn write(&self, outputs: &[Shared]) -> Vec<Bytes> {
         let mut present = Vec::from_iter(0..outputs.len());
-        let stripe = |stripe: usize| {
-            self.narrow(&mut present, stripe);
-            let mut bytes = Vec::with_capacity(self.starts[stripe + 1] - self.starts[stripe]);
-            for &output in &present {
-                for share in outputs[output].shares() {
-                    bytes.extend_from_slice(&share.as_ref()[self.piece(output, stripe)]);
-                }
+        let mut stripes =
+            Vec::from_iter(self.starts.windows(2).map(|ends| Vec::with_capacity(ends[1] - ends[0])));
+        for (group, first) in stripes.chunks_mut(STRIPES_AT_ONCE).zip((0..).step_by(STRIPES_AT_ONCE)) {
+            self.narrow(&mut present, first);
+            for share in present.iter().flat_map(|&output| outputs[output].shares()) {
+                let pieces = share.as_bytes()[first * self.piece_bytes..].chunks(self.piece_bytes);
+                group.iter_mut().zip(pieces).for_each(|(stripe, piece)| stripe.extend_from_slice(piece));
             }
-            Bytes::from(bytes)
-        };
-        (0..self.starts.len() - 1).map(stripe).collect()
+        }
+        stripes.into_iter().map(Bytes::from).collect()
     }
 
     /// The stripes that `spans` lie in, each with its place in the file.
@@ -76,27 +77,37 @@ impl Stripes {
     /// Cuts `spans` out of the stripes that [`Stripes::holding`] named.
     pub fn read(&self, stripes: &BTreeMap<usize, Bytes>, spans: &[Span]) -> Vec<Shared> {
         let mut present = Vec::from_iter(0..self.share_bytes.len());
-        let split = |(&stripe, bytes): (&usize, &'_ Bytes)| {
-            self.narrow(&mut present, stripe);
-            let sizes = present.iter().map(|&output| (output, 2 * self.piece(output, stripe).len()));
-            let starts =
-                sizes.scan(0, |end, (output, size)| Some((output, std::mem::replace(end, *end + size))));
-            (stripe, (bytes.clone(), starts.collect::<Vec<_>>()))
-        };
-        let stripes: BTreeMap<_, _> = stripes.iter().map(split).collect();
-        let mut buffer = Vec::new();
-        let mut share = |span: &Span, share: usize| {
-            let wanted = self.stripes_of(span);
-            buffer.clear();
-            for (&stripe, (bytes, starts)) in stripes.range(wanted.clone()) {
-                let size = self.piece(span.plane, stripe).len();
-                let (_, start) = starts[starts.partition_point(|&(output, _)| output < span.plane)];
-                buffer.extend_from_slice(&bytes[start + share * size..][..size]);
+        let mut readers = vec![Vec::new(); present.len()];
+        spans
+            .iter()
+            .enumerate()
+            .for_each(|(number, span)| readers[span.plane].push((number, self.stripes_of(span))));
+        let room = |span: &Span| Vec::with_capacity(self.stripes_of(span).len() * self.piece_bytes);
+        let mut shares = Vec::from_iter(spans.iter().map(|span| [room(span), room(span)]));
+        // Each with what is left of it after the outputs so far.
+        let mut stripes = Vec::from_iter(stripes.iter().map(|(&stripe, bytes)| (stripe, &bytes[..])));
+        for group in stripes.chunks_mut(STRIPES_AT_ONCE) {
+            self.narrow(&mut present, group[0].0);
+            for &output in &present {
+                for (stripe, rest) in group.iter_mut() {
+                    let size = self.piece(output, *stripe).len();
+                    let pieces = rest.split_off(..2 * size).expect("the stripe is whole").split_at(size);
+                    for (number, _) in readers[output].iter().filter(|(_, wanted)| wanted.contains(stripe)) {
+                        shares[*number][0].extend_from_slice(pieces.0);
+                        shares[*number][1].extend_from_slice(pieces.1);
+                    }
+                }
             }
-            let whole = Plane::from_bytes(8 * buffer.len(), &buffer).expect("any bytes are a plane");
-            whole.slice(span.start - 8 * self.piece_bytes * wanted.start, span.len)
+        }
+        let cut = |span: &Span, bytes: Vec<u8>| {
+            let whole = Plane::from_bytes(8 * bytes.len(), &bytes).expect("any bytes are a plane");
+            whole.slice(span.start - 8 * self.piece_bytes * self.stripes_of(span).start, span.len)
         };
-        spans.iter().map(|span| Shared::new([share(span, 0), share(span, 1)])).collect()
+        spans
+            .iter()
+            .zip(shares)
+            .map(|(span, shares)| Shared::new(shares.map(|bytes| cut(span, bytes))))
+            .collect()
     }
 
     fn stripes_of(&self, span: &Span) -> Range<usize> {
@@ -121,7 +132,7 @@ mod tests {
 
     #[test]
     fn a_span_is_read_from_its_own_stripes_alone() {
-        let lens: Vec<usize> = [0, 1, 1024, 5003, 9000].into_iter().cycle().take(300).collect();
+        let lens: Vec<usize> = [0, 1, 1024, 5003, 9000, 40_000].into_iter().cycle().take(300).collect();
         let output = |(number, &len): (usize, &usize)| {
             Shared::new([3, 5].map(|seed| Plane::from_fn(len, |bit| (bit * bit / seed + number) % 7 < 3)))
         };
@@ -129,7 +140,9 @@ mod tests {
         let layout = Stripes::new(&lens);
         let file = Bytes::from(layout.write(&outputs).concat());
 
-        for (places, stripes_read) in [((0, 9000), 9), ((1000, 30), 2), ((4096, 907), 1), ((0, 1), 1)] {
+        for (places, stripes_read) in
+            [((0, 9000), 9), ((1000, 30), 2), ((4096, 907), 1), ((0, 1), 1), ((15_000, 20_000), 21)]
+        {
             let span = |plane: usize| Span { plane, start: places.0, len: places.1 };
             let spans: Vec<Span> =
                 (0..lens.len()).filter(|&p| lens[p] >= places.0 + places.1).map(span).collect();

@@ -20,7 +20,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A worker that really uses more than its allowance must not fault all of it in again and again.
 const REST_AFTER_GIVING_BACK: Duration = Duration::from_secs(2);
 
-/// Sets a region aside for planes, and starts a thread that gives all free memory back whenever the process holds more
+/// Sets a region aside for planes, and starts a thread that gives free memory back whenever the process holds more
 /// than `allowance_mib`. Where its size cannot be read, the allocator is left as it is.
 pub fn keep_freed_within(allowance_mib: u64) -> std::io::Result<()> {
     let mut system = System::new();
@@ -34,15 +34,19 @@ pub fn keep_freed_within(allowance_mib: u64) -> std::io::Result<()> {
     let watch = move || {
         let mut last_used = Instant::now();
         loop {
-            let is_over = resident_mib(&mut system).is_none_or(|mib| mib > allowance_mib);
-            let was_used = ALLOCATOR.was_used();
-            if is_over || (!was_used && last_used.elapsed() > KEEP) {
-                ALLOCATOR.give_back();
-            }
-            if was_used || last_used.elapsed() > KEEP {
+            let mut fits = || resident_mib(&mut system).is_some_and(|mib| mib <= allowance_mib);
+            let is_over = !fits();
+            if ALLOCATOR.was_used() {
+                last_used = Instant::now();
+            } else if last_used.elapsed() > KEEP {
+                ALLOCATOR.give_back(|| false);
                 last_used = Instant::now();
             }
-            mimalloc::collect(is_over);
+            // Huge pages go first, since they are soonest had again.
+            if is_over {
+                ALLOCATOR.give_back(&mut fits);
+            }
+            mimalloc::collect(is_over && !fits());
             std::thread::sleep(if is_over { REST_AFTER_GIVING_BACK } else { LOOK_EVERY });
         }
     };
