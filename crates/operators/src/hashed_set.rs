@@ -1,43 +1,49 @@
-//! Whether a secret number is in a large public set of scattered ones, by cuckoo hashing (Pagh and Rodler, 2001).
+//! Whether a secret number is in a large public set of scattered ones, by hashing and displacing (Pagh, 1999).
 //!
-//! The set is put in two to four tables of `2^k` slots, each member in its slot of one of them. Bit `i` of a slot is
-//! bit `i` of the number, XOR some of its higher bits. That takes no gate, and the slot with the bits from `k` on
-//! says what the number is. So a table need hold only those higher bits:
+//! The number is first mixed by a linear bijection, which takes no gate. Some of its high bits name a *bucket*, and a first
+//! table says what to XOR into its low bits, so that each member lands in a slot of its own. The slot and the bits above it
+//! say what the number is, so a second table need hold only those:
 //!
 //! ```text
-//! x is a member  =  XOR over tables t:  taken_t[slot_t(x)]  AND  higher_t[slot_t(x)] = x >> k
+//! slot = (x XOR displacement[bucket(x)]) mod 2^k        x is a member  =  taken[slot] AND higher[slot] = x >> k
 //! ```
 //!
-//! A table is read with a decoder for each of two parts of the slot, and then one gate for each bit, so the gates grow
-//! as the square root of the set. The hashes do not depend on the set, and sets of like size share their decoders.
+//! A table is read with a decoder for each of two parts of its index, and then one gate for each bit, so the gates grow
+//! as the square root of the set.
 
 use std::collections::BTreeMap;
 
 use num_bigint::BigInt;
 use num_traits::{ToPrimitive, Zero};
 use trefoil_circuits::word;
-use trefoil_gates::{Circuit, Wire};
+use trefoil_gates::{Circuit, Cost, CostModel, Wire};
 
 use crate::lookup::{self, Flips};
 
-/// A set with fewer flips than this is cheaper as a function that flips.
-const MIN_FLIPS: usize = 32;
+/// A set whose flips have fewer bits than this together is cheaper as a function that flips.
+const MIN_FLIP_BITS: usize = 320;
 /// So is one whose ranges have more members than this, on average.
 const MAX_RANGE: u64 = 16;
-/// For each number of tables, the percent of their slots that can be filled.
-const LOADS: [(usize, usize); 3] = [(2, 45), (3, 87), (4, 94)];
-/// A member that has moved so many others is taken to have no place.
-const MAX_MOVES: usize = 1000;
-/// A set that does not fit, because it is built like the hashes, is tried in so many shapes.
-const MAX_TRIES: usize = 4;
+/// Buckets with more members than this, on average, seldom all find room.
+const MAX_BUCKET: usize = 6;
+/// Two members of one bucket may have the same low bits. So many ways of mixing are tried for each size of the tables.
+const MAX_TRIES: u64 = 16;
 
-/// The size of the tables, and how they are read.
+/// The bits of a mixed number, and what they are for.
 #[derive(Clone, Copy)]
-struct Tables {
-    count: usize,
+struct Sizes {
+    width: usize,
     slot_bits: usize,
-    /// Those of the slot's bits that have the larger decoder.
-    column_bits: usize,
+    bucket_bits: usize,
+}
+
+/// A set, in its two tables.
+struct Tables {
+    /// For each bit of the mixed number, the bits whose XOR it is.
+    mixing: Vec<u64>,
+    displacements: Vec<u64>,
+    /// Zero if it is empty. Otherwise a 1, and above that the higher bits of its member.
+    slots: Vec<u64>,
 }
 
 /// For each number and set that has been tested, the wire that was kept.
@@ -46,15 +52,18 @@ struct Chosen(BTreeMap<(Vec<Wire>, Vec<u64>), Wire>);
 
 /// The function of `bits` with these flips: by hashing or by [`lookup`], whichever costs less.
 pub(crate) fn cheapest_test(c: &mut Circuit, bits: &[Wire], mut flips: Flips) -> Wire {
+    if flips.len() * bits.len() < MIN_FLIP_BITS || bits.len() > 64 {
+        return lookup::evaluate(c, bits, vec![flips])[0];
+    }
     // One that is true of all large numbers is the complement of a set, whose test it can share.
-    if flips.len() % 2 == 1 && flips.len() > MIN_FLIPS {
+    if flips.len() % 2 == 1 {
         match flips[0].is_zero() {
             true => _ = flips.remove(0),
             false => flips.insert(0, BigInt::ZERO),
         }
         return !cheapest_test(c, bits, flips);
     }
-    let Some(members) = members(&flips).filter(|_| bits.len() <= 64) else {
+    let Some(members) = members(&flips) else {
         return lookup::evaluate(c, bits, vec![flips])[0];
     };
     // A second time, both would seem to cost nothing.
@@ -71,11 +80,8 @@ pub(crate) fn cheapest_test(c: &mut Circuit, bits: &[Wire], mut flips: Flips) ->
     cheapest
 }
 
-/// The numbers for which the function is true, if they are many and scattered.
+/// The numbers for which the function is true, if they are scattered. It has an even number of flips.
 fn members(flips: &Flips) -> Option<Vec<u64>> {
-    if flips.len() < MIN_FLIPS || flips.len() % 2 == 1 {
-        return None;
-    }
     let ends: Vec<u64> = flips.iter().map(ToPrimitive::to_u64).collect::<Option<_>>()?;
     let ranges = ends.chunks(2).map(|ends| ends[0]..ends[1]);
     let count: u64 = ranges.clone().map(|range| range.end - range.start).sum();
@@ -85,107 +91,110 @@ fn members(flips: &Flips) -> Option<Vec<u64>> {
 /// Whether `bits`, at most 64, spell one of the distinct `members`. `None` if they do not fit in tables.
 fn contains(c: &mut Circuit, bits: &[Wire], members: &[u64]) -> Option<Wire> {
     let width = word::bits_for(members.iter().max().copied()?.into());
-    if width > bits.len() {
+    if width > bits.len() || width == 64 {
         return None;
     }
-    let mut shapes: Vec<Tables> =
-        Tables::with_room_for(members.len()).filter(|it| it.slot_bits < width).collect();
-    shapes.sort_by_key(|tables| tables.cost(width));
-    let (tables, slots) = shapes.into_iter().take(MAX_TRIES).find_map(|it| Some((it, it.fill(members)?)))?;
-    let found: Vec<Wire> =
-        (0..tables.count).map(|table| tables.holds(c, table, &slots[table], bits, width)).collect();
-    let (is_found, is_too_large) = (c.xor_all(&found), word::any(c, &bits[width..]));
-    Some(c.and(is_found, !is_too_large))
+    let mut choices: Vec<Sizes> = Sizes::with_room_for(members.len(), width).collect();
+    choices.sort_by_key(|sizes| sizes.cost(c.costs));
+    let fill = |sizes: Sizes| Some((sizes, (0..MAX_TRIES).find_map(|seed| sizes.fill(members, seed))?));
+    let (sizes, Tables { mixing, displacements, slots }) = choices.into_iter().find_map(fill)?;
+
+    let mixed: Vec<Wire> = mixing.iter().map(|&mask| xor_of(c, bits, mask)).collect();
+    let (low, (slot, higher)) = (sizes.displaced_bits(), mixed.split_at(sizes.slot_bits));
+    let displacement = read(c, &mixed[low..low + sizes.bucket_bits], &displacements, low);
+    let slot = word::xor(c, slot, &displacement);
+    let stored = read(c, &slot, &slots, 1 + higher.len());
+    let mut faults = word::xor(c, &stored[1..], higher);
+    faults.extend(bits[width..].iter().copied().chain([!stored[0]]));
+    Some(!word::any(c, &faults))
 }
 
-impl Tables {
-    /// The larger decoder has an even number of bits, unless it is the only one, so that more sets share it.
-    fn with_room_for(members: usize) -> impl Iterator<Item = Tables> {
-        LOADS.into_iter().flat_map(move |(count, percent)| {
-            let slot_bits = word::bits_for((100 * members).div_ceil(percent * count) as u128 - 1).max(1);
-            let column_bits = (1..=slot_bits).filter(|&bits| bits % 2 == 0 || bits == slot_bits);
-            let best = column_bits.map(|column_bits| Tables { count, slot_bits, column_bits });
-            let best = best.min_by_key(|tables| tables.cost(32)).expect("there is a way to read them");
-            [best, Tables { slot_bits: slot_bits + 1, ..best }]
-        })
+impl Sizes {
+    fn with_room_for(members: usize, width: usize) -> impl Iterator<Item = Sizes> {
+        let [slots, buckets] = [members, members.div_ceil(MAX_BUCKET)].map(|it| word::bits_for(it as u128 - 1));
+        let with = move |slot_bits| (buckets..slot_bits).map(move |bucket_bits| Sizes { width, slot_bits, bucket_bits });
+        (slots..width.min(slots + 2)).flat_map(with)
     }
 
-    /// Gates and products together, for members of so many bits.
-    fn cost(self, width: usize) -> usize {
-        let (columns, rows) = (1 << self.column_bits, 1 << (self.slot_bits - self.column_bits));
-        let to_read = if rows == 1 { 0 } else { rows };
-        self.count * (2 * (columns + rows) + width.saturating_sub(self.slot_bits) * (to_read + 2))
+    /// The bucket lies above these. It may share bits with the slot.
+    fn displaced_bits(self) -> usize {
+        self.slot_bits.min(self.width - self.bucket_bits)
     }
 
-    fn slot(self, table: usize, member: u64) -> usize {
-        (0..self.slot_bits)
-            .map(|bit| ((hash_mask(table, bit) & member).count_ones() as usize & 1) << bit)
-            .sum()
+    fn cost(self, costs: CostModel) -> u64 {
+        let reads = [(self.bucket_bits, self.displaced_bits()), (self.slot_bits, 1 + self.width - self.slot_bits)];
+        reads.into_iter().map(|(index_bits, width)| cheapest_read(costs, index_bits, width).0).sum()
     }
 
-    /// Each table's slots. A member that finds all of its own taken moves another out.
-    fn fill(self, members: &[u64]) -> Option<Vec<Vec<Option<u64>>>> {
-        let (mut slots, mut draws) = (vec![vec![None; 1 << self.slot_bits]; self.count], 0..);
+    /// The largest buckets are placed first, each by the first displacement that finds all its members room.
+    fn fill(self, members: &[u64], seed: u64) -> Option<Tables> {
+        trefoil_budget::spend(members.len());
+        let (mixing, low) = (mixing(self.width, seed), self.displaced_bits());
+        let mut buckets = vec![Vec::new(); 1 << self.bucket_bits];
+        let slot_of = |number: u64| number as usize % (1 << self.slot_bits);
         for &member in members {
-            let (mut homeless, mut moves) = (Some(member), 0..MAX_MOVES);
-            while let Some(member) = homeless {
-                moves.next()?;
-                trefoil_budget::spend(self.slot_bits);
-                let free = (0..self.count).find(|&table| slots[table][self.slot(table, member)].is_none());
-                let table = free.unwrap_or(mixed(draws.next()?) as u32 as usize % self.count);
-                homeless = slots[table][self.slot(table, member)].replace(member);
+            let number = mixing.iter().rfold(0, |number, mask| 2 * number + u64::from((mask & member).count_ones() % 2));
+            let bucket = &mut buckets[(number >> low) as usize % (1 << self.bucket_bits)];
+            if bucket.iter().any(|&other| slot_of(other) == slot_of(number)) {
+                return None;
             }
+            bucket.push(number);
         }
-        Some(slots)
-    }
-
-    /// Whether the table has, in the slot of `bits`, a member that agrees with them below `width`.
-    fn holds(
-        self,
-        c: &mut Circuit,
-        table: usize,
-        slots: &[Option<u64>],
-        bits: &[Wire],
-        width: usize,
-    ) -> Wire {
-        let slot: Vec<Wire> = (0..self.slot_bits).map(|bit| xor_of(c, bits, hash_mask(table, bit))).collect();
-        let (low, high) = slot.split_at(self.column_bits);
-        let [columns, rows] = [low, high].map(|part| word::one_hot(c, Wire::ONE, part, 1 << part.len()));
-        let read = |c: &mut Circuit, wanted: &dyn Fn(u64) -> bool| {
-            let lines = slots.chunks(columns.len()).map(|line| any_chosen(c, &columns, line, wanted));
-            let terms: Vec<(Wire, Wire)> = rows.iter().copied().zip(lines).collect();
-            c.dot(&terms)
-        };
-        let mut conditions = vec![read(c, &|_| true)];
-        for (place, &bit) in bits.iter().enumerate().take(width).skip(self.slot_bits) {
-            let stored = read(c, &|member| member >> place & 1 == 1);
-            conditions.push(!c.xor(stored, bit));
+        let (mut displacements, mut slots) = (vec![0; buckets.len()], vec![0; 1 << self.slot_bits]);
+        let mut order = Vec::from_iter(buckets.iter().zip(&mut displacements));
+        order.sort_by_key(|(bucket, _)| std::cmp::Reverse(bucket.len()));
+        for (bucket, displacement) in order {
+            *displacement = (0..1 << low).find(|by| bucket.iter().all(|number| slots[slot_of(number ^ by)] == 0))?;
+            trefoil_budget::spend(*displacement as usize / 16);
+            bucket.iter().for_each(|number| slots[slot_of(number ^ *displacement)] = 2 * (number >> self.slot_bits) + 1);
         }
-        word::all(c, &conditions)
+        Some(Tables { mixing, displacements, slots })
     }
 }
 
-/// Whether the one flag that is set is that of a wanted member. Sums of four flags are made once, and serve all lines.
-fn any_chosen(c: &mut Circuit, flags: &[Wire], line: &[Option<u64>], wanted: &dyn Fn(u64) -> bool) -> Wire {
-    let sums = flags.chunks(4).zip(line.chunks(4)).map(|(flags, members)| {
-        xor_of(
-            c,
-            flags,
-            members.iter().rfold(0, |mask, member| 2 * mask + u64::from(member.is_some_and(wanted))),
-        )
-    });
-    let sums: Vec<Wire> = sums.collect();
+/// A bijection on numbers of this width. Each step XORs into one bit some of the others, which can be undone.
+fn mixing(width: usize, seed: u64) -> Vec<u64> {
+    let mut masks = Vec::from_iter((0..width).map(|bit| 1_u64 << bit));
+    for step in 0..2 * width {
+        let (bit, drawn) = (step % width, mixed(seed << 8 | step as u64));
+        let others = (0..width).filter(|&other| other != bit && drawn >> other & 1 == 1);
+        masks[bit] = others.fold(masks[bit], |mask, other| mask ^ masks[other]);
+    }
+    masks
+}
+
+/// The least cost of reading so many bits from a table, and the bits of its index that then have the larger decoder.
+fn cheapest_read(costs: CostModel, index_bits: usize, width: usize) -> (u64, usize) {
+    let cost = |column_bits: usize| {
+        let (columns, rows, width) = (1 << column_bits, 1 << (index_bits - column_bits), width as u64);
+        let (gates, products) = (columns + rows + width, columns + rows + width * rows);
+        (costs.weigh_counted(Cost { gates, products, rounds: 0 }), column_bits)
+    };
+    (index_bits / 2..=index_bits).map(cost).min().expect("there is a way to read it")
+}
+
+/// The lowest `width` bits of the entry that `index` spells.
+fn read(c: &mut Circuit, index: &[Wire], table: &[u64], width: usize) -> Vec<Wire> {
+    let (low, high) = index.split_at(cheapest_read(c.costs, index.len(), width).1);
+    let [columns, rows] = [low, high].map(|part| word::one_hot(c, Wire::ONE, part, 1 << part.len()));
+    let bit = |place: usize| {
+        let lines = table.chunks(columns.len()).map(|line| bit_of_chosen(c, &columns, line, place));
+        let terms: Vec<(Wire, Wire)> = rows.iter().copied().zip(lines).collect();
+        c.dot(&terms)
+    };
+    (0..width).map(bit).collect()
+}
+
+/// One bit of the entry whose flag is set. Sums of four flags are made once, and serve all lines.
+fn bit_of_chosen(c: &mut Circuit, flags: &[Wire], line: &[u64], place: usize) -> Wire {
+    let mask = |entries: &[u64]| entries.iter().rfold(0, |mask, entry| 2 * mask + (entry >> place & 1));
+    let sums = Vec::from_iter(flags.chunks(4).zip(line.chunks(4)).map(|(flags, entries)| xor_of(c, flags, mask(entries))));
     c.xor_all(&sums)
 }
 
 fn xor_of(c: &mut Circuit, wires: &[Wire], mask: u64) -> Wire {
     let chosen = wires.iter().enumerate().filter(|(place, _)| mask >> place & 1 == 1);
     chosen.fold(Wire::ZERO, |sum, (_, &wire)| c.xor(sum, wire))
-}
-
-/// The bits of a number whose XOR is one bit of its slot: that bit, and some above it.
-fn hash_mask(table: usize, bit: usize) -> u64 {
-    (mixed((64 * table + bit) as u64) | 1) << bit
 }
 
 /// The output function of SplitMix64.
@@ -210,7 +219,8 @@ mod tests {
     fn exactly_the_members_are_found_among_all_numbers() {
         const BITS: usize = 14;
         let scattered = |count: u64, below: u64| (0..count).map(|seed| mixed(seed) % below).collect();
-        let sets: [BTreeSet<u64>; 5] = [
+        let sets: [BTreeSet<u64>; 6] = [
+            scattered(2000, 1 << BITS),
             scattered(9, 1 << BITS),
             scattered(700, 1 << BITS),
             scattered(90, 3000),
