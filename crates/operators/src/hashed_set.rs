@@ -111,8 +111,11 @@ fn contains(c: &mut Circuit, bits: &[Wire], members: &[u64]) -> Option<Wire> {
 
 impl Sizes {
     fn with_room_for(members: usize, width: usize) -> impl Iterator<Item = Sizes> {
-        let [slots, buckets] = [members, members.div_ceil(MAX_BUCKET)].map(|it| word::bits_for(it as u128 - 1));
-        let with = move |slot_bits| (buckets..slot_bits).map(move |bucket_bits| Sizes { width, slot_bits, bucket_bits });
+        let [slots, buckets] =
+            [members, members.div_ceil(MAX_BUCKET)].map(|it| word::bits_for(it as u128 - 1));
+        let with = move |slot_bits| {
+            (buckets..slot_bits).map(move |bucket_bits| Sizes { width, slot_bits, bucket_bits })
+        };
         (slots..width.min(slots + 2)).flat_map(with)
     }
 
@@ -122,7 +125,8 @@ impl Sizes {
     }
 
     fn cost(self, costs: CostModel) -> u64 {
-        let reads = [(self.bucket_bits, self.displaced_bits()), (self.slot_bits, 1 + self.width - self.slot_bits)];
+        let reads =
+            [(self.bucket_bits, self.displaced_bits()), (self.slot_bits, 1 + self.width - self.slot_bits)];
         reads.into_iter().map(|(index_bits, width)| cheapest_read(costs, index_bits, width).0).sum()
     }
 
@@ -133,7 +137,9 @@ impl Sizes {
         let mut buckets = vec![Vec::new(); 1 << self.bucket_bits];
         let slot_of = |number: u64| number as usize % (1 << self.slot_bits);
         for &member in members {
-            let number = mixing.iter().rfold(0, |number, mask| 2 * number + u64::from((mask & member).count_ones() % 2));
+            let number = mixing
+                .iter()
+                .rfold(0, |number, mask| 2 * number + u64::from((mask & member).count_ones() % 2));
             let bucket = &mut buckets[(number >> low) as usize % (1 << self.bucket_bits)];
             if bucket.iter().any(|&other| slot_of(other) == slot_of(number)) {
                 return None;
@@ -144,9 +150,12 @@ impl Sizes {
         let mut order = Vec::from_iter(buckets.iter().zip(&mut displacements));
         order.sort_by_key(|(bucket, _)| std::cmp::Reverse(bucket.len()));
         for (bucket, displacement) in order {
-            *displacement = (0..1 << low).find(|by| bucket.iter().all(|number| slots[slot_of(number ^ by)] == 0))?;
+            *displacement =
+                (0..1 << low).find(|by| bucket.iter().all(|number| slots[slot_of(number ^ by)] == 0))?;
             trefoil_budget::spend(*displacement as usize / 16);
-            bucket.iter().for_each(|number| slots[slot_of(number ^ *displacement)] = 2 * (number >> self.slot_bits) + 1);
+            bucket.iter().for_each(|number| {
+                slots[slot_of(number ^ *displacement)] = 2 * (number >> self.slot_bits) + 1
+            });
         }
         Some(Tables { mixing, displacements, slots })
     }
@@ -188,7 +197,9 @@ fn read(c: &mut Circuit, index: &[Wire], table: &[u64], width: usize) -> Vec<Wir
 /// One bit of the entry whose flag is set. Sums of four flags are made once, and serve all lines.
 fn bit_of_chosen(c: &mut Circuit, flags: &[Wire], line: &[u64], place: usize) -> Wire {
     let mask = |entries: &[u64]| entries.iter().rfold(0, |mask, entry| 2 * mask + (entry >> place & 1));
-    let sums = Vec::from_iter(flags.chunks(4).zip(line.chunks(4)).map(|(flags, entries)| xor_of(c, flags, mask(entries))));
+    let sums = Vec::from_iter(
+        flags.chunks(4).zip(line.chunks(4)).map(|(flags, entries)| xor_of(c, flags, mask(entries))),
+    );
     c.xor_all(&sums)
 }
 

@@ -17,6 +17,7 @@ mod prepared;
 mod session;
 mod settings;
 mod text;
+mod today;
 mod transaction;
 mod types;
 mod views;

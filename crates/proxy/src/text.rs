@@ -191,6 +191,15 @@ impl<'a> Text<'a> {
         if has_schema { at + 2 } else { at }
     }
 
+    /// The places of `CURRENT_DATE`. After AS or a dot, it is a name.
+    pub(crate) fn current_dates(&self) -> impl Iterator<Item = Range<usize>> {
+        let is_name =
+            |at: usize| self.is_any_of(at - 1, &[Keyword::AS]) || self.token(at - 1) == Some(&Token::Period);
+        let uses = (1..self.tokens.len())
+            .filter(move |&at| self.is_any_of(at, &[Keyword::CURRENT_DATE]) && !is_name(at));
+        uses.map(|at| self.tokens[at].1.clone())
+    }
+
     /// The text with spaces for the schema before each view's name, unless a CTE may have that name too.
     pub(crate) fn without_schema(&self, is_view: impl Fn(&str) -> bool) -> String {
         let (mut text, words) = (self.text.to_owned(), self.words());

@@ -9,14 +9,16 @@ use trefoil_wire::Profile;
 use crate::error::Error;
 use crate::session::schema_of;
 use crate::text::Text;
+use crate::today::Dates;
 use crate::views::{self, View};
 
-/// A query, perhaps after its settings, with the views that it uses spelled out.
+/// A query, perhaps after its settings, with the views that it uses and today's date spelled out.
 pub struct WithViews {
-    /// What the parties are sent. Without views it is the text as it was written, which a steward may have approved.
+    /// What the parties are sent. Without either it is the text as it was written, which a steward may have approved.
     pub sql: String,
     /// The bytes that have been put before the query.
     inserted: Range<usize>,
+    dates: Dates,
 }
 
 impl WithViews {
@@ -28,9 +30,11 @@ impl WithViews {
         pinned: Option<u64>,
     ) -> Result<WithViews, QueryError> {
         let refusal = |error: Error| QueryError::Sql { message: error.message, span: None, help: error.hint };
+        let (sql, dates) = Dates::today(sql);
+        let sql = sql.as_str();
         let (views, unchanged) = (
             View::lasting(notes).map_err(|error| refusal(error.into()))?,
-            WithViews { sql: sql.into(), inserted: 0..0 },
+            WithViews { sql: sql.into(), inserted: 0..0, dates },
         );
         // The planner says what is wrong with any other text.
         let Some(place) = Text::new(sql).ok().and_then(|text| text.statement_places().next_back()) else {
@@ -47,7 +51,7 @@ impl WithViews {
             return Ok(unchanged);
         }
         let (sql, prefix_len) = views::spelled_out(&views, &query, &sql[..place.start]);
-        Ok(WithViews { sql, inserted: place.start..prefix_len })
+        Ok(WithViews { sql, inserted: place.start..prefix_len, ..unchanged })
     }
 
     /// An error in [`WithViews::sql`], with its place in the text as it was written.
@@ -60,7 +64,8 @@ impl WithViews {
                     Some(span.start + start - end..span.end + start - end)
                 }
                 before => before.filter(|span| span.end <= start),
-            };
+            }
+            .map(|span| self.dates.written(span));
         }
         error
     }

@@ -9,7 +9,7 @@ use trefoil_judge::omop::plain_ddl;
 use trefoil_judge::{Data, Network, Plain, Postgres};
 use trefoil_schema::Schema;
 
-const COUNT_CONCEPTS: &str = "SELECT COUNT(*) FROM concept";
+const COUNT_CONCEPTS: &str = "SELECT COUNT(*) FROM concept WHERE valid_start_date < CURRENT_DATE";
 const HOSPITALS: usize = 3;
 const TABLES: [&str; 6] =
     ["PERSON", "OBSERVATION_PERIOD", "VISIT_OCCURRENCE", "CONDITION_OCCURRENCE", "DRUG_EXPOSURE", "DEATH"];

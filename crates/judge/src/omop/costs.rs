@@ -140,9 +140,18 @@ impl Costs {
         let batch = batch.without_derived_structures();
         let batches: Vec<Source> = (0..HOSPITALS).map(|_| Source { schema, sizes: &batch }).collect();
         for set in &sizes.sets {
-            println!("A set of {} has {} rows of {} planes.", set.rows.set.describe(schema), set.rows.extent.rows, set.planes.len());
+            println!(
+                "A set of {} has {} rows of {} planes.",
+                set.rows.set.describe(schema),
+                set.rows.extent.rows,
+                set.planes.len()
+            );
         }
-        println!("There are {} stored orders and {} projections.", sizes.orders.len(), sizes.projections.len());
+        println!(
+            "There are {} stored orders and {} projections.",
+            sizes.orders.len(),
+            sizes.projections.len()
+        );
         let gates = merge_graph(schema, Source { schema, sizes }, &batches).graph.cost().gates;
         let (planes, gigabytes) = (schema.table_groups[0].layout.planes, gates / 8_000_000_000);
         println!(

@@ -197,6 +197,9 @@ impl Typed {
         };
         let otherwise = || match reader {
             schema::Type::BigInt => scientific(text),
+            schema::Type::Date | schema::Type::Timestamp if let Some(day) = with_hyphens(text) => {
+                reader.parse(&day)
+            }
             // JDBC writes a zone after every date, and PostgreSQL ignores it.
             schema::Type::Date => reader.parse(before_zone(text)?),
             _ => None,
@@ -256,6 +259,12 @@ impl Typed {
 fn is_plain_time(text: &str) -> bool {
     let has_gap = text.split(':').skip(1).any(|part| part.starts_with(char::is_whitespace));
     !text.trim().starts_with("0000") && !has_gap && !text.contains("23:59:60.")
+}
+
+/// The date that eight digits spell.
+fn with_hyphens(text: &str) -> Option<String> {
+    let is_date = text.len() == 8 && text.bytes().all(|byte| byte.is_ascii_digit());
+    is_date.then(|| format!("{}-{}-{}", &text[..4], &text[4..6], &text[6..]))
 }
 
 /// The date or the timestamp before an offset such as `+02` or `-03:30`.

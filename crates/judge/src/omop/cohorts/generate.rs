@@ -21,12 +21,15 @@ const KINDS: [(&str, Option<Domain>, usize); 11] = [
 ];
 
 pub fn definition(seed: u64, concepts: Concepts) -> Value {
-    Drawing { choices: Choices::random(seed), concepts, sets: Vec::new() }.definition()
+    Drawing { choices: Choices::random(seed), concepts, is_plain: seed % 2 == 1, sets: Vec::new() }
+        .definition()
 }
 
 struct Drawing {
     choices: Choices,
     concepts: Concepts,
+    /// Whether it keeps to many events, and to windows on their starts. Periods that overlap then decide most.
+    is_plain: bool,
     sets: Vec<Value>,
 }
 
@@ -34,6 +37,7 @@ impl Drawing {
     fn definition(mut self) -> Value {
         let [primary, qualified, expression] =
             [(); 3].map(|()| self.choices.pick(&["All", "All", "All", "First", "Last"]));
+        let primary = if self.is_plain { "All" } else { primary };
         let additional = self.choices.chance(25).then(|| self.group(1));
         let rules = self.some(&[4, 3, 3, 1], |this| json!({"name": "rule", "expression": this.group(1)}));
         let entries = self.some(&[0, 3, 2], |it| it.criterion(1));
@@ -57,6 +61,11 @@ impl Drawing {
             "CensorWindow": window,
             "ConceptSets": self.sets,
         })
+    }
+
+    /// Whether to draw something that a plain definition does not have.
+    fn adds(&mut self, percent: usize) -> bool {
+        !self.is_plain && self.choices.chance(percent)
     }
 
     /// The `weights` are those of drawing none, one, two and so on.
@@ -86,7 +95,7 @@ impl Drawing {
             let number = if is_excluded {
                 2 + this.choices.below(8)
             } else {
-                this.choices.weighted(&[4, 3, 2, 2, 1, 1, 1])
+                this.choices.weighted(&[7, 5, 2, 2, 1, 1, 1])
             };
             json!({
                 // A vocabulary may lack a concept, and a set may then be empty.
@@ -121,7 +130,8 @@ impl Drawing {
     }
 
     fn criterion(&mut self, depth: usize) -> Value {
-        let (kind, domain, _) = KINDS[self.choices.weighted(&KINDS.map(|kind| kind.2))];
+        let (kind, domain, _) = KINDS
+            [self.choices.weighted(&KINDS.map(|kind| kind.2)[..if self.is_plain { 4 } else { KINDS.len() }])];
         let mut attributes = json!({});
         if let Some(domain) = domain {
             let is_by_source = !kind.ends_with("Era") && self.choices.chance(10);
@@ -133,14 +143,14 @@ impl Drawing {
                 json!(self.listed(visits.map(|id| json!({"concept": concept(id)})).into()));
         }
         // Circe's Python port ignores it for devices.
-        if !["Death", "DeviceExposure"].contains(&kind) && self.choices.chance(20) {
+        if !["Death", "DeviceExposure"].contains(&kind) && self.adds(20) {
             attributes["First"] = json!(true);
         }
-        if self.choices.chance(30) && kind != "DeviceExposure" {
+        if self.adds(30) && kind != "DeviceExposure" {
             let (name, value) = self.attribute(kind);
             attributes[name] = value;
         }
-        if depth > 0 && self.choices.chance(15) {
+        if depth > 0 && self.adds(15) {
             attributes["CorrelatedCriteria"] = self.group(depth - 1);
         }
         json!({kind: attributes})
@@ -186,7 +196,7 @@ impl Drawing {
     fn correlated(&mut self, depth: usize) -> Value {
         let (comparison, count) =
             self.choices.pick(&[(2, 1), (2, 1), (2, 1), (0, 0), (0, 0), (2, 2), (1, 1), (0, 1), (2, 3)]);
-        if self.choices.chance(12) {
+        if self.adds(12) {
             return self.during_a_stay(comparison, count);
         }
         let criteria = self.criterion(depth);
@@ -203,9 +213,9 @@ impl Drawing {
         json!({
             "Criteria": criteria,
             "StartWindow": self.window(false),
-            "EndWindow": self.choices.chance(12).then(|| self.window(true)),
+            "EndWindow": self.adds(12).then(|| self.window(true)),
             "Occurrence": occurrence,
-            "RestrictVisit": self.choices.chance(6),
+            "RestrictVisit": self.adds(6),
             "IgnoreObservationPeriod": self.choices.chance(25),
         })
     }
@@ -232,8 +242,8 @@ impl Drawing {
         json!({
             "Start": endpoint(start, -1),
             "End": endpoint(end, 1),
-            "UseIndexEnd": self.choices.chance(12),
-            "UseEventEnd": is_of_end != self.choices.chance(8),
+            "UseIndexEnd": self.adds(12),
+            "UseEventEnd": is_of_end != self.adds(8),
         })
     }
 }
