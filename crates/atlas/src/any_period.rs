@@ -12,8 +12,8 @@ use crate::sides::{Formula, Half, Side, Test};
 use crate::values::{all, any, plus};
 use crate::writer::{Facts, Writer};
 
-/// Each takes a scan, or a sort. With more, it is cheaper to list the pairs.
-const MAX_FACTS: usize = 200;
+/// Each takes a scan or a sort, and names a few tables. With more, the query would be too long.
+const MAX_FACTS: usize = 110;
 const MAX_STEPS: usize = 5000;
 const SIDES: [Side; 4] = [Side::BeginEarly, Side::BeginLate, Side::EndLate, Side::EndEarly];
 

@@ -39,8 +39,9 @@ pub(crate) struct Half {
     pub is_before: bool,
     /// That day is so long after the event's, and belongs to the half.
     pub offset: i64,
-    /// Each record has the days on which it and its neighbours make up the count: `counted_from` and `counted_to`.
+    /// If several are counted, each has the days on which it and its neighbours make up the count: `counted_from` and `counted_to`.
     pub records: String,
+    are_several: bool,
 }
 
 /// The periods that pass a test.
@@ -68,8 +69,9 @@ impl Test {
 impl Half {
     /// Going away from `day` on this side of it, the day on which the count is reached.
     pub fn counted_from(&self, day: &str, is_before: bool) -> String {
-        let (value, comparison) =
-            if is_before { ("MAX(a.counted_from)", "<=") } else { ("MIN(a.counted_to)", ">=") };
+        let (extreme, column, comparison) =
+            if is_before { ("MAX", "a.counted_from", "<=") } else { ("MIN", "a.counted_to", ">=") };
+        let value = format!("{extreme}({})", if self.are_several { column } else { START });
         format!("(SELECT {value} FROM {} a WHERE {SAME_PERSON} AND {START} {comparison} {day})", self.records)
     }
 }
@@ -200,19 +202,20 @@ impl Writer<'_> {
         }
         let matches =
             Matches { bounds: bounds(&|bound| !bound.is_of_period() || *bound == own_end), ..matches };
-        let half = Some(Half { is_before, offset, records: self.counted(&matches) });
+        let are_several = matches.at_least > 1;
+        let records = if are_several { self.counted(&matches) } else { matches.records.clone() };
+        let half = Some(Half { is_before, offset, records, are_several });
         Formula::all_if(holds, vec![in_window, Formula::Test(Test { matches, holds, half })])
     }
 
     fn counted(&mut self, Matches { records, counted, at_least, .. }: &Matches) -> String {
-        let neighbour = |function: &str| match at_least - 1 {
-            0 => "start_date".to_owned(),
-            others => {
-                format!("{function}(start_date, {others}) OVER (PARTITION BY person_id ORDER BY start_date)")
-            }
+        let neighbour = |function| {
+            format!(
+                "{function}(start_date, {}) OVER (PARTITION BY person_id ORDER BY start_date)",
+                at_least - 1
+            )
         };
-        let days =
-            if *at_least > 1 && *counted != Counted::Rows { " GROUP BY person_id, start_date" } else { "" };
+        let days = if *counted == Counted::Rows { "" } else { " GROUP BY person_id, start_date" };
         let (from, to) = (neighbour("LAG"), neighbour("LEAD"));
         self.add("counted", format!("SELECT person_id, start_date, {from} AS counted_from, {to} AS counted_to FROM {records}{days}"))
     }

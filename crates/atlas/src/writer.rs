@@ -51,7 +51,12 @@ impl<'a> Writer<'a> {
     }
 
     pub fn finish(self, query: &str) -> String {
-        let tables = self.tables.iter().map(|(name, query)| format!("{name} AS (\n{query})"));
+        // A concept set is then read once, however often it is used.
+        let is_set = |name: &String| self.sets.iter().any(|&id| concept_sets::name(id) == *name);
+        let spelled = |(name, query): &(String, String)| {
+            format!("{name} AS {}(\n{query})", if is_set(name) { "MATERIALIZED " } else { "" })
+        };
+        let tables = self.tables.iter().map(spelled);
         format!("WITH {}\n{query}", tables.collect::<Vec<_>>().join(",\n"))
     }
 }

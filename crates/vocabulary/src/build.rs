@@ -70,7 +70,7 @@ impl<'a> Builder<'a> {
     /// Begins a file for the public tables of `schema`. Nothing is at `out` until [`Builder::finish`].
     pub fn new(schema: &'a Schema, out: &Path) -> Result<Builder<'a>, BuildError> {
         let folder = std::path::absolute(out)?.parent().map(Path::to_owned).unwrap_or_default();
-        let draft = tempfile::NamedTempFile::new_in(folder)?.into_temp_path();
+        let draft = crate::library::draft_in(&folder)?.into_temp_path();
         let database = Connection::open(&draft)?;
         database.execute_batch(&format!("PRAGMA user_version = {FORMAT}; {SETTINGS}"))?;
         Ok(Builder { schema, database, draft, out: out.to_owned(), rows: BTreeMap::new() })

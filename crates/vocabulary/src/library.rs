@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -108,8 +108,13 @@ impl Library {
 
     fn draft(&self) -> io::Result<NamedTempFile> {
         fs::create_dir_all(&self.folder)?;
-        NamedTempFile::new_in(&self.folder)
+        draft_in(&self.folder)
     }
+}
+
+/// The rows are public, and a node may run as another user than the one who installs them.
+pub(crate) fn draft_in(folder: &Path) -> io::Result<NamedTempFile> {
+    tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o644)).tempfile_in(folder)
 }
 
 fn keep(file: NamedTempFile, path: &Path) -> io::Result<()> {

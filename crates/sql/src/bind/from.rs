@@ -199,6 +199,11 @@ impl Binder<'_> {
         if let Some(cte) = self.ctes.iter_mut().rfind(|cte| may_be_common && cte.name == name) {
             let (found, weight) = ((cte.bound.clone(), cte.columns.clone()), cte.weight);
             cte.is_used = true;
+            if cte.is_list {
+                self.weight -= TABLE_WEIGHT - TABLE_WEIGHT / LIST_DISCOUNT;
+                return Ok(found);
+            }
+            self.other_uses += 1;
             self.shared_uses += usize::from(cte.is_shared);
             return self.add_weight(weight).map(|()| found);
         }
@@ -212,6 +217,7 @@ impl Binder<'_> {
             let error = SqlError::new(format!("there is no table {name}")).at(span, self.text);
             return Err(suggest(error, name, known.map(String::as_str)));
         };
+        self.other_uses += usize::from(self.schema.vocabulary_tables().all(|it| it.name != table.name));
         Ok((
             table.name.clone(),
             table.columns.iter().map(|column| shortened(&column.name).to_owned()).collect(),

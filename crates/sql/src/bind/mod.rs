@@ -46,6 +46,8 @@ type Result<T> = std::result::Result<T, SqlError>;
 const MAX_WEIGHT: usize = 200_000;
 /// What a table counts as.
 const TABLE_WEIGHT: usize = MAX_WEIGHT / 500;
+/// A list that is read from the vocabulary is gone before the planners run, so it counts for so many times less.
+const LIST_DISCOUNT: usize = 8;
 /// A CTE of more nodes is not copied.
 const MAX_COPIED_WEIGHT: usize = 16 * TABLE_WEIGHT;
 /// Nor is any, once the query has so many. Its copies would use up the rest.
@@ -101,6 +103,7 @@ pub(crate) fn bind(
         scopes,
         ctes,
         shared_uses: 0,
+        other_uses: 0,
         depth: 0,
         weight: 0,
     };
@@ -124,6 +127,8 @@ struct Binder<'a> {
     ctes: Vec<CommonTable>,
     /// How often a shared CTE has been named so far.
     shared_uses: usize,
+    /// How often a table has been named that is neither the vocabulary's nor a list.
+    other_uses: usize,
     depth: usize,
     weight: usize,
 }
@@ -133,6 +138,8 @@ struct CommonTable {
     bound: String,
     columns: Vec<String>,
     is_shared: bool,
+    /// Whether it is written `MATERIALIZED`, and reads the vocabulary alone. It is then read once.
+    is_list: bool,
     is_used: bool,
     /// What each use of it adds to the query.
     weight: usize,
@@ -300,7 +307,9 @@ impl Binder<'_> {
 
     fn common_table(&mut self, cte: &mut Cte) -> Result<()> {
         // Whether it is materialized changes no answer.
-        let Cte { alias: _, query: _, from, materialized: _, closing_paren_token: _ } = cte;
+        let Cte { alias: _, query: _, from, materialized, closing_paren_token: _ } = cte;
+        let (is_materialized, others_before) =
+            (*materialized == Some(CteAsMaterialized::Materialized), self.other_uses);
         self.refuse_any(&[(from.is_some(), "FROM after a CTE")], &cte.alias)?;
         self.check_alias(&cte.alias)?;
         let (weight_before, uses_before) = (self.weight, self.shared_uses);
@@ -313,7 +322,14 @@ impl Binder<'_> {
         let is_large =
             weight >= MAX_COPIED_WEIGHT || self.weight >= LONG_WEIGHT || self.shared_uses > uses_before + 1;
         // One inside a SELECT may read its row.
-        let is_shared = is_large && self.scopes.is_empty();
+        let is_list = is_materialized
+            && self.scopes.is_empty()
+            && self.other_uses == others_before
+            && self.schema.vocabulary_tables().next().is_some();
+        let is_shared = is_list || is_large && self.scopes.is_empty();
+        if is_list {
+            self.weight = weight_before + weight / LIST_DISCOUNT;
+        }
         // Each use of it is then a leaf of DataFusion's plan.
         cte.materialized = is_shared.then_some(CteAsMaterialized::Materialized);
         cte.alias.name = quoted(&bound, cte.alias.name.span);
@@ -322,6 +338,7 @@ impl Binder<'_> {
             bound,
             columns,
             is_shared,
+            is_list,
             is_used: false,
             weight: if is_shared { TABLE_WEIGHT } else { weight },
         });
