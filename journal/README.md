@@ -56,6 +56,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [no-listed-pairs](no-listed-pairs.md): duplicates that cannot matter, joins across keys as folds, pairs without a sort, and what the survey showed.
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
 - [joins-by-sorting](joins-by-sorting.md): the other joins; which list their pairs, and which only sum them.
+- [vocabulary](vocabulary.md): OMOP's concepts outside the schema, and the test of a long list of codes.
+- [cohort-definitions](cohort-definitions.md): Circe's answer by scans, where observation periods overlap.
 - [policy-rules](policy-rules.md): four rules in place of special cases, what self-service takes, and what a result is charged.
 - [review-of-the-policy](review-of-the-policy.md): the old policy beside the new one, on data that differs in one patient.
 - [disclosure-policy](disclosure-policy.md): why there are two sets of rules with a steward between them, and how cells are masked.
