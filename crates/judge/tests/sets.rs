@@ -168,3 +168,69 @@ fn the_policy_gives_the_same_on_a_set_as_on_the_timeline() {
     }
     assert!(answered >= 12, "{answered}");
 }
+
+/// Conditions on partitions that a careless reading would take for narrower than they are.
+const MISLEADING: [(&str, &[&str]); 3] = [
+    (
+        "encounters",
+        &[
+            "enc_type NOT IN ('IP', NULL) OR enc_type IS NULL",
+            "(enc_type = 'IP') IS NOT TRUE",
+            "(enc_type IN ('IP', NULL)) IS NULL",
+            "NOT (enc_type = 'IP' AND admit_date >= DATE '2020-01-01')",
+            "enc_type = CAST('IP ' AS CHAR(3))",
+            "CAST(enc_type AS CHAR(1)) = 'I'",
+            "CAST(enc_type AS VARCHAR(1)) >= 'I'",
+            "LEFT(enc_type, 1) <= 'I'",
+            "enc_type NOT LIKE 'I%' OR enc_type NOT BETWEEN 'A' AND 'J'",
+            "enc_type ILIKE 'ip'",
+            "NULLIF(enc_type, 'IP') IS NULL",
+            "CASE WHEN enc_type = 'IP' THEN dx_group < 7 ELSE admit_date < DATE '2020-01-01' END",
+            "admit_date > TIMESTAMP '2019-12-31 00:00:01'",
+            "admit_date < TIMESTAMP '2020-01-01 00:00:01'",
+            "admit_date NOT BETWEEN DATE '2020-01-01' AND DATE '2020-12-31'",
+            "admit_date - INTERVAL '1' YEAR < DATE '2019-03-01'",
+            "DATE_TRUNC('week', admit_date) < DATE '2020-01-01'",
+            "DATE '2020-01-01' - admit_date >= 0",
+            "EXTRACT(YEAR FROM admit_date) < 2020.5",
+            "EXTRACT(YEAR FROM admit_date) > 2019.5",
+            "EXTRACT(YEAR FROM admit_date) BETWEEN -5 AND 2020",
+            "EXTRACT(YEAR FROM admit_date) NOT IN (0, 2020, 99999)",
+            "EXTRACT(YEAR FROM admit_date + 200) = 2020",
+            "EXTRACT(ISOYEAR FROM admit_date) = 2020",
+            "admit_date >= DATE '1990-01-01' AND admit_date <= DATE '2069-12-31'",
+            "admit_date >= DATE '2069-12-31' OR admit_date IS NULL",
+            "COALESCE(admit_date, DATE '2020-06-01') >= DATE '2020-01-01'",
+            "GREATEST(admit_date, DATE '2021-01-01') >= DATE '2021-01-01'",
+            "(enc_type, admit_date) >= ('IP', DATE '2020-01-01')",
+        ],
+    ),
+    (
+        "medications",
+        &["hospital_id < 1.5", "hospital_id / 2 = 1", "-hospital_id > -3", "hospital_id NOT IN (1, 300)"],
+    ),
+    ("patients", &["race <> 'white' OR race IS NULL", "race > 'b'", "(death_date > DATE '2020-01-01') IS NULL"]),
+];
+
+#[test]
+fn no_condition_loses_a_row_to_a_set() {
+    let ddl = awkward().replace("patients.sex IS", "patients.race IS").replace("WHERE sex = ''F''", "")
+        + "COMMENT ON COLUMN patients.sex IS 'trefoil: ordinary';";
+    let (mut oracle, mut right) = (Oracle::open().unwrap(), 0);
+    oracle.define(&ddl).unwrap();
+    for seed in 0..4 {
+        oracle.load(&Data::hostile(&oracle.schema, seed, 2)).unwrap();
+        oracle.plain.options.sets = if seed == 3 { Sets::Stored } else { Sets::Working };
+        for (table, conditions) in MISLEADING {
+            for condition in conditions {
+                let sql = format!("SELECT hospital_id, COUNT(*) FROM {table} WHERE {condition} GROUP BY 1");
+                match oracle.judge(&sql).unwrap() {
+                    Verdict::Right { .. } => right += 1,
+                    Verdict::Wrong(why) => panic!("{why} on data {seed}:\n{sql}"),
+                    other => eprintln!("{other:?} {sql}"),
+                }
+            }
+        }
+    }
+    assert!(right >= 120, "{right}");
+}

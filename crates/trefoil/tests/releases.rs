@@ -39,6 +39,7 @@ fn opens_whole(release: &str) {
     }
     has_its_results(&site);
     takes_more(&site);
+    lets_patients_withdraw(&site);
     site.ok("audit --profile eve --heads heads");
 }
 
@@ -118,4 +119,12 @@ fn takes_more(site: &Site) {
     site.expect(&format!("{WARDS} running"), 0, "a,60,3600.00\nicu,60,3660.00\n");
     site.ok("withdraw --profile 2 --batch third");
     site.expect(&format!("{WARDS} running"), 0, BOTH_BATCHES);
+}
+
+/// That rewrites the release's raw batches, and makes its kept snapshot again from them.
+fn lets_patients_withdraw(site: &Site) {
+    site.write("list.csv", "person\n1\n2\n");
+    site.ok("withdraw --profile 1 --work-dir work-1 --patients list.csv --wait");
+    site.ok("remerge --profile eve");
+    site.expect(&format!("{WARDS} running"), 0, "a,39,1599.00\nicu,39,1638.00\n");
 }

@@ -197,3 +197,42 @@ async fn a_hospital_cannot_mislabel_a_batch() {
         assert!(check(batch).is_ok() && check(&Batch { kind, ..batch.clone() }).is_err());
     }
 }
+
+/// No query reads a raw batch, and a corrupt scheduler can keep one from ever ending.
+#[tokio::test]
+async fn a_query_that_never_ends_keeps_no_raw_shares_of_patients_who_have_withdrawn() {
+    let cluster = keyed();
+    cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
+    withdraw_patients(&cluster, "early", &[1]).await;
+    await_erasure(&cluster.hospitals[&1], "early").await.unwrap();
+    // The batch rests, so the query begins between the list and the rewrite.
+    withdraw_patients(&cluster, "late", &[2]).await;
+    let _queries = [1, 2].map(|party| cluster.ledger(party).newest_known());
+    let erasure = await_erasure(&cluster.hospitals[&1], "late");
+    let erased = tokio::time::timeout(std::time::Duration::from_secs(40), erasure).await;
+    erased.expect("the query puts the erasure off").unwrap();
+    assert_eq!(on_the_disks(&cluster).await, [3].into());
+}
+
+/// A rewrite that came to nothing is a copy of its batches, with all patients but those of its own lists.
+#[tokio::test]
+async fn no_rewrite_that_came_to_nothing_outlasts_a_later_erasure() {
+    let cluster = keyed();
+    let name = cluster.upload(1, "first", &[1, 2, 3, 4]).await.unwrap().receipt.name;
+    withdraw_patients(&cluster, "early", &[1]).await;
+    await_erasure(&cluster.hospitals[&1], "early").await.unwrap();
+    withdraw_patients(&cluster, "late", &[2]).await;
+    let order = MergeCommand {
+        parent: cluster.newest(0).await.position(),
+        pending_changes: vec![],
+        schema: cluster.first_schema,
+        anew: false,
+        nonce: 0,
+        after: None,
+        erasure: Some(Erasure::Batches(vec![name])),
+    };
+    cluster.ledger(0).poll_all::<OwnCommitments>(&Request::Merge { order, round: 0 }).await.unwrap();
+    withdraw_patients(&cluster, "last", &[3]).await;
+    await_erasure(&cluster.hospitals[&1], "last").await.unwrap();
+    assert_eq!(on_the_disks(&cluster).await, [4].into());
+}
