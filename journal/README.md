@@ -34,6 +34,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
 - [stored-ranks](stored-ranks.md): an order for each further index, kept as ranks and used through a fresh shuffle.
+- [orders-by-default](orders-by-default.md): which indexes pay, where a night's disk went, and the policy's counts behind a join.
 - [review-of-orders](review-of-orders.md): what a model tried against stored orders and the seeds of merges.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
 - [sorting](sorting.md): the cost of the merging network, and why three general queries missed their budget.
@@ -62,6 +63,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [batch-check](batch-check.md): what a hospital sends, and what the parties check.
 - [exports](exports.md): which spellings have one reading, how padding is told from prose, and keys in bounded memory.
 - [large-uploads](large-uploads.md): sorting on the hospital's disk, and resuming without using a mask twice.
+- [corrections](corrections.md): updates, deletions and withdrawn patients, and the new number of a kept snapshot.
 - [merging](merging.md): Batcher's odd-even network, in two passes over the data.
 - [share-objects](share-objects.md): objects that are checked plane by plane, of which two in three are seeds.
 - [manifests](manifests.md): stored data that says what it is, and how it follows a change of the schema.

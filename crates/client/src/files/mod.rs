@@ -26,6 +26,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+pub use csv::vocabulary::build_vocabulary;
 pub(crate) use dialect::may_mark_null;
 pub use dialect::{Dialect, Encoding, TimeZone};
 use flate2::read::MultiGzDecoder;
