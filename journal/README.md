@@ -112,3 +112,4 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [security-review](security-review.md): a complete break and its remedy; four readings, what they found, and the attacks that failed.
 - [policy-attack](policy-attack.md): a third of 100,000 rows in one day's budget, and the rules that broke.
 - [review-of-tapes](review-of-tapes.md): what a model tried against joined rounds and overlapping proofs.
+- [review-of-corrections-and-sets](review-of-corrections-and-sets.md): what a model tried against erasure, corrections and partitions, and the five things that broke.
