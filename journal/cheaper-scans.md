@@ -28,6 +28,7 @@ No part is a quarter, so no one change could halve the mean.
 | thermometers, month and day | 158 / 206 | 61.5 | 630 |
 | folds by kind, narrower bands | 150 / 199 | 60.3 | 553 |
 | quotients by constants, tables over years, filters on a band | 139 / 188 | 59.6 | 544 |
+| counts after a `LIMIT`; and the sets and orders of other work | 132 / 177 | 57.2 | 472 |
 
 **The goal is missed.** By itself, in a whole query under the open policy:
 
