@@ -22,6 +22,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [short-stages](short-stages.md): stages that do not wait for gates which a later stage can finish.
 - [sweeps](sweeps.md): free steps fused tile by tile, which gained little; and room in memory, which gained more.
 - [tapes](tapes.md): every address fixed before the run, in place of the sweeps; and why it gained far less than its prototype.
+- [processor-time](processor-time.md): a bit's cost against its limit; a cheaper proof, one region of huge pages, and a shuffle that was quadratic.
 - [joined-rounds](joined-rounds.md): two rounds of gates in one flight, for a third fewer flights.
 
 ## Circuits and operators
@@ -36,6 +37,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
+- [sets](sets.md): a query runs on only the tables, settings and years that it reads.
 - [stored-ranks](stored-ranks.md): an order for each further index, kept as ranks and used through a fresh shuffle.
 - [orders-by-default](orders-by-default.md): which indexes pay, where a night's disk went, and the policy's counts behind a join.
 - [review-of-orders](review-of-orders.md): what a model tried against stored orders and the seeds of merges.
@@ -56,6 +58,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [no-listed-pairs](no-listed-pairs.md): duplicates that cannot matter, joins across keys as folds, pairs without a sort, and what the survey showed.
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
 - [joins-by-sorting](joins-by-sorting.md): the other joins; which list their pairs, and which only sum them.
+- [vocabulary](vocabulary.md): OMOP's concepts outside the schema, and the test of a long list of codes.
+- [cohort-definitions](cohort-definitions.md): Circe's answer by scans, where observation periods overlap.
 - [policy-rules](policy-rules.md): four rules in place of special cases, what self-service takes, and what a result is charged.
 - [review-of-the-policy](review-of-the-policy.md): the old policy beside the new one, on data that differs in one patient.
 - [disclosure-policy](disclosure-policy.md): why there are two sets of rules with a steward between them, and how cells are masked.
@@ -66,6 +70,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [batch-check](batch-check.md): what a hospital sends, and what the parties check.
 - [exports](exports.md): which spellings have one reading, how padding is told from prose, and keys in bounded memory.
 - [large-uploads](large-uploads.md): sorting on the hospital's disk, and resuming without using a mask twice.
+- [corrections](corrections.md): updates, deletions and withdrawn patients, and the new number of a kept snapshot.
 - [merging](merging.md): Batcher's odd-even network, in two passes over the data.
 - [share-objects](share-objects.md): objects that are checked plane by plane, of which two in three are seeds.
 - [manifests](manifests.md): stored data that says what it is, and how it follows a change of the schema.
@@ -113,3 +118,4 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [security-review](security-review.md): a complete break and its remedy; four readings, what they found, and the attacks that failed.
 - [policy-attack](policy-attack.md): a third of 100,000 rows in one day's budget, and the rules that broke.
 - [review-of-tapes](review-of-tapes.md): what a model tried against joined rounds and overlapping proofs.
+- [review-of-corrections-and-sets](review-of-corrections-and-sets.md): what a model tried against erasure, corrections and partitions, and the five things that broke.
