@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// Changes whenever a message or a circuit does. Ends that differ refuse each other.
-pub const VERSION: u32 = 25;
+pub const VERSION: u32 = 26;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A control connection on which the peer's machine acknowledges nothing for this long is closed.
 #[cfg(target_os = "linux")]
