@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trefoil_circuits::reduce::any_row;
+use trefoil_circuits::compare::less_than_constant;
+use trefoil_circuits::reduce::{any_row, count_rows};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
+
+use crate::Table;
 
 /// The errors that a query can end in, each with the rows that raise it.
 #[derive(Clone, Debug, Default)]
@@ -20,6 +23,12 @@ impl Faults {
         if rows != Wire::ZERO {
             self.raised.entry(message.to_owned()).or_default().entry(shape).or_default().push(rows);
         }
+    }
+
+    /// Fails the query with `message` if `table` has more than so many `rows`.
+    pub fn raise_if_longer(&mut self, c: &mut Circuit, table: &Table, rows: u64, message: &str) {
+        let count = count_rows(c, table.shape, &[table.valid]);
+        self.raise(Shape::single(1), !less_than_constant(c, &count, u128::from(rows) + 1), message);
     }
 
     /// Adds the faults of an aggregate and of all that it reads.

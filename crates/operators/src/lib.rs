@@ -22,7 +22,7 @@ pub use aggregate::{
     Fold, Grouping, KeyCount, KeyCounts, Part, Partial, aggregate_listed_groups, stored_indexes,
     weighted_percentiles,
 };
-pub use expression::{error_of_constant, share_tables};
+pub use expression::{Steps, error_of_constant, share_tables};
 pub use faults::Faults;
 pub use moves::Copies;
 pub use number::{Number, Sum};

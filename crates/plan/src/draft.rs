@@ -1,7 +1,7 @@
 //! A guarded query to its circuit, by the strategy that costs least.
 
 use trefoil_budget as budget;
-use trefoil_gates::Tally;
+use trefoil_gates::{Shape, Tally};
 use trefoil_operators::{CellChecks, Finished, OnSmall, Page, Tariff, finish};
 use trefoil_policy::Guarded;
 use trefoil_schema::{Schema, Sizes};
@@ -9,10 +9,13 @@ use trefoil_sql::{ColumnIds, ColumnSet, Field, Rel};
 
 use crate::lower::{Lowering, NeedsRewriting, Strategy};
 use crate::timeline::{LEAST_GATES_TO_SORT, Obstacle};
-use crate::{Clearance, Options, PlanError, Purpose, Query, rewrite};
+use crate::{Clearance, MAX_RESULT_BITS, Options, PlanError, Purpose, Query, rewrite};
 
 /// To pick so few first rows costs less than to bring all the valid ones together.
 const FEW_FIRST_ROWS: u64 = 256;
+
+/// The room for groups that could be too many for [`MAX_RESULT_BITS`], such as those of a text. They seldom are.
+const USUAL_GROUPS: usize = 1 << 16;
 
 /// A query, and all that its circuit depends on.
 pub struct Drafter<'a> {
@@ -127,9 +130,9 @@ fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resu
         lowering.steps.blame(&step, if page.keys.is_empty() { Obstacle::Places } else { Obstacle::Order });
     }
     let needed = fields.iter().map(|field| field.column).chain(page.keys.iter().map(|key| key.column));
-    let table = lowering.lower(rows, &needed.chain(query.flags()).collect())?;
+    let loose = lowering.lower(rows, &needed.chain(query.flags()).collect())?;
     let is_picked = page.limit.is_some_and(|limit| limit.saturating_add(page.offset) <= FEW_FIRST_ROWS);
-    let table = if is_picked { table } else { lowering.general().tightened(rows, table) };
+    let table = if is_picked { loose.clone() } else { lowering.general().tightened(rows, loose.clone()) };
     for (count, is_small) in &query.withholding {
         let count = lowering.lower(count, &[*is_small].into())?;
         let is_small = count.columns[is_small].is_true(&mut lowering.circuit);
@@ -137,7 +140,20 @@ fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resu
         let disclosure = lowering.options.disclosure.expect("only the policy checks filters");
         lowering.faults.raise(count.shape, is_small, &disclosure.doubt_message());
     }
-    let result = finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, checks.as_ref());
+    let mut result = finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, checks.as_ref());
+    if result.layout.output_bits() > MAX_RESULT_BITS && page.limit.is_none() && has_groups(rows) {
+        let message = format!(
+            "the answer has more than {USUAL_GROUPS} rows, which is its room without a LIMIT; \
+             narrow the keys with WHERE, or state a LIMIT"
+        );
+        lowering.faults.raise_if_longer(&mut lowering.circuit, &loose, USUAL_GROUPS as u64, &message);
+        let table = loose.compact(&mut lowering.circuit, Shape::single(USUAL_GROUPS));
+        result = finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, checks.as_ref());
+    }
     lowering.end(step, result.wires.iter().copied());
     Ok(result)
+}
+
+fn has_groups(rel: &Rel) -> bool {
+    rel.fold(&|node, inputs| matches!(node, Rel::Aggregate { keys, .. } if !keys.is_empty()) || inputs.contains(&true))
 }

@@ -51,6 +51,7 @@ pub(crate) const SCALARS: &[&str] = &[
     "pow",
     "power",
     "quarter",
+    "regexp_like",
     "replace",
     "right",
     "round",

@@ -20,6 +20,7 @@ mod interval;
 mod normalize;
 mod places;
 mod properties;
+mod regex;
 mod ties;
 mod tokens;
 mod tree;
@@ -34,6 +35,7 @@ pub use convert::{Parameter, ZoneUse};
 pub use error::SqlError;
 pub use normalize::{normalize, simplify};
 pub use places::Places;
+pub use regex::Regex;
 pub use ties::{Ties, break_ties};
 pub use tree::*;
 

@@ -50,7 +50,7 @@ const FREE_SPACE_SHARE: f64 = 0.3;
 const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 const STORE_ROOM_PERIOD: Duration = Duration::from_secs(2);
 /// The largest plan, and the largest result. Each travels as one message.
-const MAX_MESSAGE_BYTES: u64 = 128 << 20;
+const MAX_MESSAGE_BYTES: u64 = 2 * trefoil_plan::MAX_RESULT_BITS / 8;
 
 /// A job that is ready to be opened. Making one takes time in proportion to its circuit.
 #[derive(Serialize, Deserialize)]

@@ -48,14 +48,14 @@ impl Text {
     }
 
     /// Tests the two halves of the byte, so that all tests of one place share their decoders.
-    fn has_byte(&self, c: &mut Circuit, place: usize, byte: u8) -> Wire {
+    pub(super) fn has_byte(&self, c: &mut Circuit, place: usize, byte: u8) -> Wire {
         let [low, high] = [0, 4].map(|first| {
             word::one_hot(c, Wire::ONE, &self.0[place][first..first + 4], 16)[usize::from(byte >> first & 15)]
         });
         c.and(low, high)
     }
 
-    fn after_character(&self, c: &mut Circuit, ends: &[Wire]) -> Vec<Wire> {
+    pub(super) fn after_character(&self, c: &mut Circuit, ends: &[Wire]) -> Vec<Wire> {
         let lengths: Vec<_> = self.0.iter().map(|byte| lengths_announced(c, byte)).collect();
         let end_at = |end: usize| {
             let ways =

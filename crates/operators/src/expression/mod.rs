@@ -6,9 +6,11 @@ mod like;
 mod memo;
 mod numeric;
 mod powers;
+mod regex;
 mod search;
 mod sets;
 mod spell;
+mod steps;
 mod tabulate;
 mod text;
 mod unrounded;
@@ -20,6 +22,7 @@ use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::{Arithmetic, ColumnId, Comparison, Function, Numeric, Scalar, Type};
 
 pub use self::memo::share_tables;
+pub use self::steps::Steps;
 use crate::Value;
 use crate::number::Ratio;
 pub(crate) use sets::restrictions;
@@ -160,6 +163,9 @@ impl Evaluator<'_> {
             Scalar::Not(_) => Value::boolean(!first.truth(this.c)),
             Scalar::Arithmetic(operator, ..) => this.arithmetic(*operator, first, &operands[1]),
             Scalar::Like(_, pattern) => Value::boolean(Text::of(this.c, first).is_like(this.c, pattern)),
+            Scalar::Call(Function::Matches { ignores_case }, arguments) => {
+                Value::boolean(Text::of(this.c, first).has_match(this.c, &arguments[1], *ignores_case))
+            }
             Scalar::Cast(_, Type::Text) => spell::as_text(this.c, first),
             Scalar::Cast(_, ty) => arithmetic::cast(this.c, first, *ty),
             Scalar::Call(function, _) if scalar.ty() == Type::Double => {
@@ -199,7 +205,10 @@ impl Evaluator<'_> {
             Function::Extract(part) => calendar::extract(c, first, part),
             Function::DateTrunc(part) => calendar::truncate(c, first, part),
             Function::AddMonths(months) => calendar::add_months(c, first, months),
-            Function::DateText { first: from, last } => spell::date(c, first, from..=last).into(),
+            Function::Digits(fewest) => {
+                let number = first.number(c);
+                spell::padded(c, &number, fewest.into()).into()
+            }
             Function::MakeDate => {
                 let (date, exists) = calendar::make_date(c, operands);
                 self.raise("date field value out of range", !exists);

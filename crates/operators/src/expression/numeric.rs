@@ -271,12 +271,16 @@ impl Unrounded {
         {
             return self.value.clone();
         }
-        let (units, factor) = (self.units(c, operation), self.scale.number(c, |scale| ten_to(most - scale)));
+        if operation == Numeric::Quotient
+            && let Some(rounded) = self.value.rounded_by_tables(c, &self.scale)
+        {
+            return rounded;
+        }
+        let (units, lacking) = (self.units(c, operation), self.scale.map(c, |scale| most - scale));
         // Only what is rounded to tens or more can pass a whole bound, and it never passes zero.
         let slack: BigInt = ten_to(-fewest.min(0)) - 1;
         let low = if *low < BigInt::ZERO { low - &slack } else { (low - &slack).max(BigInt::ZERO) };
-        let units = Sum::default().plus_product(c, &units, &factor, 1);
-        let units = units.finish_within(c, low * ten_to(most), (high + slack) * ten_to(most));
+        let units = lacking.shift(c, &units, low * ten_to(most), (high + slack) * ten_to(most));
         Ratio::decimal(units.narrowed(), most as u8).no_smaller_than(least - 1)
     }
 }

@@ -1,7 +1,5 @@
 //! Casts to text, and from it.
 
-use std::ops::RangeInclusive;
-
 use num_bigint::BigInt;
 use trefoil_circuits::{compare, word};
 use trefoil_gates::{Circuit, Wire};
@@ -23,7 +21,7 @@ pub(super) fn as_text(c: &mut Circuit, value: &Value) -> Value {
         }
         Type::Date => {
             let is_bc = Civil::of(c, value).year.is_below(c, &1.into());
-            let mut text = date(c, value, 0..=2);
+            let mut text = date(c, value);
             if is_bc != Wire::ZERO {
                 let era = Text(b" BC".map(|byte| word::mask(c, is_bc, &ascii(byte))).into());
                 text = text.concat(c, &era);
@@ -61,20 +59,24 @@ pub(super) fn read_integer(c: &mut Circuit, mut text: Text) -> (Number, Wire) {
     (sum.finish(c).negated_if(c, minus), word::all(c, &conditions))
 }
 
-/// The digits of some of a date's year, month and day, with hyphens between.
-pub(super) fn date(c: &mut Circuit, value: &Value, parts: RangeInclusive<u8>) -> Text {
+/// A date's year, month and day, with hyphens between.
+fn date(c: &mut Circuit, value: &Value) -> Text {
     let civil = Civil::of(c, value);
-    let (mut bytes, mut spare) = (Vec::new(), 0);
-    for part in parts {
-        bytes.extend((!bytes.is_empty()).then(|| ascii(b'-')));
-        if part == 0 {
-            let (_, year) = civil.signed_year(c).sign_and_size(c);
-            bytes = digits(c, &year, 4);
-            spare = bytes.len() - 4;
-        } else {
-            bytes.extend(digits(c, &if part == 1 { &civil.month } else { &civil.day }.offset(1), 2));
-        }
+    let (_, year) = civil.signed_year(c).sign_and_size(c);
+    let mut bytes = digits(c, &year, 4);
+    let spare = bytes.len() - 4;
+    for part in [&civil.month, &civil.day] {
+        bytes.push(ascii(b'-'));
+        bytes.extend(digits(c, &part.offset(1), 2));
     }
+    Text(bytes).without_leading(c, b'0', spare)
+}
+
+/// See [`trefoil_sql::Function::Digits`].
+pub(super) fn padded(c: &mut Circuit, number: &Number, fewest: usize) -> Text {
+    let (_, size) = number.sign_and_size(c);
+    let bytes = digits(c, &size, fewest);
+    let spare = bytes.len() - fewest;
     Text(bytes).without_leading(c, b'0', spare)
 }
 

@@ -12,11 +12,13 @@ use trefoil_sql::{Arithmetic, Constant, DatePart, Function, Numeric, Scalar, Typ
 use super::Evaluator;
 use super::memo::Clear;
 use crate::value::numbers_of;
-use crate::{Grouping, Value, lookup};
+use crate::{Listing, Grouping, Value, lookup};
 
 /// The most possibilities that are tried.
 const MAX_ROWS: usize = 1 << 12;
 
+/// Likewise for texts that are joined, such as the parts of a date. Those keep their order, so the table is free.
+const MAX_JOINED_ROWS: usize = 1 << 15;
 /// A table of numbers that changes more often than this costs more than arithmetic does.
 const MAX_RUNS: usize = 64;
 
@@ -43,7 +45,7 @@ impl Evaluator<'_> {
         if has_powers && self.shuns_tables_of_powers {
             return None;
         }
-        let table = self.look_up(scalar.ty(), &[self.columns[&id].clone()], has_powers, |c, operands| {
+        let table = self.look_up(scalar.ty(), &[self.columns[&id].clone()], MAX_ROWS, has_powers, |c, operands| {
             is_tried = true;
             let columns = BTreeMap::from([(id, operands[0].clone())]);
             let mut evaluator = Evaluator::new(c, &columns, true);
@@ -61,7 +63,8 @@ impl Evaluator<'_> {
             return None;
         }
         let columns = self.columns;
-        self.look_up(scalar.ty(), operands, false, |c, operands| {
+        let is_joined = matches!(scalar, Scalar::Call(Function::Concat, _)) && are_in_order(self.c, operands);
+        self.look_up(scalar.ty(), operands, if is_joined { MAX_JOINED_ROWS } else { MAX_ROWS }, false, |c, operands| {
             let mut evaluator = Evaluator::new(c, columns, true);
             (evaluator.apply(scalar, operands), evaluator.raised)
         })
@@ -71,10 +74,11 @@ impl Evaluator<'_> {
         &mut self,
         ty: Type,
         operands: &[Value],
+        max_rows: usize,
         has_powers: bool,
         work: impl FnOnce(&mut Circuit, &[Value]) -> (Value, super::Raised),
     ) -> Option<Value> {
-        if self.is_tabulating || ty == Type::Double || Grouping::size_of(operands)? > MAX_ROWS {
+        if self.is_tabulating || ty == Type::Double || Grouping::size_of(operands)? > max_rows {
             return None;
         }
         let grouping = Grouping::new(self.c, operands)?;
@@ -93,6 +97,13 @@ impl Evaluator<'_> {
             lookup::list(self.c, grouping.code(), outputs.iter().cloned(), width)
         }))
     }
+}
+
+/// Whether two texts have the order of their concatenation, since all values of the first are equally long.
+fn are_in_order(c: &mut Circuit, texts: &[Value]) -> bool {
+    let length = |entry: &Constant| if let Constant::Text(text) = entry { text.len() } else { 0 };
+    let is_even = |listing: Listing| listing.entries.windows(2).all(|pair| length(&pair[0]) == length(&pair[1]));
+    texts.iter().all(|text| text.null == Wire::ZERO) && texts[0].listing(c).is_some_and(is_even)
 }
 
 /// Whether this is the scale of a number. That comes nearly free with the number, and is often not needed.
@@ -126,5 +137,5 @@ fn tabulate(
         Some((message, numbers_of(&clear.public_planes(&[wire], rows)?, 0..rows)))
     };
     let faults = raised.into_iter().map(fault).collect::<Option<_>>()?;
-    Some(Tabulation { results: result.constants(clear, rows)?, faults })
+    Some(Tabulation { results: result.constants(clear, rows, 0..rows)?, faults })
 }

@@ -152,7 +152,7 @@ impl Text {
 }
 
 /// Whether a byte is one of a character's later ones.
-fn continues(c: &mut Circuit, byte: &Byte) -> Wire {
+pub(super) fn continues(c: &mut Circuit, byte: &Byte) -> Wire {
     c.and(byte[7], !byte[6])
 }
 

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use num_bigint::BigInt;
 use num_integer::Integer;
 use num_traits::{One, ToPrimitive};
+use num_traits::Signed;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 
-use super::{Number, Ratio, constant_bits};
+use super::{Number, Ratio, Sum, constant_bits};
 
 /// Each possible value, and the rows that have it. Every row that counts has exactly one.
 #[derive(Clone, Debug)]
@@ -80,6 +81,34 @@ impl Cases {
             bits = word::xor(c, &bits, &masked);
         }
         Number::new(&bits, low, high)
+    }
+
+    /// `number * 10^value`, where no value is negative, in the rows where that lies from `low` to `high`.
+    pub fn shift(&self, c: &mut Circuit, number: &Number, low: BigInt, high: BigInt) -> Number {
+        let (least, most) = self.range();
+        // Horner's rule takes about half the gates of a product, but a chain of sums.
+        let rows = number.bits.iter().find_map(|&bit| c.shape(bit)).map_or(0, |shape| shape.rows() as u64);
+        let saved = rows * number.bits.len() as u64 * u64::from((most - least).unsigned_abs());
+        if c.costs.weigh(0, (number.bits.len() * self.0.len()) as u64) < saved {
+            return self.shift_in_steps(c, number, low, high);
+        }
+        let factor = self.number(c, |value| BigInt::from(10).pow(value.unsigned_abs()));
+        Sum::default().plus_product(c, number, &factor, 1).finish_within(c, low, high)
+    }
+
+    /// Only one case's term is not zero, so the terms need no adding.
+    fn shift_in_steps(&self, c: &mut Circuit, number: &Number, low: BigInt, high: BigInt) -> Number {
+        let (negative, size) = number.sign_and_size(c);
+        let (bits, most) = (size.binary(c), low.abs().max(high.abs()));
+        let (mut shifted, mut place) = (Number::constant(0), self.range().1);
+        for (value, rows) in self.iter().collect::<Vec<_>>().into_iter().rev().chain([(0, Wire::ZERO)]) {
+            let factor = BigInt::from(10).pow(place.abs_diff(value));
+            let top = (&shifted.high * &factor).max(size.high.clone()).min(most.clone());
+            let earlier = Sum::default().plus(&shifted, factor).finish_within(c, BigInt::ZERO, top.clone());
+            let own = word::mask(c, rows, &bits);
+            (shifted, place) = (Number::new(&word::xor(c, &earlier.bits, &own), 0, top), value);
+        }
+        shifted.negated_if(c, negative).within(c, low, high)
     }
 }
 

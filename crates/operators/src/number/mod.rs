@@ -4,6 +4,7 @@
 //! bits than it needs. A row that breaks the range (padding, another table's row, a NULL) gives a
 //! meaningless result in that row alone.
 
+mod by_constant;
 mod cases;
 mod divide;
 mod exponential;

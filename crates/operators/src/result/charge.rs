@@ -4,9 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use trefoil_circuits::compare::less_than_constant;
-use trefoil_circuits::reduce::count_rows;
-use trefoil_gates::{Circuit, Shape};
+use trefoil_gates::Circuit;
 use trefoil_sql::{ColumnId, Field};
 
 use crate::{Faults, Table};
@@ -52,12 +50,12 @@ impl Tariff {
             return None;
         }
         let rows = self.max_bits.saturating_sub(RATE) / self.row_bits(c, table, fields, &BTreeSet::new());
-        let (rows, count) = (rows.clamp(1, self.max_rows), count_rows(c, table.shape, &[table.valid]));
+        let rows = rows.clamp(1, self.max_rows);
         let message = format!(
             "withheld by the disclosure policy: the answer has more than {rows} rows, which is its room without a LIMIT. \
              Narrow the keys with WHERE, or state a LIMIT"
         );
-        faults.raise(Shape::single(1), !less_than_constant(c, &count, u128::from(rows) + 1), &message);
+        faults.raise_if_longer(c, table, rows, &message);
         Some(rows)
     }
 

@@ -73,11 +73,11 @@ pub(crate) fn numbers_of(planes: &[Plane], rows: impl Iterator<Item = usize>) ->
 }
 
 impl Value {
-    /// The value in each of the `rows` rows of one chunk, if it is public and not a double.
+    /// The value in some `rows` of one chunk of `len`, if it is public and not a double.
     /// What stands for no constant, in a row that does not count, is given as NULL.
-    pub(crate) fn constants(&self, c: &mut Circuit, rows: usize) -> Option<Vec<Constant>> {
+    pub(crate) fn constants(&self, c: &mut Circuit, len: usize, rows: impl Iterator<Item = usize> + Clone) -> Option<Vec<Constant>> {
         let mut planes = c
-            .public_planes(&self.without_derived_columns().wires(), rows)
+            .public_planes(&self.without_derived_columns().wires(), len)
             .filter(|_| self.ty != Type::Double)?;
         let (null, encoding) = (planes.pop()?, Encoding::of(self));
         let constant = |(row, code): (usize, &BigInt)| match encoding.decode(code).filter(|_| !null.get(row))
@@ -86,6 +86,6 @@ impl Value {
             Some(Clear::Number(number)) => number.to_i128().map(Constant::Number),
             Some(Clear::Text(text)) => Some(Constant::Text(text)),
         };
-        numbers_of(&planes, 0..rows).iter().enumerate().map(constant).collect()
+        rows.clone().zip(&numbers_of(&planes, rows)).map(constant).collect()
     }
 }

@@ -211,6 +211,9 @@ impl Binder<'_> {
             Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
                 (negated, self.call("ilike", [*expr, *pattern, escape_char.map_or(text('\\'), |x| *x)]))
             }
+            Expr::SimilarTo { negated, expr, pattern, escape_char } => {
+                (negated, self.call("similar", [*expr, *pattern, escape_char.map_or(text('\\'), |x| *x)]))
+            }
             Expr::Exists { subquery, negated } => (negated, self.subquery("exists", *subquery, Vec::new())),
             Expr::InSubquery { expr, subquery, negated } => {
                 (negated, self.subquery("any =", *subquery, row(*expr)))
@@ -252,6 +255,11 @@ impl Binder<'_> {
             }
             Eq | NotEq if matches!(left, Expr::Tuple(_)) => {
                 Ok(not_if(op == NotEq, self.in_list(left, vec![right])?))
+            }
+            PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch => {
+                let flags = text(if matches!(op, PGRegexIMatch | PGRegexNotIMatch) { "i" } else { "c" });
+                let is_negated = matches!(op, PGRegexNotMatch | PGRegexNotIMatch);
+                Ok(not_if(is_negated, self.call("regexp", [left, right, flags])?))
             }
             PGExp => self.call("power", [left, right]),
             Plus | Minus | Multiply | Divide | Modulo | StringConcat | Eq | NotEq | Lt | LtEq | Gt | GtEq => {
@@ -423,7 +431,6 @@ fn opposite(op: BinaryOperator) -> BinaryOperator {
 
 fn describe(expr: &Expr) -> String {
     match expr {
-        Expr::SimilarTo { .. } => "SIMILAR TO".to_owned(),
         Expr::Array(_) => "an array".to_owned(),
         Expr::Tuple(_) => "a row value here".to_owned(),
         Expr::AtTimeZone { .. } => "AT TIME ZONE".to_owned(),

@@ -23,6 +23,9 @@ impl Binder<'_> {
                 let arguments = [Expr::value(Value::Boolean(true))].into_iter().chain(members.clone());
                 list.args = arguments.map(|argument| FunctionArg::Unnamed(argument.into())).collect();
             }
+            [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table))] if name == "count" => {
+                list.args = vec![FunctionArg::Unnamed(self.presence(table)?.into())];
+            }
             [_, _, ..] if name == "count" => {
                 return self.reject("COUNT takes one argument, or a row: (a, b)", span);
             }

@@ -14,6 +14,8 @@ pub(super) struct Scope {
     pub(super) shows_system_columns: bool,
     /// The stored tables that have no alias.
     pub(super) unaliased: Vec<String>,
+    /// For each stored table that has one, by its name here: the place of a column that is never NULL.
+    pub(super) never_null: BTreeMap<String, usize>,
     /// The keys of grouping sets that read no column.
     pub(super) constant_keys: Vec<Expr>,
     pub(super) has_window_by_constant: bool,
@@ -221,6 +223,20 @@ impl Binder<'_> {
             .collect();
         self.add_weight(items.len())?;
         if items.is_empty() { self.reject("no table here goes with this *", span) } else { Ok(items) }
+    }
+
+    /// What `COUNT(table.*)` counts: a column that is NULL only where an outer join has found no row of the table.
+    pub(super) fn presence(&mut self, table: &ObjectName) -> Result<Expr> {
+        let (name, scope) = (self.unreserved_name(table, "public")?, self.scope());
+        let mut columns = scope.columns.iter().filter(|column| column.is_in(Some(&name)));
+        match scope.never_null.get(&name).and_then(|&place| columns.nth(place)).filter(|_| table.0.len() == 1) {
+            Some(column) => {
+                Ok(Expr::CompoundIdentifier([&name, &column.name].map(|it| quoted(it, table.span())).into()))
+            }
+            None => Err(SqlError::unsupported(format!("counting `{table}.*`, unless it is a stored table here"))
+                .help("count one of its columns that is never NULL")
+                .at(table.span(), self.text)),
+        }
     }
 
     /// The name of something that is in this `schema`, which may be left out.

@@ -325,7 +325,7 @@ fn of_time(unit: &str, micros: Scalar) -> Option<Scalar> {
     })
 }
 
-fn of_date(unit: &str, date: Scalar) -> Option<Scalar> {
+pub(super) fn of_date(unit: &str, date: Scalar) -> Option<Scalar> {
     Some(match unit {
         "year" => part(DatePart::Year, date),
         "quarter" => part(DatePart::Quarter, date),

@@ -31,7 +31,7 @@ impl Converter<'_> {
                 (name, [Expr::Exists(body), _digest, operands @ ..]) => {
                     self.subquery(name, &body.subquery.subquery, operands, input, false)
                 }
-                (name @ ("like" | "ilike" | "starts_with" | "ends_with"), arguments @ [_, _, ..]) => {
+                (name @ ("like" | "ilike" | "regexp" | "similar" | "starts_with" | "ends_with"), arguments @ [_, _, ..]) => {
                     self.exprs(arguments, input).and_then(|arguments| self.pattern_match(name, arguments))
                 }
                 ("using", arguments) => {

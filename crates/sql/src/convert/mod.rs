@@ -19,6 +19,7 @@ mod stand_ins;
 mod statistics;
 mod subquery;
 mod text;
+mod to_char;
 mod typed;
 mod window;
 mod zones;

@@ -18,9 +18,10 @@ pub(super) fn replace(name: &str, arguments: &mut [Typed]) -> bool {
             | ("split_part", 2) => Scalar::integer(1),
             ("to_char", 1) if is_of_number => text("0"),
             ("to_char" | "to_date", 1) => text("YYYY"),
+            ("regexp" | "regexp_like", 1 | 2) => text("c"),
             ("replace", 1 | 2)
             | ("split_part" | "starts_with" | "ends_with", 1)
-            | ("like" | "ilike", 1 | 2) => text(if place == 1 { "a" } else { "b" }),
+            | ("like" | "ilike" | "similar", 1 | 2) => text(if place == 1 { "a" } else { "b" }),
             _ => continue,
         };
         let is_null = argument.scalar.columns().is_empty()

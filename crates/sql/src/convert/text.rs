@@ -2,6 +2,7 @@
 
 use super::typed::exactly;
 use super::*;
+use crate::regex::{self, Regex};
 
 /// The calls that this file handles.
 pub(super) const NAMES: &[&str] = &[
@@ -17,9 +18,12 @@ pub(super) const NAMES: &[&str] = &[
     "like",
     "lower",
     "ltrim",
+    "regexp",
+    "regexp_like",
     "replace",
     "right",
     "rtrim",
+    "similar",
     "split_part",
     "starts_with",
     "strpos",
@@ -62,12 +66,12 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
         value.check_typed()?;
         return match value.kind {
             Kind::Number(_) => zero_padded(value.number()?, &constant(&format)?),
-            _ => to_char(dates::date(value)?, &constant(&format)?),
+            _ => to_char::of_date(dates::date(value)?, &constant(&format)?),
         };
     }
     let rest = arguments.split_off(arguments.len().min(1));
     let [first] = exactly(arguments)?;
-    let first = if matches!(name, "like" | "ilike") { first.with_padding()? } else { first };
+    let first = if matches!(name, "like" | "ilike" | "regexp" | "similar") { first.with_padding()? } else { first };
     let text = if name == "as text" { to_text(first)? } else { first.expect(Type::Text)? };
     let function = match (name, rest.as_slice()) {
         ("as text", []) => return Ok(text),
@@ -82,6 +86,17 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
             };
             let text = Scalar::Call(Function::Lower, vec![text]);
             return Ok(Scalar::Like(Box::new(text), pattern.into_iter().map(lower).collect()));
+        }
+        ("regexp" | "regexp_like", [pattern, flags @ ..]) if flags.len() <= 1 => {
+            let ignores_case = match flags.first().map(constant).transpose()?.as_deref() {
+                None | Some("" | "c") => false,
+                Some("i") => true,
+                Some(flags) => return Err(SqlError::unsupported(format!("the option '{flags}'"))),
+            };
+            return matches(text, constant(pattern)?, ignores_case);
+        }
+        ("similar", [pattern, escape]) => {
+            return matches(text, regex::of_similar(&constant(pattern)?, &constant(escape)?)?, false);
         }
         ("starts_with" | "ends_with", [part]) => {
             let mut pattern: Vec<_> = constant(part)?.bytes().map(Pattern::Byte).collect();
@@ -130,18 +145,9 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
     Ok(Scalar::Call(function, vec![text]))
 }
 
-/// The formats that are a stretch of a date's usual text.
-fn to_char(date: Scalar, format: &str) -> Result<Scalar> {
-    let (first, last) = match format {
-        "YYYY" => (0, 0),
-        "YYYY-MM" => (0, 1),
-        "YYYY-MM-DD" => (0, 2),
-        "MM" => (1, 1),
-        "MM-DD" => (1, 2),
-        "DD" => (2, 2),
-        _ => return Err(SqlError::unsupported(format!("the format '{format}'"))),
-    };
-    Ok(Scalar::Call(Function::DateText { first, last }, vec![date]))
+fn matches(text: Scalar, pattern: String, ignores_case: bool) -> Result<Scalar> {
+    Regex::parse(&pattern, ignores_case)?;
+    Ok(Scalar::Call(Function::Matches { ignores_case }, vec![text, text_literal(pattern)]))
 }
 
 fn stretch(text: Scalar, skip: u32, take: Option<u32>) -> Scalar {

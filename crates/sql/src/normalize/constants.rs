@@ -38,10 +38,8 @@ pub(super) fn evaluate(node: &Scalar) -> Option<Constant> {
         {
             Some(Constant::Text(text.split(separator).nth(*skip as usize).unwrap_or_default().to_owned()))
         }
-        (Scalar::Call(Function::DateText { first, last }, _), [day]) => {
-            let text = day.to_text(Type::Date);
-            let parts: Vec<&str> = text.split(['-', ' ']).collect();
-            Some(Constant::Text(parts.get(usize::from(*first)..=usize::from(*last))?.join("-")))
+        (Scalar::Call(Function::Digits(fewest), _), [Constant::Number(number)]) => {
+            Some(Constant::Text(format!("{:01$}", number.unsigned_abs(), usize::from(*fewest))))
         }
         (Scalar::Call(function, _), [Constant::Text(text)]) => of_text(*function, text),
         (Scalar::Like(_, pattern), [Constant::Text(text)]) => truth(is_like(text, pattern)),

@@ -169,10 +169,11 @@ pub enum Function {
     AddMonths(i32),
     /// The date with a year, a month and a day. One that does not exist is an error.
     MakeDate,
-    /// The digits of a date's year (0), month (1) and day (2), from the `first` to the `last`, with hyphens between.
-    DateText {
-        first: u8,
-        last: u8,
+    /// The digits of an integer, without its sign, after enough zeros to make at least so many.
+    Digits(u8),
+    /// Whether a text has a match of a [`Regex`](crate::Regex), whose pattern is the second argument: a literal.
+    Matches {
+        ignores_case: bool,
     },
     Length,
     Upper,
@@ -372,9 +373,9 @@ impl Scalar {
                 Type::Double
             }
             Scalar::Call(Function::Ln | Function::Exp | Function::Power, _) => Type::Double,
-            Scalar::Call(Function::QuotientText | Function::DateText { .. }, _) => Type::Text,
+            Scalar::Call(Function::QuotientText | Function::Digits(_), _) => Type::Text,
             Scalar::Call(Function::MakeDate, _) => Type::Date,
-            Scalar::Call(Function::HasMinus, _) => Type::Boolean,
+            Scalar::Call(Function::HasMinus | Function::Matches { .. }, _) => Type::Boolean,
             Scalar::Call(_, arguments) => arguments[0].ty(),
             _ => Type::Boolean,
         }

@@ -3,22 +3,16 @@
 //! An expression over two rows reads just one of them once the other's part in it is a constant. That costs a
 //! scan for each value, which is far less than a sort if the values are few.
 
-use trefoil_sql::{Comparison, Constant, Scalar, Type, simplify};
+use trefoil_sql::{Comparison, Constant, Scalar};
 
 use super::Domains;
 use super::form::{Form, Row, Select};
-use super::linear::Linear;
-use super::scalars::{not_null, replaced};
 
 /// More cases than this cost more than a sort.
 pub const MAX_CASES: usize = 600;
 
 /// Likewise if each case is moved through a sort.
 const MAX_CASES_ACROSS_KEYS: usize = 40;
-
-/// An expression is worked out for at most so many values of a sum, to find at most so many bands.
-const MAX_TABULATED: i128 = 1 << 12;
-const MAX_BANDS: usize = 72;
 
 /// One value for each of some expressions.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -121,60 +115,3 @@ pub fn find_pieces(form: &Form, scalar: &Scalar, row: Row, pieces: &mut Vec<Scal
     }
 }
 
-/// If `value` reads several rows only through one sum of their columns: each of its values, with the conditions on that
-/// sum under which it has it. They cover the rows that pass `filter`.
-pub fn bands(
-    form: &mut Form,
-    domains: &mut dyn Domains,
-    value: &Scalar,
-    filter: &[Scalar],
-) -> Option<Vec<(Vec<Scalar>, Scalar)>> {
-    let (mut sum, mut terms) = (value, None);
-    while terms.is_none() {
-        terms = Linear::of(sum).filter(|sum| sum.terms.keys().all(|term| form.free(term).len() == 1));
-        if terms.is_none() {
-            sum = sum.children().into_iter().find(|child| !child.columns().is_empty())?;
-        }
-    }
-    let Linear { terms, constant } = terms?;
-    let (mut least, mut most, mut is_nullable) = (constant, constant, false);
-    for (term, factor) in terms {
-        let row = *form.free(&term).first()?;
-        let own: Vec<Scalar> = filter
-            .iter()
-            .filter(|term| form.free(term) == [row].into() && !term.can_fail())
-            .cloned()
-            .collect();
-        let domain = domains.domain(form, row, &own, &term)?;
-        let (low, high) = domain.bounds?;
-        (least, most) = (least + (low * factor).min(high * factor), most + (low * factor).max(high * factor));
-        is_nullable |= domain.is_nullable;
-    }
-    if value.can_fail() || sum.ty() != Type::Integer || most - least > MAX_TABULATED {
-        return None;
-    }
-    let mut at = |sum_is: Scalar| match simplify(replaced(value.clone(), sum, &sum_is)) {
-        literal @ Scalar::Literal(..) => Some(literal),
-        constant if constant.columns().is_empty() => {
-            match &domains.values(form, Row::HEAD, &[], &constant)?[..] {
-                [only] => Some(Scalar::Literal(only.clone(), constant.ty())),
-                _ => None,
-            }
-        }
-        _ => None,
-    };
-    let values = (least..=most)
-        .map(|number| Some((number, at(Scalar::integer(number))?)))
-        .collect::<Option<Vec<_>>>()?;
-    let band = |run: &[(i128, Scalar)]| {
-        let bounds = [(Comparison::Ge, run[0].0), (Comparison::Le, run[run.len() - 1].0)];
-        let bounds = bounds.into_iter().zip([least, most]).filter(|((_, bound), end)| bound != end);
-        let bounds = bounds.map(|((how, bound), _)| sum.clone().compare(how, Scalar::integer(bound)));
-        (bounds.chain(is_nullable.then(|| not_null(sum.clone()))).collect(), run[0].1.clone())
-    };
-    let mut bands: Vec<(Vec<Scalar>, Scalar)> = values.chunk_by(|a, b| a.1 == b.1).map(band).collect();
-    if is_nullable {
-        bands.push((vec![sum.clone().is_null()], at(Scalar::null(Type::Integer))?));
-    }
-    (bands.len() <= MAX_BANDS).then_some(bands)
-}

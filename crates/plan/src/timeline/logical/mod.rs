@@ -3,6 +3,7 @@
 //! Nothing here knows of gates or costs.
 
 pub mod algebra;
+pub mod bands;
 pub mod cases;
 pub mod chronology;
 pub mod display;

@@ -226,7 +226,7 @@ fn as_gap_test(form: &Form, scalar: &Scalar) -> Option<GapTest> {
     })
 }
 
-/// A test of the nearest date, as tests for a row, if those are windows of days or only a sort could find the date:
+/// A test of the nearest date, as tests for a row, if those are windows of days or only a sort by some range could find it:
 /// `Min(s.date: p) <= y` is true just
 /// where `Exists(s: p AND s.date <= y)` is.
 fn without_extreme(form: &mut Form, term: &Scalar, row: Row) -> Option<Vec<Scalar>> {
@@ -238,7 +238,7 @@ fn without_extreme(form: &mut Form, term: &Scalar, row: Row) -> Option<Vec<Scala
         is_wanted.then(|| (Scalar::from(column), fold.clone(), source))
     })?;
     let is_window = form.date(row).is_some_and(|own| difference(term, &column, &own).is_some());
-    if term.can_fail() || !is_window && Lookup::new(form, &fold, source, row).residual.is_empty() {
+    if term.can_fail() || !is_window && Lookup::new(form, &fold, source, row).equalities(form).1.is_empty() {
         return None;
     }
     let dated = fold.select.and([not_null(fold.argument.clone())]);

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use trefoil_gates::{Checkpoint, Circuit, Cost, Shape, Tally, Wire};
 use trefoil_operators::{Table, Value};
 use trefoil_schema::Layout;
-use trefoil_sql::{ColumnId, ColumnIds};
+use trefoil_sql::{ColumnId, ColumnIds, Scalar};
 
 use super::sorted::Sorts;
 use crate::lower::{Lowering, Scratch};
@@ -33,6 +33,8 @@ pub struct Memo<'a> {
     pub(super) table_rows: BTreeMap<usize, Row>,
     /// For the sources and the target of a fold, how many cases the one that is being planned stands for.
     pub(super) sampled_cases: BTreeMap<(BTreeSet<Row>, Row), usize>,
+    /// For functions of a date, whether equal values lie together.
+    pub(super) names_of_periods: BTreeMap<Scalar, bool>,
     pub(super) scratch: Lowering<'a>,
     /// The gates that the choices so far need.
     pub(super) tally: Tally,
@@ -53,6 +55,7 @@ impl<'a> Memo<'a> {
             depth: 0,
             table_rows,
             sampled_cases,
+            names_of_periods: BTreeMap::new(),
             scratch,
             tally,
             emitted,

@@ -1,5 +1,7 @@
 //! Where scans in the timeline's order cost too much or cannot do it: a sort within each key, and a move back.
 
+use std::collections::BTreeMap;
+
 use trefoil_gates::Checkpoint;
 use trefoil_sql::{Scalar, Type};
 
@@ -129,22 +131,27 @@ pub fn look_up<'o, 'a>(
         });
     }
     // Once the rows are sorted, it costs little to sort by all the equalities. So no case of one of them sorts.
+    let mut without_sorts = BTreeMap::new();
     let by_scans_alone = |o: &mut Optimizer<'o, 'a>| {
         o.memo.sorts.by_scans.push(rows);
         let known = o.memo.best.clone();
         let planned = by_scans(o);
         o.memo.sorts.by_scans.pop();
-        // What scans alone could not do may yet be done with a sort.
-        o.memo.best.retain(|column, best| best.is_ok() || known.contains_key(column));
+        // What is best for scans alone need not be so with a sort.
+        without_sorts = std::mem::replace(&mut o.memo.best, known);
         planned
     };
     let by_sorting = |o: &mut Optimizer<'o, 'a>| {
         folds::by_stages(o, rules::AMONG_MATCHES, lookup, &mut Vec::new()).or_else(|_| by_one_sort(o, lookup))
     };
-    if !others.is_empty() && shared_values(o, lookup, &equalities) > MAX_VALUES_BESIDE_A_RULE {
-        return by_sorting(o).or_else(|_| by_scans_alone(o));
+    let best = match !others.is_empty() && shared_values(o, lookup, &equalities) > MAX_VALUES_BESIDE_A_RULE {
+        true => by_sorting(o).or_else(|_| by_scans_alone(o)),
+        false => unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, by_scans_alone, by_sorting),
+    }?;
+    if !o.memo.emitted.reads_a_sort(best) {
+        o.memo.best.extend(without_sorts.into_iter().filter(|(_, best)| best.is_ok()));
     }
-    unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, by_scans_alone, by_sorting)
+    Ok(best)
 }
 
 /// A lookup whose residual predicates are equalities, and perhaps a range of one value.

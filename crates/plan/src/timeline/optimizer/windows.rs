@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use trefoil_circuits::scan::Direction;
 use trefoil_schema::DerivedColumn;
+use trefoil_operators::Steps;
 use trefoil_sql::{
     AggregateFunction, Bound, Comparison, DatePart, Frame, FrameUnit, Function, Scalar, Type, WindowFunction,
 };
@@ -20,6 +21,9 @@ use crate::timeline::physical::{Cut, NodeId, Operator, Runs, TieBreaker, WindowS
 use crate::timeline::rules::skip_peers;
 use crate::timeline::{Obstacle, Planned};
 
+/// So many periods cost less to tell apart by their names, in the rows that pass a filter, than to name in all rows.
+const FEW_PERIODS: usize = 24;
+
 /// The value of a window function, in the rows that pass its filter.
 pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
     let window = &simplest(o, window);
@@ -30,6 +34,9 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
             Some(periods) => partitions = periods,
             None if follows_date(o.form, value, window.row) => {
                 partitions = partitions.cut(changes(o, window, value)?)
+            }
+            None if names_periods(o, window, value) => {
+                partitions = partitions.cut(Cut::Change(o.value_at(window.row, value)?))
             }
             None => match running_count(o, value) {
                 Some(count) => growing.push((value, count)),
@@ -121,6 +128,29 @@ pub fn periods(o: &mut Optimizer<'_, '_>, runs: &Runs, value: &Scalar, row: Row)
     }
     // Rows that fail the filter lie among the others, so the value has to be right in them too.
     Ok(Some(runs.cut(Cut::Change(o.value_at(row, value)?))))
+}
+
+/// Whether `value` depends on the date alone, and has another value in each period, as a month's name and year do.
+fn names_periods(o: &mut Optimizer<'_, '_>, window: &Window, value: &Scalar) -> bool {
+    let (row, columns) = (window.row, Vec::from_iter(value.columns()));
+    let [date] = columns[..] else { return false };
+    if o.form.date_of(&date.into()) != Some(row) || value.can_fail() {
+        return false;
+    }
+    let domain = o.with_context(|cx| cx.domains.domain(cx.form, row, &window.filter, value));
+    if domain.and_then(|domain| domain.size).is_some_and(|size| size <= FEW_PERIODS) {
+        return false;
+    }
+    let domain = o.with_context(|cx| cx.domains.domain(cx.form, row, &[], &date.into()));
+    let Some(days) = domain.and_then(|domain| domain.bounds) else { return false };
+    let is_nullable = o.form.is_date_nullable;
+    *o.memo.names_of_periods.entry(value.clone()).or_insert_with(|| {
+        Steps::of(value, date, days, usize::MAX - 1).is_some_and(|Steps { runs, of_null }| {
+            let mut names = runs.into_iter().map(|(_, name)| name).chain(is_nullable.then_some(of_null));
+            let mut seen = BTreeSet::new();
+            names.all(|name| seen.insert(name))
+        })
+    })
 }
 
 /// Whether `value` only goes one way along a key, as the months since an index date do. Equal ones lie together.

@@ -1,12 +1,12 @@
 //! A total of differences between two rows, such as of the days from one to the other.
 
-use trefoil_sql::{Arithmetic, Scalar};
+use trefoil_sql::{Arithmetic, Scalar, Type};
 
 use super::{Context, NotApplicable, OtherShape, Rule};
-use crate::timeline::logical::form::Kind;
+use crate::timeline::logical::form::{Form, Kind};
 use crate::timeline::logical::linear::Linear;
 use crate::timeline::logical::lookup::Lookup;
-use crate::timeline::logical::scalars::{not_null, or_zero, times};
+use crate::timeline::logical::scalars::{not_null, or_zero, times, zero};
 
 /// `Total(s.x + t.y) = Total(s.x) + Total(1) * t.y`, over the sources whose `x` is not NULL.
 pub struct DistributeTotal;
@@ -21,11 +21,8 @@ impl Rule for DistributeTotal {
             return Err(OtherShape);
         }
         let form = &mut *cx.form;
-        let sum = Linear::of(&lookup.argument).ok_or(OtherShape)?;
-        let (theirs, own) = sum.split(|term| form.reads(term, lookup.source));
-        let has_both = !theirs.terms.is_empty() && !own.terms.is_empty();
-        let (theirs, own) = (theirs.to_scalar(), own.to_scalar());
-        if !has_both || !form.reads_only(&theirs, lookup.source) || form.free(&own).is_empty() {
+        let (theirs, own) = sides(form, lookup).ok_or(OtherShape)?;
+        if !form.reads_only(&theirs, lookup.source) || form.reads(&own, lookup.source) || form.free(&own).is_empty() {
             return Err(OtherShape);
         }
         let select = lookup.select(form, lookup.days, &lookup.residual).and([not_null(theirs.clone())]);
@@ -33,6 +30,20 @@ impl Rule for DistributeTotal {
             [Scalar::integer(1), theirs].map(|term| form.fold(select.clone(), Kind::Total, term));
         Ok(or_zero(total).arithmetic(Arithmetic::Add, times(or_zero(count), own)))
     }
+}
+
+/// The terms of the argument that read the source, and the others.
+fn sides(form: &Form, lookup: &Lookup) -> Option<(Scalar, Scalar)> {
+    let is_theirs = |term: &Scalar| form.reads(term, lookup.source);
+    if let Some(sum) = Linear::of(&lookup.argument) {
+        let (theirs, own) = sum.split(is_theirs);
+        return (!theirs.terms.is_empty()).then(|| (theirs.to_scalar(), own.to_scalar()));
+    }
+    let Scalar::Arithmetic(operator @ (Arithmetic::Add | Arithmetic::Subtract), a, b) = &lookup.argument else {
+        return None;
+    };
+    let (a, b) = ((**a).clone(), zero(b.ty()).arithmetic(*operator, (**b).clone()));
+    matches!(a.ty(), Type::Decimal { .. }).then(|| if is_theirs(&a) { (a, b) } else { (b, a) })
 }
 
 #[cfg(test)]

@@ -17,7 +17,9 @@ mod distribute_total;
 mod drop_date_bound;
 pub mod enumerate_values;
 mod expand_least;
+mod extreme_within_bound;
 mod first_row_in_window;
+mod function_of_sum;
 mod month_lengths;
 mod nearest_in_window;
 mod neighbour_by_number;
@@ -64,8 +66,8 @@ pub enum NotApplicable {
 
 use NotApplicable::{Because, OtherShape};
 
-/// The rules that leave no lookup, so that a sort need not be weighed against them.
-pub const BEFORE_A_SORT: &[&[&dyn Rule]] = &[&[&neighbour_by_number::NeighbourByNumber]];
+/// The rules that leave no lookup, or just one that is plainer, so that a sort need not be weighed against them.
+pub const BEFORE_A_SORT: &[&[&dyn Rule]] = &[&[&neighbour_by_number::NeighbourByNumber], &[&function_of_sum::FunctionOfSum { max_bands: 1 }]];
 
 /// The rules for a lookup with residual predicates. A stage is tried only if those before it give no plan.
 pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
@@ -76,6 +78,7 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
         &same_day_as_nearest::SameDayAsNearest,
         &expand_least::ExpandLeast,
         &split_ranges::SplitRanges,
+        &function_of_sum::FunctionOfSum { max_bands: 4 },
     ],
     &[
         &compare_with_extreme::CompareWithExtreme,
@@ -92,6 +95,7 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
         &drop_date_bound::DropDateBound,
     ],
     &[&any_unequal::AnyUnequal, &subtract_equal::SubtractEqual, &subtract_ended::SubtractEnded],
+    TWO_BOUNDS,
 ];
 
 /// The rules for a lookup that is sorted by its equalities. They keep those in every fold that they make, and all of
@@ -107,11 +111,16 @@ pub const AMONG_MATCHES: &[&[&dyn Rule]] = &[
     ],
     &[
         &split_disjunction::SplitDisjunction,
+        &distribute_total::DistributeTotal,
         &drop_date_bound::DropDateBound,
         &nearest_in_window::NearestInWindow,
     ],
     &[&any_unequal::AnyUnequal, &subtract_equal::SubtractEqual, &sliding_extreme::SlidingExtreme],
+    TWO_BOUNDS,
 ];
+
+const TWO_BOUNDS: &[&dyn Rule] =
+    &[&extreme_within_bound::ExtremeWithinBound::OfFirst, &extreme_within_bound::ExtremeWithinBound::OfSecond];
 
 /// The rules that replace the scan of a plain lookup, wherever they apply.
 pub const INSTEAD_OF_A_SCAN: &[&dyn Rule] =

@@ -99,6 +99,9 @@ impl Translator<'_, '_> {
         if parts.are_across_keys {
             return self.groups_across_keys(contributions, keys, parts);
         }
+        if let [whole] = &contributions[..] {
+            contributions = self.by_values_if_correlated(whole).unwrap_or(contributions);
+        }
         let mut grouped = Vec::new();
         for contributions in lots(&self.form, contributions) {
             if is_one_group(&self.form, &contributions) {

@@ -284,8 +284,11 @@ impl<'l, 'a> Translator<'l, 'a> {
 
     /// [`Branch::read`], for a value that is to be computed in the branch's rows. It raises no error in any others.
     pub fn evaluate(&mut self, branch: &Branch, scalar: &Scalar) -> Scalar {
-        let taken = self.taken(&branch.select);
-        failures::only_where(&mut self.form, branch.read(scalar), &taken)
+        let (taken, mut value) = (self.taken(&branch.select), branch.read(scalar));
+        if self.form.free(&value).len() > 1 {
+            value = self.with_safe_parts_named(value);
+        }
+        failures::only_where(&mut self.form, value, &taken)
     }
 
     /// The combinations of `select`, each with the rows that ask for it.

@@ -4,11 +4,15 @@ use trefoil_sql::{Comparison, Function, Scalar, Type};
 
 use super::{MAX_BRANCHES, Translator};
 use crate::timeline::logical::algebra::unguarded_total;
-use crate::timeline::logical::cases::{Case, bands};
+use crate::timeline::logical::bands::bands;
+use crate::timeline::logical::cases::Case;
 use crate::timeline::logical::form::{Definition, Form, Kind, Row, Select};
 use crate::timeline::logical::layers::Contribution;
 use crate::timeline::logical::scalars::{guarded, is_true, not_null, replaced};
 use crate::timeline::{Obstacle, Planned};
+
+/// A lookup for each of so many values costs less than the sorts that count them all at once.
+const FEW_VALUES: usize = 24;
 
 /// Keys with fewer rows than this are counted by their number without a sort.
 const MANY_ROWS: usize = 256;
@@ -44,6 +48,18 @@ impl Translator<'_, '_> {
             }
         }
         Ok(contributions)
+    }
+
+    /// If the groups are few, and an enclosing query's row decides which rows are in them: a contribution for each. To
+    /// count such groups is then to ask of each whether it has a row.
+    pub(super) fn by_values_if_correlated(&mut self, whole: &Contribution) -> Option<Vec<Contribution>> {
+        let (form, Contribution { select, keys, .. }) = (&self.form, whole);
+        let [row] = Vec::from_iter(form.free_in(keys))[..] else { return None };
+        let known = Vec::from_iter(keys);
+        let decides = |term: &Scalar| !form.free(term).is_subset(&select.rows) && !form.follows_from(term, row, &known);
+        (select.rows.contains(&row) && select.filter.iter().any(decides)).then_some(())?;
+        let cases = self.optimizer().cases(keys, &select.filter).ok().filter(|it| it.len() <= FEW_VALUES)?;
+        Some(cases.iter().map(|case| in_case(whole, case, &self.form)).collect())
     }
 
     /// If keys are grouped by their number of rows, the keys with few and those with many. The former
