@@ -55,7 +55,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         query_bits: Some(1 << 18),
         costs,
         prints_plans: has("--physical"),
-        prefers_sorts: has("--sorts"),
         ..Options::default()
     };
 

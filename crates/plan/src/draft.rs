@@ -155,5 +155,7 @@ fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resu
 }
 
 fn has_groups(rel: &Rel) -> bool {
-    rel.fold(&|node, inputs| matches!(node, Rel::Aggregate { keys, .. } if !keys.is_empty()) || inputs.contains(&true))
+    rel.fold(&|node, inputs| {
+        matches!(node, Rel::Aggregate { keys, .. } if !keys.is_empty()) || inputs.contains(&true)
+    })
 }

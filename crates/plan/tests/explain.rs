@@ -20,6 +20,16 @@ fn a_sort_within_a_plan_by_scans_is_marked() {
 }
 
 #[test]
+fn groups_that_could_not_be_sent_get_a_room_of_their_own() {
+    let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![600_000, 6_000_000, 900_000]);
+    let rows = |sql| compile(&schema, &sizes, sql, &Options::default()).unwrap().result.padded_rows();
+    assert_eq!(rows("SELECT LEFT(dx_code, 5), SUM(charge) FROM encounters GROUP BY 1"), 1 << 16);
+    assert_eq!(rows("SELECT dx_code, SUM(charge) FROM encounters GROUP BY 1 LIMIT 100000"), 100_000);
+    assert!(rows("SELECT dx_code FROM encounters GROUP BY 1") >= 6_000_000);
+}
+
+#[test]
 fn a_sort_names_its_cause_and_a_way_out() {
     let sort = first_large_sort("SELECT COUNT(*) FROM encounters e JOIN medications m USING (encounter_id)");
     assert_eq!((sort.purpose, sort.cause.as_str()), (Purpose::Join, "the join is not on the indexed key"));

@@ -98,6 +98,7 @@ pub(crate) const AGGREGATES: &[&str] = &[
     "stddev",
     "stddev_pop",
     "stddev_samp",
+    "string_agg",
     "sum",
     "var_pop",
     "var_samp",

@@ -17,14 +17,21 @@ const MAX_DEPTH: u32 = 32;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Regex {
     /// One character that is, or else is not, among some of ASCII. Bit `i` stands for the code `i`.
-    Class { members: u128, is_negated: bool },
+    Class {
+        members: u128,
+        is_negated: bool,
+    },
     /// One byte of a character outside ASCII.
     Byte(u8),
     Start,
     End,
     Sequence(Vec<Regex>),
     Either(Vec<Regex>),
-    Repeated { of: Box<Regex>, fewest: u32, most: Option<u32> },
+    Repeated {
+        of: Box<Regex>,
+        fewest: u32,
+        most: Option<u32>,
+    },
 }
 
 impl Regex {
@@ -78,7 +85,8 @@ impl Reader<'_> {
                     RepetitionKind::Range(RepetitionRange::Bounded(fewest, most)) => (fewest, Some(most)),
                 };
                 let written = &self.pattern[it.op.span.start.offset..it.op.span.end.offset];
-                (most.unwrap_or(fewest) <= MAX_COUNT && !written.contains(char::is_whitespace)).then_some(())?;
+                (most.unwrap_or(fewest) <= MAX_COUNT && !written.contains(char::is_whitespace))
+                    .then_some(())?;
                 Regex::Repeated { of: Box::new(self.regex(&it.ast)?), fewest, most }
             }
             _ => return None,
@@ -86,7 +94,8 @@ impl Reader<'_> {
     }
 
     fn class(&self, members: u128, is_negated: bool) -> Regex {
-        let (upper, lower) = (members & those(u8::is_ascii_uppercase), members & those(u8::is_ascii_lowercase));
+        let (upper, lower) =
+            (members & those(u8::is_ascii_uppercase), members & those(u8::is_ascii_lowercase));
         let others = if self.ignores_case { upper << (b'a' - b'A') | lower >> (b'a' - b'A') } else { 0 };
         Regex::Class { members: members | others, is_negated }
     }
@@ -94,7 +103,8 @@ impl Reader<'_> {
 
 /// A character that stands for itself, perhaps after a backslash.
 fn character(literal: &ast::Literal) -> Option<char> {
-    matches!(literal.kind, LiteralKind::Verbatim | LiteralKind::Meta | LiteralKind::Superfluous).then_some(literal.c)
+    matches!(literal.kind, LiteralKind::Verbatim | LiteralKind::Meta | LiteralKind::Superfluous)
+        .then_some(literal.c)
 }
 
 fn members(item: &ClassSetItem) -> Option<u128> {
@@ -118,9 +128,7 @@ fn members(item: &ClassSetItem) -> Option<u128> {
         ClassSetItem::Perl(class) if !class.negated => shorthand(&class.kind),
         ClassSetItem::Union(union) => {
             // PostgreSQL allows a lone hyphen only at either end, and may begin a range with a bracket that comes first.
-            let is_hyphen = |it: &ClassSetItem| {
-                matches!(it, ClassSetItem::Literal(it) if it.c == '-' && it.kind == LiteralKind::Verbatim)
-            };
+            let is_hyphen = |it: &ClassSetItem| matches!(it, ClassSetItem::Literal(it) if it.c == '-' && it.kind == LiteralKind::Verbatim);
             let inner = union.items.get(1..union.items.len().saturating_sub(1)).unwrap_or_default();
             (!inner.iter().any(is_hyphen)).then_some(())?;
             union.items.iter().try_fold(0, |all, item| Some(all | members(item)?))?
@@ -151,8 +159,12 @@ pub(crate) fn of_similar(pattern: &str, escape: &str) -> Result<String> {
     while let Some(own) = characters.next() {
         match own {
             // PostgreSQL's releases differ in where they take brackets with these to end.
-            _ if in_brackets && (escape.starts_with(own) || matches!(own, '[' | '\\')) => return Err(unsupported()),
-            ']' if in_brackets && (regex.ends_with('[') || regex.ends_with("[^")) => return Err(unsupported()),
+            _ if in_brackets && (escape.starts_with(own) || matches!(own, '[' | '\\')) => {
+                return Err(unsupported());
+            }
+            ']' if in_brackets && (regex.ends_with('[') || regex.ends_with("[^")) => {
+                return Err(unsupported());
+            }
             _ if escape.starts_with(own) => {
                 regex.extend(['\\', characters.next().filter(|next| *next != '"').ok_or_else(unsupported)?]);
             }

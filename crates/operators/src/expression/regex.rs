@@ -11,7 +11,9 @@ use crate::lookup;
 impl Text {
     /// See [`trefoil_sql::Function::Matches`].
     pub fn has_match(&self, c: &mut Circuit, pattern: &Scalar, ignores_case: bool) -> Wire {
-        let Scalar::Literal(Constant::Text(pattern), _) = pattern else { unreachable!("a pattern is a literal") };
+        let Scalar::Literal(Constant::Text(pattern), _) = pattern else {
+            unreachable!("a pattern is a literal")
+        };
         let regex = Regex::parse(pattern, ignores_case).expect("the front end has read it");
         // A match may begin at any character, or at the end. What matches past the end does so there too.
         let starts = (0..=self.0.len()).map(|place| match place {
@@ -33,8 +35,9 @@ impl Text {
                 let is_member = |code: u32| (1..128).contains(&code) && members >> code & 1 == 1;
                 let flips = (1..=128).filter(|&code| is_member(code) != is_member(code - 1));
                 let flips = Vec::from_iter(flips.map(BigInt::from));
-                let of_members =
-                    self.after_byte(c, &ends, |c, place| lookup::evaluate(c, &self.0[place], vec![flips.clone()])[0]);
+                let of_members = self.after_byte(c, &ends, |c, place| {
+                    lookup::evaluate(c, &self.0[place], vec![flips.clone()])[0]
+                });
                 let of_any = if is_negated { self.after_character(c, &ends) } else { Vec::new() };
                 word::xor(c, &of_members, &of_any)
             }
@@ -46,7 +49,9 @@ impl Text {
             Regex::Sequence(ref parts) => parts.iter().fold(ends, |ends, part| self.after(c, part, ends)),
             Regex::Either(ref choices) => {
                 let each = Vec::from_iter(choices.iter().map(|choice| self.after(c, choice, ends.clone())));
-                (0..ends.len()).map(|at| word::any(c, &Vec::from_iter(each.iter().map(|it| it[at])))).collect()
+                (0..ends.len())
+                    .map(|at| word::any(c, &Vec::from_iter(each.iter().map(|it| it[at]))))
+                    .collect()
             }
             Regex::Repeated { ref of, fewest, most } => {
                 (0..fewest).for_each(|_| ends = self.after(c, of, std::mem::take(&mut ends)));
@@ -61,7 +66,12 @@ impl Text {
         }
     }
 
-    fn after_byte(&self, c: &mut Circuit, ends: &[Wire], fits: impl Fn(&mut Circuit, usize) -> Wire) -> Vec<Wire> {
+    fn after_byte(
+        &self,
+        c: &mut Circuit,
+        ends: &[Wire],
+        fits: impl Fn(&mut Circuit, usize) -> Wire,
+    ) -> Vec<Wire> {
         let next = |place: usize| {
             let fits = if ends[place] == Wire::ZERO { Wire::ZERO } else { fits(c, place) };
             c.and(ends[place], fits)

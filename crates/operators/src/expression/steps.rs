@@ -27,15 +27,22 @@ pub struct Steps {
 impl Steps {
     /// Those of `scalar`, which reads only `column`, an integer or a date, from `low` to `high`. `None` if it can fail there, is a
     /// double, or has more than `max_runs`.
-    pub fn of(scalar: &Scalar, column: ColumnId, (low, high): (i128, i128), max_runs: usize) -> Option<Steps> {
+    pub fn of(
+        scalar: &Scalar,
+        column: ColumnId,
+        (low, high): (i128, i128),
+        max_runs: usize,
+    ) -> Option<Steps> {
         let numbers = usize::try_from(high - low + 1).ok().filter(|it| (1..=MAX_NUMBERS).contains(it))?;
         // The last row is for NULL.
         let (c, shape) = (&mut Circuit::new(), Shape::single(numbers + 1));
         let bit = |place| c.each_chunk(shape, |row| (row % numbers) >> place & 1 == 1);
         let bits = Vec::from_iter((0..bits_for(numbers as u128 - 1)).map(bit));
         let null = c.each_chunk(shape, |row| row == numbers);
-        let columns =
-            BTreeMap::from([(column, Value::exact(column.ty(), Number::new(&bits, low, high)).with_null(null))]);
+        let columns = BTreeMap::from([(
+            column,
+            Value::exact(column.ty(), Number::new(&bits, low, high)).with_null(null),
+        )]);
         let mut evaluator = Evaluator::new(c, &columns, true);
         let value = evaluator.value(scalar);
         let faults = Vec::from_iter(evaluator.raised.iter().map(|(_, rows)| *rows));

@@ -12,7 +12,7 @@ use trefoil_sql::{Arithmetic, Constant, DatePart, Function, Numeric, Scalar, Typ
 use super::Evaluator;
 use super::memo::Clear;
 use crate::value::numbers_of;
-use crate::{Listing, Grouping, Value, lookup};
+use crate::{Grouping, Listing, Value, lookup};
 
 /// The most possibilities that are tried.
 const MAX_ROWS: usize = 1 << 12;
@@ -45,12 +45,13 @@ impl Evaluator<'_> {
         if has_powers && self.shuns_tables_of_powers {
             return None;
         }
-        let table = self.look_up(scalar.ty(), &[self.columns[&id].clone()], MAX_ROWS, has_powers, |c, operands| {
-            is_tried = true;
-            let columns = BTreeMap::from([(id, operands[0].clone())]);
-            let mut evaluator = Evaluator::new(c, &columns, true);
-            (evaluator.value(scalar), evaluator.raised)
-        });
+        let table =
+            self.look_up(scalar.ty(), &[self.columns[&id].clone()], MAX_ROWS, has_powers, |c, operands| {
+                is_tried = true;
+                let columns = BTreeMap::from([(id, operands[0].clone())]);
+                let mut evaluator = Evaluator::new(c, &columns, true);
+                (evaluator.value(scalar), evaluator.raised)
+            });
         self.shuns_tables_of_powers |= has_powers && is_tried && table.is_none();
         table
     }
@@ -64,10 +65,16 @@ impl Evaluator<'_> {
         }
         let columns = self.columns;
         let is_joined = matches!(scalar, Scalar::Call(Function::Concat, _)) && are_in_order(self.c, operands);
-        self.look_up(scalar.ty(), operands, if is_joined { MAX_JOINED_ROWS } else { MAX_ROWS }, false, |c, operands| {
-            let mut evaluator = Evaluator::new(c, columns, true);
-            (evaluator.apply(scalar, operands), evaluator.raised)
-        })
+        self.look_up(
+            scalar.ty(),
+            operands,
+            if is_joined { MAX_JOINED_ROWS } else { MAX_ROWS },
+            false,
+            |c, operands| {
+                let mut evaluator = Evaluator::new(c, columns, true);
+                (evaluator.apply(scalar, operands), evaluator.raised)
+            },
+        )
     }
 
     fn look_up(
@@ -102,7 +109,8 @@ impl Evaluator<'_> {
 /// Whether two texts have the order of their concatenation, since all values of the first are equally long.
 fn are_in_order(c: &mut Circuit, texts: &[Value]) -> bool {
     let length = |entry: &Constant| if let Constant::Text(text) = entry { text.len() } else { 0 };
-    let is_even = |listing: Listing| listing.entries.windows(2).all(|pair| length(&pair[0]) == length(&pair[1]));
+    let is_even =
+        |listing: Listing| listing.entries.windows(2).all(|pair| length(&pair[0]) == length(&pair[1]));
     texts.iter().all(|text| text.null == Wire::ZERO) && texts[0].listing(c).is_some_and(is_even)
 }
 

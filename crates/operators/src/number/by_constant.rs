@@ -39,7 +39,8 @@ impl Ratio {
                 let rest = &size.low * 2_u8 * power_of_ten(digits) + &denominator;
                 (if place == 0 { own + rest } else { own }).div_mod_floor(&twice)
             };
-            wholes.push(table(c, scale, piece, width, |digits, it| divided(digits, it).0 * last_digit(digits)));
+            wholes
+                .push(table(c, scale, piece, width, |digits, it| divided(digits, it).0 * last_digit(digits)));
             fractions.push(table(c, scale, piece, fraction_bits, |digits, it| {
                 (divided(digits, it).1 << fraction_bits).div_ceil(&twice)
             }));
@@ -66,7 +67,9 @@ fn table(
         entries.extend(flags.into_iter().enumerate().map(|(value, flag)| (flag, entry(digits as u8, value))));
     }
     let bit = |place: u64| {
-        c.xor_all(&Vec::from_iter(entries.iter().filter(|(_, entry)| entry.bit(place)).map(|(flag, _)| *flag)))
+        c.xor_all(&Vec::from_iter(
+            entries.iter().filter(|(_, entry)| entry.bit(place)).map(|(flag, _)| *flag),
+        ))
     };
     (0..width as u64).map(bit).collect()
 }

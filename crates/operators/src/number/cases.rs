@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use num_bigint::BigInt;
 use num_integer::Integer;
-use num_traits::{One, ToPrimitive};
 use num_traits::Signed;
+use num_traits::{One, ToPrimitive};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 
@@ -133,5 +133,36 @@ impl Ratio {
             (place, reaches) = (place + 1, passes);
         }
         Cases::new(c, cases)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_gates::Shape;
+
+    use super::*;
+    use crate::value::numbers_of;
+
+    #[test]
+    fn a_shift_in_steps_is_the_product() {
+        let (c, shape, powers) = (&mut Circuit::new(), Shape::single(4 * 256), [0, 4, 5, 12]);
+        let bits = Vec::from_iter((0..10).map(|place| c.each_chunk(shape, |row| row >> place & 1 == 1)));
+        let rows = word::one_hot(c, Wire::ONE, &bits[8..], 4);
+        let cases = Cases::new(c, powers.into_iter().zip(rows));
+        // The bounds hold for some rows only, as those of a quotient do for each of its scales.
+        let (low, high) = (BigInt::from(-3_000_000_000_000_i64), BigInt::from(90_000_000_000_000_i64));
+        for least in [-100, 0, 7] {
+            let shifted =
+                cases.shift_in_steps(c, &Number::new(&bits, least, least + 255), low.clone(), high.clone());
+            let found = numbers_of(&c.public_planes(&shifted.bits, shape.len).unwrap(), 0..shape.len);
+            for (row, found) in found.into_iter().enumerate() {
+                let wanted =
+                    BigInt::from(least + row as i32 % 256) * BigInt::from(10).pow(powers[row / 256] as u32);
+                assert!(
+                    wanted < low || wanted > high || found + &shifted.low == wanted,
+                    "row {row} from {least}"
+                );
+            }
+        }
     }
 }

@@ -75,7 +75,12 @@ pub(crate) fn numbers_of(planes: &[Plane], rows: impl Iterator<Item = usize>) ->
 impl Value {
     /// The value in some `rows` of one chunk of `len`, if it is public and not a double.
     /// What stands for no constant, in a row that does not count, is given as NULL.
-    pub(crate) fn constants(&self, c: &mut Circuit, len: usize, rows: impl Iterator<Item = usize> + Clone) -> Option<Vec<Constant>> {
+    pub(crate) fn constants(
+        &self,
+        c: &mut Circuit,
+        len: usize,
+        rows: impl Iterator<Item = usize> + Clone,
+    ) -> Option<Vec<Constant>> {
         let mut planes = c
             .public_planes(&self.without_derived_columns().wires(), len)
             .filter(|_| self.ty != Type::Double)?;

@@ -133,7 +133,8 @@ impl Binder<'_> {
                 let (bound, columns) = self.stored_or_common(&own, name.0.len() == 1, span)?;
                 if self.ctes.iter().all(|cte| cte.bound != bound) {
                     let stored = self.schema.all_tables().find(|table| table.name == bound);
-                    let place = stored.and_then(|table| table.columns.iter().position(|column| !column.nullable));
+                    let place =
+                        stored.and_then(|table| table.columns.iter().position(|column| !column.nullable));
                     let here = alias.as_ref().map_or(own.clone(), |alias| fold(&alias.name));
                     self.scope().never_null.extend(place.map(|place| (here, place)));
                     self.scope().unaliased.extend(alias.is_none().then(|| own.clone()));

@@ -31,6 +31,19 @@ impl Binder<'_> {
             }
             _ => {}
         }
+        // `STRING_AGG(x, s ORDER BY k DESC)` becomes `STRING_AGG(x, s, k, true, true)`.
+        if name == "string_agg" && list.args.len() != 2 {
+            return self.reject("STRING_AGG takes a text and a separator", span);
+        }
+        if let Some(FunctionArgumentClause::OrderBy(order)) = list.clauses.pop() {
+            self.check_order(&order)?;
+            for OrderByExpr { expr, options, with_fill: _ } in order {
+                let descends = options.sort == Some(OrderBySort::Desc);
+                let flags = [descends, options.nulls_first.unwrap_or(descends)];
+                let arguments = [expr].into_iter().chain(flags.map(|flag| Expr::value(Value::Boolean(flag))));
+                list.args.extend(arguments.map(|argument| FunctionArg::Unnamed(argument.into())));
+            }
+        }
         // `f(p) WITHIN GROUP (ORDER BY x DESC)` becomes `f(p, x, true)`.
         for key in std::mem::take(&mut function.within_group) {
             let descending = Expr::value(Value::Boolean(key.options.sort == Some(OrderBySort::Desc)));
@@ -81,7 +94,12 @@ impl Binder<'_> {
         } = function;
         let (distinct, ordered) = match args {
             FunctionArguments::List(FunctionArgumentList { duplicate_treatment, args: _, clauses }) => {
-                (*duplicate_treatment == Some(DuplicateTreatment::Distinct), !clauses.is_empty())
+                let is_its_order =
+                    name == "string_agg" && matches!(clauses[..], [FunctionArgumentClause::OrderBy(_)]);
+                (
+                    *duplicate_treatment == Some(DuplicateTreatment::Distinct),
+                    !clauses.is_empty() && !is_its_order,
+                )
             }
             FunctionArguments::None | FunctionArguments::Subquery(_) => (false, false),
         };

@@ -229,13 +229,16 @@ impl Binder<'_> {
     pub(super) fn presence(&mut self, table: &ObjectName) -> Result<Expr> {
         let (name, scope) = (self.unreserved_name(table, "public")?, self.scope());
         let mut columns = scope.columns.iter().filter(|column| column.is_in(Some(&name)));
-        match scope.never_null.get(&name).and_then(|&place| columns.nth(place)).filter(|_| table.0.len() == 1) {
+        match scope.never_null.get(&name).and_then(|&place| columns.nth(place)).filter(|_| table.0.len() == 1)
+        {
             Some(column) => {
                 Ok(Expr::CompoundIdentifier([&name, &column.name].map(|it| quoted(it, table.span())).into()))
             }
-            None => Err(SqlError::unsupported(format!("counting `{table}.*`, unless it is a stored table here"))
-                .help("count one of its columns that is never NULL")
-                .at(table.span(), self.text)),
+            None => {
+                Err(SqlError::unsupported(format!("counting `{table}.*`, unless it is a stored table here"))
+                    .help("count one of its columns that is never NULL")
+                    .at(table.span(), self.text))
+            }
         }
     }
 

@@ -31,9 +31,10 @@ impl Converter<'_> {
                 (name, [Expr::Exists(body), _digest, operands @ ..]) => {
                     self.subquery(name, &body.subquery.subquery, operands, input, false)
                 }
-                (name @ ("like" | "ilike" | "regexp" | "similar" | "starts_with" | "ends_with"), arguments @ [_, _, ..]) => {
-                    self.exprs(arguments, input).and_then(|arguments| self.pattern_match(name, arguments))
-                }
+                (
+                    name @ ("like" | "ilike" | "regexp" | "similar" | "starts_with" | "ends_with"),
+                    arguments @ [_, _, ..],
+                ) => self.exprs(arguments, input).and_then(|arguments| self.pattern_match(name, arguments)),
                 ("using", arguments) => {
                     self.exprs(arguments, input).and_then(|arguments| self.using(arguments))
                 }

@@ -32,11 +32,10 @@ impl Converter<'_> {
         let mut values: Vec<Typed> =
             keys.iter().map(|key| self.expr(key, &mut input)).collect::<Result<_>>()?;
         let definitions: Vec<Scalar> = values.iter().map(|value| value.scalar.clone()).collect();
-        self.keys(&mut input.rel, &mut values)?;
-        let calls = node
-            .aggr_expr
-            .iter()
-            .map(|call| self.call(call, &keys, &mut input).map_err(|e| self.locate(e, call)));
+        let columns = Some(self.keys(&mut input.rel, &mut values)?).filter(|_| sets.is_none());
+        let calls = node.aggr_expr.iter().map(|call| {
+            self.call(call, &keys, columns.as_deref(), &mut input).map_err(|e| self.locate(e, call))
+        });
         let calls: Vec<Call> = calls.collect::<Result<_>>()?;
         let Some(sets) = sets else {
             let (mut rel, mut values) = self.group(input.rel, values, &vec![true; keys.len()], &calls);
@@ -176,7 +175,14 @@ impl Converter<'_> {
         (input.aggregate(keys, aggregates), values)
     }
 
-    fn call(&mut self, expr: &Expr, keys: &[&Expr], input: &mut Input) -> Result<Call> {
+    /// The `columns` are those of the `keys`, unless they make grouping sets.
+    fn call(
+        &mut self,
+        expr: &Expr,
+        keys: &[&Expr],
+        columns: Option<&[ColumnId]>,
+        input: &mut Input,
+    ) -> Result<Call> {
         let Expr::AggregateFunction(call) = expr else { return Err(SqlError::unsupported("this aggregate")) };
         let (name, call) = (call.func.name(), &call.params);
         if name == "grouping" {
@@ -196,6 +202,14 @@ impl Converter<'_> {
             return Ok(Call::DistinctRows(
                 values.iter().filter_map(|value| value.scalar.as_column()).collect(),
             ));
+        }
+        if name == "string_agg" {
+            let filter =
+                call.filter.as_ref().map_or(Ok(Scalar::TRUE), |filter| self.condition(filter, input))?;
+            let arguments = self.exprs(&call.args, input)?;
+            return self
+                .string_agg(arguments, call.distinct, filter, columns, &mut input.rel)
+                .map(Call::Formula);
         }
         let formula = self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
         Ok(Call::Formula(formula))

@@ -17,6 +17,7 @@ mod shared;
 mod signed_zero;
 mod stand_ins;
 mod statistics;
+mod string_agg;
 mod subquery;
 mod text;
 mod to_char;

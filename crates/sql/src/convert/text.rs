@@ -71,7 +71,8 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
     }
     let rest = arguments.split_off(arguments.len().min(1));
     let [first] = exactly(arguments)?;
-    let first = if matches!(name, "like" | "ilike" | "regexp" | "similar") { first.with_padding()? } else { first };
+    let first =
+        if matches!(name, "like" | "ilike" | "regexp" | "similar") { first.with_padding()? } else { first };
     let text = if name == "as text" { to_text(first)? } else { first.expect(Type::Text)? };
     let function = match (name, rest.as_slice()) {
         ("as text", []) => return Ok(text),
@@ -257,7 +258,7 @@ pub(super) fn to_text(value: Typed) -> Result<Scalar> {
     }
 }
 
-fn constant(value: &Typed) -> Result<String> {
+pub(super) fn constant(value: &Typed) -> Result<String> {
     match simplify(value.clone().expect(Type::Text)?) {
         Scalar::Literal(Constant::Text(text), _) => Ok(text),
         _ => Err(SqlError::unsupported("a pattern that is neither constant nor from a small public table")),

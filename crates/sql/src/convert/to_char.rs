@@ -5,7 +5,17 @@ use super::text::text_literal;
 use super::*;
 
 const MONTHS: [&str; 12] = [
-    "January", "February", "March", "April", "May", "June", "July", "August", "September", "October", "November",
+    "January",
+    "February",
+    "March",
+    "April",
+    "May",
+    "June",
+    "July",
+    "August",
+    "September",
+    "October",
+    "November",
     "December",
 ];
 const DAYS: [&str; 7] = ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
@@ -38,10 +48,12 @@ pub(super) fn of_date(date: Scalar, format: &str) -> Result<Scalar> {
     };
     let (mut rest, mut pieces) = (format, Vec::new());
     while !rest.is_empty() {
-        let (piece, len) = piece(&date, rest).filter(|_| format.len() <= MAX_FORMAT_BYTES).ok_or_else(unsupported)?;
+        let (piece, len) =
+            piece(&date, rest).filter(|_| format.len() <= MAX_FORMAT_BYTES).ok_or_else(unsupported)?;
         rest = &rest[len..];
         let is_next = |it: &&str| rest.get(..it.len()).is_some_and(|next| next.eq_ignore_ascii_case(it));
-        let runs_on = rest.starts_with(|it: char| it.is_ascii_alphabetic()) && !AFTER_A_PATTERN.iter().any(is_next);
+        let runs_on =
+            rest.starts_with(|it: char| it.is_ascii_alphabetic()) && !AFTER_A_PATTERN.iter().any(is_next);
         if runs_on && !matches!(piece, Scalar::Literal(..)) {
             return Err(unsupported());
         }
@@ -80,7 +92,8 @@ fn piece(date: &Scalar, format: &str) -> Option<(Scalar, usize)> {
     let names = [("Month", false), ("Mon", true), ("Day", false), ("Dy", true)];
     let mut spellings = names.into_iter().flat_map(|name| cases.map(|case| (name, case)));
     let ((name, is_short), case) = spellings.find(|((name, _), case)| pattern.starts_with(&case(name)))?;
-    let (unit, first, words) = if name.starts_with('M') { ("month", 1, &MONTHS[..]) } else { ("dow", 0, &DAYS[..]) };
+    let (unit, first, words) =
+        if name.starts_with('M') { ("month", 1, &MONTHS[..]) } else { ("dow", 0, &DAYS[..]) };
     let number = dates::of_date(unit, date.clone())?;
     let branch = |(value, word): (i128, &&str)| {
         let text = match (is_short, is_padded) {

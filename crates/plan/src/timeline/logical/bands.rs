@@ -33,9 +33,11 @@ pub fn follows_sum(value: &Scalar, sum: &Scalar) -> bool {
 /// `value` as a function of a column that stands for `sum`.
 fn as_function(value: &Scalar, sum: &Scalar) -> Option<(ColumnId, Scalar)> {
     fn replace(scalar: Scalar, sum: &Linear, column: ColumnId, is_alone: &mut bool) -> Scalar {
-        if let Some(own) = Linear::of(&scalar).filter(|own| own.terms == sum.terms && scalar.ty() == Type::Integer)
+        if let Some(own) =
+            Linear::of(&scalar).filter(|own| own.terms == sum.terms && scalar.ty() == Type::Integer)
         {
-            return Scalar::from(column).arithmetic(Arithmetic::Add, Scalar::integer(own.constant - sum.constant));
+            return Scalar::from(column)
+                .arithmetic(Arithmetic::Add, Scalar::integer(own.constant - sum.constant));
         }
         *is_alone &= scalar.as_column().is_none();
         scalar.map_children(&mut |child| replace(child, sum, column, is_alone))
@@ -71,7 +73,8 @@ pub fn bands(
     let band = |(place, (first, result)): (usize, &(i128, Constant))| {
         let from = (place > 0).then_some((Comparison::Ge, *first));
         let to = runs.get(place + 1).map(|(next, _)| (Comparison::Le, next - 1));
-        let bounds = from.into_iter().chain(to).map(|(how, bound)| sum.clone().compare(how, Scalar::integer(bound)));
+        let bounds =
+            from.into_iter().chain(to).map(|(how, bound)| sum.clone().compare(how, Scalar::integer(bound)));
         (bounds.chain(is_nullable.then(|| not_null(sum.clone()))).collect(), literal(result))
     };
     let unknown = is_nullable.then(|| (vec![sum.clone().is_null()], literal(&of_null)));

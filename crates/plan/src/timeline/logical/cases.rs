@@ -114,4 +114,3 @@ pub fn find_pieces(form: &Form, scalar: &Scalar, row: Row, pieces: &mut Vec<Scal
         scalar.children().into_iter().try_for_each(|child| find_pieces(form, child, row, pieces))
     }
 }
-

@@ -41,6 +41,8 @@ pub struct Memo<'a> {
     pub(super) emitted: Emitted,
     pub(super) sorts: Sorts,
     nodes: Nodes,
+    /// What was left of the budget when the search began.
+    steps: u64,
 }
 
 impl<'a> Memo<'a> {
@@ -61,6 +63,7 @@ impl<'a> Memo<'a> {
             emitted,
             sorts: Sorts::default(),
             nodes,
+            steps: trefoil_budget::left(),
         })
     }
 
@@ -140,6 +143,11 @@ impl<'a> Memo<'a> {
             self.emitted.max_operations += self.scratch.circuit.size() - size;
         }
         Ok(id)
+    }
+
+    /// Whether the search has taken its share of the steps. The plan has yet to be emitted, and cut into tasks.
+    pub(super) fn is_short_of_steps(&self) -> bool {
+        self.steps - trefoil_budget::left() > self.steps / 3
     }
 
     /// The operations that scans may still add.

@@ -85,6 +85,10 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
     by_sorting: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
 ) -> Planned<NodeId> {
     let room = o.memo.room();
+    // A query that runs out of steps has all its pairs listed, which costs far more than a needless sort.
+    if o.memo.is_short_of_steps() {
+        return by_sorting(o).or_else(|_| by_scans(o));
+    }
     let scans = o.costed(by_scans);
     // Scans that have come to nothing must not take the room of the sort, or of what follows it.
     let by_sorting = |o: &mut Optimizer<'o, 'a>| {

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use trefoil_circuits::scan::Direction;
-use trefoil_schema::DerivedColumn;
 use trefoil_operators::Steps;
+use trefoil_schema::DerivedColumn;
 use trefoil_sql::{
     AggregateFunction, Bound, Comparison, DatePart, Frame, FrameUnit, Function, Scalar, Type, WindowFunction,
 };

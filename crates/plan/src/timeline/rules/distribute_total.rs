@@ -22,7 +22,10 @@ impl Rule for DistributeTotal {
         }
         let form = &mut *cx.form;
         let (theirs, own) = sides(form, lookup).ok_or(OtherShape)?;
-        if !form.reads_only(&theirs, lookup.source) || form.reads(&own, lookup.source) || form.free(&own).is_empty() {
+        if !form.reads_only(&theirs, lookup.source)
+            || form.reads(&own, lookup.source)
+            || form.free(&own).is_empty()
+        {
             return Err(OtherShape);
         }
         let select = lookup.select(form, lookup.days, &lookup.residual).and([not_null(theirs.clone())]);
@@ -39,7 +42,8 @@ fn sides(form: &Form, lookup: &Lookup) -> Option<(Scalar, Scalar)> {
         let (theirs, own) = sum.split(is_theirs);
         return (!theirs.terms.is_empty()).then(|| (theirs.to_scalar(), own.to_scalar()));
     }
-    let Scalar::Arithmetic(operator @ (Arithmetic::Add | Arithmetic::Subtract), a, b) = &lookup.argument else {
+    let Scalar::Arithmetic(operator @ (Arithmetic::Add | Arithmetic::Subtract), a, b) = &lookup.argument
+    else {
         return None;
     };
     let (a, b) = ((**a).clone(), zero(b.ty()).arithmetic(*operator, (**b).clone()));

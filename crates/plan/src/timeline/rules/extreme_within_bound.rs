@@ -23,7 +23,8 @@ impl Rule for ExtremeWithinBound {
         let ([first, second], Kind::Exists) = (&others[..], lookup.kind) else { return Err(OtherShape) };
         let [tested, bound] = if let Self::OfFirst = self { [first, second] } else { [second, first] };
         let sides = |term: &Scalar| {
-            let [slack] = <[Linear; 1]>::try_from(Linear::inequalities(term).filter(|_| !term.can_fail())?).ok()?;
+            let [slack] =
+                <[Linear; 1]>::try_from(Linear::inequalities(term).filter(|_| !term.can_fail())?).ok()?;
             let (theirs, own) = slack.split(|term| cx.form.reads(term, lookup.source));
             let is_apart = theirs.terms.keys().all(|term| cx.form.reads_only(term, lookup.source));
             (is_apart && !theirs.terms.is_empty()).then_some((theirs, own))
@@ -46,6 +47,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.n > t.n AND s.wide <= t.wide)";
-        insta::assert_snapshot!(before_and_after(&ExtremeWithinBound::OfFirst, sql), @"");
+        insta::assert_snapshot!(before_and_after(&ExtremeWithinBound::OfFirst, sql), @r"
+        Exists(s2: s2.n > t1.n AND s2.wide <= t1.wide)
+        = ((-1 - t1.n) + Max((0 + s2.n) of s2: s2.wide <= t1.wide)) >= 0
+        ");
     }
 }

@@ -31,7 +31,8 @@ impl Rule for FunctionOfSum {
         let sum = sums.next().ok_or(OtherShape)?;
         let (tests, others): (Vec<_>, Vec<_>) =
             lookup.residual.iter().cloned().partition(|term| follows_sum(term, sum));
-        let mut held = bands(cx.form, cx.domains, &is_true(Scalar::all(tests)), &lookup.own).ok_or(OtherShape)?;
+        let mut held =
+            bands(cx.form, cx.domains, &is_true(Scalar::all(tests)), &lookup.own).ok_or(OtherShape)?;
         held.retain(|(_, holds)| *holds == Scalar::TRUE);
         if held.len() > self.max_bands {
             return Err(OtherShape);
@@ -50,6 +51,6 @@ mod tests {
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND FLOOR((t.d - s.d) / 365.25) IN (1, 2))";
         let rewritten = before_and_after(&FunctionOfSum { max_bands: 1 }, sql);
-        insta::assert_snapshot!(rewritten.lines().last().unwrap(), @"");
+        insta::assert_snapshot!(rewritten.lines().last().unwrap(), @"= Exists(s2: (t1.date - s2.date) >= 366 AND (t1.date - s2.date) <= 1095)");
     }
 }

@@ -67,7 +67,8 @@ pub enum NotApplicable {
 use NotApplicable::{Because, OtherShape};
 
 /// The rules that leave no lookup, or just one that is plainer, so that a sort need not be weighed against them.
-pub const BEFORE_A_SORT: &[&[&dyn Rule]] = &[&[&neighbour_by_number::NeighbourByNumber], &[&function_of_sum::FunctionOfSum { max_bands: 1 }]];
+pub const BEFORE_A_SORT: &[&[&dyn Rule]] =
+    &[&[&neighbour_by_number::NeighbourByNumber], &[&function_of_sum::FunctionOfSum { max_bands: 1 }]];
 
 /// The rules for a lookup with residual predicates. A stage is tried only if those before it give no plan.
 pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
@@ -119,8 +120,10 @@ pub const AMONG_MATCHES: &[&[&dyn Rule]] = &[
     TWO_BOUNDS,
 ];
 
-const TWO_BOUNDS: &[&dyn Rule] =
-    &[&extreme_within_bound::ExtremeWithinBound::OfFirst, &extreme_within_bound::ExtremeWithinBound::OfSecond];
+const TWO_BOUNDS: &[&dyn Rule] = &[
+    &extreme_within_bound::ExtremeWithinBound::OfFirst,
+    &extreme_within_bound::ExtremeWithinBound::OfSecond,
+];
 
 /// The rules that replace the scan of a plain lookup, wherever they apply.
 pub const INSTEAD_OF_A_SCAN: &[&dyn Rule] =

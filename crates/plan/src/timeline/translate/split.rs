@@ -56,7 +56,8 @@ impl Translator<'_, '_> {
         let (form, Contribution { select, keys, .. }) = (&self.form, whole);
         let [row] = Vec::from_iter(form.free_in(keys))[..] else { return None };
         let known = Vec::from_iter(keys);
-        let decides = |term: &Scalar| !form.free(term).is_subset(&select.rows) && !form.follows_from(term, row, &known);
+        let decides =
+            |term: &Scalar| !form.free(term).is_subset(&select.rows) && !form.follows_from(term, row, &known);
         (select.rows.contains(&row) && select.filter.iter().any(decides)).then_some(())?;
         let cases = self.optimizer().cases(keys, &select.filter).ok().filter(|it| it.len() <= FEW_VALUES)?;
         Some(cases.iter().map(|case| in_case(whole, case, &self.form)).collect())
