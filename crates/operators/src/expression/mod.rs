@@ -261,7 +261,10 @@ impl Evaluator<'_> {
         };
         let (text, is_cut) = text.limited(c);
         self.raise("a text is too long", is_cut);
-        text.into()
+        match function {
+            Function::Substring { take: Some(1), .. } | Function::Right(1) => Value::from(text).as_character(),
+            _ => text.into(),
+        }
     }
 
     fn raise(&mut self, message: &'static str, rows: Wire) {

@@ -64,7 +64,12 @@ impl Value {
     /// The same text, known to be the first `count` characters of `whole`. It may then have few possibilities.
     pub(crate) fn as_prefix_of(&self, whole: &Value, count: usize) -> Value {
         let prefixes = whole.possible.as_ref().and_then(|set| set.prefixes(count));
-        Value { possible: prefixes.map(Arc::new), ..self.clone() }
+        Value { possible: prefixes.map(Arc::new).or(self.possible.clone()), ..self.clone() }
+    }
+
+    /// The same text, known to have one character at most. A range of those can be listed.
+    pub(crate) fn as_character(&self) -> Value {
+        Value { possible: Some(Arc::new(Set::characters())), ..self.clone() }
     }
 
     /// The same double, known to be a mean of some of the `values`. Its quotient has fewer digits.

@@ -75,6 +75,14 @@ impl Set {
         Set(vec![Point::Bytes(prefix.to_vec()), Point::Bytes([most, &[last.saturating_add(1)]].concat())])
     }
 
+    /// Ranges that hold all texts of at most one character, and within ASCII no others.
+    pub fn characters() -> Set {
+        let ascii = (1..0x80).map(|code: u8| char::from(code).to_string());
+        let Set(mut points) = Set::listed([String::new()].into_iter().chain(ascii).map(Constant::Text));
+        points.push(Point::Bytes(vec![0x80]));
+        Set(points)
+    }
+
     /// The same ranges in other units. `first` gives the one of those that begins with an old one.
     pub fn renumbered(&self, first: impl Fn(&BigInt) -> Option<i32>) -> Option<Set> {
         let point = |point: &Point| match point {

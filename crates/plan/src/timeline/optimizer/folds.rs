@@ -51,7 +51,30 @@ pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<Node
             lookups.push(near);
         }
     }
-    o.cheapest(lookups, |o, lookup| look_up(o, &lookup))
+    let as_written = |o: &mut Optimizer<'_, '_>| o.cheapest(lookups, |o, lookup| look_up(o, &lookup));
+    match nest_join::inside_out(o.form, fold) {
+        Some(turned) => unless_dear(o, as_written, |o| o.value_at(target, &turned)),
+        None => as_written(o),
+    }
+}
+
+/// What `usual` plans, unless that costs as much as a sort and `other` costs less.
+fn unless_dear<'o, 'a>(
+    o: &mut Optimizer<'o, 'a>,
+    usual: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
+    other: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
+) -> Planned<NodeId> {
+    let usual = o.costed(usual);
+    let cost = usual.as_ref().map_or(u64::MAX, |(cost, _)| o.weigh(*cost));
+    let rows = o.memo.emitted.whole().keys.shape.rows() as u64;
+    let is_dear = usual.as_ref().map_or(true, |(cost, _)| cost.products > sorted::LEAST_GATES_TO_SORT * rows);
+    if (is_dear && !o.memo.is_short_of_steps() || o.memo.scratch.options.prefers_sorts)
+        && let Ok((of_other, other)) = o.costed(other)
+        && o.weigh(of_other) < cost
+    {
+        return Ok(other);
+    }
+    usual.map(|(_, node)| node)
 }
 
 /// A test for several rows that an OR ties together, as a test for each of its terms.

@@ -4,7 +4,8 @@
 
 use trefoil_sql::Scalar;
 
-use crate::timeline::logical::form::{Fold, Form, Kind, Row, Rows, Select};
+use crate::timeline::logical::form::{Definition, Fold, Form, Kind, Row, Rows, Select};
+use crate::timeline::logical::scalars::is_true;
 
 /// The ways that are worth costing: the outer row is one that the target reads, or else one that the argument does.
 pub fn nestings(form: &mut Form, fold: &Fold) -> Vec<Scalar> {
@@ -17,6 +18,29 @@ pub fn nestings(form: &mut Form, fold: &Fold) -> Vec<Scalar> {
     let outer =
         [with_target, read, select.rows.clone()].into_iter().map(of_key).find(|rows| !rows.is_empty());
     outer.unwrap_or_default().into_iter().map(|row| nested(form, fold, row)).collect()
+}
+
+/// `Exists(a: p AND Exists(b: q)) = Exists(b: Exists(a: p AND q))`, if the fold reads no other row.
+pub fn inside_out(form: &mut Form, fold: &Fold) -> Option<Scalar> {
+    let own = fold.select.only_row().filter(|&row| fold.kind == Kind::Exists && is_ordinary(form, row))?;
+    let inner = |(place, term): (usize, &Scalar)| match form.definition_of(term)? {
+        Definition::Fold(Fold { select, kind: Kind::Exists, .. }) if form.reads(term, own) => {
+            let row = select.only_row().filter(|&row| row != own && is_ordinary(form, row))?;
+            Some((place, row, select.filter.clone()))
+        }
+        _ => None,
+    };
+    let mut inners = fold.select.filter.iter().enumerate().filter_map(inner);
+    let (place, row, filter) = inners.next().filter(|_| inners.next().is_none())?;
+    let mut both = fold.select.and(filter);
+    both.filter.remove(place);
+    both.rows.insert(row);
+    let is_plain = form.free_in(&fold.select.filter) == fold.select.rows && !both.filter.iter().any(Scalar::can_fail);
+    is_plain.then(|| is_true(nested(form, &Fold { select: both, ..fold.clone() }, row)))
+}
+
+fn is_ordinary(form: &Form, row: Row) -> bool {
+    row != Row::HEAD && !form.is_of_any_key(row) && !form.is_pick(row)
 }
 
 fn nested(form: &mut Form, Fold { select, kind, argument }: &Fold, row: Row) -> Scalar {
