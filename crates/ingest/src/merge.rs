@@ -5,13 +5,13 @@ use trefoil_circuits::sort::{Rows, sort};
 use trefoil_circuits::word;
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
-use trefoil_schema::{Extent, Layout, Schema, Sizes, Table, TableGroup};
+use trefoil_schema::{Counts, Extent, Layout, Schema, Sizes, Table, TableGroup};
 
 use crate::convert::{Run, Source};
 use crate::corrections::{Corrections, Purge};
 use crate::derived::derive;
 use crate::stored::sort_planes;
-use crate::{order, projection, secondary_indexes};
+use crate::{order, projection, secondary_indexes, set};
 
 /// The most batches that one job merges. Its plan names every plane of each.
 pub const BATCHES_PER_JOB: usize = 128;
@@ -25,7 +25,7 @@ pub struct Merge {
     pub graph: Graph,
     /// The sizes of the new snapshot.
     pub sizes: Sizes,
-    /// Where the dataset of each of its table groups comes from.
+    /// Where each of its datasets comes from: those of the table groups, and then those of the stored sets.
     pub origins: Vec<Origin>,
 }
 
@@ -77,11 +77,20 @@ pub fn corrected_graph(
         sources().map(|source| source.rows_of(&table.name)).sum::<usize>()
             - corrections.rows_leaving(&table.name)
     };
-    let mut sizes = Sizes::new(schema, schema.tables.iter().map(rows_of).collect());
+    // The counts of batches that leave cannot be told from the old sums, so those that stay are added up anew.
+    let kept = if corrections.leaving.is_empty() { old.as_slice() } else { &corrections.staying };
+    let table_rows = Vec::from_iter(schema.tables.iter().map(rows_of));
+    let counts = Counts::sum(
+        schema,
+        &table_rows,
+        &Vec::from_iter(kept.iter().chain(batches).map(|it| (it.schema, it.sizes))),
+    );
+    let mut sizes = Sizes::new(schema, table_rows).with_counts(schema, counts);
     if old.is_none() {
         sizes = sizes.without_derived_structures();
     }
     let (mut c, mut outputs, mut origins) = (Circuit::new(), Vec::new(), Vec::new());
+    let mut sets = Vec::new();
     // A shuffle's seeds come from the salts of a timeline or a part that the job reads.
     c.shuffles =
         if batches.is_empty() || !sizes.orders.is_empty() { Shuffles::WhereCheaper } else { Shuffles::Never };
@@ -101,7 +110,11 @@ pub fn corrected_graph(
                     .sizes
                     .orders_of(earlier)
                     .map(|it| &it.columns)
-                    .eq(sizes.orders_of(number).map(|it| &it.columns));
+                    .eq(sizes.orders_of(number).map(|it| &it.columns))
+                && old.sizes.sets_of(earlier).map(|it| it.1).eq(sizes.sets_of(number).map(|it| it.1))
+                && layout.tables.iter().all(|it| {
+                    old.schema.tables[it.table].partitioning == schema.tables[it.table].partitioning
+                });
             is_same.then_some((old, earlier))
         });
         if extent.rows == 0 {
@@ -109,6 +122,7 @@ pub fn corrected_graph(
         } else if let Some((old, earlier)) = unchanged {
             sizes.take_over(layout, number, old.sizes, earlier);
             origins.push(Origin::Unchanged(earlier));
+            sets.extend(old.sizes.sets_of(earlier).map(|(dataset, _)| Err(dataset)));
         } else {
             let (mut runs, mut first_dataset) = (Vec::new(), 0);
             for (place, source) in sources().enumerate() {
@@ -127,8 +141,17 @@ pub fn corrected_graph(
                 // What no output needs is not computed.
                 planes.truncate(layout.batch_planes);
             }
+            sets.extend(set::datasets(&mut c, schema, &sizes, number, shape, &planes).into_iter().map(Ok));
             outputs.push((shape, planes));
         }
+    }
+    for made_or_kept in sets {
+        origins.push(
+            made_or_kept
+                .as_ref()
+                .map_or_else(|&earlier| Origin::Unchanged(earlier), |_| Origin::Output(outputs.len())),
+        );
+        outputs.extend(made_or_kept);
     }
     Merge { graph: c.finish(&outputs), sizes, origins }
 }
@@ -147,17 +170,15 @@ fn dataset(
         return (shape, appended(c, layout, runs, shape));
     }
     let (planes, is_padding) = merged(c, layout, runs, extent);
+    let mut orders = Vec::new();
     let packed_planes = |c: &mut Circuit, planes: &mut [Wire]| {
+        orders = order::derive_first(c, layout, shape, sizes.orders_of(table_group), planes);
         projection::packed_planes(c, schema, sizes, table_group, planes)
     };
     let mut planes = derive(c, layout, shape, is_padding, planes, packed_planes);
     if sizes.indexed.contains(&table_group) {
         secondary_indexes::derive(c, layout, shape, &mut planes);
     }
-    let first_of_key = planes[layout.first_of_key.expect("the timeline has a key")];
-    let orders =
-        sizes.orders_of(table_group).flat_map(|it| order::derive(c, shape, it, &planes, first_of_key));
-    let orders = Vec::from_iter(orders);
     planes.splice(layout.planes..layout.planes, orders);
     (shape, planes)
 }

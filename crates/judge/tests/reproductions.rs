@@ -1,4 +1,4 @@
-//! The queries that first showed the bugs W3 to W31, each on the rows that showed it. Those of W2 are in planner.rs.
+//! The queries that first showed the bugs from W3 on, each on the rows that showed it. Those of W2 are in planner.rs.
 //!
 //! A file is a script for PostgreSQL. Each query must get its answer, unless a line before it says `-- refused`.
 
@@ -69,4 +69,4 @@ macro_rules! files {
     )*};
 }
 
-files!(w3, w5, w7, w9, w10, w11, w13, w14, w30);
+files!(w3, w5, w7, w9, w10, w11, w13, w14, w30, w1360);

@@ -6,6 +6,7 @@ mod correcting;
 mod decode;
 mod evolution;
 mod merging;
+mod partitions;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;

@@ -25,7 +25,7 @@ pub use self::memo::share_tables;
 pub use self::steps::Steps;
 use crate::Value;
 use crate::number::Ratio;
-pub(crate) use sets::restrictions;
+pub use sets::restrictions;
 use text::Text;
 
 /// Messages of faults, each with the rows that raise it.
@@ -262,7 +262,9 @@ impl Evaluator<'_> {
         let (text, is_cut) = text.limited(c);
         self.raise("a text is too long", is_cut);
         match function {
-            Function::Substring { take: Some(1), .. } | Function::Right(1) => Value::from(text).as_character(),
+            Function::Substring { take: Some(1), .. } | Function::Right(1) => {
+                Value::from(text).as_character()
+            }
             _ => text.into(),
         }
     }

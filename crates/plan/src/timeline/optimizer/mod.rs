@@ -238,7 +238,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
 
     fn implement(&mut self, definition: &Definition, ty: Type, row: Row) -> Planned<NodeId> {
         match *definition {
-            Definition::Key if ty == Type::Integer && self.memo.scratch.strategy.tokens.is_some() => {
+            Definition::Key if ty == Type::Integer && self.memo.scratch.strategy.numbers_keys => {
                 self.add(Operator::KeyNumber)
             }
             Definition::Key | Definition::Token => self.add(Operator::Key(ty)),

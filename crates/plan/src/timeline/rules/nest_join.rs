@@ -35,7 +35,8 @@ pub fn inside_out(form: &mut Form, fold: &Fold) -> Option<Scalar> {
     let mut both = fold.select.and(filter);
     both.filter.remove(place);
     both.rows.insert(row);
-    let is_plain = form.free_in(&fold.select.filter) == fold.select.rows && !both.filter.iter().any(Scalar::can_fail);
+    let is_plain =
+        form.free_in(&fold.select.filter) == fold.select.rows && !both.filter.iter().any(Scalar::can_fail);
     is_plain.then(|| is_true(nested(form, &Fold { select: both, ..fold.clone() }, row)))
 }
 

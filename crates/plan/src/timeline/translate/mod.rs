@@ -27,6 +27,7 @@ use super::optimizer::{Memo, Optimizer};
 use super::physical::{Plan, Relation};
 use super::{Obstacle, Planned};
 use crate::demand::Demand;
+use crate::key_numbers::is_token;
 use crate::lower::Lowering;
 
 /// More branches than this cost more than a sort.
@@ -86,6 +87,8 @@ pub struct Translator<'l, 'a> {
     grouped_by: ColumnSet,
     /// Whether a group of several keys' rows may be stood for by its first row, as on the far side of a join.
     groups_across_keys: bool,
+    /// The folds that read a column of the one row of any key that can match.
+    only_matches: ColumnSet,
 }
 
 impl<'l, 'a> Translator<'l, 'a> {
@@ -104,6 +107,7 @@ impl<'l, 'a> Translator<'l, 'a> {
             asking: Select::default(),
             grouped_by: ColumnSet::new(),
             groups_across_keys: false,
+            only_matches: ColumnSet::new(),
         })
     }
 
@@ -210,7 +214,9 @@ impl<'l, 'a> Translator<'l, 'a> {
         let mut branch = Branch { select: Select::of(row, Vec::new()), columns: BTreeMap::new() };
         for &(id, column) in columns {
             let definition = match Some(column) {
-                _ if self.lowering.strategy.tokens.is_some_and(|tokens| tokens.contains(&id)) => {
+                _ if self.lowering.strategy.numbers_keys
+                    && is_token(self.lowering.schema, table, columns, id) =>
+                {
                     Definition::Token
                 }
                 place if place == described.key_column => Definition::Key,
