@@ -8,6 +8,7 @@
 //! A network's schema changes. Each [`SchemaVersion`] is recorded with its layouts, and stored data is read by
 //! that record alone.
 
+mod alter;
 pub mod calendar;
 mod change;
 mod check;
@@ -32,6 +33,7 @@ mod set;
 mod sizes;
 mod unique_key;
 mod version;
+pub mod vocabulary;
 
 use std::collections::BTreeMap;
 
@@ -57,6 +59,7 @@ pub use set::{Set, SizedSet, StoredSet};
 pub use sizes::{Extent, Sizes};
 pub use unique_key::UniqueKey;
 pub use version::{Definition, SchemaRecord, SchemaVersion};
+pub use vocabulary::{Vocabulary, VocabularyId};
 
 /// The column, in any table, in which a hospital's rows must hold its own number.
 pub const HOSPITAL_COLUMN: &str = "hospital_id";
@@ -70,6 +73,8 @@ pub struct Schema {
     pub table_groups: Vec<TableGroup>,
     /// The public tables, which are not among `tables`.
     pub references: Vec<Reference>,
+    /// The file that has the rows of some of those.
+    pub vocabulary: Option<Vocabulary>,
     /// What the DDL says and this release cannot honour. See [`Schema::check_declarations`].
     unheeded: Vec<String>,
     /// See [`Schema::why_unknown`].
@@ -92,6 +97,10 @@ pub struct Table {
     /// They hold only within a batch, so a planner is not sent them either.
     #[serde(skip)]
     pub unique_keys: Vec<UniqueKey>,
+    /// The names that `ALTER TABLE` has done away with, and a hospital's file may still have. Each comes with the column's
+    /// name now, unless that was dropped.
+    #[serde(skip)]
+    pub former_names: BTreeMap<String, Option<String>>,
     /// The columns by which a hospital names rows that it corrects: the primary key, or one that a comment declares. Any
     /// number of rows may have one key, so a planner is not sent it.
     #[serde(skip)]
@@ -111,13 +120,14 @@ pub struct Table {
 }
 
 impl Schema {
-    /// Reads `CREATE TABLE`, `CREATE INDEX`, `COMMENT ON` and `INSERT` statements, for a network whose hospitals are
+    /// Reads `CREATE TABLE`, `ALTER TABLE`, `CREATE INDEX`, `COMMENT ON` and `INSERT` statements, for a network whose hospitals are
     /// numbered from 1 to `hospitals`.
     pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
-        let ddl::Tables { secret: mut tables, references, unheeded, misread, sets } =
+        let ddl::Tables { secret: mut tables, references, vocabulary, unheeded, misread, sets } =
             ddl::tables(ddl, hospitals)?;
         let table_groups = layout::table_groups(&mut tables)?;
-        let mut schema = Schema { tables, table_groups, references, unheeded, misread, sets: Vec::new() };
+        let mut schema =
+            Schema { tables, table_groups, references, vocabulary, unheeded, misread, sets: Vec::new() };
         partition::check(&schema).map_err(SchemaError::new)?;
         match set::declared(&schema, &sets) {
             Ok(sets) => schema.sets = sets,
