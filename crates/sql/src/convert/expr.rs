@@ -35,6 +35,13 @@ impl Converter<'_> {
                     name @ ("like" | "ilike" | "regexp" | "similar" | "starts_with" | "ends_with"),
                     arguments @ [_, _, ..],
                 ) => self.exprs(arguments, input).and_then(|arguments| self.pattern_match(name, arguments)),
+                (name @ ("+" | "-"), [start, Expr::ScalarFunction(product)])
+                    if product.name() == "*"
+                        && !has_subquery(expr)
+                        && let Some(later) = self.months_later(name, start, &product.args, input) =>
+                {
+                    Ok(later)
+                }
                 ("using", arguments) => {
                     self.exprs(arguments, input).and_then(|arguments| self.using(arguments))
                 }
@@ -92,6 +99,24 @@ impl Converter<'_> {
             }
             Err(error) => Err(self.locate(error, expr)),
         }
+    }
+
+    /// See [`dates::months_later`]. Any error is for the usual way to report.
+    fn months_later(
+        &mut self,
+        sign: &str,
+        start: &Expr,
+        factors: &[Expr],
+        input: &mut Input,
+    ) -> Option<Typed> {
+        // Nothing else may be converted twice, or nested products would be so at each level.
+        let is_interval = |it: &Expr| matches!(it, Expr::ScalarFunction(call) if call.name() == "interval");
+        let is_flat = |it: &Expr| it.exists(|part| Ok(is_interval(part))).is_ok_and(|found| !found);
+        let [count, unit] = factors else { return None };
+        let [count, unit] = if is_interval(unit) { [count, unit] } else { [unit, count] };
+        (is_interval(unit) && is_flat(count) && is_flat(start)).then_some(())?;
+        let [start, count, unit] = [start, count, unit].map(|it| self.expr(it, input).ok());
+        dates::months_later(start?, sign == "-", count?, &unit?)
     }
 
     /// As [`Self::exprs`], but one output may be a constant key of grouping sets, which nothing else may read.
