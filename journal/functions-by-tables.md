@@ -26,14 +26,8 @@ With 24 periods or fewer the cut cost more than it saved (114 against 181), sinc
 
 ## Quotients
 
-| | query | before | after |
-| --- | --- | --- | --- |
-| by a constant: a table for each four bits, and one carry of the remainders | a sum of days over 365.25 | 3,364 | 750 |
-| | `years_from_diabetes_to_ckd`; `cost_per_member_month_in_ckd` | 3,467; 3,043 | 853; 909 |
-| by a column: the last product, by a power of ten, in Horner's steps | a mean of each patient's mean charge | 7,980 | 6,138 |
-| | `costliest_visit_share` | 13,799 | 11,092 |
-
-Horner's rule takes a chain of sums, so small tables keep the product.
+The same tables for a quotient by a constant, and Horner's rule for the last product of any other, were built twice at once. `number/scaled.rs` stayed.
+The other, in `fddebbd4`, took a sum of days over 365.25 from 3,364 to 750, and `costliest_visit_share` from 13,799 to 11,092.
 
 ## The search
 

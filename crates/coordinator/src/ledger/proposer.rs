@@ -24,7 +24,7 @@ const ORDER_KEY: &str = "merge/order";
 /// An upload whose hospital has been silent for this long is not waited for.
 const SILENCE: Duration = Duration::from_secs(5);
 /// No further batch is gathered once their descriptions take this much, so that all three parties will sign the entry.
-const BATCH_BYTES_PER_MERGE: usize = 1 << 20;
+pub(super) const BATCH_BYTES_PER_MERGE: usize = 1 << 20;
 /// So that an upload's merge makes one part at most.
 const PENDING_CHANGES_PER_MERGE: usize = trefoil_ingest::BATCHES_PER_JOB;
 /// A withdrawal takes only a name there, and those of lost batches have to go together.
@@ -101,7 +101,9 @@ impl Commit {
                 Ok(Ending::Spoiled(failure)) | Err(failure) => {
                     spoiled = 0;
                     self.remerges.note_ending(&order, Err(failure.clone()));
-                    if order.pending_changes.is_empty() && !order.anew {
+                    if order.erasure.is_some() {
+                        self.erasures.note_failure();
+                    } else if order.pending_changes.is_empty() && !order.anew {
                         schema_failed_at = Some(Instant::now());
                         self.ledger.parts.schemas.note_failure(Some(failure.clone()));
                     }
@@ -126,7 +128,7 @@ impl Commit {
             Ok(Ending::Postponed)
         } else if let forgotten @ [_, ..] = &self.readmit_forgotten(order).await[..] {
             Ok(Ending::Forgotten(forgotten.iter().filter_map(|it| hospitals.get(it).copied()).collect()))
-        } else if self.are_withdrawals_blocked(pending_changes.iter()).await {
+        } else if !self.blocked(&pending_changes).await.is_empty() {
             Ok(Ending::Postponed)
         } else if self.ledger.empty_entries.is_wanted(order.parent.number + 1) {
             Ok(Ending::Spoiled(failure))
@@ -169,7 +171,7 @@ impl Commit {
         called_off: &CalledOff,
     ) -> MergeCommand {
         let (parent, stored_schema, targets) = loop {
-            let Pinned { position, manifest, .. } = self.ledger.newest_known();
+            let (position, Pinned { manifest, .. }) = (self.ledger.head(), self.ledger.newest_known());
             match self.ledger.targets_after(&manifest).await {
                 Ok(targets) => break (position, manifest.schema, targets),
                 Err(failure) => tracing::error!(%failure, "nothing can be merged"),
@@ -184,11 +186,16 @@ impl Commit {
             }
             self.gather(called_off).await
         };
+        let do_hospitals_wait = || !admitted(&self.ledger.intake.subscribe().borrow()).is_empty();
         let (pending_changes, schema, anew) = tokio::select! {
             biased;
             () = self.ledger.empty_entries.await_due(parent.number + 1) => (Vec::new(), stored_schema, false),
             () = self.remerges.await_request() => (Vec::new(), targets.unchanged.id, true),
             schema = self.await_agreement_on(next_version, schema_failed_at, head_since) => (Vec::new(), schema, false),
+            erasure = self.await_erasure(do_hospitals_wait) => {
+                let (pending_changes, schema, erasure) = (Vec::new(), stored_schema, Some(erasure));
+                return MergeCommand { parent, pending_changes, schema, anew: false, nonce: random_number(), after: None, erasure };
+            }
             pending_changes = gathered => {
                 let is_resent = |it| matches!(self.ledger.intake.look_up(it), Some((PendingChange::Resend { .. }, _)));
                 let schema = if pending_changes.iter().any(is_resent) { stored_schema } else { targets.unchanged.id };
@@ -200,7 +207,15 @@ impl Commit {
         let withdraws = |it| self.ledger.intake.look_up(it).is_some_and(|(it, _)| it.withdrawn().is_some());
         let anew =
             anew || pending_changes.iter().any(withdraws) && self.is_lost_anywhere(parent.number).await;
-        MergeCommand { parent, pending_changes, schema, anew, nonce: random_number(), after: None }
+        MergeCommand {
+            parent,
+            pending_changes,
+            schema,
+            anew,
+            nonce: random_number(),
+            after: None,
+            erasure: None,
+        }
     }
 
     /// The uploads and withdrawals that go with a merge anew, so that no number of those can keep them waiting.
@@ -330,19 +345,24 @@ impl Commit {
         if admitted.iter().any(is_resent) {
             // Their entry reads no timeline, so it can be made whatever else is lost.
             admitted.retain(is_resent);
-        } else if self.are_withdrawals_blocked(admitted.iter().map(|(.., pending)| pending)).await {
-            admitted.retain(|(.., pending)| pending.withdrawn().is_none());
+        } else {
+            let blocked = self.blocked(&Vec::from_iter(admitted.iter().map(|it| it.2.clone()))).await;
+            admitted.retain(|(_, digest, _)| !blocked.contains(digest));
         }
         admitted
     }
 
-    /// Whether there are withdrawals among these, and their merge would have to read a batch that is lost.
-    async fn are_withdrawals_blocked(
-        self: &Arc<Self>,
-        changes: impl Iterator<Item = &PendingChange>,
-    ) -> bool {
-        let withdrawn: BTreeSet<_> = changes.filter_map(PendingChange::withdrawn).collect();
-        !withdrawn.is_empty() && !self.repair.batches_lost_anywhere().await.is_subset(&withdrawn)
+    /// Those of these changes whose merge may have to read a batch that is lost.
+    async fn blocked(self: &Arc<Self>, changes: &[PendingChange]) -> BTreeSet<Digest> {
+        let mut blocked = BTreeSet::new();
+        for change in changes {
+            blocked.extend(self.ledger.reads_raw_batches(change).await.then(|| change.digest()));
+        }
+        let withdrawn = changes.iter().filter_map(PendingChange::withdrawn).collect();
+        if !blocked.is_empty() && self.repair.batches_lost_anywhere().await.is_subset(&withdrawn) {
+            blocked.clear();
+        }
+        blocked
     }
 
     /// One try at the merge and at both phases of the commit. It leaves `order` at the last job that was begun.
@@ -584,8 +604,15 @@ mod tests {
         cluster.upload(1, "first", &[1]).await.unwrap();
         let (ledger, parent, schema) =
             (cluster.ledger(1), cluster.newest(1).await.position(), cluster.first_schema);
-        let order =
-            MergeCommand { parent, pending_changes: vec![], schema, anew: true, nonce: 0, after: None };
+        let order = MergeCommand {
+            parent,
+            pending_changes: vec![],
+            schema,
+            anew: true,
+            nonce: 0,
+            after: None,
+            erasure: None,
+        };
         for (stored, is_own) in [(encode(&order), true), (encode(&(&order, 7_u8)), false)] {
             ledger.parts.term.write(&[(ORDER_KEY, Some(&stored))]).await.unwrap();
             assert_eq!(ledger.commit.interrupted_order().await.is_some(), is_own);

@@ -298,7 +298,7 @@ impl Ledger {
         match number {
             None => Ok(described(newest.position.number, &newest.manifest)),
             Some(number) => match self.log.history().snapshot(number) {
-                Some(snapshot) => Ok(described(number, &snapshot.manifest)),
+                Some(snapshot) => Ok(described(number, snapshot.readable())),
                 None => Err(Failure::Refused(format!("snapshot {number} is not kept"))),
             },
         }

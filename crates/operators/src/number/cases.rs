@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use num_bigint::BigInt;
 use num_integer::Integer;
-use num_traits::Signed;
 use num_traits::{One, ToPrimitive};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 
-use super::{Number, Ratio, Sum, constant_bits};
+use super::{Number, Ratio, constant_bits};
 
 /// Each possible value, and the rows that have it. Every row that counts has exactly one.
 #[derive(Clone, Debug)]
@@ -82,34 +81,6 @@ impl Cases {
         }
         Number::new(&bits, low, high)
     }
-
-    /// `number * 10^value`, where no value is negative, in the rows where that lies from `low` to `high`.
-    pub fn shift(&self, c: &mut Circuit, number: &Number, low: BigInt, high: BigInt) -> Number {
-        let (least, most) = self.range();
-        // Horner's rule takes about half the gates of a product, but a chain of sums.
-        let rows = number.bits.iter().find_map(|&bit| c.shape(bit)).map_or(0, |shape| shape.rows() as u64);
-        let saved = rows * number.bits.len() as u64 * u64::from((most - least).unsigned_abs());
-        if c.costs.weigh(0, (number.bits.len() * self.0.len()) as u64) < saved {
-            return self.shift_in_steps(c, number, low, high);
-        }
-        let factor = self.number(c, |value| BigInt::from(10).pow(value.unsigned_abs()));
-        Sum::default().plus_product(c, number, &factor, 1).finish_within(c, low, high)
-    }
-
-    /// Only one case's term is not zero, so the terms need no adding.
-    fn shift_in_steps(&self, c: &mut Circuit, number: &Number, low: BigInt, high: BigInt) -> Number {
-        let (negative, size) = number.sign_and_size(c);
-        let (bits, most) = (size.binary(c), low.abs().max(high.abs()));
-        let (mut shifted, mut place) = (Number::constant(0), self.range().1);
-        for (value, rows) in self.iter().collect::<Vec<_>>().into_iter().rev().chain([(0, Wire::ZERO)]) {
-            let factor = BigInt::from(10).pow(place.abs_diff(value));
-            let top = (&shifted.high * &factor).max(size.high.clone()).min(most.clone());
-            let earlier = Sum::default().plus(&shifted, factor).finish_within(c, BigInt::ZERO, top.clone());
-            let own = word::mask(c, rows, &bits);
-            (shifted, place) = (Number::new(&word::xor(c, &earlier.bits, &own), 0, top), value);
-        }
-        shifted.negated_if(c, negative).within(c, low, high)
-    }
 }
 
 impl Ratio {
@@ -133,36 +104,5 @@ impl Ratio {
             (place, reaches) = (place + 1, passes);
         }
         Cases::new(c, cases)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use trefoil_gates::Shape;
-
-    use super::*;
-    use crate::value::numbers_of;
-
-    #[test]
-    fn a_shift_in_steps_is_the_product() {
-        let (c, shape, powers) = (&mut Circuit::new(), Shape::single(4 * 256), [0, 4, 5, 12]);
-        let bits = Vec::from_iter((0..10).map(|place| c.each_chunk(shape, |row| row >> place & 1 == 1)));
-        let rows = word::one_hot(c, Wire::ONE, &bits[8..], 4);
-        let cases = Cases::new(c, powers.into_iter().zip(rows));
-        // The bounds hold for some rows only, as those of a quotient do for each of its scales.
-        let (low, high) = (BigInt::from(-3_000_000_000_000_i64), BigInt::from(90_000_000_000_000_i64));
-        for least in [-100, 0, 7] {
-            let shifted =
-                cases.shift_in_steps(c, &Number::new(&bits, least, least + 255), low.clone(), high.clone());
-            let found = numbers_of(&c.public_planes(&shifted.bits, shape.len).unwrap(), 0..shape.len);
-            for (row, found) in found.into_iter().enumerate() {
-                let wanted =
-                    BigInt::from(least + row as i32 % 256) * BigInt::from(10).pow(powers[row / 256] as u32);
-                assert!(
-                    wanted < low || wanted > high || found + &shifted.low == wanted,
-                    "row {row} from {least}"
-                );
-            }
-        }
     }
 }
