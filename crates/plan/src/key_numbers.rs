@@ -8,32 +8,38 @@ use std::collections::BTreeMap;
 use trefoil_policy::Guarded;
 use trefoil_schema::Schema;
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Bound, ColumnId, ColumnIds, ColumnSet, Field, Frame, FrameUnit, Function,
-    JoinKind, Rel, Scalar, Type, WindowFunction,
+    Aggregate, AggregateFunction, Bound, ColumnId, ColumnIds, Field, Frame, FrameUnit, Function, JoinKind,
+    Rel, Scalar, Type, WindowFunction,
 };
 
 use crate::timeline::logical::scalars::is_null;
 
-/// If it can: the query, and its columns that must still be the keys themselves. Only a table's own filter reads those.
-pub fn tokens(
+/// If it can: the query in which a table's own filter, which alone needs the key itself, reads that [once more](is_token).
+pub fn with_tokens(
     query: &Guarded,
     fields: &[Field],
     schema: &Schema,
     ids: &mut ColumnIds,
-) -> Option<(Guarded, ColumnSet)> {
-    let mut uses = Uses { schema, tokens: ColumnSet::new(), contents: BTreeMap::new() };
+) -> Option<Guarded> {
+    let mut uses = Uses { schema, contents: BTreeMap::new() };
     let mut query = query.clone();
     for rel in query.withholding.iter_mut().map(|(count, _)| count).chain([&mut query.rel]) {
         *rel = rel.take().rewrite(&mut |node| uses.with_token(node, ids));
         uses.relation(rel)?;
     }
     fields.iter().try_for_each(|field| uses.plain(&field.column.into()))?;
-    Some((query, uses.tokens))
+    Some(query)
 }
 
 /// Whether this column of a table is a key that has a number.
 pub fn is_numbered(schema: &Schema, table: usize, (id, column): (ColumnId, usize)) -> bool {
     schema.tables[table].key_column == Some(column) && id.ty() == Type::Integer
+}
+
+/// Whether one of a scan's `columns` is the key itself and not its number, since the scan has read that before. Unlike a
+/// column's id, that holds in any copy of the tree.
+pub fn is_token(schema: &Schema, table: usize, columns: &[(ColumnId, usize)], id: ColumnId) -> bool {
+    columns.iter().filter(|&&it| is_numbered(schema, table, it)).skip(1).any(|(own, _)| *own == id)
 }
 
 /// What an expression holds.
@@ -48,13 +54,12 @@ enum Content {
 /// Each method gives `None` if it meets a use for which the number will not do.
 struct Uses<'a> {
     schema: &'a Schema,
-    tokens: ColumnSet,
     contents: BTreeMap<ColumnId, Content>,
 }
 
 impl Uses<'_> {
     /// A table's own filter, reading the key by a column of its own.
-    fn with_token(&mut self, mut node: Rel, ids: &mut ColumnIds) -> Rel {
+    fn with_token(&self, mut node: Rel, ids: &mut ColumnIds) -> Rel {
         if let Rel::Filter { input, predicate } = &mut node
             && let Rel::Scan { table, columns } = &mut **input
             && let Some(&(key, column)) = columns
@@ -64,7 +69,6 @@ impl Uses<'_> {
             let token = ids.fresh(key.ty());
             *predicate = predicate.clone().rename(&[(key, token)].into());
             columns.push((token, column));
-            self.tokens.insert(token);
         }
         node
     }
@@ -76,9 +80,9 @@ impl Uses<'_> {
             Rel::Shared { .. } => return None,
             Rel::Values { .. } | Rel::Sort { .. } => {}
             Rel::Scan { table, columns } => {
-                let keys = columns
-                    .iter()
-                    .filter(|&&it| is_numbered(self.schema, *table, it) && !self.tokens.contains(&it.0));
+                let keys = columns.iter().filter(|&&it| {
+                    is_numbered(self.schema, *table, it) && !is_token(self.schema, *table, columns, it.0)
+                });
                 made.extend(keys.map(|(id, _)| (*id, Content::Keys(self.schema.tables[*table].table_group))));
             }
             Rel::Filter { predicate, .. } => self.plain(predicate)?,

@@ -20,8 +20,8 @@ pub(crate) struct NeedsRewriting(pub Option<Obstacle>);
 /// One way to go about a query.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Strategy<'a> {
-    /// If set, keys are read as their [numbers](crate::key_numbers), but for these columns.
-    pub tokens: Option<&'a ColumnSet>,
+    /// Whether keys are read as their [numbers](crate::key_numbers).
+    pub numbers_keys: bool,
     /// Whether joins, groups and percentiles across keys sort the timeline itself, so that all else stays a scan.
     pub crosses_keys: bool,
     /// Whether the joins are in the form that sorting wants.
@@ -215,7 +215,7 @@ impl<'a> Lowering<'a> {
             ids,
             orders,
             bounds,
-            tokens: strategy.tokens,
+            numbers_keys: strategy.numbers_keys,
             whole: strategy.whole.unwrap_or(sizes),
             schema,
             sizes,

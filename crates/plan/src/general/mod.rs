@@ -26,7 +26,7 @@ use trefoil_operators::{Faults, Number, Page, Table, Value, first_rows};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnIds, ColumnSet, Rel, Type};
 
-use crate::key_numbers::is_numbered;
+use crate::key_numbers::{is_numbered, is_token};
 pub use bounds::SortOptions;
 use condition::Term;
 pub(crate) use keys::Orders;
@@ -40,8 +40,8 @@ pub(crate) struct General<'a> {
     pub ids: &'a mut ColumnIds,
     pub orders: &'a mut Orders,
     pub bounds: &'a mut Bounds,
-    /// See [`Strategy::tokens`](crate::lower::Strategy::tokens).
-    pub tokens: Option<&'a ColumnSet>,
+    /// See [`Strategy::numbers_keys`](crate::lower::Strategy::numbers_keys).
+    pub numbers_keys: bool,
     pub schema: &'a Schema,
     pub sizes: &'a Sizes,
     /// See [`Strategy::whole`](crate::lower::Strategy::whole).
@@ -125,7 +125,8 @@ impl General<'_> {
     fn scan(&mut self, table: usize, columns: &[(ColumnId, usize)]) -> Table {
         let mut rows = Table::stored(self.c, self.schema, self.sizes, table, columns);
         for &(id, column) in columns {
-            if self.tokens.is_some_and(|tokens| !tokens.contains(&id))
+            if self.numbers_keys
+                && !is_token(self.schema, table, columns, id)
                 && is_numbered(self.schema, table, (id, column))
             {
                 rows.columns.insert(

@@ -33,6 +33,8 @@ pub struct Memo<'a> {
     pub(super) table_rows: BTreeMap<usize, Row>,
     /// For the sources and the target of a fold, how many cases the one that is being planned stands for.
     pub(super) sampled_cases: BTreeMap<(BTreeSet<Row>, Row), usize>,
+    /// For functions of a date, whether equal values lie together.
+    pub(super) names_of_periods: BTreeMap<Scalar, bool>,
     pub(super) scratch: Lowering<'a>,
     /// The gates that the choices so far need.
     pub(super) tally: Tally,
@@ -41,6 +43,8 @@ pub struct Memo<'a> {
     /// Whether dates bring their months along. That takes no gate unless they are read, but it takes time to plan.
     pub(super) reads_months: bool,
     nodes: Nodes,
+    /// What was left of the budget when the search began.
+    steps: u64,
 }
 
 impl<'a> Memo<'a> {
@@ -55,12 +59,14 @@ impl<'a> Memo<'a> {
             depth: 0,
             table_rows,
             sampled_cases,
+            names_of_periods: BTreeMap::new(),
             scratch,
             tally,
             emitted,
             sorts: Sorts::default(),
             reads_months: reads_months(rel),
             nodes,
+            steps: trefoil_budget::left(),
         })
     }
 
@@ -142,6 +148,11 @@ impl<'a> Memo<'a> {
         Ok(id)
     }
 
+    /// Whether the search has taken its share of the steps. The plan has yet to be emitted, and cut into tasks.
+    pub(super) fn is_short_of_steps(&self) -> bool {
+        self.steps - trefoil_budget::left() > self.steps / 3
+    }
+
     /// The operations that scans may still add.
     pub(super) fn room(&self) -> usize {
         self.emitted.max_operations.saturating_sub(self.scratch.circuit.size())
@@ -187,7 +198,7 @@ fn reads_months(rel: &Rel) -> bool {
         Scalar::Call(Function::Extract(part) | Function::DateTrunc(part), _) => {
             matches!(part, DatePart::Quarter | DatePart::Month | DatePart::Day)
         }
-        _ => matches!(scalar, Scalar::Call(Function::AddMonths(_) | Function::DateText { .. }, _)),
+        _ => matches!(scalar, Scalar::Call(Function::AddMonths(_), _)),
     };
     rel.fold(&|node, inputs| {
         let mut found = inputs.contains(&true);

@@ -28,6 +28,7 @@ use super::optimizer::{Memo, Optimizer};
 use super::physical::{Plan, Relation};
 use super::{Obstacle, Planned};
 use crate::demand::Demand;
+use crate::key_numbers::is_token;
 use crate::lower::Lowering;
 
 /// More branches than this cost more than a sort.
@@ -214,7 +215,9 @@ impl<'l, 'a> Translator<'l, 'a> {
         let mut branch = Branch { select: Select::of(row, Vec::new()), columns: BTreeMap::new() };
         for &(id, column) in columns {
             let definition = match Some(column) {
-                _ if self.lowering.strategy.tokens.is_some_and(|tokens| tokens.contains(&id)) => {
+                _ if self.lowering.strategy.numbers_keys
+                    && is_token(self.lowering.schema, table, columns, id) =>
+                {
                     Definition::Token
                 }
                 place if place == described.key_column => Definition::Key,
@@ -288,8 +291,11 @@ impl<'l, 'a> Translator<'l, 'a> {
 
     /// [`Branch::read`], for a value that is to be computed in the branch's rows. It raises no error in any others.
     pub fn evaluate(&mut self, branch: &Branch, scalar: &Scalar) -> Scalar {
-        let taken = self.taken(&branch.select);
-        failures::only_where(&mut self.form, branch.read(scalar), &taken)
+        let (taken, mut value) = (self.taken(&branch.select), branch.read(scalar));
+        if self.form.free(&value).len() > 1 {
+            value = self.with_safe_parts_named(value);
+        }
+        failures::only_where(&mut self.form, value, &taken)
     }
 
     /// The combinations of `select`, each with the rows that ask for it.
