@@ -50,6 +50,8 @@ No part is a quarter, so no one change could halve the mean.
 - **Folds by kind** compared and combined every pair in a block. Now a row points to the last one of its kind, and combines once. The links serve all folds by that column.
 - **A quotient by a constant** is linear but for one floor. So each digit of the dividend has a public quotient and remainder for each of PostgreSQL's scales.
 
+On a network of 300,000 encounters under a study, all 30 of the analysts' queries had DuckDB's answer.
+
 ## The policy
 
 | guarded, with products | open | before | after |
