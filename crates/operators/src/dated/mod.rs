@@ -9,6 +9,8 @@ mod reordered;
 mod shifted;
 mod small_table;
 
+use std::collections::BTreeMap;
+
 use trefoil_circuits::add::subtract;
 use trefoil_circuits::scan::{Direction, latest_elsewhere};
 use trefoil_circuits::word;
@@ -123,8 +125,8 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    /// The timeline in dataset number `table_group`, if the table group has a key. Tells the circuit of its stored
-    /// products.
+    /// The timeline in dataset number `table_group`, if the table group has a key. Tells the circuit of its
+    /// thermometers.
     pub fn stored(c: &mut Circuit, table_group: usize, layout: &Layout, extent: Extent) -> Option<Timeline> {
         let is_empty = extent.chunks == 0;
         let shape = if is_empty { Shape::single(1) } else { Shape::new(extent.chunks, extent.len) };
@@ -151,13 +153,12 @@ impl Timeline {
             last: find(&derived_columns, DerivedColumn::LastOfKey),
         };
         let last = find(&derived_columns, DerivedColumn::LastOfOrder);
-        let factors = |&(derived_columns, product): &(DerivedColumn, Wire)| match derived_columns {
-            DerivedColumn::Product { plane: first } if product != Wire::ZERO => {
-                Some([plane(first), plane(first + 1), product])
+        let mut digits = BTreeMap::<Vec<Wire>, Vec<Wire>>::new();
+        for &(derived, step) in derived_columns.iter().filter(|(_, wire)| *wire != Wire::ZERO) {
+            if let Some((digit, _)) = derived.step() {
+                digits.entry(digit.map(&mut plane).collect()).or_default().push(step);
             }
-            _ => None,
-        };
-        let products: Vec<[Wire; 3]> = derived_columns.iter().filter_map(factors).collect();
+        }
         let order = layout.order.as_ref();
         let is_undated = |table: &&trefoil_schema::TableLayout| {
             order.is_none_or(|order| table.columns.iter().all(|field| field != order))
@@ -171,13 +172,20 @@ impl Timeline {
             undated: layout.tables.iter().take_while(is_undated).count(),
             derived_columns,
         };
-        products.into_iter().for_each(|[a, b, product]| c.know_product(a, b, product));
+        digits.iter().for_each(|(bits, steps)| c.know_thermometer(bits, steps));
         Some(timeline)
     }
 
     /// A plane of help, if it is stored.
     pub fn derived_columns(&self, derived_columns: DerivedColumn) -> Option<Wire> {
         find(&self.derived_columns, derived_columns)
+    }
+
+    /// The planes of [`DerivedColumn::MonthAndDay`], or none if they are not stored.
+    pub fn month_and_day(&self) -> Vec<Wire> {
+        let own =
+            self.derived_columns.iter().filter(|(it, _)| matches!(it, DerivedColumn::MonthAndDay { .. }));
+        own.map(|&(_, wire)| wire).collect()
     }
 
     /// The rows of one of the table group's tables.
@@ -218,7 +226,8 @@ impl Timeline {
         Some(total)
     }
 
-    /// As [`Timeline::fold`], over the sources of the target's kind. `None` unless the window is the key, or the day.
+    /// As [`Timeline::fold`], over the sources of the target's kind. `None` unless the window is the key, the day, or
+    /// all days on one side of it.
     pub fn fold_of_kind(
         &self,
         c: &mut Circuit,
@@ -235,7 +244,12 @@ impl Timeline {
                 leads(Direction::Forward, source, target),
                 leads(Direction::Backward, source, target),
             ),
-            _ => return None,
+            _ => {
+                let [side @ Side { near: 0 | 1, far: None, .. }] = self.sides(window)[..] else {
+                    return None;
+                };
+                return Some(self.side_of_kind(c, side, kinds, op, bits));
+            }
         };
         if is_earlier || is_later {
             let direction = if is_earlier { Direction::Forward } else { Direction::Backward };
@@ -245,6 +259,34 @@ impl Timeline {
             .map(|direction| segments.before_of_kind(c, direction, kinds, op, bits));
         let so_far = op.combine(c, &earlier, bits);
         Some(op.combine(c, &so_far, &later))
+    }
+
+    /// [`Timeline::fold_from`] by kinds, for a side that begins on the target's day or on the next.
+    fn side_of_kind(
+        &self,
+        c: &mut Circuit,
+        side: Side,
+        kinds: Kinds<'_>,
+        op: Op,
+        bits: &[Wire],
+    ) -> Vec<Wire> {
+        let direction = side.direction;
+        let met = self.keys.before_of_kind(c, direction, kinds, op, bits);
+        match side.near {
+            0 if side.sources_lead => met,
+            1 if side.sources_trail => met,
+            0 => {
+                let later_that_day = self.days.before_of_kind(c, direction.opposite(), kinds, op, bits);
+                let so_far = op.combine_along(c, direction, &met, bits);
+                op.combine_along(c, direction, &so_far, &later_that_day)
+            }
+            _ => {
+                // The day's first row of each kind has met only earlier days.
+                let (own, first) = ([&[Wire::ONE], &met[..]].concat(), Op::nearest(direction.opposite()));
+                let of_first = self.days.before_of_kind(c, direction, kinds, first, &own);
+                word::mux(c, of_first[0], &of_first[1..], &met)
+            }
+        }
     }
 
     /// Whether the rows `a` of a key come before all its rows `b`, or else are its first.

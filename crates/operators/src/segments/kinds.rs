@@ -56,12 +56,25 @@ impl Segments {
     }
 
     /// About what [`Segments::first_of_few_kinds`] costs for each row, if the kinds are few enough for it.
-    pub(crate) fn gates_for_kinds(kinds: usize) -> Option<usize> {
+    pub fn gates_for_kinds(kinds: usize) -> Option<usize> {
         (kinds <= MAX_SCANNED_KINDS).then_some(4 + kinds.min(LEAST_PAIRED_KINDS) / 2 + 5 * kinds / 4)
     }
 
     /// [`Segments::first_of_kind`] by scans.
     pub(crate) fn first_of_few_kinds(
+        self,
+        c: &mut Circuit,
+        direction: Direction,
+        valid: Wire,
+        kind: &[Wire],
+        kinds: usize,
+    ) -> Wire {
+        let is_met = self.has_met_kind(c, direction, valid, kind, kinds);
+        c.and(valid, !is_met)
+    }
+
+    /// In every row, whether a scan has met a `valid` row of its kind before it in the segment.
+    pub(super) fn has_met_kind(
         self,
         c: &mut Circuit,
         direction: Direction,
@@ -77,7 +90,7 @@ impl Segments {
 
         let is_new: Vec<Wire> = (0..lanes.len()).map(|at| is_new_in_block(c, &blocks, &lanes, at)).collect();
         let met = met_before_block(c, &blocks, &lanes, &is_new, kinds);
-        let first = |(at, (lane, &is_new)): (usize, (&Lane, &Wire))| {
+        let is_met = |(at, (lane, &is_new)): (usize, (&Lane, &Wire))| {
             let reaches_row = blocks.passes(c, 0, at);
             let (low, high) = halves(c, reaches_row, &lane.kind, kinds);
             let of_high = |met: &[Wire]| {
@@ -90,14 +103,14 @@ impl Segments {
             };
             let terms: Vec<_> = met.chunks(low.len()).map(of_high).zip(high).collect();
             let was_met = c.dot(&terms);
-            c.and(is_new, !was_met)
+            c.or(!is_new, was_met)
         };
-        let firsts = lanes.iter().zip(&is_new).enumerate().map(first).collect();
-        blocks.gather(c, firsts)
+        let is_met = lanes.iter().zip(&is_new).enumerate().map(is_met).collect();
+        blocks.gather(c, is_met)
     }
 }
 
-/// Whether a row is valid, and the first of its kind and segment within its block.
+/// Whether no valid row of a row's kind and segment comes before it within its block.
 fn is_new_in_block(c: &mut Circuit, blocks: &Lanes, lanes: &[Lane], at: usize) -> Wire {
     let differs = |earlier: usize| {
         let tests = [
@@ -107,7 +120,7 @@ fn is_new_in_block(c: &mut Circuit, blocks: &Lanes, lanes: &[Lane], at: usize) -
         ];
         !word::all(c, &tests)
     };
-    let tests: Vec<Wire> = (0..at).map(differs).chain([lanes[at].valid]).collect();
+    let tests: Vec<Wire> = (0..at).map(differs).collect();
     word::all(c, &tests)
 }
 
@@ -121,7 +134,7 @@ fn met_before_block(
 ) -> Vec<Wire> {
     let passed_on = |(at, lane): (usize, &Lane)| {
         let reaches_end = blocks.passes(c, at, lanes.len());
-        let is_passed_on = c.and(is_new[at], reaches_end);
+        let is_passed_on = word::all(c, &[lane.valid, reaches_end, is_new[at]]);
         halves(c, is_passed_on, &lane.kind, kinds)
     };
     let passed_on: Vec<_> = lanes.iter().enumerate().map(passed_on).collect();
@@ -140,9 +153,9 @@ fn met_before_block(
             let terms = [paired_dot(c, low, high), products_of_pairs(c, low), products_of_pairs(c, high)];
             c.xor_all(&terms)
         };
-        [c.or(is_cut, has_kind), has_kind]
+        vec![c.or(is_cut, has_kind), has_kind]
     };
-    let pairs: Vec<[Wire; 2]> = (0..kinds).map(stop_and_flag).collect();
+    let pairs: Vec<Vec<Wire>> = (0..kinds).map(stop_and_flag).collect();
     latest_of_each(c, blocks.shape, blocks.direction, &pairs)
 }
 
