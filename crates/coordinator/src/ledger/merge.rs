@@ -29,7 +29,7 @@ use super::sources::Sources;
 use super::{Ledger, Pinned, Repair, blocking};
 
 /// The proposer's word to make a snapshot. It names the pending changes and the schema, but cannot make any up.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct MergeCommand {
     pub(crate) parent: Position,
     pub(crate) pending_changes: Vec<Digest>,

@@ -604,15 +604,7 @@ mod tests {
         cluster.upload(1, "first", &[1]).await.unwrap();
         let (ledger, parent, schema) =
             (cluster.ledger(1), cluster.newest(1).await.position(), cluster.first_schema);
-        let order = MergeCommand {
-            parent,
-            pending_changes: vec![],
-            schema,
-            anew: true,
-            nonce: 0,
-            after: None,
-            erasure: None,
-        };
+        let order = MergeCommand { parent, schema, anew: true, ..Default::default() };
         for (stored, is_own) in [(encode(&order), true), (encode(&(&order, 7_u8)), false)] {
             ledger.parts.term.write(&[(ORDER_KEY, Some(&stored))]).await.unwrap();
             assert_eq!(ledger.commit.interrupted_order().await.is_some(), is_own);

@@ -170,15 +170,7 @@ async fn a_merge_that_is_asked_about_does_not_grow_old() {
     let cluster = Cluster::start_with_timers(Timers { grace_s: 0, ..Timers::DEFAULT });
     cluster.upload(1, "first", &[1]).await.unwrap();
     let (parent, schema) = (cluster.newest(1).await.position(), cluster.first_schema);
-    let order = MergeCommand {
-        parent,
-        pending_changes: vec![],
-        schema,
-        anew: true,
-        nonce: 0,
-        after: None,
-        erasure: None,
-    };
+    let order = MergeCommand { parent, schema, anew: true, ..Default::default() };
     let ledger = cluster.ledger(1);
     ledger.commit.poll_merge(order.clone(), 0).await.unwrap();
     assert!((0..2).all(|_| !ledger.collector.has_long_been_unclaimed(order.folder())));

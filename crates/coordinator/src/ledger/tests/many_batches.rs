@@ -38,15 +38,7 @@ async fn ask<T: serde::de::DeserializeOwned>(
 async fn assert_parts_cannot_be_misused(cluster: &Cluster) {
     let newest = cluster.newest(0).await;
     let (parent, schema) = (newest.position(), newest.manifest.schema);
-    let first = MergeCommand {
-        parent,
-        pending_changes: vec![],
-        schema,
-        anew: true,
-        nonce: 0,
-        after: None,
-        erasure: None,
-    };
+    let first = MergeCommand { parent, schema, anew: true, ..Default::default() };
     let merge = |order: &MergeCommand| Request::Merge { order: order.clone(), round: 0 };
     let commitments = assemble(&cluster.ledger(0).poll_all(&merge(&first)).await.unwrap()).unwrap();
 

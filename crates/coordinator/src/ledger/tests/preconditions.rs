@@ -389,15 +389,7 @@ async fn so_do_the_pages_of_the_audit_log() {
 #[test]
 fn another_party_s_request_does_not_swell_as_it_is_decoded() {
     let (parent, schema) = (Position::default(), Default::default());
-    let order = MergeCommand {
-        parent,
-        pending_changes: vec![],
-        schema,
-        anew: true,
-        nonce: 0,
-        after: None,
-        erasure: None,
-    };
+    let order = MergeCommand { parent, schema, anew: true, ..Default::default() };
     // An empty list takes one byte on its way, and 24 in memory.
     for (timelines, is_taken) in [(1000, true), (1 << 20, false)] {
         let commitments = vec![Vec::new(); timelines];
