@@ -12,8 +12,8 @@ use crate::sides::{Formula, Half, Side, Test};
 use crate::values::{all, any, plus};
 use crate::writer::{Facts, Writer};
 
-/// Each takes a scan or a sort, and names a few tables. With more, the query would be too long.
-const MAX_FACTS: usize = 110;
+/// A query that names many more tables is refused as too long. Listing the pairs takes fewer.
+const MAX_TABLE_USES: usize = 200;
 const MAX_STEPS: usize = 5000;
 const SIDES: [Side; 4] = [Side::BeginEarly, Side::BeginLate, Side::EndLate, Side::EndEarly];
 
@@ -48,7 +48,7 @@ impl Search<'_> {
     /// That some period passes all the `terms`.
     fn passes(&mut self, mut terms: Vec<Formula>) -> Option<String> {
         self.steps += 1;
-        if self.steps > MAX_STEPS || self.facts.len() > MAX_FACTS {
+        if self.steps > MAX_STEPS || self.writer.table_uses() + self.facts.table_uses() > MAX_TABLE_USES {
             return None;
         }
         let (mut known, mut open) = (Vec::new(), Vec::new());

@@ -2,9 +2,11 @@
 
 use crate::definition::{ConceptSet, ConceptSetItem};
 
+pub(crate) const STEM: &str = "concept_set";
+
 /// The name of a set's common table expression.
 pub(crate) fn name(id: u32) -> String {
-    format!("concept_set_{id}")
+    format!("{STEM}_{id}")
 }
 
 /// The concepts that are included and not excluded.

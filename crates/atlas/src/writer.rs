@@ -50,15 +50,27 @@ impl<'a> Writer<'a> {
         Ok(format!("{column} IN (SELECT concept_id FROM {name})"))
     }
 
+    /// About how often it names a table, apart from the vocabulary's.
+    pub fn table_uses(&self) -> usize {
+        self.tables.iter().filter(|(name, _)| !is_set(name)).map(|(_, query)| table_uses(query)).sum()
+    }
+
     pub fn finish(self, query: &str) -> String {
         // A concept set is then read once, however often it is used.
-        let is_set = |name: &String| self.sets.iter().any(|&id| concept_sets::name(id) == *name);
         let spelled = |(name, query): &(String, String)| {
             format!("{name} AS {}(\n{query})", if is_set(name) { "MATERIALIZED " } else { "" })
         };
         let tables = self.tables.iter().map(spelled);
         format!("WITH {}\n{query}", tables.collect::<Vec<_>>().join(",\n"))
     }
+}
+
+fn is_set(name: &str) -> bool {
+    name.starts_with(concept_sets::STEM)
+}
+
+fn table_uses(sql: &str) -> usize {
+    sql.split("FROM ").skip(1).filter(|rest| !is_set(rest)).count()
 }
 
 /// Expressions on an event `e` that are each written once, as a further column, however often they are read.
@@ -77,8 +89,9 @@ impl Facts {
         format!("{FACT}{number}")
     }
 
-    pub fn len(&self) -> usize {
-        self.0.len()
+    /// See [`Writer::table_uses`].
+    pub fn table_uses(&self) -> usize {
+        self.0.iter().map(|sql| table_uses(sql)).sum()
     }
 
     /// The `events` with all these columns.

@@ -2,11 +2,12 @@
 
 use std::path::Path;
 
+use serde_json::json;
 use trefoil_atlas::Periods;
-use trefoil_client::synth::omop::SCHEMA;
+use trefoil_client::synth::omop::{Domain, SCHEMA};
 use trefoil_judge::is_ordered;
 use trefoil_judge::omop::{Cohorts, Omop, Outcome, Preset, Trial, queries_in};
-use trefoil_plan::{Options, compile, describe};
+use trefoil_plan::{Disclosure, Options, compile, describe};
 use trefoil_schema::{Datum, Definition, Schema, Sizes};
 
 fn queries(file: &str) -> Vec<String> {
@@ -103,4 +104,40 @@ fn what_a_definition_may_not_have_is_refused_by_name() {
     assert_eq!(refusal(r#"{"Death": {"CodesetId": 4}}"#), "it does not have exactly one concept set 4");
     let injected = r#"{"Death": {"OccurrenceStartDate": {"Op": "gt", "Value": "1' OR '1"}}}"#;
     assert!(refusal(injected).ends_with("is not a date"));
+}
+
+/// Each concept set names six tables, and a query may name only some hundreds.
+#[test]
+fn a_definition_with_fifty_concept_sets_can_be_planned() {
+    let preset = Preset::new(2000, "").unwrap();
+    let item = |number, is_excluded| {
+        let id = preset.concepts.id(Domain::Condition, number);
+        json!({"concept": {"CONCEPT_ID": id}, "includeDescendants": true, "isExcluded": is_excluded})
+    };
+    let set = |id| json!({"id": id, "expression": {"items": [item(id, false), item(4 * id + 1, true)]}});
+    let records = |id| json!({"ConditionOccurrence": {"CodesetId": id}});
+    let window = json!({"Start": {"Days": 30, "Coeff": -1}, "End": {"Days": 1, "Coeff": -1}});
+    let none =
+        |id| json!({"Criteria": records(id), "StartWindow": window, "Occurrence": {"Type": 0, "Count": 0}});
+    let definition = json!({
+        "ConceptSets": Vec::from_iter((0..50).map(set)),
+        "PrimaryCriteria": {"CriteriaList": [records(0)]},
+        "InclusionRules": [{"expression": {"Type": "ALL", "CriteriaList": Vec::from_iter((1..50).map(none))}}],
+    });
+    let sql =
+        trefoil_atlas::Definition::parse(&definition.to_string()).unwrap().attrition(Periods::Any).unwrap();
+    let sizes = Sizes::new(&preset.schema, vec![1000; preset.schema.tables.len()]);
+    compile(&preset.schema, &sizes, &sql, &Options::default()).unwrap();
+}
+
+#[test]
+fn the_presets_definitions_are_self_service() {
+    let preset = Preset::new(1000, "").unwrap();
+    let sizes = Sizes::new(&preset.schema, vec![1 << 16; preset.schema.tables.len()]);
+    let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
+    for file in Path::new(env!("CARGO_MANIFEST_DIR")).join("../../presets/omop/cohorts").read_dir().unwrap() {
+        let json = std::fs::read_to_string(file.unwrap().path()).unwrap();
+        let sql = trefoil_atlas::Definition::parse(&json).unwrap().attrition(Periods::Any).unwrap();
+        compile(&preset.schema, &sizes, &sql, &options).unwrap_or_else(|error| panic!("{error}\n{json}"));
+    }
 }
