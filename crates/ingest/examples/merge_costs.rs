@@ -6,10 +6,12 @@
 use std::time::Instant;
 
 use trefoil_gates::{Graph, Task};
-use trefoil_ingest::{Corrections, Source, Stamp, check_graph, corrected_graph, merge_graph, padded};
+use trefoil_ingest::{
+    Corrections, Source, Stamp, check_graph, corrected_graph, erasure_graph, merge_graph, padded,
+};
 use trefoil_protocol::job::Class;
 use trefoil_protocol::summary::GraphSummary;
-use trefoil_schema::{Schema, Sizes};
+use trefoil_schema::{List, Schema, Sizes, WITHDRAWN_PATIENTS};
 
 const TIDEWATER: &str = include_str!("../../../workload/schema.sql");
 const NIGHTLY_SHARE: f64 = 0.004 / 7.0;
@@ -39,24 +41,37 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     report("first load", &|| merge(&schema, &empty, &history).graph);
     report("night", &|| merge(&schema, &loaded, &night).graph);
     report("one nightly batch", &|| merge(&schema, &loaded, &night[night.len() - 1..]).graph);
-    report("a night of updates to all tables", &|| corrected(&schema, &loaded, &night, &night, [1.0; 3]));
-    report("a night with 1% of updates", &|| corrected(&schema, &loaded, &night, &night, [0.01; 3]));
-    report("a night that deletes 1% of all rows", &|| {
-        corrected(&schema, &loaded, &night, &history, [0.01; 3])
+    for (name, listed, share, patients) in [
+        ("a night of updates to all tables", &night, 1.0, 0),
+        ("a night with 1% of updates", &night, 0.01, 0),
+        ("a night in which 6 patients leave each hospital", &night, 0.0, 6),
+        ("a night with both", &night, 0.01, 6),
+        ("a night that deletes 1% of all rows", &history, 0.01, 0),
+    ] {
+        report(name, &|| corrected(&schema, &loaded, &night, listed, share, patients));
+    }
+    let source = |sizes| Source { schema: &schema, sizes };
+    let list = with_lists(&schema, &empty, &empty, 0.0, 6);
+    report("erasing them from the largest batch", &|| {
+        erasure_graph(&schema, &[source(&history[0])], &[source(&list)])
+    });
+    report("and from 32 nightly batches", &|| {
+        erasure_graph(&schema, &[source(&night[0]); 32], &[source(&list)])
     });
     for nights in [30, 365] {
         let all: Vec<Sizes> =
             history.iter().chain(night.iter().cycle().take(nights * night.len())).cloned().collect();
-        report(&format!("a withdrawal after {nights} nights"), &|| merge(&schema, &empty, &all).graph);
+        report(&format!("a merge anew after {nights} nights"), &|| merge(&schema, &empty, &all).graph);
+        report(&format!("a withdrawal after {nights} nights"), &|| withdrawal(&schema, &all, night.len()));
     }
 
     let wider = Schema::parse(&ddl.replace("'AV',", "'AV', 'DC',").replace("1990-", "1980-"), 100)?;
     report("a code, earlier dates and 100 hospitals", &|| merge(&wider, &loaded, &[]).graph);
-    report("a withdrawal after that", &|| merge(&wider, &empty, &history).graph);
+    report("a merge anew after that", &|| merge(&wider, &empty, &history).graph);
     let sorted =
         Schema::parse(&ddl.replace("(patient_id, admit_date)", "(dx_group, admit_date)"), hospitals)?;
     report("another index on the largest table", &|| merge(&sorted, &loaded, &[]).graph);
-    report("a withdrawal after that", &|| merge(&sorted, &empty, &history).graph);
+    report("a merge anew after that", &|| merge(&sorted, &empty, &history).graph);
     Ok(())
 }
 
@@ -70,19 +85,42 @@ fn batches(schema: &Schema, hospitals: u32, encounters: f64) -> Vec<Sizes> {
     (1..=hospitals).map(batch).collect()
 }
 
-/// Each hospital's batch has lists that are so long, against its batch among the `listed`.
-fn corrected(schema: &Schema, old: &Sizes, night: &[Sizes], listed: &[Sizes], shares: [f64; 3]) -> Graph {
-    let with_lists = schema.with_lists();
-    let batch = |(rows, listed): (&Sizes, &Sizes)| {
-        let lists = listed.table_rows.iter().zip(shares);
-        let lists = lists.map(|(&rows, share)| padded((rows as f64 * share).ceil() as usize));
-        Sizes::new(&with_lists, rows.table_rows.iter().copied().chain(lists).collect())
+/// A batch of these `rows`, whose deletions are a `share` of the `listed` rows, and whose list has so many `patients`.
+fn with_lists(schema: &Schema, rows: &Sizes, listed: &Sizes, share: f64, patients: usize) -> Sizes {
+    let entries = |list: List| match list.name == WITHDRAWN_PATIENTS {
+        true => padded(patients),
+        false => padded((listed.table_rows[list.targets[0].0] as f64 * share).ceil() as usize),
     };
-    let sizes = Vec::from_iter(night.iter().zip(listed).map(batch));
+    let lists = schema.lists().into_iter().map(entries);
+    Sizes::new(&schema.with_lists(), rows.table_rows.iter().copied().chain(lists).collect())
+}
+
+/// A night in which each hospital's batch has such lists.
+fn corrected(
+    schema: &Schema,
+    old: &Sizes,
+    night: &[Sizes],
+    listed: &[Sizes],
+    share: f64,
+    patients: usize,
+) -> Graph {
+    let sizes =
+        night.iter().zip(listed).map(|(rows, listed)| with_lists(schema, rows, listed, share, patients));
+    let sizes = Vec::from_iter(sizes);
     let batches = Vec::from_iter(sizes.iter().map(|sizes| Source { schema, sizes }));
     let lists = batches.iter().copied().zip((1..).map(|hospital| Stamp { hospital, turn: 1 })).collect();
     let corrections = Corrections { stamps: vec![None; batches.len()], lists, ..Corrections::default() };
     corrected_graph(schema, Some(Source { schema, sizes: old }), &batches, &corrections).graph
+}
+
+/// The largest of the `hospitals`, whose batches take turns in `all`, withdraws its last. It is counted as one job.
+fn withdrawal(schema: &Schema, all: &[Sizes], hospitals: usize) -> Graph {
+    let rows = |table: usize| all.iter().map(|batch| batch.table_rows[table]).sum();
+    let old = Sizes::new(schema, (0..schema.tables.len()).map(rows).collect());
+    let own = Vec::from_iter(all.iter().step_by(hospitals).map(|sizes| Source { schema, sizes }));
+    let leaving = own.iter().map(|&batch| (batch, Stamp { hospital: 1, turn: 0 })).collect();
+    let corrections = Corrections { stamps: vec![None; own.len()], leaving, ..Corrections::default() };
+    corrected_graph(schema, Some(Source { schema, sizes: &old }), &own[..own.len() - 1], &corrections).graph
 }
 
 fn print_costs(name: &str, compile: &dyn Fn() -> Graph) {

@@ -92,11 +92,7 @@ impl Custodian {
         let record = Mirrored::<Signed>::open(term, store, KEY).await?;
         let Signed { number, folders } = record.get("").unwrap_or_default();
         let mut rules = Custody::recover(folders.into_iter().map(|folder| (folder, number)).collect());
-        for folder in present {
-            if let Folder::Timelines { snapshot, .. } = *folder {
-                rules.note_reached(snapshot);
-            }
-        }
+        present.iter().filter_map(|folder| folder.made_for()).for_each(|number| rules.note_reached(number));
         let (drafts, unclaimed, lacks_room) = Default::default();
         Ok(Self {
             rules: Mutex::new(rules),
@@ -111,6 +107,16 @@ impl Custodian {
     /// Nothing is deleted by anybody else while this is held.
     pub(super) async fn lock(&self) -> MutexGuard<'_, Custody<Folder>> {
         self.rules.lock().await
+    }
+
+    /// The folder of the merge under way that writes to `folder`, if that is another.
+    pub(super) fn merge_of(&self, folder: Folder) -> Folder {
+        let drafts = self.drafts.lock();
+        drafts
+            .open
+            .iter()
+            .find(|order| order.folders().contains(&folder))
+            .map_or(folder, MergeCommand::folder)
     }
 
     pub(super) async fn mend_record(&self) -> Result<(), StoreError> {
@@ -131,6 +137,11 @@ impl Ledger {
             }
         }
         Ok(rules)
+    }
+
+    /// The place of the last entry, which may be a revision.
+    pub(super) fn head(&self) -> Position {
+        self.log.history().head()
     }
 
     /// The number that the next entry will have.
@@ -217,7 +228,7 @@ impl Collector {
         let is_outranked = {
             let history = self.ledger.log.history();
             let mut later = history.after(head).take(erasable.saturating_sub(head) as usize);
-            later.any(|entry| !entry.snapshot.change.withdrawn.is_empty())
+            later.any(|entry| entry.snapshot.change.erases())
         };
         if is_outranked {
             let mut rules = self.ledger.custodian.lock().await;

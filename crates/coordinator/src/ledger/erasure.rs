@@ -1,0 +1,291 @@
+//! What follows once patients have withdrawn. `docs/corrections.md` has the argument.
+//!
+//! The merge that adds their list takes them out of the timelines, and `collect` erases every older one. Here the
+//! parties rewrite the raw batches without them; and make a kept snapshot again, when a researcher asks for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+use trefoil_ingest::{BATCHES_PER_JOB, Source};
+use trefoil_protocol::job::Sink;
+use trefoil_store::upload::Failure;
+use trefoil_store::{
+    Batch, BatchKind, BatchName, Change, Dataset, Digest, Folder, History, Manifest, ObjectId, Snapshot,
+    encode, shares_of,
+};
+
+use super::merge::{Commit, Draft, MergeCommand};
+use super::pacing::LONGEST_GATHERING;
+use super::proposer::{BATCH_BYTES_PER_MERGE, random_number};
+use super::{Ledger, POLL, blocking};
+use crate::audit::DAY_S;
+
+/// The plan has a compaction for each.
+const BATCHES_PER_REWRITE: usize = 32;
+/// Each rewrite lists its batch in the log again. So none comes sooner after the last, unless the hospital waits for it.
+const REWRITE_PERIOD_S: u64 = 7 * DAY_S;
+/// A hospital that has not asked for this long no longer waits.
+const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_secs(10);
+
+/// The work of an entry that changes no row of the newest snapshot.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Erasure {
+    /// These batches get new shares, without the patients of the lists that they have yet to lose.
+    Batches(Vec<BatchName>),
+    /// The kept snapshot with this number is made again, from the raw batches.
+    Snapshot(u64),
+}
+
+/// What the proposer knows of erasures that somebody waits for. Whoever asks is the memory, and asks again.
+#[derive(Default)]
+pub(super) struct Erasures {
+    /// The lists of patients, by hospital and turn, and when each was last asked about.
+    lists: Mutex<BTreeMap<(u32, usize), Instant>>,
+    snapshots: Mutex<BTreeSet<u64>>,
+    failed_at: Mutex<Option<Instant>>,
+    is_wanted: Notify,
+}
+
+impl Erasures {
+    pub(super) fn note_failure(&self) {
+        *self.failed_at.lock() = Some(Instant::now());
+        self.snapshots.lock().clear();
+    }
+}
+
+impl MergeCommand {
+    /// The batches that it rewrites.
+    fn rewritten(&self) -> &[BatchName] {
+        if let Some(Erasure::Batches(names)) = &self.erasure { names } else { &[] }
+    }
+
+    fn folder_for(&self, batch: &BatchName) -> Folder {
+        let id = Digest::of("trefoil rewritten batch", &(self.first_label(), batch));
+        Folder::Rewrite { snapshot: self.parent.number.saturating_add(1), id }
+    }
+
+    /// All that it writes to.
+    pub(super) fn folders(&self) -> Vec<Folder> {
+        let names = self.rewritten().iter().take(BATCHES_PER_REWRITE);
+        names.map(|name| self.folder_for(name)).chain([self.folder()]).collect()
+    }
+}
+
+impl Commit {
+    /// At the proposer: waits until some erasure is due. If it has had its turn in the newest entry, hospitals
+    /// that wait go first, but only for as long as gathering them takes: a window, or a lost batch, may hold them up.
+    pub(super) async fn await_erasure(self: &Arc<Self>, do_hospitals_wait: impl Fn() -> bool) -> Erasure {
+        let (mut grown, began) = (self.ledger.log.subscribe(), Instant::now());
+        loop {
+            let is_paused = self.erasures.failed_at.lock().is_some_and(|at| at.elapsed() < RETRY_PAUSE);
+            let head = self.ledger.head().number;
+            let had_turn = self.ledger.log.history().snapshot(head).is_some_and(|it| it.change.is_upkeep());
+            if is_paused || had_turn && do_hospitals_wait() && began.elapsed() < LONGEST_GATHERING {
+                sleep(POLL).await;
+            } else if let Some(erasure) = self.due_erasure().await {
+                return erasure;
+            } else {
+                tokio::select! {
+                    _ = grown.changed() => {}
+                    () = self.erasures.is_wanted.notified() => {}
+                    () = sleep(PATIENCE) => {}
+                }
+            }
+        }
+    }
+
+    async fn due_erasure(self: &Arc<Self>) -> Option<Erasure> {
+        let mut snapshots = self.erasures.snapshots.lock().clone();
+        snapshots.retain(|&number| self.ledger.is_revision_due(number));
+        let mut due = Vec::from_iter(snapshots.into_iter().map(Erasure::Snapshot));
+        if !self.due_batches(&BTreeSet::new()).is_empty() {
+            due.extend(
+                self.due_batches(&self.repair.batches_lost_anywhere().await)
+                    .into_iter()
+                    .map(Erasure::Batches),
+            );
+        }
+        // By chance, so that one which keeps failing holds up no other.
+        let chosen = (random_number() as usize).checked_rem(due.len())?;
+        Some(due.swap_remove(chosen))
+    }
+
+    /// Sets of batches that can be rewritten next, without the `lost` ones. Those of a set have the same lists.
+    fn due_batches(&self, lost: &BTreeSet<BatchName>) -> Vec<Vec<BatchName>> {
+        let (history, now_s) = (self.ledger.log.history(), self.ledger.clock_s());
+        let is_waited_for = |list: &Batch| {
+            let [own, last] = [history.turn_of(list, 0), usize::MAX].map(|turn| (list.name.hospital, turn));
+            self.erasures.lists.lock().range(own..=last).any(|(_, at)| at.elapsed() < PATIENCE)
+        };
+        let mut by_list = BTreeMap::<_, (Vec<_>, usize)>::new();
+        for batch in history.live_batches().filter(|batch| !lost.contains(&batch.name)) {
+            let Some(list) = history.lists_to_erase_from(batch).next() else { continue };
+            let has_rested = batch.kind == BatchKind::Rows
+                || now_s.saturating_sub(listed_s(&history, batch)) >= REWRITE_PERIOD_S;
+            if !lost.contains(&list.name) && (has_rested || is_waited_for(list)) {
+                let (names, bytes) = by_list.entry(&list.name).or_default();
+                if names.len() < BATCHES_PER_REWRITE && *bytes < BATCH_BYTES_PER_MERGE {
+                    names.push(batch.name.clone());
+                    *bytes += encode(batch).len();
+                }
+            }
+        }
+        by_list.into_values().map(|(names, _)| names).collect()
+    }
+
+    /// At the proposer: a researcher has asked for this snapshot.
+    pub(super) fn want_revision(&self, number: u64) {
+        if self.ledger.is_revision_due(number) {
+            self.erasures.snapshots.lock().insert(number);
+            self.erasures.is_wanted.notify_one();
+        }
+    }
+
+    /// Makes the new shares of the order's batches, and reads them back.
+    pub(super) async fn rewrite_batches(
+        self: &Arc<Self>,
+        order: &MergeCommand,
+        parent: &Manifest,
+    ) -> Result<Draft, Failure> {
+        let unneeded = || Failure::Unavailable("a rewrite was proposed of batches that need none".into());
+        let (batches, lists) =
+            rewrite_for(&self.ledger.log.history(), order.rewritten()).ok_or_else(unneeded)?;
+        let through = self.ledger.log.history().turn_of(&lists[lists.len() - 1], 0);
+        let added =
+            Vec::from_iter(batches.iter().map(|it| without_shares(it, through, order.folder_for(&it.name))));
+        let (schema, mut inputs) = (self.ledger.schema_of(parent).await?, Vec::new());
+        for batch in batches.into_iter().chain(lists) {
+            inputs.push((self.ledger.schema_of(&batch.manifest).await?, batch.manifest));
+        }
+        let seeds = parent.datasets.iter().find(|it| it.has_secret_salts());
+        let datasets: Vec<Dataset> =
+            inputs.iter().flat_map(|(_, it)| &it.datasets).chain(seeds).cloned().collect();
+        self.prepare_job(order, &datasets).await?;
+
+        let (newest, count) = (schema.clone(), added.len());
+        let graph = blocking(move || {
+            let sources = inputs
+                .iter()
+                .map(|(recorded, it)| Source { schema: &recorded.version.schema, sizes: &it.sizes });
+            let sources = Vec::from_iter(sources);
+            trefoil_ingest::erasure_graph(&newest.version.schema, &sources[..count], &sources[count..])
+        });
+        let extents = added.iter().flat_map(|batch| &batch.manifest.sizes.table_groups);
+        let written = extents.zip(parent.datasets.len()..).filter(|(extent, _)| extent.rows > 0);
+        let written = Vec::from_iter(written.map(|(_, place)| place));
+        let change = Change { added, ..Change::default() };
+        let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: parent.clone() };
+        let new = snapshot.datasets_at(&written);
+        let sink =
+            Sink::StoreEach { merge: order.folder(), folders: new.iter().map(|it| it.folder).collect() };
+        let own = self.run_job(order, graph.await?, datasets, sink, None).await?;
+
+        // The old shares go on the strength of the three signatures.
+        for (&Dataset { folder, size, .. }, chunks) in new.into_iter().zip(&own) {
+            for (share, commitment) in
+                chunks.iter().flat_map(|&pair| shares_of(self.ledger.party).into_iter().zip(pair))
+            {
+                self.ledger.parts.shares.get(&ObjectId { folder, share, commitment, size }).await?;
+            }
+        }
+        Ok(Draft { snapshot, schema, written, own, changes_no_row: true, remainder: None })
+    }
+
+    /// Whether this party's store has no shares left with the patients of this list, whose hospital waits for that.
+    pub(super) async fn has_erased(&self, list: &BatchName) -> Result<bool, Failure> {
+        let shares = &self.ledger.parts.shares;
+        let (added, first, timelines) = {
+            let history = self.ledger.log.history();
+            let found = history.batch(list).filter(|(batch, _)| batch.kind == BatchKind::Patients);
+            let (batch, fate) =
+                found.ok_or_else(|| Failure::Refused(format!("{list} is no list of patients")))?;
+            let added = fate.added.number;
+            if history.is_being_erased(list) {
+                self.erasures.lists.lock().insert((list.hospital, history.turn_of(batch, 0)), Instant::now());
+                self.erasures.is_wanted.notify_one();
+                return Ok(false);
+            }
+            (
+                added,
+                history.first_snapshot_of(list.hospital),
+                history.snapshot(added).map(|it| it.manifest.datasets.clone()),
+            )
+        };
+        let objects = timelines.iter().flatten().flat_map(|it| it.objects_of_party(self.ledger.party));
+        let clean = BTreeSet::from_iter(objects.map(|(_, id)| id.commitment));
+        for folder in shares.folders().await? {
+            let is_left = match folder {
+                Folder::Timelines { snapshot, .. } => {
+                    (first..=added).contains(&snapshot) && !shares.list(folder).await?.is_subset(&clean)
+                }
+                Folder::Upload(_) | Folder::Rewrite { .. } => {
+                    let history = self.ledger.log.history();
+                    match history.sharing_since(folder, 0) {
+                        Some(batch) => {
+                            batch.name.hospital == list.hospital && history.end_of(folder).is_some()
+                        }
+                        None => folder.made_for().is_some_and(|number| number <= history.head().number),
+                    }
+                }
+            };
+            if is_left {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// The time of the entry that lists the batch's present shares.
+fn listed_s(history: &History, batch: &Batch) -> u64 {
+    history.snapshot(history.last_change_of(&batch.name)).map_or(0, |it| it.time_s)
+}
+
+/// The batches with these names, and the next lists of patients that they have yet to lose, if those are the same for all.
+fn rewrite_for(history: &History, names: &[BatchName]) -> Option<(Vec<Batch>, Vec<Batch>)> {
+    (names.len() <= BATCHES_PER_REWRITE && names.is_sorted_by(|one, next| one < next)).then_some(())?;
+    let live = |name| {
+        history.batch(name).filter(|(_, fate)| fate.withdrawn.is_none()).map(|(batch, _)| batch.clone())
+    };
+    let batches: Vec<Batch> = names.iter().map(live).collect::<Option<_>>()?;
+    let first = history.lists_to_erase_from(batches.first()?).next()?;
+    batches.iter().all(|batch| history.lists_to_erase_from(batch).next() == Some(first)).then_some(())?;
+    let lists =
+        history.lists_to_erase_from(&batches[0]).take_while(|it| it.manifest.schema == first.manifest.schema);
+    let lists = lists.take(BATCHES_PER_JOB).cloned().collect();
+    Some((batches, lists))
+}
+
+/// The batch as it is rewritten into `folder`. Its receipts stay as they are.
+fn without_shares(batch: &Batch, through: usize, folder: Folder) -> Batch {
+    let mut batch = Batch { kind: BatchKind::Rewritten { through, folder }, ..batch.clone() };
+    for dataset in &mut batch.manifest.datasets {
+        *dataset = Dataset { folder, size: dataset.size, chunks: Vec::new() };
+    }
+    batch
+}
+
+impl Ledger {
+    /// What `status` says if patients should have left some raw batch a day ago. It goes by this party's own log, since
+    /// the proposer could just never begin.
+    pub(crate) fn overdue_erasure(&self) -> Option<String> {
+        let (history, due_s) = (self.log.history(), self.clock_s().saturating_sub(REWRITE_PERIOD_S + DAY_S));
+        history.live_batches().find_map(|batch| {
+            let list = history.lists_to_erase_from(batch).next()?;
+            (listed_s(&history, batch).max(listed_s(&history, list)) < due_s).then(|| {
+                format!("the patients of {} are overdue to be erased from {}", list.name, batch.name)
+            })
+        })
+    }
+
+    /// Whether a researcher keeps this snapshot, which patients have left, and it has yet to be made again.
+    pub(super) fn is_revision_due(&self, number: u64) -> bool {
+        self.is_leased(number) && self.log.history().form_of(number).is_none()
+    }
+}
