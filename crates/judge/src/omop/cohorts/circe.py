@@ -31,5 +31,7 @@ for line in sys.stdin:
     for order, further in TIE_BREAKERS:
         script, count = re.subn(order, rf"\g<0>{further}", script)
         assert count > 0, order
+    first_period = "ORDER BY op.observation_period_start_date"
+    script = script.replace(f"{first_period})", f"{first_period}, op.observation_period_id)")
     # The attrition is counted in these.
     print(json.dumps(re.sub(r"(TRUNCATE|DROP) TABLE (qualified|inclusion)_events;", "", script)), flush=True)
