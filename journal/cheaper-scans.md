@@ -28,6 +28,7 @@ No part is a quarter, so no one change could halve the mean.
 | thermometers, month and day | 158 / 206 | 61.5 | 630 |
 | folds by kind, narrower bands | 150 / 199 | 60.3 | 553 |
 | quotients by constants, tables over years, filters on a band | 139 / 188 | 59.6 | 544 |
+| counts after a `LIMIT`; and the sets and orders of other work | 132 / 177 | 57.2 | 472 |
 
 **The goal is missed.** By itself, in a whole query under the open policy:
 
@@ -48,6 +49,8 @@ No part is a quarter, so no one change could halve the mean.
 - **Month and day** travel with a date only if the query reads months. Nine unused wires on every carried date would cost no gate, but a third more planning.
 - **Folds by kind** compared and combined every pair in a block. Now a row points to the last one of its kind, and combines once. The links serve all folds by that column.
 - **A quotient by a constant** is linear but for one floor. So each digit of the dividend has a public quotient and remainder for each of PostgreSQL's scales.
+
+On a network of 300,000 encounters under a study, all 30 of the analysts' queries had DuckDB's answer.
 
 ## The policy
 

@@ -21,6 +21,7 @@ mod interval;
 mod normalize;
 mod places;
 mod properties;
+mod regex;
 mod ties;
 mod tokens;
 mod tree;
@@ -35,6 +36,7 @@ pub use convert::{Parameter, ZoneUse};
 pub use error::SqlError;
 pub use normalize::{Name, normalize, simplify};
 pub use places::Places;
+pub use regex::Regex;
 pub use ties::{Ties, break_ties};
 pub use tree::*;
 
