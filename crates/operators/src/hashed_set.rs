@@ -231,7 +231,7 @@ mod tests {
         const BITS: usize = 14;
         let scattered = |count: u64, below: u64| (0..count).map(|seed| mixed(seed) % below).collect();
         let sets: [BTreeSet<u64>; 6] = [
-            scattered(2000, 1 << BITS),
+            scattered(1100, 1 << BITS),
             scattered(9, 1 << BITS),
             scattered(700, 1 << BITS),
             scattered(90, 3000),

@@ -11,7 +11,7 @@ from circe.api import build_cohort_query, cohort_expression_from_json
 from circe.cohortdefinition import BuildExpressionQueryOptions
 from circe.sqlrender import render, translate
 
-options = BuildExpressionQueryOptions()
+options = BuildExpressionQueryOptions()  # type: ignore[no-untyped-call]
 options.cohort_id = 1
 options.cdm_schema = options.vocabulary_schema = options.result_schema = "public"
 options.target_table = "public.cohort"
