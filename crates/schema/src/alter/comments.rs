@@ -6,11 +6,13 @@ use sqlparser::ast::{CommentObject, Ident, ObjectName, Statement};
 
 use super::{is_pattern, matches, tables_named};
 use crate::ddl::{last_name, name};
+use crate::partition;
 use crate::privacy::{Privacy, declared_word};
 
-/// For each table and column, the last comment whose pattern fits it.
+/// For each table and column, the last comment whose pattern fits it. One that declares a partition says nothing of
+/// privacy, and is kept apart.
 #[derive(Default)]
-pub(super) struct Patterns(BTreeMap<(String, String), Option<String>>);
+pub(super) struct Patterns(BTreeMap<(String, String, bool), Option<String>>);
 
 /// The table and the column that a statement comments on, and the comment.
 fn parts(statement: &Statement) -> Option<(String, String, &Option<String>)> {
@@ -35,11 +37,11 @@ impl Patterns {
     ) -> Result<(), String> {
         let (tables, columns, comment) = parts(statement).expect("it has a pattern");
         // A later one could otherwise take the place of a declaration, and declare nothing.
-        declared_word(comment.as_deref().unwrap_or_default())?;
+        let is_partition = declared_word(comment.as_deref().unwrap_or_default())? == partition::WORD;
         let mut fits = false;
         for table in tables_named(&tables, earlier, vocabulary) {
             for column in table.columns.iter().map(|it| name(&it.name)).filter(|it| matches(&columns, it)) {
-                self.0.insert((last_name(&table.name), column), comment.clone());
+                self.0.insert((last_name(&table.name), column, is_partition), comment.clone());
                 fits = true;
             }
         }
@@ -48,7 +50,7 @@ impl Patterns {
 
     /// A comment goes with its column, as a constraint does.
     pub fn forget(&mut self, table: &str, column: &str, statements: &mut Vec<Statement>) {
-        self.0.remove(&(table.to_owned(), column.to_owned()));
+        self.0.retain(|fitted, _| (&*fitted.0, &*fitted.1) != (table, column));
         statements.retain(|statement| parts(statement).is_none_or(|it| (&*it.0, &*it.1) != (table, column)));
     }
 
@@ -56,10 +58,11 @@ impl Patterns {
     pub fn spell_out(mut self, statements: &mut Vec<Statement>) {
         for (table, column, comment) in statements.iter().filter_map(parts) {
             let Ok(word) = declared_word(comment.as_deref().unwrap_or_default()) else { continue };
-            let restricts = word != Privacy::Ordinary.name();
-            self.0.retain(|fitted, _| fitted.1 != column || fitted.0 != table && !restricts);
+            let is_partition = word == partition::WORD;
+            let restricts = !is_partition && word != Privacy::Ordinary.name();
+            self.0.retain(|it, _| it.1 != column || it.2 != is_partition || it.0 != table && !restricts);
         }
-        statements.extend(self.0.into_iter().map(|((table, column), comment)| Statement::Comment {
+        statements.extend(self.0.into_iter().map(|((table, column, _), comment)| Statement::Comment {
             object_type: CommentObject::Column,
             object_name: ObjectName::from([table, column].map(|it| Ident::with_quote('"', it)).to_vec()),
             comment,

@@ -73,3 +73,13 @@ fn a_name_that_fits_nothing_is_an_error() {
     }
     assert!(parse("COMMENT ON SCHEMA public IS 'trefoil: vocabulary 12-3'").is_err());
 }
+
+#[test]
+fn a_partition_takes_the_place_of_no_pattern() {
+    let sensitive = r#"ALTER TABLE "*" ADD CHECK (kind_code BETWEEN 0 AND 7);
+        COMMENT ON COLUMN test."kind*" IS 'trefoil: sensitive';"#;
+    for column in ["visit.kind_code", "test.kind_code", r#"test."k*""#] {
+        let declared = parse(&format!("{sensitive} COMMENT ON COLUMN {column} IS 'trefoil: partition'"));
+        assert!(declared.is_err_and(|why| why.contains("neither sensitive")), "{column}");
+    }
+}
