@@ -44,4 +44,34 @@ By reading alone:
 - *A placement* opens a subset of what it opened before.
 - *Undoing a sort* opens nothing, and has no bound that the sort had not passed already. A move hides its pass from the witness by sending it nothing, so public row numbers may go through it.
 
-Not tried: faults in the middle of a rewrite on real processes, S3, more than 32 batches in one erasure, and a detached result that is computed again after a withdrawal.
+Ten erasures of 37 batches each, with one node or all six killed once the rewrite had begun to write, all ended with the right rows and one sharing of each batch.
+In one history of 332,000 rows a revision had not ended after two minutes, on a very busy machine. After a restart it took 21 s. The cause is not known.
+
+Reading the comments on patterns of columns found [S1480](bugs/S1480-a-partition-took-a-pattern-s-place.md).
+
+Not tried: a detached result that is computed again after patients have withdrawn, and the vocabulary's fetch.
+
+## The outside check
+
+`scripts/promises/run` gained `--corrections`, marked + below. No run had a wrong answer or a loss. All but the last shared 32 cores with a load that mostly lay between 100 and 270.
+
+| program | seed | options | broken |
+| --- | --- | --- | --- |
+| 48fd7cb5 | 14801, 14802, 14803, 14804, 14805 | none; guarded; servers; full disks; power cuts | |
+| | 12817 | keys, windows | |
+| | 14811, 14812, 14813 | +; +; + guarded, short timers | |
+| | 14806 | + orders | P35: 3 calls |
+| 51d126b0 | 14821 | + | |
+| | 14822 | + guarded | P35: 1; P62: 1 |
+| | 14823, 14824, 14825 | + servers; + power cuts; + full disks | P35: 1, 2 and 7 |
+| | 14826 | + orders | P35: 7, the first of 277 s |
+| a little later | 14831 | + | |
+
+- *P35 is not the load's fault alone.* A merge of several jobs begins again from its first when a coordinator restarts or drains. The next try then often fails too, with "two holders of a share have merged different things".
+  Corrections make such merges common. It is not mended. The two runs with orders do not show that, and their merges took up to eight times as long as later ones in the same run.
+- *P62.* One party had not noted an answered query's ending when it was restarted 13 s later, and the other two then lost their disks together. The query is in the logs, but not as answered. It is not mended.
+- The check had two bugs of its own: it could not swap disks with an unreadable file under `--power-cuts`, and a new forgery removed a batch that others named. Seed 14805 was run again after the first, and 14824 and 14825 were judged again after the second.
+- *Two earlier allowances stand.* P35 leaves out no more than a window's length. P44 takes exit 2 after any loss of results, without asking whether the snapshot was still there; P91 asks that, for held snapshots only.
+
+On 48fd7cb5, 122 seeds of the simulator from 148000 passed, of the 200 that were planned. `judge random --seed 1480000` got through 5,100 queries of 10,000. The classes `cohort` and `general` were all right.
+In `shapes`, 19 were refused for their OFFSET, and one was wrong: W1360, which the later program answers rightly.
