@@ -40,6 +40,21 @@ Every query that sorts and moves back gains about 135 gates a row by that. A buc
 **Waves.** The 128 tasks of a sort's buckets take 15 GB, and long jobs get 7. So they run in three waves, each of 3,600 rounds. A model of each stage, as the greater of its processor time and its waves, gave
 273, 245, 210, 218 and 226 s with rounds weighed 1, 2, 3, 4 and 8 times. It gives 81 s for the night without orders, which took 125.
 
+## At full size they missed
+
+So the indexes are in `workload/indexes.sql`, and not in the default schema. Both runs had 60 million encounters, 32 cores, 5 ms, and about 80 GB of disk.
+
+| | first load | night | most disk |
+| --- | --- | --- | --- |
+| goal | 900 s | 300 s | 65 GB |
+| fe51d81c, which also stored a set | 680 s | failed after 465 s, at 83 GB; probably a full disk | 78 GB in the load |
+| 7a9e5b94, with no set and 65 more planes | stopped after 820 s; its merge took 760 s after a restart | stopped before its end | 73 GB at that moment |
+
+The second run says little. Its host withheld 16% and then 6% of the processors' time, and the 73 GB may include what the stopped load had left.
+But nothing supports the count of 53 GB, or the model's 210 s. The processors were idle for a fifth of the time, and a ninth was the kernel's.
+
+A stored set is cut from the finished planes. The timeline's last stage then has readers, and all its 12 GB a party are checkpointed. With the set's own shuffle that adds up to the first run's 78 GB.
+
 ## What did not work
 
 - **Two narrow sorts side by side**, so that one works while the other sorts its splitters. Stages of one level and size are fused, so both samples went into one task, and the peak rose.
