@@ -98,10 +98,3 @@ The survey has few joins on the encounter alone, so we wrote 28 plain ones, and 
 
 Still dear: such an `IN` below `GROUP BY patient_id HAVING` (5,058) or by 80 years (2,804); `INTERSECT` of encounter ids (13,486) and their `UNION` (2,411); drugs by the visit's diagnosis, joined on the encounter alone (10,509);
 and a window of days in such a join (6,314). All but the union and the window are the policy's counts.
-
-## At full size
-
-One run of `fe51d81c`, at 60 million encounters, with the three orders and a stored set of `patients` with `medications`. The load took 680 s, and its disk peaked at 74,696 MiB, where we had counted 53 GB.
-The night failed after 465 s with 79,518 MiB in use, very likely on a full disk: the error's text was not kept.
-
-The count had left out the set. A set is cut from the finished planes, so the timeline's last stage has readers, and all of it is checkpointed: 8 GB more for each party. With that the count is 78 GB, and without the set about 55.
