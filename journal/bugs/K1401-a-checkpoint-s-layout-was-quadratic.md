@@ -17,6 +17,7 @@ Processor seconds for one party to lay out and read back every output once, at 7
 | `stay_and_charge_by_site` | 6.6 | 2.2 |
 | `end_of_life_care`, whose outputs are alike | 2.7 | 2.9 |
 
-What is left is 1 to 2 ns a byte, for copies in pieces of 128 bytes.
+The same queue then took the workers 644 s, with the new order of long queries too (one run each). Its waits say nothing: the p95 was 226 s before and 336 s after,
+but the cores were shared, and with two load tests the second time. What is left is 1 to 2 ns a byte, for copies in pieces of 128 bytes.
 
 **Test.** `many_short_outputs_beside_a_long_one_are_soon_written_and_read`.
