@@ -7,5 +7,7 @@ so the default budget pays for 58,000 a day. The test reads 20 days and 16 years
 **Cause.** A row of 41.6 bits holds far fewer where many rows are alike. The figure of 8,000 came from a network of 100,000 encounters, and was never a bound. The charge of 0.1.0 is about a third as high for such a value.
 
 **Why it is open.** No rate for each bit mends it without refusing ordinary tables. A lower `--day-bits` lowers it in proportion.
+We weighed charging a formula for every cell that it reads, so that nothing can be packed. That stops this query, but not the next: a day's budget buys 19,000 plain counts, and at
+44 encounters in 96 cells those hold 8,700 (paper). Only a smaller budget, or answers that are not exact, would get below 8,000.
 
 **Test.** `known_issue_a_bitmap_takes_out_more_than_8000_rows_a_day` in `judge/tests/policy/extraction.rs`.
