@@ -68,5 +68,6 @@ need_test_tools() {
   [[ -f /usr/share/java/postgresql.jar ]] || missing+=(libpostgresql-jdbc-java)
   grep -qs 'PostgreSQL Unicode' /etc/odbcinst.ini || missing+=(odbc-postgresql unixodbc)
   Rscript -e 'find.package(c("RPostgreSQL", "dbplyr"))[[2]]' &>/dev/null || missing+=(r-cran-rpostgresql r-cran-dbplyr)
+  Rscript -e 'find.package("survival")' &>/dev/null || missing+=(r-cran-survival)
   ((${#missing[@]} == 0)) || install_packages "${missing[@]}"
 }

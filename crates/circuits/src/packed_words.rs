@@ -7,8 +7,6 @@ use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::word::{self, bits_for};
 
-/// The most rows of such a table.
-const MAX_ROWS: usize = 256;
 /// With fewer bits, packing them saves nothing.
 const LEAST_BITS: usize = 200;
 
@@ -28,7 +26,7 @@ impl PackedWords {
         width: usize,
     ) -> Option<PackedWords> {
         let shape = wires.into_iter().find_map(|&wire| c.shape(wire))?;
-        (shape.chunks == 1 && shape.len <= MAX_ROWS && bits >= LEAST_BITS)
+        (shape.chunks == 1 && shape.len <= c.few_rows && bits >= LEAST_BITS)
             .then_some(PackedWords { rows: shape.len, width })
     }
 

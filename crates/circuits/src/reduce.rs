@@ -25,6 +25,17 @@ pub fn sum_rows(c: &mut Circuit, shape: Shape, groups: &[Vec<Wire>]) -> Vec<Wire
     add(c, &a, &b, a.len())
 }
 
+/// As [`sum_rows`], for groups that already lie end to end in each chunk of `number`. Their length is a power of two.
+pub fn sum_lanes(c: &mut Circuit, shape: Shape, lanes: usize, number: &[Wire]) -> Vec<Wire> {
+    assert!(shape.len.is_power_of_two());
+    if number.is_empty() {
+        return Vec::new();
+    }
+    let halves = Counter::new(shape, lanes, number.to_vec()).finish(c, sum_width(number.len(), shape.rows()));
+    let [a, b] = sum_across_chunks(c, shape.with_len(lanes), halves);
+    add(c, &a, &b, a.len())
+}
+
 /// Two numbers that add up to [`sum_rows`], and are as wide.
 pub(crate) fn sum_rows_unresolved(c: &mut Circuit, shape: Shape, groups: &[Vec<Wire>]) -> [Vec<Wire>; 2] {
     let widest = groups.iter().map(Vec::len).max().unwrap_or(0);

@@ -36,6 +36,16 @@ pub fn xor(c: &mut Circuit, a: &[Wire], b: &[Wire]) -> Vec<Wire> {
     pairs(a, b).into_iter().map(|(a, b)| c.xor(a, b)).collect()
 }
 
+/// `a AND b`, bit by bit.
+pub fn and(c: &mut Circuit, a: &[Wire], b: &[Wire]) -> Vec<Wire> {
+    pairs(a, b).into_iter().map(|(a, b)| c.and(a, b)).collect()
+}
+
+/// `a OR b`, bit by bit.
+pub fn or(c: &mut Circuit, a: &[Wire], b: &[Wire]) -> Vec<Wire> {
+    pairs(a, b).into_iter().map(|(a, b)| c.or(a, b)).collect()
+}
+
 /// `word` where `keep` is set, and zero elsewhere.
 pub fn mask(c: &mut Circuit, keep: Wire, word: &[Wire]) -> Vec<Wire> {
     word.iter().map(|&wire| c.and(keep, wire)).collect()

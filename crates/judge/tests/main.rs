@@ -3,6 +3,7 @@
 mod analysts;
 mod behaviour;
 mod groups;
+mod models;
 mod numbers;
 mod omop;
 mod orders;

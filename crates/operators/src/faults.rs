@@ -51,7 +51,7 @@ impl Faults {
     }
 
     /// The same faults under one message, which does not say which of them was raised.
-    pub(crate) fn merged(self) -> Faults {
+    pub fn merged(self) -> Faults {
         let messages: Vec<_> = self.raised.keys().rev().map(String::as_str).collect();
         let (message, mut merged) = (messages.join("\nor else: "), Faults::default());
         for (&shape, wires) in self.raised.values().flatten() {
@@ -61,7 +61,7 @@ impl Faults {
     }
 
     /// Each message, and one row that says whether it was raised.
-    pub(crate) fn flags(&self, c: &mut Circuit) -> Vec<(String, Wire)> {
+    pub fn flags(&self, c: &mut Circuit) -> Vec<(String, Wire)> {
         let mut flags = Vec::new();
         for (message, shapes) in &self.raised {
             let in_shape = |(&shape, wires): (&Shape, &Vec<Wire>)| {

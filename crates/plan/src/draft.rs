@@ -1,7 +1,7 @@
 //! A guarded query to its circuit, by the strategy that costs least.
 
 use trefoil_budget as budget;
-use trefoil_gates::{Shape, Tally};
+use trefoil_gates::{Shape, Tally, Wire};
 use trefoil_operators::{CellChecks, Finished, OnSmall, Page, Tariff, finish};
 use trefoil_policy::Guarded;
 use trefoil_schema::{Schema, Sizes};
@@ -9,6 +9,7 @@ use trefoil_sql::{ColumnIds, Field, Rel};
 
 use crate::late_counts::Postponed;
 use crate::lower::{Lowering, NeedsRewriting, Strategy};
+use crate::model::{Fit, Pending};
 use crate::timeline::{LEAST_GATES_TO_SORT, Obstacle};
 use crate::{Clearance, MAX_RESULT_BITS, Options, PlanError, Purpose, Query, rewrite};
 
@@ -34,12 +35,26 @@ pub struct Drafter<'a> {
     pub ids: ColumnIds,
     /// See [`Strategy::numbers_keys`].
     pub numbers_keys: bool,
+    /// The model of which the query gives the rows.
+    pub fit: Option<&'a Fit>,
 }
 
 /// A circuit that has not been cut into tasks.
 pub struct Draft<'a> {
     pub lowering: Lowering<'a>,
-    pub result: Finished,
+    pub result: Outputs,
+}
+
+/// What a draft has made.
+pub struct Outputs {
+    pub wires: Vec<Wire>,
+    pub ending: Ending,
+}
+
+/// What the outputs stand for.
+pub enum Ending {
+    Answer(Finished),
+    Model(Box<Pending>),
 }
 
 impl<'a> Drafter<'a> {
@@ -67,6 +82,11 @@ impl<'a> Drafter<'a> {
             Strategy { numbers_keys, crosses_keys, is_rewritten: false, whole: Some(self.whole) },
         );
         let mut lowering = Lowering::new(schema, sizes, options, ids.clone(), strategy);
+        let build = |lowering: &mut Lowering<'_>, query: &Guarded, fields| match self.fit {
+            Some(fit) => fit.rows(lowering, query, fields),
+            None => build(lowering, query, fields)
+                .map(|it| Outputs { wires: it.wires.clone(), ending: Ending::Answer(it) }),
+        };
         let result = build(&mut lowering, query, fields).unwrap_or_else(|NeedsRewriting(obstacle)| {
             let mut query = query.clone();
             for rel in
@@ -94,18 +114,22 @@ impl Draft<'_> {
         circuit.costs.weigh_counted(Tally::default().charge(circuit, &self.result.wires))
     }
 
-    pub fn into_query(self, stored_rows: usize) -> Query {
-        let Draft { mut lowering, result: Finished { shape, wires, layout, charged_bits } } = self;
+    pub fn into_query(self, stored_rows: usize) -> Result<Query, PlanError> {
+        let Draft { mut lowering, result: Outputs { wires, ending } } = self;
         let sorted_rows = lowering.circuit.sorted_rows();
-        lowering.circuit.shortens_stages = true;
+        lowering.circuit.shortens_stages = matches!(ending, Ending::Answer(_));
+        let Finished { shape, wires, layout, charged_bits } = match ending {
+            Ending::Answer(answer) => Finished { wires, ..answer },
+            Ending::Model(rows) => rows.finish(&mut lowering, wires)?,
+        };
         let graph = lowering.circuit.finish(&[(shape, wires)]);
-        Query {
+        Ok(Query {
             operators: lowering.steps.in_graph(&graph, &sorted_rows, stored_rows),
             graph,
             result: layout,
             charged_bits,
             physical_plans: lowering.printed_plans,
-        }
+        })
     }
 }
 
@@ -153,13 +177,7 @@ fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resu
         };
     let is_picked = page.limit.is_some_and(|limit| limit.saturating_add(page.offset) <= FEW_FIRST_ROWS);
     let table = if is_picked { loose.clone() } else { lowering.general().tightened(rows, loose.clone()) };
-    for (count, is_small) in &query.withholding {
-        let count = lowering.lower(count, &[*is_small].into())?;
-        let is_small = count.columns[is_small].is_true(&mut lowering.circuit);
-        let is_small = lowering.circuit.and(count.valid, is_small);
-        let disclosure = lowering.options.disclosure.expect("only the policy checks filters");
-        lowering.faults.raise(count.shape, is_small, &disclosure.doubt_message());
-    }
+    raise_withholding(lowering, query)?;
     let mut result = finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, checks.as_ref());
     if result.layout.output_bits() > MAX_RESULT_BITS && page.limit.is_none() && has_groups(rows) {
         let message = format!(
@@ -172,6 +190,18 @@ fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resu
     }
     lowering.end(step, result.wires.iter().copied());
     Ok(result)
+}
+
+/// Raises a fault for each of the policy's own queries that withholds the answer.
+pub fn raise_withholding(lowering: &mut Lowering<'_>, query: &Guarded) -> Result<(), NeedsRewriting> {
+    for (count, is_small) in &query.withholding {
+        let count = lowering.lower(count, &[*is_small].into())?;
+        let is_small = count.columns[is_small].is_true(&mut lowering.circuit);
+        let is_small = lowering.circuit.and(count.valid, is_small);
+        let disclosure = lowering.options.disclosure.expect("only the policy checks filters");
+        lowering.faults.raise(count.shape, is_small, &disclosure.doubt_message());
+    }
+    Ok(())
 }
 
 fn has_groups(rel: &Rel) -> bool {

@@ -84,7 +84,7 @@ pub fn cheapest(drafter: &Drafter<'_>) -> Result<Query, PlanError> {
             }
         }
     }
-    Ok(best.into_query(sizes.table_rows.iter().sum()))
+    best.into_query(sizes.table_rows.iter().sum())
 }
 
 fn rows_of(sizes: &Sizes, dataset: usize) -> usize {

@@ -2,4 +2,5 @@
 
 mod explain;
 mod hostile;
+mod models;
 mod steps;

@@ -213,7 +213,7 @@ impl Guard<'_> {
         ways.map(Scalar::any)
     }
 
-    fn finished(&mut self, rel: Rel, wanted: &ColumnSet) -> Rel {
+    pub(crate) fn finished(&mut self, rel: Rel, wanted: &ColumnSet) -> Rel {
         let rel = rel.with_trimming(self.schema, self.ids);
         normalize(rel, wanted, self.schema, self.ids)
     }

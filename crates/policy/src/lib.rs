@@ -22,6 +22,7 @@ mod errors;
 mod guard;
 mod joins;
 mod lineage;
+mod models;
 mod scales;
 mod self_service;
 mod support;
@@ -111,10 +112,19 @@ impl Disclosure {
 
     /// Refuses a query on a snapshot of `schema`, unless the `stricter` declarations of the same tables allow it and
     /// ask for the same checks. They cannot add any, since only some parties may have them yet.
-    pub fn check_stricter(self, query: Statement, schema: &Schema, stricter: &Schema) -> Result<()> {
+    pub fn check_stricter(
+        self,
+        query: Statement,
+        is_model: bool,
+        schema: &Schema,
+        stricter: &Schema,
+    ) -> Result<()> {
         let guarded = |schema| {
             let (rel, mut ids) = (query.rel.clone(), query.ids.clone());
-            self.guard(rel, &query.fields, &query.implied_order, &query.places, schema, &mut ids)
+            if is_model {
+                return self.guard_model(rel, &query.fields, schema, &mut ids);
+            }
+            Ok((self.guard(rel, &query.fields, &query.implied_order, &query.places, schema, &mut ids)?, None))
         };
         if guarded(stricter)? == guarded(schema)? {
             return Ok(());

@@ -249,6 +249,11 @@ impl Value {
         }
     }
 
+    /// Any value but a text, as a secret number over a public one.
+    pub fn fraction(&self, c: &mut Circuit) -> (Number, BigInt) {
+        (self.shortened().ratio(c).numerator, self.unit())
+    }
+
     /// Stops the planner at a fraction whose bits are not its value.
     pub(crate) fn assert_rounded(&self) {
         let is_rounded = !matches!(&self.form, Form::Ratio(ratio) if !ratio.has_public_denominator());

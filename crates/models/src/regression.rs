@@ -1,0 +1,176 @@
+//! A regression, from its rows to its report.
+
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Wire};
+
+use crate::cox::Cox;
+use crate::data::Data;
+use crate::design::{Design, Scaled};
+use crate::disclosure::{Evidence, Limits, shares};
+use crate::estimates::{Estimates, Spread};
+use crate::fixed::{EXACT, Fixed};
+use crate::glm::{Glm, LINEAR_POINT, Link, binary_offset};
+use crate::newton::{Likelihood, Maximum, maximize};
+use crate::report::{Errors, Report};
+use crate::risk_sets::RiskSets;
+use crate::{Family, Request, WITHHELD};
+
+/// The bits that a column keeps of its range. A linear model sums its products once, and can afford more.
+pub const COLUMN_BITS: i32 = 24;
+const LINEAR_COLUMN_BITS: i32 = 36;
+/// One step solves a linear model, and the others take out its rounding errors.
+const LINEAR_STEPS: u32 = 3;
+const COUNT_BITS: i32 = 16;
+
+/// A fitted model, with what its checks need.
+struct Fit {
+    design: Design,
+    maximum: Maximum,
+    spread: Spread,
+    /// That of a linear model.
+    response: Option<Scaled>,
+    /// The rows of each outcome.
+    outcomes: Vec<Wire>,
+    /// The columns, from the point at which a row has no leverage.
+    levers: Vec<Fixed>,
+    /// Each row's part in a total that the answer gives away.
+    amounts: Option<Fixed>,
+}
+
+pub fn report(
+    c: &mut Circuit,
+    data: &mut Data<'_>,
+    request: &Request,
+    limits: Option<Limits>,
+) -> Result<Report, String> {
+    let fit = match data.formula.time {
+        Some(time) => cox(c, data, request, time)?,
+        None if request.family == Family::Linear => linear(c, data, request)?,
+        None => generalized(c, data, request)?,
+    };
+    let mut errors = limits.map_or(Vec::new(), |limits| fit.disclosures(c, data, limits));
+    errors.extend(failures(&fit.maximum, "the model"));
+    let Fit { design, maximum, spread, response, .. } = &fit;
+    Ok(Estimates { design, maximum, spread, response: response.as_ref() }.report(c, errors))
+}
+
+/// Why `what` may have no estimates.
+pub fn failures(maximum: &Maximum, what: &str) -> Errors {
+    let collinear =
+        format!("{what} has no rows, or terms that are collinear or nearly so: leave one out, or centre it");
+    let diverged = format!(
+        "{what} did not converge, or a number overflowed: a term may predict the outcome perfectly, as a level without \
+         events does. Leave it out or merge levels, or else allow more iterations"
+    );
+    vec![(collinear, maximum.is_collinear), (diverged, !maximum.has_converged)]
+}
+
+fn spread(
+    c: &mut Circuit,
+    likelihood: &dyn Likelihood,
+    maximum: &Maximum,
+    request: &Request,
+    usual: Spread,
+) -> Spread {
+    if request.is_robust { Spread::Sandwich(likelihood.score_products(c, &maximum.previous)) } else { usual }
+}
+
+fn linear(c: &mut Circuit, data: &mut Data<'_>, request: &Request) -> Result<Fit, String> {
+    data.rechunk(c);
+    let (design, offset) = (Design::new(c, data, LINEAR_COLUMN_BITS)?, data.offset(c)?);
+    let response = data.amount(c, data.formula.response)?.plus(c, &offset, -1);
+    let response = Scaled::new(c, data, &response, design.has_intercept, LINEAR_POINT);
+    let glm = Glm {
+        design: &design,
+        link: Link::Identity,
+        response: response.values.clone(),
+        offset: Fixed::zero(),
+    };
+    let maximum = maximize(c, &design, &glm, LINEAR_STEPS);
+    let squares = glm.squares(c, &maximum.previous);
+    let usual = Spread::Residuals(design.rows.sum(c, &squares));
+    let (spread, outcomes) = (spread(c, &glm, &maximum, request, usual), response.sides.to_vec());
+    Ok(Fit {
+        levers: design.values(),
+        design,
+        maximum,
+        spread,
+        response: Some(response),
+        outcomes,
+        amounts: Some(squares),
+    })
+}
+
+fn generalized(c: &mut Circuit, data: &mut Data<'_>, request: &Request) -> Result<Fit, String> {
+    data.rechunk(c);
+    let (design, variable) = (Design::new(c, data, COLUMN_BITS)?, data.formula.response);
+    let (link, response, outcomes, amounts) = if request.family == Family::Logistic {
+        let event = data.flag(c, variable)?;
+        (Link::Logit, Fixed::flag(event), vec![event, c.xor(event, design.valid)], None)
+    } else {
+        let count = data.amount(c, variable)?.fixed(c, COLUMN_BITS);
+        let is_large = count.exceeds(c, COUNT_BITS);
+        data.forbid(c, count.sign(), variable, "negative");
+        data.forbid(c, is_large, variable, &format!("{} or more", 1 << COUNT_BITS));
+        let count = count.cut_unsigned(COUNT_BITS.min(count.top()), EXACT).only(c, design.valid);
+        let (has_events, weighted) = (!count.is_zero(c), count.times(c, &design.weights.values, EXACT));
+        (Link::Log, count, vec![has_events], Some(weighted))
+    };
+    let glm = Glm { design: &design, link, response, offset: binary_offset(c, data)? };
+    let maximum = maximize(c, &design, &glm, request.iterations);
+    let spread = spread(c, &glm, &maximum, request, Spread::Information);
+    Ok(Fit { levers: design.values(), design, maximum, spread, response: None, outcomes, amounts })
+}
+
+fn cox(c: &mut Circuit, data: &mut Data<'_>, request: &Request, time: usize) -> Result<Fit, String> {
+    let sets = RiskSets::sort(c, data, time)?;
+    let design = Design::new(c, data, COLUMN_BITS)?;
+    let (event, offset) = (data.flag(c, data.formula.response)?, binary_offset(c, data)?);
+    let cox = Cox::new(c, &design, sets, event, &offset);
+    let maximum = maximize(c, &design, &cox, request.iterations);
+    let (spread, levers) = (spread(c, &cox, &maximum, request, Spread::Information), cox.centred_columns(c));
+    Ok(Fit { design, maximum, spread, response: None, outcomes: vec![event], levers, amounts: None })
+}
+
+impl Fit {
+    /// The first is that the whole model has too few patients.
+    fn disclosures(&self, c: &mut Circuit, data: &Data<'_>, limits: Limits) -> Errors {
+        let (Design { rows, valid, cells, .. }, Maximum { covariance, weights, .. }) =
+            (&self.design, &self.maximum);
+        let outcomes = [&[*valid], &self.outcomes[..]].concat();
+        let all_cells = [valid].into_iter().chain(cells.iter().flat_map(|cells| &cells.rows));
+        let sets = all_cells.flat_map(|&cell| word::mask(c, cell, &outcomes)).collect();
+        let distance = rows.quadratic(c, &self.levers, covariance, weights.top().max(0) + 24);
+        let leverage = distance.size(c).times(c, weights, 28).clamped(c, 0);
+        let parts = [weights].into_iter().chain(&self.amounts).map(|amounts| shares(c, *rows, amounts));
+        let evidence = Evidence { sets, shares: parts.chain([leverage]).collect() };
+        let patient = limits.patient.map(|id| data.table.columns[&id].equality_key(c));
+        let Evidence { sets, shares } = evidence.by_patient(c, *rows, patient);
+
+        let (min_cell, (whole, mut rest)) = (limits.min_cell, sets.split_at(outcomes.len()));
+        let is_small = Limits { shows_zeros: false, ..limits }.any_is_small(c, *rows, whole);
+        let mut errors = vec![(
+            format!("{WITHHELD}the model has fewer than {min_cell} patients of some outcome"),
+            is_small,
+        )];
+        for cells in cells {
+            let own = rest.split_off(..cells.rows.len() * outcomes.len()).expect("each cell has its sets");
+            let message = format!(
+                "{WITHHELD}some value of `{}` has fewer than {min_cell} patients, in all or of one outcome. \
+                 Leave the term out, or merge its levels",
+                cells.term
+            );
+            errors.push((message, limits.any_is_small(c, *rows, own)));
+        }
+        let has_half = Vec::from_iter(shares.iter().map(|share| share.exceeds(c, -1)));
+        let has_half = word::any(c, &has_half);
+        let (has_half, is_dominated) = (rows.any(c, has_half), limits.is_dominated(c, *rows, &shares[0]));
+        let is_decided = c.or(has_half, is_dominated);
+        let message = format!(
+            "{WITHHELD}a few patients would decide the model, by their weights, offsets or extreme values. \
+             Cap those, or take their logarithm"
+        );
+        errors.push((message, c.and(is_decided, self.maximum.has_converged)));
+        errors
+    }
+}

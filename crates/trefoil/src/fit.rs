@@ -1,0 +1,110 @@
+//! `trefoil fit`.
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use statrs::distribution::{ContinuousCDF, StudentsT};
+use trefoil_models::{Family, Model, Request, USUAL_ITERATIONS};
+use trefoil_operators::{Heading, Kind, Rows};
+use trefoil_proxy::WithViews;
+use trefoil_schema::Datum;
+
+use crate::failure::Failure;
+use crate::files::ProfileOption;
+use crate::query::{Destination, ask, explain_failure};
+
+/// A standard error is printed with so many digits, and its estimate to the same place.
+const DIGITS: i32 = 5;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Estimates and standard errors are within a thousandth of a standard error of R's glm and coxph."
+)]
+pub struct Arguments {
+    #[command(flatten)]
+    profile: ProfileOption,
+    #[command(flatten)]
+    destination: Destination,
+    /// The kind of model
+    #[arg(long, value_parser = PossibleValuesParser::new(Family::ALL.map(Family::name)).try_map(|it| it.parse::<Family>()))]
+    model: Family,
+    /// A table, a saved table or a view. Rows with a NULL in any variable are left out
+    #[arg(long, value_name = "NAME")]
+    table: String,
+    /// Weigh each row by this column, or by an expression as in a formula
+    #[arg(long, value_name = "COLUMN")]
+    weights: Option<String>,
+    /// Give sandwich standard errors (HC0), as weights by a propensity score need
+    #[arg(long)]
+    robust: bool,
+    /// Take so many steps, whether or not fewer would do
+    #[arg(long, value_name = "N", default_value_t = USUAL_ITERATIONS, value_parser = clap::value_parser!(u32).range(1..=25))]
+    iterations: u32,
+    /// Read this retained snapshot, and not the newest
+    #[arg(long, value_name = "N")]
+    snapshot: Option<u64>,
+    /// Only print the request, for `trefoil explain`, `trefoil query --detach` or a steward
+    #[arg(long)]
+    sql: bool,
+    /// As in R: "event ~ treated + age", or "Surv(days, event) ~ treated + age"
+    formula: String,
+}
+
+pub async fn run(arguments: Arguments) -> Result<(), Failure> {
+    let Arguments { model: family, formula, weights, robust: is_robust, iterations, snapshot, .. } =
+        arguments;
+    let request = Request { family, formula, weights, is_robust, iterations };
+    let (profile, text) =
+        (arguments.profile.load()?, format!("{request}\nSELECT * FROM {}", arguments.table));
+    Model::new(request).map_err(Failure::bad_input)?;
+    let whole = WithViews::new(&profile, &arguments.profile.notes(), &text, snapshot).await;
+    let whole = whole.map_err(|error| explain_failure(error, &text))?;
+    if arguments.sql {
+        println!("{}", whole.sql);
+        return Ok(());
+    }
+    let answer = async {
+        let mut answer =
+            ask(&profile, &whole.sql, snapshot, |error| explain_failure(whole.locate(error), &text)).await?;
+        add_tests(&mut answer.rows, family);
+        Ok(answer)
+    };
+    arguments.destination.write(answer).await
+}
+
+/// Rounds the estimates, and adds what follows from them: Wald's test, and the 95% confidence interval.
+fn add_tests(table: &mut Rows, family: Family) {
+    let names = ["estimate", "std_error", "statistic", "p_value", "conf_low", "conf_high"];
+    table.columns.splice(1..3, names.map(|name| Heading { name: name.to_owned(), kind: Kind::Double }));
+    let number = |datum: &Datum| datum.to_string().parse::<f64>().unwrap_or(f64::NAN);
+    let rank = table.rows.iter().filter(|row| row[1] != Datum::Null).count();
+    for row in &mut table.rows {
+        let [estimate, error, rows] = [1, 2, 3].map(|at| number(&row[at]));
+        let freedom = if family == Family::Linear { rows - rank as f64 } else { f64::INFINITY };
+        let (statistic, places) = (estimate / error, DIGITS - 1 - error.log10().floor().max(-20.0) as i32);
+        let (p_value, margin) = match StudentsT::new(0.0, 1.0, freedom) {
+            Ok(t) if statistic.is_finite() => (2.0 * t.sf(statistic.abs()), quantile(&t) * error),
+            _ => (f64::NAN, f64::NAN),
+        };
+        let cells = [
+            rounded(estimate, places),
+            rounded(error, places),
+            rounded(statistic, 3),
+            rounded(p_value, 2 - p_value.log10().floor().max(-14.0) as i32),
+            rounded(estimate - margin, places),
+            rounded(estimate + margin, places),
+        ];
+        row.splice(1..3, cells);
+    }
+}
+
+/// The standard errors on each side of a 95% interval.
+fn quantile(t: &StudentsT) -> f64 {
+    if t.freedom() > 1e6 { 1.959_964 } else { t.inverse_cdf(0.975) }
+}
+
+fn rounded(number: f64, places: i32) -> Datum {
+    let scale = places.max(0);
+    match number.is_finite() {
+        true => Datum::Decimal { units: (number * 10_f64.powi(scale)).round() as i128, scale: scale as u8 },
+        false => Datum::Null,
+    }
+}
