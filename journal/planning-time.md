@@ -24,6 +24,9 @@ That costs gates on a few rows, and 3 to 8% more rounds in such a query, since c
 **The goal is missed.** Over the 324 queries outside `survey` and `held-out`, d4245a71 took 93 s of processor and had 115 over 0.3 s on that machine. With these changes it is 87 s and 103,
 but that build also tries working sets and stored orders, each in a draft of its own.
 
+Then, over the 330 queries of the three held-out sets and the analysts', both builds running at the same time on a busy machine: 65.5 s of processor became 55.2. That is two changes, not measured apart.
+A charge is counted only when somebody asks for a cost, since most are taken back first. And the table of shared operations holds numbers, and no longer a copy of each.
+
 ## What is left
 
 - Sorts that are built in order to be counted, and then lose. `opioid_and_antidepressant_overlap` builds 550,000 operations to choose a plan of 50,000. An estimate that could rule a sort out would help most.

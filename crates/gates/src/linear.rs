@@ -103,6 +103,14 @@ pub enum Pattern {
 }
 
 impl Pattern {
+    /// The bits that it spells out.
+    pub(crate) fn listed_bits(&self) -> usize {
+        match self {
+            Pattern::EachChunk(plane) | Pattern::PerChunk(plane) | Pattern::Rows(plane) => plane.len(),
+            Pattern::Filled(_) | Pattern::RowIndexBit(_) | Pattern::RowsBelow(_) => 0,
+        }
+    }
+
     /// The pattern's bits in one chunk of `len` rows.
     pub fn plane(&self, chunk: usize, len: usize) -> Plane {
         let first = chunk * len;

@@ -25,8 +25,9 @@ impl Circuit {
 
     /// The constant that a node was made from, or else the wire itself.
     fn as_filled(&self, wire: Wire) -> Wire {
-        match self.nodes[wire.node()].definition.op {
-            Op::Public(Pattern::Filled(bit)) => Wire::constant(bit).inverted_if(wire.is_inverted()),
+        let Op::Public(pattern) = &self.nodes[wire.node()].definition.op else { return wire };
+        match **pattern {
+            Pattern::Filled(bit) => Wire::constant(bit).inverted_if(wire.is_inverted()),
             _ => wire,
         }
     }

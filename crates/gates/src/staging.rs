@@ -271,7 +271,7 @@ impl<'a> Emitter<'a> {
         if staging.is_imported(node, self.key) || !matches!(op, Op::Linear(_)) {
             return SmallVec::new();
         }
-        let is_xor = |node: usize| staging.definition(node).op == Op::Linear(Linear::Xor);
+        let is_xor = |node: usize| matches!(staging.definition(node).op, Op::Linear(Linear::Xor));
         let is_private =
             |node: usize| staging.placements[node].uses == 1 && !staging.is_imported(node, self.key);
         let mut terms: SmallVec<[usize; 4]> = operands.iter().map(|wire| wire.node()).collect();
@@ -295,7 +295,7 @@ impl<'a> Emitter<'a> {
                 (definition.operands.iter().map(|wire| wire.node()).collect(), Some(self.route_index(route)))
             }
             Op::Public(pattern) => {
-                return self.steps.push(Step::Public { to, pattern: pattern.clone(), len });
+                return self.steps.push(Step::Public { to, pattern: (**pattern).clone(), len });
             }
             Op::Linear(op) => {
                 let from = operands.iter().map(|&operand| self.slot(operand)).collect();

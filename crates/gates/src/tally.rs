@@ -1,5 +1,7 @@
 //! Counting what wires cost beyond those that are needed anyway.
 
+use std::collections::VecDeque;
+
 use trefoil_budget as budget;
 
 use crate::circuit::Node;
@@ -8,7 +10,8 @@ use crate::{Circuit, Cost, Wire};
 /// The operations of a circuit that have been paid for.
 ///
 /// A planner builds alternatives in one circuit. Each costs only the gates that it adds to what has been chosen, and
-/// the gates of one that lost must not look free to the next. So charges can be taken back.
+/// the gates of one that lost must not look free to the next. So charges can be taken back. Most are taken back before
+/// anybody asks for a cost, so they are counted only then.
 #[derive(Debug, Default)]
 pub struct Tally {
     /// The circuit's operations, in a fraction of the memory. Charges go through millions of them, many times over.
@@ -17,7 +20,15 @@ pub struct Tally {
     is_paid: Vec<bool>,
     /// The operations that are paid for, in the order in which they were.
     log: Vec<u32>,
-    /// Their products.
+    /// The state after each of the charges that have been counted,
+    counted: Vec<Counted>,
+    /// and the wires of the later ones.
+    owed: VecDeque<Vec<Wire>>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Counted {
+    operations: usize,
     products: u64,
 }
 
@@ -33,14 +44,33 @@ struct Operation {
 /// A state of a [`Tally`] to go back to.
 #[derive(Clone, Copy, Debug)]
 pub struct Checkpoint {
-    operations: usize,
-    products: u64,
+    charges: usize,
 }
 
 impl Tally {
     /// Pays for `wires`. Returns the gates that were not paid for before, and all the rounds.
     pub fn charge(&mut self, c: &Circuit, wires: &[Wire]) -> Cost {
+        self.settle(c);
+        self.count(c, wires)
+    }
+
+    /// Pays for `wires`, where it does not matter what that costs.
+    pub fn include(&mut self, wires: Vec<Wire>) {
+        self.owed.push_back(wires);
+    }
+
+    fn settle(&mut self, c: &Circuit) {
         self.catch_up(c);
+        while let Some(wires) = self.owed.pop_front() {
+            self.count(c, &wires);
+        }
+    }
+
+    fn so_far(&self) -> Counted {
+        self.counted.last().copied().unwrap_or_default()
+    }
+
+    fn count(&mut self, c: &Circuit, wires: &[Wire]) -> Cost {
         let mut cost =
             Cost { rounds: wires.iter().map(|&wire| c.depth(wire)).max().unwrap_or(0), ..Cost::default() };
         let mut steps = wires.len();
@@ -59,7 +89,8 @@ impl Tally {
             steps += operands.len();
         }
         budget::spend(steps);
-        self.products += cost.products;
+        let products = self.so_far().products + cost.products;
+        self.counted.push(Counted { operations: self.log.len(), products });
         cost
     }
 
@@ -79,19 +110,21 @@ impl Tally {
     }
 
     /// The products that are paid for.
-    pub fn products(&self) -> u64 {
-        self.products
+    pub fn products(&mut self, c: &Circuit) -> u64 {
+        self.settle(c);
+        self.so_far().products
     }
 
     /// The present state.
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint { operations: self.log.len(), products: self.products }
+        Checkpoint { charges: self.counted.len() + self.owed.len() }
     }
 
     /// Takes back the charges since `checkpoint`.
     pub fn roll_back(&mut self, checkpoint: Checkpoint) {
-        self.products = checkpoint.products;
-        for node in self.log.drain(checkpoint.operations..) {
+        self.counted.truncate(checkpoint.charges);
+        self.owed.truncate(checkpoint.charges - self.counted.len());
+        for node in self.log.drain(self.so_far().operations..) {
             self.is_paid[node as usize] = false;
         }
     }

@@ -136,7 +136,7 @@ impl Optimizer<'_, '_> {
     /// Fails if layers that are cases of one will cost more than a sort. `paid` has the products that had been paid for
     /// before each so far, and so many are `to_come`. Two early ones may each pay for what the rest have in common.
     pub fn foresee_layers(&mut self, paid: &mut Vec<u64>, to_come: usize) -> Planned<()> {
-        paid.push(self.memo.tally.products());
+        paid.push(self.memo.tally.products(&self.memo.scratch.circuit));
         let each = Vec::from_iter(paid.windows(2).map(|pair| pair[1].saturating_sub(pair[0])));
         let least = each.last_chunk::<3>().and_then(|last| last.iter().min()).unwrap_or(&0);
         let products = each.iter().sum::<u64>() + least * to_come as u64;

@@ -178,10 +178,19 @@ impl<'a> Memo<'a> {
         self.emitter().relation(relation)
     }
 
-    /// Counts a node among those that are needed, and returns what it adds to them.
+    /// Counts a node among those that are needed.
+    pub(super) fn include(&mut self, id: NodeId) -> Planned<()> {
+        self.wires(id).map(|wires| self.tally.include(wires))
+    }
+
+    /// The same, and returns what it adds to them.
     pub(super) fn charge(&mut self, id: NodeId) -> Planned<Cost> {
-        let wires = self.value(id)?.without_derived_columns().wires();
+        let wires = self.wires(id)?;
         Ok(self.tally.charge(&self.scratch.circuit, &wires))
+    }
+
+    fn wires(&mut self, id: NodeId) -> Planned<Vec<Wire>> {
+        Ok(self.value(id)?.without_derived_columns().wires())
     }
 
     pub(super) fn circuit(&mut self) -> &mut Circuit {

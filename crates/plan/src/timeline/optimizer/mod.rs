@@ -188,7 +188,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         for column in scalar.columns() {
             if let Entry::Vacant(input) = inputs.entry(column) {
                 let node = *input.insert(self.column(column, rows.row)?);
-                self.memo.charge(node)?;
+                self.memo.include(node)?;
             }
         }
         let is_of_input = |term: &&Scalar| matches!(Vec::from_iter(term.columns())[..], [only] if inputs.contains_key(&only));
