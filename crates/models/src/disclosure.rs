@@ -61,18 +61,18 @@ pub fn shares(c: &mut Circuit, rows: Rows, amounts: &Fixed) -> Fixed {
 }
 
 impl Limits {
-    /// For each of some sets of patients, as a vector: whether it has too few to be shown, and whether it has none.
-    pub(crate) fn small(&self, c: &mut Circuit, rows: Rows, sets: &[Wire]) -> [Wire; 2] {
-        let counts = count_rows(c, rows.0, sets);
-        let (is_few, is_empty) =
-            (less_than_constant(c, &counts, self.min_cell.into()), !word::any(c, &counts));
-        [if self.shows_zeros { c.and(is_few, !is_empty) } else { is_few }, is_empty]
-    }
-
     /// Whether any of some sets of patients has too few to be shown.
     pub(crate) fn any_is_small(&self, c: &mut Circuit, rows: Rows, sets: &[Wire]) -> Wire {
-        let [is_small, _] = self.small(c, rows, sets);
+        let counts = count_rows(c, rows.0, sets);
+        let is_few = less_than_constant(c, &counts, self.min_cell.into());
+        let is_hidden = if self.shows_zeros { word::any(c, &counts) } else { Wire::ONE };
+        let is_small = c.and(is_few, is_hidden);
         Space(sets.len()).any(c, is_small)
+    }
+
+    /// The same, where none are too few as well.
+    pub(crate) fn any_is_few(&self, c: &mut Circuit, rows: Rows, sets: &[Wire]) -> Wire {
+        Limits { shows_zeros: false, ..*self }.any_is_small(c, rows, sets)
     }
 
     /// Whether the patients with a share of over `1 / (2 min_cell)` are too few, and yet have half of the total.

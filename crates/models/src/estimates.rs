@@ -74,6 +74,7 @@ impl Estimates<'_> {
         errors.push((message.to_owned(), word::any(c, &unfit)));
         Report {
             terms: design.columns.iter().map(|column| column.name.clone()).collect(),
+            times: Vec::new(),
             is_listed: !design.flags(c, |column| column.is_absent),
             is_null,
             estimates: estimates.cut(TOP, POINT),

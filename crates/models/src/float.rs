@@ -93,6 +93,12 @@ pub fn log2(c: &mut Circuit, number: &Fixed) -> Fixed {
     of_fraction(c, &mantissa, log2_of_one_plus).plus(c, &whole)
 }
 
+/// That of a positive number.
+pub fn square_root(c: &mut Circuit, number: &Fixed) -> Float {
+    let half = log2(c, number).doubled(-1);
+    Float::exp2(c, &half)
+}
+
 /// `1 / (1 + x)`, for the fraction `x` of a number.
 pub fn over_one_plus(c: &mut Circuit, number: &Fixed) -> Fixed {
     of_fraction(c, number, |x| 1.0 / (1.0 + x)).cut_unsigned(1, POINT)
@@ -111,7 +117,7 @@ fn log2_of_one_plus(x: f64) -> f64 {
 }
 
 /// A smooth `function` of what `number` has after its point. In each piece the parabola meets it at Chebyshev's nodes.
-fn of_fraction(c: &mut Circuit, number: &Fixed, function: fn(f64) -> f64) -> Fixed {
+pub fn of_fraction(c: &mut Circuit, number: &Fixed, function: fn(f64) -> f64) -> Fixed {
     const NODE: f64 = 0.433_012_701_892_219_3;
     const TABLE_POINT: i32 = POINT + 2;
     let parabola = |piece: i32| {

@@ -90,9 +90,14 @@ impl Glm<'_> {
         number.times(c, &self.design.weights.values, number.point.max(VARIANCE_POINT) + 8)
     }
 
+    /// How far each row's mean is from its response.
+    pub fn distances(&self, c: &mut Circuit, coefficients: &Fixed) -> Fixed {
+        self.fitted(c, coefficients).residual.size(c)
+    }
+
     /// Each row's weight times the square of its residual.
     pub fn squares(&self, c: &mut Circuit, coefficients: &Fixed) -> Fixed {
-        let size = self.fitted(c, coefficients).residual.size(c);
+        let size = self.distances(c, coefficients);
         let square = size.times(c, &size, 64);
         self.weighted(c, &square)
     }
@@ -140,7 +145,7 @@ impl Likelihood for Glm<'_> {
     }
 
     fn score_products(&self, c: &mut Circuit, coefficients: &Fixed) -> Fixed {
-        let size = self.fitted(c, coefficients).residual.size(c);
+        let size = self.distances(c, coefficients);
         let size = self.weighted(c, &size);
         let squares = size.times(c, &size, self.point() + 28);
         self.design.rows.gram(c, &self.design.values(), &squares)

@@ -4,6 +4,7 @@
 //! any other, and then turns the rows into a result. All steps are in the one circuit, so nothing else is opened.
 
 mod cox;
+mod curves;
 mod data;
 mod design;
 mod disclosure;
@@ -12,6 +13,7 @@ mod fixed;
 mod float;
 mod formula;
 mod glm;
+mod matching;
 mod matrix;
 mod newton;
 mod regression;
@@ -19,15 +21,18 @@ mod report;
 mod request;
 mod risk_sets;
 mod rows;
+mod windows;
 
 use trefoil_gates::Circuit;
 use trefoil_operators::{Faults, Finished, Table};
 use trefoil_sql::{ColumnId, SqlError};
 
+use curves::Groups;
 use data::Data;
 pub use disclosure::Limits;
 use formula::Formula;
 pub use request::{Family, Request, USUAL_ITERATIONS};
+pub use windows::Window;
 
 /// The work grows with the square of the terms in each row, and with their cube in one task.
 const MAX_TERMS: usize = 40;
@@ -47,13 +52,33 @@ pub struct Model {
 impl Model {
     pub fn new(request: Request) -> Result<Model, SqlError> {
         let formula = Formula::parse(&request.formula, request.weights.as_deref()).map_err(refusal)?;
-        let name = request.family.name();
-        match (request.family == Family::Cox, formula.time) {
-            (true, None) => Err(refusal(format!("the response of a {name} model is `Surv(time, event)`"))),
-            (false, time) if time.is_some() || !formula.strata.is_empty() => {
-                Err(refusal(format!("a {name} model takes neither `Surv` nor `strata`")))
-            }
-            _ => Ok(Model { request, formula }),
+        let (family, Request { weights, is_robust, times, .. }) = (request.family, &request);
+        let is_regression = !matches!(family, Family::KaplanMeier | Family::LogRank);
+        let (is_survival, is_curve) =
+            (family == Family::Cox || !is_regression, family == Family::KaplanMeier);
+        let variables = formula.terms.iter().flatten().count();
+        let complaints = [
+            (is_survival && formula.time.is_none(), "needs the response `Surv(time, event)`"),
+            (!is_survival && formula.time.is_some(), "takes no `Surv`"),
+            ((!is_survival || is_curve) && !formula.strata.is_empty(), "takes no `strata`"),
+            (
+                !is_regression && (weights.is_some() || *is_robust),
+                "takes no weights, and has no robust errors",
+            ),
+            (!is_regression && !formula.offsets.is_empty(), "takes no offset"),
+            (
+                !is_regression && variables > 1 || family == Family::LogRank && variables == 0,
+                "takes one variable",
+            ),
+            (
+                is_curve && (times.is_empty() || !times.is_sorted_by(|a, b| a < b)),
+                "needs rising times, as in `--times 30,90`",
+            ),
+            (!is_curve && !times.is_empty(), "takes no times"),
+        ];
+        match complaints.into_iter().find(|complaint| complaint.0) {
+            Some((_, complaint)) => Err(refusal(format!("a {} model {complaint}", family.name()))),
+            None => Ok(Model { request, formula }),
         }
     }
 
@@ -88,7 +113,15 @@ impl Model {
     ) -> Result<Finished, SqlError> {
         let mut data = Data { formula: &self.formula, ids, table, faults: &mut faults };
         let report =
-            on_complete_rows(c, &mut data, |c, data| regression::report(c, data, &self.request, limits));
+            on_complete_rows(c, &mut data, |c, data| match (self.request.family, self.formula.time) {
+                (Family::KaplanMeier, Some(time)) => {
+                    Groups::new(c, data, time, true, limits)?.survival(c, &self.request.times)
+                }
+                (Family::LogRank, Some(time)) => {
+                    Ok(Groups::new(c, data, time, false, limits)?.log_rank(c, data.table.valid))
+                }
+                _ => regression::report(c, data, &self.request, limits),
+            });
         let mut report = report.map_err(refusal)?;
         // Where the patients are too few, an error must not tell what is wrong with their rows.
         if limits.is_some() {

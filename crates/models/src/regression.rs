@@ -48,21 +48,20 @@ pub fn report(
         None if request.family == Family::Linear => linear(c, data, request)?,
         None => generalized(c, data, request)?,
     };
-    let mut errors = limits.map_or(Vec::new(), |limits| fit.disclosures(c, data, limits));
-    errors.extend(failures(&fit.maximum, "the model"));
+    let errors = fit.errors(c, data, limits);
     let Fit { design, maximum, spread, response, .. } = &fit;
     Ok(Estimates { design, maximum, spread, response: response.as_ref() }.report(c, errors))
 }
 
-/// Why `what` may have no estimates.
-pub fn failures(maximum: &Maximum, what: &str) -> Errors {
-    let collinear =
-        format!("{what} has no rows, or terms that are collinear or nearly so: leave one out, or centre it");
-    let diverged = format!(
-        "{what} did not converge, or a number overflowed: a term may predict the outcome perfectly, as a level without \
-         events does. Leave it out or merge levels, or else allow more iterations"
-    );
-    vec![(collinear, maximum.is_collinear), (diverged, !maximum.has_converged)]
+/// Each row's chance of the response, by a logistic model.
+pub fn chances(
+    c: &mut Circuit,
+    data: &mut Data<'_>,
+    limits: Option<Limits>,
+) -> Result<(Fixed, Errors), String> {
+    let fit = generalized(c, data, &Request::new(Family::Logistic, ""))?;
+    let glm = Glm { design: &fit.design, link: Link::Logit, response: Fixed::zero(), offset: Fixed::zero() };
+    Ok((glm.distances(c, &fit.maximum.coefficients), fit.errors(c, data, limits)))
 }
 
 fn spread(
@@ -123,7 +122,7 @@ fn generalized(c: &mut Circuit, data: &mut Data<'_>, request: &Request) -> Resul
 }
 
 fn cox(c: &mut Circuit, data: &mut Data<'_>, request: &Request, time: usize) -> Result<Fit, String> {
-    let sets = RiskSets::sort(c, data, time)?;
+    let sets = RiskSets::sort(c, data, time, &data.formula.strata)?;
     let design = Design::new(c, data, COLUMN_BITS)?;
     let (event, offset) = (data.flag(c, data.formula.response)?, binary_offset(c, data)?);
     let cox = Cox::new(c, &design, sets, event, &offset);
@@ -133,6 +132,21 @@ fn cox(c: &mut Circuit, data: &mut Data<'_>, request: &Request, time: usize) -> 
 }
 
 impl Fit {
+    fn errors(&self, c: &mut Circuit, data: &Data<'_>, limits: Option<Limits>) -> Errors {
+        let collinear = "the model has terms that are collinear or nearly so: leave one out, or centre it";
+        let diverged = "the model did not converge, or a number overflowed: a term may predict the outcome perfectly, as a \
+                        level without events does. Leave it out or merge levels, or else allow more iterations";
+        let mut errors = limits.map_or(Vec::new(), |limits| self.disclosures(c, data, limits));
+        let (rows, needs_events) = (self.design.rows, self.response.is_none());
+        errors.push(("the table has no rows without a NULL".to_owned(), !rows.any(c, self.design.valid)));
+        errors.extend(
+            needs_events.then(|| ("the table has no events".to_owned(), !rows.any(c, self.outcomes[0]))),
+        );
+        errors.push((collinear.to_owned(), self.maximum.is_collinear));
+        errors.push((diverged.to_owned(), !self.maximum.has_converged));
+        errors
+    }
+
     /// The first is that the whole model has too few patients.
     fn disclosures(&self, c: &mut Circuit, data: &Data<'_>, limits: Limits) -> Errors {
         let (Design { rows, valid, cells, .. }, Maximum { covariance, weights, .. }) =
@@ -148,7 +162,7 @@ impl Fit {
         let Evidence { sets, shares } = evidence.by_patient(c, *rows, patient);
 
         let (min_cell, (whole, mut rest)) = (limits.min_cell, sets.split_at(outcomes.len()));
-        let is_small = Limits { shows_zeros: false, ..limits }.any_is_small(c, *rows, whole);
+        let is_small = limits.any_is_few(c, *rows, whole);
         let mut errors = vec![(
             format!("{WITHHELD}the model has fewer than {min_cell} patients of some outcome"),
             is_small,

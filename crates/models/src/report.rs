@@ -21,6 +21,8 @@ pub type Errors = Vec<(String, Wire)>;
 /// Vectors with an element for each term.
 pub struct Report {
     pub terms: Vec<String>,
+    /// Empty, unless the terms are points of curves.
+    pub times: Vec<i64>,
     pub is_listed: Wire,
     pub is_null: Wire,
     pub estimates: Fixed,
@@ -45,20 +47,25 @@ impl Report {
             Value::exact(Type::Decimal { scale: DECIMALS }, units).with_null(self.is_null)
         });
         let terms = Vec::from_iter(self.terms.into_iter().map(Constant::Text));
-        let columns = [
+        let mut columns = vec![
             ("term", Value::public(c, Type::Text, &terms)),
             ("estimate", estimates),
             ("std_error", std_errors),
-            ("n", Value::exact(Type::Integer, self.rows.number())),
+            ("n", Value::exact(Type::Integer, self.rows.number()).with_null(self.is_null)),
         ];
+        if !self.times.is_empty() {
+            let times = Vec::from_iter(self.times.iter().map(|&time| Constant::Number(time.into())));
+            columns.push(("time", Value::public(c, Type::Integer, &times)));
+        }
         let mut table =
             Table { shape: Shape::single(terms.len()), valid: self.is_listed, columns: [].into() };
         let mut ids = ColumnIds::default();
-        let fields = columns.map(|(name, value)| {
+        let fields = columns.into_iter().map(|(name, value)| {
             let column = ids.fresh(value.ty());
             table.columns.insert(column, value);
             Field { name: name.to_owned(), column, declared: None }
         });
+        let fields = Vec::from_iter(fields);
         finish(c, &faults, &table, &fields, Page::default(), None)
     }
 }

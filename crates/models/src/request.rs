@@ -17,10 +17,19 @@ pub enum Family {
     Logistic,
     Poisson,
     Cox,
+    KaplanMeier,
+    LogRank,
 }
 
 impl Family {
-    pub const ALL: [Family; 4] = [Family::Linear, Family::Logistic, Family::Poisson, Family::Cox];
+    pub const ALL: [Family; 6] = [
+        Family::Linear,
+        Family::Logistic,
+        Family::Poisson,
+        Family::Cox,
+        Family::KaplanMeier,
+        Family::LogRank,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -28,6 +37,8 @@ impl Family {
             Family::Logistic => "logistic",
             Family::Poisson => "poisson",
             Family::Cox => "cox",
+            Family::KaplanMeier => "kaplan-meier",
+            Family::LogRank => "log-rank",
         }
     }
 }
@@ -51,9 +62,24 @@ pub struct Request {
     /// Whether the standard errors are the sandwich's.
     pub is_robust: bool,
     pub iterations: u32,
+    /// Those at which a curve is shown.
+    pub times: Vec<i64>,
 }
 
 impl Request {
+    /// One with no options.
+    pub fn new(family: Family, formula: &str) -> Request {
+        let (weights, is_robust, times) = Default::default();
+        Request {
+            family,
+            formula: formula.to_owned(),
+            weights,
+            is_robust,
+            iterations: USUAL_ITERATIONS,
+            times,
+        }
+    }
+
     /// The request with which `text` begins, if it does, and the query that follows.
     pub(crate) fn take(text: &str) -> Result<Option<(Request, &str)>, SqlError> {
         let mut words = Words(text);
@@ -65,7 +91,7 @@ impl Request {
             message: "this FIT is not understood".to_owned(),
             span: None,
             help: Some(format!(
-                "write `FIT model 'formula' [WEIGHTS 'column'] [ROBUST] [ITERATIONS {first} to {last}];` and then a query"
+                "write `FIT model 'formula' [WEIGHTS 'column'] [ROBUST] [ITERATIONS {first} to {last}] [TIMES 30, 90];` and then a query"
             )),
         })
     }
@@ -84,6 +110,9 @@ impl fmt::Display for Request {
         if self.iterations != USUAL_ITERATIONS {
             write!(f, " ITERATIONS {}", self.iterations)?;
         }
+        if !self.times.is_empty() {
+            write!(f, " TIMES {}", Vec::from_iter(self.times.iter().map(i64::to_string)).join(", "))?;
+        }
         write!(f, ";")
     }
 }
@@ -97,8 +126,13 @@ impl<'a> Words<'a> {
         let weights = if self.takes("weights") { Some(self.quoted()?) } else { None };
         let is_robust = self.takes("robust");
         let iterations = if self.takes("iterations") { self.word().parse().ok()? } else { USUAL_ITERATIONS };
+        let (mut times, mut has_more) = (Vec::new(), self.takes("times"));
+        while has_more {
+            times.push(self.word().parse().ok()?);
+            has_more = self.0.trim_start().strip_prefix(',').map(|rest| self.0 = rest).is_some();
+        }
         let query = self.0.trim_start().strip_prefix(';').filter(|_| ITERATIONS.contains(&iterations))?;
-        Some((Request { family, formula, weights, is_robust, iterations }, query))
+        Some((Request { family, formula, weights, is_robust, iterations, times }, query))
     }
 
     fn word(&mut self) -> &'a str {
@@ -130,7 +164,14 @@ mod tests {
     #[test]
     fn a_request_is_read_as_it_was_written() {
         let (formula, weights) = ("y ~ I(s == ';''')".to_owned(), Some("w".to_owned()));
-        let request = Request { family: Family::Cox, formula, weights, is_robust: true, iterations: 7 };
+        let request = Request {
+            family: Family::Cox,
+            formula,
+            weights,
+            is_robust: true,
+            iterations: 7,
+            times: vec![-1, 5],
+        };
         assert_eq!(Request::take(&format!("{request} TABLE t")), Ok(Some((request, " TABLE t"))));
         assert_eq!(Request::take("SELECT fit"), Ok(None));
         for bad in ["FIT", "FIT probit 'y ~ x';", "FIT cox 'y ~ x", "FIT cox 'y ~ x' ITERATIONS 0;"] {

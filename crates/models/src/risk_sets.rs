@@ -1,5 +1,7 @@
 //! Rows in the order of falling time, so that those at risk are those so far.
 
+use std::collections::BTreeSet;
+
 use trefoil_circuits::scan::{Direction, Scanned, latest, sum_so_far};
 use trefoil_circuits::sort::{Rows as Keyed, sort};
 use trefoil_circuits::{compare, word};
@@ -30,8 +32,13 @@ pub struct RiskSets {
 }
 
 /// The key of the strata, and that of the ties.
-fn keys(c: &mut Circuit, data: &mut Data<'_>, time: usize) -> Result<[Vec<Wire>; 2], String> {
-    let strata = data.formula.strata.iter().flat_map(|&variable| data.value(variable).equality_key(c));
+fn keys(
+    c: &mut Circuit,
+    data: &mut Data<'_>,
+    time: usize,
+    strata: &BTreeSet<usize>,
+) -> Result<[Vec<Wire>; 2], String> {
+    let strata = strata.iter().flat_map(|&variable| data.value(variable).equality_key(c));
     let strata = Vec::from_iter(strata.chain([!data.table.valid]));
     let (event, time) = (data.flag(c, data.formula.response)?, data.amount(c, time)?);
     let ties = [&[event], &word::not(&time.units.bits)[..], &strata].concat();
@@ -40,14 +47,19 @@ fn keys(c: &mut Circuit, data: &mut Data<'_>, time: usize) -> Result<[Vec<Wire>;
 
 impl RiskSets {
     /// Sorts the rows, and [cuts them into chunks](Data::rechunk).
-    pub fn sort(c: &mut Circuit, data: &mut Data<'_>, time: usize) -> Result<RiskSets, String> {
-        let [_, key] = keys(c, data, time)?;
+    pub fn sort(
+        c: &mut Circuit,
+        data: &mut Data<'_>,
+        time: usize,
+        strata: &BTreeSet<usize>,
+    ) -> Result<RiskSets, String> {
+        let [_, key] = keys(c, data, time, strata)?;
         let (shape, payload) = (data.table.shape, data.table.payload());
         let sorted = sort(c, &Keyed { shape, key, payload: payload.clone() });
         data.table = data.table.rewired(shape, !sorted.key[sorted.key.len() - 1], &payload, &sorted.payload);
         data.rechunk(c);
         let shape = data.table.shape;
-        let [strata, ties] = keys(c, data, time)?.map(|key| {
+        let [strata, ties] = keys(c, data, time, strata)?.map(|key| {
             let previous = Vec::from_iter(key.iter().map(|&bit| c.shift_rows(shape, bit, 1)));
             let (is_same, is_top) = (compare::equal(c, &key, &previous), c.rows_below(shape, 1));
             let goes_on = c.and(is_same, !is_top);

@@ -71,7 +71,9 @@ impl Demand {
             WindowFunction::FirstValue(_, frame) => {
                 frame.start == Bound::Unbounded && takes_whole_peers(frame)
             }
-            WindowFunction::LastValue(..) | WindowFunction::Shift { .. } => false,
+            WindowFunction::LastValue(..) | WindowFunction::Shift { .. } | WindowFunction::Adjustment(_) => {
+                false
+            }
         };
         let keeps_one_row = functions.iter().any(|(_, function)| *function == WindowFunction::RowNumber);
         Demand {

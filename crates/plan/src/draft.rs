@@ -104,7 +104,7 @@ impl<'a> Drafter<'a> {
         options
             .disclosure
             .map_or(Ok(()), |disclosure| disclosure.check_row_faults(lowering.faults.in_aggregates()))?;
-        Ok(Draft { lowering, result })
+        lowering.refusal.take().map_or(Ok(Draft { lowering, result }), Err)
     }
 }
 

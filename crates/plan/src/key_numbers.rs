@@ -107,6 +107,11 @@ impl Uses<'_> {
                         *id,
                         match function {
                             WindowFunction::Aggregate(call, _) => self.aggregate(call)?,
+                            WindowFunction::Adjustment(call) => call
+                                .arguments()
+                                .iter()
+                                .try_for_each(|argument| self.plain(argument))
+                                .map(|()| Content::Plain)?,
                             _ => self.common(function.scalars())?,
                         },
                     ));

@@ -8,11 +8,11 @@ use trefoil_operators::{Faults, Table, share_tables};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
 
-use crate::Options;
 use crate::explain::{Purpose, Step, Steps, describe};
 use crate::general::{Bounds, General, Orders, of_partitions};
 use crate::late_counts::LateCounts;
 use crate::timeline::{self, Obstacle};
+use crate::{Options, PlanError, adjustments};
 
 /// A join has to sort, and should first be rewritten for that. It has the obstacle to scans of the query as it was written.
 pub(crate) struct NeedsRewriting(pub Option<Obstacle>);
@@ -53,6 +53,8 @@ pub(crate) struct Lowering<'a> {
     /// Whether [`Strategy::crosses_keys`] has made a difference.
     pub has_asked_to_cross_keys: bool,
     pub late_counts: LateCounts,
+    /// Why the query is refused, if that only shows in the domains of its columns.
+    pub refusal: Option<PlanError>,
     orders: Orders,
     bounds: Bounds,
 }
@@ -98,6 +100,7 @@ impl<'a> Lowering<'a> {
             strategy,
             has_asked_to_cross_keys: false,
             late_counts: LateCounts::default(),
+            refusal: None,
             orders,
             bounds: Bounds::default(),
         }
@@ -120,6 +123,7 @@ impl<'a> Lowering<'a> {
     pub fn lower(&mut self, rel: &Rel, needed: &ColumnSet) -> Result<Table, NeedsRewriting> {
         match rel {
             Rel::Shared { source, columns } => self.lower_shared(source, columns),
+            Rel::Window { .. } if adjustments::is_among(rel) => adjustments::lower(self, rel, needed),
             // The disclosure policy tells the faults of rows from those of their totals.
             Rel::Aggregate { .. } => {
                 let earlier = std::mem::take(&mut self.faults);

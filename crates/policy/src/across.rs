@@ -321,6 +321,7 @@ impl Guard<'_> {
             let mut supports = placed_by.clone();
             let read = &rows.presence() | &rows.of(&columns_of(function.scalars()));
             match &function {
+                WindowFunction::Adjustment(_) => supports.extend(self.adjusted(&mut across.node, id, &rows)),
                 _ if self.known.flags.contains(&id) => {}
                 _ if !rows.is_personal
                     && (self.is_self_service() || self.is_strict() && !rows.counted_by.is_empty()) =>

@@ -332,7 +332,7 @@ impl Guard<'_> {
 
     fn follow_window(&mut self, functions: &mut Vec<(ColumnId, WindowFunction)>) -> Vec<(ColumnId, StandIn)> {
         let (mut made, mut moved) = (Vec::new(), Vec::new());
-        for (id, function) in functions.iter() {
+        for (id, function) in functions.iter().filter(|it| !matches!(it.1, WindowFunction::Adjustment(_))) {
             let mut flags = function.clone();
             let stand_in = if let WindowFunction::Aggregate(of, _) = function {
                 self.in_aggregate(of)

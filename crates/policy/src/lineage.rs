@@ -63,6 +63,7 @@ impl<'a> Lineage<'a> {
                 WindowFunction::Aggregate(aggregate, _) => {
                     Origin { gaps: Gaps::Anywhere, ..self.of_aggregate(aggregate) }
                 }
+                WindowFunction::Adjustment(_) => Origin::default(),
                 ranking if ranking.scalars().is_empty() => Origin::default(),
                 copying => self.one_of(copying.scalars()),
             }),

@@ -113,8 +113,10 @@ pub(crate) const WINDOWS: &[&str] = &[
     "lag",
     "last_value",
     "lead",
+    "matched_pair",
     "ntile",
     "percent_rank",
+    "propensity",
     "rank",
     "row_number",
 ];

@@ -38,6 +38,9 @@ pub struct Arguments {
     /// Take so many steps, whether or not fewer would do
     #[arg(long, value_name = "N", default_value_t = USUAL_ITERATIONS, value_parser = clap::value_parser!(u32).range(1..=25))]
     iterations: u32,
+    /// Show a Kaplan-Meier curve at these times, such as 30,90,365
+    #[arg(long, value_name = "T", value_delimiter = ',')]
+    times: Vec<i64>,
     /// Read this retained snapshot, and not the newest
     #[arg(long, value_name = "N")]
     snapshot: Option<u64>,
@@ -49,9 +52,9 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
-    let Arguments { model: family, formula, weights, robust: is_robust, iterations, snapshot, .. } =
+    let Arguments { model: family, formula, weights, robust: is_robust, iterations, times, snapshot, .. } =
         arguments;
-    let request = Request { family, formula, weights, is_robust, iterations };
+    let request = Request { family, formula, weights, is_robust, iterations, times };
     let (profile, text) =
         (arguments.profile.load()?, format!("{request}\nSELECT * FROM {}", arguments.table));
     Model::new(request).map_err(Failure::bad_input)?;
@@ -79,26 +82,44 @@ fn add_tests(table: &mut Rows, family: Family) {
     for row in &mut table.rows {
         let [estimate, error, rows] = [1, 2, 3].map(|at| number(&row[at]));
         let freedom = if family == Family::Linear { rows - rank as f64 } else { f64::INFINITY };
-        let (statistic, places) = (estimate / error, DIGITS - 1 - error.log10().floor().max(-20.0) as i32);
+        let (statistic, places) = (estimate / error, places_for(error, DIGITS));
         let (p_value, margin) = match StudentsT::new(0.0, 1.0, freedom) {
             Ok(t) if statistic.is_finite() => (2.0 * t.sf(statistic.abs()), quantile(&t) * error),
             _ => (f64::NAN, f64::NAN),
         };
+        let [low, high] = [-margin, margin].map(|margin| match family {
+            Family::KaplanMeier => (estimate * (margin / estimate).exp()).clamp(0.0, 1.0),
+            _ => estimate + margin,
+        });
         let cells = [
             rounded(estimate, places),
             rounded(error, places),
             rounded(statistic, 3),
-            rounded(p_value, 2 - p_value.log10().floor().max(-14.0) as i32),
-            rounded(estimate - margin, places),
-            rounded(estimate + margin, places),
+            rounded(p_value, places_for(p_value, 3).min(16)),
+            rounded(low, places),
+            rounded(high, places),
         ];
         row.splice(1..3, cells);
+    }
+    if family == Family::KaplanMeier {
+        // A point has no test, and its time takes that place.
+        table.columns.drain(3..5);
+        table.columns[3..].rotate_right(1);
+        for row in &mut table.rows {
+            row.drain(3..5);
+            row[3..].rotate_right(1);
+        }
     }
 }
 
 /// The standard errors on each side of a 95% interval.
 fn quantile(t: &StudentsT) -> f64 {
     if t.freedom() > 1e6 { 1.959_964 } else { t.inverse_cdf(0.975) }
+}
+
+/// The places after the point that show so many `digits` of a number.
+fn places_for(number: f64, digits: i32) -> i32 {
+    if number > 0.0 { digits - 1 - number.log10().floor() as i32 } else { 0 }
 }
 
 fn rounded(number: f64, places: i32) -> Datum {

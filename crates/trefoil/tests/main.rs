@@ -12,6 +12,7 @@ mod faults_in_turn;
 mod keeping;
 mod links;
 mod log;
+mod models;
 mod network_file;
 mod omop;
 mod operations;

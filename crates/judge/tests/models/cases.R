@@ -29,7 +29,7 @@ random_table <- function(n) {
 
 random_terms <- function() {
   groups <- list(
-    one_of("age", "age + I(age^2)", "I(age >= 65)", "cut(age, c(0, 40, 65, Inf))", "I(age/10)"), "year",
+    one_of("age", "age + I(age^2)", "I(age >= 65)", "cut(age, c(0, 40, 65, Inf))", "I(id/1000)"), "year",
     one_of("visits", "log1p(visits)"), one_of("charge", "log(charge)"), "lab", "rare",
     one_of("race", "relevel(factor(race), ref = \"white\")", "race*smoker"), one_of("factor(site)", "factor(site)/treated"),
     one_of("treated", "treated*smoker", "treated*age")

@@ -3,6 +3,7 @@
 mod against_r;
 mod disclosure;
 mod edges;
+mod study;
 
 use std::path::Path;
 use std::process::Command;
@@ -65,4 +66,25 @@ fn distance(found: &[Term], expected: &[Term]) -> Result<f64, String> {
     greatest
         .filter(|&it| are_alike && it <= 1e-3)
         .ok_or(format!("{greatest:?} apart: {found:?} against {expected:?}"))
+}
+
+/// 600 patients, the first 20 of whom have so many `visits` in place of one. No column is a function of the others.
+fn small_cohort(visits: usize) -> Plain {
+    let ddl = "CREATE TABLE t (
+        id BIGINT NOT NULL, k SMALLINT NOT NULL, x SMALLINT NOT NULL CHECK (x IN (0, 1)), y SMALLINT NOT NULL,
+        age SMALLINT NOT NULL CHECK (age BETWEEN 0 AND 120), cost INTEGER NOT NULL
+    ); CREATE INDEX ON t (id);";
+    let row = |k: usize| {
+        format!("{k},{k},{},{},{},{}", k % 2, usize::from(k % 7 < 2), 20 + k * k % 61, 100 + k * 37 % 101)
+    };
+    engine(ddl, (0..600).flat_map(|k| vec![row(k); if k < 20 { visits } else { 1 }]))
+}
+
+/// Checks that each text fails with the words beside it.
+fn assert_errors(engine: &Plain, cases: &[(&str, &str)]) {
+    use rayon::prelude::*;
+    cases.par_iter().for_each(|(text, expected)| {
+        let found = fit(engine, text);
+        assert!(found.as_ref().is_err_and(|error| error.contains(expected)), "{text}: {found:?}");
+    });
 }

@@ -45,6 +45,7 @@ impl Partitions {
         };
         let (last, first) = (Op::nearest(direction), Op::nearest(direction.opposite()));
         match function {
+            WindowFunction::Adjustment(_) => unreachable!("an adjustment is lowered by itself"),
             WindowFunction::RowNumber => self.place(c, valid, cap, &before),
             WindowFunction::Rank => self.place(c, valid, cap, &before_peers),
             WindowFunction::DenseRank if cap <= Some(2) && cap.is_some() => {

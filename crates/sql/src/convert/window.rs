@@ -104,6 +104,11 @@ impl Converter<'_> {
             "last_value" => {
                 exactly(arguments).map(|[x]| (WindowFunction::LastValue(x.scalar, frame), x.kind))?
             }
+            "propensity" | "matched_pair" => {
+                let function = WindowFunction::Adjustment(adjustment(name, arguments, over)?);
+                let ty = if name == "propensity" { NumberType::Numeric } else { NumberType::BigInt };
+                return Ok(Number { scalar: over.add(function, &mut self.ids), ty }.into());
+            }
             _ => {
                 let scalar = ranking(name, arguments, &mut |function| over.add(function, &mut self.ids))?;
                 let ty = match name {
@@ -168,7 +173,7 @@ impl Over {
 fn tells_peers_apart(function: &WindowFunction) -> bool {
     match function {
         WindowFunction::RowNumber | WindowFunction::Shift { .. } => true,
-        WindowFunction::Rank | WindowFunction::DenseRank => false,
+        WindowFunction::Rank | WindowFunction::DenseRank | WindowFunction::Adjustment(_) => false,
         WindowFunction::FirstValue(_, frame) => {
             frame.unit == FrameUnit::Rows || frame.start == Bound::Unbounded && frame.end == Bound::Offset(0)
         }
@@ -184,6 +189,23 @@ fn shift(direction: i64, arguments: Vec<Typed>) -> Result<(WindowFunction, Kind)
     let offset = direction * i64::from(offset.constant::<i32>()?);
     let (mut both, kind) = unify(vec![value, default])?;
     Ok((WindowFunction::Shift { argument: both.remove(0), offset, default: both.remove(0) }, kind))
+}
+
+fn adjustment(name: &str, arguments: Vec<Typed>, over: &Over) -> Result<Adjustment> {
+    let arguments = Vec::from_iter(arguments.into_iter().map(|argument| argument.scalar));
+    if name == "propensity" {
+        if arguments.len() < 2 || !over.partition.is_empty() || !over.order.is_empty() {
+            return Err(SqlError::new("write PROPENSITY(treated, covariate, ...) OVER ()"));
+        }
+        return Ok(Adjustment::Propensity { variables: arguments, patient: None });
+    }
+    match Box::<[Scalar; 3]>::try_from(arguments) {
+        Ok(all) if all.iter().all(|it| it.ty() != Type::Text) && !over.order.is_empty() => {
+            Ok(Adjustment::MatchedPair(all))
+        }
+        _ => Err(SqlError::new("write MATCHED_PAIR(treated, score, caliper) OVER (ORDER BY patient)")
+            .help("the order chooses among equal scores, and must have nothing to do with the outcome")),
+    }
 }
 
 /// The functions of a row's place alone. `over` computes a basic one.

@@ -78,7 +78,7 @@ fn after_moving(node: Rel, ids: &mut ColumnIds) -> Rel {
     let (mut functions, mut postponed) = (Vec::new(), Definitions::new());
     for (id, function) in asked {
         let scalars = function.scalars();
-        if matches!(function, WindowFunction::Aggregate(..))
+        if matches!(function, WindowFunction::Aggregate(..) | WindowFunction::Adjustment(_))
             || !scalars.iter().any(|it| it.can_fail_unguarded())
         {
             functions.push((id, function));

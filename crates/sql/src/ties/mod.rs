@@ -121,6 +121,7 @@ fn is_public(rel: &Rel) -> bool {
 fn depends_on_ties(function: &WindowFunction) -> bool {
     match function {
         WindowFunction::Rank | WindowFunction::DenseRank => false,
+        WindowFunction::Adjustment(Adjustment::Propensity { .. }) => false,
         WindowFunction::Aggregate(_, frame) => frame.unit == FrameUnit::Rows && *frame != Frame::WHOLE,
         _ => true,
     }

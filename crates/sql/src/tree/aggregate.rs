@@ -1,6 +1,6 @@
 //! Functions of many rows: aggregates and window functions.
 
-use super::{Arithmetic, Function, Scalar, Type};
+use super::{Adjustment, Arithmetic, Function, Scalar, Type};
 
 /// One aggregate of a group. It skips the rows whose argument is NULL. Over no rows a count is 0,
 /// and any other aggregate is NULL.
@@ -130,6 +130,7 @@ pub enum WindowFunction {
     /// The argument at the frame's last row.
     LastValue(Scalar, Frame),
     Aggregate(Aggregate, Frame),
+    Adjustment(Adjustment),
 }
 
 /// The rows of its partition that a window function sees, both ends included.
@@ -171,6 +172,7 @@ impl WindowFunction {
             WindowFunction::Shift { argument, .. } => argument.ty(),
             WindowFunction::FirstValue(argument, _) | WindowFunction::LastValue(argument, _) => argument.ty(),
             WindowFunction::Aggregate(aggregate, _) => aggregate.ty(),
+            WindowFunction::Adjustment(adjustment) => adjustment.ty(),
         }
     }
 
@@ -183,6 +185,7 @@ impl WindowFunction {
                 vec![argument]
             }
             WindowFunction::Aggregate(aggregate, _) => aggregate.scalars(),
+            WindowFunction::Adjustment(adjustment) => adjustment.scalars(),
         }
     }
 
@@ -195,6 +198,7 @@ impl WindowFunction {
                 vec![argument]
             }
             WindowFunction::Aggregate(aggregate, _) => aggregate.scalars_mut(),
+            WindowFunction::Adjustment(adjustment) => adjustment.scalars_mut(),
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Names are resolved, casts are explicit, and every subquery has become a join.
 
+mod adjustment;
 mod aggregate;
 mod display;
 mod rel;
@@ -9,6 +10,7 @@ mod scalar;
 mod shared;
 mod types;
 
+pub use adjustment::{Adjustment, SCORE_DIGITS};
 pub use aggregate::{Aggregate, AggregateFunction, Bound, Fraction, Frame, FrameUnit, WindowFunction};
 pub use rel::{JoinKind, Rel, SortKey};
 pub use scalar::{Arithmetic, Comparison, DatePart, Function, Numeric, Pattern, Scalar};

@@ -154,6 +154,7 @@ fn function_name(window: &Window) -> &'static str {
         WindowFunction::Shift { .. } => "neighbouring row",
         WindowFunction::FirstValue(..) | WindowFunction::LastValue(..) => "end of a frame",
         WindowFunction::Aggregate(..) => "running aggregate",
+        WindowFunction::Adjustment(_) => unreachable!("no scan makes an adjustment"),
     }
 }
 

@@ -20,6 +20,9 @@ impl Translator<'_, '_> {
         let Rel::Window { input, partition, order, functions } = rel else {
             unreachable!("the caller has matched a window")
         };
+        if functions.iter().any(|(_, function)| matches!(function, WindowFunction::Adjustment(_))) {
+            return Err(Obstacle::WindowOffKey);
+        }
         let (needed, below) = (&demand.columns, demand.below_window(rel, wanted));
         let (mut branches, read) = (self.translate(input, &below)?, below.columns);
         if !below.counts_rows {
@@ -97,6 +100,7 @@ impl Translator<'_, '_> {
                 _ => Err(Obstacle::WindowFrame),
             };
             let value = match function {
+                WindowFunction::Adjustment(_) => unreachable!("no scan makes an adjustment"),
                 WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => {
                     Scalar::integer(1)
                 }
@@ -323,6 +327,7 @@ impl Translator<'_, '_> {
 /// Whether the function gives the same whichever rows of the order count as tied.
 fn ignores_peers(function: &WindowFunction) -> bool {
     match function {
+        WindowFunction::Adjustment(_) => unreachable!("no scan makes an adjustment"),
         WindowFunction::RowNumber | WindowFunction::Shift { .. } => true,
         WindowFunction::Rank | WindowFunction::DenseRank => false,
         WindowFunction::FirstValue(_, frame)
