@@ -1,6 +1,7 @@
 //! The whole workload makes the same traffic on very different data of one padded size, with faults and without.
 
 mod corrections;
+mod models;
 mod sets;
 mod transcript;
 
