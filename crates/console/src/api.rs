@@ -88,7 +88,7 @@ impl Api {
         let planned = tokio::spawn(async move {
             let _turn = turn;
             let whole = self.with_views(&sql, None).await?;
-            explain::run(&self.profile, &whole.sql)
+            explain::run_on(&self.profile, &whole.sql, whole.snapshot)
                 .await
                 .map_err(|error| Problem::of_query(whole.locate(error), &sql))
         });

@@ -41,7 +41,7 @@ impl Api {
             let ask = async {
                 let whole = self.with_views(&sql, snapshot).await?;
                 let ending =
-                    query::run(&self.profile, &whole.sql, snapshot, |now| *progress.lock() = now).await;
+                    query::run(&self.profile, &whole.sql, whole.snapshot, |now| *progress.lock() = now).await;
                 ending.map_err(|error| Problem::of_query(whole.locate(error), &sql))
             };
             let ending = tokio::select! {

@@ -67,8 +67,8 @@ impl Connection {
     }
 
     /// Ends what the client sent together.
-    pub fn sync(&mut self) -> Status {
-        let status = self.session.sync();
+    pub async fn sync(&mut self) -> Status {
+        let status = self.session.sync().await;
         self.portals.retain(|_, portal| status != Status::Implicit || portal.outlives_transaction);
         self.statements.values_mut().for_each(|statement| statement.is_fresh = false);
         status
@@ -396,6 +396,9 @@ fn check_free<T>(
 /// The query that a command runs or explains. It is empty if there is none.
 fn query_in(sql: &str) -> Result<Text<'_>, Error> {
     let text = Text::new(sql)?;
+    if crate::tables::Statement::begins(&text) {
+        return Text::new(crate::tables::Statement::parse(&text)?.query().unwrap_or_default());
+    }
     let start = match text.word(0).as_str() {
         "explain" => Some(1),
         "declare" => text.words().iter().skip(2).position(|word| word == "for").map(|at| at + 3),

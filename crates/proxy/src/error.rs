@@ -21,9 +21,11 @@ pub const UNDEFINED_STATEMENT: &str = "26000";
 pub const LOGIN_REFUSED: &str = "28000";
 pub const DEPENDENT_OBJECTS: &str = "2BP01";
 pub const UNDEFINED_CURSOR: &str = "34000";
+pub const SERIALIZATION_FAILURE: &str = "40001";
 /// The class "syntax error or access rule violation".
 pub const BAD_QUERY: &str = "42000";
 pub const UNDEFINED_OBJECT: &str = "42704";
+pub const UNDEFINED_TABLE: &str = "42P01";
 pub const DUPLICATE_CURSOR: &str = "42P03";
 pub const DUPLICATE_STATEMENT: &str = "42P05";
 pub const DUPLICATE_TABLE: &str = "42P07";
@@ -108,6 +110,22 @@ impl Error {
 impl From<std::io::Error> for Error {
     fn from(error: std::io::Error) -> Error {
         Error::new(IO_ERROR, error)
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Error {
+        Error::of_query(failure.into(), 0, "")
+    }
+}
+
+impl From<Error> for QueryError {
+    fn from(Error { code, message, hint, span, .. }: Error) -> QueryError {
+        match code {
+            CONNECTION_FAILURE => Failure::Unavailable(message).into(),
+            DATA_CORRUPTED => Failure::Tampered(message).into(),
+            _ => QueryError::Sql { message, span, help: hint },
+        }
     }
 }
 

@@ -143,7 +143,7 @@ impl Queries {
     /// Ends what the client sent together.
     async fn sync(&self, client: &mut impl Client) -> PgWireResult<()> {
         let mut connection = self.connection.lock().await;
-        let status = match connection.sync() {
+        let status = match connection.sync().await {
             Status::Implicit => TransactionStatus::Idle,
             Status::Begun => TransactionStatus::Transaction,
             Status::Failed => TransactionStatus::Error,

@@ -16,6 +16,7 @@ mod parameter;
 mod prepared;
 mod session;
 mod settings;
+mod tables;
 mod text;
 mod today;
 mod transaction;

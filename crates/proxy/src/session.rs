@@ -9,7 +9,7 @@ use postgres_types::Type;
 use tokio::task::block_in_place;
 use trefoil_client::explain;
 use trefoil_client::notes::Notes;
-use trefoil_client::query::{self, Progress};
+use trefoil_client::query::{self, Progress, QueryError};
 use trefoil_client::schema::SchemaClient;
 use trefoil_client::upload::Failure;
 use trefoil_operators::{Heading, Kind, Rows};
@@ -25,10 +25,12 @@ use crate::error::{
 };
 use crate::parameter::Parameter;
 use crate::settings::{Settings, check_transaction};
+use crate::tables::{self, Leases, Statement, Tables};
 use crate::text::Text;
 use crate::transaction::{Status, Transaction};
 use crate::types;
 use crate::views::{self, View, Views};
+use crate::with_views::WithViews;
 use crate::zone::Zone;
 
 /// How long the parties are waited for, where the schema from the proxy's start would do.
@@ -66,6 +68,7 @@ enum Command {
     Transaction,
     CreateView,
     DropView,
+    Table,
     DiscardAll,
     /// There is nothing here for it to act on. It has this tag.
     Needless(&'static str),
@@ -82,16 +85,15 @@ impl Command {
             ("begin" | "start" | "commit" | "end" | "rollback" | "abort" | "savepoint" | "release", _) => {
                 Command::Transaction
             }
+            _ if Statement::begins(text) => Command::Table,
+            ("analyze", _) => Command::Needless("ANALYZE"),
             ("create", _) => Command::CreateView,
             ("drop", "view") => Command::DropView,
             ("discard", "all") => Command::DiscardAll,
             ("discard", "plans") => Command::Needless("DISCARD PLANS"),
             ("unlisten", _) => Command::Needless("UNLISTEN"),
-            ("insert" | "update" | "delete" | "truncate" | "alter" | "drop", _) => {
-                return Err(Error::new(
-                    READ_ONLY,
-                    "the tables are read-only; hospitals add rows with `trefoil upload`",
-                ));
+            ("update" | "delete" | "alter" | "drop", _) => {
+                return Err(read_only().with_hint("a saved table takes INSERT, TRUNCATE and DROP TABLE"));
             }
             (other, _) if sqlparser::keywords::ALL_KEYWORDS.contains(&&*other.to_uppercase()) => {
                 return Err(Error::new(NOT_SUPPORTED, format!("{} is not supported", other.to_uppercase())));
@@ -101,6 +103,10 @@ impl Command {
             }
         })
     }
+}
+
+pub(crate) fn read_only() -> Error {
+    Error::new(READ_ONLY, "the network's tables are read-only; hospitals add rows with `trefoil upload`")
 }
 
 /// What can be gone back to: the settings, and the number of changes of views.
@@ -128,6 +134,18 @@ impl Session {
     pub fn new(network: Arc<Network>) -> Session {
         let (settings, transaction, fetched) = Default::default();
         Session { views: Views::new(network.notes.clone()), network, settings, transaction, fetched }
+    }
+
+    /// One in which nothing lasts: it changes no file, and has the parties keep and compute nothing.
+    pub fn rehearsal(network: Arc<Network>) -> Result<Session, Error> {
+        Ok(Session { views: Views::rehearsal(&network.notes)?, ..Session::new(network) })
+    }
+
+    /// A query as the parties would be sent it now.
+    pub async fn with_views(&self, query: &str) -> Result<WithViews, QueryError> {
+        let settings = self.settings.lock().clone();
+        let whole = WithViews::of(&self.network.profile, &self.views()?, query, settings.snapshot()).await?;
+        Ok(whole.after(&settings.as_sql()))
     }
 
     /// The lasting views, and this session's temporary ones.
@@ -200,7 +218,7 @@ impl Session {
 
     /// The parties know no zone, so a query that may depend on it is refused here.
     async fn describe_query(&self, text: &Text<'_>, marks: bool) -> Result<(Vec<Heading>, ZoneUse), Error> {
-        let (schema, views) = (self.schema().await?, self.views()?);
+        let (schema, views) = (self.schema_for(text).await?, self.views()?);
         views::check(&views, text, &schema)?;
         let (columns, zone_use) = views::describe(&views, text, schema, marks).await?;
         self.zone().check_query(&zone_use).map(|()| (columns, zone_use))
@@ -222,7 +240,7 @@ impl Session {
         if outcome.is_err() {
             self.fail()?;
         }
-        self.sync();
+        self.sync().await;
         outcome
     }
 
@@ -256,6 +274,13 @@ impl Session {
                 let schema = self.likely_schema().await;
                 block_in_place(|| self.views.drop(&text, &schema))?;
                 Outcome::Done("DROP VIEW")
+            }
+            Command::Table => {
+                let (change, schema) = (Statement::parse(&text)?, self.likely_schema().await);
+                let (query, settings) = (change.query().unwrap_or_default(), self.settings.lock().clone());
+                let tag =
+                    Tables { network: &self.network, views: &self.views, settings, schema }.run(change).await;
+                Outcome::Done(tag.map_err(|error| error.within(query, statement))?)
             }
             Command::DiscardAll if self.status() != Status::Implicit => {
                 return Err(Error::new(
@@ -307,16 +332,21 @@ impl Session {
     }
 
     /// The statements that were sent together have ended, and so has an implicit transaction.
-    pub(crate) fn sync(&self) -> Status {
+    pub(crate) async fn sync(&self) -> Status {
         self.fetched.lock().take();
-        let mut transaction = self.transaction.lock();
-        if transaction.status() == Status::Implicit {
-            transaction.end();
+        if self.status() == Status::Implicit {
+            self.transaction.lock().end();
+            // What the parties are not told now runs out by itself.
+            if !self.views.commit().is_empty()
+                && let Ok(leases) = Leases::new(&self.network, &self.views)
+            {
+                _ = leases.shorten().await;
+            }
         }
-        transaction.status()
+        self.status()
     }
 
-    /// No row is ever written, so all that a transaction can undo is settings and changes of views.
+    /// No row is ever written, so all that a transaction can undo is settings and changes of views and saved tables.
     fn control_transaction(&self, text: &Text<'_>) -> Result<Outcome, Error> {
         let (words, mut transaction) = (text.words(), self.transaction.lock());
         let (has, last) = (|word: &str| words.iter().any(|it| it == word), text.word(words.len() - 1));
@@ -344,13 +374,24 @@ impl Session {
     /// The tables of the snapshot that a query would read now.
     async fn schema(&self) -> Result<Arc<Schema>, Error> {
         let pinned = self.settings.lock().snapshot();
+        self.schema_on(pinned).await
+    }
+
+    async fn schema_for(&self, query: &Text<'_>) -> Result<Arc<Schema>, Error> {
+        self.schema_on(self.snapshot_for(query).await?).await
+    }
+
+    async fn snapshot_for(&self, query: &Text<'_>) -> Result<Option<u64>, Error> {
+        let pinned = self.settings.lock().snapshot();
+        tables::snapshot_for(&self.network.profile, &self.views()?, query, pinned).await
+    }
+
+    async fn schema_on(&self, pinned: Option<u64>) -> Result<Arc<Schema>, Error> {
         let fetched = self.fetched.lock().clone();
         if let Some(fetched) = fetched.filter(|it| it.pinned == pinned && it.at.elapsed() < SCHEMA_LIFETIME) {
             return Ok(fetched.schema);
         }
-        let schema = schema_of(&self.network.profile, pinned)
-            .await
-            .map_err(|failure| Error::of_query(failure.into(), 0, ""))?;
+        let schema = schema_of(&self.network.profile, pinned).await?;
         *self.fetched.lock() = Some(Fetched { schema: schema.clone(), pinned, at: Instant::now() });
         Ok(schema)
     }
@@ -386,30 +427,29 @@ impl Session {
         self.settings.lock().zone()
     }
 
-    /// The text with its settings and its views, and the length of all that comes before its own.
-    async fn spelled_out(&self, text: &Text<'_>) -> Result<(String, usize), Error> {
-        let views = self.views()?;
+    /// The text with its settings and its views, the length of all that comes before its own, and its snapshot.
+    async fn spelled_out(&self, text: &Text<'_>) -> Result<((String, usize), Option<u64>), Error> {
+        let (views, pinned) = (self.views()?, self.settings.lock().snapshot());
+        let pinned = tables::snapshot_for(&self.network.profile, &views, text, pinned).await?;
         if !views::used_by(&views, text).is_empty() {
-            views::check(&views, text, &*self.schema().await?)?;
+            views::check(&views, text, &*self.schema_on(pinned).await?)?;
         }
-        Ok(views::spelled_out(&views, text, &self.settings.lock().as_sql()))
+        Ok((views::spelled_out(&views, text, &self.settings.lock().as_sql()), pinned))
     }
 
     async fn select(&self, text: &Text<'_>, progress: impl FnMut(Progress)) -> Result<Answer, Error> {
         if let Some(rows) = self.ask_catalog(text, true).await? {
             return Ok(rows);
         }
-        let (sql, prefix_len) = self.spelled_out(text).await?;
+        let ((sql, prefix_len), pinned) = self.spelled_out(text).await?;
         let zone_use = self.zone_use(text).await?;
-        let pinned = self.settings.lock().snapshot();
         let answer = query::run(&self.network.profile, &sql, pinned, progress).await;
         let rows = answer.map_err(|error| Error::of_query(error, prefix_len, text.text))?.rows;
         self.zone().check_answer(&zone_use, &rows).map(|()| rows.into())
     }
 
     async fn explain(&self, text: &Text<'_>) -> Result<Rows, Error> {
-        let (sql, _) = self.spelled_out(text).await?;
-        let pinned = self.settings.lock().snapshot();
+        let ((sql, _), pinned) = self.spelled_out(text).await?;
         let forecast = explain::run_on(&self.network.profile, &sql, pinned).await;
         let description = forecast
             .map_err(|error| Error::of_query(error, usize::MAX, ""))?

@@ -12,7 +12,11 @@ use trefoil_sandbox as sandbox;
 use trefoil_sandbox::planning::{Describe, ZoneUse};
 use trefoil_schema::Schema;
 
-use crate::error::{BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
+use crate::error::{
+    BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUPPORTED, SERIALIZATION_FAILURE,
+    UNDEFINED_OBJECT,
+};
+use crate::tables::{Table, quoted};
 use crate::text::Text;
 
 const FILE: &str = "views.json";
@@ -31,13 +35,26 @@ pub struct View {
     pub columns: Vec<Heading>,
     /// The columns that the tables and views which it names had when it was made.
     #[serde(default)]
-    table_columns: BTreeMap<String, Vec<String>>,
+    pub(crate) table_columns: BTreeMap<String, Vec<String>>,
+    /// Set if it is a saved table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub table: Option<Table>,
 }
 
 impl View {
     /// Those that the researcher has made for good.
     pub fn lasting(notes: &Notes) -> std::io::Result<Vec<View>> {
         notes.read(FILE)
+    }
+
+    pub(crate) fn of_table(name: &str, definition: String, table: Table) -> View {
+        let (columns, table_columns) = Default::default();
+        View { name: name.to_owned(), definition, columns, table_columns, table: Some(table) }
+    }
+
+    /// The snapshot that it is of, if it is a saved table.
+    pub fn snapshot(&self) -> Option<u64> {
+        self.table.as_ref()?.snapshot
     }
 
     /// Its definition, without its name.
@@ -50,7 +67,8 @@ impl View {
 
 /// The researcher's lasting views, which are in a file, and one connection's temporary ones.
 pub struct Views {
-    notes: Notes,
+    /// A rehearsal has none, and takes every view for a temporary one.
+    notes: Option<Notes>,
     temporary: Mutex<Vec<View>>,
     /// This connection's, oldest first.
     changes: Mutex<Vec<Change>>,
@@ -81,7 +99,24 @@ impl Change {
 
 impl Views {
     pub fn new(notes: Notes) -> Views {
-        Views { notes, temporary: Mutex::default(), changes: Mutex::default() }
+        Views { notes: Some(notes), temporary: Mutex::default(), changes: Mutex::default() }
+    }
+
+    /// The same views, with changes that do not last.
+    pub fn rehearsal(notes: &Notes) -> Result<Views, Error> {
+        Ok(Views { notes: None, temporary: View::lasting(notes)?.into(), changes: Mutex::default() })
+    }
+
+    pub fn is_rehearsal(&self) -> bool {
+        self.notes.is_none()
+    }
+
+    pub fn is_temporary(&self, name: &str) -> bool {
+        self.temporary.lock().iter().any(|view| view.name == name)
+    }
+
+    fn lasting(&self) -> std::io::Result<Vec<View>> {
+        self.notes.as_ref().map_or(Ok(Vec::new()), View::lasting)
     }
 
     pub fn discard_temporary(&self) {
@@ -92,14 +127,23 @@ impl Views {
         self.changes.lock().len()
     }
 
+    /// Forgets the changes, which can no longer be undone. Returns the saved tables that they have replaced or dropped.
+    pub fn commit(&self) -> Vec<View> {
+        let replaced =
+            std::mem::take(&mut *self.changes.lock()).into_iter().filter_map(|change| change.before);
+        replaced
+            .map(|(_, view)| view)
+            .filter(|view| view.snapshot().is_some() && !self.is_rehearsal())
+            .collect()
+    }
+
     /// Undoes all but the first `count` of this connection's changes.
     pub fn undo_since(&self, count: usize) -> Result<(), Error> {
         let undone: Vec<Change> = self.changes.lock().drain(count..).collect();
         for change in undone.into_iter().rev() {
-            if change.is_temporary {
-                change.undo(&mut self.temporary.lock());
-            } else {
-                self.notes.change(FILE, |views| change.undo(views))?;
+            match self.notes.as_ref().filter(|_| !change.is_temporary) {
+                Some(notes) => notes.change(FILE, |views| change.undo(views))?,
+                None => change.undo(&mut self.temporary.lock()),
             }
         }
         Ok(())
@@ -107,7 +151,7 @@ impl Views {
 
     /// The lasting views and then the temporary ones. Each may use those before it.
     pub fn all(&self) -> Result<Vec<View>, Error> {
-        let (mut views, temporary) = (View::lasting(&self.notes)?, self.temporary.lock());
+        let (mut views, temporary) = (self.lasting()?, self.temporary.lock());
         // Another connection may have taken a name since. As in PostgreSQL, the temporary view is the one meant.
         views.retain(|lasting| temporary.iter().all(|view| view.name != lasting.name));
         Ok([&views[..], &temporary[..]].concat())
@@ -121,7 +165,7 @@ impl Views {
         let is_temporary = matches!(text.word(kind).as_str(), "temp" | "temporary");
         let at = kind + usize::from(is_temporary) + 1;
         if text.word(at - 1) != "view" {
-            return Err(Error::new(NOT_SUPPORTED, "only views can be created"));
+            return Err(Error::new(NOT_SUPPORTED, "only views and tables can be created"));
         }
         let at = text.after_schema(at);
         let keyword = words.iter().skip(at + 1).position(|word| word == "as");
@@ -133,26 +177,43 @@ impl Views {
         );
         let definition = format!("{head}({query}{AFTER_QUERY}");
 
-        // Two names that begin alike would be one to the planner.
-        if name.len() > MAX_NAME_BYTES {
-            return Err(Error::new(
-                NOT_SUPPORTED,
-                format!("a view's name has at most {MAX_NAME_BYTES} bytes"),
-            ));
-        }
-        let taken = || Error::new(DUPLICATE_TABLE, format!("relation \"{name}\" already exists"));
+        check_name(&name, schema)?;
         let exists = self.all()?.iter().any(|view| view.name == name);
-        if schema.all_tables().any(|table| table.name == name) {
-            return Err(taken());
-        }
         let table_columns = table_columns(&name, &Text::new(&definition)?, schema, &self.all()?);
-        self.change(is_temporary, &name, schema, |views| {
-            let view = View { name: name.clone(), definition, columns: Vec::new(), table_columns };
+        self.change(is_temporary, &name, Some(schema), |views| {
+            let view =
+                View { name: name.clone(), definition, columns: Vec::new(), table_columns, table: None };
             match views.iter_mut().find(|view| view.name == name) {
-                Some(old) if replaces => *old = view,
+                Some(old) if replaces && old.table.is_none() => *old = view,
                 None if !exists => views.push(view),
-                _ => return Err(taken()),
+                _ => return Err(taken(&name)),
             }
+            Ok(())
+        })
+    }
+
+    pub fn check_free(&self, name: &str, schema: &Schema) -> Result<(), Error> {
+        check_name(name, schema)?;
+        if self.all()?.iter().any(|view| view.name == name) { Err(taken(name)) } else { Ok(()) }
+    }
+
+    pub fn add_table(&self, table: View, is_temporary: bool) -> Result<(), Error> {
+        self.change(is_temporary, &table.name.clone(), None, |views| {
+            if views.iter().any(|view| view.name == table.name) {
+                return Err(taken(&table.name));
+            }
+            views.push(table);
+            Ok(())
+        })
+    }
+
+    pub fn replace_table(&self, old: &View, new: View) -> Result<(), Error> {
+        self.change(self.is_temporary(&old.name), &old.name, None, |views| {
+            let place = views
+                .iter_mut()
+                .find(|view| (&view.definition, view.snapshot()) == (&old.definition, old.snapshot()));
+            let why = || format!("another session has just changed \"{}\"; try again", old.name);
+            *place.ok_or_else(|| Error::new(SERIALIZATION_FAILURE, why()))? = new;
             Ok(())
         })
     }
@@ -169,8 +230,17 @@ impl Views {
             let missing = Error::new(UNDEFINED_OBJECT, format!("view \"{name}\" does not exist"));
             return if is_optional { Ok(()) } else { Err(missing) };
         }
-        let is_temporary = self.temporary.lock().iter().any(|view| view.name == name);
-        let dropped = self.change(is_temporary, &name, schema, |views| {
+        if self.all()?.iter().any(|view| view.name == name && view.table.is_some()) {
+            return Err(
+                Error::new(BAD_QUERY, format!("\"{name}\" is not a view")).with_hint("use DROP TABLE")
+            );
+        }
+        self.remove(&name, schema)
+    }
+
+    /// Drops a view or a saved table, unless a view depends on it.
+    pub fn remove(&self, name: &str, schema: &Schema) -> Result<(), Error> {
+        let dropped = self.change(self.is_temporary(name), name, Some(schema), |views| {
             views.retain(|view| view.name != name);
             Ok(())
         });
@@ -180,15 +250,15 @@ impl Views {
         })
     }
 
-    /// Changes the temporary views or the lasting ones, if all views still make sense afterwards.
+    /// Changes the temporary views or the lasting ones, if all views still make sense afterwards under any `schema`.
     fn change(
         &self,
         is_temporary: bool,
         name: &str,
-        schema: &Schema,
+        schema: Option<&Schema>,
         change: impl FnOnce(&mut Vec<View>) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let mut temporary = self.temporary.lock();
+        let (mut temporary, is_temporary) = (self.temporary.lock(), is_temporary || self.is_rehearsal());
         let apply = |lasting: &mut Vec<View>| {
             let mut lists = [lasting.clone(), temporary.clone()];
             let list = &mut lists[usize::from(is_temporary)];
@@ -198,7 +268,8 @@ impl Views {
             let definition_after = find(list).map(|(_, view)| view.definition);
             let mut views = lists.concat();
             for last in 0..views.len() {
-                let select = format!("SELECT * FROM \"{}\"", views[last].name.replace('"', "\"\""));
+                let Some(schema) = schema.filter(|_| views[last].table.is_none()) else { continue };
+                let select = format!("SELECT * FROM {}", quoted(&views[last].name));
                 let columns = columns(&views[..=last], &Text::new(&select)?, schema);
                 let (columns, view) = (columns.map_err(Error::without_place)?, &mut views[last]);
                 // Another view keeps its names. If it would have others, it is refused while this change stands.
@@ -216,11 +287,23 @@ impl Views {
             });
             Ok(())
         };
-        if is_temporary {
-            return apply(&mut self.notes.read(FILE)?);
+        match self.notes.as_ref().filter(|_| !is_temporary) {
+            Some(notes) => notes.change(FILE, apply)?,
+            None => apply(&mut self.lasting()?),
         }
-        self.notes.change(FILE, apply)?
     }
+}
+
+fn taken(name: &str) -> Error {
+    Error::new(DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
+}
+
+fn check_name(name: &str, schema: &Schema) -> Result<(), Error> {
+    // Two names that begin alike would be one to the planner.
+    if name.len() > MAX_NAME_BYTES {
+        return Err(Error::new(NOT_SUPPORTED, format!("a name has at most {MAX_NAME_BYTES} bytes")));
+    }
+    if schema.all_tables().any(|table| table.name == name) { Err(taken(name)) } else { Ok(()) }
 }
 
 fn names(columns: &[Heading]) -> Vec<String> {
@@ -247,7 +330,10 @@ pub fn used_by<'a>(views: &'a [View], query: &Text<'_>) -> Vec<&'a View> {
     let (mut words, mut used) = (query.words(), Vec::new());
     for view in views.iter().rev() {
         if words.contains(&view.name) {
-            words.extend(Text::new(&view.definition).iter().flat_map(Text::words));
+            // A saved table has all that it is made from written out.
+            if view.table.is_none() {
+                words.extend(Text::new(&view.definition).iter().flat_map(Text::words));
+            }
             used.insert(0, view);
         }
     }
@@ -336,8 +422,13 @@ mod tests {
         let definition =
             "old AS (SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.id = t.id AND age > 60))";
         let table_columns = table_columns("old", &Text::new(definition).unwrap(), &schema(""), &[]);
-        let views =
-            [View { name: "old".into(), definition: definition.into(), columns: Vec::new(), table_columns }];
+        let views = [View {
+            name: "old".into(),
+            definition: definition.into(),
+            columns: Vec::new(),
+            table_columns,
+            table: None,
+        }];
         let query = Text::new("SELECT COUNT(*) FROM old").unwrap();
         assert!(check(&views, &query, &schema(", weight INT")).is_ok());
         assert!(check(&views, &query, &schema(", age INT")).is_err());
@@ -355,7 +446,8 @@ mod tests {
             let definition = format!("v AS ({query})");
             let table_columns =
                 table_columns("v", &Text::new(&definition).unwrap(), &schema("high INT, low INT"), &[]);
-            let views = [View { name: "v".into(), definition, columns: Vec::new(), table_columns }];
+            let views =
+                [View { name: "v".into(), definition, columns: Vec::new(), table_columns, table: None }];
             let checked = check(&views, &Text::new("SELECT * FROM v").unwrap(), &schema("low INT, high INT"));
             assert_eq!(checked.is_err(), is_by_place, "{query}");
         }

@@ -6,8 +6,8 @@ use trefoil_client::notes::Notes;
 use trefoil_client::query::QueryError;
 use trefoil_wire::Profile;
 
-use crate::error::Error;
 use crate::session::schema_of;
+use crate::tables;
 use crate::text::Text;
 use crate::today::Dates;
 use crate::views::{self, View};
@@ -16,6 +16,10 @@ use crate::views::{self, View};
 pub struct WithViews {
     /// What the parties are sent. Without either it is the text as it was written, which a steward may have approved.
     pub sql: String,
+    /// The retained snapshot that it must be asked on: the one that was named, or that of its saved tables.
+    pub snapshot: Option<u64>,
+    /// The length of a session's settings, which come before all that follows.
+    settings_len: usize,
     /// The bytes that have been put before the query.
     inserted: Range<usize>,
     dates: Dates,
@@ -29,37 +33,51 @@ impl WithViews {
         sql: &str,
         pinned: Option<u64>,
     ) -> Result<WithViews, QueryError> {
-        let refusal = |error: Error| QueryError::Sql { message: error.message, span: None, help: error.hint };
+        WithViews::of(profile, &View::lasting(notes).map_err(crate::Error::from)?, sql, pinned).await
+    }
+
+    pub(crate) async fn of(
+        profile: &Profile,
+        views: &[View],
+        sql: &str,
+        pinned: Option<u64>,
+    ) -> Result<WithViews, QueryError> {
         let (sql, dates) = Dates::today(sql);
         let sql = sql.as_str();
-        let (views, unchanged) = (
-            View::lasting(notes).map_err(|error| refusal(error.into()))?,
-            WithViews { sql: sql.into(), inserted: 0..0, dates },
-        );
+        let unchanged =
+            WithViews { sql: sql.into(), snapshot: pinned, settings_len: 0, inserted: 0..0, dates };
         // The planner says what is wrong with any other text.
         let Some(place) = Text::new(sql).ok().and_then(|text| text.statement_places().next_back()) else {
             return Ok(unchanged);
         };
-        let query = Text::new(&sql[place.clone()]).map_err(refusal)?;
-        if views::used_by(&views, &query).is_empty() {
+        let query = Text::new(&sql[place.clone()])?;
+        if views::used_by(views, &query).is_empty() {
             return Ok(unchanged);
         }
-        let schema = schema_of(profile, pinned).await?;
-        views::check(&views, &query, &schema).map_err(refusal)?;
+        let snapshot = tables::snapshot_for(profile, views, &query, pinned).await;
+        let snapshot = snapshot.map_err(|error| unchanged.locate(error.within(query.text, sql).into()))?;
+        let schema = schema_of(profile, snapshot).await?;
+        views::check(views, &query, &schema)?;
         // A column or an alias may have a view's name.
-        if views::describe(&[], &query, schema, false).await.is_ok() {
+        if snapshot == pinned && views::describe(&[], &query, schema, false).await.is_ok() {
             return Ok(unchanged);
         }
-        let (sql, prefix_len) = views::spelled_out(&views, &query, &sql[..place.start]);
-        Ok(WithViews { sql, inserted: place.start..prefix_len, ..unchanged })
+        let (sql, prefix_len) = views::spelled_out(views, &query, &sql[..place.start]);
+        Ok(WithViews { sql, snapshot, inserted: place.start..prefix_len, ..unchanged })
+    }
+
+    pub(crate) fn after(self, settings: &str) -> WithViews {
+        WithViews { sql: format!("{settings}{}", self.sql), settings_len: settings.len(), ..self }
     }
 
     /// An error in [`WithViews::sql`], with its place in the text as it was written.
     pub fn locate(&self, mut error: QueryError) -> QueryError {
         let Range { start, end } = self.inserted;
-        let own_end = self.sql.len() - if start == end { 0 } else { views::AFTER_QUERY.len() };
+        let own_end =
+            self.sql.len() - self.settings_len - if start == end { 0 } else { views::AFTER_QUERY.len() };
         if let QueryError::Sql { span, .. } = &mut error {
-            *span = match span.take() {
+            let own = |at: usize| at.checked_sub(self.settings_len);
+            *span = match span.take().and_then(|span| Some(own(span.start)?..own(span.end)?)) {
                 Some(span) if span.start >= end && span.end <= own_end => {
                     Some(span.start + start - end..span.end + start - end)
                 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_operators::Heading;
-pub use trefoil_plan::ZoneUse;
 use trefoil_plan::{CostModel, Options, Parameter, PlanError, Query as Plan};
+pub use trefoil_plan::{TableColumn, ZoneUse};
 use trefoil_protocol::query::Refusal;
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
@@ -109,5 +109,32 @@ impl Work for TypeParameters {
 
     fn run(self) -> Result<Self::Output, Refusal> {
         trefoil_plan::parameters(&self.schema, &self.sql, &self.declared).map_err(refusal)
+    }
+}
+
+/// Finds what a query reads, and the columns of a table that is made of it.
+#[derive(Serialize, Deserialize)]
+pub struct Survey {
+    pub schema: Arc<Schema>,
+    pub sql: String,
+}
+
+/// What comes of a [`Survey`].
+#[derive(Serialize, Deserialize)]
+pub struct Surveyed {
+    pub columns: Vec<TableColumn>,
+    /// The names of the saved tables.
+    pub saved: Vec<String>,
+    /// Whether it reads a table of the schema otherwise than through those.
+    pub has_schema_table: bool,
+}
+
+impl Work for Survey {
+    const NAME: &str = "survey";
+    type Output = Surveyed;
+
+    fn run(self) -> Result<Surveyed, Refusal> {
+        let (columns, sources) = trefoil_plan::survey(&self.schema, &self.sql).map_err(refusal)?;
+        Ok(Surveyed { columns, saved: sources.saved, has_schema_table: sources.has_schema_table })
     }
 }

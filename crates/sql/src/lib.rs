@@ -22,21 +22,26 @@ mod normalize;
 mod places;
 mod properties;
 mod regex;
+mod saved;
 mod ties;
 mod tokens;
 mod tree;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use datafusion_sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser, tokenizer};
 use trefoil_schema::Schema;
 
 pub use bind::{array_elements, is_reserved};
-pub use convert::{Parameter, ZoneUse};
+use convert::Converter;
+pub use convert::{Parameter, TableColumn, ZoneUse};
 pub use error::SqlError;
 pub use normalize::{Name, normalize, simplify};
 pub use places::Places;
 pub use regex::Regex;
+use saved::{Definition, Reader};
+pub use saved::{MAX_ROWS, Sources, Stored};
 pub use ties::{Ties, break_ties};
 pub use tree::*;
 
@@ -67,6 +72,7 @@ pub struct Statement {
     pub names: Vec<Name>,
     /// If not, it has nothing to suppress. Tools test a connection with `SELECT 1`, and list columns with `WHERE 0 = 1`.
     pub reads_shares: bool,
+    pub sources: Sources,
 }
 
 /// One column of a query's answer.
@@ -93,17 +99,29 @@ pub enum DeclaredType {
 
 /// Reads one query, and brings it to normal form (see [`normalize()`]), within the caller's budget.
 pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
-    on_large_stack(|| normalized(typed_tree(schema, text)?, schema))
+    on_large_stack(|| {
+        normalized(Reader::new(schema, text, true).typed(tokens::read(text)?, convert::convert)?, schema)
+    })
 }
 
 /// As [`parse`], for a caller that wants to know of the answer's columns, and need not have the vocabulary. The tree of a
 /// query that reads the vocabulary is not in normal form.
 pub fn describe(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
-    on_large_stack(|| match typed_tree(schema, text)? {
-        typed if normalize::reads_vocabulary(&typed.rel, schema) => {
-            Ok(Statement { reads_shares: reads_shares(&typed.rel, schema), ..typed })
+    on_large_stack(|| {
+        match Reader::new(schema, text, false).typed(tokens::read(text)?, convert::convert)? {
+            typed if normalize::reads_vocabulary(&typed.rel, schema) => {
+                Ok(Statement { reads_shares: reads_shares(&typed.rel, schema), ..typed })
+            }
+            typed => normalized(typed, schema),
         }
-        typed => normalized(typed, schema),
+    })
+}
+
+/// The columns that a table would have which is made of this query, and what the query names.
+pub fn survey(schema: &Schema, text: &str) -> Result<(Vec<TableColumn>, Sources), SqlError> {
+    on_large_stack(|| {
+        let relation = Reader::new(schema, text, false).typed(tokens::read(text)?, convert::relation)?;
+        Ok((relation.table_columns(schema), relation.sources))
     })
 }
 
@@ -114,9 +132,11 @@ pub fn parameters(
     declared: &BTreeMap<usize, String>,
 ) -> Result<BTreeMap<usize, Parameter>, SqlError> {
     on_large_stack(|| {
-        let (mut query, words) = (syntax_tree(text)?, tokens::words(&tokens::read(text)?));
-        bind::bind(&mut query, schema, text, &tokens::after_as(&words), &bind::Merges::new())?;
-        convert::parameters(&query, schema, text, declared)
+        let mut tokens = tokens::read(text)?;
+        let definitions = Reader::new(schema, text, false).take_definitions(&mut tokens)?;
+        let (after_as, mut query) = (tokens::after_as(&tokens::words(&tokens)), query_of(tokens, text)?);
+        bind::bind(&mut query, &names_in(schema, &definitions), text, &after_as, &bind::Merges::new())?;
+        convert::parameters(&query, schema, text, &definitions, declared)
     })
 }
 
@@ -137,7 +157,7 @@ fn on_large_stack<T: Send>(work: impl FnOnce() -> Result<T, SqlError> + Send) ->
 }
 
 fn normalized(typed: Statement, schema: &Schema) -> Result<Statement, SqlError> {
-    let Statement { rel, fields, implied_order, mut ids, zone_use, places, .. } = typed;
+    let Statement { rel, fields, implied_order, mut ids, zone_use, places, sources, .. } = typed;
     let wanted = |fields: &[Field]| fields.iter().map(|field| field.column).collect();
     let written = failing_constants::list(&rel);
     // `describe` must say the same without the vocabulary.
@@ -152,7 +172,18 @@ fn normalized(typed: Statement, schema: &Schema) -> Result<Statement, SqlError> 
         return Err(SqlError::new(error));
     }
     let reads_shares = as_described.unwrap_or_else(|| reads_shares(&rel, schema));
-    Ok(Statement { rel, fields, implied_order, ids, zone_use, constants, places, names, reads_shares })
+    Ok(Statement {
+        rel,
+        fields,
+        implied_order,
+        ids,
+        zone_use,
+        constants,
+        places,
+        names,
+        reads_shares,
+        sources,
+    })
 }
 
 fn reads_shares(rel: &Rel, schema: &Schema) -> bool {
@@ -164,27 +195,41 @@ fn reads_shares(rel: &Rel, schema: &Schema) -> bool {
     })
 }
 
-/// The binder knows no types. So where USING turns out to merge a column with one of a wider type, the query is bound
-/// again, and the merged column is then given that type. A later merge may depend on it, and so waits for its own turn.
-fn typed_tree(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
-    let mut merges = bind::Merges::new();
-    loop {
-        let (tokens, mut wanted) = (tokens::read(text)?, bind::Merges::new());
-        let words = tokens::words(&tokens);
-        let mut query = query_of(tokens, text)?;
-        if let Some(parameter) =
-            words.iter().find(|word| matches!(word.token, tokenizer::Token::Placeholder(_)))
-        {
-            return Err(SqlError::unsupported("a parameter").at(parameter.span, text));
+impl Reader<'_> {
+    /// The binder knows no types. So where USING turns out to merge a column with one of a wider type, the query is bound
+    /// again, and the merged column is then given that type. A later merge may depend on it, and so waits for its own turn.
+    fn typed<T>(
+        &mut self,
+        mut tokens: Vec<tokenizer::TokenWithSpan>,
+        convert: fn(&datafusion_expr::LogicalPlan, bind::BoundQuery, Converter<'_>) -> Result<T, SqlError>,
+    ) -> Result<T, SqlError> {
+        let (text, definitions) = (self.text, self.take_definitions(&mut tokens)?);
+        let (names, words) = (names_in(self.schema, &definitions), tokens::words(&tokens));
+        let mut merges = bind::Merges::new();
+        loop {
+            let (mut query, mut wanted) = (query_of(tokens.clone(), text)?, bind::Merges::new());
+            if let Some(parameter) =
+                words.iter().find(|word| matches!(word.token, tokenizer::Token::Placeholder(_)))
+            {
+                return Err(SqlError::unsupported("a parameter").at(parameter.span, text));
+            }
+            let bound = bind::bind(&mut query, &names, text, &tokens::after_as(&words), &merges)?;
+            tokens::check_slips(&words, text)?;
+            let plan = catalog::plan(query, &names).map_err(|error| SqlError::from_planner(&error, text))?;
+            let converted =
+                convert(&plan, bound, Converter::new(self.schema, text, &definitions, &mut wanted));
+            match wanted.into_iter().find(|(number, _)| !merges.contains_key(number)) {
+                Some((number, change)) => merges.insert(number, change),
+                None => return converted,
+            };
         }
-        let bound = bind::bind(&mut query, schema, text, &tokens::after_as(&words), &merges)?;
-        tokens::check_slips(&words, text)?;
-        let plan = catalog::plan(query, schema).map_err(|error| SqlError::from_planner(&error, text))?;
-        let converted = convert::convert(&plan, bound, schema, text, &mut wanted);
-        match wanted.into_iter().find(|(number, _)| !merges.contains_key(number)) {
-            Some((number, change)) => merges.insert(number, change),
-            None => return converted,
-        };
+    }
+}
+
+fn names_in<'a>(schema: &'a Schema, definitions: &[Definition]) -> Cow<'a, Schema> {
+    match definitions {
+        [] => Cow::Borrowed(schema),
+        _ => Cow::Owned(saved::with_stand_ins(schema, definitions)),
     }
 }
 

@@ -9,8 +9,9 @@ use trefoil_schema::Datum;
 
 use crate::failure::{Blame, Failure};
 use crate::files::{self, ProfileOption};
-use crate::output;
+use crate::output::{self, Format};
 use crate::query::{Destination, ask, explain_failure};
+use crate::script::{Script, execute};
 
 /// A rule may leave few people, or take few away, and that should not withhold the other counts.
 const SUPPRESS: &str = "SET small_cells = 'suppress';\n";
@@ -24,6 +25,9 @@ pub struct Arguments {
     /// Print the SQL of the cohort and then that of its attrition, and ask nothing
     #[arg(long, conflicts_with_all = ["format", "stats", "snapshot"])]
     sql: bool,
+    /// Also save the cohort as a table of this name, with subject_id, cohort_start_date and cohort_end_date
+    #[arg(long, value_name = "NAME", conflicts_with = "sql")]
+    save: Option<String>,
     /// Take no person's observation periods to overlap. If some do, the counts may differ from Circe's
     #[arg(long)]
     disjoint_periods: bool,
@@ -35,7 +39,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
-    let Arguments { profile, destination, sql, disjoint_periods, snapshot, file } = arguments;
+    let Arguments { profile, destination, sql, save, disjoint_periods, snapshot, file } = arguments;
     let periods = if disjoint_periods { Periods::Disjoint } else { Periods::Any };
     let definition = Definition::parse(&files::read_text(&file)?).or_bad_input(file.display())?;
     let cohort = definition.cohort(periods).or_bad_input(file.display())?;
@@ -43,10 +47,29 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     if sql {
         return output::print_bytes(format!("{cohort};\n\n{attrition};\n").as_bytes());
     }
+    let snapshot = match save {
+        Some(name) => saved(&profile, &name, &cohort, snapshot).await?,
+        None => snapshot,
+    };
     let is_dearer = definition.attrition(Periods::Disjoint).is_ok_and(|disjoint| disjoint != attrition);
     let (profile, sql) = (profile.load()?, format!("{SUPPRESS}{attrition}"));
     let counts = ask(&profile, &sql, snapshot, |error| failure(error, is_dearer));
     destination.write(async { Ok(by_step(counts.await?, definition.steps())) }).await
+}
+
+/// Returns the table's snapshot, so that the counts are of the same one.
+async fn saved(
+    profile: &ProfileOption,
+    name: &str,
+    cohort: &str,
+    snapshot: Option<u64>,
+) -> Result<Option<u64>, Failure> {
+    let [folded] = &trefoil_proxy::Text::new(name)?.words()[..] else {
+        return Err(Failure::bad_input(format!("--save takes a table's name, and `{name}` is none")));
+    };
+    let session = Script { profile, snapshot, format: Some(Format::Table) }.session().await?;
+    execute(&session, &format!("CREATE TABLE {name}\nAS {cohort}"), Format::Table).await?;
+    Ok(session.views()?.iter().find(|view| view.name == *folded).and_then(trefoil_proxy::View::snapshot))
 }
 
 /// The parties give one row, with a column for each step.

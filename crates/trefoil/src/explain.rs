@@ -1,11 +1,11 @@
 //! `trefoil explain`.
 
 use trefoil_client::explain::{self, Links};
-use trefoil_proxy::WithViews;
 
 use crate::failure::{Blame, Failure};
 use crate::files::ProfileOption;
 use crate::query::{Text, explain_failure};
+use crate::script::Script;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -26,11 +26,13 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let (profile, sql) = (arguments.profile.load()?, arguments.text.read()?);
-    let whole = WithViews::new(&profile, &arguments.profile.notes(), &sql, None).await;
-    let whole = whole.map_err(|error| explain_failure(error, &sql))?;
-    let forecast = explain::run(&profile, &whole.sql)
+    let script = Script { profile: &arguments.profile, snapshot: None, format: None };
+    let last = script.up_to_last_query(&sql).await?;
+    let (sql, whole) =
+        last.ok_or_else(|| Failure::bad_input("the text must end with the query that is to be explained"))?;
+    let forecast = explain::run_on(&profile, &whole.sql, whole.snapshot)
         .await
-        .map_err(|error| explain_failure(whole.locate(error), &sql))?;
+        .map_err(|error| explain_failure(whole.locate(error), sql))?;
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&forecast.explanation).or_bad_input("the plan")?);
     } else {

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use trefoil_client::query::{self, Answer, Progress, QueryError};
 use trefoil_client::retention::{RetentionClient, Ticket};
-use trefoil_proxy::WithViews;
 use trefoil_wire::Profile;
 
 use crate::failure::{Blame, Exit, Failure};
 use crate::files::{self, Output, ProfileOption};
 use crate::output::{self, Format};
 use crate::progress::Line;
-use crate::shell::Shell;
+use crate::script::Script;
 
 /// Time for a cancel to leave this machine. If it does not, the parties stop the query two seconds later.
 const FAREWELL: Duration = Duration::from_millis(50);
@@ -21,7 +20,7 @@ const FAREWELL: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct Text {
-    /// The query
+    /// The query, or a script
     sql: Option<String>,
     /// Read the query from this file
     #[arg(long, value_name = "FILE")]
@@ -87,20 +86,19 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let (profile, sql) = (arguments.profile.load()?, arguments.text.read()?);
-    let is_change =
-        |sql| trefoil_proxy::Text::new(sql).is_ok_and(|it| matches!(&*it.word(0), "create" | "drop"));
-    if trefoil_proxy::Text::new(&sql).is_ok_and(|text| is_change(&sql) && text.statements().all(is_change)) {
-        return Shell::new(&arguments.profile).await?.obey(&sql).await;
-    }
-    let whole = WithViews::new(&profile, &arguments.profile.notes(), &sql, arguments.snapshot).await;
-    let whole = whole.map_err(|error| explain_failure(error, &sql))?;
-    let failure = |error| explain_failure(whole.locate(error), &sql);
+    let script = Script {
+        profile: &arguments.profile,
+        snapshot: arguments.snapshot,
+        format: Some(arguments.destination.format),
+    };
+    let Some((sql, whole)) = script.up_to_last_query(&sql).await? else { return Ok(()) };
+    let failure = |error| explain_failure(whole.locate(error), sql);
     if !arguments.detach && !arguments.for_release {
-        return arguments.destination.write(ask(&profile, &whole.sql, arguments.snapshot, failure)).await;
+        return arguments.destination.write(ask(&profile, &whole.sql, whole.snapshot, failure)).await;
     }
     let detach = async |_: Show<'_>| match arguments.for_release {
-        true => query::for_release(&profile, &whole.sql, arguments.snapshot).await,
-        false => query::detach(&profile, &whole.sql, arguments.snapshot).await,
+        true => query::for_release(&profile, &whole.sql, whole.snapshot).await,
+        false => query::detach(&profile, &whole.sql, whole.snapshot).await,
     };
     let ticket = watch(CANCELLED, detach).await?.map_err(failure)?;
     println!("{ticket}");

@@ -24,6 +24,7 @@ mod real_network;
 mod records;
 mod releases;
 mod restores;
+mod saved_tables;
 mod services;
 mod stewards;
 mod stolen_keys;

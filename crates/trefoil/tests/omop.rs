@@ -163,4 +163,14 @@ fn a_definition_from_atlas_is_counted_on_synthetic_hospitals() {
     assert!(
         attrition.lines().skip(1).map(|line| line.rsplit(',').next()).eq(wanted.iter().map(Option::as_deref))
     );
+    assert_eq!(
+        call("cohort --profile net/profiles/researcher.toml --format csv --save events events.json"),
+        attrition
+    );
+    let totals = "SELECT COUNT(*), SUM(cohort_end_date - cohort_start_date) FROM events";
+    fs::write(network.folder().join("totals.sql"), totals).unwrap();
+    let inline = format!("WITH events AS ({}) {totals}", sql.split(";\n").next().unwrap());
+    let wanted = Vec::from_iter(postgres.run(&inline).unwrap().unwrap().rows.concat().into_iter().flatten());
+    let saved = call("query --profile net/profiles/researcher.toml --format csv --file totals.sql");
+    assert_eq!(saved.lines().nth(1), Some(&*wanted.join(",")));
 }

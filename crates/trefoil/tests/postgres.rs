@@ -107,6 +107,17 @@ fn a_lasting_view_serves_the_command_line_and_every_driver() {
     run("query", count).fails(2, &["no table paid"]);
 }
 
+#[test]
+fn saved_tables_serve_psql_pandas_and_dbplyr() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    let script = "CREATE TABLE paid AS SELECT * FROM visits WHERE cost > 1; SELECT COUNT(*) FROM paid";
+    assert!(proxy.psql(script).succeeds().ends_with("2\n"));
+    assert!(proxy.psql("\\dt").succeeds().contains("public|paid|table|"));
+    Ended::of(proxy.client("python3").arg("tables.py")).succeeds();
+    Ended::of(proxy.client("Rscript").arg("tables.R")).succeeds();
+}
+
 /// Under the default policy. Half of ward a's 40 patients cost much, and 3 of the 40 in ward b,c. The ICU has 5.
 fn small_cells() -> Network {
     let network = Network::guarded();

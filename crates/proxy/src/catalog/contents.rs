@@ -118,11 +118,12 @@ impl Contents {
                 digits: None,
                 is_required: false,
             });
-            contents.add(
-                "pg_views",
-                [("viewname", view.name.as_str().into()), ("definition", view.query().into())],
-            );
-            contents.add_relation(&view.name, true, columns.collect());
+            let name = || view.name.as_str().into();
+            match view.table {
+                Some(_) => contents.add("pg_tables", [("tablename", name())]),
+                None => contents.add("pg_views", [("viewname", name()), ("definition", view.query().into())]),
+            }
+            contents.add_relation(&view.name, view.table.is_none(), columns.collect());
         }
         for (name, value) in contents.settings.all() {
             contents.add("pg_settings", [("name", name.into()), ("setting", value.into())]);

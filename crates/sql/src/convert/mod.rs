@@ -11,6 +11,7 @@ mod overflow;
 mod padded;
 mod parameters;
 mod real;
+mod saved;
 mod scales;
 mod sets;
 mod shared;
@@ -33,12 +34,15 @@ use trefoil_schema::{self as schema, Datum, Schema};
 
 use crate::bind::{BoundQuery, Merge, Merges};
 use crate::decorrelate::{apply, limit_each, only_for};
+use crate::saved::Definition;
 use crate::*;
 use grouping::Formula;
 use numbers::{Number, NumberType};
 use padded::Padding;
 pub use parameters::Parameter;
 pub(crate) use parameters::parameters;
+pub use saved::TableColumn;
+pub(crate) use saved::{Relation, relation};
 pub(crate) use scales::{fixed as fixed_scales, with_scale};
 use typed::{Kind, Typed};
 pub use zones::ZoneUse;
@@ -46,16 +50,11 @@ pub use zones::ZoneUse;
 type Result<T> = std::result::Result<T, SqlError>;
 
 /// The tree for `plan`, which was made of the query that is `bound`. It is not yet in normal form.
-///
-/// The merged columns that need a wider type are added to `merges`.
 pub(crate) fn convert(
     plan: &LogicalPlan,
     bound: BoundQuery,
-    schema: &Schema,
-    text: &str,
-    merges: &mut Merges,
+    mut converter: Converter<'_>,
 ) -> Result<Statement> {
-    let mut converter = Converter::new(schema, text, merges);
     let Input { mut rel, row, order } = converter.plan(plan)?;
     converter.last_error.take().map_or(Ok(()), Err)?;
     let mut fields = Vec::new();
@@ -85,13 +84,17 @@ pub(crate) fn convert(
         names: Vec::new(),
         reads_shares: true,
         places: converter.places,
+        sources: converter.sources,
     })
 }
 
-struct Converter<'a> {
+pub(crate) struct Converter<'a> {
     schema: &'a Schema,
     text: &'a str,
+    /// The merged columns that need a wider type are added here.
     merges: &'a mut Merges,
+    definitions: &'a [Definition],
+    sources: Sources,
     ids: ColumnIds,
     /// The rows of the enclosing queries, the innermost last.
     outer: Vec<Row>,
@@ -141,11 +144,18 @@ struct Row {
 }
 
 impl<'a> Converter<'a> {
-    fn new(schema: &'a Schema, text: &'a str, merges: &'a mut Merges) -> Converter<'a> {
+    pub(crate) fn new(
+        schema: &'a Schema,
+        text: &'a str,
+        definitions: &'a [Definition],
+        merges: &'a mut Merges,
+    ) -> Converter<'a> {
         Converter {
             schema,
             text,
             merges,
+            definitions,
+            sources: Sources::default(),
             ids: ColumnIds::default(),
             outer: Vec::new(),
             guards: Vec::new(),
@@ -235,6 +245,10 @@ impl<'a> Converter<'a> {
     }
 
     fn scan(&mut self, name: &str) -> Result<(Rel, Vec<Typed>)> {
+        if let Some(saved) = self.saved(name) {
+            return Ok(saved);
+        }
+        self.sources.has_schema_table = true;
         if let Some(why) = self.schema.why_unknown(name) {
             return Err(SqlError::new(format!("the rows of {name} are not known: the schema has {why}"))
                 .help("ask the network's operators to change the schema"));

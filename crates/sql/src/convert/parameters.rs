@@ -30,12 +30,19 @@ pub(crate) fn parameters(
     query: &Query,
     schema: &Schema,
     text: &str,
+    definitions: &[crate::saved::Definition],
     declared: &BTreeMap<usize, String>,
 ) -> Result<BTreeMap<usize, Parameter>> {
     let (mut merges, (uses, ctes, tables, windows)) = (BTreeMap::new(), Default::default());
     let types = declared.iter().map(|(&number, ty)| (number, Some(ty.clone()))).collect();
-    let mut walk =
-        Walk { converter: Converter::new(schema, text, &mut merges), types, uses, ctes, tables, windows };
+    let mut walk = Walk {
+        converter: Converter::new(schema, text, definitions, &mut merges),
+        types,
+        uses,
+        ctes,
+        tables,
+        windows,
+    };
     walk.subquery(query)?;
     let parameter = |(number, uses): (usize, BTreeSet<_>)| {
         (number, Parameter { ty: walk.types.remove(&number).flatten(), has_one_use: uses.len() == 1 })

@@ -22,7 +22,7 @@ impl Converter<'_> {
     /// Checks the types of a CTE that nothing uses. It may hold what we cannot compute.
     pub(super) fn check_unused(&self, cte: &LogicalPlan) -> Result<()> {
         let (mut merges, shared_plans) = (Merges::new(), self.shared_plans.clone());
-        let mut apart = Converter::new(self.schema, self.text, &mut merges);
+        let mut apart = Converter::new(self.schema, self.text, self.definitions, &mut merges);
         (apart.outer, apart.ids, apart.shared_plans) = (self.outer.clone(), self.ids.clone(), shared_plans);
         apart.is_dead = true;
         match apart.plan(cte) {
@@ -32,6 +32,19 @@ impl Converter<'_> {
         }
     }
 
+    /// `rel` with the scales of its `values`, for readers that cannot look into it.
+    pub(super) fn with_scales(&mut self, rel: Rel, values: &mut [Typed]) -> Rel {
+        let varies = |value: &&mut Typed| value.kind == Kind::Number(NumberType::VaryingNumeric);
+        let varying: Vec<&mut Typed> = values.iter_mut().filter(varies).collect();
+        let wanted = varying.iter().flat_map(|value| value.scalar.columns()).collect();
+        let (rel, found) = scales::provide(rel, &wanted, &mut self.ids);
+        for value in varying {
+            let Some(scale) = value.scalar.as_column().map(|id| found[&id].clone()) else { continue };
+            value.scalar = scales::with_scale(value.scalar.clone(), scale);
+        }
+        rel
+    }
+
     /// One more use of the CTE that DataFusion has given this `id`.
     pub(super) fn shared(&mut self, id: u64) -> Result<Output> {
         if !self.shared.contains_key(&id) {
@@ -39,14 +52,7 @@ impl Converter<'_> {
             let context = (std::mem::take(&mut self.guards), std::mem::take(&mut self.is_dead));
             let Input { rel, mut row, order } = self.plan(&plan)?;
             (self.guards, self.is_dead) = context;
-            let varies = |value: &&mut Typed| value.kind == Kind::Number(NumberType::VaryingNumeric);
-            let varying: Vec<&mut Typed> = row.values.iter_mut().filter(varies).collect();
-            let wanted = varying.iter().flat_map(|value| value.scalar.columns()).collect();
-            let (rel, found) = scales::provide(rel, &wanted, &mut self.ids);
-            for value in varying {
-                let Some(scale) = value.scalar.as_column().map(|id| found[&id].clone()) else { continue };
-                value.scalar = scales::with_scale(value.scalar.clone(), scale);
-            }
+            let rel = self.with_scales(rel, &mut row.values);
             let read = row.values.iter().flat_map(|value| value.scalar.columns());
             let outputs = read.chain(order.iter().map(|key| key.column)).collect();
             let source = SharedRel::new(self.shared.len(), rel, outputs);

@@ -210,7 +210,9 @@ impl Readers<'_> {
         shared: &mut SharedReads,
         count: &mut dyn FnMut(Kind),
     ) {
-        if let Rel::Shared { source, columns } = node {
+        if let Rel::Shared { source, columns } = node
+            && source.stored.is_none()
+        {
             let read = columns.iter().filter(|(id, _)| wanted.contains(id)).map(|(_, own)| *own);
             return shared.entry(source.number).or_default().extend(read);
         }

@@ -31,7 +31,9 @@ impl<'i> Numbering<'i> {
             match &mut node {
                 Rel::Window { functions, .. } if is_open => self.number(functions),
                 Rel::Project { input, columns } => self.pass_on(input, columns),
-                Rel::Shared { source, columns } => self.read_shared(source, columns),
+                Rel::Shared { source, columns } if source.stored.is_none() => {
+                    self.read_shared(source, columns)
+                }
                 _ => {}
             }
             node

@@ -57,6 +57,11 @@ impl Origins {
                     self.define(id, Definition::Listed(rows.iter().map(|row| row[place].clone()).collect()));
                 }
             }
+            Rel::Shared { source, columns } if source.stored.is_some() => {
+                for &(id, own) in columns {
+                    self.define(id, Definition::Stored { table: source.number, column: own.number as usize });
+                }
+            }
             Rel::Shared { source, columns } => {
                 if self.shared.insert(source.number, source.clone()).is_none() {
                     self.follow(&source.rel);

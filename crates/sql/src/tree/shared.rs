@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use trefoil_schema::Schema;
 
 use super::{ColumnIds, ColumnSet, Rel};
+use crate::Stored;
 
 /// The rows that several [`Rel::Shared`] read.
 #[derive(Debug)]
@@ -20,6 +21,8 @@ pub struct SharedRel {
     pub rel: Rel,
     /// The columns that may be read.
     pub outputs: ColumnSet,
+    /// Set if it is a saved table that is stored in shares.
+    pub stored: Option<Stored>,
     /// [`Rel::copied_size`] of `rel`.
     size: usize,
     /// [`Rel::depth`] of `rel`.
@@ -31,8 +34,27 @@ pub struct SharedRel {
 
 impl SharedRel {
     pub(crate) fn new(number: usize, rel: Rel, outputs: ColumnSet) -> Arc<SharedRel> {
+        SharedRel::with(number, rel, outputs, None)
+    }
+
+    /// The table that holds the rows of `rel`.
+    pub fn stored(rel: Rel, stored: Stored) -> Arc<SharedRel> {
+        SharedRel::with(
+            usize::MAX - stored.place,
+            rel,
+            stored.columns.iter().copied().collect(),
+            Some(stored),
+        )
+    }
+
+    /// A use of all its outputs, under their own ids.
+    pub fn read_whole(self: &Arc<Self>) -> Rel {
+        Rel::Shared { source: self.clone(), columns: self.outputs.iter().map(|&id| (id, id)).collect() }
+    }
+
+    fn with(number: usize, rel: Rel, outputs: ColumnSet, stored: Option<Stored>) -> Arc<SharedRel> {
         let (size, depth, (not_null, unique_on)) = (rel.copied_size(), rel.depth(), Default::default());
-        Arc::new(SharedRel { number, rel, outputs, size, depth, not_null, unique_on })
+        Arc::new(SharedRel { number, rel, outputs, stored, size, depth, not_null, unique_on })
     }
 
     /// See [`Rel::not_null`].
@@ -101,16 +123,29 @@ impl Rel {
         done[&source.number]
     }
 
-    /// The tree with a copy in place of each use of a shared relation.
+    /// The tree with a copy in place of each use of a shared relation, unless that is stored.
     pub fn with_copies(self, ids: &mut ColumnIds) -> Rel {
+        self.with_copies_of(|source| source.stored.is_none(), ids)
+    }
+
+    /// The same for the stored ones too.
+    pub fn with_definitions(self, ids: &mut ColumnIds) -> Rel {
+        self.with_copies_of(|_| true, ids)
+    }
+
+    fn with_copies_of(self, is_copied: fn(&SharedRel) -> bool, ids: &mut ColumnIds) -> Rel {
         self.rewrite(&mut |node| {
-            let Rel::Shared { source, columns } = node else { return node };
+            let Rel::Shared { source, columns } = &node else { return node };
+            if !is_copied(source) {
+                return node;
+            }
             let (copy, names) = source.rel.duplicate_as(columns.iter().any(|(id, _)| id.in_guard), ids);
-            copy.with_copies(ids).project(columns.iter().map(|(id, own)| (*id, names[own].into())).collect())
+            copy.with_copies_of(is_copied, ids)
+                .project(columns.iter().map(|(id, own)| (*id, names[own].into())).collect())
         })
     }
 
-    /// The tree with `change` applied once to each shared relation, given its outputs. It must keep their rows.
+    /// The tree with `change` applied once to each shared relation that is not stored, given its outputs. It must keep their rows.
     pub fn map_shared(self, change: &mut dyn FnMut(Rel, &ColumnSet) -> Rel) -> Rel {
         self.map_shared_once(&mut BTreeMap::new(), change)
     }
@@ -122,6 +157,9 @@ impl Rel {
     ) -> Rel {
         self.rewrite(&mut |node| {
             let Rel::Shared { source, columns } = node else { return node };
+            if source.stored.is_some() {
+                return Rel::Shared { source, columns };
+            }
             if !done.contains_key(&source.number) {
                 let rel = source.rel.clone().map_shared_once(done, change);
                 let rel = change(rel, &source.outputs);

@@ -5,26 +5,26 @@ mod input;
 use std::collections::VecDeque;
 use std::io::IsTerminal;
 use std::sync::Arc;
-use std::time::Instant;
 
 use clap::ValueEnum;
 use input::Input;
 use rustyline::error::ReadlineError;
 use rustyline::history::FileHistory;
 use rustyline::{CompletionType, Config, Editor};
-use trefoil_proxy::{Network, Outcome, Session, Text};
+use trefoil_proxy::{Network, Session, Text};
 use trefoil_schema::{Column, Domain, Privacy};
 
-use crate::failure::{Blame, Exit, Failure};
+use crate::failure::{Blame, Failure};
 use crate::files::ProfileOption;
-use crate::output::{self, Format, excerpt, grid};
-use crate::query::{CANCELLED, Show, watch};
+use crate::output::{Format, excerpt, grid};
+use crate::script::{execute, failure_in};
 
 const HISTORY_FILE: &str = "shell-history";
 const HISTORY_ENTRIES: usize = 2000;
 const HELP: &str = r"SELECT ...;                    ask a query; Tab completes, and Ctrl-C cancels it on the cluster
 EXPLAIN SELECT ...;            its plan and its cost, without running it
 CREATE VIEW name AS ...;       name a query for later; with TEMPORARY, for this run alone
+CREATE TABLE name AS ...;      save a cohort as it is now
 SET small_cells = 'suppress';  mask small cells, where the policy would withhold the answer
 SET snapshot = N;              read a kept snapshot, until RESET snapshot
 \d                             list the tables and views
@@ -32,7 +32,7 @@ SET snapshot = N;              read a kept snapshot, until RESET snapshot
 \format table|csv|json         how to write answers
 \q                             leave, as Ctrl-D does";
 
-pub struct Shell {
+struct Shell {
     network: Arc<Network>,
     session: Session,
     format: Format,
@@ -77,15 +77,15 @@ pub async fn run(profile: ProfileOption) -> Result<(), Failure> {
 }
 
 impl Shell {
-    pub async fn new(profile: &ProfileOption) -> Result<Shell, Failure> {
+    async fn new(profile: &ProfileOption) -> Result<Shell, Failure> {
         let network = Arc::new(profile.network().await?);
         Ok(Shell { session: Session::new(network.clone()), network, format: Format::Table })
     }
 
-    pub async fn obey(&mut self, entry: &str) -> Result<(), Failure> {
+    async fn obey(&mut self, entry: &str) -> Result<(), Failure> {
         let Some(command) = entry.strip_prefix('\\') else {
             for statement in Text::new(entry)?.statements() {
-                self.execute(statement).await?;
+                execute(&self.session, statement, self.format).await?;
             }
             return Ok(());
         };
@@ -103,19 +103,6 @@ impl Shell {
         Ok(())
     }
 
-    async fn execute(&self, statement: &str) -> Result<(), Failure> {
-        let started = Instant::now();
-        let execute = async |show: Show<'_>| self.session.execute(statement, show).await;
-        match watch(CANCELLED, execute).await?.map_err(|error| failure_in(statement, error))? {
-            Outcome::Rows(answer) => {
-                output::print(&answer.rows, self.format)?;
-                eprintln!("Time: {:.2} s", started.elapsed().as_secs_f64());
-            }
-            Outcome::Done(tag) | Outcome::Ended(tag) => eprintln!("{tag}"),
-        }
-        Ok(())
-    }
-
     fn relations(&self) -> Result<comfy_table::Table, Failure> {
         let schema = &self.network.schema;
         let tables = schema.all_tables().map(|table| {
@@ -124,8 +111,12 @@ impl Shell {
             let kind = if schema.reference(&table.name).is_some() { "public table" } else { "table" };
             vec![table.name.clone(), kind.to_owned(), order.join(", ")]
         });
-        let views =
-            self.session.views()?.into_iter().map(|view| vec![view.name, "view".into(), String::new()]);
+        let views = self.session.views()?.into_iter().map(|view| {
+            let mut kind = if view.table.is_some() { "saved table" } else { "view" }.to_owned();
+            kind.extend(view.snapshot().map(|number| format!(" of snapshot {number}")));
+            kind.extend(view.table.and_then(|table| table.max_rows).map(|rows| format!(", for {rows} rows")));
+            vec![view.name, kind, String::new()]
+        });
         Ok(grid(["name", "kind", "kept in the order of"], tables.chain(views)))
     }
 
@@ -156,14 +147,6 @@ fn describe(column: &Column) -> Vec<String> {
         if column.nullable { "yes" } else { "no" }.into(),
         values,
     ]
-}
-
-fn failure_in(statement: &str, error: trefoil_proxy::Error) -> Failure {
-    match error.code {
-        trefoil_proxy::CONNECTION_FAILURE => Failure::new(Exit::Unavailable, error.message),
-        trefoil_proxy::DATA_CORRUPTED => Failure::new(Exit::Tampered, error.message),
-        _ => Failure::in_text(error.message, error.hint, statement, error.span),
-    }
 }
 
 impl From<trefoil_proxy::Error> for Failure {

@@ -48,6 +48,21 @@ pub(crate) fn resolve(
     outcome.and_then(|()| resolver.resolve_answer(rel, fields, ids))
 }
 
+/// The same for rows that are no answer, and that share no relation.
+pub(crate) fn resolve_rows(
+    rel: Rel,
+    wanted: &ColumnSet,
+    schema: &Schema,
+    ids: &mut ColumnIds,
+) -> Result<Rel> {
+    if !reads_vocabulary(&rel, schema) {
+        return Ok(rel);
+    }
+    let file = &open(schema)?;
+    Resolver { schema, file, spent: scan::Spent::default(), reads_large_tables: true }
+        .resolve(rel, wanted, ids)
+}
+
 fn open(schema: &Schema) -> Result<VocabularyFile> {
     let Some(vocabulary) = &schema.vocabulary else {
         let error =

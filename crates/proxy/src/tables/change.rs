@@ -1,0 +1,259 @@
+//! Makes, fills and drops saved tables.
+
+use std::sync::Arc;
+
+use tokio::task::block_in_place;
+use trefoil_operators::{Heading, Kind};
+use trefoil_sandbox::planning::TableColumn;
+use trefoil_schema::Schema;
+
+use super::statement::{Create, Statement};
+use super::{Leases, Part, Reading, Table, listed, quoted};
+use crate::error::{BAD_QUERY, DUPLICATE_TABLE, Error, NOT_SUPPORTED, UNDEFINED_TABLE};
+use crate::session::{Network, read_only, schema_of};
+use crate::settings::Settings;
+use crate::text::Text;
+use crate::today::Dates;
+use crate::views::{self, View, Views};
+use crate::zone::Zone;
+
+/// One session's saved tables.
+pub struct Tables<'a> {
+    pub network: &'a Network,
+    pub views: &'a Views,
+    pub settings: Settings,
+    /// The tables that the session sees.
+    pub schema: Arc<Schema>,
+}
+
+impl Tables<'_> {
+    /// Returns the command's tag. It has no number of rows, since that is secret.
+    pub async fn run(&self, statement: Statement<'_>) -> Result<&'static str, Error> {
+        match statement {
+            Statement::Create(create) => {
+                let tag = if create.query.is_some() { "CREATE TABLE AS" } else { "CREATE TABLE" };
+                self.create(create).await.map(|()| tag)
+            }
+            Statement::Insert { name, columns, query } => {
+                self.insert(&name, &columns, query).await.map(|()| "INSERT")
+            }
+            Statement::Index(name) => self.own(&name).map(|_| "CREATE INDEX"),
+            Statement::Truncate(names) => {
+                for name in names {
+                    let (old, table) = self.own(&name)?;
+                    let empty = Table { parts: Vec::new(), snapshot: None, ..table };
+                    self.views.replace_table(
+                        &old,
+                        View { columns: old.columns.clone(), ..self.view_of(&name, empty).await? },
+                    )?;
+                }
+                Ok("TRUNCATE TABLE")
+            }
+            Statement::Drop { names, is_optional } => {
+                for name in names {
+                    match self.own(&name) {
+                        Err(error) if is_optional && error.code == UNDEFINED_TABLE => {}
+                        own => own.and_then(|_| block_in_place(|| self.views.remove(&name, &self.schema)))?,
+                    }
+                }
+                Ok("DROP TABLE")
+            }
+        }
+    }
+
+    fn own(&self, name: &str) -> Result<(View, Table), Error> {
+        match self.views.all()?.into_iter().find(|view| view.name == name) {
+            Some(view) => match view.table.clone() {
+                Some(table) => Ok((view, table)),
+                None => Err(Error::new(BAD_QUERY, format!("\"{name}\" is a view, and not a table"))),
+            },
+            None if self.schema.all_tables().any(|table| table.name == name) => Err(read_only()),
+            None => Err(Error::new(UNDEFINED_TABLE, format!("table \"{name}\" does not exist"))),
+        }
+    }
+
+    async fn create(&self, create: Create<'_>) -> Result<(), Error> {
+        let Create { name, is_temporary, is_optional, columns, max_rows, query, with_data } = create;
+        match self.views.check_free(&name, &self.schema) {
+            Err(error) if is_optional && error.code == DUPLICATE_TABLE => return Ok(()),
+            checked => checked?,
+        }
+        if max_rows.is_some() {
+            return Err(Error::new(NOT_SUPPORTED, "max_rows is not supported"));
+        }
+        let (snapshot, join_rows, parts) = Default::default();
+        let mut table = Table { snapshot, max_rows, join_rows, columns, is_declared: query.is_none(), parts };
+        if let Some(query) = query {
+            let reading = self.read(query).await?;
+            if table.columns.len() > reading.found.columns.len() {
+                return Err(Error::new(BAD_QUERY, "too many column names were specified"));
+            }
+            let mut names = std::mem::take(&mut table.columns).into_iter().map(|column| column.name);
+            table.columns = Vec::from_iter(reading.found.columns.iter().cloned().map(
+                |TableColumn { name, ty, .. }| TableColumn {
+                    name: names.next().unwrap_or(name),
+                    ty,
+                    is_never_null: false,
+                },
+            ));
+            if with_data {
+                let targets = table.own_targets();
+                self.add(&mut table, reading, targets, is_temporary).await?;
+            }
+        }
+        check_distinct(&Vec::from_iter(table.columns.iter().map(|column| column.name.clone())))?;
+        self.views.add_table(self.view_of(&name, table).await?, is_temporary)
+    }
+
+    async fn insert(&self, name: &str, names: &[String], query: &str) -> Result<(), Error> {
+        let (old, mut table) = self.own(name)?;
+        let reading = match with_typed_cells(&table, names, query)? {
+            Some(typed) => self.read(&typed).await.map_err(Error::without_place)?,
+            None => self.read(query).await?,
+        };
+        let places = places_of(&table, names, reading.found.columns.len())?;
+        let mut targets = Vec::new();
+        for (source, &place) in reading.found.columns.iter().zip(&places) {
+            let TableColumn { name, is_never_null, .. } = &table.columns[place];
+            if *is_never_null && !source.is_never_null {
+                let why =
+                    format!("the column \"{name}\" is NOT NULL, and the query does not rule out a NULL");
+                return Err(
+                    Error::new(NOT_SUPPORTED, why).with_hint("add IS NOT NULL to its WHERE, or use COALESCE")
+                );
+            }
+            targets.push((place, source.ty.clone()));
+        }
+        if !table.is_declared {
+            let (given, _) =
+                views::describe(&[], &Text::new(&reading.sql)?, reading.schema.clone(), false).await?;
+            places
+                .iter()
+                .zip(&given)
+                .try_for_each(|(&place, given)| check_scale(&old.columns[place], given))?;
+        }
+        self.add(&mut table, reading, targets, self.views.is_temporary(name)).await?;
+        self.views.replace_table(&old, self.view_of(name, table).await?)
+    }
+
+    /// A table has the date of the day on which it was filled.
+    async fn read(&self, query: &str) -> Result<Reading, Error> {
+        let (views, dated) = (self.views.all()?, Dates::today(query).0);
+        let reading =
+            Reading::of(&self.network.profile, &views, &Text::new(&dated)?, self.settings.snapshot()).await;
+        let reading = reading.map_err(|error| if dated == query { error } else { error.without_place() })?;
+        if self.settings.zone() != Zone::Utc {
+            let described =
+                views::describe(&[], &Text::new(&reading.sql)?, reading.schema.clone(), false).await;
+            self.settings.zone().check_query(&described.map_err(Error::without_place)?.1)?;
+        }
+        Ok(reading)
+    }
+
+    /// Adds a query's rows, and has their snapshot kept.
+    async fn add(
+        &self,
+        table: &mut Table,
+        reading: Reading,
+        targets: Vec<(usize, String)>,
+        is_temporary: bool,
+    ) -> Result<(), Error> {
+        if reading.found.has_schema_table || reading.snapshot.is_some() {
+            let leases = Leases::new(self.network, self.views)?;
+            let chosen = reading.snapshot.or(self.settings.snapshot());
+            let wanted = match chosen {
+                Some(number) => number,
+                None => leases.newest().await?,
+            };
+            if let Some(own) = table.snapshot.filter(|&own| own != wanted) {
+                let why = format!("the table is of snapshot {own}, and these rows are of snapshot {wanted}");
+                return Err(Error::new(NOT_SUPPORTED, why)
+                    .with_hint(format!("write SET snapshot = {own} first, or make the table again")));
+            }
+            let may_be_later = chosen.or(table.snapshot).is_none();
+            table.snapshot = Some(leases.keep(wanted, may_be_later, is_temporary).await?);
+        }
+        table.join_rows =
+            table.join_rows.max(self.settings.show("join_rows").ok().and_then(|it| it.parse().ok()));
+        // A driver may insert a code list row by row.
+        let is_alike = |part: &&mut Part| part.targets == targets && cells(&part.query).is_some();
+        match (table.parts.iter_mut().find(is_alike), cells(&reading.sql)) {
+            (Some(part), Some(_)) => part.query += &format!(", {}", Text::new(&reading.sql)?.from(1)),
+            _ => table.parts.push(Part { query: reading.sql, targets }),
+        }
+        Ok(())
+    }
+
+    async fn view_of(&self, name: &str, table: Table) -> Result<View, Error> {
+        let schema = schema_of(&self.network.profile, table.snapshot).await?;
+        let view = View::of_table(name, table.definition(name), table);
+        let select = format!("SELECT * FROM {}", quoted(name));
+        let described =
+            views::describe(std::slice::from_ref(&view), &Text::new(&select)?, schema, false).await;
+        Ok(View { columns: described.map_err(Error::without_place)?.0, ..view })
+    }
+}
+
+fn check_distinct(names: &[String]) -> Result<(), Error> {
+    match (0..names.len()).find(|&at| names[..at].contains(&names[at])) {
+        Some(at) => Err(Error::new(BAD_QUERY, format!("column \"{}\" specified more than once", names[at]))),
+        None => Ok(()),
+    }
+}
+
+/// The places of the columns that so many values go to.
+fn places_of(table: &Table, names: &[String], values: usize) -> Result<Vec<usize>, Error> {
+    check_distinct(names)?;
+    let place_of = |name: &String| {
+        let place = table.columns.iter().position(|column| column.name == *name);
+        place.ok_or_else(|| Error::new(BAD_QUERY, format!("the table has no column \"{name}\"")))
+    };
+    let places: Vec<usize> = match names {
+        [] => (0..values.min(table.columns.len())).collect(),
+        _ => names.iter().map(place_of).collect::<Result<_, _>>()?,
+    };
+    if places.len() != values {
+        return Err(Error::new(
+            BAD_QUERY,
+            format!("INSERT has {values} values for {} columns", places.len()),
+        ));
+    }
+    Ok(places)
+}
+
+/// PostgreSQL would round, or not, by where the table's column has come from.
+fn check_scale(own: &Heading, given: &Heading) -> Result<(), Error> {
+    let is_exact = match (own.kind, given.kind) {
+        (Kind::Decimal { scale }, Kind::Decimal { scale: theirs }) => theirs == scale,
+        (Kind::Decimal { .. }, _) => false,
+        _ => true,
+    };
+    let why =
+        || format!("the column \"{}\" takes only numbers with as many decimal places as it has", own.name);
+    is_exact.then_some(()).ok_or_else(|| {
+        Error::new(NOT_SUPPORTED, why()).with_hint("cast them, or declare the table's columns")
+    })
+}
+
+/// A list of `VALUES` with each cast to its column's type, since a quoted literal has none of its own.
+fn with_typed_cells(table: &Table, names: &[String], query: &str) -> Result<Option<String>, Error> {
+    let Some(rows) = cells(query) else { return Ok(None) };
+    let typed = |row: Vec<&str>| {
+        let places = places_of(table, names, row.len())?;
+        let cast = |(cell, place): (&str, usize)| format!("CAST({cell} AS {})", table.columns[place].ty);
+        Ok(format!("({})", listed(row.into_iter().zip(places).map(cast))))
+    };
+    Ok(Some(format!("VALUES {}", rows.into_iter().map(typed).collect::<Result<Vec<_>, Error>>()?.join(", "))))
+}
+
+/// The rows of a query that is `VALUES` and no more.
+fn cells(sql: &str) -> Option<Vec<Vec<&str>>> {
+    let text = Text::new(sql).ok().filter(|text| text.word(0) == "values")?;
+    let (mut rows, mut end) = (Vec::new(), 0);
+    while end == 0 || text.from(end).starts_with(',') {
+        let row;
+        (row, end) = text.list(end + 1)?;
+        rows.push(row);
+    }
+    text.from(end).is_empty().then_some(rows)
+}

@@ -1,0 +1,179 @@
+//! Saved tables. Each is a view that names no other, and that is read on the snapshot on which it was made.
+
+mod change;
+mod leases;
+mod statement;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_client::retention::RetentionClient;
+use trefoil_sandbox as sandbox;
+use trefoil_sandbox::planning::{Survey, Surveyed, TableColumn};
+use trefoil_schema::Schema;
+use trefoil_wire::Profile;
+
+use crate::error::{Error, NOT_SUPPORTED};
+use crate::session::schema_of;
+use crate::text::Text;
+use crate::views::{self, AFTER_QUERY, View};
+pub(crate) use change::Tables;
+pub(crate) use leases::Leases;
+pub(crate) use statement::Statement;
+
+/// What a saved table has beside its [`View`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Table {
+    /// A table of constants has none.
+    pub snapshot: Option<u64>,
+    /// Its room in shares, if it is stored.
+    pub max_rows: Option<usize>,
+    /// As it was set when the table was last filled.
+    join_rows: Option<usize>,
+    /// `is_never_null` stands for `NOT NULL`.
+    columns: Vec<TableColumn>,
+    /// Whether the types were declared. If not, the precision that a `numeric` has in PostgreSQL is not known.
+    is_declared: bool,
+    parts: Vec<Part>,
+}
+
+/// The rows that one statement has added.
+#[derive(Clone, Serialize, Deserialize)]
+struct Part {
+    /// With its views and tables spelled out.
+    query: String,
+    /// For each of its columns, the place of the table's, and its own type.
+    targets: Vec<(usize, String)>,
+}
+
+pub(crate) fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+fn listed(items: impl Iterator<Item = String>) -> String {
+    Vec::from_iter(items).join(", ")
+}
+
+impl Table {
+    /// As a common table expression.
+    fn definition(&self, name: &str) -> String {
+        let query = match &self.parts[..] {
+            [] => format!("SELECT {} WHERE false", self.select_list(&[])),
+            [only] if only.targets == self.own_targets() && !self.is_declared => only.query.clone(),
+            parts => Vec::from_iter(parts.iter().map(|part| self.operand(part))).join(" UNION ALL "),
+        };
+        let options = self.max_rows.filter(|_| self.snapshot.is_some()).map_or(String::new(), |rows| {
+            let joins = self.join_rows.map_or(String::new(), |rows| format!(", join_rows = {rows}"));
+            format!("WITH (max_rows = {rows}{joins}) ")
+        });
+        let columns = listed(self.columns.iter().map(|column| quoted(&column.name)));
+        format!("{}({columns}) AS TABLE {options}({query}{AFTER_QUERY}", quoted(name))
+    }
+
+    fn own_targets(&self) -> Vec<(usize, String)> {
+        self.columns.iter().map(|column| column.ty.clone()).enumerate().collect()
+    }
+
+    /// A part is a table by itself, so that no later one changes how its ties are broken.
+    fn operand(&self, Part { query, targets }: &Part) -> String {
+        let columns = listed(targets.iter().map(|(place, _)| format!("c{place}")));
+        format!(
+            "(WITH part({columns}) AS TABLE ({query}{AFTER_QUERY} SELECT {} FROM part)",
+            self.select_list(targets)
+        )
+    }
+
+    fn select_list(&self, targets: &[(usize, String)]) -> String {
+        listed(self.columns.iter().enumerate().map(|(place, TableColumn { ty, .. })| {
+            match targets.iter().find(|target| target.0 == place) {
+                Some((_, own)) if own == ty => format!("c{place}"),
+                Some(_) => format!("CAST(c{place} AS {ty})"),
+                None => format!("CAST(NULL AS {ty})"),
+            }
+        }))
+    }
+}
+
+/// What a query reads.
+struct Reading {
+    found: Surveyed,
+    /// The query with its views and tables.
+    sql: String,
+    schema: Arc<Schema>,
+    /// The snapshot that its saved tables are of.
+    snapshot: Option<u64>,
+}
+
+impl Reading {
+    async fn of(
+        profile: &Profile,
+        views: &[View],
+        query: &Text<'_>,
+        pinned: Option<u64>,
+    ) -> Result<Reading, Error> {
+        let (sql, prefix_len) = views::spelled_out(views, query, "");
+        let survey = async |snapshot| {
+            let schema = schema_of(profile, snapshot).await?;
+            let found = sandbox::run(&Survey { schema: schema.clone(), sql: sql.clone() }).await;
+            let found = found.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))?;
+            Ok::<_, Error>((found, schema))
+        };
+        // A column or a CTE may have a table's name, and only a schema tells.
+        let named = BTreeSet::from_iter(views::used_by(views, query).into_iter().filter_map(View::snapshot));
+        let likely = pinned.or(named.last().copied());
+        let (found, schema, tried) = match survey(likely).await {
+            Err(error) if likely != pinned => {
+                survey(pinned).await.map(|it| (it.0, it.1, pinned)).or(Err(error))?
+            }
+            surveyed => surveyed.map(|it| (it.0, it.1, likely))?,
+        };
+        let read = views.iter().filter(|view| found.saved.contains(&view.name));
+        let read = Vec::from_iter(read.filter_map(|view| Some((view.name.as_str(), view.snapshot()?))));
+        let snapshot = common_snapshot(profile, &read, pinned, found.has_schema_table).await?;
+        let (found, schema) =
+            if snapshot.or(pinned) == tried { (found, schema) } else { survey(snapshot.or(pinned)).await? };
+        Ok(Reading { found, sql, schema, snapshot })
+    }
+}
+
+/// The snapshot that a query must be asked on: that of its saved tables, or else the one that is `pinned`.
+pub(crate) async fn snapshot_for(
+    profile: &Profile,
+    views: &[View],
+    query: &Text<'_>,
+    pinned: Option<u64>,
+) -> Result<Option<u64>, Error> {
+    if views::used_by(views, query).into_iter().filter_map(View::snapshot).all(|own| Some(own) == pinned) {
+        return Ok(pinned);
+    }
+    Ok(Reading::of(profile, views, query, pinned).await?.snapshot.or(pinned))
+}
+
+/// A query reads one snapshot, and reads the network's tables as they were only if it has been told to.
+async fn common_snapshot(
+    profile: &Profile,
+    tables: &[(&str, u64)],
+    pinned: Option<u64>,
+    has_schema_table: bool,
+) -> Result<Option<u64>, Error> {
+    let Some(&(name, snapshot)) = tables.first() else { return Ok(None) };
+    let refusal = |other: String| {
+        Error::new(NOT_SUPPORTED, format!("the table \"{name}\" is of snapshot {snapshot}, and {other}"))
+    };
+    if let Some((other, its)) = tables.iter().find(|table| table.1 != snapshot) {
+        return Err(refusal(format!("\"{other}\" of snapshot {its}")).with_hint(format!(
+            "a query reads one snapshot: make \"{other}\" again after SET snapshot = {snapshot}"
+        )));
+    }
+    let wanted = match pinned {
+        None if has_schema_table => RetentionClient::new(profile)?.newest().await?,
+        _ => pinned.unwrap_or(snapshot),
+    };
+    if wanted == snapshot {
+        return Ok(Some(snapshot));
+    }
+    Err(refusal(format!("the query is on snapshot {wanted}")).with_hint(format!(
+        "to read all tables as they were then, write SET snapshot = {snapshot}, or give --snapshot {snapshot}; or make \"{name}\" again"
+    )))
+}

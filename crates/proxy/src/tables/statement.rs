@@ -1,0 +1,293 @@
+//! The statements that make, fill and drop saved tables.
+
+use trefoil_sandbox::planning::TableColumn;
+use trefoil_sql::MAX_ROWS;
+
+use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED};
+use crate::text::Text;
+
+pub enum Statement<'a> {
+    Create(Create<'a>),
+    Insert {
+        name: String,
+        columns: Vec<String>,
+        query: &'a str,
+    },
+    Truncate(Vec<String>),
+    Drop {
+        names: Vec<String>,
+        is_optional: bool,
+    },
+    /// An index on this table. It changes no answer, and is not made.
+    Index(String),
+}
+
+pub struct Create<'a> {
+    pub name: String,
+    pub is_temporary: bool,
+    pub is_optional: bool,
+    /// Before a query they have only names.
+    pub columns: Vec<TableColumn>,
+    pub max_rows: Option<usize>,
+    pub query: Option<&'a str>,
+    pub with_data: bool,
+}
+
+impl<'a> Statement<'a> {
+    /// Whether `text` begins as one does.
+    pub fn begins(text: &Text<'_>) -> bool {
+        let mut words = Words { text, at: 0 };
+        match words.take(&["create"]) {
+            true => {
+                words.lifetime();
+                ["table", "index", "unique"].iter().any(|kind| words.take(&[kind]))
+            }
+            false => words.take(&["insert"]) || words.take(&["truncate"]) || words.take(&["drop", "table"]),
+        }
+    }
+
+    pub fn parse(text: &Text<'a>) -> Result<Statement<'a>, Error> {
+        let mut words = Words { text, at: 0 };
+        if words.take(&["insert", "into"]) {
+            let name = words.name()?;
+            let has_columns = !["select", "with", "values", ""].contains(&&*text.word(words.at + 1));
+            let columns = if has_columns { words.list().unwrap_or_default() } else { Vec::new() };
+            let columns = columns.into_iter().map(plain_name).collect::<Result<_, _>>()?;
+            return Ok(Statement::Insert { name, columns, query: query(text.from(words.at))? });
+        } else if words.take(&["truncate", "table"]) || words.take(&["truncate"]) {
+            return words.names().map(Statement::Truncate);
+        } else if words.take(&["drop", "table"]) {
+            let is_optional = words.take(&["if", "exists"]);
+            return Ok(Statement::Drop { names: words.names()?, is_optional });
+        } else if words.take(&["create", "unique"]) {
+            return Err(Error::new(NOT_SUPPORTED, "a unique index is not supported"));
+        } else if words.take(&["create", "index"]) {
+            words.at = text.words().iter().position(|word| word == "on").map_or(usize::MAX / 2, |at| at + 1);
+            return words.name().map(Statement::Index);
+        }
+        words.create().map(Statement::Create)
+    }
+
+    /// The query whose rows it adds.
+    pub fn query(&self) -> Option<&'a str> {
+        match self {
+            Statement::Create(create) => create.query,
+            Statement::Insert { query, .. } => Some(query),
+            _ => None,
+        }
+    }
+}
+
+/// A statement, and how much of it has been read.
+struct Words<'t, 'a> {
+    text: &'t Text<'a>,
+    at: usize,
+}
+
+impl<'a> Words<'_, 'a> {
+    fn take(&mut self, words: &[&str]) -> bool {
+        let are_next = words.iter().zip(self.at..).all(|(word, at)| self.text.word(at) == *word);
+        self.at += if are_next { words.len() } else { 0 };
+        are_next
+    }
+
+    fn rest(&self) -> &'a str {
+        self.text.from(self.at)
+    }
+
+    fn list(&mut self) -> Option<Vec<&'a str>> {
+        let items;
+        (items, self.at) = self.text.list(self.at)?;
+        Some(items)
+    }
+
+    /// Whether what is created is temporary.
+    fn lifetime(&mut self) -> bool {
+        _ = self.take(&["local"]) || self.take(&["global"]) || self.take(&["unlogged"]);
+        self.take(&["temp"]) || self.take(&["temporary"])
+    }
+
+    fn name(&mut self) -> Result<String, Error> {
+        self.at = self.text.after_schema(self.at) + 1;
+        match self.text.word(self.at - 1) {
+            name if name.is_empty() => Err(Error::new(BAD_QUERY, "syntax error: a table's name is missing")),
+            name if self.rest().starts_with('.') => {
+                Err(Error::new(NOT_SUPPORTED, format!("there is no schema {name}, but only public")))
+            }
+            name => Ok(name),
+        }
+    }
+
+    /// Those with which the statement ends.
+    fn names(&mut self) -> Result<Vec<String>, Error> {
+        let mut names = vec![self.name()?];
+        while self.rest().starts_with(',') {
+            self.at += 1;
+            names.push(self.name()?);
+        }
+        // A view that depends on one is an error either way.
+        _ = self.take(&["restrict"]) || self.take(&["cascade"]);
+        self.end().map(|()| names)
+    }
+
+    fn end(&self) -> Result<(), Error> {
+        match self.rest().lines().next() {
+            Some(clause) => {
+                Err(Error::new(NOT_SUPPORTED, format!("a saved table does not support `{clause}`")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn create(&mut self) -> Result<Create<'a>, Error> {
+        let usage = || {
+            Error::new(
+                BAD_QUERY,
+                "write CREATE [TEMP] TABLE name [WITH (max_rows = N)] AS query, or INSERT INTO name query",
+            )
+        };
+        let is_temporary = self.take(&["create"]) && self.lifetime();
+        self.take(&["table"]).then_some(()).ok_or_else(usage)?;
+        let (is_optional, name) = (self.take(&["if", "not", "exists"]), self.name()?);
+        let columns = self.list().unwrap_or_default();
+        let max_rows =
+            self.take(&["with"]).then(|| max_rows(&self.list().unwrap_or_default())).transpose()?;
+        let (mut with_data, mut body) = (true, None);
+        if self.take(&["as"]) {
+            let words = self.text.words();
+            let ends_with = |end: &[&str]| {
+                words[self.at..].ends_with(&Vec::from_iter(end.iter().map(|it| it.to_string())))
+            };
+            with_data = !ends_with(&["with", "no", "data"]);
+            let clause = if with_data { 2 * usize::from(ends_with(&["with", "data"])) } else { 3 };
+            body = Some(query(self.text.between(self.at..words.len() - clause))?);
+        } else {
+            self.end()?;
+        }
+        let columns: Vec<_> = columns.into_iter().map(column).collect::<Result<_, _>>()?;
+        if columns.iter().any(|it| it.ty.is_empty() != body.is_some()) || columns.is_empty() && body.is_none()
+        {
+            return Err(usage());
+        }
+        Ok(Create { name, is_temporary, is_optional, columns, max_rows, query: body, with_data })
+    }
+}
+
+fn query(sql: &str) -> Result<&str, Error> {
+    let text = Text::new(sql)?;
+    if !text.is_query() {
+        return Err(Error::new(BAD_QUERY, "a table's rows must come from SELECT or VALUES"));
+    }
+    // It is put in parentheses, and must stay there.
+    let closed = format!("({sql}\n)");
+    let closed = Text::new(&closed)?;
+    let is_balanced = closed.list(0).is_some_and(|(_, end)| closed.from(end).is_empty());
+    is_balanced
+        .then_some(sql)
+        .ok_or_else(|| Error::new(BAD_QUERY, "syntax error: the query's parentheses do not match"))
+}
+
+fn plain_name(item: &str) -> Result<String, Error> {
+    let TableColumn { name, ty, .. } = column(item)?;
+    ty.is_empty()
+        .then_some(name)
+        .ok_or_else(|| Error::new(BAD_QUERY, format!("`{item}` is no column's name")))
+}
+
+/// `name [type [[NOT] NULL]]`.
+fn column(item: &str) -> Result<TableColumn, Error> {
+    const CLAUSES: [&str; 11] = [
+        "not",
+        "null",
+        "primary",
+        "unique",
+        "check",
+        "default",
+        "references",
+        "generated",
+        "collate",
+        "constraint",
+        "like",
+    ];
+    let text = Text::new(item)?;
+    let count = text.words().len();
+    let is_clause = |at: &usize| CLAUSES.contains(&&*text.between(*at..at + 1).to_lowercase());
+    let mut words = Words { text: &text, at: (0..count).find(is_clause).unwrap_or(count) };
+    let (name, end) = (text.word(0), words.at);
+    let is_never_null = !words.take(&["null"]) && words.take(&["not", "null"]);
+    words.end()?;
+    if name.is_empty() || end == 0 {
+        return Err(Error::new(BAD_QUERY, "syntax error: a column's name is missing"));
+    }
+    // A cast would cut a text short where an insertion fails.
+    let is_varying = text.word(1) == "varchar" || text.word(2) == "varying";
+    if !is_varying && ["char", "character"].contains(&&*text.word(1)) {
+        return Err(
+            Error::new(NOT_SUPPORTED, "a saved table cannot declare a CHAR(n)").with_hint("write TEXT")
+        );
+    }
+    Ok(TableColumn {
+        name,
+        ty: if is_varying { "text" } else { text.between(1..end) }.to_lowercase(),
+        is_never_null,
+    })
+}
+
+/// The parties see it, so it is rounded up.
+fn max_rows(options: &[&str]) -> Result<usize, Error> {
+    let rows = match options {
+        [only]
+            if let Ok(text) = Text::new(only)
+                && text.word(0) == "max_rows"
+                && text.from(1).starts_with('=') =>
+        {
+            text.list_from(2).and_then(|rows| rows.parse::<usize>().ok())
+        }
+        _ => return Err(Error::new(NOT_SUPPORTED, "a table's only option is max_rows = N")),
+    };
+    let rows = rows.filter(|rows| (1..=*MAX_ROWS.end()).contains(rows));
+    let rows = rows.ok_or_else(|| {
+        Error::new(BAD_QUERY, format!("max_rows is a whole number from 1 to {}", MAX_ROWS.end()))
+    })?;
+    Ok(rows.next_power_of_two().max(*MAX_ROWS.start()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_room_is_rounded_up_and_bounded() {
+        let room = |rows: &str| max_rows(&[&format!("MAX_ROWS={rows}")]).ok();
+        assert_eq!(["1", "1024", "1025", "'300000'"].map(room), [1024, 1024, 2048, 1 << 19].map(Some));
+        assert_eq!(["0", "-1", "1.5", "16777217", "many", ""].map(room), [None; 6]);
+    }
+
+    #[test]
+    fn no_clause_is_passed_over() {
+        for sql in [
+            "CREATE TABLE t (a INT PRIMARY KEY)",
+            "CREATE TABLE t (a INT NOT NULL DEFAULT 3)",
+            "CREATE TABLE t (a INT, CHECK (a > 0))",
+            "CREATE TABLE t (LIKE u)",
+            "CREATE TABLE t (NOT NULL)",
+            "CREATE TABLE t ()",
+            "CREATE TABLE t (a)",
+            "CREATE TABLE t (a INT) AS SELECT 1",
+            "CREATE TEMP TABLE t ON COMMIT DROP AS SELECT 1",
+            "CREATE TABLE t WITH (fillfactor = 70) AS SELECT 1",
+            "CREATE TABLE t AS SELECT 1) UNION (SELECT 2",
+            "CREATE TABLE t AS WITH DATA",
+            "CREATE TABLE other.t AS SELECT 1",
+            "CREATE TABLE",
+            "CREATE INDEX i",
+            "INSERT t SELECT 1",
+            "INSERT INTO t DEFAULT VALUES",
+            "DROP TABLE t,",
+            "TRUNCATE t RESTART IDENTITY",
+        ] {
+            let text = Text::new(sql).unwrap();
+            assert!(Statement::begins(&text) && Statement::parse(&text).is_err(), "{sql}");
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! A saved table's query, converted by itself, and its uses.
+
+use super::*;
+use crate::saved::stand_in_name;
+
+/// The rows of a query, with all that a later one must know of their types.
+pub(crate) struct Relation {
+    pub rel: Rel,
+    pub headings: Vec<String>,
+    pub ids: ColumnIds,
+    pub sources: Sources,
+    values: Vec<Typed>,
+}
+
+/// A column of a query, as that of a table which is made of it.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct TableColumn {
+    pub name: String,
+    /// As a cast names it.
+    pub ty: String,
+    pub is_never_null: bool,
+}
+
+/// As [`convert`], for a query that others read.
+pub(crate) fn relation(
+    plan: &LogicalPlan,
+    bound: BoundQuery,
+    mut converter: Converter<'_>,
+) -> Result<Relation> {
+    let Input { rel, row, .. } = converter.plan(plan)?;
+    converter.last_error.take().map_or(Ok(()), Err)?;
+    if rel.depth() > MAX_DEPTH {
+        return Err(SqlError::too_complex());
+    }
+    let mut values = Vec::from_iter(row.values.into_iter().map(Typed::settled));
+    let rel = converter.with_scales(rel, &mut values);
+    Ok(Relation { rel, headings: bound.headings, ids: converter.ids, sources: converter.sources, values })
+}
+
+impl Relation {
+    /// The columns that its values are read from.
+    pub fn outputs(&self) -> ColumnSet {
+        self.values.iter().flat_map(|value| value.scalar.columns()).collect()
+    }
+
+    pub fn table_columns(&self, schema: &Schema) -> Vec<TableColumn> {
+        let not_null = self.rel.not_null(schema);
+        let column = |(name, value): (&String, &Typed)| TableColumn {
+            name: name.clone(),
+            ty: if matches!(value.kind, Kind::Padded(_)) { "bpchar".to_owned() } else { value.type_name() },
+            is_never_null: value.scalar.never_null(&not_null),
+        };
+        self.headings.iter().zip(&self.values).map(column).collect()
+    }
+}
+
+impl Converter<'_> {
+    /// A use of the saved table for which `name` stands in, if it does.
+    pub(super) fn saved(&mut self, name: &str) -> Option<(Rel, Vec<Typed>)> {
+        let number = (0..self.definitions.len()).find(|&number| stand_in_name(number) == name)?;
+        let Definition { name, relation } = &self.definitions[number];
+        if !self.sources.saved.contains(name) {
+            self.sources.saved.push(name.clone());
+        }
+        for source in &relation.sources.stored {
+            if !self.sources.stored.contains(source) {
+                self.sources.stored.push(source.clone());
+            }
+        }
+        let (mut rel, names) = relation.rel.duplicate(&mut self.ids);
+        let renamed = |value: &Typed| Typed { scalar: value.scalar.clone().rename(&names), kind: value.kind };
+        let mut values = Vec::from_iter(relation.values.iter().map(renamed));
+        self.materialize_with_days(&mut rel, &mut values);
+        Some((rel, values))
+    }
+}

@@ -1,0 +1,214 @@
+//! Saved tables, which a client spells out as `name AS TABLE [WITH (max_rows = N)] (query)` in a `WITH`.
+//!
+//! Each is read by itself, and has all its ties broken by its own columns. So its rows follow from its text and the
+//! snapshot alone, and are the same in every query. docs/saved-cohorts.md has the rest.
+
+use std::sync::Arc;
+
+use datafusion_sql::sqlparser::keywords::Keyword;
+use datafusion_sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use trefoil_schema::{Column, Schema, Table};
+
+use crate::convert::Relation;
+use crate::*;
+
+/// The bounds of `max_rows`, which is a power of two.
+pub const MAX_ROWS: std::ops::RangeInclusive<usize> = 1 << 10..=1 << 24;
+/// Of the network's tables in one definition, counted once for each use.
+const MAX_TABLES: usize = 500;
+const MAX_NESTING: usize = 32;
+
+/// What marks a [`SharedRel`] as a table that is stored in shares. No rewrite looks into it, and its ids are its own.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stored {
+    pub name: String,
+    /// Its place among the saved tables in the query's text.
+    pub place: usize,
+    pub max_rows: usize,
+    /// The room of the joins that make it, if that is not the default.
+    pub join_rows: Option<usize>,
+    /// The outputs, in the order in which they are stored.
+    pub columns: Vec<ColumnId>,
+}
+
+/// A saved table, as a query sees it.
+pub(crate) struct Definition {
+    pub name: String,
+    pub relation: Relation,
+}
+
+/// What a query names, whether or not its normal form still reads it.
+#[derive(Clone, Debug, Default)]
+pub struct Sources {
+    /// The saved tables, without those inside others.
+    pub saved: Vec<String>,
+    /// The stored ones, without those inside other stored ones.
+    pub stored: Vec<Arc<SharedRel>>,
+    /// Whether it names a table of the schema outside any saved table.
+    pub has_schema_table: bool,
+}
+
+/// The reading of one text.
+pub(crate) struct Reader<'a> {
+    pub schema: &'a Schema,
+    pub text: &'a str,
+    /// Whether the tree is to be planned. If not, no table is marked as stored, and the vocabulary is not read.
+    is_planned: bool,
+    /// The saved tables that have been begun, and those that have not been ended.
+    begun: usize,
+    open: usize,
+}
+
+/// The name by which the planners know a definition. No schema has it.
+pub(crate) fn stand_in_name(number: usize) -> String {
+    format!("\0saved {number}")
+}
+
+/// The schema in which names are looked up. The stand-ins' types mean nothing.
+pub(crate) fn with_stand_ins(schema: &Schema, definitions: &[Definition]) -> Schema {
+    let blank = Schema::parse("CREATE TABLE t (c INT)", 1).expect("it is valid").tables.remove(0);
+    let column = |place: usize| Column { name: place.to_string(), ..blank.columns[0].clone() };
+    let mut schema = schema.clone();
+    schema.tables.extend(definitions.iter().enumerate().map(|(number, definition)| Table {
+        name: stand_in_name(number),
+        columns: (0..definition.relation.headings.len()).map(column).collect(),
+        ..blank.clone()
+    }));
+    schema
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(schema: &'a Schema, text: &'a str, is_planned: bool) -> Self {
+        Reader { schema, text, is_planned, begun: 0, open: 0 }
+    }
+
+    /// Reads the saved tables among `tokens`, and puts a query of a stand-in in the place of each.
+    pub fn take_definitions(&mut self, tokens: &mut Vec<TokenWithSpan>) -> Result<Vec<Definition>, SqlError> {
+        let places =
+            Vec::from_iter((0..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_))));
+        let words = Vec::from_iter(places.iter().map(|&at| &tokens[at].token));
+        let (mut definitions, mut stand_ins, mut at) = (Vec::new(), Vec::new(), 1);
+        while at + 2 < words.len() {
+            let opens = *words[at + 2] == Token::LParen || is(words[at + 2], Keyword::WITH);
+            if !(is(words[at], Keyword::AS) && is(words[at + 1], Keyword::TABLE) && opens) {
+                at += 1;
+                continue;
+            }
+            let (span, text) = (tokens[places[at + 1]].span, self.text);
+            let malformed = || {
+                SqlError::new("write name AS TABLE [WITH (max_rows = N)] (query)")
+                    .help(format!("N is a power of two from {} to {}", MAX_ROWS.start(), MAX_ROWS.end()))
+                    .at(span, text)
+            };
+            let name = name_before(&words[..at]).ok_or_else(malformed)?;
+            let (room, open) = options(&words, at + 2).ok_or_else(malformed)?;
+            let close = closing(&words, open).ok_or_else(malformed)?;
+            let definition = self.definition(name, room, tokens[places[open] + 1..places[close]].to_vec())?;
+            let query = stand_in_query(definitions.len(), &definition.relation.headings);
+            let query = Vec::from_iter(query.into_iter().map(|token| TokenWithSpan::new(token, span)));
+            stand_ins.push((places[at + 1]..=places[close], query));
+            definitions.push(definition);
+            at = close;
+        }
+        for (place, query) in stand_ins.into_iter().rev() {
+            tokens.splice(place, query);
+        }
+        Ok(definitions)
+    }
+
+    fn definition(
+        &mut self,
+        name: String,
+        room: Room,
+        body: Vec<TokenWithSpan>,
+    ) -> Result<Definition, SqlError> {
+        if room.max_rows.is_some() {
+            return Err(SqlError::unsupported("max_rows"));
+        }
+        let place = self.begun;
+        (self.begun, self.open) = (self.begun + 1, self.open + 1);
+        if self.open > MAX_NESTING {
+            return Err(SqlError::too_complex());
+        }
+        let mut relation = self.typed(body, convert::relation)?;
+        self.open -= 1;
+        if relation.rel.copied_size() > MAX_TABLES {
+            let why =
+                format!("with all that it is made from written out, {name} reads over {MAX_TABLES} tables");
+            return Err(SqlError::new(why));
+        }
+        let outputs = relation.outputs();
+        let (columns, Relation { rel, ids, sources, .. }) = (Vec::from_iter(outputs.clone()), &mut relation);
+        // A LIMIT at the root would be left to go by an answer's columns.
+        let rows = rel.take().with_copies(ids).project(columns.iter().map(|&id| (id, id.into())).collect());
+        *rel = break_ties(rows, &outputs, Ties::All, ids);
+        if let Some(max_rows) = room.max_rows.filter(|_| self.is_planned) {
+            let rows = normalize::resolve_rows(rel.take(), &outputs, self.schema, ids)?;
+            let stored = Stored { name: name.clone(), place, max_rows, join_rows: room.join_rows, columns };
+            let source = SharedRel::stored(normalize(rows, &outputs, self.schema, ids), stored);
+            (*rel, sources.stored) = (source.read_whole(), vec![source]);
+        }
+        Ok(Definition { name, relation })
+    }
+}
+
+#[derive(Default)]
+struct Room {
+    max_rows: Option<usize>,
+    join_rows: Option<usize>,
+}
+
+fn is(token: &Token, keyword: Keyword) -> bool {
+    matches!(token, Token::Word(word) if word.keyword == keyword)
+}
+
+/// The name with which the `words` end, before any list of columns.
+fn name_before(words: &[&Token]) -> Option<String> {
+    let end = match words.last()? {
+        Token::RParen => words.iter().rposition(|it| **it == Token::LParen)?,
+        _ => words.len(),
+    };
+    let Token::Word(name) = words[..end].last()? else { return None };
+    Some(if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() })
+}
+
+/// Any `WITH (name = number, ...)` at `start`, and the place after it.
+fn options(words: &[&Token], start: usize) -> Option<(Room, usize)> {
+    let mut room = Room::default();
+    if !is(words[start], Keyword::WITH) {
+        return Some((room, start));
+    }
+    let close = closing(words, start + 1)?;
+    for option in words[start + 2..close].split(|it| **it == Token::Comma) {
+        let [Token::Word(name), Token::Eq, Token::Number(number, _)] = option else { return None };
+        match (name.value.to_lowercase().as_str(), number.parse::<usize>().ok()?) {
+            ("max_rows", rows) if rows.is_power_of_two() && MAX_ROWS.contains(&rows) => {
+                room.max_rows = Some(rows)
+            }
+            ("join_rows", rows) if (1..=1 << 32).contains(&rows) => room.join_rows = Some(rows),
+            _ => return None,
+        }
+    }
+    Some((room, close + 1))
+}
+
+/// The place of the parenthesis that closes the one at `open`.
+fn closing(words: &[&Token], open: usize) -> Option<usize> {
+    let mut depth = 0;
+    let end = (open..words.len()).find(|&at| {
+        depth += i32::from(*words[at] == Token::LParen) - i32::from(*words[at] == Token::RParen);
+        depth <= 0
+    });
+    end.filter(|&end| end > open)
+}
+
+fn stand_in_query(number: usize, headings: &[String]) -> Vec<Token> {
+    let (quoted, keyword) = (|name: &str| Token::make_word(name, Some('"')), Token::make_keyword);
+    let mut query = vec![Token::LParen];
+    for (place, heading) in headings.iter().enumerate() {
+        let before = if place == 0 { keyword("SELECT") } else { Token::Comma };
+        query.extend([before, quoted(&place.to_string()), keyword("AS"), quoted(heading)]);
+    }
+    query.extend([keyword("FROM"), quoted(&stand_in_name(number)), Token::RParen]);
+    query
+}
