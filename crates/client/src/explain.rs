@@ -7,11 +7,11 @@ use trefoil_protocol::status::Status;
 use trefoil_sandbox as sandbox;
 use trefoil_sandbox::permit::{Permit, basis_of};
 use trefoil_store::upload::Failure;
-use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
+use trefoil_wire::{ENGINE, Endpoint, PARTIES, Profile, Role};
 
 pub use crate::explanation::{Explain, Explanation};
 use crate::query::QueryError;
-use crate::schema::{Description, SchemaClient};
+use crate::schema::SchemaClient;
 use crate::vocabulary::fetched;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
@@ -26,6 +26,8 @@ pub struct Forecast {
     pub cores: usize,
     /// What is left of the budget for 24 hours, if the query has one.
     pub bits_left: Option<u64>,
+    /// Whether the parties have another engine than this client, and so may choose another plan.
+    pub is_estimate: bool,
 }
 
 /// The links between the parties, as an expected time assumes them.
@@ -46,7 +48,7 @@ impl Default for Links {
 impl Forecast {
     /// The plan as a tree, and its cost in words.
     pub fn describe(&self, Links { delay_ms, bandwidth_mbit }: Links) -> String {
-        let Forecast { explanation: plan, snapshot, cores, bits_left } = self;
+        let Forecast { explanation: plan, snapshot, cores, bits_left, is_estimate } = self;
         let Explanation { stored_rows, stages, tasks, bytes_sent, rounds, output_bits, .. } = plan;
         let per_row = |total: u64| total as f64 / plan.stored_rows.max(1) as f64;
         let mut text = "ANDs a row  round  operator\n".to_owned();
@@ -58,6 +60,9 @@ impl Forecast {
             let Some(sort) = operator.sort.as_ref().filter(|sort| sort.is_large) else { continue };
             text += &format!("\n\"{}\" is slow, because {}.\n", operator.description, sort.cause);
             text.extend(sort.advice.iter().map(|advice| format!("To avoid the sort, {advice}.\n")));
+        }
+        if *is_estimate {
+            text += "\nThis is an estimate: the parties run another release, whose plan may differ.\n";
         }
         let seconds = plan.expected_seconds(*cores, delay_ms, bandwidth_mbit);
         let limit = bandwidth_mbit.map_or(String::new(), |mbit| format!(" at {mbit} Mbit/s"));
@@ -90,7 +95,9 @@ pub async fn run_on(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result
     let cores_of =
         |status: &Status| status.workers.iter().map(|worker| worker.cores).fold(0, usize::saturating_add);
     let cores = statuses.iter().map(cores_of).min().unwrap_or(0);
-    let (Description { snapshot, sizes, .. }, schema) = SchemaClient::new(endpoint).snapshot(pinned).await?;
+    let (description, schema) = SchemaClient::new(endpoint).snapshot(pinned).await?;
+    let (snapshot, sizes) = (description.snapshot, description.sizes(&schema.version.schema));
+    let is_estimate = statuses.iter().any(|status| status.engine != ENGINE);
     let researcher = if let Role::Researcher(name) = &profile.role { name.as_str() } else { "" };
     let permit = Permit::of(&basis_of(profile, sql), &profile.network.policy, researcher, sql)?;
     let spent =
@@ -108,5 +115,5 @@ pub async fn run_on(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result
         }
         (explained, _) => explained?,
     };
-    Ok(Forecast { explanation, snapshot, cores, bits_left })
+    Ok(Forecast { explanation, snapshot, cores, bits_left, is_estimate })
 }

@@ -20,7 +20,7 @@ use trefoil_scheduler::Scheduler;
 use trefoil_schema::Schema;
 use trefoil_store::upload::{self, Failure};
 use trefoil_store::{Digest, Entry, Scratch, decode};
-use trefoil_wire::{PARTIES, PublicKey, Role, Service, SigningKey, SigningKeys};
+use trefoil_wire::{PARTIES, PublicKey, Role, Service, SigningKey, SigningKeys, message};
 
 use crate::jobs::Prepared;
 use crate::jobs::job_table::JobTable;
@@ -64,9 +64,9 @@ pub fn message(bytes: &[u8], scratch: &Scratch) {
         }
         11 => {
             _ = (
-                decode::<Vec<StoredResult>>(bytes),
-                decode::<Vec<Lease>>(bytes),
-                decode::<(Admission, Outcome)>(bytes),
+                message::decode::<Vec<StoredResult>>(bytes),
+                message::decode::<Vec<Lease>>(bytes),
+                message::decode::<(Admission, Outcome)>(bytes),
             )
         }
         12 | 13 => reports(bytes),

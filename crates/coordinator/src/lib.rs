@@ -344,6 +344,7 @@ impl Coordinator {
         Status {
             coordinator: self.name.clone(),
             release: RELEASE.into(),
+            engine: trefoil_wire::ENGINE,
             ready,
             snapshot: position.number,
             snapshot_time_s: self.ledger.time_of(position.number),

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trefoil_records::{RecordId, SignedVotes};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, encode};
+use trefoil_wire::message::verbatim;
 use trefoil_wire::{
     Endpoint, Network, PARTIES, Party, PrivateKey, Profile, PublicKey, Role, Service, Signature, rpc,
 };
@@ -430,15 +432,22 @@ impl Ending {
 }
 
 /// A stretch of a party's log. Page `n` has the records from number `n * PAGE_RECORDS` on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
+#[serde(remote = "Self")]
+#[cbor(map)]
 pub struct Page {
     /// The number of the log's newest page.
+    #[n(0)]
     pub newest: u64,
     /// Encoded, as they are stored. Those that the party has lost are left out.
+    #[cbor(n(1), with = "verbatim")]
     pub records: Vec<Vec<u8>>,
     /// Why the log may have a gap for the time being.
+    #[n(2)]
     pub incomplete: Option<Incomplete>,
 }
+
+trefoil_wire::message!(to_client Page);
 
 impl Page {
     /// Whether it should be full, having this number, and is empty.
@@ -448,13 +457,17 @@ impl Page {
 }
 
 /// Why an honest party's log may lack a query for a while.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub enum Incomplete {
     /// Its disks have not taken its newest records.
+    #[n(0)]
     Unwritten,
     /// It has started, or found a page lost, and has not yet read both other logs to the end since.
+    #[n(1)]
     Restoring,
     /// Its store lacks the newest snapshot as well.
+    #[n(2)]
     StoreAway,
 }
 

@@ -3,33 +3,43 @@
 use std::fmt;
 use std::net::SocketAddr;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trefoil_wire::Party;
 
 use crate::schedule::WorkerId;
 
 /// The far end of one of a worker's links.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub enum Target {
     /// A worker of this party or of another.
-    Worker(Party, WorkerId),
+    #[n(0)]
+    Worker(#[n(0)] Party, #[n(1)] WorkerId),
     /// The worker's own party's object store.
+    #[n(1)]
     Store,
 }
 
 /// What is wrong with a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub enum Impairment {
     /// It is much slower than its like or loses packets, or it has only just recovered.
+    #[n(0)]
     Slow,
     /// Nothing gets through.
+    #[n(1)]
     Dead,
 }
 
 /// A link that is not as it should be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct ImpairedLink {
+    #[n(0)]
     pub to: Target,
+    #[n(1)]
     pub impairment: Impairment,
 }
 

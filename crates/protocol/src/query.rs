@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trefoil_operators::ResultLayout;
 use trefoil_records::{SignedVote, SignedVotes};
@@ -60,41 +61,59 @@ impl Request {
 }
 
 /// From the client.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Encode, Decode)]
+#[serde(remote = "Self")]
+#[cbor(map)]
 pub enum Ask {
     /// First on each connection. The proof is for the audit log, in case the query never runs.
-    Submit(Request, Signature, Basis, Box<Proof>),
+    #[n(0)]
+    Submit(#[n(0)] Request, #[n(1)] Signature, #[n(2)] Basis, #[n(3)] Box<Proof>),
     /// The client has its answer, or wants none, and will not attach again.
+    #[n(1)]
     Leave,
     /// All three parties have made this offer. It follows the request on each later connection too.
-    Confirm(Box<Confirmation>),
+    #[n(2)]
+    Confirm(#[n(0)] Box<Confirmation>),
 }
 
+trefoil_wire::message!(from_client Ask);
+
 /// What a party would run.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct Offer {
     /// What it will say when it does.
+    #[n(0)]
     pub admission: Admission,
     /// What it will charge.
+    #[n(1)]
     pub output: Output,
     /// Covers all in its network file that a plan depends on. Honest parties' offers can differ only if this does.
+    #[n(2)]
     pub terms: Digest,
     /// By its clock, in seconds since 1970.
+    #[n(3)]
     pub time_s: u64,
     /// For the [`crate::audit::charge_id`].
+    #[n(4)]
     pub vote: SignedVote,
 }
 
 /// A researcher's agreement to an offer.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct Confirmation {
     /// As offered.
+    #[n(0)]
     pub snapshot: Position,
     /// As offered.
+    #[n(1)]
     pub job: JobId,
     /// For the audit log.
+    #[n(2)]
     pub proof: Proof,
     /// Those of the three offers.
+    #[n(3)]
     pub votes: SignedVotes,
 }
 
@@ -104,34 +123,48 @@ pub fn odd_one_out<T: PartialEq>([a, b, c]: [T; PARTIES]) -> Option<Party> {
 }
 
 /// From a coordinator.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, Encode, Decode)]
+#[serde(remote = "Self")]
+#[cbor(map)]
 pub enum Reply {
     /// Sent again and again, as a sign of life too.
-    Progress(Progress),
+    #[n(0)]
+    Progress(#[n(0)] Progress),
     /// The query is charged, and runs once all three parties have admitted it alike.
-    Admitted(Admission),
+    #[n(1)]
+    Admitted(#[n(0)] Admission),
     /// This party's shares of the result. If attempts raced there may be several, of which the client needs the
     /// one that all three parties have.
-    Shares(Outcome),
+    #[n(2)]
+    Shares(#[n(0)] Outcome),
     /// There will be no result.
-    Refused(Refusal),
+    #[n(3)]
+    Refused(#[n(0)] Refusal),
     /// It comes before [`Reply::Admitted`], unless the query has been confirmed already.
-    Offered(Offer),
+    #[n(4)]
+    Offered(#[n(0)] Offer),
 }
+
+trefoil_wire::message!(to_client Reply);
 
 /// How long a job that has checkpoints waits for a party that is away. Any other ends within seconds.
 pub const MAX_OUTAGE: Duration = Duration::from_secs(15 * 60);
 
 /// How far a query has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct Progress {
     /// The tasks that are verified.
+    #[n(0)]
     pub done: usize,
     /// All tasks, or 0 while the query is compiled.
+    #[n(1)]
     pub total: usize,
     /// While it waits for room to begin: how many jobs come before it.
+    #[n(2)]
     pub queued_behind: Option<usize>,
     /// Whether some of its work is in the store, so that it can go on after an outage of up to [`MAX_OUTAGE`].
+    #[n(3)]
     pub has_checkpoints: bool,
 }
 

@@ -6,6 +6,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trefoil_records::{Ballot, Proposal, RecordId, SnapshotName, Votes};
 use trefoil_store::upload::Failure;
@@ -48,49 +49,73 @@ impl FromStr for Ticket {
 }
 
 /// A call on [`trefoil_wire::Service::Keep`]. Each may be repeated. Who asks is known from the certificate.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Encode, Decode)]
+#[serde(remote = "Self")]
+#[cbor(map)]
 pub enum RetentionRequest {
     /// Store this record of mine, and give a [`trefoil_records::SignedVote`] for it.
-    Vote(Box<Proposal>),
+    #[n(0)]
+    Vote(#[n(0)] Box<Proposal>),
     /// Store these votes. It fails unless they make a certificate.
-    Deliver(Box<Ballot>),
+    #[n(1)]
+    Deliver(#[n(0)] Box<Ballot>),
     /// Gives the [`LeaseTerms`] for the snapshot with this number.
-    LeaseTerms(u64),
+    #[n(2)]
+    LeaseTerms(#[n(0)] u64),
     /// Gives the [`RecordId`] of each of my leases on that number.
-    OwnLeases(u64),
+    #[n(3)]
+    OwnLeases(#[n(0)] u64),
     /// Gives every [`crate::retention::Lease`].
+    #[n(4)]
     Leases,
     /// Run this query on without me.
-    Detach(Ticket),
+    #[n(5)]
+    Detach(#[n(0)] Ticket),
     /// Gives each of my [`StoredResult`] queries.
+    #[n(6)]
     StoredResult,
     /// Gives this one's [`Stage`].
-    Look(Ticket),
+    #[n(7)]
+    Look(#[n(0)] Ticket),
     /// Gives its admission and its outcome.
-    Fetch(Box<SignedTicket>),
+    #[n(8)]
+    Fetch(#[n(0)] Box<SignedTicket>),
     /// Gives the party's time, in seconds since 1970.
+    #[n(9)]
     Clock,
     /// For a steward: gives every result that is [`Waiting`].
+    #[n(10)]
     Waiting,
     /// For a steward: let the result with this [`Question::release_name`] be fetched. See [`sign_release`].
-    ReleaseResult(String, Signature),
+    #[n(11)]
+    ReleaseResult(#[n(0)] String, #[n(1)] Signature),
     /// For a steward: gives the name of every withdrawn study.
+    #[n(12)]
     Withdrawals,
     /// For another party: gives the [`Standing`] of the detached query with this label.
-    Standing(Digest),
+    #[n(13)]
+    Standing(#[n(0)] Digest),
     /// Gives the number of each kept snapshot that cannot be read, and why.
+    #[n(14)]
     Unreadable,
     /// For another party: gives the time, and a digest of all records and votes.
+    #[n(15)]
     Summary,
     /// For another party: gives the next page of the [`Ballot`]s that would add to what it has.
-    Ballots(Inventory),
+    #[n(16)]
+    Ballots(#[n(0)] Inventory),
     /// Have my result computed again, if this party lacks it. Gives whether the query now runs here.
-    Recover(Ticket),
+    #[n(17)]
+    Recover(#[n(0)] Ticket),
     /// From another party, which lacks the result with this name: compute it again.
-    Recompute(String),
+    #[n(18)]
+    Recompute(#[n(0)] String),
     /// From another party, which lacks the ticket with this name: gives its record, if there is a result.
-    Record(String),
+    #[n(19)]
+    Record(#[n(0)] String),
 }
+
+trefoil_wire::message!(from_client RetentionRequest);
 
 /// A researcher's request to fetch a result. One party can pass it on to two whose audit logs have lost it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -158,11 +183,14 @@ pub struct Inventory {
 }
 
 /// What a researcher needs from the parties to propose a lease.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct LeaseTerms {
     /// The snapshot, in full.
+    #[n(0)]
     pub snapshot: SnapshotName,
     /// By this party's clock, in seconds since 1970.
+    #[n(1)]
     pub time_s: u64,
 }
 
@@ -181,41 +209,56 @@ pub struct Standing {
 pub type RetentionReply = Result<Bytes, Failure>;
 
 /// A detached query, as one party has it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct StoredResult {
     /// Its name.
+    #[n(0)]
     pub ticket: Ticket,
     /// Its text.
+    #[n(1)]
     pub sql: String,
     /// When it was detached, in seconds since 1970.
+    #[n(2)]
     pub since_s: u64,
     /// When it will be deleted.
+    #[n(3)]
     pub until_s: u64,
     /// How far it is.
+    #[n(4)]
     pub stage: Stage,
 }
 
 /// How far a detached query is at one party.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub enum Stage {
     /// It runs, or waits its turn.
-    Running(Progress),
+    #[n(0)]
+    Running(#[n(0)] Progress),
     /// The party's shares are on its disk.
+    #[n(1)]
     Ready,
     /// There will be no result.
-    Failed(Refusal),
+    #[n(2)]
+    Failed(#[n(0)] Refusal),
     /// The party's shares are on its disk, and stay there until a steward releases them.
+    #[n(3)]
     Waiting,
 }
 
 /// A result that waits for a steward.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct Waiting {
     /// Who asked what.
+    #[n(0)]
     pub question: Question,
     /// When, in seconds since 1970.
+    #[n(1)]
     pub since_s: u64,
     /// Its padded size.
+    #[n(2)]
     pub output_bits: u64,
 }
 
@@ -238,19 +281,26 @@ pub fn is_release_signed(release_name: &str, key: PublicKey, signature: &Signatu
 }
 
 /// One researcher's lease on one snapshot. It is public.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct Lease {
     /// The snapshot's number.
+    #[n(0)]
     pub snapshot: u64,
     /// The snapshot's digest, since a log that operators have cut back uses its numbers again. An earlier release
     /// noted none.
+    #[n(1)]
     pub digest: Option<Digest>,
     /// When the snapshot was made, in seconds since 1970.
+    #[n(2)]
     pub made_s: u64,
     /// Who asked for it.
+    #[n(3)]
     pub researcher: String,
     /// When the lease expires.
+    #[n(4)]
     pub until_s: u64,
     /// If not, some party has yet to vote for it, and it only saves the snapshot's files.
+    #[n(5)]
     pub is_granted: bool,
 }

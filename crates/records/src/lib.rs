@@ -13,3 +13,5 @@ pub use ballot::{Authorship, Ballot, Proposal, SignedVote, SignedVotes};
 pub use record::{Author, Body, MAX_NAMED, Record, RecordId, SnapshotName};
 pub use set::{AuthorKey, MAX_RECORDS_EACH, RecordSet, Vote, Votes};
 pub use state::{Lease, LeaseStatus, State};
+
+trefoil_wire::sent_verbatim!(Ballot, Proposal, SignedVote, SignedVotes);

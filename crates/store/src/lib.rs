@@ -55,6 +55,9 @@ pub use snapshot::{Batch, BatchKind, BatchName, Change, Position, Revision, Snap
 pub use stored_log::StoredLog;
 pub use strays::Shortfall;
 
+trefoil_wire::sent_verbatim!(Batch, BatchName, Digest, Folder, ObjectId, Position, SchemaId);
+trefoil_wire::sent_verbatim!(upload::Receipt, upload::SignedReceipt);
+
 /// The canonical encoding of what is hashed, signed or kept in the catalog.
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data always encodes")

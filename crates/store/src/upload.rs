@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use trefoil_wire::message::verbatim;
 use trefoil_wire::{PrivateKey, Signature, SigningKeys, WireError};
 
 use crate::{Batch, BatchName, Digest, Fate, Folder, LogError, ObjectId, SchemaId, StoreError, encode};
@@ -27,91 +29,131 @@ pub fn check_name(name: &str) -> Result<(), Failure> {
 }
 
 /// From a hospital.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Encode, Decode)]
+#[serde(remote = "Self")]
+#[cbor(map)]
 pub enum Request {
     /// "I am preparing a batch", so that a merge about to begin can wait for it.
+    #[n(0)]
     Announce,
     /// Asks for a batch to be added, and how that stands.
-    Submit(Batch),
+    #[n(1)]
+    Submit(#[n(0)] Batch),
     /// Sends a piece of an object that [`Reply::Missing`] asked for.
-    Put(Part),
+    #[n(2)]
+    Put(#[n(0)] Part),
     /// Asks for the batch of this name to be taken out and erased, and how that stands.
-    Withdraw(String),
+    #[n(3)]
+    Withdraw(#[n(0)] String),
     /// Asks for receipts for the hospital's batches whose names come after this one.
-    List(Option<String>),
+    #[n(4)]
+    List(#[n(0)] Option<String>),
     /// Asks for a new sharing of a batch to replace one that [`Reply::Lost`] has named, and how that stands.
+    #[n(5)]
     Resend {
         /// The new sharing.
+        #[n(0)]
         batch: Batch,
         /// Where the lost one lay.
+        #[n(1)]
         lost: Folder,
     },
     /// Asks for the MACs of tables in the hospital's latest batches that are not withdrawn. If the log has a batch of
     /// this name, only that one is listed, since a repeat adds no rows.
-    TableMacs(String),
+    #[n(6)]
+    TableMacs(#[n(0)] String),
     /// Asks for the patients of the list with this name to be erased at once, and whether they are.
-    Erase(String),
+    #[n(7)]
+    Erase(#[n(0)] String),
 }
+
+trefoil_wire::message!(from_client Request);
 
 /// Each batch's nonce and [`Batch::table_macs`], by its name.
 pub type TableMacs = BTreeMap<String, (Digest, Vec<Digest>)>;
 
 /// A piece of a share object. The pieces of one object come in order, on one connection.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct Part {
     /// The object.
+    #[n(0)]
     pub object: ObjectId,
     /// Where the piece begins.
+    #[n(1)]
     pub offset: usize,
     /// The piece.
+    #[cbor(n(2), with = "verbatim")]
     pub bytes: Bytes,
     /// Whether it ends the object.
+    #[n(3)]
     pub last: bool,
 }
 
 /// From a coordinator.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, Encode, Decode)]
+#[serde(remote = "Self")]
+#[cbor(map)]
 pub enum Reply {
     /// Nothing to report; ask again if there is something to wait for.
+    #[n(0)]
     Noted,
     /// The party needs these objects before it can go on.
-    Missing(Vec<ObjectId>),
+    #[n(1)]
+    Missing(#[n(0)] Vec<ObjectId>),
     /// The party has stored a snapshot that does what was asked.
-    Done(Box<SignedReceipt>),
+    #[n(2)]
+    Done(#[n(0)] Box<SignedReceipt>),
     /// The next few batches, by name; none at the end.
-    Receipts(Vec<Statement>),
+    #[n(3)]
+    Receipts(#[n(0)] Vec<Statement>),
     /// The log has a batch of this name, and both holders have lost some share of it.
-    Lost(LostSharing),
+    #[n(4)]
+    Lost(#[n(0)] LostSharing),
     /// The answer to [`Request::TableMacs`].
-    TableMacs(TableMacs),
+    #[n(5)]
+    TableMacs(#[n(0)] TableMacs),
     /// As [`Reply::Noted`], from the party that knows why.
-    Waiting(Wait),
+    #[n(6)]
+    Waiting(#[n(0)] Wait),
     /// The party's store has no shares of those patients' rows any more.
+    #[n(7)]
     Erased,
 }
 
+trefoil_wire::message!(to_client Reply);
+
 /// What an upload waits for, once its shares have arrived.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub enum Wait {
     /// The parties are checking it.
+    #[n(0)]
     Check,
     /// A merge that began without it.
+    #[n(1)]
     EarlierMerge,
     /// More are expected, and would each need a merge of their own.
+    #[n(2)]
     OtherUploads,
     /// The end of the network's window, or the last hospital.
-    Window(trefoil_wire::UploadWindow),
+    #[n(3)]
+    Window(#[n(0)] trefoil_wire::UploadWindow),
     /// Its own merge.
+    #[n(4)]
     Merge,
 }
 
 /// What a party says of one batch in its log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub enum Statement {
     /// It is withdrawn, or the party has just seen that its shares are sound.
-    Signed(SignedReceipt),
+    #[n(0)]
+    Signed(#[n(0)] SignedReceipt),
     /// Both holders have lost some share of it, so the party does not sign.
-    Lost(Receipt),
+    #[n(1)]
+    Lost(#[n(0)] Receipt),
 }
 
 impl Statement {
@@ -123,15 +165,20 @@ impl Statement {
 }
 
 /// What a hospital needs to send a batch again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct LostSharing {
     /// Where it lay.
+    #[n(0)]
     pub folder: Folder,
     /// The schema that it was encoded under, as the new one must be.
+    #[n(1)]
     pub schema: SchemaId,
     /// The MAC of its rows.
+    #[n(2)]
     pub content: Digest,
     /// The year that the counts of its partitions go by, as those of the new one must.
+    #[n(3)]
     pub year: i32,
 }
 

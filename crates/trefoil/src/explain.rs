@@ -32,7 +32,9 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
         .await
         .map_err(|error| explain_failure(whole.locate(error), &sql))?;
     if arguments.json {
-        println!("{}", serde_json::to_string_pretty(&forecast.explanation).or_bad_input("the plan")?);
+        let mut plan = serde_json::to_value(&forecast.explanation).or_bad_input("the plan")?;
+        plan["is_estimate"] = forecast.is_estimate.into();
+        println!("{plan:#}");
     } else {
         println!(
             "{}",

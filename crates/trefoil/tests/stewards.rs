@@ -46,8 +46,10 @@ fn withdrawals_at(network: &Network, party: usize) -> usize {
         let party = rpc::Client::<_, RetentionReply>::coordinator(&endpoint, party, Service::Keep);
         party.call(&RetentionRequest::Withdrawals, Duration::from_secs(60)).await
     });
-    let withdrawals =
-        reply.ok().and_then(Result::ok).and_then(|reply| trefoil_store::decode::<Vec<String>>(&reply));
+    let withdrawals = reply
+        .ok()
+        .and_then(Result::ok)
+        .and_then(|reply| trefoil_wire::message::decode::<Vec<String>>(&reply));
     withdrawals.map_or(0, |withdrawals| withdrawals.len())
 }
 

@@ -109,19 +109,24 @@ impl Channel {
             activity: activity.clone(),
             reader: reader.clone(),
         };
-        let receiver =
-            Receiver { incoming, next: None, decoded: allowance.decoded.clone(), activity, reader };
+        let client = (!peer.role.is_node()).then(|| (sender.outgoing.downgrade(), sender.room.clone()));
+        let decoded = allowance.decoded.clone();
+        let receiver = Receiver { incoming, next: None, decoded, client, activity, reader };
         Self { peer, peer_key, sender, receiver }
     }
 
     /// Hangs up, and tells the other end why.
     pub async fn refuse(mut self, reason: String) {
-        if let Ok(Some(room)) = self.sender.room.try_take(0) {
-            _ = self.sender.outgoing.send(Frame { refusal: true, bytes: reason.into_bytes(), _room: room });
-        }
+        queue_refusal(&self.sender.outgoing, &self.sender.room, reason);
         // Closing with bytes unread would reset the connection, and the reason could be lost.
         let drain = async { while self.receiver.recv::<()>().await.is_ok() {} };
         _ = tokio::time::timeout(Duration::from_secs(2), drain).await;
+    }
+}
+
+fn queue_refusal(outgoing: &mpsc::UnboundedSender<Frame>, room: &Room, reason: String) {
+    if let Ok(Some(room)) = room.try_take(0) {
+        _ = outgoing.send(Frame { refusal: true, bytes: reason.into_bytes(), _room: room });
     }
 }
 
@@ -294,6 +299,8 @@ pub struct Receiver {
     next: Option<Arrival>,
     /// The room for decoded messages, if the other end is another party.
     pub(crate) decoded: Option<Arc<Semaphore>>,
+    /// The way back, if the other end is a client. It would otherwise repeat a message that cannot be read.
+    client: Option<(mpsc::WeakUnboundedSender<Frame>, Room)>,
     activity: Activity,
     reader: AbortHandle,
 }
@@ -318,7 +325,13 @@ impl Receiver {
                 &frame.bytes,
             ))));
         }
-        Ok(decode(&frame.bytes, Held::within(self.decoded.as_ref()))?)
+        let message = decode(&frame.bytes, Held::within(self.decoded.as_ref()));
+        if let (Err(_), Some((outgoing, room))) = (&message, &self.client)
+            && let Some(outgoing) = outgoing.upgrade()
+        {
+            queue_refusal(&outgoing, room, "the request is malformed, or from a later release".into());
+        }
+        Ok(message?)
     }
 
     /// The next message, if it comes within `timeout`. The time in which a long one is in transit does not count.

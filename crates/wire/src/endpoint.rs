@@ -27,8 +27,12 @@ use crate::{
     WireError, tls,
 };
 
-/// Changes whenever a message or a circuit does. Ends that differ refuse each other.
-pub const VERSION: u32 = 26;
+/// Changes whenever a circuit or a message between nodes does. Nodes that differ refuse each other.
+pub const ENGINE: u32 = 26;
+/// Changes whenever something does that a client sends, reads or checks.
+pub const CLIENT: u32 = 27;
+/// A coordinator serves clients from this version to its own [`CLIENT`].
+pub const OLDEST_CLIENT: u32 = 27;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A control connection on which the peer's machine acknowledges nothing for this long is closed.
 #[cfg(target_os = "linux")]
@@ -173,11 +177,15 @@ impl Endpoint {
         self.serving.as_ref().expect("only nodes belong to a party")
     }
 
+    fn version(&self) -> u32 {
+        if self.serving.is_some() { ENGINE } else { CLIENT }
+    }
+
     /// Connects to `peer` at `address`.
     pub async fn connect(&self, peer: &Peer, address: &str, service: Service) -> Result<Channel, WireError> {
         self.prepare_for(service).await?;
         let channel = self.dial(peer, address, service).await?;
-        channel.sender.post(&VERSION);
+        channel.sender.post(&self.version());
         channel.sender.post(&service);
         Ok(channel)
     }
@@ -325,24 +333,28 @@ impl Endpoint {
             self.watchdog(PeerCredentials { peer: peer.clone(), key: peer_key, certificate: None }, false);
         let mut channel =
             Channel::over(stream, peer, peer_key, self.shaper.clone(), watchdog, Some(&allowance));
-        let reason = match channel.receiver.recv().await? {
-            VERSION => match channel.receiver.recv::<Service>().await? {
+        let reason = match mismatch(*party, &channel.peer, channel.receiver.recv().await?) {
+            None => match channel.receiver.recv::<Service>().await? {
                 service if service.admits(&channel.peer, *party) => return Ok((service, channel, allowance)),
                 service => format!("{} may not use the {service:?} service", channel.peer),
             },
-            other => mismatch(*party, &channel.peer, other),
+            Some(reason) => reason,
         };
         channel.refuse(reason.clone()).await;
         Err(WireError::Refused(reason))
     }
 }
 
-/// Why `party` turns away a `peer` that speaks the version `other`.
-pub(crate) fn mismatch(party: Party, peer: &Peer, other: u32) -> String {
-    let older = if other < VERSION { peer.to_string() } else { format!("party {party}") };
-    format!(
-        "party {party} speaks protocol version {VERSION}, and {peer} version {other}; {older} must upgrade trefoil"
-    )
+/// Why `party` turns away a `peer` that speaks this version, if it does.
+pub(crate) fn mismatch(party: Party, peer: &Peer, version: u32) -> Option<String> {
+    let (spoken, own) = match peer.role.is_node() {
+        true => (ENGINE..=ENGINE, format!("engine version {ENGINE}")),
+        false => (OLDEST_CLIENT..=CLIENT, format!("client versions {OLDEST_CLIENT} to {CLIENT}")),
+    };
+    let older = if version < *spoken.start() { peer.to_string() } else { format!("party {party}") };
+    (!spoken.contains(&version)).then(|| {
+        format!("party {party} speaks {own}, and {peer} version {version}; {older} must upgrade trefoil")
+    })
 }
 
 fn note_failed_handshake(from: std::net::SocketAddr, error: &WireError, next_warning: &mut Instant) {
@@ -390,7 +402,7 @@ mod tests {
         // Only party 0 runs, so this does not first ask all three about revocations.
         let address = &endpoint.network.parties[party].coordinators[1];
         let mut channel = endpoint.dial(&Peer { party, role: Role::Coordinator }, address, service).await?;
-        channel.sender.post(&VERSION);
+        channel.sender.post(&endpoint.version());
         channel.sender.post(&service);
         channel.receiver.recv().await
     }
@@ -416,7 +428,7 @@ mod tests {
         let hospital = Endpoint::client(&world.profile(Role::Hospital(2))).unwrap();
         let (peer, address) =
             (Peer { party: 0, role: Role::Coordinator }, &world.network.parties[0].coordinators[1]);
-        for (version, older) in [(VERSION - 1, "hospital 2"), (VERSION + 1, "party 0")] {
+        for (version, older) in [(OLDEST_CLIENT - 1, "hospital 2"), (CLIENT + 1, "party 0")] {
             let mut channel = hospital.dial(&peer, address, Service::Status).await.unwrap();
             channel.sender.post(&version);
             let error = channel.receiver.recv::<String>().await.unwrap_err();

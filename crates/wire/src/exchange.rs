@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
+use minicbor::{Decode, Encode};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -32,11 +33,17 @@ const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
 type Roots = [Vec<PublicKey>; PARTIES];
 
 /// A coordinator's answer.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, Encode, Decode)]
+#[serde(remote = "Self")]
+#[cbor(map)]
 pub(crate) struct Report {
+    #[n(0)]
     revocations: Vec<Revocation>,
+    #[n(1)]
     roots: Roots,
 }
+
+crate::message!(to_client Report);
 
 type Line = Mutex<Option<Channel>>;
 

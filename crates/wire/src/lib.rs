@@ -18,6 +18,7 @@ mod identity;
 mod keys;
 mod limits;
 pub mod mesh;
+pub mod message;
 mod network;
 mod network_file;
 mod peak;
@@ -40,7 +41,7 @@ mod window;
 
 pub use channel::{Channel, Receiver, Sender};
 pub use decoding::{Held, decode_untrusted};
-pub use endpoint::{Endpoint, Service, VERSION as PROTOCOL_VERSION};
+pub use endpoint::{CLIENT, ENGINE, Endpoint, OLDEST_CLIENT, Service};
 pub use error::WireError;
 pub use identity::{Peer, Role};
 pub use ipnet::IpNet;
@@ -52,6 +53,8 @@ pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Zeros};
 pub use revocation::{Revocation, RevocationFile, Revocations};
 pub use shaping::Shaping;
 pub use window::UploadWindow;
+
+sent_verbatim!(mesh::Address, Links, PublicKey, Revocation, Signature, UploadWindow, Zeros);
 
 /// A party's number: 0, 1 or 2.
 pub type Party = usize;

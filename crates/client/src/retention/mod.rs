@@ -6,7 +6,6 @@ mod leases;
 use std::time::Duration;
 
 use futures::future::join3;
-use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Progress};
@@ -14,6 +13,7 @@ pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket, Waitin
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest, SignedTicket, sign_release};
 use trefoil_records::Body;
 use trefoil_store::upload::Failure;
+use trefoil_wire::message::{self, Message};
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
 
 use crate::query::{Answer, QueryError, alike};
@@ -143,15 +143,12 @@ impl RetentionClient {
         self.certify(&self.propose(Body::WithdrawStudy(study.to_owned()))?, certify::ALL_THERE).await
     }
 
-    pub(crate) async fn all<T: DeserializeOwned>(
-        &self,
-        request: &RetentionRequest,
-    ) -> Result<[T; PARTIES], Failure> {
+    pub(crate) async fn all<T: Message>(&self, request: &RetentionRequest) -> Result<[T; PARTIES], Failure> {
         all_three(self.each(request, &certify::ALL_THERE).await)
     }
 
     /// Asks the parties at which the step `before` has succeeded. The others keep their failure.
-    async fn each<T: DeserializeOwned, U>(
+    async fn each<T: Message, U>(
         &self,
         request: &RetentionRequest,
         before: &[Result<U, Failure>; PARTIES],
@@ -163,7 +160,7 @@ impl RetentionClient {
         .await
     }
 
-    async fn one<T: DeserializeOwned>(&self, party: Party, request: &RetentionRequest) -> Result<T, Failure> {
+    async fn one<T: Message>(&self, party: Party, request: &RetentionRequest) -> Result<T, Failure> {
         let timeout = if matches!(request, RetentionRequest::Fetch(_)) { FETCH_TIMEOUT } else { 2 * TIMEOUT };
         let (began, mut has_failed) = (Instant::now(), false);
         let reply = loop {
@@ -177,7 +174,7 @@ impl RetentionClient {
                 reply => break reply??,
             }
         };
-        trefoil_store::decode(&reply).ok_or_else(|| Failure::Unavailable("it sent a malformed reply".into()))
+        message::decode(&reply).ok_or_else(|| Failure::Unavailable("it sent a malformed reply".into()))
     }
 }
 

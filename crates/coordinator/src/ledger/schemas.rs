@@ -292,7 +292,8 @@ impl Ledger {
             schema::Reply::Snapshot(Description {
                 snapshot,
                 schema: manifest.schema,
-                sizes: manifest.sizes.clone(),
+                table_rows: manifest.sizes.table_rows.clone(),
+                sizes: trefoil_store::encode(&manifest.sizes).into(),
             })
         };
         match number {

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_records::{Author, Body, Proposal, SignedVote};
-use trefoil_store::encode;
+use trefoil_store::encode as encode_for_party;
 use trefoil_store::upload::Failure;
+use trefoil_wire::message::encode;
 use trefoil_wire::{Channel, Role};
 
 use super::{Queries, SUBMIT_TIMEOUT};
@@ -31,15 +32,21 @@ impl Queries {
                 Role::Researcher(researcher) => self.run_retention_request(researcher, request).await,
                 Role::Steward(steward) => self.run_steward_request(steward, peer_key, request).await,
                 Role::Coordinator => match request {
-                    RetentionRequest::Summary => Ok(encode(&self.ledger.records().summary()).into()),
-                    RetentionRequest::Ballots(inventory) => {
-                        Ok(encode(&self.ledger.records().page(&inventory)).into())
+                    RetentionRequest::Summary => {
+                        Ok(encode_for_party(&self.ledger.records().summary()).into())
                     }
-                    RetentionRequest::Standing(label) => Ok(encode(&self.detached.standing(label)).into()),
+                    RetentionRequest::Ballots(inventory) => {
+                        Ok(encode_for_party(&self.ledger.records().page(&inventory)).into())
+                    }
+                    RetentionRequest::Standing(label) => {
+                        Ok(encode_for_party(&self.detached.standing(label)).into())
+                    }
                     RetentionRequest::Recompute(name) => {
                         self.recompute(&name).await.map(|()| Default::default())
                     }
-                    RetentionRequest::Record(name) => Ok(encode(&self.detached.finished(&name)).into()),
+                    RetentionRequest::Record(name) => {
+                        Ok(encode_for_party(&self.detached.finished(&name)).into())
+                    }
                     _ => return,
                 },
                 _ => return,

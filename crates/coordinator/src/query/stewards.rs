@@ -3,8 +3,8 @@
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_records::Author;
-use trefoil_store::encode;
 use trefoil_store::upload::Failure;
+use trefoil_wire::message::encode;
 use trefoil_wire::{Policy, PublicKey, Steward};
 
 use super::Queries;

@@ -344,5 +344,5 @@ async fn withdrawals_at(steward: &Profile, party: Party) -> std::collections::BT
         Service::Keep,
     );
     let reply = client.call(&RetentionRequest::Withdrawals, Duration::from_secs(60)).await;
-    trefoil_store::decode(&reply.unwrap().unwrap()).unwrap()
+    trefoil_wire::message::decode(&reply.unwrap().unwrap()).unwrap()
 }

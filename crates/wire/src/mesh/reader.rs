@@ -12,7 +12,7 @@ use trefoil_bits::Assembly;
 
 use super::inbox::{Inboxes, Message};
 use super::{BACKGROUND_NICENESS, Greeting, Header, lower_priority};
-use crate::endpoint::{self, HANDSHAKE_TIMEOUT, VERSION};
+use crate::endpoint::{self, HANDSHAKE_TIMEOUT};
 use crate::limits::{ConnectionLimits, Guests};
 use crate::revocation::RECHECK_PERIOD;
 use crate::room::Allowance;
@@ -87,9 +87,10 @@ impl Reader {
         let socket = BufReader::with_capacity(READ_BYTES, socket);
         let mut reader = Self { tls, socket, endpoint: endpoint.clone(), peer: peer.clone(), peer_key };
         let len = reader.read(1)?[0];
-        match postcard::from_bytes(&reader.read(len.into())?)? {
-            greeting @ Greeting { version: VERSION, .. } => Ok((reader, greeting)),
-            Greeting { version, .. } => Err(WireError::Refused(endpoint::mismatch(*party, &peer, version))),
+        let greeting: Greeting = postcard::from_bytes(&reader.read(len.into())?)?;
+        match endpoint::mismatch(*party, &peer, greeting.version) {
+            None => Ok((reader, greeting)),
+            Some(reason) => Err(WireError::Refused(reason)),
         }
     }
 
@@ -190,7 +191,8 @@ mod tests {
             let name = tls::server_name(&Peer { party: 1, role: Role::Worker });
             let tls = rustls::ClientConnection::new(sender.dialling[1].clone(), name).unwrap();
             let mut stream = rustls::StreamOwned::new(tls, TcpStream::connect(socket).unwrap());
-            let greeting = Greeting { version: VERSION, from: Address { run: 0, socket }, background: false };
+            let greeting =
+                Greeting { version: endpoint::ENGINE, from: Address { run: 0, socket }, background: false };
             let greeting = postcard::to_stdvec(&greeting).unwrap();
             let header = Header { tag: [1; 16], mark: [0; 8], lane: 0, number: 0, len: 4 << 20 };
             let (header, body) = (header.to_bytes(), vec![0; 4 << 20]);

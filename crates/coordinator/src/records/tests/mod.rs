@@ -9,12 +9,12 @@ mod one_liar;
 use std::fs;
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
 use trefoil_client::retention::RetentionClient;
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_records::{Body, LeaseStatus, SnapshotName, Vote, Votes};
 use trefoil_schema::Datum;
 use trefoil_store::{catalog, decode, encode};
+use trefoil_wire::message::Message;
 use trefoil_wire::{PARTIES, Party, Profile, Revocation, Role, Service, random_bytes, rpc};
 
 use super::*;
@@ -90,14 +90,10 @@ fn claim(cluster: &Cluster, snapshot: SnapshotName, researcher: &str, until_s: u
     voted_by(cluster, &[LIAR], Proposal::unsigned(&record))
 }
 
-async fn ask<T: DeserializeOwned>(
-    party: Party,
-    asker: &Profile,
-    request: RetentionRequest,
-) -> Result<T, Failure> {
+async fn ask<T: Message>(party: Party, asker: &Profile, request: RetentionRequest) -> Result<T, Failure> {
     let client =
         rpc::Client::<_, RetentionReply>::coordinator(&Endpoint::client(asker)?, party, Service::Keep);
-    Ok(decode(&client.call(&request, Duration::from_secs(60)).await??).unwrap())
+    Ok(trefoil_wire::message::decode(&client.call(&request, Duration::from_secs(60)).await??).unwrap())
 }
 
 async fn vote(party: Party, asker: &Profile, proposal: &Proposal) -> Result<SignedVote, Failure> {

@@ -11,10 +11,10 @@ use trefoil_sandbox::permit::Permit;
 use trefoil_sandbox::planning::{STACK_BYTES, plan};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::Digest;
-use trefoil_wire::{Links, PROTOCOL_VERSION};
+use trefoil_wire::{ENGINE, Links};
 
 /// The crates that define what nodes and clients send each other.
-const CRATES: [&str; 11] = [
+pub const CRATES: [&str; 11] = [
     "coordinator",
     "gates",
     "mpc",
@@ -28,11 +28,11 @@ const CRATES: [&str; 11] = [
     "worker",
 ];
 
-fn root() -> PathBuf {
+pub fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
-fn files_under(folder: &Path, extension: &str) -> Vec<PathBuf> {
+pub fn files_under(folder: &Path, extension: &str) -> Vec<PathBuf> {
     let mut files = Vec::new();
     for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
         if path.is_dir() && !path.ends_with("tests") {
@@ -115,15 +115,13 @@ fn plan_digests() -> Vec<[u8; 32]> {
 fn the_protocol_version_changes_with_every_message_and_plan() {
     let plans = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(plan_digests).unwrap();
     let (types, plans) = (Digest::of("types", &encoded_types()), Digest::of("plans", &plans.join().unwrap()));
-    let (start, file) = (
-        format!("version {PROTOCOL_VERSION}:"),
-        root().join("crates/coordinator/formats/protocol-versions.txt"),
-    );
+    let (start, file) =
+        (format!("version {ENGINE}:"), root().join("crates/coordinator/formats/protocol-versions.txt"));
     let (line, recorded) =
         (format!("{start} types {types:?}, plans {plans:?}"), fs::read_to_string(&file).unwrap());
     match recorded.lines().find(|recorded| recorded.starts_with(&start)) {
         Some(recorded) => {
-            assert_eq!(line, recorded, "raise VERSION in wire/src/endpoint.rs; see docs/formats.md")
+            assert_eq!(line, recorded, "raise ENGINE in wire/src/endpoint.rs; see docs/formats.md")
         }
         None if super::is_recording() => fs::write(file, format!("{recorded}{line}\n")).unwrap(),
         None => panic!("this version is not recorded; see docs/formats.md"),

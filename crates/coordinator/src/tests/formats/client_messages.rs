@@ -1,0 +1,157 @@
+//! Clients' messages change only with `CLIENT`, and only in ways that the older clients in its range can follow.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+
+use quote::ToTokens;
+use trefoil_wire::{CLIENT, OLDEST_CLIENT};
+
+use super::protocol_version::{CRATES, files_under, root};
+use super::recorded_for_client;
+
+/// Beside the types with numbered fields: what surrounds messages, and what lies in their strings of bytes.
+const ROOTS: [(&str, &str); 4] =
+    [("endpoint", "Service"), ("upload", "Failure"), ("audit", "Record"), ("version", "SchemaRecord")];
+/// They belong to the engine. `client_samples` has the sizes of batches.
+const LEFT_OUT: [&str; 2] = ["Sizes", "Inventory"];
+
+struct Definition {
+    krate: &'static str,
+    module: String,
+    /// The words of each `use` in its file.
+    imports: Vec<Vec<String>>,
+    item: syn::DeriveInput,
+}
+
+fn text(tokens: &impl ToTokens) -> String {
+    tokens.to_token_stream().to_string().replace(' ', "")
+}
+
+fn words(tokens: &impl ToTokens) -> Vec<String> {
+    let text = tokens.to_token_stream().to_string();
+    let words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
+    words.filter(|word| !word.is_empty()).map(String::from).collect()
+}
+
+fn definitions() -> Vec<Definition> {
+    let mut all = Vec::new();
+    for krate in CRATES {
+        for file in files_under(&root().join("crates").join(krate).join("src"), "rs") {
+            let items = syn::parse_file(&fs::read_to_string(&file).unwrap()).unwrap().items;
+            let imports =
+                Vec::from_iter(items.iter().filter(|it| matches!(it, syn::Item::Use(_))).map(words));
+            for item in items {
+                let item = match item {
+                    syn::Item::Struct(item) => item.into(),
+                    syn::Item::Enum(item) => item.into(),
+                    _ => continue,
+                };
+                let module = file.file_stem().unwrap().to_str().unwrap().into();
+                all.push(Definition { krate, module, imports: imports.clone(), item });
+            }
+        }
+    }
+    all
+}
+
+impl Definition {
+    /// What `name` may mean in this one's file.
+    fn resolve<'a>(&self, name: &String, all: &'a [Self]) -> Vec<&'a Self> {
+        let import = self.imports.iter().find(|words| words.contains(name)).cloned().unwrap_or_default();
+        let krate = import.iter().find_map(|word| word.strip_prefix("trefoil_")).unwrap_or(self.krate);
+        let fit = |it: &Self| (it.krate == krate, import.contains(&it.module), it.module == self.module);
+        let named = || all.iter().filter(|it| it.item.ident == name && !LEFT_OUT.contains(&name.as_str()));
+        named().filter(|it| Some(fit(it)) == named().map(fit).max()).collect()
+    }
+
+    /// The struct or each variant, by a path such as `query::Ask/#2`, with its name and its fields.
+    fn parts(&self) -> Vec<(String, &syn::Ident, &syn::Fields)> {
+        let path = format!("{}::{}::{}", self.krate, self.module, self.item.ident);
+        match &self.item.data {
+            syn::Data::Struct(data) => vec![(path, &self.item.ident, &data.fields)],
+            syn::Data::Enum(data) => Vec::from_iter(
+                (0..)
+                    .zip(&data.variants)
+                    .map(|(at, it)| (child(&path, at, &it.attrs), &it.ident, &it.fields)),
+            ),
+            syn::Data::Union(_) => unreachable!(),
+        }
+    }
+}
+
+/// A number has a `#`, and a place in postcard's order has none.
+fn child(parent: &str, place: usize, attributes: &[syn::Attribute]) -> String {
+    let number = attributes
+        .iter()
+        .filter(|it| !it.path().is_ident("doc"))
+        .map(words)
+        .find_map(|words| words.into_iter().skip_while(|word| word != "n").nth(1));
+    number.map_or(format!("{parent}/{place}"), |number| format!("{parent}/#{number}"))
+}
+
+/// Every struct, variant and field that a client can meet, by its path.
+fn outline() -> BTreeMap<String, String> {
+    let all = definitions();
+    let is_root = |it: &&Definition| {
+        ROOTS.iter().any(|(module, name)| it.module == *module && it.item.ident == name)
+            || it.item.attrs.iter().any(|it| it.path().is_ident("derive") && text(it).contains("Decode"))
+    };
+    let (mut to_do, mut outline) = (Vec::from_iter(all.iter().filter(is_root)), BTreeMap::new());
+    while let Some(definition) = to_do.pop() {
+        for (path, name, fields) in definition.parts() {
+            if outline.insert(path.clone(), name.to_string()).is_some() {
+                break;
+            }
+            let is_sent = |field: &&syn::Field| field.attrs.iter().all(|it| text(it) != "#[serde(skip)]");
+            for (place, field) in fields.iter().filter(is_sent).enumerate() {
+                let line = format!("{}:{}", text(&field.ident), text(&field.ty));
+                outline.insert(child(&path, place, &field.attrs), line);
+                to_do.extend(words(&field.ty).iter().flat_map(|name| definition.resolve(name, &all)));
+            }
+        }
+    }
+    outline
+}
+
+/// The paths at which a client with the `old` messages would not get along with the `new`.
+fn breaks(old: &BTreeMap<String, String>, new: &BTreeMap<String, String>) -> BTreeSet<String> {
+    let changed = old.iter().filter(|(path, line)| new.get(*path) != Some(line));
+    let demanded = new.iter().filter(|(path, line)| {
+        let (parent, place) = path.rsplit_once('/').unwrap_or_default();
+        let is_optional = place.starts_with('#') && line.contains(":Option<");
+        !old.contains_key(*path) && old.contains_key(parent) && !is_optional
+    });
+    changed.chain(demanded).map(|(path, _)| path.clone()).collect()
+}
+
+fn parse(text: &str) -> BTreeMap<String, String> {
+    text.lines()
+        .filter_map(|line| line.split_once(' '))
+        .map(|(path, line)| (path.into(), line.into()))
+        .collect()
+}
+
+#[test]
+fn the_client_version_changes_with_every_message_and_older_clients_can_follow() {
+    let now = outline();
+    let write = || now.iter().map(|(path, line)| format!("{path} {line}\n")).collect();
+    for version in (OLDEST_CLIENT..=CLIENT).rev() {
+        let then = parse(&recorded_for_client(version, "messages.txt", write));
+        let broken = breaks(&then, &now);
+        assert!(
+            broken.is_empty(),
+            "clients of version {version} would fail at {broken:?}; see docs/formats.md"
+        );
+        let added = Vec::from_iter(now.keys().filter(|path| !then.contains_key(*path)));
+        assert!(version < CLIENT || added.is_empty(), "raise CLIENT in wire/src/endpoint.rs for {added:?}");
+    }
+}
+
+#[test]
+fn only_new_variants_and_numbered_options_are_harmless() {
+    let old = "S S\nS/#0 a:u8\nP P\nP/0 a:u8\nE/0 A\n";
+    let breaks = |new: &str| Vec::from_iter(breaks(&parse(old), &parse(new)));
+    assert!(breaks(&format!("{old}S/#1 b:Option<u8>\nE/1 B\nE/1/0 :u8\nT T\nT/0 :u8")).is_empty());
+    assert_eq!(breaks(&format!("{old}S/#1 b:u8\nP/1 b:Option<u8>\nE/0/0 :u8")), ["E/0/0", "P/1", "S/#1"]);
+    assert_eq!(breaks("S S\nS/#0 a:u16\nP P\nP/0 a:u8"), ["E/0", "S/#0"]);
+}
