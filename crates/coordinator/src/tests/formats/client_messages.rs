@@ -58,6 +58,9 @@ impl Definition {
     /// What `name` may mean in this one's file.
     fn resolve<'a>(&self, name: &String, all: &'a [Self]) -> Vec<&'a Self> {
         let import = self.imports.iter().find(|words| words.contains(name)).cloned().unwrap_or_default();
+        if import.iter().any(|word| word == "std") {
+            return Vec::new();
+        }
         let krate = import.iter().find_map(|word| word.strip_prefix("trefoil_")).unwrap_or(self.krate);
         let fit = |it: &Self| (it.krate == krate, import.contains(&it.module), it.module == self.module);
         let named = || all.iter().filter(|it| it.item.ident == name && !LEFT_OUT.contains(&name.as_str()));
