@@ -198,13 +198,28 @@ pub(crate) fn way_to_front(
 
 /// As [`compact`](crate::compact::compact), but by a shuffle where that takes fewer gates, as it does for wide rows.
 pub fn compact(c: &mut Circuit, from: Shape, keep: Wire, wires: &[Wire], to: Shape) -> Packed {
+    compact_in_turns(c, from, keep, &[wires], to)
+}
+
+/// The same, but a shuffle moves each group of wires only once the one before has arrived. So less waits between stages.
+pub fn compact_in_turns(c: &mut Circuit, from: Shape, keep: Wire, groups: &[&[Wire]], to: Shape) -> Packed {
+    let wires = groups.concat();
     let Some(way) = way_to_front(c, from, keep, wires.len(), to.rows()) else {
-        return crate::compact::compact(c, from, keep, wires, to);
+        return crate::compact::compact(c, from, keep, &wires, to);
     };
     let front = Route::packed(vec![from], Route::rows_of(0, from, 0..from.rows().min(to.rows())), to);
-    let moved = way.forward(c, &[&[keep], wires].concat());
-    let moved: Vec<Wire> = moved.into_iter().map(|wire| c.route(&front, &[wire])).collect();
-    Packed { valid: moved[0], wires: word::mask(c, moved[0], &moved[1..]) }
+    let to_front = |c: &mut Circuit, wires: &[Wire]| {
+        Vec::from_iter(way.forward(c, wires).into_iter().map(|wire| c.route(&front, &[wire])))
+    };
+    let first = to_front(c, &[&[keep], groups[0]].concat());
+    let (valid, mut wires) = (first[0], word::mask(c, first[0], &first[1..]));
+    for group in &groups[1..] {
+        let start = c.end_of(*wires.last().unwrap_or(&valid), from);
+        let group = Vec::from_iter(group.iter().map(|&wire| c.after(wire, start)));
+        let moved = to_front(c, &group);
+        wires.extend(word::mask(c, valid, &moved));
+    }
+    Packed { valid, wires }
 }
 
 /// As [`sort`], for a table of which only the `valid` rows matter, and which has no more of them than fit in `most`.

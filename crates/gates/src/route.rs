@@ -201,6 +201,15 @@ impl Circuit {
         self.add_route(&Route::append(&[shape], shape), &[wire.upright()]).inverted_if(wire.is_inverted())
     }
 
+    /// A wire of the shape `to` for others to come [after](Circuit::after). It waits for the task that makes the last chunk
+    /// of `wire`, and so keeps the outputs of no other.
+    pub fn end_of(&mut self, wire: Wire, to: Shape) -> Wire {
+        let Some(from) = self.shape(wire) else { return wire };
+        let bit = Piece::Range { source: 0, chunk: from.chunks - 1, start: 0, len: 1 };
+        let bit = self.route(&Route::new(vec![from], vec![vec![bit]; to.chunks]), &[wire]);
+        self.spread(bit, to.len)
+    }
+
     /// The same rows in other chunks. Zeros fill what is left, and what does not fit is dropped.
     pub fn rechunk(&mut self, from: Shape, wire: Wire, to: Shape) -> Wire {
         self.route(&Route::append(&[from], to), &[wire])

@@ -5,7 +5,7 @@
 //! 2. The parties do not trust that. They run [`check_graph`] on the shares, and open one bit.
 //! 3. They run [`merge_graph`] on the batches that passed and the old timeline, and store the result.
 //!    Whatever was encoded under an earlier version of the schema is converted on the way.
-//!    If the batches are many, [`part_graph`] first makes them fewer.
+//!    If the batches are many, [`part_graph`] first makes them fewer. Stored orders and sets take one more job, [`finishing_graph`].
 //!
 //! All these graphs depend only on schemas and on padded row counts. [`Timeline`] is what they should
 //! arrive at, made in the clear, for tests.
@@ -23,6 +23,7 @@ mod packed;
 mod padding;
 mod projection;
 mod reference;
+mod room;
 mod secondary_indexes;
 mod set;
 mod stored;
@@ -36,12 +37,14 @@ pub use corrections::{
 };
 pub use counts::{declared_counts, declared_year, with_declared};
 pub use merge::{
-    BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, merge_graph, next_part, part_graph,
+    BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, finishing_graph, merge_graph,
+    next_part, part_graph,
 };
 pub use order::stored_orders;
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};
 pub use projection::Projection;
 pub use reference::{Timeline, derived_plane, order_planes, set_planes, with_derived};
+pub use room::{Room, room_for_merge};
 pub use set::SetPlanes;
 pub use tally::TableTally;

@@ -1,4 +1,9 @@
-//! The job that makes a new timeline from the old one and some checked batches.
+//! The jobs that make a new timeline from the old one and some checked batches.
+//!
+//! Stored orders and sets take most of a merge's time. Merged rows that waited for them between stages would take three
+//! times the room of stored ones. So one job stores the rows alone, and a second reads them and derives the rest.
+
+use std::collections::BTreeMap;
 
 use trefoil_circuits::merge::merge;
 use trefoil_circuits::sort::{Rows, sort};
@@ -10,7 +15,7 @@ use trefoil_schema::{Counts, Extent, Layout, Schema, Sizes, Table, TableGroup};
 use crate::convert::{Run, Source};
 use crate::corrections::{Corrections, Purge};
 use crate::derived::derive;
-use crate::stored::sort_planes;
+use crate::stored::{Stored, sort_planes};
 use crate::{order, projection, secondary_indexes, set};
 
 /// The most batches that one job merges. Its plan names every plane of each.
@@ -27,12 +32,27 @@ pub struct Merge {
     pub sizes: Sizes,
     /// Where each of its datasets comes from: those of the table groups, and then those of the stored sets.
     pub origins: Vec<Origin>,
+    /// The table groups of which it stores only the rows, and no set. If there are any, [`finishing_graph`] must follow.
+    pub unfinished: Vec<usize>,
+}
+
+impl Merge {
+    /// The job that must follow this one, if any.
+    pub fn finishing(&self, schema: &Schema) -> Option<Merge> {
+        (!self.unfinished.is_empty()).then(|| finishing_graph(schema, &self.sizes, &self.unfinished))
+    }
+
+    /// Its graph, and that of any such job.
+    pub fn into_graphs(self, schema: &Schema) -> Vec<Graph> {
+        let finishing = self.finishing(schema);
+        [self].into_iter().chain(finishing).map(|job| job.graph).collect()
+    }
 }
 
 /// Where a dataset of a new snapshot comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
-    /// It has no rows, and nothing is stored.
+    /// Nothing is stored: it has no rows, or is a set that is yet to be made.
     Empty,
     /// It is the old snapshot's dataset with this number, which gains no row and needs no change.
     Unchanged(usize),
@@ -44,8 +64,6 @@ pub enum Origin {
 /// them as `schema` has them. With no batches, it only brings the timelines to that schema.
 ///
 /// To withdraw a batch, merge all the others into [`Sizes::empty`].
-///
-/// If the new sizes have stored orders, the job shuffles. It must then read a timeline with rows, or a part.
 pub fn merge_graph(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) -> Merge {
     corrected_graph(schema, Some(old), batches, &Corrections::default())
 }
@@ -73,28 +91,14 @@ pub fn corrected_graph(
     corrections: &Corrections<'_>,
 ) -> Merge {
     let sources = || old.into_iter().chain(batches.iter().copied());
-    let rows_of = |table: &Table| {
-        sources().map(|source| source.rows_of(&table.name)).sum::<usize>()
-            - corrections.rows_leaving(&table.name)
-    };
-    // The counts of batches that leave cannot be told from the old sums, so those that stay are added up anew.
-    let kept = if corrections.leaving.is_empty() { old.as_slice() } else { &corrections.staying };
-    let table_rows = Vec::from_iter(schema.tables.iter().map(rows_of));
-    let counts = Counts::sum(
-        schema,
-        &table_rows,
-        &Vec::from_iter(kept.iter().chain(batches).map(|it| (it.schema, it.sizes))),
-    );
-    let mut sizes = Sizes::new(schema, table_rows).with_counts(schema, counts);
+    let mut sizes = sizes_after(schema, old, batches, corrections);
     if old.is_none() {
         sizes = sizes.without_derived_structures();
     }
     let (mut c, mut outputs, mut origins) = (Circuit::new(), Vec::new(), Vec::new());
-    let mut sets = Vec::new();
+    let (mut sets, mut unfinished) = (Vec::new(), Vec::new());
     // A shuffle's seeds come from the salts of a timeline or a part that the job reads.
-    c.shuffles =
-        if batches.is_empty() || !sizes.orders.is_empty() { Shuffles::WhereCheaper } else { Shuffles::Never };
-    if !corrections.lists.is_empty() || !corrections.leaving.is_empty() {
+    if batches.is_empty() || !corrections.lists.is_empty() || !corrections.leaving.is_empty() {
         c.shuffles = Shuffles::WhereCheaper;
     }
     let datasets = sources().map(|source| source.schema.table_groups.len()).sum();
@@ -122,7 +126,7 @@ pub fn corrected_graph(
         } else if let Some((old, earlier)) = unchanged {
             sizes.take_over(layout, number, old.sizes, earlier);
             origins.push(Origin::Unchanged(earlier));
-            sets.extend(old.sizes.sets_of(earlier).map(|(dataset, _)| Err(dataset)));
+            sets.extend(old.sizes.sets_of(earlier).map(|(dataset, _)| Origin::Unchanged(dataset)));
         } else {
             let (mut runs, mut first_dataset) = (Vec::new(), 0);
             for (place, source) in sources().enumerate() {
@@ -136,51 +140,105 @@ pub fn corrected_graph(
                 None => runs.into_iter().map(|(_, run)| run).collect(),
             };
             origins.push(Origin::Output(outputs.len()));
-            let (shape, mut planes) = dataset(&mut c, schema, &sizes, number, &runs);
-            if old.is_none() {
-                // What no output needs is not computed.
+            let shape = Shape::new(extent.chunks, extent.len);
+            let mut planes = match layout.key {
+                Some(_) => merged(&mut c, layout, &runs, extent),
+                None => appended(&mut c, layout, &runs, shape),
+            };
+            let is_unfinished = takes_two_jobs(&sizes, number);
+            if old.is_none() || is_unfinished {
                 planes.truncate(layout.batch_planes);
+            } else {
+                planes = Finished::new(&mut c, schema, &sizes, number, planes).timeline;
             }
-            sets.extend(set::datasets(&mut c, schema, &sizes, number, shape, &planes).into_iter().map(Ok));
+            unfinished.extend(is_unfinished.then_some(number));
+            sets.extend(sizes.sets_of(number).map(|_| Origin::Empty));
             outputs.push((shape, planes));
         }
     }
-    for made_or_kept in sets {
-        origins.push(
-            made_or_kept
-                .as_ref()
-                .map_or_else(|&earlier| Origin::Unchanged(earlier), |_| Origin::Output(outputs.len())),
-        );
-        outputs.extend(made_or_kept);
-    }
-    Merge { graph: c.finish(&outputs), sizes, origins }
+    Merge { graph: c.finish(&outputs), sizes, origins: [origins, sets].concat(), unfinished }
 }
 
-/// All planes of a table group's new dataset.
-fn dataset(
-    c: &mut Circuit,
+/// The sizes of the snapshot that [`corrected_graph`] makes.
+pub(crate) fn sizes_after(
     schema: &Schema,
-    sizes: &Sizes,
-    table_group: usize,
-    runs: &[Run<'_>],
-) -> (Shape, Vec<Wire>) {
-    let (layout, extent) = (&schema.table_groups[table_group].layout, sizes.table_groups[table_group]);
-    let shape = Shape::new(extent.chunks, extent.len);
-    if layout.key.is_none() {
-        return (shape, appended(c, layout, runs, shape));
-    }
-    let (planes, is_padding) = merged(c, layout, runs, extent);
-    let mut orders = Vec::new();
-    let packed_planes = |c: &mut Circuit, planes: &mut [Wire]| {
-        orders = order::derive_first(c, layout, shape, sizes.orders_of(table_group), planes);
-        projection::packed_planes(c, schema, sizes, table_group, planes)
+    old: Option<Source<'_>>,
+    batches: &[Source<'_>],
+    corrections: &Corrections<'_>,
+) -> Sizes {
+    let rows_of = |table: &Table| {
+        old.iter().chain(batches).map(|source| source.rows_of(&table.name)).sum::<usize>()
+            - corrections.rows_leaving(&table.name)
     };
-    let mut planes = derive(c, layout, shape, is_padding, planes, packed_planes);
-    if sizes.indexed.contains(&table_group) {
-        secondary_indexes::derive(c, layout, shape, &mut planes);
+    // The counts of batches that leave cannot be told from the old sums, so those that stay are added up anew.
+    let kept = if corrections.leaving.is_empty() { old.as_slice() } else { &corrections.staying };
+    let table_rows = Vec::from_iter(schema.tables.iter().map(rows_of));
+    let counted = Vec::from_iter(kept.iter().chain(batches).map(|it| (it.schema, it.sizes)));
+    let counts = Counts::sum(schema, &table_rows, &counted);
+    Sizes::new(schema, table_rows).with_counts(schema, counts)
+}
+
+/// Whether a table group's rows are stored before anything is derived from them.
+pub(crate) fn takes_two_jobs(sizes: &Sizes, table_group: usize) -> bool {
+    sizes.orders_of(table_group).count() + sizes.sets_of(table_group).count() > 0
+}
+
+/// Derives all else from the rows that a merge with these `sizes` has stored of its `unfinished` table groups. It takes
+/// that merge's datasets for those of the old snapshot. Their salts give the seeds of its shuffles.
+pub fn finishing_graph(schema: &Schema, sizes: &Sizes, unfinished: &[usize]) -> Merge {
+    let (mut c, mut outputs) = (Circuit::new(), BTreeMap::new());
+    c.shuffles = Shuffles::WhereCheaper;
+    for &number in unfinished {
+        let layout = &schema.table_groups[number].layout;
+        let Stored { shape, planes, .. } = Stored::new(&mut c, number, layout, sizes.table_groups[number]);
+        let rows = word::resize(&planes, layout.planes);
+        let Finished { timeline, sets } = Finished::new(&mut c, schema, sizes, number, rows);
+        outputs.insert(number, (shape, timeline));
+        outputs.extend(sizes.sets_of(number).map(|(dataset, _)| dataset).zip(sets));
     }
-    planes.splice(layout.planes..layout.planes, orders);
-    (shape, planes)
+    let origin = |dataset| {
+        outputs.keys().position(|&made| made == dataset).map_or(Origin::Unchanged(dataset), Origin::Output)
+    };
+    let origins = (0..sizes.extents().count()).map(origin).collect();
+    let graph = c.finish(&Vec::from_iter(outputs.into_values()));
+    Merge { graph, sizes: sizes.clone(), origins, unfinished: Vec::new() }
+}
+
+/// All planes of a table group's new datasets.
+struct Finished {
+    timeline: Vec<Wire>,
+    sets: Vec<(Shape, Vec<Wire>)>,
+}
+
+impl Finished {
+    /// From the timeline's `planes`, of which those that are derived are still zero.
+    fn new(
+        c: &mut Circuit,
+        schema: &Schema,
+        sizes: &Sizes,
+        table_group: usize,
+        mut planes: Vec<Wire>,
+    ) -> Self {
+        let (layout, extent) = (&schema.table_groups[table_group].layout, sizes.table_groups[table_group]);
+        let shape = Shape::new(extent.chunks, extent.len);
+        if layout.key.is_none() {
+            let sets = set::derive_first(c, schema, sizes, table_group, shape, &mut planes);
+            return Finished { timeline: planes, sets };
+        }
+        let is_padding = !c.xor_all(&Vec::from_iter(layout.tables.iter().map(|table| planes[table.tag])));
+        let (mut sets, mut orders) = (Vec::new(), Vec::new());
+        let packed_planes = |c: &mut Circuit, planes: &mut [Wire]| {
+            sets = set::derive_first(c, schema, sizes, table_group, shape, planes);
+            orders = order::derive_first(c, layout, shape, sizes.orders_of(table_group), planes);
+            projection::packed_planes(c, schema, sizes, table_group, planes)
+        };
+        let mut timeline = derive(c, layout, shape, is_padding, planes, packed_planes);
+        if sizes.indexed.contains(&table_group) {
+            secondary_indexes::derive(c, layout, shape, &mut timeline);
+        }
+        timeline.splice(layout.planes..layout.planes, orders);
+        Finished { timeline, sets }
+    }
 }
 
 /// The runs, end to end.
@@ -193,13 +251,8 @@ pub(crate) fn appended(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], to: S
 }
 
 /// Every plane costs a gate in every comparator. So the tags travel as a rank in the key, and what
-/// can be derived does not travel at all. Also returns which rows are padding.
-pub(crate) fn merged(
-    c: &mut Circuit,
-    layout: &Layout,
-    runs: &[Run<'_>],
-    extent: Extent,
-) -> (Vec<Wire>, Wire) {
+/// can be derived does not travel at all.
+pub(crate) fn merged(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], extent: Extent) -> Vec<Wire> {
     let to = Shape::new(extent.chunks, extent.len);
     let years = [&layout.key, &layout.order].into_iter().flatten().filter_map(|field| field.year.clone());
     let payload: Vec<usize> = years.flat_map(|year| year.planes).chain(layout.payload.clone()).collect();
@@ -223,5 +276,5 @@ pub(crate) fn merged(
     let mut planes = vec![Wire::ZERO; layout.planes];
     let places = layout.tables.iter().map(|table| table.tag).chain(sort_planes(layout)).chain(payload);
     places.zip([&tags, sorted, &result.payload].concat()).for_each(|(plane, wire)| planes[plane] = wire);
-    (planes, is_padding)
+    planes
 }

@@ -50,7 +50,7 @@ pub(crate) fn derive_first<'o>(
     let costs = c.costs;
     c.costs.delay_us *= (shape.rows() / ROWS_PER_WAVE).clamp(1, MAX_WAVES) as u64;
     for order in orders {
-        let start = c.cut(latest);
+        let start = c.end_of(latest, shape);
         let key = order.columns.iter().rev().flat_map(|planes| &timeline[planes.clone()]);
         let key = key.map(|&bit| c.after(bit, start)).collect();
         let payload = prefix_sum(c, shape, &[first_of_key], bits_for(shape.rows() as u128)).through;
@@ -60,7 +60,7 @@ pub(crate) fn derive_first<'o>(
     }
     c.costs = costs;
     if !planes.is_empty() {
-        let start = c.cut(latest);
+        let start = c.end_of(latest, shape);
         timeline.iter_mut().for_each(|plane| *plane = c.after(*plane, start));
     }
     planes

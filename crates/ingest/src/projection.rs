@@ -136,6 +136,11 @@ pub(crate) fn packed_planes(
     packed_planes.pack(c, &wires)
 }
 
+/// How many planes those are.
+pub(crate) fn plane_count(schema: &Schema, sizes: &Sizes, table_group: usize) -> usize {
+    lay_out(schema, sizes, table_group).0.planes()
+}
+
 fn lay_out(schema: &Schema, sizes: &Sizes, table_group: usize) -> (PackedPlanes, Vec<Projection>) {
     let (layout, extent) = (&schema.table_groups[table_group].layout, sizes.table_groups[table_group]);
     let wide = Shape::new(extent.chunks, extent.len);

@@ -8,14 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use trefoil_circuits::compaction_network::compact_in_strips;
 use trefoil_circuits::compare::{equal_constant, in_range};
 use trefoil_circuits::scan::{Direction, any_so_far};
-use trefoil_circuits::sort::compact;
+use trefoil_circuits::sort::{compact, compact_in_turns};
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{
-    Cells, Datum, DerivedColumn, Encoding, Field, Layout, Schema, Set, SizedSet, Sizes, Years,
+    Cells, Datum, DerivedColumn, Encoding, Field, Schema, Set, SizedSet, Sizes, StoredSet, Years,
 };
 
 use crate::derived::Rows;
+
+/// A merge shuffles at most so many planes at once, which is about as many as the sort for a stored order does.
+const PLANES_A_TURN: usize = 96;
 
 /// Some planes of a timeline or of a set, by the numbers that they have in the timeline.
 #[derive(Clone, Debug)]
@@ -46,6 +49,38 @@ impl SetPlanes {
         to: &SizedSet,
         wanted: &BTreeSet<usize>,
     ) -> Option<SetPlanes> {
+        let recipe = Recipe::new(schema, to, wanted, Derived::MovedWhereTrue);
+        self.cut_by(c, schema, to, recipe, |c, keep, wires, shape| match c.shuffles {
+            Shuffles::Never => compact_in_strips(c, self.shape, keep, wires, shape),
+            _ => compact(c, self.shape, keep, wires, shape).wires,
+        })
+    }
+
+    /// The same for a merge, which has not derived anything yet, and has more time than room.
+    fn cut_to_store(&self, c: &mut Circuit, schema: &Schema, to: &StoredSet) -> Option<SetPlanes> {
+        let recipe = Recipe::new(schema, &to.rows, &to.planes.iter().copied().collect(), Derived::Anew);
+        self.cut_by(c, schema, &to.rows, recipe, |c, keep, wires, shape| {
+            // The first turn has only the places. Whatever went with them would be kept for as long as they are.
+            let even = wires.len().div_ceil(wires.len().div_ceil(PLANES_A_TURN));
+            let turns = Vec::from_iter([&[][..]].into_iter().chain(wires.chunks(even)));
+            compact_in_turns(c, self.shape, keep, &turns, shape).wires
+        })
+    }
+
+    fn after(&self, c: &mut Circuit, other: Wire) -> SetPlanes {
+        let start = c.end_of(other, self.shape);
+        let planes = self.planes.iter().map(|(&plane, &wire)| (plane, c.after(wire, start))).collect();
+        SetPlanes { shape: self.shape, planes }
+    }
+
+    fn cut_by(
+        &self,
+        c: &mut Circuit,
+        schema: &Schema,
+        to: &SizedSet,
+        Recipe { wanted, moved, derived }: Recipe,
+        compact: impl FnOnce(&mut Circuit, Wire, &[Wire], Shape) -> Vec<Wire>,
+    ) -> Option<SetPlanes> {
         let (layout, shape) =
             (&schema.table_groups[to.table_group].layout, Shape::new(to.extent.chunks, to.extent.len));
         let kept = to
@@ -55,7 +90,6 @@ impl SetPlanes {
             .map(|(&table, cells)| is_in(c, schema, table, cells, &|plane| self.planes[&plane]));
         let kept = Vec::from_iter(kept);
         let keep = c.xor_all(&kept);
-        let Recipe { moved, derived } = Recipe::new(layout, &to.set, wanted);
         let mut wires =
             moved.iter().map(|plane| self.planes.get(plane).copied()).collect::<Option<Vec<_>>>()?;
         // A row begins its key unless an earlier one of that key is kept. So does padding, which moves as zeros.
@@ -63,10 +97,7 @@ impl SetPlanes {
         wires.extend(
             first_of_key.map(|first| any_so_far(c, self.shape, Direction::Forward, first, keep).before[0]),
         );
-        let wires = match c.shuffles {
-            Shuffles::Never => compact_in_strips(c, self.shape, keep, &wires, shape),
-            _ => compact(c, self.shape, keep, &wires, shape).wires,
-        };
+        let wires = compact(c, keep, &wires, shape);
 
         let mut planes = vec![Wire::ZERO; layout.planes];
         for (plane, wire) in moved.into_iter().chain(layout.first_of_key).zip(wires) {
@@ -81,12 +112,23 @@ impl SetPlanes {
 
 /// How the wanted planes of a set come about. Those that are neither moved nor derived are zero.
 struct Recipe {
+    wanted: BTreeSet<usize>,
     moved: BTreeSet<usize>,
     derived: Vec<(DerivedColumn, usize)>,
 }
 
+/// Where a set's derived columns come from.
+#[derive(PartialEq)]
+enum Derived {
+    /// Those that stay true in the set move with its rows.
+    MovedWhereTrue,
+    Anew,
+}
+
 impl Recipe {
-    fn new(layout: &Layout, set: &Set, wanted: &BTreeSet<usize>) -> Recipe {
+    fn new(schema: &Schema, to: &SizedSet, wanted: &BTreeSet<usize>, how: Derived) -> Recipe {
+        let (layout, set) = (&schema.table_groups[to.table_group].layout, &to.set);
+        let may_move = how == Derived::MovedWhereTrue;
         let mut moved = BTreeSet::from_iter(wanted.range(..layout.batch_planes).copied());
         let date = || layout.order.iter().flat_map(Field::sort_planes);
         if layout.first_of_order.is_some_and(|plane| wanted.contains(&plane)) {
@@ -97,7 +139,7 @@ impl Recipe {
             match column {
                 // What follows from one table alone stays true if all its rows are kept.
                 DerivedColumn::Record { table, .. } | DerivedColumn::HasRow { table }
-                    if set.0.get(&table).is_some_and(Cells::is_all) =>
+                    if may_move && set.0.get(&table).is_some_and(Cells::is_all) =>
                 {
                     moved.insert(plane);
                     continue;
@@ -107,9 +149,12 @@ impl Recipe {
                     moved.extend(member.columns[column].sort_planes().chain([member.tag]));
                 }
                 DerivedColumn::HasRow { table } => moved.extend([layout.member(table).tag]),
-                DerivedColumn::MonthAndDay { .. } => {
+                DerivedColumn::MonthAndDay { .. } if may_move => {
                     moved.insert(plane);
                     continue;
+                }
+                DerivedColumn::MonthAndDay { .. } => {
+                    moved.extend(layout.order.iter().flat_map(Field::planes))
                 }
                 DerivedColumn::Product { .. } | DerivedColumn::AtLeast { .. } => {
                     moved.extend(column.step().into_iter().flat_map(|(digit, _)| digit));
@@ -125,27 +170,32 @@ impl Recipe {
         for absent in layout.tables.iter().filter(|member| !set.0.contains_key(&member.table)) {
             moved.remove(&absent.tag);
         }
-        Recipe { moved, derived }
+        Recipe { wanted: wanted.clone(), moved, derived }
     }
 }
 
-/// The datasets of a timeline's stored sets. Each is cut from the smallest before it that has all it needs.
-pub(crate) fn datasets(
+/// The datasets of the stored sets of a `timeline`, whose planes then wait for them. They take turns, and each is cut
+/// from the smallest before it that has all it needs.
+pub(crate) fn derive_first(
     c: &mut Circuit,
     schema: &Schema,
     sizes: &Sizes,
     table_group: usize,
     shape: Shape,
-    timeline: &[Wire],
+    timeline: &mut [Wire],
 ) -> Vec<(Shape, Vec<Wire>)> {
     let whole = SetPlanes { shape, planes: timeline.iter().copied().enumerate().collect() };
-    let mut made: Vec<(&Set, SetPlanes)> = Vec::new();
+    let (mut made, mut latest) = (Vec::<(&Set, SetPlanes)>::new(), Wire::ZERO);
     for (_, stored) in sizes.sets_of(table_group) {
-        let wanted = stored.planes.iter().copied().collect();
         let larger = made.iter().rev().filter(|(set, _)| set.covers(&stored.rows.set)).map(|it| &it.1);
-        let planes = larger.chain([&whole]).find_map(|from| from.cut(c, schema, &stored.rows, &wanted));
-        made.push((&stored.rows.set, planes.expect("the timeline has every plane")));
+        let set =
+            larger.chain([&whole]).find_map(|from| from.after(c, latest).cut_to_store(c, schema, stored));
+        let set = set.expect("the timeline has every plane");
+        let moved = set.planes.range(..schema.table_groups[table_group].layout.batch_planes);
+        latest = moved.map(|(_, &wire)| wire).next_back().unwrap_or(latest);
+        made.push((&stored.rows.set, set));
     }
+    timeline.copy_from_slice(&Vec::from_iter(whole.after(c, latest).planes.into_values()));
     made.into_iter().map(|(_, set)| (set.shape, set.planes.into_values().collect())).collect()
 }
 

@@ -7,6 +7,9 @@
 //! If the schema has partitions, 18 hospitals declare the shares that `workload/analysts/generate.sql` gives them.
 //! `--obstacles` ranks the causes of sorts by their part of the weighted mean.
 
+#[path = "../../ingest/examples/tidewater/mod.rs"]
+mod tidewater;
+
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::path::Path;
@@ -14,7 +17,7 @@ use std::time::Instant;
 
 use rayon::prelude::*;
 use trefoil_plan::{CostModel, Disclosure, Options, Query, compile};
-use trefoil_schema::{Cells, Counts, Schema, Sizes};
+use trefoil_schema::{Counts, Schema, Sizes};
 
 /// As in `trefoil`, so that planning takes as long as it does there.
 #[global_allocator]
@@ -22,14 +25,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Patients, encounters and medications.
 const TABLE_ROWS: [usize; 3] = [6_000_000, 60_000_000, 9_000_000];
-
-/// The shares of the values of a listed partition, and those of the years up to `LAST_YEAR`.
-const VALUES: [f64; 5] = [0.7083, 0.1432, 0.0526, 0.0287, 0.0672];
-const YEARS: [f64; 17] = [
-    0.0001, 0.0040, 0.0104, 0.0173, 0.0235, 0.0305, 0.0383, 0.0467, 0.0555, 0.0646, 0.0761, 0.0881, 0.1021,
-    0.1178, 0.1431, 0.1785, 0.0035,
-];
-const LAST_YEAR: i32 = 2026;
 
 /// As much as a party's planner has.
 const STACK_BYTES: usize = 256 << 20;
@@ -107,18 +102,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 /// What 18 hospitals of equal size would declare.
 fn counts(schema: &Schema) -> Vec<Counts> {
-    let mut batch = Sizes::new(schema, TABLE_ROWS.map(|rows| rows.div_ceil(18)).to_vec());
-    for (table, &rows) in batch.table_rows.iter().enumerate() {
-        let count = |cells: &Cells| {
-            let values = if cells.0.len() == VALUES.len() { &VALUES[..] } else { &[1.0] };
-            let years = || (0..=LAST_YEAR).rev().zip(YEARS.into_iter().rev());
-            let of_value = |value| {
-                years().filter(move |it| cells.has((value, it.0))).map(move |it| it.1 * values[value])
-            };
-            ((0..values.len()).flat_map(of_value).sum::<f64>() * rows as f64) as usize
-        };
-        batch.counts.extend(trefoil_ingest::declared_counts(schema, table, rows, LAST_YEAR + 1, &count));
-    }
+    let batch = tidewater::batch(schema, TABLE_ROWS.map(|rows| rows.div_ceil(18)).to_vec());
     Counts::sum(schema, &TABLE_ROWS, &[(schema, &batch); 18])
 }
 

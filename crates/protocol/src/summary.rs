@@ -173,19 +173,27 @@ impl GraphSummary {
 
     /// The most bytes of outputs that wait for a reader at once, if the stages run in order.
     pub fn peak_output_bytes(&self) -> u64 {
+        self.waiting_bytes().into_iter().max().unwrap_or(0)
+    }
+
+    /// Those bytes at the end of each stage. What a merge stores, and no task reads, does not wait.
+    pub fn waiting_bytes(&self) -> Vec<u64> {
         let mut last_read_in: Vec<usize> = (0..self.stages.len()).collect();
         for task in &self.tasks {
             task.inputs.iter().for_each(|&input| last_read_in[self.tasks[input].stage] = task.stage);
         }
-        let bytes =
-            |stage: usize| self.stages[stage].tasks.len() as u64 * self.stages[stage].cost.output_bytes;
+        let bytes = |stage: usize| {
+            let StageSummary { tasks, cost } = &self.stages[stage];
+            let waits = |&task: &TaskIndex| !self.is_merge || self.tasks[task].first_reader.is_some();
+            tasks.clone().filter(waits).count() as u64 * cost.output_bytes
+        };
         let alive_in = |now: usize| {
             let alive: u64 = (0..=now).filter(|&stage| last_read_in[stage] >= now).map(bytes).sum();
             let replaced =
                 (0..now).filter(|&stage| last_read_in[stage] == now && self.is_chunkwise(stage, now));
             alive - replaced.map(bytes).sum::<u64>().min(bytes(now))
         };
-        (0..self.stages.len()).map(alive_in).max().unwrap_or(0)
+        (0..self.stages.len()).map(alive_in).collect()
     }
 }
 

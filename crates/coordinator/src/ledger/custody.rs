@@ -70,8 +70,8 @@ struct Drafts {
     parent: Position,
     /// Those that it has not called off to make room, oldest first.
     open: Vec<MergeCommand>,
-    /// How often each job was begun. A proposer can vary its label, so it is known by the batches that it leaves.
-    runs: BTreeMap<(Folder, Option<usize>), usize>,
+    /// How often each job was begun. A proposer can vary its label, so it is known by its place in its merge.
+    runs: BTreeMap<(Folder, usize), usize>,
 }
 
 pub(super) struct Custodian {
@@ -107,6 +107,11 @@ impl Custodian {
     /// Nothing is deleted by anybody else while this is held.
     pub(super) async fn lock(&self) -> MutexGuard<'_, Custody<Folder>> {
         self.rules.lock().await
+    }
+
+    /// The merges that this run has begun on the newest snapshot, and has not called off to make room.
+    pub(super) fn open_merges(&self) -> Vec<MergeCommand> {
+        self.drafts.lock().open.clone()
     }
 
     /// The folder of the merge under way that writes to `folder`, if that is another.
@@ -151,19 +156,15 @@ impl Ledger {
 }
 
 impl Commit {
-    /// Keeps a proposer from filling the disk with merges that it never commits. This job of one is about to write, and
-    /// leaves so many batches to later jobs, if there are any.
-    pub(super) async fn ration_drafts(
-        &self,
-        order: &MergeCommand,
-        left: Option<usize>,
-    ) -> Result<(), Failure> {
+    /// Keeps a proposer from filling the disk with merges that it never commits. This job of one is about to write,
+    /// after so many `earlier` ones.
+    pub(super) async fn ration_drafts(&self, order: &MergeCommand, earlier: usize) -> Result<(), Failure> {
         let earlier = {
             let mut drafts = self.ledger.custodian.drafts.lock();
             if drafts.parent != order.parent {
                 *drafts = Drafts { parent: order.parent, ..Drafts::default() };
             }
-            let runs = drafts.runs.entry((order.folder(), left)).or_default();
+            let runs = drafts.runs.entry((order.folder(), earlier)).or_default();
             if *runs == MAX_RUNS_OF_A_JOB {
                 return Err(Failure::Unavailable("that merge has been run too often".into()));
             }

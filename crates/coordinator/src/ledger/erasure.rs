@@ -184,7 +184,7 @@ impl Commit {
         let new = snapshot.datasets_at(&written);
         let sink =
             Sink::StoreEach { merge: order.folder(), folders: new.iter().map(|it| it.folder).collect() };
-        let own = self.run_job(order, graph.await?, datasets, sink, None).await?;
+        let own = self.run_job(order, graph.await?, datasets, sink, 0).await?;
 
         // The old shares go on the strength of the three signatures.
         for (&Dataset { folder, size, .. }, chunks) in new.into_iter().zip(&own) {
@@ -194,7 +194,7 @@ impl Commit {
                 self.ledger.parts.shares.get(&ObjectId { folder, share, commitment, size }).await?;
             }
         }
-        Ok(Draft { snapshot, schema, written, own, changes_no_row: true, remainder: None })
+        Ok(Draft { snapshot, schema, written, own, changes_no_row: true, is_part: false })
     }
 
     /// Whether this party's store has no shares left with the patients of this list, whose hospital waits for that.

@@ -1,7 +1,7 @@
 //! Making the next snapshot: what each party checks, computes and signs for itself.
 //!
-//! A merge of many batches takes several jobs, one after another, so that no plan grows with the years. All but the last
-//! store *parts* in the merge's folder. No snapshot lists those, so they go when that folder is swept.
+//! A merge of many batches takes several jobs, one after another, so that no plan grows with the years. So does one with
+//! stored orders or sets. All but the last store *parts* in the merge's folder. What no snapshot lists goes when that is swept.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,9 +23,10 @@ use super::collect::Collector;
 use super::erasure::{Erasure, Erasures};
 use super::intake::{PendingChange, Stage};
 use super::pacing::Pacing;
+use super::progress::Part;
 use super::remerge::Remerges;
 use super::running::Running;
-use super::sources::Sources;
+use super::sources::Job;
 use super::{Ledger, Pinned, Repair, blocking};
 
 /// The proposer's word to make a snapshot. It names the pending changes and the schema, but cannot make any up.
@@ -45,7 +46,7 @@ pub(crate) struct MergeCommand {
 }
 
 impl MergeCommand {
-    fn label(&self) -> Digest {
+    pub(super) fn label(&self) -> Digest {
         Digest::of("trefoil merge", self)
     }
 
@@ -131,34 +132,33 @@ pub(super) struct Draft {
     pub(super) own: OwnCommitments,
     /// Whether it was made without the timelines, which it lists as they were. They may be lost.
     pub(super) changes_no_row: bool,
-    /// If there is any, the snapshot's manifest is only that of a part, and must never be signed.
-    pub(super) remainder: Option<Remainder>,
-}
-
-/// What a merge has yet to read, besides its latest part.
-pub(super) struct Remainder {
-    /// The label of its first job.
-    merge: Digest,
-    sources: Sources,
+    /// If so, the snapshot's manifest is only that of a part, and must never be signed.
+    pub(super) is_part: bool,
 }
 
 impl Draft {
     /// The snapshot with these commitments, if those to this party's shares are what it computed.
     /// Every share has an honest holder, so three signatures vouch for all of them.
     fn complete(&self, party: Party, commitments: AllCommitments) -> Option<Snapshot> {
-        let own = |chunks: &Vec<[Commitment; 3]>| -> Vec<_> {
-            chunks.iter().map(|chunk| shares_of(party).map(|share| chunk[share])).collect()
-        };
-        if commitments.iter().map(own).collect::<Vec<_>>() != self.own {
-            return None;
-        }
         let mut snapshot = self.snapshot.clone();
-        let mut datasets = snapshot.datasets_mut();
-        for (&place, chunks) in self.written.iter().zip(commitments) {
-            datasets[place].chunks = chunks;
-        }
+        fill_in(snapshot.datasets_mut(), &self.written, (party, &self.own), commitments)?;
         Some(snapshot)
     }
+}
+
+/// Gives the `written` ones of `datasets` these `commitments`, if they agree with a party's own.
+pub(super) fn fill_in(
+    mut datasets: Vec<&mut Dataset>,
+    written: &[usize],
+    (party, own): (Party, &OwnCommitments),
+    commitments: AllCommitments,
+) -> Option<()> {
+    let of_party = |chunks: &Vec<[Commitment; 3]>| -> Vec<_> {
+        chunks.iter().map(|chunk| shares_of(party).map(|share| chunk[share])).collect()
+    };
+    (commitments.iter().map(of_party).collect::<Vec<_>>() == *own).then(|| {
+        written.iter().zip(commitments).for_each(|(&place, chunks)| datasets[place].chunks = chunks);
+    })
 }
 
 /// The datasets of the snapshot that a merge makes of the `old` one. Those that it writes to `folder` have no chunks yet.
@@ -241,7 +241,7 @@ impl Commit {
                 written: vec![],
                 own: vec![],
                 changes_no_row,
-                remainder: None,
+                is_part: false,
             }));
         }
         self.check_signable(&order).await?;
@@ -257,33 +257,51 @@ impl Commit {
                 (self.ledger.schema_of(&parent.manifest).await?, Some(*number))
             }
         };
-        let sources = match (&order.after, revised) {
-            (None, None) => self.ledger.sources(&parent.manifest, &change, &schema, order.anew).await?,
-            (None, Some(number)) => self.ledger.sources_of_revision(number, &schema).await?,
-            (Some((label, commitments)), _) => self.sources_after(&order, label, commitments)?,
+        let unknown =
+            || Failure::Unavailable("a merge was to go on from a part that was not made here".into());
+        let parts = self.ledger.parts_before(&order).await?.ok_or_else(unknown)?;
+        let sources = match revised {
+            None => self.ledger.sources(&parent.manifest, &change, &schema, order.anew).await?,
+            Some(number) => self.ledger.sources_of_revision(number, &schema).await?,
         };
-        let ((sources, rest), target) = (sources.split(&schema), schema.clone());
-        let remainder = rest.map(|sources| Remainder { merge: order.first_label(), sources });
-        let (datasets, old) = (sources.datasets(), sources.old_datasets());
-        self.prepare_job(&order, &datasets).await?;
-        let merge = blocking(move || sources.merge_into(&target)).await?;
-        let timelines = timelines_after(&merge, &old, order.folder());
-        let is_written = |&number: &usize| matches!(merge.origins[number], Origin::Output(_));
-        let mut written: Vec<usize> = (0..timelines.len()).filter(is_written).collect();
-        let own = if written.is_empty() {
-            Vec::new()
-        } else {
-            let left = remainder.as_ref().map(|rest| rest.sources.batches_left());
-            self.run_job(&order, merge.graph, datasets, Sink::Store(order.folder()), left).await?
-        };
-        let manifest = Manifest::new(schema.id, merge.sizes, timelines);
+        let (earlier, target) = (parts.len(), schema.clone());
+        let (job, leaves_batches) = blocking(move || sources.job_after(parts, &target)).await?;
+        let made = self.make(&order, earlier, job, schema.clone()).await?;
+        let is_part = leaves_batches || !made.unfinished.is_empty();
+        if is_part {
+            self.ledger.record_part(&order, earlier, made.clone()).await?;
+        }
+        let Part { manifest, mut written, own, .. } = made;
         let mut snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };
-        if let (Some(of), None) = (revised, &remainder) {
+        if let (Some(of), false) = (revised, is_part) {
             let manifest = std::mem::replace(&mut snapshot.manifest, parent.manifest.clone());
             snapshot.change.revision = Some(Revision { of, manifest });
             written.iter_mut().for_each(|place| *place += parent.manifest.datasets.len());
         }
-        Ok(Arc::new(Draft { snapshot, schema, written, own, changes_no_row: revised.is_some(), remainder }))
+        Ok(Arc::new(Draft { snapshot, schema, written, own, changes_no_row: revised.is_some(), is_part }))
+    }
+
+    /// Compiles and runs the `job` of this order, which follows so many `earlier` ones.
+    async fn make(
+        &self,
+        order: &MergeCommand,
+        earlier: usize,
+        job: Job,
+        target: Arc<RecordedSchema>,
+    ) -> Result<Part, Failure> {
+        let (datasets, old, schema) = (job.datasets(), job.old_datasets(), target.id);
+        self.prepare_job(order, &datasets).await?;
+        let merge = blocking(move || job.merge_into(&target)).await?;
+        let timelines = timelines_after(&merge, &old, order.folder());
+        let is_written = |&number: &usize| matches!(merge.origins[number], Origin::Output(_));
+        let written: Vec<usize> = (0..timelines.len()).filter(is_written).collect();
+        let own = if written.is_empty() {
+            Vec::new()
+        } else {
+            self.run_job(order, merge.graph, datasets, Sink::Store(order.folder()), earlier).await?
+        };
+        let manifest = Manifest::new(schema, merge.sizes, timelines);
+        Ok(Part { manifest, written, own, unfinished: merge.unfinished })
     }
 
     /// Sees to what a job of this order reads, and claims the folders that it writes to.
@@ -301,16 +319,16 @@ impl Commit {
         Ok(())
     }
 
-    /// Runs one job of this order, which leaves so many batches to later ones, if there are any.
+    /// Runs one job of this order, which follows so many `earlier` ones.
     pub(super) async fn run_job(
         &self,
         order: &MergeCommand,
         graph: Graph,
         datasets: Vec<Dataset>,
         sink: Sink,
-        left: Option<usize>,
+        earlier: usize,
     ) -> Result<OwnCommitments, Failure> {
-        self.ration_drafts(order, left).await?;
+        self.ration_drafts(order, earlier).await?;
         let (label, account) = (order.label(), self.account_for(order.parent));
         let loss = self.repair.await_loss_in(datasets.clone());
         let job = JobSpec { label, account, graph, datasets, sink, class: Class::Background };
@@ -320,26 +338,9 @@ impl Commit {
         }
     }
 
-    /// What is left to merge after the job with this label, if this party has itself made that part for that merge.
-    fn sources_after(
-        &self,
-        order: &MergeCommand,
-        label: &Digest,
-        commitments: &AllCommitments,
-    ) -> Result<Sources, Failure> {
-        let unknown =
-            || Failure::Unavailable("a merge was to go on from a part that was not made here".into());
-        let draft = self.merges.result(&(order.folder(), *label)).ok_or_else(unknown)?;
-        let remainder = draft.remainder.as_ref().filter(|it| it.merge == order.first_label());
-        let mut sources = remainder.ok_or_else(unknown)?.sources.clone();
-        let part = draft.complete(self.ledger.party, commitments.clone()).ok_or_else(unknown)?;
-        sources.add_part(part.manifest, draft.schema.clone());
-        Ok(sources)
-    }
-
     /// Whether the job of this order has ended here, and has made only a part.
     pub(super) fn has_made_part(&self, order: &MergeCommand) -> bool {
-        self.merges.result(&order.job_name()).is_some_and(|draft| draft.remainder.is_some())
+        self.merges.result(&order.job_name()).is_some_and(|draft| draft.is_part)
     }
 
     /// The tries at merges count together until a hospital's change is committed. A proposer can have any number of
@@ -424,7 +425,7 @@ impl Commit {
         time_s: u64,
     ) -> Result<Snapshot, Failure> {
         let unavailable = |why: &str| Failure::Unavailable(why.into());
-        let draft = self.merges.result(&order.job_name()).filter(|draft| draft.remainder.is_none());
+        let draft = self.merges.result(&order.job_name()).filter(|draft| !draft.is_part);
         let draft = draft.ok_or_else(|| unavailable("that merge has not ended here"))?;
         let snapshot = draft.complete(self.ledger.party, commitments).map(|it| Snapshot { time_s, ..it });
         let snapshot =
@@ -462,13 +463,18 @@ impl Commit {
         Ok(self.ledger.log.sign(&self.vouch_for(order, commitments, time_s).await?).await?)
     }
 
-    /// Whether a merge has ended here, and some of what it stored is gone. Nothing can fetch that again, since no
-    /// signed snapshot lists it.
+    /// Whether some of what the jobs of a merge have stored here is gone, or the record of it. Nothing can fetch that
+    /// again, since no signed snapshot lists it.
     pub(super) async fn has_lost_draft(&self, order: &MergeCommand) -> Result<bool, Failure> {
-        let Some(draft) = self.merges.result(&order.job_name()) else { return Ok(false) };
+        let Some(parts) = self.ledger.parts_before(order).await? else { return Ok(true) };
+        let last = self.merges.result(&order.job_name()).map(|draft| draft.own.clone());
+        let stored = Vec::from_iter(parts.into_iter().map(|part| part.own).chain(last).flatten().flatten());
+        if stored.is_empty() {
+            return Ok(false);
+        }
         let present = self.ledger.parts.shares.list_all(order.folders().into_iter().collect()).await?;
         let present = BTreeSet::from_iter(present.into_iter().map(|(_, commitment)| commitment));
-        Ok(draft.own.iter().flatten().flatten().any(|commitment| !present.contains(commitment)))
+        Ok(stored.iter().flatten().any(|commitment| !present.contains(commitment)))
     }
 
     /// Frees the disk of a merge that has failed. What may have been signed stays until its number
@@ -516,7 +522,7 @@ mod tests {
                 written: vec![0],
                 own,
                 changes_no_row: false,
-                remainder: None,
+                is_part: false,
             };
             assert_eq!(
                 draft.complete(party, vec![vec![chunk]]).unwrap().manifest.datasets[0].chunks,
@@ -530,38 +536,6 @@ mod tests {
             for misshapen in [vec![], vec![vec![]], vec![vec![chunk; 2]], vec![vec![chunk]; 2]] {
                 assert!(draft.complete(party, misshapen).is_none());
             }
-        }
-    }
-
-    /// The part is put where it would be if the proposer had found two orders with one folder.
-    #[tokio::test]
-    async fn a_merge_does_not_go_on_from_a_part_of_another_with_the_same_folder() {
-        let cluster = crate::ledger::tests::cluster::Cluster::start();
-        let (ledger, parent, schema) = (cluster.ledger(1), Position::default(), cluster.first_schema);
-        let [own, other] = [0, 1].map(|nonce| MergeCommand {
-            parent,
-            pending_changes: vec![],
-            schema,
-            anew: true,
-            nonce,
-            after: None,
-            erasure: None,
-        });
-        let schema = ledger.schema_of(&ledger.newest_known().manifest).await.unwrap();
-        let part = Arc::new(Draft {
-            snapshot: Snapshot::default(),
-            schema,
-            written: vec![],
-            own: vec![],
-            changes_no_row: false,
-            remainder: Some(Remainder { merge: own.label(), sources: Sources::default() }),
-        });
-        for (order, goes_on) in [(&own, true), (&other, false)] {
-            let made = || std::future::ready(Ok(part.clone()));
-            while ledger.commit.merges.poll((order.folder(), own.label()), 0, made()).await.unwrap().is_none()
-            {
-            }
-            assert_eq!(ledger.commit.sources_after(order, &own.label(), &vec![]).is_ok(), goes_on);
         }
     }
 }

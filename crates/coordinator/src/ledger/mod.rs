@@ -29,6 +29,7 @@ pub(crate) mod merge;
 mod pacing;
 pub(crate) mod parties;
 mod pins;
+mod progress;
 pub(crate) mod proposer;
 mod remerge;
 mod repair;

@@ -19,7 +19,7 @@ use super::pacing::{LONGEST_GATHERING, Ready};
 use super::parties::Request;
 use super::{Ledger, POLL, Pinned, seconds};
 
-/// The merge under way, kept so that a successor can carry it on.
+/// The latest job of the merge under way, kept so that a successor can carry it on.
 const ORDER_KEY: &str = "merge/order";
 /// An upload whose hospital has been silent for this long is not waited for.
 const SILENCE: Duration = Duration::from_secs(5);
@@ -116,7 +116,9 @@ impl Commit {
     /// One try, and after a failure a look at whether the same order is worth another.
     async fn try_order(self: &Arc<Self>, order: &MergeCommand, is_empty: bool) -> Result<Ending, Failure> {
         // What is abandoned meanwhile leaves the intake.
-        let (mut last_job, hospitals) = (order.clone(), self.ledger.intake.hospitals());
+        let hospitals = self.ledger.intake.hospitals();
+        let begun = self.interrupted_order().await.filter(|it| it.first_label() == order.first_label());
+        let mut last_job = begun.unwrap_or_else(|| order.clone());
         let failure = match self.commit(&mut last_job).await {
             Err(failure @ Failure::Unavailable(_)) if !is_empty => failure,
             ending => return ending.map(|()| Ending::Committed),
@@ -371,9 +373,9 @@ impl Commit {
             // An earlier try, or an earlier coordinator, got further than it knew.
             return Ok(());
         }
-        self.ledger.parts.term.write(&[(ORDER_KEY, Some(&encode(&*order)))]).await?;
         let round = random_number();
         let commitments = loop {
+            self.ledger.parts.term.write(&[(ORDER_KEY, Some(&encode(&*order)))]).await?;
             let own = self.ledger.poll_all(&Request::Merge { order: order.clone(), round }).await?;
             let commitments = assemble(&own).ok_or_else(|| {
                 Failure::Unavailable("two holders of a share have merged different things".into())

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use trefoil_ingest::Source;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, Dataset};
 
@@ -14,14 +15,18 @@ pub(super) const MIB: u64 = 1 << 20;
 pub(super) const OBSTACLE_AFTER: Duration = Duration::from_secs(30);
 
 impl Uploads {
-    /// Refuses a new batch if the store is known not to have room for it and for the timelines that it would replace.
+    /// Refuses a new batch if the store is known not to have room for it and for its merge.
     pub(super) async fn check_room(&self, batch: &Batch) -> Result<(), Failure> {
         let Some(free_bytes) = self.ledger.parts.jobs.scratch().free_bytes().await else { return Ok(()) };
         let newest = self.ledger.newest_known();
-        let touched = batch.manifest.datasets.iter().enumerate().filter(|(_, raw)| !raw.chunks.is_empty());
-        let with_timeline =
-            |(group, raw)| 2 * least_bytes(raw) + newest.manifest.datasets.get(group).map_or(0, least_bytes);
-        let needed_bytes: u64 = touched.map(with_timeline).sum();
+        let (schema, own) =
+            (self.ledger.schema_of(&newest.manifest).await?, self.ledger.schema_of_batch(batch).await?);
+        let old = Source { schema: &schema.version.schema, sizes: &newest.manifest.sizes };
+        let new = Source { schema: &own.version.schema, sizes: &batch.manifest.sizes };
+        // A first batch brings its schema with it.
+        let target = if newest.manifest.rows() == 0 { new.schema } else { old.schema };
+        let needed_bytes = batch.manifest.datasets.iter().map(least_bytes).sum::<u64>()
+            + trefoil_ingest::room_for_merge(target, old, &[new]).peak_bytes();
         if needed_bytes > free_bytes {
             self.note_lack_of_room();
             let (free, needed) = (free_bytes / MIB, needed_bytes.div_ceil(MIB));

@@ -13,6 +13,7 @@ use trefoil_store::{Batch, BatchKind, Change, Dataset, Manifest, RecordedSchema,
 
 use super::Ledger;
 use super::intake::PendingChange;
+use super::progress::Part;
 
 /// Stored rows, and the schema that they are encoded under.
 #[derive(Clone)]
@@ -60,6 +61,8 @@ pub(super) struct Job {
     staying: Vec<Input>,
     /// It is read only for its salts, which give the seeds of shuffles.
     seeds: Option<Dataset>,
+    /// If there are any, `old` is a part with all the rows, and the job only finishes these table groups.
+    unfinished: Vec<usize>,
 }
 
 /// What a merge has yet to read.
@@ -74,32 +77,32 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    /// The next job, and what it leaves to later ones.
-    pub(super) fn split(mut self, target: &RecordedSchema) -> (Job, Option<Sources>) {
-        self.stamp = None;
-        let part = if self.lists.is_empty() {
-            let shuffles = !target.version.schema.orders().is_empty();
-            let rows = |batch: &Input| batch.manifest.rows();
-            trefoil_ingest::next_part(&mut self.last.batches, BATCHES_IN_LAST_JOB, rows)
-                .map(|batches| Job { batches, ..Job::default() })
-                .or_else(|| shuffles.then(|| self.part_for_seeds(target))?)
-        } else {
-            Some(self.part_for_seeds(target).unwrap_or_else(|| self.corrected_part()))
-        };
-        match part {
-            Some(part) => (part, Some(self)),
-            None => (self.last, None),
+    /// The job that follows those that have made `parts`, and whether it leaves batches to later ones.
+    pub(super) fn job_after(mut self, parts: Vec<Part>, target: &Arc<RecordedSchema>) -> (Job, bool) {
+        for Part { manifest, unfinished, .. } in parts {
+            let made = Input { manifest: manifest.into(), recorded: target.clone(), stamp: None };
+            if !unfinished.is_empty() {
+                return (Job { old: Some(made), unfinished, ..Job::default() }, false);
+            }
+            self.take_part(target);
+            self.last.batches.push(Input { stamp: self.stamp, ..made });
+        }
+        match self.take_part(target) {
+            Some(job) => (job, true),
+            None => (self.last, false),
         }
     }
 
-    /// Goes on from the part that the last job has made.
-    pub(super) fn add_part(&mut self, manifest: Manifest, recorded: Arc<RecordedSchema>) {
-        self.last.batches.push(Input { manifest: manifest.into(), recorded, stamp: self.stamp });
-    }
-
-    /// It falls with each job of a merge.
-    pub(super) fn batches_left(&self) -> usize {
-        self.last.batches.len()
+    /// Takes out what the next part is made from, if one is needed.
+    fn take_part(&mut self, target: &RecordedSchema) -> Option<Job> {
+        self.stamp = None;
+        if self.lists.is_empty() {
+            let rows = |batch: &Input| batch.manifest.rows();
+            trefoil_ingest::next_part(&mut self.last.batches, BATCHES_IN_LAST_JOB, rows)
+                .map(|batches| Job { batches, ..Job::default() })
+        } else {
+            Some(self.part_for_seeds(target).unwrap_or_else(|| self.corrected_part()))
+        }
     }
 
     /// The seeds of shuffles cannot come from uploads. If there is nothing else, the smallest batch is first stored
@@ -150,6 +153,13 @@ impl Sources {
 
 impl Job {
     pub(super) fn merge_into(&self, target: &RecordedSchema) -> Merge {
+        if let Some(rows) = self.old.as_ref().filter(|_| !self.unfinished.is_empty()) {
+            return trefoil_ingest::finishing_graph(
+                &target.version.schema,
+                &rows.manifest.sizes,
+                &self.unfinished,
+            );
+        }
         let corrections = Corrections {
             stamps: self.batches.iter().map(|batch| batch.stamp.filter(|_| self.old.is_none())).collect(),
             lists: self.lists.iter().map(Input::stamped).collect(),

@@ -205,7 +205,7 @@ impl<'a> Purge<'a> {
         let (chunks, len) = (rows.div_ceil(extent.len), extent.len);
         let (all, shape) = (Extent { rows, chunks, ..extent }, Shape::new(chunks, len));
         let planes = match layout.key {
-            Some(_) => merged(c, &wide, &runs, all).0,
+            Some(_) => merged(c, &wide, &runs, all),
             None => appended(c, &wide, &runs, shape),
         };
         let (planes, stamp) = planes.split_at(own);

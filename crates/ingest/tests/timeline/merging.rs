@@ -57,7 +57,9 @@ impl Snapshot {
             Origin::Output(number) => outputs[number].clone(),
         };
         let table_groups = merge.origins.iter().map(planes).collect();
+        let finishing = merge.finishing(schema);
         *self = Snapshot { schema: schema.clone(), sizes: merge.sizes, table_groups };
+        finishing.into_iter().for_each(|job| self.run(schema, job, &[]));
     }
 
     fn reference(schema: &Schema, tables: &Tables, block: usize) -> Snapshot {
@@ -179,7 +181,7 @@ fn any_merge_takes_out_the_spare_rows_of_an_earlier_release() {
 /// Merges batches into a part, and gives that the form of a batch.
 fn part_of(schema: &Schema, mut batches: Vec<Batch>) -> Batch {
     let sources: Vec<Source> = batches.iter().map(|batch| Source { schema, sizes: &batch.sizes }).collect();
-    let Merge { graph, sizes, origins } = part_graph(schema, &sources);
+    let Merge { graph, sizes, origins, .. } = part_graph(schema, &sources);
     let raw: Vec<_> = batches.iter().flat_map(|batch| &batch.planes).collect();
     let outputs = evaluate(&graph, |dataset, plane, chunk| raw[dataset][chunk][plane].clone());
     let chunks = |(origin, extent): (&Origin, &Extent)| {

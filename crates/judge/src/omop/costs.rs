@@ -139,6 +139,7 @@ impl Costs {
         );
         let batch = batch.without_derived_structures();
         let batches: Vec<Source> = (0..HOSPITALS).map(|_| Source { schema, sizes: &batch }).collect();
+        println!("The tables have {:?} rows.", sizes.table_rows);
         for set in &sizes.sets {
             println!(
                 "A set of {} has {} rows of {} planes.",
@@ -152,7 +153,8 @@ impl Costs {
             sizes.orders.len(),
             sizes.projections.len()
         );
-        let gates = merge_graph(schema, Source { schema, sizes }, &batches).graph.cost().gates;
+        let graphs = merge_graph(schema, Source { schema, sizes }, &batches).into_graphs(schema);
+        let gates: u64 = graphs.iter().map(|graph| graph.cost().gates).sum();
         let (planes, gigabytes) = (schema.table_groups[0].layout.planes, gates / 8_000_000_000);
         println!(
             "A row has {planes} planes. A night takes {} gates a row, and sends {gigabytes} GB.",

@@ -75,8 +75,9 @@ async fn a_withdrawal_reads_no_other_hospital_s_batch() {
     let change =
         trefoil_store::Change { withdrawn: vec![newest.change.added[0].name.clone()], ..Default::default() };
     let schema = ledger.schema_of(&newest.manifest).await.unwrap();
-    let (job, rest) = ledger.sources(&newest.manifest, &change, &schema, false).await.unwrap().split(&schema);
-    assert!(rest.is_none() && !job.datasets().contains(&others[0]));
+    let (job, is_part) =
+        ledger.sources(&newest.manifest, &change, &schema, false).await.unwrap().job_after(vec![], &schema);
+    assert!(!is_part && !job.datasets().contains(&others[0]));
 
     trefoil_client::upload::withdraw(&cluster.hospitals[&1], "taken").await.unwrap();
     let mut right = Vec::from_iter((0..100).chain([1]));

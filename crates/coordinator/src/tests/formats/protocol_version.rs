@@ -93,10 +93,8 @@ fn plan_digests() -> Vec<[u8; 32]> {
     let sizes = Sizes::new(&schema, vec![600_000, 6_000_000, 900_000]);
     let batch = trefoil_ingest::batch_sizes(&schema, &[64, 512, 128]).unwrap();
     let [old, new] = [&sizes, &batch].map(|sizes| Source { schema: &schema, sizes });
-    let mut graphs = vec![
-        trefoil_ingest::check_graph(&schema, 1, &batch),
-        trefoil_ingest::merge_graph(&schema, old, &[new]).graph,
-    ];
+    let mut graphs = trefoil_ingest::merge_graph(&schema, old, &[new]).into_graphs(&schema);
+    graphs.push(trefoil_ingest::check_graph(&schema, 1, &batch));
     for file in ["workload/queries", "workload/analysts/queries"]
         .iter()
         .flat_map(|it| files_under(&root().join(it), "sql"))

@@ -1,0 +1,54 @@
+//! The room that a merge takes in a party's store, from the sizes alone. Compiling its graph would take seconds.
+
+use trefoil_schema::{Extent, OrderLayout, Schema};
+
+use crate::merge::{sizes_after, takes_two_jobs};
+use crate::{Corrections, Source, order, projection};
+
+/// Lower bounds, in bytes at any party.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Room {
+    /// The new timelines and stored sets.
+    pub snapshot_bytes: u64,
+    /// The rows that the first of two jobs stores for the second.
+    pub rows_bytes: u64,
+    /// The checkpoints of the widest sort for a stored order. They are gone before the timeline is written.
+    pub sort_bytes: u64,
+}
+
+impl Room {
+    /// At the merge's worst moment.
+    pub fn peak_bytes(self) -> u64 {
+        self.rows_bytes + self.snapshot_bytes.max(self.sort_bytes)
+    }
+}
+
+/// What merging `batches` into the `old` snapshot takes, beside those.
+pub fn room_for_merge(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) -> Room {
+    let (sizes, mut room) =
+        (sizes_after(schema, Some(old), batches, &Corrections::default()), Room::default());
+    let added = sizes_after(schema, None, batches, &Corrections::default());
+    for number in (0..schema.table_groups.len()).filter(|&number| added.table_groups[number].rows > 0) {
+        let (layout, extent) = (&schema.table_groups[number].layout, sizes.table_groups[number]);
+        let further = order::plane_count(&sizes, number) + projection::plane_count(schema, &sizes, number);
+        let sets = sizes.sets_of(number).map(|(_, set)| stored_bytes(set.rows.extent, set.planes.len()));
+        room.snapshot_bytes += stored_bytes(extent, layout.planes + further) + sets.sum::<u64>();
+        if takes_two_jobs(&sizes, number) {
+            room.rows_bytes += stored_bytes(extent, layout.batch_planes);
+        }
+        room.sort_bytes =
+            sizes.orders_of(number).map(|it| sort_bytes(extent, it)).fold(room.sort_bytes, u64::max);
+    }
+    room
+}
+
+/// Of each chunk's three shares one is written out, for two parties.
+fn stored_bytes(extent: Extent, planes: usize) -> u64 {
+    (extent.chunks * 2 / 3 * extent.len / 8 * planes) as u64
+}
+
+/// Two stages of a shuffle, each with both shares of the columns, of a row's number and of its key's.
+fn sort_bytes(extent: Extent, order: &OrderLayout) -> u64 {
+    let columns: usize = order.columns.iter().map(ExactSizeIterator::len).sum();
+    (4 * (columns + 2 * OrderLayout::rank_planes(extent)) * extent.rows / 8) as u64
+}
