@@ -137,17 +137,18 @@ fn print_costs(name: &str, compile: &dyn Fn() -> Vec<Graph>) {
     let start = Instant::now();
     let (jobs, seconds) = (compile(), start.elapsed().as_secs_f64());
     let summary = |graph| GraphSummary { is_merge: true, ..GraphSummary::of(graph, &Class::Background) };
-    let waiting = Vec::from_iter(jobs.iter().map(|graph| summary(graph).waiting_bytes()));
+    let summaries = Vec::from_iter(jobs.iter().map(summary));
     println!(
         "{name}: {:.2} G gates, {} rounds, {} MB of checkpoints at most, compiled in {seconds:.2} s",
         jobs.iter().map(|graph| graph.cost().gates).sum::<u64>() as f64 / 1e9,
         jobs.iter().map(|graph| graph.cost().rounds).sum::<u32>(),
-        waiting.iter().flatten().max().unwrap_or(&0) / 1_000_000
+        summaries.iter().map(GraphSummary::peak_output_bytes).max().unwrap_or(0) / 1_000_000
     );
-    jobs.iter().zip(waiting).for_each(|(graph, waiting)| print_stages(graph, &waiting));
+    jobs.iter().zip(&summaries).for_each(|(graph, summary)| print_stages(graph, summary));
 }
 
-fn print_stages(graph: &Graph, waiting_bytes: &[u64]) {
+fn print_stages(graph: &Graph, summary: &GraphSummary) {
+    let waiting_bytes = summary.waiting_bytes();
     println!(
         "a job that stores {:?} planes",
         Vec::from_iter(graph.outputs.iter().map(|it| it.indices.len()))
@@ -157,7 +158,7 @@ fn print_stages(graph: &Graph, waiting_bytes: &[u64]) {
         let (tasks, rounds, gates) =
             (stage.chunks, stage.program.rounds(), stage.program.gates() / 1_000_000);
         let megabytes = |bits: usize| 2 * bits / 8_000_000;
-        let peak = trefoil_mpc::cost(&stage.program).peak_memory_bytes / 1_000_000;
+        let peak = summary.stages[number].cost.working_bytes / 1_000_000;
         let output = megabytes(tasks * stage.program.output_lens().iter().sum::<usize>());
         let read = graph.dependencies(Task { stage: number, chunk: tasks / 2 }).len();
         let pieces = if stage.inputs.is_empty() { 0 } else { stage.pieces(0, tasks / 2).count() };
