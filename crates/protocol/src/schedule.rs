@@ -101,14 +101,26 @@ pub struct Priority {
     pub job: JobId,
     /// Jobs of rank 0 lead. Any other gets the processors and links that those of lower numbers leave.
     pub rank: u32,
-    /// Whether its threads should lower their priority with the operating system, which cannot be undone.
-    pub yields: bool,
+    pub tier: Tier,
     /// Whether it is far more expensive than most queries. It then pushes nothing out of a cache.
     pub is_long: bool,
     /// Whether it should leave cores idle rather than slow a short job.
     pub stands_back: bool,
     /// Whether it has yet to be admitted.
     pub is_queued: bool,
+}
+
+/// How far a job's threads lower their priority with the operating system. That lasts until their attempts end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tier {
+    /// A short job of rank 0.
+    Leader,
+    /// A short job behind other short ones.
+    Short,
+    /// The most urgent of the long jobs, and any short one that it has passed.
+    FirstLong,
+    /// Any other long job.
+    Last,
 }
 
 /// A worker that is connected to its coordinator.

@@ -3,16 +3,23 @@
 use std::time::Duration;
 
 use crate::fleet::{Fleet, LONG_SHARE};
-use crate::job::Job;
+use crate::job::{Job, Size};
 
-/// A job that would take longer than this alone, rounds and bandwidth included, checkpoints every task.
-const MAX_TIME_AT_RISK: Duration = Duration::from_secs(10);
+/// The bounds of [`time_at_risk`].
+const MIN_TIME_AT_RISK: Duration = Duration::from_secs(10);
+const MAX_TIME_AT_RISK: Duration = Duration::from_secs(60);
+/// Laying a byte out, hashing, writing and reading it is as much work as so many products.
+const CHECKPOINT_WORK_PER_BYTE: u64 = 6;
+/// Faults are rare, so checkpoints pay only in a query that lasts this many times as long as they take.
+const CHECKPOINT_PAYBACK: u32 = 25;
 /// A merge whose outputs are smaller than this checkpoints them, since that costs next to nothing. Otherwise faults
 /// that come faster than a whole merge would keep uploads waiting for as long as they last.
 const SMALL_MERGE_BYTES: u64 = 32 << 20;
 /// The shares of the workers' memory for the outputs of short jobs, and of long ones, that do not checkpoint.
 const SHORT_OUTPUTS_SHARE: f64 = 0.5;
 const LONG_OUTPUTS_SHARE: f64 = 0.2;
+/// With this much memory, the tasks of long queries keep a core busy. Their outputs may have the rest of [`LONG_SHARE`].
+const WORKING_BYTES_PER_CORE: u64 = 224 << 20;
 
 /// The share of the smallest worker's memory for the plans of short queries, and again for those of long ones.
 const PLANS_SHARE: f64 = 0.125;
@@ -30,13 +37,12 @@ pub fn admit<'a>(job: &Job, others: impl Iterator<Item = &'a Job> + Clone, fleet
     let in_memory =
         promised_bytes(others.clone().filter(|it| it.is_long() == job.is_long()), Storage::Memory);
     let in_store = promised_bytes(others, Storage::Checkpoints);
-    let share = if job.is_long() || job.is_background() { LONG_OUTPUTS_SHARE } else { SHORT_OUTPUTS_SHARE };
-    let memory_room = (share * fleet.memory_bytes() as f64) as u64;
+    let memory_room = room_for_outputs(job, fleet);
 
     let has_memory = in_memory + needed <= memory_room;
     // A coordinator refuses a query that its store could never hold, and a merge has to be tried in any case.
     let has_store = in_store + needed <= fleet.store_room_bytes() || job.is_background();
-    let prefers_store = fleet.time_alone(&job.size) > MAX_TIME_AT_RISK
+    let prefers_store = fleet.time_alone(&job.size) > time_at_risk(job, fleet)
         || job.summary().is_merge && needed < SMALL_MERGE_BYTES
         || !has_memory && (job.is_long() || job.is_background() || needed > memory_room);
     if prefers_store && has_store {
@@ -50,6 +56,30 @@ pub fn admit<'a>(job: &Job, others: impl Iterator<Item = &'a Job> + Clone, fleet
     } else {
         Some(Storage::Checkpoints)
     }
+}
+
+/// The memory for the outputs of `job`, with those of the others of its kind.
+fn room_for_outputs(job: &Job, fleet: &Fleet) -> u64 {
+    let share = |share: f64| (share * fleet.memory_bytes() as f64) as u64;
+    match (job.is_background(), job.is_long()) {
+        (true, _) => share(LONG_OUTPUTS_SHARE),
+        (false, true) => {
+            let working_bytes = WORKING_BYTES_PER_CORE.saturating_mul(fleet.cores());
+            share(LONG_OUTPUTS_SHARE).max(share(LONG_SHARE).saturating_sub(working_bytes))
+        }
+        (false, false) => share(SHORT_OUTPUTS_SHARE),
+    }
+}
+
+/// A job that would take longer than this alone, rounds and bandwidth included, checkpoints every task. A shorter one
+/// makes again what a fault has lost.
+fn time_at_risk(job: &Job, fleet: &Fleet) -> Duration {
+    if job.is_background() {
+        return MIN_TIME_AT_RISK;
+    }
+    let work = job.size.output_bytes.saturating_mul(CHECKPOINT_WORK_PER_BYTE);
+    let checkpoints = fleet.time_busy(&Size { work, ..Size::default() });
+    (checkpoints * CHECKPOINT_PAYBACK).clamp(MIN_TIME_AT_RISK, MAX_TIME_AT_RISK)
 }
 
 /// Whether the workers have room for the plan of `job`, beside those of the `others` that run. Any worker may have to
@@ -73,7 +103,7 @@ pub fn has_room_for_plan<'a>(
 /// from now on.
 pub fn has_outgrown_memory<'a>(job: &Job, others: impl Iterator<Item = &'a Job>, fleet: &Fleet) -> bool {
     job.storage == Some(Storage::Memory)
-        && job.own_time() > MAX_TIME_AT_RISK
+        && job.own_time() > time_at_risk(job, fleet)
         && promised_bytes(others, Storage::Checkpoints) + job.size.peak_output_bytes
             <= fleet.store_room_bytes()
 }

@@ -49,6 +49,8 @@ pub struct Size {
     pub sent_bytes: u64,
     /// On its longest path.
     pub rounds: u32,
+    /// Of all tasks, and the most that wait for a reader at once.
+    pub output_bytes: u64,
     pub peak_output_bytes: u64,
     /// For all tasks of its largest stage at once.
     pub peak_working_bytes: u64,
@@ -61,6 +63,7 @@ impl Size {
             work: summary.work(),
             sent_bytes: stages().map(|(tasks, cost)| tasks * cost.sent_bytes).sum(),
             rounds: summary.rounds(),
+            output_bytes: stages().map(|(tasks, cost)| tasks * cost.output_bytes).sum(),
             peak_output_bytes: summary.peak_output_bytes(),
             peak_working_bytes: stages().map(|(tasks, cost)| tasks * cost.working_bytes).max().unwrap_or(0),
         }
@@ -184,8 +187,6 @@ pub struct Job {
     pub owners_backlog: f64,
     /// Whether it gets a share of the workers however many more urgent jobs there are.
     pub is_protected: bool,
-    /// Whether it comes after all other long jobs. See [`crate::deferral`].
-    pub is_deferred: bool,
     /// When no other job last came before it.
     pub last_led: Time,
     /// How fast its own clock goes. Its tasks take as long as other jobs leave them, and that does not make them late.
@@ -240,11 +241,6 @@ impl Job {
     /// The part of its work that was still to do at its last review.
     pub fn share_left(&self) -> f64 {
         self.work_left as f64 / self.size.work.max(1) as f64
-    }
-
-    /// How long that part would keep the workers busy.
-    pub fn time_left(&self, fleet: &Fleet) -> Duration {
-        fleet.time_busy(&self.size).mul_f64(self.share_left())
     }
 
     /// How long it has run, by its own clock.

@@ -6,11 +6,10 @@
 //!
 //! There is no code for recovery as such. After any news, [`job`] works out afresh which tasks lack a healthy
 //! attempt and which attempts are of no more use, and [`fleet`] finds room for the former.
-//! [`priority`], [`deferral`] and [`shares`] say which job comes first, and
+//! [`priority`] and [`shares`] say which job comes first, and
 //! [`admission`] and [`overload`] whether one may begin.
 
 mod admission;
-mod deferral;
 mod fleet;
 mod job;
 mod links;
@@ -30,7 +29,6 @@ use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
 use self::admission::Storage;
-use self::deferral::Deferrals;
 use self::fleet::{Fleet, Need};
 use self::job::Job;
 use self::links::Links;
@@ -62,7 +60,6 @@ pub struct Scheduler {
     links: Links,
     jobs: BTreeMap<JobId, Job>,
     recent: RecentQueries,
-    deferrals: Deferrals,
     shares: Shares,
     slowdown: Slowdown,
     doubling: DoublingBudget,
@@ -84,7 +81,6 @@ impl Scheduler {
             links: Links::default(),
             jobs: BTreeMap::new(),
             recent: RecentQueries::default(),
-            deferrals: Deferrals::default(),
             shares: Shares::default(),
             slowdown: Slowdown::default(),
             doubling: DoublingBudget::default(),
@@ -183,8 +179,7 @@ impl Scheduler {
         if self.is_ready() {
             self.fleet.begin_pass(now);
             self.welcome_new_jobs(now);
-            let mut order =
-                priority::order(&mut self.jobs, &mut self.recent, &mut self.deferrals, &self.fleet, now);
+            let mut order = priority::order(&mut self.jobs, &mut self.recent, &self.fleet, now);
             self.shares.even_out(&mut order, &self.jobs, &self.fleet, now);
             let missing = self.review(now);
             self.place_in_order(&order, missing, now);

@@ -1,19 +1,17 @@
 //! The order in which jobs get memory, processors and links.
 //!
 //! Short jobs come first, and among them the one with least work left, which gives the lowest waits when costs differ
-//! a thousandfold. Waiting raises a short job's priority by a bounded factor, so that jobs of like cost go in the order
-//! of their arrival. Long jobs make the longest waits, so they go by when they are due, but for the few that
-//! [`crate::deferral`] puts last. The oldest query and the oldest background job are *protected*: they get a small
-//! share whatever else arrives, and every job becomes the oldest in the end.
+//! a thousandfold. Waiting raises a job's priority by a bounded factor, so that jobs of like cost go in the order
+//! of their arrival. Long jobs follow, by the same rule. The oldest query and the oldest background job are
+//! *protected*: they get a small share whatever else arrives, and every job becomes the oldest in the end.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use trefoil_protocol::job::JobId;
-use trefoil_protocol::schedule::Priority;
+use trefoil_protocol::schedule::{Priority, Tier};
 
 use crate::Time;
-use crate::deferral::Deferrals;
 use crate::fleet::Fleet;
 use crate::job::Job;
 
@@ -31,8 +29,6 @@ const MAX_RECENT: usize = 128;
 const MIN_TELLING_WORK: u64 = 1 << 24;
 /// Waiting counts a short job's work as less, by up to this factor.
 const MAX_AGEING: f64 = 4.0;
-/// A long job is due so many times its remaining work after its arrival.
-const DUE_FACTOR: u32 = 2;
 /// Jobs that keep the workers busy for less than this, all together, are in nobody's way.
 const NEGLIGIBLE: Duration = Duration::from_millis(30);
 /// A query is protected only once it has waited this long, and twice the time that it would take alone.
@@ -45,7 +41,6 @@ const TURN: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct RecentQueries {
     times: VecDeque<(Time, Duration)>,
-    arrivals: u64,
 }
 
 impl RecentQueries {
@@ -55,17 +50,7 @@ impl RecentQueries {
                 self.times.pop_front();
             }
             self.times.push_back((now, fleet.time_alone(&job.size)));
-            self.arrivals += 1;
         }
-    }
-
-    /// How many there have ever been.
-    pub fn arrivals(&self) -> u64 {
-        self.arrivals
-    }
-
-    pub fn share_longer_than(&self, time: Duration) -> f64 {
-        self.times.iter().filter(|(_, alone)| *alone > time).count() as f64 / self.times.len().max(1) as f64
     }
 
     /// The time from which a query is long. Where all are expensive, none is, and they have all the memory.
@@ -77,11 +62,10 @@ impl RecentQueries {
     }
 }
 
-/// Marks the long, the deferred and the protected jobs, and returns all that can run, the most urgent first.
+/// Marks the long and the protected jobs, and returns all that can run, the most urgent first.
 pub fn order(
     jobs: &mut BTreeMap<JobId, Job>,
     recent: &mut RecentQueries,
-    deferrals: &mut Deferrals,
     fleet: &Fleet,
     now: Time,
 ) -> Vec<JobId> {
@@ -101,19 +85,16 @@ pub fn order(
         job.is_protected =
             oldest.contains(&Some(id)) && (job.is_background() || age > MIN_PROTECTED_AGE + 2 * alone);
     }
-    deferrals.review(jobs, recent, fleet);
     let mut order = Vec::from_iter(jobs.iter().filter(|(_, job)| job.can_run()).map(|(&id, _)| id));
     order.sort_by_cached_key(|id| sort_key(&jobs[id], fleet, now));
     order
 }
 
 fn sort_key(job: &Job, fleet: &Fleet, now: Time) -> impl Ord + use<> {
-    if job.is_long() {
-        return (true, job.is_deferred, job.arrived + DUE_FACTOR * job.time_left(fleet), job.arrived);
-    }
     let busy = fleet.time_busy(&job.size).max(Duration::from_nanos(1));
     let ageing = (1.0 + (now - job.arrived).div_duration_f64(2 * busy)).min(MAX_AGEING);
-    (false, false, busy.mul_f64((job.share_left() + job.owners_backlog) / ageing), job.arrived)
+    let backlog = if job.is_long() { 0.0 } else { job.owners_backlog };
+    (job.is_long(), busy.mul_f64((job.share_left() + backlog) / ageing), job.arrived)
 }
 
 /// The work of the same researcher's other jobs that are not much larger, as a multiple of that of `job`. It counts
@@ -133,8 +114,14 @@ pub fn assign(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId], fleet: &Fleet, n
         let job = jobs.get_mut(&id).expect("it was just ranked");
         let (is_long, is_queued) = (job.is_long(), !job.has_begun());
         let is_patient = is_long && (job.is_background() || fleet.time_alone(&job.size) > MIN_STANDING_BACK);
-        let (yields, stands_back) = (is_long || rank > 0, is_patient && is_short_ahead && rank > 0);
-        priorities.push(Priority { job: id, rank, yields, is_long, stands_back, is_queued });
+        let stands_back = is_patient && is_short_ahead && rank > 0;
+        let tier = match (is_long, is_long_ahead) {
+            (false, _) if rank == 0 => Tier::Leader,
+            (false, false) => Tier::Short,
+            (true, false) | (false, true) => Tier::FirstLong,
+            (true, true) => Tier::Last,
+        };
+        priorities.push(Priority { job: id, rank, tier, is_long, stands_back, is_queued });
         // How much of the time is the job's own is not known, so it is taken to be less than it is.
         job.pace = match rank {
             _ if is_queued || is_long_ahead => 0.0,

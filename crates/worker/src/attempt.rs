@@ -12,7 +12,7 @@ use trefoil_gates::rows::RowOp;
 use trefoil_mpc::{AttemptId, Handshake, Link, Party, Shared};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_protocol::job::{Class, JobId, Plan};
-use trefoil_protocol::schedule::{Placement, Progress};
+use trefoil_protocol::schedule::{Placement, Progress, Tier};
 use trefoil_protocol::work::{
     Assignment, AttemptState, Fault, Lineage, PLACING_FLIGHTS, Settlement, WorkerEvent,
 };
@@ -27,6 +27,8 @@ use crate::{OpenJob, Unpacked, Worker, checkpoint, seeds};
 
 /// A task of so little work need not wait for more urgent jobs.
 const CHEAP_TASK_WORK: u64 = 1 << 21;
+/// Nor need a query's stage whose tasks together have so little in a round. It would wait in each, and save nobody time.
+const THIN_ROUND_WORK: u64 = 1 << 20;
 /// Gates are always below the threads that move messages and heartbeats.
 const GATES_NICENESS: i32 = 1;
 /// The C library keeps 40 MiB of stacks for reuse. Unmapping each further one interrupts all processors.
@@ -221,9 +223,10 @@ impl Run<'_> {
         let lineages = lineages.shared();
         let handshake = Handshake::exchange(link.0.party, link.0.clone())?;
         let tape = unpacked.tape(task.stage);
-        if share.is_long() {
-            // Its inputs are large, and checking them is work too.
-            share.yield_if_told();
+        let takes_turns = !self.is_negligible();
+        if share.is_long() && (takes_turns || self.is_background()) {
+            // Its inputs are large, and checking them is work too. But its job may rise before they have come.
+            share.yield_down_to(Tier::FirstLong);
         }
         let mut inputs = self.wait(pending)?;
         worker.reports.send(attempt, AttemptState::Going(Progress::Running));
@@ -249,7 +252,7 @@ impl Run<'_> {
             settled.allow_opening(&mut session);
             flights = flights.max(settled.flights() + cost.rounds);
         }
-        link.0.takes_turns.store(cost.work > CHEAP_TASK_WORK, Ordering::Relaxed);
+        link.0.takes_turns.store(takes_turns, Ordering::Relaxed);
         link.0.give_way();
         let gates = || session.run(tape, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)));
         let (outputs, proving) = worker.stopwatch.time(Duration::from_nanos(cost.work), gates)?;
@@ -281,6 +284,13 @@ impl Run<'_> {
         self.attempt.link.get_or_init(|| Arc::downgrade(&link));
         // A cancellation before this point found no link to close.
         self.wait(async { Ok(link) })
+    }
+
+    /// Whether the task is in nobody's way.
+    fn is_negligible(&self) -> bool {
+        let stage = self.plan.summary.stage_of(self.attempt.placement.name.task);
+        let round_work = stage.cost.work * stage.tasks.len() as u64 / u64::from(stage.cost.rounds.max(1));
+        stage.cost.work <= CHEAP_TASK_WORK || !self.is_background() && round_work <= THIN_ROUND_WORK
     }
 
     pub fn is_background(&self) -> bool {

@@ -10,11 +10,11 @@
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use trefoil_protocol::schedule::Priority;
+use trefoil_protocol::schedule::{Priority, Tier};
 use trefoil_wire::{PARTIES, Party, mesh};
 
 /// Jobs of this rank and beyond are equals.
@@ -28,8 +28,6 @@ const MAX_WAIT: Duration = Duration::from_secs(3);
 /// A waiting job looks again after a quarter of the time that it has waited, within these bounds.
 const MIN_POLL: Duration = Duration::from_micros(500);
 const MAX_POLL: Duration = Duration::from_millis(10);
-/// How far a job that yields lowers its threads' priority. Each step costs a fifth of the share of a busy processor.
-const YIELDING_NICENESS: i32 = 12;
 /// A job of rank 1 sends only when the link has less than this to send, and one of rank `n` at an `n`th of it. That is
 /// the most by which they delay a round of the job that leads.
 const BACKLOG: Duration = Duration::from_millis(2);
@@ -43,7 +41,19 @@ const SHORT_MESSAGE_BYTES: usize = 16 << 10;
 thread_local! {
     /// The rank under which this thread is counted as computing.
     static COUNTED_AT: Cell<Option<usize>> = const { Cell::new(None) };
-    static HAS_YIELDED: Cell<bool> = const { Cell::new(false) };
+    /// How far this thread has lowered its priority for its tier.
+    static NICENESS: Cell<i32> = const { Cell::new(0) };
+}
+
+/// There are more turns than cores, so the operating system decides among the threads that have one. Each step costs a
+/// fifth of the share of a busy processor.
+fn niceness(tier: Tier) -> i32 {
+    match tier {
+        Tier::Leader => 0,
+        Tier::Short => 3,
+        Tier::FirstLong => 10,
+        Tier::Last => 18,
+    }
 }
 
 /// A worker's processors and links.
@@ -127,7 +137,7 @@ impl Queue {
 pub struct JobShare {
     resources: Arc<Resources>,
     rank: AtomicUsize,
-    yields: AtomicBool,
+    niceness: AtomicI32,
     is_long: AtomicBool,
     stands_back: AtomicBool,
     for_processor: Queue,
@@ -136,13 +146,13 @@ pub struct JobShare {
 
 impl JobShare {
     pub fn new(resources: &Arc<Resources>) -> Self {
-        let (rank, yields, is_long, stands_back, for_processor, for_link) = Default::default();
-        Self { resources: resources.clone(), rank, yields, is_long, stands_back, for_processor, for_link }
+        let (rank, niceness, is_long, stands_back, for_processor, for_link) = Default::default();
+        Self { resources: resources.clone(), rank, niceness, is_long, stands_back, for_processor, for_link }
     }
 
     pub fn set_priority(&self, priority: &Priority) {
         self.rank.store((priority.rank as usize).min(LAST_RANK), Relaxed);
-        self.yields.store(priority.yields, Relaxed);
+        self.niceness.store(niceness(priority.tier), Relaxed);
         self.is_long.store(priority.is_long, Relaxed);
         self.stands_back.store(priority.stands_back, Relaxed);
         self.for_processor.freed.notify_one();
@@ -152,16 +162,17 @@ impl JobShare {
         self.is_long.load(Relaxed)
     }
 
-    /// Lowers the calling thread's priority, once, if the job should yield.
-    pub fn yield_if_told(&self) {
-        if self.yields.load(Relaxed) && !HAS_YIELDED.replace(true) {
-            mesh::lower_priority(YIELDING_NICENESS);
+    /// Lowers the calling thread's priority to that of the job's tier, but not below `lowest`.
+    pub fn yield_down_to(&self, lowest: Tier) {
+        let wanted = self.niceness.load(Relaxed).min(niceness(lowest));
+        if wanted > NICENESS.get() {
+            mesh::lower_priority(wanted - NICENESS.replace(wanted));
         }
     }
 
     /// Waits until the calling thread may compute. It counts as computing until it calls [`Self::release_processor`].
     pub fn take_processor(&self, is_cancelled: impl Fn() -> bool) {
-        self.yield_if_told();
+        self.yield_down_to(Tier::Last);
         let turns_per_core = || if self.stands_back.load(Relaxed) { 1 } else { TURNS_PER_CORE };
         if self.resources.may_keep_processor(self.rank.load(Relaxed), turns_per_core()) {
             return;
@@ -219,7 +230,7 @@ mod tests {
         share.set_priority(&Priority {
             job,
             rank,
-            yields: false,
+            tier: Tier::Leader,
             is_long: false,
             stands_back: false,
             is_queued: false,

@@ -77,20 +77,17 @@ fn in_a_queue_of_long_queries_the_largest_goes_last_and_the_others_in_turn() {
 }
 
 #[test]
-fn few_queries_are_deferred_and_none_is_starved() {
+fn the_largest_query_in_an_endless_queue_is_not_starved() {
     let mut world = World::new([1; PARTIES]);
     let mut submit = |work_ms| {
         world.run_for(Duration::from_millis(50));
         world.submit(&scan_keeping(4, work_ms, [0, 0]), researcher("ada"))
     };
     (0..6).for_each(|_| _ = submit(10));
-    (0..12).for_each(|_| _ = submit(3000));
-    world.run_for(Duration::from_secs(1));
-    assert_eq!(world.deferred().len(), 5);
-    // The queue never empties, and the oldest of those that were deferred ends all the same.
-    let oldest = world.deferred()[0];
-    while world.jobs[&oldest].took.is_none() {
-        assert!(world.now < Duration::from_secs(200), "a deferred query is starved");
+    (0..11).for_each(|_| _ = submit(3000));
+    let largest = submit(3600);
+    while world.jobs[&largest].took.is_none() {
+        assert!(world.now < Duration::from_secs(200), "it is starved");
         if world.jobs.values().filter(|job| job.took.is_none()).count() < 8 {
             world.submit(&scan_keeping(4, 3000, [0, 0]), researcher("ada"));
         }

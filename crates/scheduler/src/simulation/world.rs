@@ -224,12 +224,6 @@ impl World {
     }
 
     /// The open jobs that the scheduler has put last, the oldest first.
-    pub fn deferred(&self) -> Vec<JobId> {
-        let mut jobs = Vec::from_iter(self.scheduler.jobs.iter().filter(|(_, job)| job.is_deferred));
-        jobs.sort_by_key(|(_, job)| job.arrived);
-        jobs.into_iter().map(|(&id, _)| id).collect()
-    }
-
     pub fn run_for(&mut self, time: Duration) {
         (0..time.div_duration_f64(STEP) as u64).for_each(|_| self.step());
     }

@@ -18,7 +18,6 @@ use crate::vocabulary::next_schema;
 
 /// Ports are set aside for a standby whether or not it runs, so that the network file need not change.
 const COORDINATORS: usize = 2;
-const MAX_MEMORY_MIB: u64 = 11 << 10;
 /// The fewest patients behind a cell of an answer, unless the policy is open.
 pub const MIN_CELL: u32 = 11;
 
@@ -43,7 +42,7 @@ pub struct Options {
     /// Cap on the traffic from one party to another; 0 for none [default: 0]
     #[arg(long, value_name = "MBIT/S", value_parser = not_negative)]
     pub bandwidth_mbit: Option<f64>,
-    /// Memory for each party's workers together [default: 3/16 of the machine's, at most 11264]
+    /// Memory for each party's workers together [default: 3/16 of the machine's]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..))]
     pub memory_mib: Option<u64>,
     /// Give each party a second coordinator, which takes over if the first fails
@@ -260,5 +259,5 @@ fn default_memory_mib() -> u64 {
     let mut system = sysinfo::System::new();
     system.refresh_memory();
     let bytes = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
-    (3 * (bytes >> 20) / 16).min(MAX_MEMORY_MIB)
+    3 * (bytes >> 20) / 16
 }

@@ -14,6 +14,7 @@ pub(crate) mod fuzzing;
 mod inbox;
 mod pool;
 mod reader;
+mod records;
 
 use std::collections::HashMap;
 use std::net::{SocketAddr, TcpListener};
@@ -34,8 +35,6 @@ use crate::{Endpoint, PARTIES, Party, WireError, random_bytes};
 pub const LANES: usize = 2;
 /// The longest message.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
-/// How much lower than its node's the priority of background work is.
-pub const BACKGROUND_NICENESS: i32 = 15;
 
 /// Names one attempt's traffic, the same at its three workers.
 pub type Tag = [u8; 16];
@@ -192,7 +191,8 @@ impl Drop for Line {
 struct Greeting {
     version: u32,
     from: Address,
-    background: bool,
+    /// How far the reader should lower its priority.
+    niceness: u8,
 }
 
 /// What comes before each message.
@@ -259,7 +259,7 @@ mod tests {
                 let mesh = &meshes[party];
                 scope.spawn(move || {
                     let (next, previous) = ((party + 1) % PARTIES, (party + 2) % PARTIES);
-                    lower_priority(2 * i32::from(attempt));
+                    lower_priority(3 * i32::from(attempt));
                     let line = mesh.open([attempt; 16], addresses, 1 << 30);
                     line.send(previous, 0, b"here").unwrap();
                     line.recv(next, 0, LONG).unwrap();

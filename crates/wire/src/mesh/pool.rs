@@ -31,7 +31,9 @@ const CONNECTION_BYTES: usize = 512 << 10;
 const SMALL_MESSAGE_BYTES: usize = 16 << 10;
 /// Threads share connections only with threads of like priority, in these bands of niceness. One that seldom runs
 /// on a busy machine would otherwise hold a connection that a more urgent one needs.
-const BAND_LIMITS: [i32; 2] = [5, 10];
+const BAND_LIMITS: [i32; 2] = [5, 15];
+/// Of each band's readers. One that stood far above the writers would be woken for every packet.
+const READER_NICENESS: [u8; BAND_LIMITS.len() + 1] = [0, 9, 15];
 
 /// All connections to one worker: for each band, a pool for long messages and one for small.
 pub(super) struct Pools([[Arc<Pool>; 2]; BAND_LIMITS.len() + 1]);
@@ -40,12 +42,12 @@ impl Pools {
     pub fn new(endpoint: &Endpoint, from: Address, (party, to): (Party, Address), size: usize) -> Arc<Self> {
         let pool = |band: usize, size: usize| {
             let state = Mutex::new(State { idle: Vec::new(), count: 0, last_used: Instant::now() });
-            let route = Route { party, to, background: band == BAND_LIMITS.len() };
+            let route = Route { party, to, niceness: READER_NICENESS[band] };
             Arc::new(Pool { endpoint: endpoint.clone(), from, route, size, state, changed: Condvar::new() })
         };
         let pools = Self(std::array::from_fn(|band| [pool(band, size), pool(band, SMALL_POOL_SIZE)]));
         // A connection takes two round trips, which no urgent gate should wait for.
-        for pool in pools.0.iter().flatten().filter(|pool| !pool.route.background) {
+        for pool in pools.0[..BAND_LIMITS.len()].iter().flatten() {
             pool.fill(&mut pool.state.lock());
         }
         Arc::new(pools)
@@ -75,8 +77,8 @@ impl Pools {
 struct Route {
     party: Party,
     to: Address,
-    /// Whether the reader should lower its priority too.
-    background: bool,
+    /// Of the reader.
+    niceness: u8,
 }
 
 impl Route {
@@ -197,7 +199,7 @@ impl Connection {
         std::thread::sleep(pool.endpoint.shaper.connected(&peer).saturating_duration_since(Instant::now()));
 
         let mut connection = Self { tls, socket, peer_key };
-        let greeting = Greeting { version: ENGINE, from: pool.from, background: pool.route.background };
+        let greeting = Greeting { version: ENGINE, from: pool.from, niceness: pool.route.niceness };
         let greeting = postcard::to_stdvec(&greeting)?;
         connection.write(&[greeting.len() as u8], &[&greeting])?;
         Ok(connection)

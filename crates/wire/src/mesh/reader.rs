@@ -1,25 +1,23 @@
 //! The threads that take messages off incoming connections.
 
-use std::io::{self, BufRead, BufReader, Read};
+use std::io;
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Weak;
 use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustls::ServerConnection;
 use trefoil_bits::Assembly;
 
 use super::inbox::{Inboxes, Message};
-use super::{BACKGROUND_NICENESS, Greeting, Header, lower_priority};
+use super::records::Records;
+use super::{Greeting, Header, lower_priority};
 use crate::endpoint::{self, HANDSHAKE_TIMEOUT};
 use crate::limits::{ConnectionLimits, Guests};
 use crate::revocation::RECHECK_PERIOD;
 use crate::room::Allowance;
 use crate::{Endpoint, Peer, PublicKey, Role, WireError, tls};
 
-/// rustls reads 4 KiB at a time, which would be a system call each.
-const READ_BYTES: usize = 128 << 10;
 /// A message of this length goes straight to memory, where its planes can stay.
 const LONG_BYTES: usize = 4 << 10;
 /// A message that has stood still for so many times [`RECHECK_PERIOD`] gives its room up, and its connection.
@@ -62,30 +60,26 @@ pub(super) fn accept(
 }
 
 struct Reader {
-    tls: ServerConnection,
-    socket: BufReader<TcpStream>,
+    records: Records,
     endpoint: Endpoint,
     peer: Peer,
     peer_key: PublicKey,
 }
 
 impl Reader {
-    fn greet(endpoint: &Endpoint, mut socket: TcpStream) -> Result<(Self, Greeting), WireError> {
+    fn greet(endpoint: &Endpoint, socket: TcpStream) -> Result<(Self, Greeting), WireError> {
         let (party, config) = endpoint.server();
         endpoint::configure((&socket).into())?;
         socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
-        let mut tls = ServerConnection::new(config.clone()).map_err(WireError::credentials)?;
-        while tls.is_handshaking() {
-            tls.complete_io(&mut socket)?;
-        }
-        let (peer, peer_key) = tls::authenticated(&tls)?;
+        socket.set_write_timeout(Some(HANDSHAKE_TIMEOUT))?;
+        let records = Records::accept(config.clone(), socket)?;
+        let (peer, peer_key) = tls::authenticated(records.tls())?;
         if peer.role != Role::Worker || peer.party == *party {
             return Err(WireError::Refused(format!("{peer} may not send gates")));
         }
         // A connection on which nothing comes must end too, once its key is revoked.
-        socket.set_read_timeout(Some(RECHECK_PERIOD))?;
-        let socket = BufReader::with_capacity(READ_BYTES, socket);
-        let mut reader = Self { tls, socket, endpoint: endpoint.clone(), peer: peer.clone(), peer_key };
+        records.socket.set_read_timeout(Some(RECHECK_PERIOD))?;
+        let mut reader = Self { records, endpoint: endpoint.clone(), peer: peer.clone(), peer_key };
         let len = reader.read(1)?[0];
         let greeting: Greeting = postcard::from_bytes(&reader.read(len.into())?)?;
         match endpoint::mismatch(*party, &peer, greeting.version) {
@@ -95,9 +89,7 @@ impl Reader {
     }
 
     fn run(mut self, greeting: &Greeting, allowance: &Allowance, inboxes: &Weak<Inboxes>) {
-        if greeting.background {
-            lower_priority(BACKGROUND_NICENESS);
-        }
+        lower_priority(greeting.niceness.into());
         loop {
             let message = self.message(allowance);
             let message = self.check_key().and(message);
@@ -139,38 +131,19 @@ impl Reader {
     ) -> Result<(), WireError> {
         let mut silent_periods = 0;
         while len > 0 {
-            let mut plaintext = self.tls.reader();
-            match plaintext.fill_buf() {
-                Ok([]) => return Err(WireError::Closed),
-                Ok(piece) => {
-                    let taken = piece.len().min(len);
-                    take(&piece[..taken]);
-                    plaintext.consume(taken);
-                    len -= taken;
-                }
-                Err(_) if silent_periods == max_silent_periods => return Err(WireError::Timeout),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    silent_periods = if self.decrypt_more()? { 0 } else { silent_periods + 1 };
+            match self.records.read(len, &mut take) {
+                Ok(taken) => (len, silent_periods) = (len - taken, 0),
+                Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut) => {
+                    self.check_key()?;
+                    silent_periods += 1;
+                    if silent_periods == max_silent_periods {
+                        return Err(WireError::Timeout);
+                    }
                 }
                 Err(error) => return Err(error.into()),
             }
         }
         Ok(())
-    }
-
-    /// Returns whether anything came within [`RECHECK_PERIOD`].
-    fn decrypt_more(&mut self) -> Result<bool, WireError> {
-        match self.tls.read_tls(&mut self.socket as &mut dyn Read) {
-            Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut) => {
-                self.check_key().map(|()| false)
-            }
-            Err(error) if error.kind() != io::ErrorKind::Interrupted => Err(error.into()),
-            _ => self
-                .tls
-                .process_new_packets()
-                .map(|_| true)
-                .map_err(|error| WireError::Malformed(error.to_string())),
-        }
     }
 }
 
@@ -192,7 +165,7 @@ mod tests {
             let tls = rustls::ClientConnection::new(sender.dialling[1].clone(), name).unwrap();
             let mut stream = rustls::StreamOwned::new(tls, TcpStream::connect(socket).unwrap());
             let greeting =
-                Greeting { version: endpoint::ENGINE, from: Address { run: 0, socket }, background: false };
+                Greeting { version: endpoint::ENGINE, from: Address { run: 0, socket }, niceness: 0 };
             let greeting = postcard::to_stdvec(&greeting).unwrap();
             let header = Header { tag: [1; 16], mark: [0; 8], lane: 0, number: 0, len: 4 << 20 };
             let (header, body) = (header.to_bytes(), vec![0; 4 << 20]);
@@ -207,7 +180,7 @@ mod tests {
         reader.message(&allowance).unwrap();
         let _open = sending.join().unwrap().unwrap();
         // So the periods pass quickly.
-        reader.socket.get_ref().set_read_timeout(Some(Duration::from_millis(1))).unwrap();
+        reader.records.socket.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
         let room = allowance.incoming.available_permits();
         assert!(matches!(reader.message(&allowance), Err(WireError::Timeout)));
         assert_eq!(allowance.incoming.available_permits(), room);
