@@ -24,6 +24,9 @@ pub const BATCHES_PER_JOB: usize = 128;
 /// The most that are left for the last job of a merge. They differ widely in size, which makes a plan larger still.
 pub const BATCHES_IN_LAST_JOB: usize = 24;
 
+/// Fewer bits are not worth the tasks of a further stage, to be freed sooner.
+const LEAST_FREED_BITS: usize = 1 << 24;
+
 /// A compiled merge.
 pub struct Merge {
     /// It reads the datasets of the old snapshot and then those of each batch, numbered through.
@@ -156,7 +159,11 @@ pub fn corrected_graph(
             outputs.push((shape, planes));
         }
     }
-    Merge { graph: c.finish(&outputs), sizes, origins: [origins, sets].concat(), unfinished }
+    Merge { graph: compile(c, &outputs), sizes, origins: [origins, sets].concat(), unfinished }
+}
+
+fn compile(c: Circuit, outputs: &[(Shape, Vec<Wire>)]) -> Graph {
+    c.finish(outputs).with_lasting_outputs_apart(LEAST_FREED_BITS)
 }
 
 /// The sizes of the snapshot that [`corrected_graph`] makes.
@@ -200,7 +207,7 @@ pub fn finishing_graph(schema: &Schema, sizes: &Sizes, unfinished: &[usize]) -> 
         outputs.keys().position(|&made| made == dataset).map_or(Origin::Unchanged(dataset), Origin::Output)
     };
     let origins = (0..sizes.extents().count()).map(origin).collect();
-    let graph = c.finish(&Vec::from_iter(outputs.into_values()));
+    let graph = compile(c, &Vec::from_iter(outputs.into_values()));
     Merge { graph, sizes: sizes.clone(), origins, unfinished: Vec::new() }
 }
 

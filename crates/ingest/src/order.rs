@@ -69,10 +69,6 @@ pub(crate) fn derive_first<'o>(
 /// The planes of one order, from `rows` that have its columns as their key and carry the numbers of the timeline's keys.
 fn derive(c: &mut Circuit, order: &OrderLayout, rows: &Rows) -> Vec<Wire> {
     let (shape, (mut sorted, origins)) = (rows.shape, sort_stably(c, rows));
-    let numbers =
-        Vec::from_iter((0..bits_for(shape.rows() as u128 - 1)).map(|bit| c.row_index_bit(shape, bit as u32)));
-    let mut planes = unsort(c, shape, &origins, &numbers);
-
     let columns = order.columns.iter().map(|planes| sorted.key.split_off(sorted.key.len() - planes.len()));
     let (mut is_first, mut firsts) = (c.rows_below(shape, 1), Vec::new());
     for column in columns.chain([sorted.payload]) {
@@ -80,7 +76,11 @@ fn derive(c: &mut Circuit, order: &OrderLayout, rows: &Rows) -> Vec<Wire> {
         is_first = c.or(is_first, changes);
         firsts.push(is_first);
     }
-    // The first takes no gate. It would be read from the buckets in the last stage, and keep all their outputs till then.
-    planes.extend(firsts.into_iter().map(|flag| c.after(flag, is_first)));
-    planes
+    // They are public, and would otherwise be made in the job's first stage, and kept.
+    let numbers = (0..bits_for(shape.rows() as u128 - 1) as u32).map(|bit| {
+        let number = c.row_index_bit(shape, bit);
+        c.after(number, is_first)
+    });
+    let numbers = Vec::from_iter(numbers);
+    [unsort(c, shape, &origins, &numbers), firsts].concat()
 }

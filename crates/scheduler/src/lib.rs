@@ -309,7 +309,7 @@ impl Scheduler {
     }
 
     /// Places what it can of the `missing` tasks. Notes whether there was room for all whose inputs are ready.
-    fn place(&mut self, id: JobId, missing: Vec<TaskIndex>, reserved_share: f64, now: Time) {
+    fn place(&mut self, id: JobId, mut missing: Vec<TaskIndex>, reserved_share: f64, now: Time) {
         let mut cache_room_bytes = match admission::cache_bytes(&self.jobs[&id], &self.fleet) {
             0 => 0,
             bytes => bytes.saturating_sub(self.jobs.values().map(Job::cached_bytes).sum()),
@@ -319,6 +319,10 @@ impl Scheduler {
         job.lacks_room = false;
         if job.is_starving() {
             return;
+        }
+        if summary.is_merge && job.storage == Some(Storage::Checkpoints) {
+            // What these store takes a third of the room of the checkpoints that they free.
+            missing.sort_by_key(|&task| !summary.is_final(task));
         }
         for task in missing {
             let Some((inputs, ahead)) = job.inputs_for(task, now) else { continue };
