@@ -61,7 +61,9 @@ pub fn admit<'a>(job: &Job, others: impl Iterator<Item = &'a Job> + Clone, fleet
 /// The memory for the outputs of `job`, with those of the others of its kind.
 fn room_for_outputs(job: &Job, fleet: &Fleet) -> u64 {
     let share = |share: f64| (share * fleet.memory_bytes() as f64) as u64;
-    match (job.is_background(), job.is_long()) {
+    // Such a query is long as soon as cheaper ones arrive.
+    let is_dear = fleet.time_alone(&job.size) > MIN_TIME_AT_RISK;
+    match (job.is_background(), job.is_long() || is_dear) {
         (true, _) => share(LONG_OUTPUTS_SHARE),
         (false, true) => {
             let working_bytes = WORKING_BYTES_PER_CORE.saturating_mul(fleet.cores());
