@@ -270,9 +270,9 @@ fn a_small_merge_is_checkpointed_and_no_other_small_job() {
 #[test]
 fn a_long_query_checkpoints_only_if_that_is_cheap_or_it_takes_minutes() {
     // They take 18, 18 and 72 s.
-    for (work_ms, output_mib, checkpoints) in [(1000, 1, true), (1000, 24, false), (4000, 24, true)] {
+    for (work_ms, output_mib, checkpoints) in [(1000, 1, true), (1000, 9, false), (4000, 9, true)] {
         let mut world = World::new([2; PARTIES]);
-        let (job, _) = ask(&mut world, &scan_keeping(72, work_ms, [output_mib, 0]));
+        let (job, _) = ask(&mut world, &scan_keeping(72, work_ms, [output_mib; 2]));
         assert!(world.jobs[&job].placements.iter().all(|placement| placement.checkpoint == checkpoints));
     }
 }
