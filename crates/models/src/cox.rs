@@ -25,7 +25,9 @@ const HAZARD_TOP: i32 = 18;
 const HAZARD_POINT: i32 = 52;
 const EXPECTED_TOP: i32 = 8;
 const EXPECTED_POINT: i32 = 36;
+/// The products of the means are most of the work.
 const MEAN_POINT: i32 = 24;
+const COARSE_MEAN_POINT: i32 = 16;
 
 pub struct Cox<'a> {
     design: &'a Design,
@@ -91,7 +93,7 @@ impl<'a> Cox<'a> {
             .collect()
     }
 
-    fn fitted(&self, c: &mut Circuit, coefficients: &Fixed) -> Fitted {
+    fn fitted(&self, c: &mut Circuit, coefficients: &Fixed, mean_point: i32) -> Fitted {
         let (rows, columns, size) = (self.design.rows, self.design.values(), self.design.columns.len());
         let binary = coefficients.times(c, &Fixed::constant(LOG2_E), PREDICTOR_POINT);
         let level = self.design.space().dot(c, &binary, &self.centre, 0);
@@ -113,9 +115,9 @@ impl<'a> Cox<'a> {
         let of_tied = of_others.times(c, &self.part);
         let [first, second] = [(&of_others, others), (&of_tied, tied)].map(|(factor, sums)| {
             let sums = sums.lane(c, 0, size * rows.0.len);
-            factor.map(|bit| c.tile(bit, size)).scale(c, &sums, 1, MEAN_POINT)
+            factor.map(|bit| c.tile(bit, size)).scale(c, &sums, 1, mean_point)
         });
-        let means = first.plus(c, &second).cut(1, MEAN_POINT);
+        let means = first.plus(c, &second).cut(1, mean_point);
 
         let step = of_others.scale(c, &self.mean_weight, RISK_POINT + 2, HAZARD_POINT);
         let hazard = step.clamped(c, HAZARD_TOP);
@@ -159,9 +161,10 @@ impl Likelihood for Cox<'_> {
         Fixed::zero()
     }
 
-    fn derivatives(&self, c: &mut Circuit, coefficients: &Fixed) -> Derivatives {
+    fn derivatives(&self, c: &mut Circuit, coefficients: &Fixed, is_last: bool) -> Derivatives {
         let (rows, columns) = (self.design.rows, self.design.values());
-        let Fitted { expected, means, overflows, .. } = self.fitted(c, coefficients);
+        let Fitted { expected, means, overflows, .. } =
+            self.fitted(c, coefficients, if is_last { MEAN_POINT } else { COARSE_MEAN_POINT });
         let residual = self.design.weights.values.only(c, self.event).minus(c, &expected);
         let means = rows.split(c, &means, columns.len());
         let (of_rows, of_means) =
@@ -178,7 +181,7 @@ impl Likelihood for Cox<'_> {
     /// A row's score is `weight * event * (x - its tie's mean a)`, less `risk * hazard * (x - a)` for each of its risk sets.
     fn score_products(&self, c: &mut Circuit, coefficients: &Fixed) -> Fixed {
         let (rows, size) = (self.design.rows, self.design.columns.len());
-        let Fitted { risk, hazard, expected, means, .. } = self.fitted(c, coefficients);
+        let Fitted { risk, hazard, expected, means, .. } = self.fitted(c, coefficients, MEAN_POINT);
         let observed = self.design.weights.values.only(c, self.event);
         let residual = observed.minus(c, &expected);
         let [risk, hazard, observed, residual] =

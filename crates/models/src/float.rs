@@ -62,7 +62,8 @@ impl Float {
             let product = number.times(c, &self.mantissa, number.point + self.mantissa.point);
             return product.scaled(c, &self.exponent, top, point);
         }
-        number.scaled(c, &self.exponent, top, point + 3).times(c, &self.mantissa, point).cut(top, point)
+        let mantissa = self.mantissa.cut(self.mantissa.top(), top + point + 4);
+        number.scaled(c, &self.exponent, top, point + 3).times(c, &mantissa, point).cut(top, point)
     }
 
     pub fn fixed(&self, c: &mut Circuit, top: i32, point: i32) -> Fixed {

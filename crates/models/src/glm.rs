@@ -133,7 +133,7 @@ impl Likelihood for Glm<'_> {
         intercept.spread(c, self.design.columns.len()).only(c, is_first)
     }
 
-    fn derivatives(&self, c: &mut Circuit, coefficients: &Fixed) -> Derivatives {
+    fn derivatives(&self, c: &mut Circuit, coefficients: &Fixed, _: bool) -> Derivatives {
         let Fitted { residual, variance, overflows } = self.fitted(c, coefficients);
         let [residual, weights] = [residual, variance].map(|it| self.weighted(c, &it));
         let (rows, columns) = (self.design.rows, self.design.values());

@@ -1,5 +1,7 @@
 //! Newton's method, for a public number of steps. Whether it has converged is a secret flag.
 
+use std::ops::Range;
+
 use trefoil_circuits::reduce::reduce_rows;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
@@ -41,7 +43,8 @@ pub trait Likelihood {
 
     fn start(&self, c: &mut Circuit) -> Fixed;
 
-    fn derivatives(&self, c: &mut Circuit, coefficients: &Fixed) -> Derivatives;
+    /// Before the step that `is_last`, the information only steers, and may be coarse.
+    fn derivatives(&self, c: &mut Circuit, coefficients: &Fixed, is_last: bool) -> Derivatives;
 
     /// The sum of each row's score times itself: the middle of the sandwich.
     fn score_products(&self, c: &mut Circuit, coefficients: &Fixed) -> Fixed;
@@ -61,9 +64,10 @@ pub struct Maximum {
 
 pub fn maximize(c: &mut Circuit, design: &Design, likelihood: &dyn Likelihood, steps: u32) -> Maximum {
     let start = likelihood.start(c);
-    let first = step(c, design, likelihood, start, 0);
+    let first = step(c, design, likelihood, start, 0..steps);
     let is_collinear = first.is_collinear;
-    let last = (1..steps).fold(first, |last, number| step(c, design, likelihood, last.coefficients, number));
+    let last =
+        (1..steps).fold(first, |last, number| step(c, design, likelihood, last.coefficients, number..steps));
     Maximum { is_collinear, ..last }
 }
 
@@ -73,19 +77,19 @@ fn step(
     design: &Design,
     likelihood: &dyn Likelihood,
     previous: Fixed,
-    number: u32,
+    left: Range<u32>,
 ) -> Maximum {
     let (space, point) = (design.space(), likelihood.point());
     let previous = previous.cut(COEFFICIENT_TOP, point);
     let Derivatives { gradient, information, sizes, weights, overflows } =
-        likelihood.derivatives(c, &previous);
+        likelihood.derivatives(c, &previous, left.len() == 1);
     let is_zero = design.flags(c, |column| column.scaled.is_zero);
     let (information, sizes) =
         (space.with_ones(c, &information, is_zero), sizes.replaced(c, is_zero, &Fixed::one()));
     let Inverse { matrix: covariance, is_singular } =
         space.invert(c, &information, &sizes, likelihood.inflation_bits());
     let whole = space.apply(c, &covariance, &gradient.cut(gradient.top(), point + 16), point);
-    let taken = if likelihood.is_quadratic() { whole.clone() } else { damped(c, design, &whole, number) };
+    let taken = if likelihood.is_quadratic() { whole.clone() } else { damped(c, design, &whole, left.start) };
 
     let length = whole.size(c).clamped(c, 0);
     let failures =

@@ -156,7 +156,10 @@ impl Fit {
         let sets = all_cells.flat_map(|&cell| word::mask(c, cell, &outcomes)).collect();
         let distance = rows.quadratic(c, &self.levers, covariance, weights.top().max(0) + 24);
         let leverage = distance.size(c).times(c, weights, 28).clamped(c, 0);
-        let parts = [weights].into_iter().chain(&self.amounts).map(|amounts| shares(c, *rows, amounts));
+        let own = data.formula.weights.map(|_| &self.design.weights.values);
+        let of_outcomes = self.outcomes.iter().filter_map(|&outcome| Some(own?.only(c, outcome)));
+        let weights = Vec::from_iter(of_outcomes.chain([weights.clone()]));
+        let parts = weights.iter().chain(&self.amounts).map(|amounts| shares(c, *rows, amounts));
         let evidence = Evidence { sets, shares: parts.chain([leverage]).collect() };
         let patient = limits.patient.map(|id| data.table.columns[&id].equality_key(c));
         let Evidence { sets, shares } = evidence.by_patient(c, *rows, patient);
@@ -178,8 +181,9 @@ impl Fit {
         }
         let has_half = Vec::from_iter(shares.iter().map(|share| share.exceeds(c, -1)));
         let has_half = word::any(c, &has_half);
-        let (has_half, is_dominated) = (rows.any(c, has_half), limits.is_dominated(c, *rows, &shares[0]));
-        let is_decided = c.or(has_half, is_dominated);
+        let mut ways = vec![rows.any(c, has_half)];
+        ways.extend(shares[..weights.len()].iter().map(|shares| limits.is_dominated(c, *rows, shares)));
+        let is_decided = word::any(c, &ways);
         let message = format!(
             "{WITHHELD}a few patients would decide the model, by their weights, offsets or extreme values. \
              Cap those, or take their logarithm"

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use trefoil_sql::SqlError;
 
 /// Enough for nearly all that R fits: see journal/models.md.
-pub const USUAL_ITERATIONS: u32 = 10;
+pub const USUAL_ITERATIONS: u32 = 8;
 const ITERATIONS: RangeInclusive<u32> = 1..=25;
 
 /// A kind of model.

@@ -66,7 +66,8 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     }
     let answer = async {
         let mut answer =
-            ask(&profile, &whole.sql, snapshot, |error| explain_failure(whole.locate(error), &text)).await?;
+            ask(&profile, &whole.sql, whole.snapshot, |error| explain_failure(whole.locate(error), &text))
+                .await?;
         add_tests(&mut answer.rows, family);
         Ok(answer)
     };

@@ -21,6 +21,11 @@ fn weights_offsets_and_leverage_single_nobody_out() {
             ("FIT linear 'cost ~ 1' WEIGHTS 'k == 5'; SELECT * FROM t", FEW),
             ("FIT linear 'cost ~ 1' WEIGHTS 'ifelse(k == 5, 1e9, 1)'; SELECT * FROM t", DECIDED),
             ("FIT linear 'cost ~ 1' WEIGHTS 'ifelse(k < 10, 1, 1e-4)'; SELECT * FROM t", DECIDED),
+            // The one event that counts has no information, and the coefficient would tell its age.
+            (
+                "FIT logistic 'y ~ age + offset(ifelse(k == 7, -30, 0))' WEIGHTS 'ifelse(y == 1 & k != 7, 1e-5, 1)'; SELECT * FROM t",
+                DECIDED,
+            ),
             ("FIT linear 'cost ~ I(k == 5)'; SELECT * FROM t", "`I(k == 5)` has fewer"),
             ("FIT linear 'cost ~ I(age + ifelse(k == 5, 1e6, 0))'; SELECT * FROM t", DECIDED),
             ("FIT linear 'cost ~ x + I(x == 1 | k == 4)'; SELECT * FROM t", DECIDED),
