@@ -140,18 +140,15 @@ fn on_complete_rows<T>(
     data: &mut Data<'_>,
     build: impl FnOnce(&mut Circuit, &mut Data<'_>) -> Result<T, String>,
 ) -> Result<T, String> {
-    /// About so many adders share each round, and each would pay for saving it as if it were alone.
-    const ADDERS_AT_ONCE: u64 = 4;
     let (rows, most) = (data.table.shape.rows(), data.formula.time.map_or(MAX_ROWS, |_| MAX_SURVIVAL_ROWS));
     if rows > most {
         return Err(format!(
             "the table has room for {rows} rows, and this model takes {most}: save it with CREATE TABLE ... WITH (max_rows = N)"
         ));
     }
-    let usual = (c.costs, c.few_rows);
-    (c.costs.delay_us, c.few_rows) = (c.costs.delay_us / ADDERS_AT_ONCE, MAX_TERMS * MAX_TERMS + 1);
+    let few_rows = std::mem::replace(&mut c.few_rows, MAX_TERMS * MAX_TERMS + 1);
     let built = data.keep_complete_rows(c).and_then(|()| build(c, data));
-    (c.costs, c.few_rows) = usual;
+    c.few_rows = few_rows;
     built
 }
 

@@ -13,6 +13,8 @@ use crate::query::{Destination, ask, explain_failure};
 
 /// A standard error is printed with so many digits, and its estimate to the same place.
 const DIGITS: i32 = 5;
+/// A smaller one is printed as 0.
+const LEAST_P_VALUE: f64 = 1e-12;
 
 #[derive(clap::Args)]
 #[command(
@@ -96,7 +98,7 @@ fn add_tests(table: &mut Rows, family: Family) {
             rounded(estimate, places),
             rounded(error, places),
             rounded(statistic, 3),
-            rounded(p_value, places_for(p_value, 3).min(16)),
+            rounded(p_value, if p_value < LEAST_P_VALUE { 0 } else { places_for(p_value, 3) }),
             rounded(low, places),
             rounded(high, places),
         ];
