@@ -13,7 +13,7 @@ pub const TOP: i32 = 50;
 pub const POINT: i32 = 60;
 const DECIMALS: u8 = 18;
 /// A standard error is shown to so many bits, and its estimate to the same place. Lower bits would tell only of rounding.
-pub const SHOWN_BITS: i32 = 16;
+pub const SHOWN_BITS: i32 = 20;
 
 /// Messages, each with one row that says whether it applies. Only the first that does is opened.
 pub type Errors = Vec<(String, Wire)>;

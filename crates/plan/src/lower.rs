@@ -158,6 +158,7 @@ impl<'a> Lowering<'a> {
             return Err(NeedsRewriting(obstacle));
         }
         if let Rel::Project { input: window, columns } = rel
+            && !adjustments::is_among(window)
             && !of_partitions(columns, window).is_empty()
         {
             let step = self.begin(describe(window, self.schema), Purpose::of(window));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{distance, engine, fit, run_r, terms_of};
+use super::{distance, engine, fit, run_r, small_cohort, terms_of};
 
 fn compare(rows: usize) {
     let folder = tempfile::tempdir().unwrap();
@@ -39,6 +39,29 @@ fn curves_tests_and_weights_by_a_score_equal_r() {
 #[ignore = "takes minutes"]
 fn a_study_of_half_a_million_rows_equals_r() {
     compare(500_000);
+}
+
+/// With one flag for a covariate, the score is the share of the treated among those who have the same.
+#[test]
+fn a_score_is_a_numeric_like_any_other() {
+    let engine = small_cohort(1).guarded(Some(11));
+    let ask = |score: &str| {
+        let sql = format!(
+            "SELECT x, SUM(w), MAX(w) FROM (SELECT x, 1 / {score} AS w FROM t WHERE k < 140) s GROUP BY 1 ORDER BY 1"
+        );
+        Vec::from_iter(
+            engine
+                .run(&sql)
+                .unwrap()
+                .rows
+                .concat()
+                .into_iter()
+                .map(|cell| cell.unwrap().parse::<f64>().unwrap()),
+        )
+    };
+    let expected = ask("CASE x WHEN 0 THEN 0.400000000 ELSE 0.200000000 END");
+    let found = ask("PROPENSITY(k % 10 < 3, x / 3.0) OVER ()");
+    assert!((0..6).all(|at| (found[at] - expected[at]).abs() <= expected[at] * 1e-7), "{found:?}");
 }
 
 /// A row's site, arm and score.

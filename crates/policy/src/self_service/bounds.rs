@@ -372,6 +372,7 @@ impl Bounds {
     fn of_window(&self, function: &WindowFunction) -> Bound {
         match function {
             WindowFunction::Aggregate(aggregate, _) => self.of_aggregate(aggregate),
+            WindowFunction::Adjustment(_) => Bound::UNKNOWN,
             ranking if ranking.scalars().is_empty() => Bound::COUNT,
             copying => copying.scalars().into_iter().map(|it| self.of(it)).fold(Bound::NULL, Bound::either),
         }

@@ -140,6 +140,7 @@ fn sources(node: &Rel, id: ColumnId) -> Vec<Scalar> {
         }
         Rel::Window { functions, .. } => match definition(functions, id) {
             WindowFunction::Aggregate(aggregate, _) => of_aggregate(aggregate),
+            WindowFunction::Adjustment(_) => Vec::new(),
             other => other.scalars().into_iter().cloned().collect(),
         },
         Rel::UnionAll { columns, .. } => {
