@@ -173,6 +173,7 @@ fn the_policy_masks_the_same_cells_in_stored_orders_as_without_scans() {
             "SELECT COUNT(*) FROM encounters e WHERE <e> AND encounter_id IN (SELECT encounter_id FROM medications m WHERE <m>)",
             "SELECT enc_type, COUNT(*) FROM encounters e WHERE encounter_id IN (SELECT encounter_id FROM medications m WHERE <m>) GROUP BY 1 ORDER BY 1",
             "SELECT COUNT(DISTINCT patient_id) FROM encounters e WHERE <e> AND NOT EXISTS (SELECT 1 FROM medications m WHERE <link> AND <m>)",
+            "SELECT COUNT(*) FROM (SELECT encounter_id FROM encounters e WHERE <e> EXCEPT SELECT encounter_id FROM medications m WHERE <m>) t",
         ] {
             let sql = expanded(sql, rng);
             let [by_scans, by_sorts] = [true, false].map(|scans| {
@@ -195,6 +196,7 @@ fn the_patients_behind_a_join_are_counted_without_a_sort() {
         "SELECT COUNT(DISTINCT patient_id) FROM encounters WHERE dx_code IN (SELECT dx_code FROM encounters WHERE dx_group = 9)",
         "SELECT COUNT(*) FROM encounters e WHERE NOT EXISTS (SELECT 1 FROM medications m WHERE m.encounter_id = e.encounter_id)",
         "SELECT enc_type, COUNT(*) FROM encounters WHERE encounter_id IN (SELECT encounter_id FROM medications) GROUP BY 1",
+        "SELECT COUNT(*) FROM (SELECT encounter_id FROM encounters INTERSECT SELECT encounter_id FROM medications) t",
         "SELECT sex, COUNT(DISTINCT p.patient_id) FROM patients p JOIN encounters USING (patient_id) JOIN medications USING (encounter_id) GROUP BY 1",
     ] {
         let gates = compile(&schema, &sizes, sql, &options).unwrap().graph.cost().gates / 75_000_000;

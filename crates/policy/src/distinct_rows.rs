@@ -21,7 +21,6 @@ impl Guard<'_> {
             && let Rel::Aggregate { input: rows, keys, aggregates } = &**input
             && let (&[value], []) = (&keys[..], &aggregates[..])
             && *count == Aggregate::count_rows()
-            && self.has_patient(&[value].into(), rows)
             && rows.not_null(self.schema).contains(&value)
         {
             return (**rows).clone().aggregate(Vec::new(), vec![(*id, count_of(value))]);
