@@ -1,4 +1,9 @@
-"""The right answers: DuckDB over the files of `trefoil synth`, and the comparison with Trefoil's CSV."""
+"""The right answers: DuckDB over the hospitals' files, and the comparison with Trefoil's CSV.
+
+    python bench/plaintext.py FILES NIGHT QUERY...
+
+works out the answers after that night beforehand. A machine with a copy of FILES/answers can then check them without the rows.
+"""
 
 import csv
 import hashlib
@@ -6,6 +11,7 @@ import io
 import math
 import pickle
 import re
+import sys
 from decimal import Decimal
 from pathlib import Path
 
@@ -15,14 +21,14 @@ SCHEMA = Path(__file__).resolve().parent.parent / "workload/schema.sql"
 
 
 class Plaintext:
-    """`batches` maps each batch's folder to the snapshot that added it. Answers are kept in the folder `kept`."""
+    """`batches` maps each batch's folder to the snapshot that added it. Answers are kept with the `files`, and go with them."""
 
-    def __init__(self, batches, kept):
-        self.batches, self.kept = batches, kept
+    def __init__(self, files, batches):
+        self.batches, self.kept = batches, files / "answers"
         self.database = duckdb.connect()
         self.database.execute("SET integer_division = true; SET default_null_order = 'postgres'")
         self.database.execute("SET enable_progress_bar = false")
-        kept.mkdir(exist_ok=True)
+        self.kept.mkdir(exist_ok=True)
 
     def files(self, snapshot):
         files = {folder: list(folder.glob("*.parquet")) for folder, added in self.batches.items() if added <= snapshot}
@@ -40,8 +46,7 @@ class Plaintext:
             yield table, f"SELECT {', '.join(columns)} {source}"
 
     def answer(self, sql, snapshot):
-        files = self.files(snapshot)
-        question = repr((sql, [(str(file), file.stat().st_mtime_ns) for file in files]))
+        question = repr((sql, sorted(folder.parts[-2:] for folder, added in self.batches.items() if added <= snapshot)))
         kept = self.kept / hashlib.sha256(question.encode()).hexdigest()
         if not kept.exists():
             for table, select in self.tables(snapshot):
@@ -50,14 +55,13 @@ class Plaintext:
         return pickle.loads(kept.read_bytes())
 
     def rows(self, snapshot):
-        tables = sorted({file.stem for file in self.files(snapshot)})
+        tables = re.findall(r"CREATE TABLE (\w+)", SCHEMA.read_text())
         return sum(self.answer(f"SELECT count(*) FROM {table}", snapshot)[0][0] for table in tables)
 
     def difference(self, sql, snapshot, text):
         """Says how the CSV `text` differs from the right answer, or returns None."""
         right = self.answer(sql, snapshot)
-        # The reader gives no fields for a row that is one NULL.
-        unmatched = [row or [""] for row in csv.reader(io.StringIO(text))][1:]
+        unmatched = rows_of(text)
         if len(unmatched) != len(right):
             return f"{len(unmatched)} rows, not {len(right)}"
         ordered = is_ordered(sql)
@@ -68,6 +72,24 @@ class Plaintext:
                 return f"lacks the row {row}" + (" in its place" if ordered else "")
             unmatched.remove(match)
         return None
+
+    def shown_part(self, sql, snapshot, text):
+        """With suppression, rows may be missing and cells NULL. Returns what is wrong with the rest or None, and the rest's share of the values."""
+        right, shown, ordered = self.answer(sql, snapshot), rows_of(text), is_ordered(sql)
+        unmatched = list(right)
+        for got in shown if ordered else sorted(shown, key=lambda row: row.count("")):
+            fits = (len(got) == len(row) and all(cell == "" or is_same(cell, value) for cell, value in zip(got, row)) for row in unmatched)
+            place = next((place for place, fit in enumerate(fits) if fit), None)
+            if place is None:
+                return f"has the row {got}, which is wrong or out of order", 0
+            del unmatched[0 if ordered else place : place + 1]
+        values = sum(value not in (None, "") for row in right for value in row)
+        return None, sum(cell != "" for row in shown for cell in row) / values if values else 1
+
+
+def rows_of(text):
+    # The reader gives no fields for a row that is one NULL.
+    return [row or [""] for row in csv.reader(io.StringIO(text))][1:]
 
 
 def is_ordered(sql):
@@ -91,3 +113,11 @@ def is_same(got, right):
     except (ValueError, ArithmeticError):
         return False
     return got == str(right)
+
+
+if __name__ == "__main__":
+    folder, night = Path(sys.argv[1]), int(sys.argv[2])
+    plaintext = Plaintext(folder, {batch: int(batch.name.removeprefix("night-")) for batch in folder.glob("*/night-*")})
+    print(f"rows={plaintext.rows(night)}")
+    for query in map(Path, sys.argv[3:]):
+        print(f"{query.stem}: {len(plaintext.answer(query.read_text(), night))} rows")
