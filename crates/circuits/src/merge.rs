@@ -76,10 +76,15 @@ fn merge_side_by_side(c: &mut Circuit, pool: &mut Pool, merges: &mut [Merge], ti
     for alike in merges.chunk_by_mut(|a, b| size_class(a) == size_class(b)) {
         Pass::whole(alike, columns).run(c, pool, alike, tiling);
     }
-    windowed.iter().rev().for_each(|pass| pass.run(c, pool, merges, tiling));
+    for pass in windowed.iter().rev() {
+        if pass.columns > 1 {
+            read_store_once(c, pool, merges, pass.columns, tiling);
+        }
+        pass.run(c, pool, merges, tiling);
+    }
 }
 
-/// Each task of the first pass takes a little from very many chunks, but a stored plane can only be
+/// Each task of a pass on columns takes a little from very many chunks, but a stored plane can only be
 /// read and verified whole. So the stored rows that it needs are first copied out, in order.
 fn read_store_once(c: &mut Circuit, pool: &mut Pool, merges: &mut [Merge], columns: usize, tiling: Tiling) {
     let is_stored = |table: &Lanes| table.shape.chunks > 1 && table.wires.iter().any(|&w| c.is_stored(w));

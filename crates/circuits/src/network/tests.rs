@@ -122,6 +122,19 @@ fn many_small_runs_merge_in_few_tasks() {
 }
 
 #[test]
+fn a_merge_of_three_passes_reads_few_stored_chunks_in_each_task() {
+    let (long, short) = (Shape::new(1000, 1 << 20), Shape::single(600_000));
+    let graph = compile(&[long, short], |c, rows| {
+        let runs = Vec::from_iter(rows.iter().map(|rows| (rows, rows.shape.rows())));
+        merge_tiled(c, &runs, Shape::new(1001, 1 << 20), &|rows, _| Tiling::usual(rows, 256))
+    });
+    for stage in &graph.stages {
+        let chunks_read = stage.stored_bits_cut(stage.chunks / 2) / (stage.inputs.len().max(1) * long.len);
+        assert!(chunks_read <= 2, "a task reads {chunks_read} stored chunks");
+    }
+}
+
+#[test]
 fn constants_and_repeats_do_not_travel() {
     let (mut bench, shape) = (Bench::default(), Shape::new(2, 2));
     let [a, b] = bench.number(shape, 2, &[3, 1, 2, 0])[..] else { unreachable!() };
