@@ -37,6 +37,11 @@ impl Meter {
         self.record(delay.min(LOST));
     }
 
+    /// A probe has been answered, after a delay that says nothing of the link.
+    pub fn answered_untimed(&mut self) {
+        self.unanswered = None;
+    }
+
     /// A probe has failed, or has been given up.
     pub fn lost(&mut self) {
         self.record(LOST);

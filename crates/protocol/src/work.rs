@@ -19,7 +19,10 @@ pub const PLACING_FLIGHTS: u32 = 3;
 /// From a coordinator to a worker.
 #[derive(Serialize, Deserialize)]
 pub enum Command {
-    Heartbeat,
+    Heartbeat {
+        /// Whether any of the party's workers has a busy link.
+        links_are_busy: bool,
+    },
     /// A job's plan. It comes before any attempt of the job.
     Job(JobId, Parcel),
     /// Of all jobs that have begun.
@@ -68,6 +71,8 @@ pub enum WorkerEvent {
     Condition {
         draining: bool,
         pace: Pace,
+        /// Whether it has work, and its machine sends or receives much.
+        link_is_busy: bool,
     },
     /// All its links that are not sound: after a hello, and whenever that changes.
     Links(Vec<ImpairedLink>),

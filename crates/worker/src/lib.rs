@@ -12,6 +12,7 @@ mod seeds;
 mod settled;
 mod sharing;
 mod stripes;
+mod traffic;
 
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
@@ -67,6 +68,7 @@ struct Worker {
     links: Links,
     monitor: Monitor,
     stopwatch: Stopwatch,
+    traffic: Mutex<traffic::Traffic>,
     holdings: Mutex<Holdings>,
     resources: Arc<Resources>,
     reports: Reports,
@@ -149,6 +151,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
         links: Links::new(endpoint.party(), trefoil_store::server_address(&config.store)),
         monitor: monitor.clone(),
         stopwatch: Stopwatch::new(),
+        traffic: Mutex::default(),
         holdings: Mutex::default(),
         resources: Resources::new(own.cores, own.link_mbit),
         reports: Reports(reports),
@@ -288,8 +291,10 @@ impl Worker {
     }
 
     fn report_condition(&self) {
+        let is_busy = self.traffic.lock().note(traffic::machine_bytes(), std::time::Instant::now());
         let (pace, holdings) = (self.stopwatch.pace(), self.holdings.lock());
-        holdings.tell(&WorkerEvent::Condition { draining: self.monitor.is_draining(), pace });
+        let link_is_busy = is_busy && !holdings.attempts.is_empty();
+        holdings.tell(&WorkerEvent::Condition { draining: self.monitor.is_draining(), pace, link_is_busy });
         let has_coordinator = holdings.last_heard.is_some_and(|heard| heard.elapsed() < COORDINATOR_SILENCE);
         let (has_store, attempts) = (self.links.has_store(), holdings.attempts.len());
         self.monitor.note(Condition::Working { has_coordinator, has_store, attempts, pace });
@@ -343,7 +348,7 @@ impl Worker {
         let mut holdings = self.holdings.lock();
         holdings.last_heard = Some(Instant::now());
         match command {
-            Command::Heartbeat => {}
+            Command::Heartbeat { links_are_busy } => self.links.set_busy(links_are_busy),
             Command::Job(job, parcel) => {
                 let share = Arc::new(JobShare::new(&self.resources));
                 let plan = Arc::new(OpenJob { job, parcel, decoded: OnceCell::new(), share });

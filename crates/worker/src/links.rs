@@ -3,10 +3,15 @@
 //! A probe opens a TCP connection to the very port that the work would use, and resets it. The other machine's
 //! kernel answers, so a worker that is merely busy is not taken for a dead link. The worker only reports what it
 //! finds: the scheduler decides how to go round it.
+//!
+//! A full link delays and drops probes as a faulty one does, and leaving its workers out only fills the others'. So
+//! no link is newly called slow while the party's work moves many bytes. One that holds that work up is found as soon
+//! as the bytes stop.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -69,13 +74,24 @@ pub struct Links {
     links: Mutex<BTreeMap<Target, Link>>,
     /// How late the thread of the probes wakes up. A probe seems that much slower, through no fault of its link.
     own_lag: Mutex<Peak>,
+    are_busy: AtomicBool,
 }
 
 impl Links {
     /// `store` is the address of the party's store, if that is a server.
     pub fn new(party: Party, store: Option<String>) -> Self {
         let links = store.map(|address| (Target::Store, Link::new(address)));
-        Self { party, links: Mutex::new(links.into_iter().collect()), own_lag: Mutex::default() }
+        Self {
+            party,
+            links: Mutex::new(links.into_iter().collect()),
+            own_lag: Mutex::default(),
+            are_busy: false.into(),
+        }
+    }
+
+    /// Takes the coordinator's word on whether probes may now wait behind the party's own traffic.
+    pub fn set_busy(&self, are_busy: bool) {
+        self.are_busy.store(are_busy, Ordering::Relaxed);
     }
 
     /// Takes the list of all other workers.
@@ -149,7 +165,10 @@ impl Links {
     }
 
     fn record(&self, target: Target, delay: Option<Duration>) {
+        let is_excused = |link: &Link| link.impairment.is_none() && self.are_busy.load(Ordering::Relaxed);
         match (self.links.lock().get_mut(&target), delay) {
+            (Some(link), Some(_)) if is_excused(link) => link.meter.answered_untimed(),
+            (Some(link), None) if is_excused(link) => {}
             (Some(link), Some(delay)) => link.meter.answered(delay),
             (Some(link), None) => link.meter.lost(),
             (None, _) => {}
@@ -273,6 +292,26 @@ mod tests {
         bench.0.own_lag.lock().note(Duration::from_millis(200), bench.1);
         bench.run(6, |to| Some(if to == target(1, 2) { 200 } else { 10 }));
         assert_eq!(bench.found(), []);
+    }
+
+    #[test]
+    fn full_links_are_not_slow_but_dead_ones_and_those_that_hold_the_work_up_are_found() {
+        let mut bench = Bench::new();
+        let delays = |queued_ms| {
+            move |to| match to {
+                Target::Store => None,
+                Target::Worker(0, _) => Some(queued_ms),
+                _ => Some(if to == target(1, 2) { 200 } else { 10 }),
+            }
+        };
+        bench.0.set_busy(true);
+        bench.run(60, delays(300));
+        assert_eq!(bench.found(), [(Target::Store, Impairment::Dead)]);
+        for (are_busy, queued_ms) in [(false, 1), (true, 300)] {
+            bench.0.set_busy(are_busy);
+            bench.run(10, delays(queued_ms));
+            assert_eq!(bench.found(), [(target(1, 2), Impairment::Slow), (Target::Store, Impairment::Dead)]);
+        }
     }
 
     #[test]

@@ -56,6 +56,7 @@ struct Session {
     /// When it was last seen to have no job. It then speaks less often.
     last_idle: Instant,
     pace: Pace,
+    link_is_busy: bool,
     impaired_links: Vec<ImpairedLink>,
     /// How many attempts it has lately failed by itself, and when it last did.
     failures: Option<(u32, Instant)>,
@@ -344,7 +345,8 @@ impl JobTable {
         if now - self.last_heartbeat >= COORDINATOR_HEARTBEAT {
             self.last_heartbeat = now;
             self.report(Report::Heartbeat);
-            self.command_all(&Command::Heartbeat);
+            let links_are_busy = self.workers.values().any(|session| session.link_is_busy);
+            self.command_all(&Command::Heartbeat { links_are_busy });
         }
         self.watch_workers(now);
         self.lost_workers.pop_front_if(|(_, since)| now - *since > MISSED_FOR);
@@ -551,6 +553,7 @@ impl JobTable {
             last_heard: now,
             last_idle: now,
             pace: Pace::default(),
+            link_is_busy: false,
             impaired_links: Vec::new(),
             failures: None,
         };
@@ -598,8 +601,8 @@ impl JobTable {
             session.failures = Some((count.saturating_add(1), session.last_heard));
         }
         session.failures.take_if(|(_, last)| last.elapsed() > PROBATION);
-        if let WorkerEvent::Condition { draining, pace } = event {
-            (session.member.draining, session.pace) = (draining, pace);
+        if let WorkerEvent::Condition { draining, pace, link_is_busy } = event {
+            (session.member.draining, session.pace, session.link_is_busy) = (draining, pace, link_is_busy);
         }
         if let WorkerEvent::Links(links) = &event {
             session.impaired_links.clone_from(links);
