@@ -24,6 +24,7 @@ use super::Prepared;
 use super::accounts::Accounts;
 use super::alarms::Alarms;
 use super::availability::Availability;
+use super::folders::JobFolders;
 use super::job::{Job, LINGER, View};
 use super::suspicion::Suspicion;
 
@@ -81,6 +82,7 @@ struct Orphan {
 
 pub struct JobTable {
     pub(super) accounts: Accounts,
+    pub(super) folders: JobFolders,
     party: Party,
     scratch: Scratch,
     workers: HashMap<WorkerId, Session>,
@@ -118,6 +120,7 @@ impl JobTable {
         let (last_tick, last_heartbeat) = (Instant::now(), Instant::now());
         Self {
             accounts: Accounts::default(),
+            folders: JobFolders::default(),
             party,
             scratch,
             workers,
@@ -162,6 +165,7 @@ impl JobTable {
             prepared.check_room(memories.sum(), self.store_room)?;
         }
         let mut job = Job::new(prepared, parcel);
+        job.has_scratch |= self.folders.of(id).spare();
         let brought = self.orphans.remove(&id).into_iter().flat_map(|orphan| orphan.attempts.into_values());
         let recovered =
             records.into_iter().map(|record| (record.placement, AttemptState::Settled(record.settlement)));
@@ -188,7 +192,7 @@ impl JobTable {
         if job.has_scratch {
             let scratch = self.scratch.clone();
             // What cannot be deleted now is swept later.
-            tokio::spawn(async move { scratch.delete_job(&id.to_string()).await });
+            self.folders.of(id).delete(async move { _ = scratch.delete_job(&id.to_string()).await });
         }
     }
 

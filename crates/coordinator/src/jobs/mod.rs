@@ -7,6 +7,7 @@
 mod accounts;
 pub mod alarms;
 mod availability;
+mod folders;
 mod job;
 pub(crate) mod job_table;
 mod membership;
@@ -190,6 +191,8 @@ impl Jobs {
     pub(crate) async fn open(&self, job: &Prepared) -> Result<watch::Receiver<View>, JobError> {
         // It cannot fail: the sender is ours.
         _ = self.workers_are_back.subscribe().wait_for(|&back| back).await;
+        let folder = self.job_table.lock().folders.of(job.id);
+        let _not_deleted = folder.lock().await;
         let _opening = self.opening.read().await;
         // A query is spared the look into the store, unless an earlier coordinator may have begun it.
         let resumed = job.plan.spec.class == Class::Background || self.may_be_left_behind(job.id);
