@@ -21,6 +21,9 @@ pub const STACK_BYTES: usize = 256 << 20;
 /// The list of more could not be sent to a worker.
 const MAX_EXCHANGING_PAIRS: u64 = 1 << 26;
 
+/// The rows of a party that is as fast as the default cost model says.
+const DEFAULT_PARTY_ROWS: usize = 75_000_000;
+
 const LACKS_VOCABULARY: &str = "the query must wait: ";
 
 /// Compiles `sql` as far as the `permit` allows, for a network with these `links`. It needs a stack of [`STACK_BYTES`].
@@ -31,8 +34,7 @@ pub fn plan(
     permit: &Permit,
     links: Links,
 ) -> Result<Plan, Refusal> {
-    let costs = CostModel { delay_us: 1000 * u64::from(links.delay_ms.get()), ..CostModel::default() };
-    let costs = links.mbit_s.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s.get().into()));
+    let costs = cost_model(sizes, links);
     let query_bits = permit.budget.map(|budget| budget.query_bits);
     let options = Options { disclosure: permit.disclosure, query_bits, costs, ..Options::default() };
     let query = trefoil_plan::compile(schema, sizes, sql, &options).map_err(refusal)?;
@@ -55,6 +57,19 @@ pub fn plan(
             )),
         }),
     }
+}
+
+/// A party has workers in proportion to its rows, and all of them wait for each round. So in a larger network a round
+/// is worth as many more gates.
+fn cost_model(sizes: &Sizes, links: Links) -> CostModel {
+    let speedup = (sizes.table_rows.iter().sum::<usize>() / DEFAULT_PARTY_ROWS).max(1) as u64;
+    let CostModel { bit_ps, product_ps, .. } = CostModel::default();
+    let costs = CostModel {
+        delay_us: 1000 * u64::from(links.delay_ms.get()),
+        bit_ps: bit_ps.div_ceil(speedup),
+        product_ps: product_ps.div_ceil(speedup),
+    };
+    links.mbit_s.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s.get().into()))
 }
 
 /// The planner's only failure that is not the query's fault is that of reading the vocabulary.
@@ -109,5 +124,21 @@ impl Work for TypeParameters {
 
     fn run(self) -> Result<Self::Output, Refusal> {
         trefoil_plan::parameters(&self.schema, &self.sql, &self.declared).map_err(refusal)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_is_worth_more_gates_only_in_a_large_network_whose_links_keep_up() {
+        let schema = Schema::parse("CREATE TABLE t (n INT)", 1).unwrap();
+        let at = |rows, links| cost_model(&Sizes::new(&schema, vec![rows]), links);
+        let (usual, links) = (CostModel::default(), Links::default());
+        assert_eq!([at(0, links), at(140_000_000, links)], [usual; 2]);
+        assert_eq!(at(1_000_000_000, links).gates_per_round() / usual.gates_per_round(), 12);
+        let narrow = Links { mbit_s: 1000.try_into().ok(), ..links };
+        assert!(at(1_000_000_000, narrow).gates_per_round() < usual.gates_per_round());
     }
 }
