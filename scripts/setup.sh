@@ -37,10 +37,14 @@ need_rust() {
   fi
 }
 
-# The tests' Python packages, in an environment of their own.
-need_python() {
+need_venv() {
   need python3=python3
   python3 -c 'import ensurepip' 2>/dev/null || install_packages python3-venv
+}
+
+# The tests' Python packages, in an environment of their own.
+need_python() {
+  need_venv
   cmp -s scripts/requirements.txt .venv/requirements.txt || in_turn install_python_packages
   PATH=$PWD/.venv/bin:$PATH
 }
