@@ -1,7 +1,9 @@
 //! A coordinator: takes its party's uploads and queries. It keeps nothing that the catalog or the workers lack.
 
 mod audit;
+pub mod backup;
 mod clock;
+mod continuity;
 #[cfg(any(test, feature = "testing"))]
 pub mod fuzzing;
 pub mod jobs;
@@ -41,6 +43,7 @@ use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc, vital};
 
 use crate::audit::Audit;
 use crate::clock::Clock;
+use crate::continuity::Continuity;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned, Schemas, Storage};
 use crate::probes::{Challenger, Prober};
@@ -166,6 +169,7 @@ async fn stand_and_serve(
             timers: own.timers,
             retention: own.retention.clone(),
             records,
+            continuity: Continuity::open(term.clone(), &config.store).await?,
             clock,
         };
         let storage = Storage::open(parts, &config.store).await?;
@@ -224,6 +228,7 @@ impl Coordinator {
     ) {
         let coordinator = self.clone();
         let knows_revocations = || self.ledger.records().knows_revocations();
+        let is_caught_up = || self.ledger.is_caught_up() && !self.audit.is_restoring();
         tokio::join!(
             endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel)),
             self.jobs.attend(endpoint),
@@ -239,6 +244,7 @@ impl Coordinator {
             self.queries.keep_mending(),
             self.queries.vocabularies.keep_sound(),
             self.ledger.records().keep_comparing(),
+            self.ledger.continuity().keep_tracking(self.ledger.records(), is_caught_up),
             self.queries.record_resumable(&self.term),
             monitor.keep_noting(|| self.condition()),
             self.keep_testing(monitor),
@@ -337,6 +343,9 @@ impl Coordinator {
         status.alarms.extend(self.ledger.conflict());
         status.obstacles.extend(self.ledger.shortfall());
         status.obstacles.extend(self.ledger.overdue_erasure());
+        let gap = self.ledger.continuity().obstacle();
+        status.ready &= gap.is_none();
+        status.obstacles.extend(gap);
         let Pinned { position, manifest, .. } = self.ledger.newest_known();
         let is_tested = self_test.as_ref().is_none_or(SelfTest::has_passed);
         let ready = status.ready && self.ledger.is_caught_up() && probes.are_answered() && is_tested;

@@ -90,6 +90,8 @@ pub enum RetentionRequest {
     Recompute(String),
     /// From another party, which lacks the ticket with this name: gives its record, if there is a result.
     Record(String),
+    /// For another party: gives the lineage of this one's disks, unless it has yet to catch up after a restore.
+    Lineage,
 }
 
 /// A researcher's request to fetch a result. One party can pass it on to two whose audit logs have lost it.

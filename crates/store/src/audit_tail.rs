@@ -8,7 +8,7 @@ use crate::bucket::Bucket;
 use crate::reserve::Reserve;
 use crate::{Position, StoreError, decode, encode};
 
-const ROOT: &str = "audit/tail";
+pub(crate) const ROOT: &str = "audit/tail";
 
 /// Runs of encoded records, each in a file that is named by the position of its last.
 pub struct AuditTail {

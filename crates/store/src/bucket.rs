@@ -56,6 +56,14 @@ impl Bucket {
         Ok(self.objects.list(Some(&folder.into())).map_ok(|meta| meta.location).try_collect().await?)
     }
 
+    /// Writes a file for [`Bucket::get_checked`].
+    pub(crate) async fn put_checked(&self, path: &Path, mut bytes: Vec<u8>) -> Result<(), StoreError> {
+        // It may be a digest of shares, and never leaves the file.
+        bytes.extend(blake3::hash(&bytes).as_bytes());
+        self.objects.put(path, bytes.into()).await?;
+        Ok(())
+    }
+
     /// What a file holds before its checksum, or `None` if it is lost or damaged.
     pub(crate) async fn get_checked(&self, path: &Path) -> Result<Option<Vec<u8>>, StoreError> {
         let mut file = self.get(path).await;

@@ -1,11 +1,13 @@
 //! Named files in a party's store: results that wait to be fetched, full pages of the two logs, and schemas.
 
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
 use crate::StoreError;
 use crate::bucket::Bucket;
 use crate::reserve::Reserve;
+
+pub(crate) const AUDIT: &str = "audit";
+pub(crate) const SCHEMAS: &str = "schemas";
 
 /// Files that are written durably, each with a checksum, so that a bad disk is not taken for a cheat.
 #[derive(Clone)]
@@ -25,7 +27,7 @@ impl Files {
     /// Its archive of the audit log.
     pub fn audit_archive(location: &str) -> Result<Self, StoreError> {
         let bucket = Bucket::open(location, true)?;
-        Ok(Self { reserve: Some(Reserve::of(&bucket)), bucket, root: "audit" })
+        Ok(Self { reserve: Some(Reserve::of(&bucket)), bucket, root: AUDIT })
     }
 
     /// Its archive of the snapshot log.
@@ -35,18 +37,15 @@ impl Files {
 
     /// Its records of the schema's versions.
     pub fn schemas(location: &str) -> Result<Self, StoreError> {
-        Ok(Self { bucket: Bucket::open(location, true)?, root: "schemas", reserve: None })
+        Ok(Self { bucket: Bucket::open(location, true)?, root: SCHEMAS, reserve: None })
     }
 
     /// Writes a file, or replaces it.
-    pub async fn put(&self, name: &str, mut bytes: Vec<u8>) -> Result<(), StoreError> {
+    pub async fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), StoreError> {
         if let Some(reserve) = &self.reserve {
             return reserve.put_checked(&self.path(name), bytes).await;
         }
-        // It may be a digest of shares, and never leaves the file.
-        bytes.extend(blake3::hash(&bytes).as_bytes());
-        self.bucket.objects.put(&self.path(name), bytes.into()).await?;
-        Ok(())
+        self.bucket.put_checked(&self.path(name), bytes).await
     }
 
     /// What a file holds, or `None` if that is lost or damaged.

@@ -1,6 +1,7 @@
 //! What a party keeps: share objects in an object store, and the signed snapshot log in a catalog.
 
 mod audit_tail;
+pub mod backup;
 mod bucket;
 pub mod catalog;
 pub mod commit;

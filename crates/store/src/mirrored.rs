@@ -16,11 +16,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::Bucket;
-use crate::catalog::{Term, fit_in_one_write};
+use crate::catalog::{Catalog, Term, fit_in_one_write};
 use crate::reserve::Reserve;
 use crate::{StoreError, decode, encode};
 
-const ROOT: &str = "records";
+pub(crate) const ROOT: &str = "records";
 /// A client waits meanwhile, and a deletion that the store has lost is not sent again.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -94,29 +94,31 @@ impl<T: Merge> Mirrored<T> {
     /// Reads the records whose keys begin with `prefix`, from the catalog and from the store at `location`. It fails if
     /// either cannot be read, but not if one cannot be mended yet.
     pub async fn open(term: Arc<Term>, location: &str, prefix: &'static str) -> Result<Self, StoreError> {
-        let this = Self::read_both(term, location, prefix).await?;
+        let bucket = Bucket::open(location, true)?;
+        let reserve = Reserve::of(&bucket);
+        let (values, found, places) = Default::default();
+        let mut this = Self { term, bucket, reserve, prefix, values, found, places };
+        this.found = this.read().await?;
         if let Err(error) = this.write_where_lacking().await {
             tracing::warn!(%error, prefix, "cannot mend a record's second copy yet");
         }
         Ok(this)
     }
 
-    /// The records that [`Mirrored::open`] would find. Nothing is written.
+    /// The records that [`Mirrored::open`] would find. Nothing is written, so it needs no term.
     pub async fn peek(
-        term: Arc<Term>,
+        catalog: &dyn Catalog,
         location: &str,
-        prefix: &'static str,
+        prefix: &str,
     ) -> Result<BTreeMap<String, T>, StoreError> {
-        Ok(Self::read_both(term, location, prefix).await?.values.into_inner())
-    }
-
-    async fn read_both(term: Arc<Term>, location: &str, prefix: &'static str) -> Result<Self, StoreError> {
-        let bucket = Bucket::open(location, true)?;
-        let reserve = Reserve::of(&bucket);
-        let (values, found, places) = Default::default();
-        let mut this = Self { term, bucket, reserve, prefix, values, found, places };
-        this.found = this.read().await?;
-        Ok(this)
+        let copies = copies_in(catalog, &Bucket::open(location, true)?, prefix).await?;
+        let whole = |(name, Copies { in_catalog, in_store, .. })| {
+            Some((
+                name,
+                in_catalog.into_iter().chain(in_store).reduce(|one, other| merged(Some(one), other))?,
+            ))
+        };
+        Ok(copies.into_iter().filter_map(whole).collect())
     }
 
     /// One record.
@@ -204,19 +206,7 @@ impl<T: Merge> Mirrored<T> {
     }
 
     async fn copies(&self) -> Result<BTreeMap<String, Copies<T>>, StoreError> {
-        let (mut copies, none) =
-            (BTreeMap::new(), || Copies { in_catalog: None, in_store: None, files: vec![] });
-        for (key, bytes) in self.term.catalog().list(self.prefix).await? {
-            copies.entry(key[self.prefix.len()..].to_owned()).or_insert_with(none).in_catalog =
-                decode(&bytes);
-        }
-        for (file, bytes) in self.bucket.get_all_checked(&self.folder()).await? {
-            let Some((name, value)) = decode::<(String, T)>(&bytes) else { continue };
-            let copies = copies.entry(name).or_insert_with(none);
-            copies.in_store = Some(merged(copies.in_store.take(), value));
-            copies.files.push(file);
-        }
-        Ok(copies)
+        copies_in(self.term.catalog(), &self.bucket, self.prefix).await
     }
 
     async fn write_where_lacking(&self) -> Result<(), StoreError> {
@@ -249,7 +239,7 @@ impl<T: Merge> Mirrored<T> {
 
     /// The catalog must have the value.
     async fn write_to_store(&self, name: &str, value: &T, places: &mut Places) -> Result<(), StoreError> {
-        let file = Path::from(format!("{}/{:032x}", self.folder(), rand::random::<u128>()));
+        let file = Path::from(format!("{}/{:032x}", folder_of(self.prefix), rand::random::<u128>()));
         places.files.push(file.clone());
         self.reserve.put_checked(&file, encode(&(name, value))).await?;
         places.is_in_both = true;
@@ -264,10 +254,29 @@ impl<T: Merge> Mirrored<T> {
     fn key(&self, name: &str) -> String {
         format!("{}{name}", self.prefix)
     }
+}
 
-    fn folder(&self) -> String {
-        format!("{ROOT}/{}", self.prefix.trim_end_matches('/').replace('/', "-"))
+/// Where the store has the records with this prefix.
+pub(crate) fn folder_of(prefix: &str) -> String {
+    format!("{ROOT}/{}", prefix.trim_end_matches('/').replace('/', "-"))
+}
+
+async fn copies_in<T: Merge>(
+    catalog: &dyn Catalog,
+    bucket: &Bucket,
+    prefix: &str,
+) -> Result<BTreeMap<String, Copies<T>>, StoreError> {
+    let (mut copies, none) = (BTreeMap::new(), || Copies { in_catalog: None, in_store: None, files: vec![] });
+    for (key, bytes) in catalog.list(prefix).await? {
+        copies.entry(key[prefix.len()..].to_owned()).or_insert_with(none).in_catalog = decode(&bytes);
     }
+    for (file, bytes) in bucket.get_all_checked(&folder_of(prefix)).await? {
+        let Some((name, value)) = decode::<(String, T)>(&bytes) else { continue };
+        let copies = copies.entry(name).or_insert_with(none);
+        copies.in_store = Some(merged(copies.in_store.take(), value));
+        copies.files.push(file);
+    }
+    Ok(copies)
 }
 
 fn merged<T: Merge>(known: Option<T>, value: T) -> T {

@@ -11,6 +11,10 @@ use crate::log_copy::Shelf;
 use crate::{Entry, LogCopy, StoreError, StoredLog, shares_of};
 
 const FOLDER: &str = "owner";
+/// Begins the mark of a backup.
+const BACKUP: &str = "backup-of-";
+/// Begins the mark of a store that a restore has yet to fill.
+const RESTORING: &str = "restoring-";
 /// Enough of a key to tell networks apart. This guards against slips, and not against attacks.
 const KEY_DIGITS: usize = 16;
 
@@ -35,6 +39,18 @@ impl Owner {
     pub async fn check(&self, catalog: &dyn Catalog) -> Result<(), StoreError> {
         self.check_store().await?;
         self.check_catalog(catalog).await.map(drop)
+    }
+
+    /// Also refuses those that are nobody's, as a disk is that has not been mounted.
+    pub async fn require_marks(&self, catalog: &dyn Catalog) -> Result<(), StoreError> {
+        let what = match (self.check_store().await?, self.check_catalog(catalog).await?) {
+            (true, true) => return Ok(()),
+            (false, _) => "store",
+            (_, false) => "catalog",
+        };
+        Err(StoreError::Configuration(format!(
+            "the {what} is not marked as this party's: it is not mounted, or no coordinator has run on it"
+        )))
     }
 
     /// Returns whether it is marked.
@@ -88,6 +104,44 @@ impl Owner {
         contested.map(drop)
     }
 
+    /// Whether the location is this party's backup. It fails if it is another's.
+    pub(crate) async fn is_own_backup(&self) -> Result<bool, StoreError> {
+        let marks = self.marks_in_store().await?;
+        self.is_marked(
+            "backup",
+            marks.iter().filter_map(|mark| Some(mark.strip_prefix(BACKUP)?.into())).collect(),
+        )
+    }
+
+    /// Makes it that. Of two parties that do so at once, one at least fails.
+    pub(crate) async fn claim_backup(&self) -> Result<(), StoreError> {
+        self.put_mark(&format!("{BACKUP}{}", self.mark())).await?;
+        self.is_own_backup().await.map(drop)
+    }
+
+    /// Whether this attempt at a restore was interrupted.
+    pub(crate) async fn is_restoring(&self, attempt: &str) -> Result<bool, StoreError> {
+        Ok(self.marks_in_store().await?.contains(&format!("{RESTORING}{attempt}")))
+    }
+
+    /// Shuts coordinators out, and marks the store as this party's.
+    pub(crate) async fn begin_restore(&self, attempt: &str) -> Result<(), StoreError> {
+        let restoring = format!("{RESTORING}{attempt}");
+        self.put_mark(&restoring).await?;
+        self.put_mark(&self.mark()).await?;
+        let mut others = self.marks_in_store().await?;
+        others.retain(|mark| *mark != restoring);
+        self.is_marked("store", others).map(drop)
+    }
+
+    pub(crate) async fn end_restore(&self, attempt: &str) -> Result<(), StoreError> {
+        self.bucket.delete(vec![Path::from_iter([FOLDER, &format!("{RESTORING}{attempt}")])]).await
+    }
+
+    async fn put_mark(&self, mark: &str) -> Result<(), StoreError> {
+        Ok(self.bucket.objects.put(&Path::from_iter([FOLDER, mark]), "1".into()).await.map(drop)?)
+    }
+
     /// Earlier releases made no mark, so their stores are known by what they hold.
     async fn check_unmarked_store(&self) -> Result<(), StoreError> {
         let positions = self.copy.positions(Shelf::Entries).await?;
@@ -125,6 +179,16 @@ impl Owner {
     fn is_marked(&self, what: &str, marks: Vec<String>) -> Result<bool, StoreError> {
         let (mut is_marked, mut other) = (false, None);
         for mark in &marks {
+            let refuse = |why: &str| Err(StoreError::Configuration(why.into()));
+            if mark.starts_with(BACKUP) {
+                return refuse(
+                    "this store is a backup, and is left as it is. `trefoil restore` copies it to a store",
+                );
+            } else if mark.starts_with(RESTORING) {
+                return refuse(
+                    "a restore into this store has not finished. Run that `trefoil restore` again",
+                );
+            }
             let Some((party, network)) = mark.strip_prefix("party-").and_then(|it| it.split_once("-of-"))
             else {
                 continue;

@@ -341,7 +341,8 @@ impl Audit {
         })
     }
 
-    fn is_restoring(&self) -> bool {
+    /// Whether it may lack queries that the other parties' logs have.
+    pub fn is_restoring(&self) -> bool {
         let state = self.state.lock();
         state.restored_losses != Some(state.losses)
     }

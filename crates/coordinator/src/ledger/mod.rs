@@ -63,6 +63,7 @@ use trefoil_store::{Log, Shares};
 use trefoil_wire::{Endpoint, Party, PrivateKey};
 
 use crate::clock::Clock;
+use crate::continuity::Continuity;
 use crate::jobs::Jobs;
 use crate::records::Records;
 
@@ -92,6 +93,8 @@ pub struct Parts {
     pub retention: trefoil_node::Retention,
     /// The certified records, which say what researchers keep.
     pub records: Arc<Records>,
+    /// Whether it has been restored from a backup.
+    pub continuity: Continuity,
     /// Its time of day.
     pub clock: Clock,
 }
@@ -130,6 +133,10 @@ impl Ledger {
 
     pub(crate) fn records(&self) -> &Arc<Records> {
         &self.parts.records
+    }
+
+    pub(crate) fn continuity(&self) -> &Continuity {
+        &self.parts.continuity
     }
 
     pub(crate) fn clock(&self) -> &Clock {

@@ -51,8 +51,8 @@ pub(super) async fn read(
     now_s: u64,
 ) -> Result<Vec<(Record, bool)>, StoreError> {
     let (mut holdings, mut claims, first) = tokio::try_join!(
-        Mirrored::<Holdings>::peek(term.clone(), store, "kept/leases"),
-        Mirrored::<Claims>::peek(term.clone(), store, "kept/claims"),
+        Mirrored::<Holdings>::peek(term.catalog(), store, "kept/leases"),
+        Mirrored::<Claims>::peek(term.catalog(), store, "kept/claims"),
         term.catalog().get("kept/holds")
     )?;
     let mut holdings = holdings.remove("").unwrap_or_default();

@@ -28,7 +28,7 @@ pub(crate) struct Inheritance {
 
 impl Inheritance {
     pub async fn read(term: &Arc<Term>, store: &str, now_s: u64) -> Result<Self, StoreError> {
-        let names = async |prefix| Mirrored::<Ignored>::peek(term.clone(), store, prefix).await;
+        let names = async |prefix| Mirrored::<Ignored>::peek(term.catalog(), store, prefix).await;
         let (mut records, studies, ended) = tokio::try_join!(
             leases::read(term, store, now_s),
             names("withdrawn-study/"),

@@ -93,6 +93,7 @@ impl Queries {
     }
 
     async fn record_and_plan(&self, query: &Query) -> Result<Planned, Refusal> {
+        self.ledger.continuity().await_no_gap().await?;
         let snapshot = self.snapshot_for(query).await?;
         let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
         trail.note_proof(query.proof.clone());

@@ -40,6 +40,7 @@ impl Queries {
                         self.recompute(&name).await.map(|()| Default::default())
                     }
                     RetentionRequest::Record(name) => Ok(encode(&self.detached.finished(&name)).into()),
+                    RetentionRequest::Lineage => Ok(encode(&self.ledger.continuity().lineage()).into()),
                     _ => return,
                 },
                 _ => return,
@@ -92,6 +93,7 @@ impl Queries {
             RetentionRequest::StoredResult | RetentionRequest::Fetch(_) | RetentionRequest::Recover(_)
         ) {
             // An old disk may not know that a result is discarded, or its study withdrawn.
+            ledger.continuity().await_no_gap().await?;
             ledger.records().await_caught_up().await?;
             self.apply_discards().await?;
         }
@@ -120,6 +122,7 @@ impl Queries {
             | RetentionRequest::Withdrawals
             | RetentionRequest::Recompute(_)
             | RetentionRequest::Record(_)
+            | RetentionRequest::Lineage
             | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }

@@ -44,10 +44,10 @@ impl Peers {
     }
 }
 
-pub(super) struct Peer(rpc::Client<RetentionRequest, RetentionReply>);
+pub(crate) struct Peer(rpc::Client<RetentionRequest, RetentionReply>);
 
 impl Peer {
-    async fn ask<T: DeserializeOwned>(&self, request: &RetentionRequest) -> Result<T, Failure> {
+    pub async fn ask<T: DeserializeOwned>(&self, request: &RetentionRequest) -> Result<T, Failure> {
         let reply = self.0.call(request, CALL_TIMEOUT).await??;
         decode_untrusted(&reply).map_err(|_| Failure::Unavailable("it sent a malformed reply".into()))
     }
@@ -111,7 +111,7 @@ impl Records {
         join3(self.keep_comparing_with(0), self.keep_comparing_with(1), learn).await.0
     }
 
-    pub(super) fn peer(&self, index: usize) -> Peer {
+    pub(crate) fn peer(&self, index: usize) -> Peer {
         let party = (self.endpoint.party() + 1 + index) % PARTIES;
         Peer(rpc::Client::coordinator(&self.endpoint, party, Service::Keep))
     }

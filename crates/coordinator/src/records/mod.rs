@@ -17,11 +17,12 @@ use trefoil_records::{
     Author, AuthorKey, Ballot, Body, MAX_RECORDS_EACH, Proposal, Record, RecordId, RecordSet, SignedVote,
     State, Vote,
 };
-use trefoil_store::catalog::Term;
+use trefoil_store::catalog::{Catalog, Term};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Merge, Mirrored, StoreError};
-use trefoil_wire::{Endpoint, PrivateKey};
+use trefoil_wire::{Endpoint, Network, PrivateKey};
 
+pub(crate) use self::compare::Peer;
 use crate::audit::DAY_S;
 use crate::clock::Clock;
 use crate::legacy::Inheritance;
@@ -37,6 +38,11 @@ impl Merge for StoredBallot {
     fn merge(&mut self, other: Self) {
         self.0.merge(other.0);
     }
+}
+
+fn record_of(stored: &Ballot) -> Result<Record, StoreError> {
+    let why = || StoreError::Configuration("a later release has written records here; run that one".into());
+    stored.proposal.record().ok_or_else(why)
 }
 
 /// A record counts from when it is in memory. So a full disk neither keeps a study alive nor lets a kept snapshot go.
@@ -100,12 +106,24 @@ impl Records {
         Ok(Arc::new(records))
     }
 
+    /// The facts by a party's catalog and store, read beside its coordinator.
+    pub(crate) async fn stored_state(
+        catalog: &dyn Catalog,
+        store: &str,
+        party: usize,
+        network: &Network,
+    ) -> Result<State, StoreError> {
+        let mut set = RecordSet::new(party, MAX_CLAIMED_SNAPSHOTS);
+        for StoredBallot(ballot) in Mirrored::peek(catalog, store, PREFIX).await?.into_values() {
+            set.insert(ballot.proposal.id(), record_of(&ballot)?, ballot.votes(network));
+        }
+        Ok(State::of(&set))
+    }
+
     fn load(&self) -> Result<(), StoreError> {
         let known = &mut *self.known.lock();
         for StoredBallot(ballot) in self.stored.all().into_values() {
-            let why =
-                || StoreError::Configuration("a later release has written records here; run that one".into());
-            self.insert(known, ballot.proposal.record().ok_or_else(why)?, ballot);
+            self.insert(known, record_of(&ballot)?, ballot);
         }
         for (record, is_own) in &self.inheritance.records {
             let proposal = Proposal::unsigned(record);

@@ -1,0 +1,125 @@
+//! An operator's backup and restore. They run beside the party's coordinator, with the same settings.
+//!
+//! The crate `store` copies and checks. This says which records go with the shares, and leaves a restored party its gap.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trefoil_node::Config;
+use trefoil_records::LeaseStatus;
+use trefoil_store::backup::{self, BackupError, Disks, Scope, Taken};
+use trefoil_store::catalog::{Catalog, Term};
+use trefoil_store::{History, Owner, Shares, StoreError, decode, encode};
+use trefoil_wire::Party;
+
+use crate::audit::{DAY_S, now_s};
+pub use crate::continuity::Gap;
+use crate::continuity::{self, Record};
+use crate::records::Records;
+
+/// A result may be discarded after the backup, and can be computed again. Work that was under way has lost its shares.
+const LEFT_OUT: [&str; 9] = [
+    "ticket/",
+    "detached/",
+    "resumable",
+    "passed/",
+    "merge/order",
+    "signed/folders",
+    "roster",
+    continuity::KEY,
+    continuity::ACCEPTED_KEY,
+];
+const SEIZE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// One party, as its operator's commands reach it.
+pub struct Operator<'a> {
+    /// Its number.
+    pub party: Party,
+    /// Its coordinator's settings.
+    pub config: &'a Config,
+    /// Its catalog.
+    pub catalog: Arc<dyn Catalog>,
+}
+
+/// What a restore has brought back.
+pub struct Restored {
+    /// The number of the newest snapshot.
+    pub snapshot: u64,
+    /// How many share objects were damaged in the backup.
+    pub damaged: usize,
+    /// What the party has yet to learn.
+    pub gap: Gap,
+}
+
+impl Gap {
+    /// Until this time, a query that was asked in the gap would count against a budget.
+    pub fn budgets_until_s(self) -> Option<u64> {
+        Some(self.until_s.saturating_add(DAY_S)).filter(|&until_s| until_s > now_s())
+    }
+}
+
+impl Operator<'_> {
+    fn disks(&self) -> Disks<'_> {
+        let (keys, store) = (self.config.network.signing_keys(), &self.config.store);
+        Disks { party: self.party, keys, store, catalog: &*self.catalog }
+    }
+
+    /// Replaces the backup at `location`.
+    pub async fn back_up(&self, location: &str, accepts_loss: bool) -> Result<Taken, BackupError> {
+        // It is read first, so that the lineages in it are older than all that the backup lacks.
+        let note = encode(&self.continuity().await?);
+        let scope = Scope { left_out: &LEFT_OUT, note, accepts_loss };
+        backup::take(&self.disks(), location, scope, async |history| self.kept_snapshots(history).await).await
+    }
+
+    /// One clock ends no lease, so one that has expired here counts until the party has deleted its snapshot.
+    async fn kept_snapshots(&self, history: &History) -> Result<BTreeSet<u64>, StoreError> {
+        let Config { store, network, .. } = self.config;
+        let mut leases = Records::stored_state(&*self.catalog, store, self.party, network).await?.leases;
+        let folders = BTreeSet::from_iter(Shares::open(store)?.folders().await?);
+        let is_stored = |number| {
+            let snapshot = history.form_of(number).and_then(|number| history.snapshot(number));
+            snapshot.is_some_and(|it| {
+                it.readable().datasets.iter().all(|it| it.chunks.is_empty() || folders.contains(&it.folder))
+            })
+        };
+        leases.retain(|lease| {
+            let (name, logged) = (lease.snapshot, history.position(lease.snapshot.number));
+            lease.status == LeaseStatus::Granted
+                && logged.is_some_and(|logged| name.digest.is_none_or(|digest| digest == logged.digest.0))
+                && (lease.until_s > now_s() || is_stored(name.number))
+        });
+        Ok(leases.iter().map(|lease| lease.snapshot.number).collect())
+    }
+
+    /// Fills the party's empty store and catalog from the backup at `location`, without snapshots after number `up_to`.
+    pub async fn restore(&self, location: &str, up_to: Option<u64>) -> Result<Restored, BackupError> {
+        let restored = backup::restore(&self.disks(), location, up_to).await?;
+        let gap = Gap { from_s: restored.taken_s, until_s: now_s() };
+        let term =
+            tokio::time::timeout(SEIZE_TIMEOUT, Term::seize(self.catalog.clone(), crate::ELECTION_TIMEOUT))
+                .await;
+        let term = Arc::new(term.map_err(|_| StoreError::Catalog("it takes no writes".into()))?);
+        Record::restore(decode(&restored.note).flatten(), gap, term.clone(), &self.config.store).await?;
+        term.resign().await?;
+        let report = Restored { snapshot: restored.snapshot, damaged: restored.damaged, gap };
+        restored.finish().await?;
+        Ok(report)
+    }
+
+    /// Returns the party's gap, if it has one. If `accepts` says so of it, the party will answer queries again.
+    pub async fn reopen(&self, accepts: impl FnOnce(Gap) -> bool) -> Result<Option<Gap>, BackupError> {
+        let Some(record) = self.continuity().await? else { return Ok(None) };
+        if record.open_gap().is_some_and(accepts) {
+            record.accept_gaps(&*self.catalog).await?;
+        }
+        Ok(record.open_gap())
+    }
+
+    async fn continuity(&self) -> Result<Option<Record>, StoreError> {
+        let Disks { party, keys, store, catalog } = self.disks();
+        Owner::new(party, keys, store)?.require_marks(catalog).await?;
+        Record::read(catalog, store).await
+    }
+}

@@ -1,0 +1,210 @@
+//! Whether a party that was restored from a backup may answer researchers. `docs/backup.md` has the argument.
+//!
+//! Each party's disks have a random *lineage*, which lasts while they have forgotten nothing that the party has confirmed.
+//! A party notes the other two's, so its backup has them. If both still have theirs after a restore, they can tell it
+//! all that has happened since. Otherwise only its operator can let it answer again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use trefoil_protocol::retention::RetentionRequest;
+use trefoil_store::catalog::{Catalog, Term};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Merge, Mirrored, StoreError, Versioned, decode, encode};
+use trefoil_wire::random_bytes;
+
+use crate::records::{Peer, Records};
+
+pub(crate) const KEY: &str = "continuity";
+/// The restores whose losses the operator has accepted. It is written without a term.
+pub(crate) const ACCEPTED_KEY: &str = "accepted-restores";
+const PERIOD: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// How long a request waits for the other parties' answers.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Lineages {
+    own: Digest,
+    /// Of the next party, and of the one after it.
+    peers: [Option<Digest>; 2],
+}
+
+impl Lineages {
+    fn new() -> Self {
+        Self { own: Digest(random_bytes()), peers: [None; 2] }
+    }
+}
+
+/// The time of which a restored party knows nothing, in seconds since 1970.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Gap {
+    /// When the backup was taken.
+    pub from_s: u64,
+    /// When it was restored.
+    pub until_s: u64,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    lineages: Versioned<Lineages>,
+    /// One for each restore, under a random name.
+    gaps: BTreeMap<Digest, Gap>,
+    closed: BTreeSet<Digest>,
+}
+
+impl Merge for Record {
+    fn merge(&mut self, other: Self) {
+        self.lineages.merge(other.lineages);
+        self.gaps.extend(other.gaps);
+        self.closed.extend(other.closed);
+    }
+}
+
+impl Record {
+    fn new() -> Self {
+        Self {
+            lineages: Versioned::after(None, Lineages::new()),
+            gaps: BTreeMap::new(),
+            closed: BTreeSet::new(),
+        }
+    }
+
+    /// Reads it beside a running coordinator.
+    pub async fn read(catalog: &dyn Catalog, store: &str) -> Result<Option<Self>, StoreError> {
+        Ok(Mirrored::<Self>::peek(catalog, store, KEY).await?.remove(""))
+    }
+
+    /// Gives restored disks the record that their backup has, with one more gap.
+    pub async fn restore(
+        backed_up: Option<Self>,
+        gap: Gap,
+        term: Arc<Term>,
+        store: &str,
+    ) -> Result<(), StoreError> {
+        let mut record = backed_up.unwrap_or_else(Self::new);
+        record.gaps.insert(Digest(random_bytes()), gap);
+        Mirrored::open(term, store, KEY).await?.put("", record).await
+    }
+
+    /// Spans all the gaps that are not closed.
+    pub fn open_gap(&self) -> Option<Gap> {
+        let open = self.gaps.iter().filter(|(name, _)| !self.closed.contains(name)).map(|(_, gap)| *gap);
+        open.reduce(|a, b| Gap { from_s: a.from_s.min(b.from_s), until_s: a.until_s.max(b.until_s) })
+    }
+
+    /// Has the coordinator close these gaps, now or when it starts.
+    pub async fn accept_gaps(&self, catalog: &dyn Catalog) -> Result<(), StoreError> {
+        let names = encode(&BTreeSet::from_iter(self.gaps.keys()));
+        catalog.swap(&[], &[(ACCEPTED_KEY, Some(&names))]).await.map(drop)
+    }
+}
+
+/// A coordinator's care of that record.
+pub struct Continuity {
+    term: Arc<Term>,
+    stored: Mirrored<Record>,
+    /// Whether another party has last said that it has not the lineage which this one has noted.
+    lacks_witness: parking_lot::Mutex<bool>,
+}
+
+impl Continuity {
+    pub(crate) async fn open(term: Arc<Term>, store: &str) -> Result<Self, StoreError> {
+        Ok(Self {
+            stored: Mirrored::open(term.clone(), store, KEY).await?,
+            term,
+            lacks_witness: false.into(),
+        })
+    }
+
+    /// For another party. With a gap there is none.
+    pub(crate) fn lineage(&self) -> Option<Digest> {
+        self.stored
+            .get("")
+            .filter(|record| record.open_gap().is_none())
+            .map(|record| record.lineages.value.own)
+    }
+
+    /// Why this party answers no researcher, if it has a gap.
+    pub(crate) fn obstacle(&self) -> Option<String> {
+        self.stored.get("")?.open_gap()?;
+        let why = match *self.lacks_witness.lock() {
+            true => {
+                "another party has gone back or lost its disks too; its operator must run `trefoil reopen`"
+            }
+            false => "has yet to learn from both other parties what has happened since",
+        };
+        Some(format!("no query is answered, since it was restored from a backup, and {why}"))
+    }
+
+    /// Must return `Ok` before a query is admitted, or a stored result is given out.
+    pub(crate) async fn await_no_gap(&self) -> Result<(), Failure> {
+        let deadline = Instant::now() + WITNESS_TIMEOUT;
+        while let Some(why) = self.obstacle() {
+            if *self.lacks_witness.lock() || Instant::now() > deadline {
+                return Err(Failure::Unavailable(why));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// `is_caught_up` tells whether this party has compared its log, its records and its audit log with both others'.
+    pub(crate) async fn keep_tracking(
+        &self,
+        records: &Records,
+        is_caught_up: impl Fn() -> bool,
+    ) -> Infallible {
+        let peers = [0, 1].map(|index| records.peer(index));
+        loop {
+            match self.update(&peers, is_caught_up()).await {
+                Ok(false) => sleep(RETRY_PAUSE).await,
+                Ok(true) => {
+                    sleep(PERIOD).await;
+                    _ = self.stored.mend().await;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot note the parties' lineages");
+                    sleep(PERIOD).await;
+                }
+            }
+        }
+    }
+
+    /// Returns whether there is nothing left to wait for.
+    async fn update(&self, peers: &[Peer; 2], is_caught_up: bool) -> Result<bool, StoreError> {
+        let Some(mut record) = self.stored.get("") else {
+            return self.stored.put("", Record::new()).await.map(|()| false);
+        };
+        let ask = async |peer: &Peer| peer.ask::<Option<Digest>>(&RetentionRequest::Lineage).await.ok();
+        let (told, mut lineages) =
+            (<[_; 2]>::from(join(ask(&peers[0]), ask(&peers[1])).await), record.lineages.value);
+        if record.open_gap().is_some() {
+            let is_witness =
+                [0, 1].map(|at| told[at].map(|told| told.is_some() && told == lineages.peers[at]));
+            let accepted = self.term.catalog().get(ACCEPTED_KEY).await?;
+            record
+                .closed
+                .extend(accepted.as_deref().and_then(decode::<BTreeSet<Digest>>).unwrap_or_default());
+            if record.open_gap().is_none() {
+                lineages = Lineages::new();
+            } else if is_caught_up && is_witness == [Some(true); 2] {
+                record.closed.extend(record.gaps.keys());
+            } else {
+                *self.lacks_witness.lock() = is_witness.contains(&Some(false));
+                return Ok(false);
+            }
+        }
+        lineages.peers = [0, 1].map(|at| told[at].flatten().or(lineages.peers[at]));
+        if lineages != record.lineages.value {
+            record.lineages = Versioned::after(Some(&record.lineages), lineages);
+        }
+        self.stored.put("", record).await?;
+        Ok(!lineages.peers.contains(&None))
+    }
+}

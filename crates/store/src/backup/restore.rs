@@ -1,0 +1,117 @@
+//! Filling an empty store and an empty catalog from a backup. Nothing is deleted, and the backup is not changed.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt};
+
+use super::{
+    BackupError, COPIES_AT_ONCE, Copied, Disks, INDEX, Index, Named, Runs, copy_objects, folder_in_use,
+    part_name,
+};
+use crate::bucket::Bucket;
+use crate::catalog::{Catalog, fit_in_one_write};
+use crate::log_copy::Shelf;
+use crate::{History, LogCopy, Owner, Shares, StoreError};
+
+/// A store and a catalog that have all of a backup. No coordinator starts on them before [`Restored::finish`].
+#[must_use]
+pub struct Restored {
+    /// They have all that the party had confirmed by this time, in seconds since 1970.
+    pub taken_s: u64,
+    /// The number of their newest snapshot.
+    pub snapshot: u64,
+    /// See [`super::Scope::note`].
+    pub note: Vec<u8>,
+    /// How many share objects were damaged in the backup. Each has another holder.
+    pub damaged: usize,
+    owner: Owner,
+    attempt: String,
+}
+
+impl Restored {
+    /// Lets a coordinator start.
+    pub async fn finish(self) -> Result<(), StoreError> {
+        self.owner.end_restore(&self.attempt).await
+    }
+}
+
+/// Restores the backup at `location`, without the snapshots after number `up_to`.
+pub async fn restore(disks: &Disks<'_>, location: &str, up_to: Option<u64>) -> Result<Restored, BackupError> {
+    let (runs, run) = open(disks, location).await?;
+    let index: Index = runs.read(&run, INDEX).await?;
+    let (mut history, mut taken_s) = (History::default(), index.taken_s);
+    for entry in index.log {
+        match up_to {
+            Some(last) if entry.snapshot.parent.number >= last => {
+                taken_s = taken_s.min(entry.snapshot.time_s)
+            }
+            _ => history.push(entry),
+        }
+    }
+
+    let (owner, store) = (disks.owner_of(disks.store)?, Bucket::open(disks.store, true)?);
+    let attempt = format!("{run}-{}", history.head().number);
+    if !owner.is_restoring(&attempt).await? {
+        check_empty(&store, disks.catalog).await?;
+    }
+    owner.begin_restore(&attempt).await?;
+    owner.claim_catalog(disks.catalog).await?;
+
+    let folders = BTreeSet::from_iter(history.datasets_since(0).map(|dataset| dataset.folder));
+    let objects = Vec::from_iter(index.objects.into_iter().filter(|id| folders.contains(&id.folder)));
+    let (wanted, mut copied) = (objects.len(), Copied::default());
+    copy_objects(&Shares(runs.0.clone()), &Shares(store.clone()), objects, &mut copied).await?;
+    for number in 0..index.parts {
+        let files: Named = runs.read(&run, &part_name(number)).await?;
+        in_parallel(files, async |(name, bytes)| store.put_checked(&name.into(), bytes).await).await?;
+    }
+    let copy = LogCopy::open(disks.store)?;
+    in_parallel(history.after(0), async |entry| copy.put(Shelf::Entries, entry).await).await?;
+    write_cells(disks.catalog, &index.cells).await?;
+
+    let (snapshot, damaged) = (history.head().number, wanted - copied.sound.len());
+    Ok(Restored { taken_s, snapshot, note: index.note, damaged, owner, attempt })
+}
+
+/// This party's backup at `location`, and its newest run.
+async fn open(disks: &Disks<'_>, location: &str) -> Result<(Runs, String), BackupError> {
+    let none = || BackupError::Refused("there is no finished backup at this location".into());
+    // Opening a folder would make it.
+    let exists = crate::location::store_url(location)?.is_some() || std::path::Path::new(location).is_dir();
+    if !exists || !disks.owner_of(location)?.is_own_backup().await? {
+        return Err(none());
+    }
+    let runs = Runs(Bucket::open(location, true)?);
+    let run = runs.newest_finished().await?.ok_or_else(none)?;
+    Ok((runs, run))
+}
+
+async fn check_empty(store: &Bucket, catalog: &dyn Catalog) -> Result<(), BackupError> {
+    let found = match (folder_in_use(store).await?, catalog.list("").await?.first()) {
+        (Some(folder), _) => format!("the store has a folder `{folder}`"),
+        (None, Some((key, _))) => format!("the catalog has a key `{key}`"),
+        (None, None) => return Ok(()),
+    };
+    Err(BackupError::Refused(format!(
+        "{found}, and a restore overwrites nothing. Stop this party's nodes, and give it an empty store and an empty catalog"
+    )))
+}
+
+/// A cell that is there already was written by an interrupted restore, together with the others of its write.
+async fn write_cells(catalog: &dyn Catalog, mut cells: &[(String, Vec<u8>)]) -> Result<(), StoreError> {
+    while !cells.is_empty() {
+        let (some, rest) = cells.split_at(fit_in_one_write(cells.iter().map(|(_, value)| value.len())));
+        let absent = Vec::from_iter(some.iter().map(|(key, _)| (&key[..], None)));
+        let writes = Vec::from_iter(some.iter().map(|(key, value)| (&key[..], Some(&value[..]))));
+        catalog.swap(&absent, &writes).await?;
+        cells = rest;
+    }
+    Ok(())
+}
+
+async fn in_parallel<T>(
+    items: impl IntoIterator<Item = T>,
+    write: impl AsyncFn(T) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    futures::stream::iter(items).map(|item| write(item)).buffer_unordered(COPIES_AT_ONCE).try_collect().await
+}

@@ -1,0 +1,281 @@
+//! Taking a backup, beside a coordinator that goes on merging and deleting.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::SystemTime;
+
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+
+use super::{
+    BackupError, COPIES_AT_ONCE, Copied, Disks, INDEX, Index, Named, RUNS, Runs, copy_objects, folder_in_use,
+    part_name,
+};
+use crate::bucket::Bucket;
+use crate::{Folder, History, LogCopy, ObjectId, Shares, StoreError, StoredLog, audit_tail, files, mirrored};
+
+/// The log is read again so often, if shares were replaced while they were being copied.
+const MAX_PASSES: usize = 10;
+const PART_BYTES: usize = 16 << 20;
+
+/// What the store's user knows of its records.
+pub struct Scope<'a> {
+    /// The prefixes of the cells, and of the [`crate::Mirrored`] records, that must not come back.
+    pub left_out: &'a [&'a str],
+    /// A restore hands it back.
+    pub note: Vec<u8>,
+    /// Whether to replace the last backup even if the party lacks something.
+    pub accepts_loss: bool,
+}
+
+/// A backup that is whole, but for its `losses`.
+pub struct Taken {
+    /// The number of its newest snapshot.
+    pub snapshot: u64,
+    /// How many share objects it has.
+    pub objects: usize,
+    /// Of the share objects that the last backup lacked.
+    pub written_bytes: u64,
+    /// What [`Scope::accepts_loss`] has let pass.
+    pub losses: Vec<String>,
+}
+
+/// Replaces the backup at `location`. `kept` gives the numbers of the snapshots that researchers keep.
+pub async fn take(
+    disks: &Disks<'_>,
+    location: &str,
+    scope: Scope<'_>,
+    kept: impl AsyncFn(&History) -> Result<BTreeSet<u64>, StoreError>,
+) -> Result<Taken, BackupError> {
+    disks.owner_of(disks.store)?.require_marks(disks.catalog).await?;
+    let mut run = Run::begin(disks, location, scope.accepts_loss).await?;
+    let last = run.last_index().await?;
+    let Cut { taken_s, history, objects, written_bytes } = run.copy_shares(last.as_ref(), kept).await?;
+
+    // The catalog is read at one instant. What leaves it later is in the store by then.
+    let mut cells = disks.catalog.list("").await?;
+    let left_out = || scope.left_out.iter().chain(&["election/", "owner/", "log/", "vouched"]);
+    cells.retain(|(key, _)| !left_out().any(|prefix| key.starts_with(prefix)));
+    let (parts, permanent) = run.copy_small_files(scope.left_out).await?;
+    if let Some((file, _)) = last.iter().flat_map(|last| last.permanent.difference(&permanent)).next() {
+        let why = format!("the store's file {file} is lost, or differs from the last backup's");
+        run.tolerate(BackupError::Refused, why)?;
+    }
+
+    let log = history.after(0).cloned().collect();
+    let index = Index { taken_s, note: scope.note, log, cells, objects, parts, permanent };
+    run.runs.write(&run.name, INDEX, &index).await?;
+    run.delete_older(&index, &history).await?;
+    Ok(Taken {
+        snapshot: history.head().number,
+        objects: index.objects.len(),
+        written_bytes,
+        losses: run.losses,
+    })
+}
+
+struct Run<'a> {
+    disks: &'a Disks<'a>,
+    source: Bucket,
+    runs: Runs,
+    /// It comes after that of every run which had begun before.
+    name: String,
+    accepts_loss: bool,
+    losses: Vec<String>,
+}
+
+/// The log at one time, and the objects that it then needed, all of which the backup has.
+struct Cut {
+    taken_s: u64,
+    history: History,
+    objects: BTreeSet<ObjectId>,
+    written_bytes: u64,
+}
+
+impl<'a> Run<'a> {
+    async fn begin(disks: &'a Disks<'a>, location: &str, accepts_loss: bool) -> Result<Self, BackupError> {
+        let (owner, runs) = (disks.owner_of(location)?, Runs(Bucket::open(location, true)?));
+        if !owner.is_own_backup().await? {
+            if let Some(folder) = folder_in_use(&runs.0).await? {
+                return Err(BackupError::Refused(format!(
+                    "the backup's location has a folder `{folder}`, and is no backup. Give an empty one"
+                )));
+            }
+            owner.claim_backup().await?;
+        }
+        let last =
+            runs.list().await?.iter().filter_map(|run| run.split_once('-')?.0.parse::<u64>().ok()).max();
+        let name = format!("{:010}-{:016x}", last.unwrap_or(0).saturating_add(1), rand::random::<u64>());
+        runs.write(&name, "begun", &()).await?;
+        Ok(Self {
+            disks,
+            source: Bucket::open(disks.store, true)?,
+            runs,
+            name,
+            accepts_loss,
+            losses: Vec::new(),
+        })
+    }
+
+    fn tolerate(&mut self, error: fn(String) -> BackupError, why: String) -> Result<(), BackupError> {
+        if !self.accepts_loss {
+            return Err(error(format!(
+                "{why}. The last backup stays as it is. If that is lost for good, give --accept-loss"
+            )));
+        }
+        if !self.losses.contains(&why) {
+            self.losses.push(why);
+        }
+        Ok(())
+    }
+
+    async fn last_index(&mut self) -> Result<Option<Index>, BackupError> {
+        let Some(run) = self.runs.newest_finished().await? else { return Ok(None) };
+        match self.runs.read(&run, INDEX).await {
+            Err(BackupError::Refused(why)) => self.tolerate(BackupError::Refused, why).map(|()| None),
+            read => read.map(Some),
+        }
+    }
+
+    async fn copy_shares(
+        &mut self,
+        last: Option<&Index>,
+        kept: impl AsyncFn(&History) -> Result<BTreeSet<u64>, StoreError>,
+    ) -> Result<Cut, BackupError> {
+        let (source, target) = (Shares(self.source.clone()), Shares(self.runs.0.clone()));
+        let (mut copied, mut missed) = (Copied::default(), BTreeSet::new());
+        for _ in 0..MAX_PASSES {
+            let taken_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+            let history = self.read_log(last).await?;
+            let needed = objects_needed(&history, self.disks.party, kept(&history).await?);
+            let lacking = needed.iter().copied().filter(|id| !copied.sound.contains(id)).collect();
+            copy_objects(&source, &target, lacking, &mut copied).await?;
+
+            let (objects, missing): (BTreeSet<_>, BTreeSet<_>) =
+                needed.into_iter().partition(|id| copied.sound.contains(id));
+            // The collector deletes an object only after the log has ceased to need it. So one that is missed twice is lost.
+            if missing.is_subset(&missed) {
+                if let Some(id) = missing.first() {
+                    let why = format!("{} share objects are missing or damaged, such as {id}", missing.len());
+                    self.tolerate(BackupError::Incomplete, why)?;
+                }
+                return Ok(Cut { taken_s, history, objects, written_bytes: copied.written_bytes });
+            }
+            missed = missing;
+        }
+        Err(BackupError::Incomplete(format!(
+            "merges have replaced the timelines {MAX_PASSES} times before they could be copied. Try again at a quieter hour"
+        )))
+    }
+
+    async fn read_log(&mut self, last: Option<&Index>) -> Result<History, BackupError> {
+        let copy = LogCopy::open(self.disks.store)?;
+        let read = async || {
+            let (history, strays) =
+                StoredLog { catalog: self.disks.catalog, copy: &copy }.read(&self.disks.keys).await?;
+            Ok::<_, StoreError>((strays.shortfall(history.head().number), history))
+        };
+        let (mut shortfall, mut history) = read().await?;
+        // A log that grows while it is read can seem to have a hole.
+        for _ in 1..MAX_PASSES {
+            if shortfall.is_some() {
+                (shortfall, history) = read().await?;
+            }
+        }
+        if let Some(why) = shortfall {
+            return Err(BackupError::Incomplete(format!("this party is not backed up, since {why}")));
+        }
+        if let Some(head) = last.map(Index::head).filter(|head| !history.contains(*head)) {
+            let why = format!("the last backup has a snapshot {}, which this party's log lacks", head.number);
+            self.tolerate(BackupError::Refused, why)?;
+        }
+        Ok(history)
+    }
+
+    /// Returns the number of parts, and what [`Index::permanent`] has.
+    async fn copy_small_files(
+        &self,
+        left_out: &[&str],
+    ) -> Result<(usize, BTreeSet<(String, [u8; 32])>), StoreError> {
+        let (mut parts, mut permanent) = (0, BTreeSet::new());
+        let left_out = Vec::from_iter(left_out.iter().map(|prefix| Path::from(mirrored::folder_of(prefix))));
+        // The audit log's tail comes before its pages, into which it moves.
+        for (folder, is_permanent) in
+            [(mirrored::ROOT, false), (audit_tail::ROOT, false), (files::AUDIT, true), (files::SCHEMAS, true)]
+        {
+            let mut paths = self.list(folder).await?;
+            paths.retain(|path| !left_out.iter().any(|folder| path.prefix_matches(folder)));
+            let read = async |path: Path| {
+                Ok::<_, StoreError>((path.to_string(), self.source.get_checked(&path).await?))
+            };
+            let mut files = futures::stream::iter(paths).map(read).buffered(COPIES_AT_ONCE);
+            loop {
+                let (mut part, mut part_bytes) = (Named::new(), 0);
+                while part_bytes < PART_BYTES
+                    && let Some((name, bytes)) = files.try_next().await?
+                {
+                    let Some(bytes) = bytes else { continue };
+                    permanent.extend(is_permanent.then(|| (name.clone(), blake3::hash(&bytes).into())));
+                    part_bytes += bytes.len();
+                    part.push((name, bytes));
+                }
+                if part.is_empty() {
+                    break;
+                }
+                self.runs.write(&self.name, &part_name(parts), &part).await?;
+                parts += 1;
+            }
+        }
+        Ok((parts, permanent))
+    }
+
+    /// A listing may miss a file that is written meanwhile, and show a later one. In the audit log that would be a gap.
+    async fn list(&self, folder: &str) -> Result<Vec<Path>, StoreError> {
+        let (tail, is_tail) = (Path::from(audit_tail::ROOT), folder == audit_tail::ROOT);
+        let list = async || {
+            let paths = self.source.files_in(folder).await?.into_iter();
+            Ok::<_, StoreError>(paths.filter(|path| path.prefix_matches(&tail) == is_tail))
+        };
+        let first = list().await?;
+        if !folder.starts_with(files::AUDIT) {
+            return Ok(first.collect());
+        }
+        let last = first.max();
+        Ok(list().await?.filter(|path| Some(path) <= last.as_ref()).collect())
+    }
+
+    /// `index` must be in the backup.
+    async fn delete_older(&self, index: &Index, history: &History) -> Result<(), BackupError> {
+        let runs = self.runs.list().await?;
+        if runs.last() != Some(&self.name) {
+            let why = "a later backup to this location has begun meanwhile, and takes this one's place";
+            return Err(BackupError::Incomplete(why.into()));
+        }
+        for run in runs.iter().filter(|run| **run != self.name) {
+            self.runs.0.delete_folder(&format!("{RUNS}/{run}")).await?;
+        }
+        // Only what this log has listed, and has replaced. A run that begins just now may be writing other folders.
+        let shares = Shares(self.runs.0.clone());
+        let mut keep = BTreeMap::<Folder, BTreeSet<_>>::new();
+        history.datasets_since(0).for_each(|dataset| _ = keep.entry(dataset.folder).or_default());
+        index.objects.iter().for_each(|id| _ = keep.entry(id.folder).or_default().insert(id.commitment));
+        for folder in shares.folders().await? {
+            match keep.get(&folder) {
+                Some(keep) if keep.is_empty() || !folder.is_raw() => shares.retain(folder, keep).await?,
+                None if self.accepts_loss => shares.retain(folder, &BTreeSet::new()).await?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Of the newest timelines, which go soonest; then of those that are kept, and of the raw batches.
+fn objects_needed(history: &History, party: usize, kept: BTreeSet<u64>) -> Vec<ObjectId> {
+    let newest = history.snapshot(history.head().number).map(|snapshot| &snapshot.manifest);
+    let kept =
+        kept.into_iter().filter_map(|number| Some(history.snapshot(history.form_of(number)?)?.readable()));
+    let manifests = newest.into_iter().chain(kept).chain(history.live_batches().map(|batch| &batch.manifest));
+    let objects = manifests.flat_map(|it| &it.datasets).flat_map(|dataset| dataset.objects_of_party(party));
+    let mut seen = BTreeSet::new();
+    objects.map(|(_, id)| id).filter(|id| seen.insert(*id)).collect()
+}

@@ -1,0 +1,133 @@
+//! `trefoil backup`, `restore` and `reopen`: an operator copies their party's data, and brings it back.
+
+use std::path::PathBuf;
+
+use indicatif::DecimalBytes;
+use trefoil_coordinator::backup::{Gap, Operator, Restored};
+use trefoil_node::{Config, Duty};
+use trefoil_store::backup::{BackupError, Taken};
+use trefoil_store::{StoreError, catalog};
+
+use crate::failure::{Exit, Failure};
+use crate::files;
+use crate::output::moment;
+
+#[derive(clap::Args)]
+pub struct Backup {
+    /// The settings of this party's coordinator
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// A folder or an S3 bucket that is empty, or has this party's last backup. No other party may be able to read it
+    #[arg(long, value_name = "LOCATION")]
+    to: String,
+    /// Replace the last backup although the party lacks shares, or has lost something that this backup has
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The settings of this party's coordinator. Its store and its catalog must be empty
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The folder or the S3 bucket that has the backup
+    #[arg(long, value_name = "LOCATION")]
+    from: String,
+    /// Leave out later snapshots, whose shares no other party has
+    #[arg(long, value_name = "SNAPSHOT")]
+    up_to: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub struct Reopen {
+    /// The settings of this party's coordinator
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Hospitals and stewards have withdrawn again all that they had withdrawn since the backup
+    #[arg(long)]
+    accept_loss: bool,
+    /// Do not wait until a day after the restore: researchers get back what they had spent since the backup
+    #[arg(long, requires = "accept_loss")]
+    forgive_budgets: bool,
+}
+
+pub async fn back_up(Backup { config, to, accept_loss }: Backup) -> Result<(), Failure> {
+    let config = files::read_toml(&config)?;
+    let Taken { snapshot, objects, written_bytes, losses } =
+        operator(&config).await?.back_up(&to, accept_loss).await?;
+    losses.iter().for_each(|loss| eprintln!("Accepted: {loss}."));
+    println!(
+        "The backup has snapshot {snapshot}, and {objects} checked share objects, of which {} are new.",
+        DecimalBytes(written_bytes)
+    );
+    Ok(())
+}
+
+pub async fn restore(Restore { config, from, up_to }: Restore) -> Result<(), Failure> {
+    let config = files::read_toml(&config)?;
+    let Restored { snapshot, damaged, gap } = operator(&config).await?.restore(&from, up_to).await?;
+    println!("This party is back at snapshot {snapshot}, as of {}.", moment(gap.from_s));
+    if damaged > 0 {
+        eprintln!(
+            "Share objects that are damaged in the backup, and will be fetched from their other holders: {damaged}."
+        );
+    }
+    eprintln!(
+        "Start its nodes. If another party has gone back too, no query is answered before `trefoil reopen`."
+    );
+    Ok(())
+}
+
+pub async fn reopen(Reopen { config, accept_loss, forgive_budgets }: Reopen) -> Result<(), Failure> {
+    let config = files::read_toml(&config)?;
+    let mut objection = None;
+    let accepts = |gap| {
+        objection = objection_to(gap, accept_loss, forgive_budgets);
+        objection.is_none()
+    };
+    match (operator(&config).await?.reopen(accepts).await?, objection) {
+        (None, _) => {
+            println!("This party waits for no decision: it has not been restored, or has caught up.")
+        }
+        (Some(_), None) => println!("This party answers queries again."),
+        (Some(_), Some(objection)) => return Err(Failure::bad_input(objection)),
+    }
+    Ok(())
+}
+
+fn objection_to(gap: Gap, accept_loss: bool, forgive_budgets: bool) -> Option<String> {
+    if !accept_loss {
+        return Some(format!(
+            "this party may lack what happened from {} to {}, so patients, batches and studies that were withdrawn then \
+             would be back. Have every hospital run `trefoil batches`, and send again what that names. Have the stewards \
+             withdraw those studies again. Then give --accept-loss",
+            moment(gap.from_s),
+            moment(gap.until_s)
+        ));
+    }
+    let until_s = gap.budgets_until_s().filter(|_| !forgive_budgets)?;
+    Some(format!(
+        "what researchers have spent of their budgets since {} may be forgotten, and would count until {}. \
+         Wait until then, or give --forgive-budgets",
+        moment(gap.from_s),
+        moment(until_s)
+    ))
+}
+
+async fn operator(config: &Config) -> Result<Operator<'_>, Failure> {
+    let Duty::Coordinator(own) = &config.duty else {
+        return Err(Failure::bad_input("these are a worker's settings, and a coordinator's are needed"));
+    };
+    let catalog = catalog::open(&own.catalog).await.map_err(BackupError::from)?;
+    Ok(Operator { party: config.endpoint()?.party(), config, catalog })
+}
+
+impl From<BackupError> for Failure {
+    fn from(error: BackupError) -> Failure {
+        let exit = match error {
+            BackupError::Refused(_) | BackupError::Store(StoreError::Configuration(_)) => Exit::BadInput,
+            BackupError::Incomplete(_) | BackupError::Store(_) => Exit::Unavailable,
+        };
+        Failure::new(exit, error)
+    }
+}
