@@ -18,6 +18,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Merge, Mirrored, StoreError, Versioned, decode, encode};
 use trefoil_wire::random_bytes;
 
+use crate::ledger::Repair;
 use crate::records::{Peer, Records};
 
 pub(crate) const KEY: &str = "continuity";
@@ -109,8 +110,15 @@ impl Record {
 pub struct Continuity {
     term: Arc<Term>,
     stored: Mirrored<Record>,
-    /// Whether another party has last said that it has not the lineage which this one has noted.
-    lacks_witness: parking_lot::Mutex<bool>,
+    awaited: parking_lot::Mutex<Awaited>,
+}
+
+/// What keeps a gap open.
+#[derive(PartialEq)]
+enum Awaited {
+    Witnesses,
+    Operator,
+    Timelines,
 }
 
 impl Continuity {
@@ -118,7 +126,7 @@ impl Continuity {
         Ok(Self {
             stored: Mirrored::open(term.clone(), store, KEY).await?,
             term,
-            lacks_witness: false.into(),
+            awaited: Awaited::Witnesses.into(),
         })
     }
 
@@ -133,11 +141,14 @@ impl Continuity {
     /// Why this party answers no researcher, if it has a gap.
     pub(crate) fn obstacle(&self) -> Option<String> {
         self.stored.get("")?.open_gap()?;
-        let why = match *self.lacks_witness.lock() {
-            true => {
+        let why = match *self.awaited.lock() {
+            Awaited::Witnesses => "has yet to learn from both other parties what has happened since",
+            Awaited::Operator => {
                 "another party has gone back or lost its disks too; its operator must run `trefoil reopen`"
             }
-            false => "has yet to learn from both other parties what has happened since",
+            Awaited::Timelines => {
+                "lacks the newest timelines; they are fetched, or merged anew once no batch is lost"
+            }
         };
         Some(format!("no query is answered, since it was restored from a backup, and {why}"))
     }
@@ -146,7 +157,7 @@ impl Continuity {
     pub(crate) async fn await_no_gap(&self) -> Result<(), Failure> {
         let deadline = Instant::now() + WITNESS_TIMEOUT;
         while let Some(why) = self.obstacle() {
-            if *self.lacks_witness.lock() || Instant::now() > deadline {
+            if *self.awaited.lock() == Awaited::Operator || Instant::now() > deadline {
                 return Err(Failure::Unavailable(why));
             }
             sleep(RETRY_PAUSE).await;
@@ -158,11 +169,12 @@ impl Continuity {
     pub(crate) async fn keep_tracking(
         &self,
         records: &Records,
+        repair: &Repair,
         is_caught_up: impl Fn() -> bool,
     ) -> Infallible {
         let peers = [0, 1].map(|index| records.peer(index));
         loop {
-            match self.update(&peers, is_caught_up()).await {
+            match self.update(&peers, repair, is_caught_up()).await {
                 Ok(false) => sleep(RETRY_PAUSE).await,
                 Ok(true) => {
                     sleep(PERIOD).await;
@@ -177,7 +189,12 @@ impl Continuity {
     }
 
     /// Returns whether there is nothing left to wait for.
-    async fn update(&self, peers: &[Peer; 2], is_caught_up: bool) -> Result<bool, StoreError> {
+    async fn update(
+        &self,
+        peers: &[Peer; 2],
+        repair: &Repair,
+        is_caught_up: bool,
+    ) -> Result<bool, StoreError> {
         let Some(mut record) = self.stored.get("") else {
             return self.stored.put("", Record::new()).await.map(|()| false);
         };
@@ -192,11 +209,17 @@ impl Continuity {
                 .closed
                 .extend(accepted.as_deref().and_then(decode::<BTreeSet<Digest>>).unwrap_or_default());
             if record.open_gap().is_none() {
+                // Backups of different snapshots have no timeline in common.
+                if !matches!(repair.lacks_newest().await, Ok(false)) {
+                    *self.awaited.lock() = Awaited::Timelines;
+                    return Ok(false);
+                }
                 lineages = Lineages::new();
             } else if is_caught_up && is_witness == [Some(true); 2] {
                 record.closed.extend(record.gaps.keys());
             } else {
-                *self.lacks_witness.lock() = is_witness.contains(&Some(false));
+                *self.awaited.lock() =
+                    if is_witness.contains(&Some(false)) { Awaited::Operator } else { Awaited::Witnesses };
                 return Ok(false);
             }
         }

@@ -89,7 +89,9 @@ pub async fn reopen(Reopen { config, accept_loss, forgive_budgets }: Reopen) -> 
         (None, _) => {
             println!("This party waits for no decision: it has not been restored, or has caught up.")
         }
-        (Some(_), None) => println!("This party answers queries again."),
+        (Some(_), None) => {
+            println!("This party answers queries again, as soon as it has the newest timelines.")
+        }
         (Some(_), Some(objection)) => return Err(Failure::bad_input(objection)),
     }
     Ok(())

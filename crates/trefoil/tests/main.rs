@@ -1,6 +1,7 @@
 //! The program, used as its users do. They are one binary, which is linked once.
 
 mod alter;
+mod backup;
 mod breakages;
 mod canaries;
 mod commands;

@@ -5,26 +5,26 @@ use std::process::Command;
 
 use crate::support::{Ended, Network, eventually};
 
-const COUNT: &str = "SELECT COUNT(*) AS n FROM visits";
-const MOST: &str = "SELECT MAX(cost) AS most FROM visits";
+pub const COUNT: &str = "SELECT COUNT(*) AS n FROM visits";
+pub const MOST: &str = "SELECT MAX(cost) AS most FROM visits";
 
 /// Thirty people, under the default policy.
-fn guarded() -> Network {
+pub fn guarded() -> Network {
     let network = Network::guarded();
     let rows: String = (1..=30).map(|person| format!("{person},1,2021-03-01,a,{person}\n")).collect();
     network.upload(1, "first", &rows).succeeds();
     network
 }
 
-fn run(network: &Network, profile: &str, verb: &str, arguments: &[&str]) -> Ended {
+pub fn run(network: &Network, profile: &str, verb: &str, arguments: &[&str]) -> Ended {
     Ended::of(network.client(verb, profile).current_dir(network.path()).args(arguments))
 }
 
-fn ask(network: &Network, verb: &str, arguments: &[&str]) -> Ended {
+pub fn ask(network: &Network, verb: &str, arguments: &[&str]) -> Ended {
     run(network, "researcher", verb, &[&["--format", "csv"], arguments].concat())
 }
 
-fn detach(network: &Network, arguments: &[&str]) -> String {
+pub fn detach(network: &Network, arguments: &[&str]) -> String {
     run(network, "researcher", "query", arguments).succeeds().trim().to_owned()
 }
 
@@ -32,14 +32,14 @@ fn audit(network: &Network) -> Ended {
     run(network, "auditor", "audit", &["--heads", "heads.toml"])
 }
 
-fn approve(network: &Network, study: &str, more: &[&str]) {
+pub fn approve(network: &Network, study: &str, more: &[&str]) {
     let terms = ["--study", study, "--researcher", "researcher", "--out", "approval.toml"];
     run(network, "steward", "steward approve", &[&terms, more].concat()).succeeds();
     run(network, "researcher", "approvals add", &["approval.toml"]).succeeds();
 }
 
 /// Approves a study with the budget for one query, and spends that.
-fn spend_a_budget(network: &Network) {
+pub fn spend_a_budget(network: &Network) {
     run(network, "approved", "query", &[MOST]).succeeds();
     let report = run(network, "auditor", "audit", &["--json"]).succeeds();
     let report: serde_json::Value = serde_json::from_str(&report).unwrap();

@@ -68,22 +68,57 @@ fn set(site: &Site, nodes: &[&str], key: &str, value: &str) {
 }
 
 /// Starts a server, and returns its store's location and its address.
-fn start_s3(site: &mut Site) -> (String, String) {
+fn start_s3(site: &mut Site, name: &str) -> (String, String) {
     let (servers, folder) =
-        (Servers::new(trefoil_node::dev::free_port).unwrap(), site.folder.path().join("s3"));
+        (Servers::new(trefoil_node::dev::free_port).unwrap(), site.folder.path().join(name));
     fs::create_dir(&folder).unwrap();
     let s3 = servers.s3(&folder).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-    site.nodes.insert("s3".into(), s3);
+    site.nodes.insert(name.into(), s3);
     let shares = trefoil_store::Shares::open(&servers.store()).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     eventually(|| runtime.block_on(shares.folders()).is_ok());
     (servers.store(), servers.store().split(['@', '/']).nth(3).unwrap().to_owned())
 }
 
+/// Starts its members, and returns its location.
+fn start_etcd(site: &mut Site) -> String {
+    let servers = Servers::new(trefoil_node::dev::free_port).unwrap();
+    for member in 0..Servers::ETCD_MEMBERS {
+        let etcd = servers.etcd(member, site.folder.path()).stderr(Stdio::null()).spawn().unwrap();
+        site.nodes.insert(format!("etcd-{member}"), etcd);
+    }
+    servers.catalog()
+}
+
+#[test]
+fn backups_take_a_party_from_folders_to_s3_and_etcd_and_back() {
+    let (mut site, _) = aged();
+    let [store, bucket] = ["s3", "other-s3"].map(|name| start_s3(&mut site, name).0);
+    let (catalog, nodes) = (start_etcd(&mut site), ["coordinator-1", "worker-1"]);
+    let moves = [("backup", &*store, &*catalog), (&*bucket, "new-store", "new-catalog")];
+    for (step, (backup, store, catalog)) in moves.into_iter().enumerate() {
+        assert_recovered(&site, NIGHTS + step + 1);
+        site.ok(&format!("backup --config coordinator-1 --to {backup}"));
+        _ = nodes.map(|name| site.nodes.get_mut(name).map(stop));
+        set(&site, &nodes, "store", store);
+        set(&site, &nodes[..1], "catalog", catalog);
+        assert!(!site.ok(&format!("restore --config coordinator-1 --from {backup}")).contains("damaged"));
+        if store == "new-store" {
+            let files = |store| {
+                shell(&site, &format!("cd {store}; find uploads log schemas -type f | xargs sha256sum"))
+            };
+            let restored = files(store);
+            assert!(files("store-1").lines().all(|file| restored.contains(file)));
+        }
+        _ = nodes.map(|name| site.spawn(name));
+    }
+    assert_recovered(&site, NIGHTS + 3);
+}
+
 /// Party 1 moves to a server that can lose a request, and fills it from the other two.
 fn aged_with_lossy_s3() -> (Site, Arc<Mutex<Loss>>) {
     let (mut site, _) = aged();
-    let (store, server) = start_s3(&mut site);
+    let (store, server) = start_s3(&mut site, "s3");
     let (listener, loss) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Mutex::new(Loss::Over)));
     let store = store.replace(&server, &listener.local_addr().unwrap().to_string());
     let shared = loss.clone();
@@ -152,7 +187,7 @@ fn an_s3_server_loses_a_deletion() {
 #[test]
 fn a_worker_s_or_a_coordinator_s_link_to_the_store_is_dead_or_slow() {
     let (mut site, standbys) = aged();
-    let ((store, server), standby) = (start_s3(&mut site), make_standby(&site, 1, standbys[1]));
+    let ((store, server), standby) = (start_s3(&mut site, "s3"), make_standby(&site, 1, standbys[1]));
     let nodes = ["coordinator-1", "worker-1", &standby];
     _ = nodes.map(|name| site.nodes.get_mut(name).map(stop));
     set(&site, &nodes, "store", &store);
@@ -180,13 +215,8 @@ fn a_worker_s_or_a_coordinator_s_link_to_the_store_is_dead_or_slow() {
 #[test]
 fn a_coordinator_s_link_to_the_catalog_is_dead_or_slow() {
     let (mut site, standbys) = aged();
-    let (servers, standby) =
-        (Servers::new(trefoil_node::dev::free_port).unwrap(), make_standby(&site, 1, standbys[1]));
-    for member in 0..Servers::ETCD_MEMBERS {
-        let etcd = servers.etcd(member, site.folder.path()).stderr(Stdio::null()).spawn().unwrap();
-        site.nodes.insert(format!("etcd-{member}"), etcd);
-    }
-    let (nodes, catalog) = (["coordinator-1", &standby], servers.catalog());
+    let standby = make_standby(&site, 1, standbys[1]);
+    let (nodes, catalog) = (["coordinator-1", &standby], start_etcd(&mut site));
     site.nodes.get_mut("coordinator-1").map(stop);
     set(&site, &nodes, "catalog", &catalog);
     let members = || catalog.split(',').map(|member| member.trim_start_matches("http://"));
