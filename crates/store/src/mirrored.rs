@@ -369,7 +369,7 @@ mod tests {
         let [catalog, store] = folders();
         let sets = open(&catalog, &store).await;
         for value in [1, 2] {
-            let file = Path::from(format!("{}/{value}", sets.folder()));
+            let file = Path::from(format!("{}/{value}", folder_of(sets.prefix)));
             sets.reserve.put_checked(&file, encode(&("", Set::from([value])))).await.unwrap();
         }
         let sets = open(&catalog, &store).await;
