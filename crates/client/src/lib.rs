@@ -1,6 +1,7 @@
 //! What hospitals and researchers run: upload and query.
 
 pub mod audit;
+pub mod enrolment;
 pub mod explain;
 mod explanation;
 pub mod export;

@@ -4,6 +4,7 @@ mod audit;
 pub mod backup;
 mod clock;
 mod continuity;
+pub mod enrolment;
 #[cfg(any(test, feature = "testing"))]
 pub mod fuzzing;
 pub mod jobs;
@@ -44,6 +45,7 @@ use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc, vital};
 use crate::audit::Audit;
 use crate::clock::Clock;
 use crate::continuity::Continuity;
+use crate::enrolment::Enrolment;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned, Schemas, Storage};
 use crate::probes::{Challenger, Prober};
@@ -74,6 +76,7 @@ struct Coordinator {
     storage: Arc<Storage>,
     queries: Arc<Queries>,
     audit: Arc<Audit>,
+    enrolment: Arc<Enrolment>,
     /// In the party that schedules.
     scheduler: Option<SchedulerInbox>,
 }
@@ -157,6 +160,7 @@ async fn stand_and_serve(
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let clock = Clock::default();
         let records = Records::open(term.clone(), &config.store, endpoint, own, clock.clone()).await?;
+        let enrolment = Enrolment::open(term.clone(), &config.store, endpoint, own).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
@@ -195,6 +199,7 @@ async fn stand_and_serve(
             storage,
             queries,
             audit,
+            enrolment,
             scheduler,
         });
         tokio::select! {
@@ -274,6 +279,7 @@ impl Coordinator {
             (Service::Remerge, _) => {
                 rpc::serve(channel, |after| self.storage.commit.clone().remerge_for_auditor(after)).await
             }
+            (Service::Enrol, _) => self.enrolment.clone().serve(channel).await,
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.storage.clone().serve(channel).await,

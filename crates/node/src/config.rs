@@ -57,6 +57,10 @@ pub struct CoordinatorConfig {
     pub catalog: String,
     /// Signs snapshots for the party.
     pub signing_key: PrivateKey,
+    /// The certificate of its registrar, in PEM. With one, members enrol and renew without the root. There is none unless
+    /// the operator asks, since these settings can then make clients. Ask if members are many (`journal/invitations.md`).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registrar: Option<String>,
     /// How much each researcher may ask.
     #[serde(default)]
     pub quota: Quota,

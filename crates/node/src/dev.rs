@@ -116,6 +116,7 @@ impl DevNetwork {
                 .ok_or_else(|| WireError::Credentials(format!("coordinator {index} has no port")))?,
             catalog: self.location(party, Servers::catalog, &party_dir.join("catalog")),
             signing_key: self.signing_keys[party].clone(),
+            registrar: None,
             quota: Default::default(),
             retention: Default::default(),
             vocabularies: Some(party_dir.join("vocabularies")),

@@ -2,6 +2,7 @@
 
 pub mod approval;
 pub mod audit;
+pub mod enrolment;
 pub mod job;
 pub mod links;
 pub mod parcel;

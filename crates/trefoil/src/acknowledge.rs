@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use trefoil_coordinator::jobs::alarms;
-use trefoil_node::{Config, Duty};
+use trefoil_node::Config;
 use trefoil_store::catalog;
 
 use crate::failure::{Blame, Failure};
@@ -18,9 +18,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { config }: Arguments) -> Result<(), Failure> {
     let config: Config = files::read_toml(&config)?;
-    let Duty::Coordinator(own) = &config.duty else {
-        return Err(Failure::bad_input("these are a worker's settings, and a coordinator's are needed"));
-    };
+    let own = files::coordinator_of(&config)?;
     let catalog = catalog::open(&own.catalog).await.or_unavailable("the catalog")?;
     let ended = alarms::acknowledge(&*catalog).await.or_unavailable("the catalog")?;
     ended.iter().for_each(|alarm| println!("{alarm}"));

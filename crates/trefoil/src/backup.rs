@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use indicatif::DecimalBytes;
 use trefoil_coordinator::backup::{Gap, Operator, Restored};
-use trefoil_node::{Config, Duty};
+use trefoil_node::Config;
 use trefoil_store::backup::{BackupError, Taken};
 use trefoil_store::{StoreError, catalog};
 
@@ -117,9 +117,7 @@ fn objection_to(gap: Gap, accept_loss: bool, forgive_budgets: bool) -> Option<St
 }
 
 async fn operator(config: &Config) -> Result<Operator<'_>, Failure> {
-    let Duty::Coordinator(own) = &config.duty else {
-        return Err(Failure::bad_input("these are a worker's settings, and a coordinator's are needed"));
-    };
+    let own = files::coordinator_of(config)?;
     let catalog = catalog::open(&own.catalog).await.map_err(BackupError::from)?;
     Ok(Operator { party: config.endpoint()?.party(), config, catalog })
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use trefoil_client::notes::Notes;
+use trefoil_node::{Config, CoordinatorConfig, Duty};
 use trefoil_proxy::Network;
 use trefoil_schema::Schema;
 use trefoil_wire::Profile;
@@ -20,6 +21,14 @@ pub fn read_text(path: &Path) -> Result<String, Failure> {
 /// Reads a file that may hold keys, so errors do not quote it.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Failure> {
     toml::from_str(&read_text(path)?).map_err(|error| error.message().to_owned()).or_bad_input(path.display())
+}
+
+/// An operator's commands run with a coordinator's settings.
+pub fn coordinator_of(config: &Config) -> Result<&CoordinatorConfig, Failure> {
+    let Duty::Coordinator(own) = &config.duty else {
+        return Err(Failure::bad_input("these are a worker's settings, and a coordinator's are needed"));
+    };
+    Ok(own)
 }
 
 /// The file that writing a `T` to `path` would replace. It fails if a file of another kind is there.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use trefoil_client::upload::Acknowledgment;
 use trefoil_coordinator::ledger::resolve;
-use trefoil_node::{Config, Duty};
+use trefoil_node::Config;
 use trefoil_store::Position;
 use trefoil_store::fork::{self, Verdict};
 use trefoil_store::upload::Receipt;
@@ -43,9 +43,7 @@ pub struct Arguments {
 pub async fn run(command: Command) -> Result<(), Failure> {
     let (Command::Compare(arguments) | Command::Resolve { arguments, .. }) = &command;
     let config: Config = files::read_toml(&arguments.config)?;
-    let Duty::Coordinator(own) = &config.duty else {
-        return Err(Failure::bad_input("these are a worker's settings, and a coordinator's are needed"));
-    };
+    let own = files::coordinator_of(&config)?;
     let receipts = arguments.receipts.iter().map(|path| receipt_in(path, &config));
     let receipts = receipts.collect::<Result<Vec<_>, _>>()?;
     let acknowledged: Vec<_> = receipts.iter().map(|receipt| receipt.fate.latest()).collect();

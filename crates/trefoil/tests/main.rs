@@ -8,6 +8,7 @@ mod commands;
 mod console;
 mod corrections;
 mod endings;
+mod enrolment;
 mod faults;
 mod faults_in_turn;
 mod keeping;

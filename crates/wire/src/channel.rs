@@ -131,7 +131,9 @@ pub(crate) fn encoded_len(message: &impl Serialize) -> postcard::Result<usize> {
 
 fn max_frame_bytes(from: &Role) -> usize {
     match from {
-        Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) => MAX_RESEARCHER_FRAME_BYTES,
+        Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) | Role::Invitee => {
+            MAX_RESEARCHER_FRAME_BYTES
+        }
         Role::Hospital(_) => MAX_HOSPITAL_FRAME_BYTES,
         Role::Coordinator | Role::Worker => MAX_FRAME_BYTES,
     }

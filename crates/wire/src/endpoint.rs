@@ -69,6 +69,8 @@ pub enum Service {
     Revocations,
     /// An auditor has the timelines merged anew from the raw batches.
     Remerge,
+    /// An operator invites a client, and a client has its key certified.
+    Enrol,
 }
 
 impl Service {
@@ -79,6 +81,8 @@ impl Service {
 
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
         match self {
+            Self::Enrol => peer.role != Role::Worker && peer.party == own_party,
+            _ if peer.role == Role::Invitee => false,
             Self::Status | Self::SelfTest | Self::Schema | Self::Revocations => true,
             Self::Query => matches!(peer.role, Role::Researcher(_)),
             Self::Keep => matches!(peer.role, Role::Researcher(_) | Role::Steward(_) | Role::Coordinator),

@@ -101,10 +101,12 @@ impl Endpoint {
         }
         // The thief of a root can make certificates that no test would trace to it. So a believed root must vouch.
         match doubter {
-            Some(witness) if !tls::is_issued_by(&believed, certificate) => Err(WireError::Refused(format!(
-                "party {witness} no longer believes the root that this profile has for party {party}; \
+            Some(witness) if !tls::is_issued_by(&believed, std::slice::from_ref(certificate)) => {
+                Err(WireError::Refused(format!(
+                    "party {witness} no longer believes the root that this profile has for party {party}; \
                  make the profile again from the newest network file"
-            ))),
+                )))
+            }
             _ => Ok(()),
         }
     }
@@ -126,7 +128,8 @@ impl Endpoint {
 
     /// What a client must do before it connects for `service`.
     pub(crate) async fn prepare_for(&self, service: Service) -> Result<(), WireError> {
-        if self.serving.is_some() || service == Service::Revocations {
+        // An invitee may not ask, and nothing in an enrolment is secret.
+        if self.serving.is_some() || matches!(service, Service::Revocations | Service::Enrol) {
             return Ok(());
         }
         if service.carries_shares() {

@@ -121,7 +121,9 @@ impl Guests {
                 MAX_OTHER_CLIENT_CONNECTIONS,
                 Allowance { max_calls: MAX_HOSPITAL_CALLS, ..client(HOSPITALS_TURNS) },
             ),
-            Role::Auditor(_) | Role::Steward(_) => (MAX_OTHER_CLIENT_CONNECTIONS, client(READERS_TURNS)),
+            Role::Auditor(_) | Role::Steward(_) | Role::Invitee => {
+                (MAX_OTHER_CLIENT_CONNECTIONS, client(READERS_TURNS))
+            }
         };
         let mut guests = self.0.lock();
         let held = guests.entry(peer.clone()).or_insert_with(|| new.into());

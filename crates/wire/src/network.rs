@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_schema::Capacity;
 
 use crate::{
-    Approval, Authority, PARTIES, Peer, Policy, PrivateKey, PublicKey, Role, Signature, WireError, tls,
+    Approval, Authority, Grant, PARTIES, Peer, Policy, PrivateKey, PublicKey, Role, Signature, WireError, tls,
 };
 
 /// All that is public about a network. Every node and client holds a copy.
@@ -123,15 +123,18 @@ impl Network {
         key: PublicKey,
         time_s: u64,
     ) -> bool {
-        let vouches = |&party: &usize| {
-            tls::certificate(&certificates[party]).is_ok_and(|certificate| {
-                Peer::claimed_by(&certificate) == Some(Peer { party, role: role.clone() })
-                    && tls::key_in(&certificate) == Some(key)
-                    && tls::is_valid_at(&self.parties[party].roots(), &certificate, time_s)
-            })
-        };
+        let vouches = |&party: &usize| self.is_certified_by(party, &certificates[party], role, key, time_s);
         certificates.iter().all(|certificate| certificate.len() <= MAX_CERTIFICATE_BYTES)
             && (0..PARTIES).filter(vouches).nth(1).is_some()
+    }
+
+    /// The same for one party's certificate.
+    pub fn is_certified_by(&self, party: usize, pem: &str, role: &Role, key: PublicKey, time_s: u64) -> bool {
+        tls::chain(pem).is_ok_and(|chain| {
+            Peer::claimed_by(&chain[0]) == Some(Peer { party, role: role.clone() })
+                && tls::key_in(&chain[0]) == Some(key)
+                && tls::is_valid_at(&self.parties[party].roots(), &chain, time_s)
+        })
     }
 
     /// Those of parties 0, 1 and 2.
@@ -168,7 +171,7 @@ impl PartyInfo {
 
     /// Whether one of its roots has issued this certificate. It may have expired.
     pub fn has_issued(&self, certificate: &str) -> bool {
-        tls::certificate(certificate).is_ok_and(|certificate| tls::is_issued_by(&self.roots(), &certificate))
+        tls::chain(certificate).is_ok_and(|chain| tls::is_issued_by(&self.roots(), &chain))
     }
 
     /// Every key that it has signed snapshots with.
@@ -196,6 +199,9 @@ pub struct Profile {
     /// A hospital's replaced keys. They sign nothing, and only recognise the repeat of a batch that was sent with one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_keys: Vec<PrivateKey>,
+    /// From each party, if the client came by invitation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grants: Option<[Grant; PARTIES]>,
 }
 
 impl Profile {
@@ -216,8 +222,16 @@ impl Profile {
         network: &Network,
     ) -> Result<Self, WireError> {
         let [a, b, c] = authorities.each_ref().map(|authority| authority.certify(role.clone(), key.public()));
-        let (approvals, earlier_keys) = Default::default();
-        Ok(Self { role, certificates: [a?, b?, c?], key, network: network.clone(), approvals, earlier_keys })
+        let (approvals, earlier_keys, grants) = Default::default();
+        Ok(Self {
+            role,
+            certificates: [a?, b?, c?],
+            key,
+            network: network.clone(),
+            approvals,
+            earlier_keys,
+            grants,
+        })
     }
 
     /// Reads a profile from a TOML file.

@@ -33,6 +33,11 @@ impl World {
         self.authorities[party].enrol_node(role).unwrap()
     }
 
+    pub fn registrar(&self, party: Party) -> Registrar {
+        let key = PrivateKey::generate();
+        Registrar::new(party, &key, self.authorities[party].certify_registrar(&key).unwrap())
+    }
+
     pub fn revoke(&self, party: Party, key: PublicKey) -> Revocation {
         Revocation::new(&self.authorities[party], key)
     }

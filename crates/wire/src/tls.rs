@@ -28,6 +28,13 @@ pub(crate) fn certificate(pem: &str) -> Result<CertificateDer<'static>, WireErro
     CertificateDer::from_pem_slice(pem.as_bytes()).map_err(WireError::credentials)
 }
 
+/// The holder's certificate, and its registrar's if it has one.
+pub(crate) fn chain(pem: &str) -> Result<Vec<CertificateDer<'static>>, WireError> {
+    let registrar =
+        CertificateDer::pem_slice_iter(pem.as_bytes()).nth(1).transpose().map_err(WireError::credentials)?;
+    Ok([certificate(pem)?].into_iter().chain(registrar).collect())
+}
+
 fn store_of(pems: &[String]) -> Result<RootCertStore, WireError> {
     let mut roots = RootCertStore::empty();
     for root in pems {
@@ -36,15 +43,16 @@ fn store_of(pems: &[String]) -> Result<RootCertStore, WireError> {
     Ok(roots)
 }
 
-pub(crate) fn is_issued_by(roots: &[String], certificate: &CertificateDer) -> bool {
-    is_valid_at(roots, certificate, 0)
+pub(crate) fn is_issued_by(roots: &[String], chain: &[CertificateDer]) -> bool {
+    is_valid_at(roots, chain, 0)
 }
 
 /// Whether, besides, it had not expired by `time_s`.
-pub(crate) fn is_valid_at(roots: &[String], certificate: &CertificateDer, time_s: u64) -> bool {
+pub(crate) fn is_valid_at(roots: &[String], chain: &[CertificateDer], time_s: u64) -> bool {
+    let [certificate, registrar @ ..] = chain else { return false };
     // Certificates here are valid from 1975, and none ends before it was made.
     let time = UnixTime::since_unix_epoch(std::time::Duration::from_secs(time_s.max(1_000_000_000)));
-    verifier_of(roots).is_ok_and(|verifier| verifier.verify_client_cert(certificate, &[], time).is_ok())
+    verifier_of(roots).is_ok_and(|verifier| verifier.verify_client_cert(certificate, registrar, time).is_ok())
 }
 
 fn verifier_of(roots: &[String]) -> Result<Arc<dyn ClientCertVerifier>, WireError> {
@@ -62,7 +70,7 @@ pub(crate) fn client_config(
         .with_protocol_versions(&[&TLS13])
         .map_err(WireError::credentials)?
         .with_root_certificates(store_of(&party.roots())?)
-        .with_client_auth_cert(vec![certificate(pem)?], key.der())
+        .with_client_auth_cert(chain(pem)?, key.der())
         .map_err(WireError::credentials)?;
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config))
@@ -82,7 +90,7 @@ pub(crate) fn server_config(
         .with_protocol_versions(&[&TLS13])
         .map_err(WireError::credentials)?
         .with_client_cert_verifier(Arc::new(verifier))
-        .with_single_cert(vec![certificate(&own.certificate)?], own.key.der())
+        .with_single_cert(chain(&own.certificate)?, own.key.der())
         .map_err(WireError::credentials)?;
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config))
@@ -121,7 +129,9 @@ impl Doorkeeper {
         match peer.role {
             Role::Coordinator | Role::Worker => true,
             Role::Hospital(number) => peer.party == self.party && self.hospitals.contains(&number),
-            Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) => peer.party == self.party,
+            Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) | Role::Invitee => {
+                peer.party == self.party
+            }
         }
     }
 }

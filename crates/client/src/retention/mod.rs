@@ -182,11 +182,11 @@ impl RetentionClient {
 }
 
 /// Waits for all three even if one fails, so that nothing is still under way when the caller undoes it.
-async fn each_party<T, F: Future<Output = T>>(ask: impl Fn(Party) -> F) -> [T; PARTIES] {
+pub(crate) async fn each_party<T, F: Future<Output = T>>(ask: impl Fn(Party) -> F) -> [T; PARTIES] {
     join3(ask(0), ask(1), ask(2)).await.into()
 }
 
-fn all_three<T>([a, b, c]: [Result<T, Failure>; PARTIES]) -> Result<[T; PARTIES], Failure> {
+pub(crate) fn all_three<T>([a, b, c]: [Result<T, Failure>; PARTIES]) -> Result<[T; PARTIES], Failure> {
     Ok([a?, b?, c?])
 }
 

@@ -5,12 +5,16 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{Endpoint, PrivateKey, Profile, Role};
 
-use super::{Application, Certified, agreed_file, write_new};
+use super::{Application, Certified, agreed_file, invitations, write_new};
 use crate::failure::Failure;
 use crate::files;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Make a profile from the three parties' invitations
+    Accept(invitations::Accept),
+    /// Renew the certificates of a profile that came by invitation
+    Renew(invitations::Renew),
     /// Make a key, and an application to send to each of the three parties
     Apply {
         #[command(flatten)]
@@ -57,13 +61,15 @@ pub struct Who {
 }
 
 #[derive(Serialize, Deserialize)]
-struct OwnKey {
-    key: PrivateKey,
-    role: Role,
+pub(super) struct OwnKey {
+    pub key: PrivateKey,
+    pub role: Role,
 }
 
-pub fn run(command: Command) -> Result<(), Failure> {
+pub async fn run(command: Command) -> Result<(), Failure> {
     match command {
+        Command::Accept(arguments) => invitations::accept(arguments).await,
+        Command::Renew(arguments) => invitations::renew(arguments).await,
         Command::Apply { who, key, out } => apply(who, &key, &out),
         Command::Finish { key, network, out, certificates } => finish(&key, &network, &certificates, &out),
     }
@@ -120,26 +126,30 @@ fn finish(key: &Path, network: &Path, certificates: &[PathBuf], out: &Path) -> R
         Err(Failure::bad_input(problem))
     };
     let certificates = [from(0)?, from(1)?, from(2)?];
-    let (approvals, earlier_keys) = Default::default();
-    let mut profile = Profile { role, key, certificates, network, approvals, earlier_keys };
-    if let Some(replaced) = files::replaced_toml(out)? {
-        inherit(&mut profile, replaced)
-            .map_err(|why| Failure::bad_input(format!("{} {why}", out.display())))?;
-    }
+    let (replaced, (approvals, earlier_keys, grants)) = (replaced_profile(out, &role)?, Default::default());
+    let mut profile = Profile { role, key, certificates, network, approvals, earlier_keys, grants };
+    inherit(&mut profile, replaced);
     // Finds a certificate that is for another key.
     Endpoint::client(&profile)?;
     files::write_toml(out, &profile)
 }
 
-/// A renewal keeps what the client has gathered in the profile that it replaces.
-fn inherit(profile: &mut Profile, replaced: Profile) -> Result<(), &'static str> {
-    if replaced.role != profile.role {
-        return Err("is somebody else's profile, and is left as it is; name another file");
+pub(super) fn replaced_profile(path: &Path, role: &Role) -> Result<Option<Profile>, Failure> {
+    match files::replaced_toml::<Profile>(path)? {
+        Some(replaced) if replaced.role != *role => Err(Failure::bad_input(format!(
+            "{} is somebody else's profile, and is left as it is; name another file",
+            path.display()
+        ))),
+        replaced => Ok(replaced),
     }
+}
+
+/// A renewal keeps what the client has gathered in the profile that it replaces.
+pub(super) fn inherit(profile: &mut Profile, replaced: Option<Profile>) {
+    let Some(replaced) = replaced else { return };
     profile.approvals = replaced.approvals;
     if let Role::Hospital(_) = profile.role {
         let keys = [replaced.key].into_iter().chain(replaced.earlier_keys);
         profile.earlier_keys = keys.filter(|key| key.public() != profile.key.public()).collect();
     }
-    Ok(())
 }

@@ -1,6 +1,7 @@
 //! Setting up a real network, in which nobody ever sees another's private key. `docs/operators.md` has the steps.
 
 pub mod enrol;
+mod invitations;
 mod keys;
 pub mod network;
 pub mod party;

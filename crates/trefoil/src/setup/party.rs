@@ -1,4 +1,5 @@
 //! `trefoil party`: what one party's operator does with its root key, on a machine that can stay offline.
+//! Invitations need no root, and are in `invitations`.
 
 use std::fs::OpenOptions;
 use std::io::Write;
@@ -14,7 +15,7 @@ use trefoil_wire::{
 
 use super::enrol::Who;
 use super::keys::{EarlierKeys, Keys, KeysOption, Signed};
-use super::{Application, Certified, review, write_new};
+use super::{Application, Certified, invitations, review, write_new};
 use crate::failure::{Blame, Failure};
 use crate::files;
 
@@ -46,6 +47,10 @@ pub enum Command {
     Worker(Worker),
     /// Certify a hospital, a researcher, a steward or an auditor, or renew their certificate
     Certify(Certify),
+    /// Invite one of those, without the root
+    Invite(invitations::Invite),
+    /// List the keys of those who came by invitation
+    Members(invitations::Members),
     /// Revoke a key that this party has certified, for all nodes and clients
     Revoke(Revoke),
 }
@@ -135,6 +140,9 @@ pub struct Coordinator {
     /// A folder on its machine for the network's vocabularies [default: ~/.cache/trefoil/vocabularies]
     #[arg(long, value_name = "DIR")]
     vocabularies: Option<PathBuf>,
+    /// Let it certify the clients whom `trefoil party invite` names [default: as in the file that is replaced, or false]
+    #[arg(long, value_name = "true|false", num_args = 0..=1, default_missing_value = "true")]
+    registrar: Option<bool>,
 }
 
 #[derive(clap::Args)]
@@ -227,19 +235,30 @@ impl NewEntry {
     }
 }
 
-pub fn run(command: Command) -> Result<(), Failure> {
+pub async fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Init(arguments) => init(arguments),
-        Command::Coordinator(Coordinator { node, name, listen, catalog, queries_per_day, vocabularies }) => {
+        Command::Coordinator(Coordinator {
+            node,
+            name,
+            listen,
+            catalog,
+            queries_per_day,
+            vocabularies,
+            registrar,
+        }) => {
             trefoil_store::check_catalog(&catalog).or_bad_input("--catalog")?;
-            let (mut quota, retention) = limits_in(&node.issue.out)?;
+            let (mut quota, retention, had_registrar) = limits_in(&node.issue.out)?;
             quota.queries_per_day = queries_per_day.or(quota.queries_per_day);
-            let signing_key = node.issue.load_keys()?.signing_key;
+            let Keys { signing_key, authority, .. } = node.issue.load_keys()?;
+            let registrar =
+                registrar.unwrap_or(had_registrar).then(|| authority.certify_registrar(&signing_key));
             let duty = Duty::Coordinator(CoordinatorConfig {
                 name,
                 listen,
                 catalog,
                 signing_key,
+                registrar: registrar.transpose()?,
                 quota,
                 retention,
                 vocabularies,
@@ -266,16 +285,24 @@ pub fn run(command: Command) -> Result<(), Failure> {
             entry.change(|info| (info.coordinators, info.worker_networks) = (coordinators, worker_networks))
         }
         Command::Retire { last_snapshot, entry } => entry.change(|info| retire(info, last_snapshot)),
+        Command::Invite(arguments) => invitations::invite(arguments).await,
+        Command::Members(arguments) => invitations::members(arguments).await,
         Command::Certify(arguments) => certify(arguments),
         Command::Revoke(Revoke { keys, revoked, key }) => revoke(&keys.load()?, &revoked, key),
     }
 }
 
-/// A renewal keeps the limits that were set in the file which it replaces.
-fn limits_in(path: &Path) -> Result<(Quota, Retention), Failure> {
+/// A renewal keeps the limits that were set in the file which it replaces, and whether that has a registrar.
+fn limits_in(path: &Path) -> Result<(Quota, Retention, bool), Failure> {
     Ok(match files::replaced_toml(path)? {
-        Some(Config { duty: Duty::Coordinator(old), .. }) => (old.quota, old.retention),
-        _ => (Quota { queries_per_day: Some(QUERIES_PER_DAY), ..Quota::default() }, Retention::default()),
+        Some(Config { duty: Duty::Coordinator(old), .. }) => {
+            (old.quota, old.retention, old.registrar.is_some())
+        }
+        _ => (
+            Quota { queries_per_day: Some(QUERIES_PER_DAY), ..Quota::default() },
+            Retention::default(),
+            false,
+        ),
     })
 }
 
