@@ -31,16 +31,22 @@ pub enum Command {
         /// From `trefoil enrol apply`
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
-        /// The network file, signed by all three parties
-        #[arg(long, value_name = "FILE")]
-        network: PathBuf,
-        /// The profile to write
-        #[arg(long, value_name = "FILE")]
-        out: PathBuf,
+        #[command(flatten)]
+        profile: NewProfile,
         /// What the three parties sent back, in any order
         #[arg(value_name = "CERTIFICATE", num_args = 3, required = true)]
         certificates: Vec<PathBuf>,
     },
+}
+
+#[derive(clap::Args)]
+pub struct NewProfile {
+    /// The network file, signed by all three parties
+    #[arg(long, value_name = "FILE")]
+    pub network: PathBuf,
+    /// The profile to write
+    #[arg(long, value_name = "FILE")]
+    pub out: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -71,7 +77,9 @@ pub async fn run(command: Command) -> Result<(), Failure> {
         Command::Accept(arguments) => invitations::accept(arguments).await,
         Command::Renew(arguments) => invitations::renew(arguments).await,
         Command::Apply { who, key, out } => apply(who, &key, &out),
-        Command::Finish { key, network, out, certificates } => finish(&key, &network, &certificates, &out),
+        Command::Finish { key, profile: NewProfile { network, out }, certificates } => {
+            finish(&key, &network, &certificates, &out)
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use trefoil_protocol::enrolment::INVITATION_DAYS;
 use trefoil_store::catalog;
 use trefoil_wire::{Peer, PrivateKey, Profile};
 
-use super::enrol::{OwnKey, Who, inherit, replaced_profile};
+use super::enrol::{NewProfile, OwnKey, Who, inherit, replaced_profile};
 use super::{agreed_file, write_new};
 use crate::failure::{Blame, Failure};
 use crate::files::{self, ProfileOption};
@@ -42,12 +42,8 @@ pub struct Accept {
     /// The file with your private key. It is made if it does not exist
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// The network file, signed by all three parties
-    #[arg(long, value_name = "FILE")]
-    network: PathBuf,
-    /// The profile to write
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
+    #[command(flatten)]
+    profile: NewProfile,
     /// One from each party, in any order
     #[arg(value_name = "INVITATION", num_args = 3, required = true)]
     invitations: Vec<PathBuf>,
@@ -88,7 +84,9 @@ pub async fn members(Members { config }: Members) -> Result<(), Failure> {
     Ok(())
 }
 
-pub async fn accept(Accept { key: key_file, network, out, invitations }: Accept) -> Result<(), Failure> {
+pub async fn accept(
+    Accept { key: key_file, profile: NewProfile { network, out }, invitations }: Accept,
+) -> Result<(), Failure> {
     let invitations =
         invitations.iter().map(|path| files::read_toml(path)).collect::<Result<Vec<Invitation>, _>>()?;
     let from = |party| {

@@ -11,7 +11,7 @@ use crate::audit::now_s;
 use crate::tests::message::Message;
 
 /// How many of these are sent, and when, depends on timing: heartbeats, polls, news of attempts, and passing errors.
-const UNTIMED: [&str; 20] = [
+const UNTIMED: [&str; 22] = [
     "report",
     "order: Heartbeat",
     "order: Prioritise",
@@ -21,6 +21,8 @@ const UNTIMED: [&str; 20] = [
     "reply: Log",
     "errand: Summary",
     "errand's reply: Summary",
+    "errand: Lineage",
+    "errand's reply: Lineage",
     "request: NewestHeld",
     "reply: NewestHeld",
     "request: Learn",
