@@ -56,7 +56,7 @@ pub use revocation::{Revocation, RevocationFile, Revocations};
 pub use shaping::Shaping;
 pub use window::UploadWindow;
 
-sent_verbatim!(mesh::Address, Grant, Links, PublicKey, Revocation, Signature, UploadWindow, Zeros);
+sent_verbatim!(mesh::Address, Grant, Links, PublicKey, Revocation, Role, Signature, UploadWindow, Zeros);
 
 /// A party's number: 0, 1 or 2.
 pub type Party = usize;
