@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use trefoil_protocol::enrolment::{EnrolmentRequest, Issued, digest_of, sign_possession};
+use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Credential, Endpoint, Network, PARTIES, Party, PrivateKey, Profile, Role, Service, rpc};
 
@@ -16,6 +17,8 @@ pub struct Invitation {
     pub party: Party,
     /// What its holder becomes.
     pub role: Role,
+    /// Names the network in force. Anybody can make a network file that vouches for itself.
+    pub network: Digest,
     /// Good for enrolling, and for nothing else.
     pub credential: Credential,
 }
@@ -33,7 +36,12 @@ pub async fn invite(operator: &Endpoint, role: Role, days: u32) -> Result<Invita
     let (party, key) = (operator.party(), PrivateKey::generate());
     let request = EnrolmentRequest::Invite { invitation: key.public(), role: role.clone(), days };
     let certificate = ask(operator, party, request).await?.chain;
-    Ok(Invitation { party, role, credential: Credential { key, certificate } })
+    Ok(Invitation {
+        party,
+        role,
+        network: digest_of(operator.network()),
+        credential: Credential { key, certificate },
+    })
 }
 
 /// Has `key` certified on the `invitations` of parties 0, 1 and 2. It may be repeated with the same key.
@@ -42,6 +50,9 @@ pub async fn accept(
     key: PrivateKey,
     network: Network,
 ) -> Result<Enrolled, Failure> {
+    if let Some(Invitation { party, .. }) = invitations.iter().find(|it| it.network != digest_of(&network)) {
+        return Err(Failure::Refused(format!("party {party}'s invitation is for another network file")));
+    }
     let (certificates, approvals, earlier_keys, grants) = Default::default();
     let profile = Profile {
         role: invitations[0].role.clone(),
@@ -71,8 +82,12 @@ pub async fn renew(mut profile: Profile, network: Option<Network>) -> Result<Enr
     let uninvited =
         || Failure::Refused("this profile did not come by invitation; ask the operators for one".into());
     let (grants, digest) = (profile.grants.take().ok_or_else(uninvited)?, network.as_ref().map(digest_of));
-    profile.network = network.unwrap_or(profile.network);
+    // The new file only says where to dial. Those who vouch for it must be under the roots that the profile has had.
+    for (old, new) in profile.network.parties.iter_mut().zip(network.iter().flat_map(|it| &it.parties)) {
+        old.coordinators.clone_from(&new.coordinators);
+    }
     let endpoint = Endpoint::client(&profile)?;
+    profile.network = network.unwrap_or(profile.network);
     let request = |party: Party| EnrolmentRequest::Renew { grant: grants[party].clone(), network: digest };
     assemble(profile, all_three(each_party(|party| ask(&endpoint, party, request(party))).await)?)
 }

@@ -24,7 +24,7 @@ const LEFT_OUT: [&str; 9] = [
     "detached/",
     "resumable",
     "passed/",
-    "merge/order",
+    "merge/",
     "signed/folders",
     "roster",
     continuity::KEY,

@@ -95,10 +95,12 @@ impl Enrolment {
             return refused("its coordinator's settings were made without `--registrar`");
         };
         let member = match (role, request) {
-            (Role::Coordinator, EnrolmentRequest::Invite { invitation, role, days }) => {
-                Member { role: Role::Invitee, key: invitation, until_s: self.invite(invitation, role, days)? }
-            }
-            (Role::Invitee, EnrolmentRequest::Accept { key, possession, network }) => {
+            (Role::Coordinator, EnrolmentRequest::Invite { invitation, role, days }) => Member {
+                role: Role::Invitee(rand::random()),
+                key: invitation,
+                until_s: self.invite(invitation, role, days)?,
+            },
+            (Role::Invitee(_), EnrolmentRequest::Accept { key, possession, network }) => {
                 self.check_network(network)?;
                 // The operator has had the invitation's key.
                 if key == caller || !is_possession_signed(key, caller, &possession) {
@@ -106,7 +108,7 @@ impl Enrolment {
                 }
                 self.use_up(caller, key)?
             }
-            (role, EnrolmentRequest::Renew { grant, network }) if role != Role::Invitee => {
+            (role, EnrolmentRequest::Renew { grant, network }) if !matches!(role, Role::Invitee(_)) => {
                 network.map_or(Ok(()), |network| self.check_network(network))?;
                 if !registrar.has_granted(&role, caller, &grant) {
                     return refused(
@@ -127,7 +129,7 @@ impl Enrolment {
             Role::Hospital(number) if !self.endpoint.network().hospitals.contains(&number) => {
                 return refused(format!("its network file does not list hospital {number}"));
             }
-            Role::Coordinator | Role::Worker | Role::Invitee => {
+            Role::Coordinator | Role::Worker | Role::Invitee(_) => {
                 return refused("only a client can be invited");
             }
             _ => {}
@@ -176,7 +178,7 @@ impl Enrolment {
         if until_s <= now_s() {
             return refused("the membership has ended; ask its operator for an invitation");
         }
-        if role != Role::Invitee {
+        if !matches!(role, Role::Invitee(_)) {
             // No certificate leaves before its key is on the list, by which it can be revoked.
             self.members.put(&Digest::of("trefoil member", &(&role, key)).to_string(), member).await?;
         }

@@ -86,3 +86,21 @@ fn an_invitation_serves_once_whatever_disk_comes_back() {
     site.ok("enrol renew --profile ada");
     site.expect("party members --config coordinator-0", 0, &key);
 }
+
+#[test]
+fn no_member_takes_the_file_of_a_network_that_another_has_made() {
+    let (site, other) = (founded(), founded());
+    site.write("other", &other.read("network"));
+    invite(&site, "--hospital 1");
+    site.expect(
+        &accept("1").replace("--network network", "--network other"),
+        2,
+        "is for another network file",
+    );
+    site.ok(&accept("1"));
+    let before = site.read("1");
+    site.expect("enrol renew --profile 1 --network other", 2, "");
+    assert_eq!(site.read("1"), before);
+    // It is the client that has ended the handshake.
+    eventually(|| other.read("coordinator-0.log").contains("alert"));
+}

@@ -136,7 +136,7 @@ pub(crate) fn encoded_len(message: &impl Serialize) -> postcard::Result<usize> {
 
 fn max_frame_bytes(from: &Role) -> usize {
     match from {
-        Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) | Role::Invitee => {
+        Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) | Role::Invitee(_) => {
             MAX_RESEARCHER_FRAME_BYTES
         }
         Role::Hospital(_) => MAX_HOSPITAL_FRAME_BYTES,

@@ -86,7 +86,7 @@ impl Service {
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
         match self {
             Self::Enrol => peer.role != Role::Worker && peer.party == own_party,
-            _ if peer.role == Role::Invitee => false,
+            _ if matches!(peer.role, Role::Invitee(_)) => false,
             Self::Status | Self::SelfTest | Self::Schema | Self::Revocations => true,
             Self::Query => matches!(peer.role, Role::Researcher(_)),
             Self::Keep => matches!(peer.role, Role::Researcher(_) | Role::Steward(_) | Role::Coordinator),

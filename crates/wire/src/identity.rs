@@ -23,8 +23,8 @@ pub enum Role {
     Auditor(String),
     /// The steward with this name (a DNS label), who may only release results and withdraw studies.
     Steward(String),
-    /// The holder of an invitation, who may only enrol.
-    Invitee,
+    /// The holder of an invitation, who may only enrol. The number is random, and gives each its own share of connections.
+    Invitee(u64),
 }
 
 impl Role {
@@ -63,7 +63,7 @@ impl Peer {
         let role = match &self.role {
             Role::Coordinator => "coordinator".to_owned(),
             Role::Worker => "worker".to_owned(),
-            Role::Invitee => "invitee".to_owned(),
+            Role::Invitee(number) => format!("{number}.invitee"),
             Role::Hospital(number) => format!("{number}.hospital"),
             Role::Researcher(name) => format!("{name}.researcher"),
             Role::Steward(name) => format!("{name}.steward"),
@@ -78,7 +78,7 @@ impl Peer {
         let role = match role.split_once('.') {
             None if role == "coordinator" => Role::Coordinator,
             None if role == "worker" => Role::Worker,
-            None if role == "invitee" => Role::Invitee,
+            Some((number, "invitee")) => Role::Invitee(number.parse().ok()?),
             Some((number, "hospital")) => Role::Hospital(number.parse().ok()?),
             Some((name, "researcher")) => Role::Researcher(name.to_owned()),
             Some((name, "steward")) => Role::Steward(name.to_owned()),
@@ -101,7 +101,7 @@ impl fmt::Display for Peer {
         match &self.role {
             Role::Coordinator => write!(f, "party {}'s coordinator", self.party),
             Role::Worker => write!(f, "a worker of party {}", self.party),
-            Role::Invitee => write!(f, "an invitee"),
+            Role::Invitee(_) => write!(f, "an invitee"),
             Role::Hospital(number) => write!(f, "hospital {number}"),
             Role::Researcher(name) => write!(f, "researcher {name}"),
             Role::Steward(name) => write!(f, "steward {name}"),

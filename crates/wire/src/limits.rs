@@ -121,7 +121,7 @@ impl Guests {
                 MAX_OTHER_CLIENT_CONNECTIONS,
                 Allowance { max_calls: MAX_HOSPITAL_CALLS, ..client(HOSPITALS_TURNS) },
             ),
-            Role::Auditor(_) | Role::Steward(_) | Role::Invitee => {
+            Role::Auditor(_) | Role::Steward(_) | Role::Invitee(_) => {
                 (MAX_OTHER_CLIENT_CONNECTIONS, client(READERS_TURNS))
             }
         };

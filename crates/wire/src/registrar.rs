@@ -141,7 +141,7 @@ mod tests {
     async fn an_invitee_can_only_enrol() {
         let world = World::new(vec![]);
         let (server, invitee) =
-            (world.credential(0, Role::Coordinator), client(&world, credential(&world, 0, Role::Invitee)));
+            (world.credential(0, Role::Coordinator), client(&world, credential(&world, 0, Role::Invitee(7))));
         for service in [Service::Enrol, Service::Status, Service::SelfTest, Service::Schema, Service::Audit] {
             assert_eq!(
                 seen_as(&world, &server, &invitee, service).await.is_some(),

@@ -129,7 +129,7 @@ impl Doorkeeper {
         match peer.role {
             Role::Coordinator | Role::Worker => true,
             Role::Hospital(number) => peer.party == self.party && self.hospitals.contains(&number),
-            Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) | Role::Invitee => {
+            Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) | Role::Invitee(_) => {
                 peer.party == self.party
             }
         }

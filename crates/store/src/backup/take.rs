@@ -197,13 +197,13 @@ impl<'a> Run<'a> {
         left_out: &[&str],
     ) -> Result<(usize, BTreeSet<(String, [u8; 32])>), StoreError> {
         let (mut parts, mut permanent) = (0, BTreeSet::new());
-        let left_out = Vec::from_iter(left_out.iter().map(|prefix| Path::from(mirrored::folder_of(prefix))));
+        let left_out = Vec::from_iter(left_out.iter().map(|prefix| mirrored::folder_of(prefix)));
         // The audit log's tail comes before its pages, into which it moves.
         for (folder, is_permanent) in
             [(mirrored::ROOT, false), (audit_tail::ROOT, false), (files::AUDIT, true), (files::SCHEMAS, true)]
         {
             let mut paths = self.list(folder).await?;
-            paths.retain(|path| !left_out.iter().any(|folder| path.prefix_matches(folder)));
+            paths.retain(|path| !left_out.iter().any(|folder| path.as_ref().starts_with(folder)));
             let read = async |path: Path| {
                 Ok::<_, StoreError>((path.to_string(), self.source.get_checked(&path).await?))
             };
