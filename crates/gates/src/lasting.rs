@@ -107,7 +107,8 @@ mod tests {
         assert_eq!(graph.last_readers(0).into_iter().max(), Some(graph.stages.len() - 1));
         assert_eq!(apart.last_readers(0).into_iter().max(), Some(2));
         assert_eq!(apart.stages[1].program.output_lens(), [64; 2]);
-        let read = |_, plane: usize, chunk: usize| Plane::from_fn(64, |row| (row + chunk) % (plane + 2) == 0);
+        let read =
+            |_, plane: usize, chunk: usize| Plane::from_fn(64, |row| (row + chunk).is_multiple_of(plane + 2));
         assert_eq!(evaluate(&apart, read), evaluate(&graph, read));
     }
 }
