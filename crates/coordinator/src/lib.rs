@@ -1,7 +1,10 @@
 //! A coordinator: takes its party's uploads and queries. It keeps nothing that the catalog or the workers lack.
 
 mod audit;
+pub mod backup;
 mod clock;
+mod continuity;
+pub mod enrolment;
 #[cfg(any(test, feature = "testing"))]
 pub mod fuzzing;
 pub mod jobs;
@@ -41,6 +44,8 @@ use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc, vital};
 
 use crate::audit::Audit;
 use crate::clock::Clock;
+use crate::continuity::Continuity;
+use crate::enrolment::Enrolment;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned, Schemas, Storage};
 use crate::probes::{Challenger, Prober};
@@ -71,6 +76,7 @@ struct Coordinator {
     storage: Arc<Storage>,
     queries: Arc<Queries>,
     audit: Arc<Audit>,
+    enrolment: Arc<Enrolment>,
     /// In the party that schedules.
     scheduler: Option<SchedulerInbox>,
 }
@@ -154,6 +160,7 @@ async fn stand_and_serve(
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let clock = Clock::default();
         let records = Records::open(term.clone(), &config.store, endpoint, own, clock.clone()).await?;
+        let enrolment = Enrolment::open(term.clone(), &config.store, endpoint, own).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
@@ -166,6 +173,7 @@ async fn stand_and_serve(
             timers: own.timers,
             retention: own.retention.clone(),
             records,
+            continuity: Continuity::open(term.clone(), &config.store).await?,
             clock,
         };
         let storage = Storage::open(parts, &config.store).await?;
@@ -191,6 +199,7 @@ async fn stand_and_serve(
             storage,
             queries,
             audit,
+            enrolment,
             scheduler,
         });
         tokio::select! {
@@ -224,6 +233,7 @@ impl Coordinator {
     ) {
         let coordinator = self.clone();
         let knows_revocations = || self.ledger.records().knows_revocations();
+        let is_caught_up = || self.ledger.is_caught_up() && !self.audit.is_restoring();
         tokio::join!(
             endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel)),
             self.jobs.attend(endpoint),
@@ -239,6 +249,7 @@ impl Coordinator {
             self.queries.keep_mending(),
             self.queries.vocabularies.keep_sound(),
             self.ledger.records().keep_comparing(),
+            self.ledger.continuity().keep_tracking(self.ledger.records(), &self.storage.repair, is_caught_up),
             self.queries.record_resumable(&self.term),
             monitor.keep_noting(|| self.condition()),
             self.keep_testing(monitor),
@@ -268,6 +279,7 @@ impl Coordinator {
             (Service::Remerge, _) => {
                 rpc::serve(channel, |after| self.storage.commit.clone().remerge_for_auditor(after)).await
             }
+            (Service::Enrol, _) => self.enrolment.clone().serve(channel).await,
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.storage.clone().serve(channel).await,
@@ -337,6 +349,9 @@ impl Coordinator {
         status.alarms.extend(self.ledger.conflict());
         status.obstacles.extend(self.ledger.shortfall());
         status.obstacles.extend(self.ledger.overdue_erasure());
+        let gap = self.ledger.continuity().obstacle();
+        status.ready &= gap.is_none();
+        status.obstacles.extend(gap);
         let Pinned { position, manifest, .. } = self.ledger.newest_known();
         let is_tested = self_test.as_ref().is_none_or(SelfTest::has_passed);
         let ready = status.ready && self.ledger.is_caught_up() && probes.are_answered() && is_tested;

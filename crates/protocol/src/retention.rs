@@ -113,6 +113,9 @@ pub enum RetentionRequest {
     /// From another party, which lacks the ticket with this name: gives its record, if there is a result.
     #[n(19)]
     Record(#[n(0)] String),
+    /// For another party: gives the lineage of this one's disks, unless it has yet to catch up after a restore.
+    #[n(50)]
+    Lineage,
 }
 
 trefoil_wire::message!(from_client RetentionRequest);
