@@ -12,24 +12,16 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::version::TLS13;
 use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, RootCertStore,
-    ServerConfig, SignatureScheme, SupportedCipherSuite,
+    ServerConfig, SignatureScheme,
 };
 
 use crate::{
     Credential, Network, Party, PartyInfo, Peer, PrivateKey, PublicKey, Revocations, Role, WireError,
 };
 
-/// On a processor with VAES and no AVX-512, only ring uses VAES. On others it is no faster than aws-lc, or half as fast.
-fn cipher_suite() -> SupportedCipherSuite {
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") {
-        return rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
-    }
-    aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256
-}
-
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(CryptoProvider { cipher_suites: vec![cipher_suite()], ..aws_lc_rs::default_provider() })
+    let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() })
 }
 
 pub(crate) fn certificate(pem: &str) -> Result<CertificateDer<'static>, WireError> {
