@@ -8,7 +8,7 @@ use futures::stream::{BoxStream, SelectAll, select_all};
 use serde::Serialize;
 use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
-use trefoil_operators::{DataError, Rows};
+use trefoil_operators::{DataError, ResultLayout, Rows};
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Proof, Question};
 use trefoil_protocol::job::{Delivery, Outcome};
@@ -30,6 +30,7 @@ use crate::retention::{RetentionClient, TIMEOUT};
 
 /// How often a query is sent afresh because a snapshot had reached some parties and not others, or a clock is off.
 const MAX_SUBMISSIONS: usize = 20;
+const MAX_MISSING_TABLES: usize = 16;
 /// A party has one result for each attempt at the last task that it has verified.
 const MAX_OUTCOMES: usize = 64;
 /// Of a party's words on a text.
@@ -81,6 +82,9 @@ pub enum QueryError {
     /// The query ran, and the data made it fail.
     #[error(transparent)]
     Data(#[from] DataError),
+    /// A party lacks the shares of the saved table with this place in the text, though they have been made again.
+    #[error("a party has lost its shares of a saved table again")]
+    TableMissing(usize),
     /// Anything else.
     #[error(transparent)]
     Failed(#[from] Failure),
@@ -107,6 +111,7 @@ impl From<Refusal> for QueryError {
         match refusal {
             Refusal::Sql { message, span, help } => QueryError::Sql { message, span, help },
             Refusal::Failed(failure) => QueryError::Failed(failure),
+            Refusal::TableMissing(place) => QueryError::TableMissing(place),
             Refusal::SnapshotGone(_) => Failure::Unavailable(refusal.to_string()).into(),
         }
     }
@@ -120,13 +125,31 @@ pub async fn run(
     pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let (mut submission, admission) =
-        submit(profile, sql, basis_of(profile, sql), pinned, &mut progress).await?;
+    let admitted = submit(profile, sql, basis_of(profile, sql), pinned, &mut progress).await?;
+    await_answer(profile, admitted, &mut progress).await
+}
+
+/// The text that stores the saved table with this `place` in `sql`. Its answer has no columns.
+pub fn storing(place: usize, sql: &str) -> String {
+    format!("SET store_table = {place}; {sql}")
+}
+
+async fn await_answer(
+    profile: &Profile,
+    (mut submission, admission): (Submission, Admission),
+    progress: &mut impl FnMut(Progress),
+) -> Result<Answer, QueryError> {
+    let ticket = submission.question.request.ticket();
     loop {
         if let Some(outcomes) = submission.outcomes() {
-            return Answer::of(&admission, outcomes)?.named(&admission.layout, profile).await;
+            if admission.layout != ResultLayout::NONE {
+                return Answer::of(&admission, outcomes)?.named(&admission.layout, profile).await;
+            }
+            RetentionClient::new(profile)?.certify_table(ticket, outcomes).await?;
+            let rows = Rows { columns: Vec::new(), rows: Vec::new(), suppression: None };
+            return Ok(Answer { rows, stats: Stats::of(&admission, outcomes) });
         }
-        submission.hear(&mut progress).await?;
+        submission.hear(progress).await?;
     }
 }
 
@@ -183,9 +206,42 @@ async fn detach_on(
     Err(error)
 }
 
+/// Has a query admitted. A saved table that any party lacks is first stored again, but each only once.
+async fn submit(
+    profile: &Profile,
+    sql: &str,
+    basis: Basis,
+    pinned: Option<u64>,
+    progress: &mut impl FnMut(Progress),
+) -> Result<(Submission, Admission), QueryError> {
+    let (mut missed, mut pending) = (Vec::new(), Vec::new());
+    loop {
+        // A table may be made from another that is missing too.
+        let admitted = match pending.last() {
+            Some(&place) => {
+                admit(profile, &storing(place, sql), basis_of(profile, sql), pinned, progress).await
+            }
+            None => admit(profile, sql, basis.clone(), pinned, progress).await,
+        };
+        match admitted {
+            Err(QueryError::TableMissing(place))
+                if !missed.contains(&place) && missed.len() < MAX_MISSING_TABLES =>
+            {
+                missed.push(place);
+                pending.push(place);
+            }
+            Err(QueryError::Sql { message, help, .. }) if !pending.is_empty() => {
+                return Err(QueryError::Sql { message, span: None, help });
+            }
+            Ok(storing) if pending.pop().is_some() => _ = await_answer(profile, storing, progress).await?,
+            other => return other,
+        }
+    }
+}
+
 /// Sends a query afresh until all three parties make the same offer, confirms that, and waits until they have admitted
 /// it. It confirms only once, so no party can have the researcher charged twice.
-async fn submit(
+async fn admit(
     profile: &Profile,
     sql: &str,
     basis: Basis,
@@ -474,17 +530,25 @@ pub(crate) fn alike([a, b, c]: [&Admission; PARTIES]) -> Result<&Admission, Fail
     (a == b && a == c).then_some(a).ok_or_else(compiled_differently)
 }
 
-impl Answer {
-    /// Puts together three outcomes of one lineage.
-    pub(crate) fn of(admission: &Admission, outcomes: [&Outcome; PARTIES]) -> Result<Answer, QueryError> {
+impl Stats {
+    fn of(admission: &Admission, outcomes: [&Outcome; PARTIES]) -> Stats {
         let traffic = outcomes.map(|outcome| outcome.traffic);
-        let stats = Stats {
+        Stats {
             snapshot: admission.snapshot.number,
             bytes_sent: traffic.map(|traffic| traffic.bytes_sent),
             bytes_wasted: traffic.iter().fold(0, |sum, traffic| traffic.bytes_wasted.saturating_add(sum)),
             rounds: traffic.iter().fold(0, |most, traffic| traffic.rounds.max(most)),
-        };
-        Ok(Answer { rows: admission.layout.decode(&reconstruct(outcomes)?)?, stats })
+        }
+    }
+}
+
+impl Answer {
+    /// Puts together three outcomes of one lineage.
+    pub(crate) fn of(admission: &Admission, outcomes: [&Outcome; PARTIES]) -> Result<Answer, QueryError> {
+        Ok(Answer {
+            rows: admission.layout.decode(&reconstruct(outcomes)?)?,
+            stats: Stats::of(admission, outcomes),
+        })
     }
 }
 

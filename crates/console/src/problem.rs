@@ -35,6 +35,7 @@ impl Problem {
                 let span = span.and_then(|span| Some([units(span.start)?, units(span.end)?]));
                 Problem { help, span, ..Problem::bad_input(message) }
             }
+            QueryError::TableMissing(_) => Failure::Unavailable(error.to_string()).into(),
             QueryError::Data(error) => Problem { title: "No answer", ..Problem::bad_input(error) },
             QueryError::Failed(failure) => failure.into(),
         }

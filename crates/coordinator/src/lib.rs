@@ -236,6 +236,7 @@ impl Coordinator {
             self.audit.keep_counting(),
             audit::keep_restoring(&self.audit, endpoint, self.ledger.signing_key(), knows_revocations),
             self.queries.sweep_detached(),
+            self.queries.sweep_tables(),
             self.queries.keep_mending(),
             self.queries.vocabularies.keep_sound(),
             self.ledger.records().keep_comparing(),
@@ -274,8 +275,13 @@ impl Coordinator {
             (Service::Work, _) => vital::task(self.jobs.serve_worker(channel)).await,
             (Service::Repair, _) => {
                 let repair = |object: ObjectId| {
-                    let repair = self.storage.repair.clone();
-                    async move { repair.repair(object).await }
+                    let (repair, queries) = (self.storage.repair.clone(), self.queries.clone());
+                    async move {
+                        match object.folder {
+                            trefoil_store::Folder::Table { .. } => queries.lose_table(object.folder).await,
+                            _ => repair.repair(object).await,
+                        }
+                    }
                 };
                 rpc::serve(channel, repair).await;
             }

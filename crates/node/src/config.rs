@@ -146,6 +146,15 @@ pub struct Retention {
     /// The room in the store for the checkpoints of running queries. By default it is 30% of a folder's free space,
     /// and has no bound in S3.
     pub checkpoints_mib: Option<u64>,
+    /// The room in the store for one researcher's saved tables. By default it is 4 GiB.
+    pub tables_mib: Option<u64>,
+}
+
+impl Retention {
+    /// See the field.
+    pub fn tables_mib(&self) -> u64 {
+        self.tables_mib.unwrap_or(4096)
+    }
 }
 
 impl Default for Retention {
@@ -158,6 +167,7 @@ impl Default for Retention {
             results_each: 32,
             result_days: 7,
             checkpoints_mib: None,
+            tables_mib: None,
         }
     }
 }

@@ -61,7 +61,7 @@ impl Faults {
     }
 
     /// Each message, and one row that says whether it was raised.
-    pub(crate) fn flags(&self, c: &mut Circuit) -> Vec<(String, Wire)> {
+    pub fn flags(&self, c: &mut Circuit) -> Vec<(String, Wire)> {
         let mut flags = Vec::new();
         for (message, shapes) in &self.raised {
             let in_shape = |(&shape, wires): (&Shape, &Vec<Wire>)| {

@@ -9,6 +9,7 @@ use trefoil_sql::{ColumnIds, Field, Rel};
 
 use crate::late_counts::Postponed;
 use crate::lower::{Lowering, NeedsRewriting, Strategy};
+use crate::stored::Making;
 use crate::timeline::{LEAST_GATES_TO_SORT, Obstacle};
 use crate::{Clearance, MAX_RESULT_BITS, Options, PlanError, Purpose, Query, rewrite};
 
@@ -34,6 +35,8 @@ pub struct Drafter<'a> {
     pub ids: ColumnIds,
     /// See [`Strategy::numbers_keys`].
     pub numbers_keys: bool,
+    /// The stored table of which the query gives the rows.
+    pub making: Option<&'a Making<'a>>,
 }
 
 /// A circuit that has not been cut into tasks.
@@ -67,6 +70,10 @@ impl<'a> Drafter<'a> {
             Strategy { numbers_keys, crosses_keys, is_rewritten: false, whole: Some(self.whole) },
         );
         let mut lowering = Lowering::new(schema, sizes, options, ids.clone(), strategy);
+        let build = |lowering: &mut Lowering<'_>, query: &Guarded, fields| match self.making {
+            Some(table) => table.build(lowering, query, fields),
+            None => build(lowering, query, fields),
+        };
         let result = build(&mut lowering, query, fields).unwrap_or_else(|NeedsRewriting(obstacle)| {
             let mut query = query.clone();
             for rel in
@@ -104,6 +111,7 @@ impl Draft<'_> {
             graph,
             result: layout,
             charged_bits,
+            tables: lowering.tables,
             physical_plans: lowering.printed_plans,
         }
     }

@@ -8,11 +8,11 @@ use trefoil_operators::{Faults, Table, share_tables};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
 
-use crate::Options;
 use crate::explain::{Purpose, Step, Steps, describe};
 use crate::general::{Bounds, General, Orders, of_partitions};
 use crate::late_counts::LateCounts;
 use crate::timeline::{self, Obstacle};
+use crate::{Options, TableUse};
 
 /// A join has to sort, and should first be rewritten for that. It has the obstacle to scans of the query as it was written.
 pub(crate) struct NeedsRewriting(pub Option<Obstacle>);
@@ -53,6 +53,7 @@ pub(crate) struct Lowering<'a> {
     /// Whether [`Strategy::crosses_keys`] has made a difference.
     pub has_asked_to_cross_keys: bool,
     pub late_counts: LateCounts,
+    pub tables: TableUse,
     orders: Orders,
     bounds: Bounds,
 }
@@ -72,7 +73,8 @@ impl<'a> Lowering<'a> {
         ids: ColumnIds,
         strategy: Strategy<'a>,
     ) -> Lowering<'a> {
-        let (mut circuit, faults, steps): (Circuit, _, _) = Default::default();
+        let (mut circuit, steps): (Circuit, _) = Default::default();
+        let faults = options.tables.faults(&mut circuit);
         (circuit.shuffles, circuit.costs) = (options.sort.shuffles, options.costs);
         let orders =
             if options.scans { Orders::stored(&mut circuit, schema, sizes) } else { Orders::default() };
@@ -98,6 +100,7 @@ impl<'a> Lowering<'a> {
             strategy,
             has_asked_to_cross_keys: false,
             late_counts: LateCounts::default(),
+            tables: TableUse::default(),
             orders,
             bounds: Bounds::default(),
         }

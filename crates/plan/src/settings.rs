@@ -43,6 +43,7 @@ fn apply(setting: &str, options: &mut Options) -> Option<()> {
             options.sort.join_rows =
                 Some(rows.parse().ok().filter(|rows| (1..=MAX_JOIN_ROWS).contains(rows))?);
         }
+        ("store_table", place) => options.tables.to_store = Some(place.parse().ok()?),
         ("sort_method", "network") => options.sort.shuffles = Shuffles::Never,
         ("sort_method", "shuffle") => options.sort.shuffles = Shuffles::Always,
         ("sort_method", "cheapest") => options.sort.shuffles = Shuffles::WhereCheaper,

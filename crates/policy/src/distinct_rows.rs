@@ -74,6 +74,10 @@ impl Guard<'_> {
     }
 
     fn has_patient(&self, wanted: &ColumnSet, rows: &Rel) -> bool {
+        if let Rel::Shared { source, columns } = rows {
+            let own = columns.iter().filter(|(id, _)| wanted.contains(id)).map(|(_, own)| *own);
+            return self.has_patient(&own.collect(), &source.rel);
+        }
         let Rel::Scan { table, columns } = rows else {
             return rows.inputs().into_iter().any(|input| self.has_patient(wanted, input));
         };

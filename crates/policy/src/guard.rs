@@ -118,13 +118,21 @@ impl Guard<'_> {
         if let Rel::Sort { input, offset: 0, limit: None, .. } = rel {
             return self.relation(*input, place);
         }
+        if let Rel::Shared { source, columns } = &rel {
+            return self.stored(source, columns, place);
+        }
         let rel = self.note_distinct_rows(self.with_values_counted(rel));
         let (places, mut inputs) = ([0, 1].map(|at| place.below(&rel, at)), Vec::new());
-        let mut node = rel.map_inputs(&mut |input| {
+        let node = rel.map_inputs(&mut |input| {
             let (input, rows) = self.relation(input, places[inputs.len().min(1)]);
             inputs.push(rows);
             input
         });
+        self.step(node, inputs, place)
+    }
+
+    /// The same for one `node`, whose inputs have been guarded.
+    pub fn step(&mut self, mut node: Rel, inputs: Vec<Supports>, place: Place) -> Side {
         self.known.lineage.follow(&node, self.schema);
         self.known.bounds.follow(&node, self.schema);
         self.known.scales.follow(&node);

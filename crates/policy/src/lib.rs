@@ -24,6 +24,7 @@ mod joins;
 mod lineage;
 mod scales;
 mod self_service;
+mod stored;
 mod support;
 pub mod template;
 mod terms;

@@ -11,5 +11,6 @@ pub mod schedule;
 pub mod schema;
 pub mod status;
 pub mod summary;
+pub mod tables;
 pub mod vocabulary;
 pub mod work;

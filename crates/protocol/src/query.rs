@@ -77,7 +77,7 @@ pub struct Offer {
     pub admission: Admission,
     /// What it will charge.
     pub output: Output,
-    /// Covers all in its network file that a plan depends on. Honest parties' offers can differ only if this does.
+    /// Covers all in its network file that a plan depends on, and which saved tables it reads. Honest parties' offers can differ only if this does.
     pub terms: Digest,
     /// By its clock, in seconds since 1970.
     pub time_s: u64,
@@ -165,4 +165,7 @@ pub enum Refusal {
     /// The query can be asked anew, but it is no use to wait.
     #[error("snapshot {0}, on which the query began, is gone")]
     SnapshotGone(u64),
+    /// The query can be asked anew, once the saved table with this place in its text has been stored.
+    #[error("the shares of a saved table that the query reads are gone")]
+    TableMissing(usize),
 }

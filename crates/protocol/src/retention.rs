@@ -90,6 +90,10 @@ pub enum RetentionRequest {
     Recompute(String),
     /// From another party, which lacks the ticket with this name: gives its record, if there is a result.
     Record(String),
+    /// Gives a time and the [`crate::tables::TableTerms`] for the table that my attached query has made.
+    TableTerms(Ticket),
+    /// Gives the tickets of my stored tables with this name and snapshot.
+    Tables(String, u64),
 }
 
 /// A researcher's request to fetch a result. One party can pass it on to two whose audit logs have lost it.

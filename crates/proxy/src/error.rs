@@ -66,7 +66,7 @@ impl Error {
         let code = match &error {
             QueryError::Sql { .. } | QueryError::Failed(Failure::Refused(_)) => BAD_QUERY,
             QueryError::Data(_) => DATA_EXCEPTION,
-            QueryError::Failed(Failure::Unavailable(_)) => CONNECTION_FAILURE,
+            QueryError::Failed(Failure::Unavailable(_)) | QueryError::TableMissing(_) => CONNECTION_FAILURE,
             QueryError::Failed(Failure::Tampered(_)) => DATA_CORRUPTED,
         };
         let QueryError::Sql { message, span, help } = error else {

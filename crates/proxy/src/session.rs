@@ -255,10 +255,7 @@ impl Session {
         let text = self.settings.lock().apply_leading(statement)?;
         Ok(match Command::of(&text)? {
             Command::Query => {
-                let timeout = self.settings.lock().timeout().unwrap_or(Duration::MAX);
-                let answer = tokio::time::timeout(timeout, self.select(&text, progress)).await;
-                let answer = answer
-                    .map_err(|_| Error::new(CANCELLED, "canceling statement due to statement timeout"))?;
+                let answer = self.in_time(self.select(&text, progress)).await;
                 Outcome::Rows(answer.map_err(|error| error.within(text.text, statement))?)
             }
             Command::Explain => Outcome::Rows(self.explain(&Text::new(text.from(1))?).await?.into()),
@@ -278,8 +275,8 @@ impl Session {
             Command::Table => {
                 let (change, schema) = (Statement::parse(&text)?, self.likely_schema().await);
                 let (query, settings) = (change.query().unwrap_or_default(), self.settings.lock().clone());
-                let tag =
-                    Tables { network: &self.network, views: &self.views, settings, schema }.run(change).await;
+                let tables = Tables { network: &self.network, views: &self.views, settings, schema };
+                let tag = self.in_time(tables.run(change, progress)).await;
                 Outcome::Done(tag.map_err(|error| error.within(query, statement))?)
             }
             Command::DiscardAll if self.status() != Status::Implicit => {
@@ -294,6 +291,12 @@ impl Session {
             }
             Command::Needless(tag) => Outcome::Done(tag),
         })
+    }
+
+    async fn in_time<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let timeout = self.settings.lock().timeout().unwrap_or(Duration::MAX);
+        let ended = tokio::time::timeout(timeout, work).await;
+        ended.map_err(|_| Error::new(CANCELLED, "canceling statement due to statement timeout"))?
     }
 
     /// A failed transaction takes only the statements that end it.

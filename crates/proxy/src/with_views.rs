@@ -66,6 +66,12 @@ impl WithViews {
         Ok(WithViews { sql, snapshot, inserted: place.start..prefix_len, ..unchanged })
     }
 
+    /// What stores a saved table in shares, if it has `max_rows`.
+    pub fn storing(table: &View) -> Option<WithViews> {
+        let (sql, dates) = Dates::today(&table.storing()?);
+        Some(WithViews { settings_len: sql.len(), sql, snapshot: table.snapshot(), inserted: 0..0, dates })
+    }
+
     pub(crate) fn after(self, settings: &str) -> WithViews {
         WithViews { sql: format!("{settings}{}", self.sql), settings_len: settings.len(), ..self }
     }

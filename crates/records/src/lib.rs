@@ -12,4 +12,4 @@ mod state;
 pub use ballot::{Authorship, Ballot, Proposal, SignedVote, SignedVotes};
 pub use record::{Author, Body, MAX_NAMED, Record, RecordId, SnapshotName};
 pub use set::{AuthorKey, MAX_RECORDS_EACH, RecordSet, Vote, Votes};
-pub use state::{Lease, LeaseStatus, State};
+pub use state::{Lease, LeaseStatus, State, StoredTable};

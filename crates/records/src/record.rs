@@ -92,6 +92,25 @@ pub enum Body {
         #[n(1)]
         time_s: u64,
     },
+    /// The shares of one of the author's saved tables. A `Discard` of its ticket ends it.
+    #[n(10)]
+    StoreTable {
+        /// That of the query that has made them.
+        #[n(0)]
+        ticket: u64,
+        /// When, in seconds since 1970. It says which are deleted first, and when the record is forgotten.
+        #[n(1)]
+        time_s: u64,
+        /// The one that the table is of.
+        #[n(2)]
+        snapshot: SnapshotName,
+        /// The table's.
+        #[n(3)]
+        name: String,
+        /// What they hold, where they lie, and their commitments.
+        #[cbor(n(4), with = "minicbor::bytes")]
+        shares: Vec<u8>,
+    },
 }
 
 /// One snapshot. Its number alone will not do, since a log that operators have cut back uses its numbers again.
@@ -140,14 +159,18 @@ impl Record {
     /// An ending only takes away. So it counts without a certificate, and no party can block it by not voting.
     pub fn is_ending(&self) -> bool {
         match self.body {
-            Body::Keep { .. } => false,
+            Body::Keep { .. } | Body::StoreTable { .. } => false,
             Body::EndLeases { .. } | Body::WithdrawStudy(_) | Body::Discard { .. } => true,
         }
     }
 
     /// When it was made, if it is of a kind that is forgotten after a while.
     pub fn time_s(&self) -> Option<u64> {
-        if let Body::Discard { time_s, .. } = self.body { Some(time_s) } else { None }
+        if let Body::Discard { time_s, .. } | Body::StoreTable { time_s, .. } = self.body {
+            Some(time_s)
+        } else {
+            None
+        }
     }
 
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
@@ -161,7 +184,10 @@ impl Record {
         let fits = bytes.len() <= MAX_RECORD_BYTES || record.author == Author::Parties;
         let is_allowed = match (&record.author, &record.body) {
             (Author::Researcher(_), Body::Keep { .. }) => true,
-            (Author::Researcher(_), Body::EndLeases { .. } | Body::Discard { .. })
+            (
+                Author::Researcher(_),
+                Body::EndLeases { .. } | Body::Discard { .. } | Body::StoreTable { .. },
+            )
             | (Author::Steward(_), Body::WithdrawStudy(_)) => !record.is_inherited(),
             (Author::Parties, Body::WithdrawStudy(_)) => record.is_inherited(),
             _ => false,

@@ -13,6 +13,27 @@ pub struct State {
     pub withdrawn_studies: BTreeSet<String>,
     /// Each with its researcher.
     pub discarded_tickets: BTreeSet<(String, u64)>,
+    /// Those that this party has voted for and that are not discarded, the newest first.
+    pub tables: Vec<StoredTable>,
+}
+
+/// A [`Body::StoreTable`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct StoredTable {
+    /// Whose it is.
+    pub researcher: String,
+    /// As in the record.
+    pub ticket: u64,
+    /// As in the record.
+    pub time_s: u64,
+    /// As in the record.
+    pub snapshot: SnapshotName,
+    /// As in the record.
+    pub name: String,
+    /// As in the record.
+    pub shares: Vec<u8>,
+    /// If not, the shares are kept but not read.
+    pub is_certified: bool,
 }
 
 /// A [`Body::Keep`] that has not been ended.
@@ -79,10 +100,28 @@ impl State {
                 (Author::Researcher(name), &Body::Discard { ticket, .. }) => {
                     _ = state.discarded_tickets.insert((name.clone(), ticket))
                 }
+                (
+                    Author::Researcher(researcher),
+                    Body::StoreTable { ticket, time_s, snapshot, name, shares },
+                ) if votes.has(set.party) => {
+                    state.tables.push(StoredTable {
+                        researcher: researcher.clone(),
+                        ticket: *ticket,
+                        time_s: *time_s,
+                        snapshot: *snapshot,
+                        name: name.clone(),
+                        shares: shares.clone(),
+                        is_certified: votes.is_certificate(),
+                    });
+                }
                 (_, Body::WithdrawStudy(study)) => _ = state.withdrawn_studies.insert(study.clone()),
                 _ => {}
             }
         }
+        state
+            .tables
+            .retain(|table| !state.discarded_tickets.contains(&(table.researcher.clone(), table.ticket)));
+        state.tables.sort_by_key(|table| std::cmp::Reverse(table.time_s));
         state
     }
 

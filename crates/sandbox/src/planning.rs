@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_operators::Heading;
-use trefoil_plan::{CostModel, Options, Parameter, PlanError, Query as Plan};
+use trefoil_plan::{CostModel, Options, Parameter, PlanError, Query as Plan, TableOptions};
 pub use trefoil_plan::{TableColumn, ZoneUse};
 use trefoil_protocol::query::Refusal;
 use trefoil_schema::{Schema, Sizes};
@@ -31,10 +31,22 @@ pub fn plan(
     permit: &Permit,
     links: Links,
 ) -> Result<Plan, Refusal> {
+    plan_with(TableOptions::default(), schema, sizes, sql, permit, links)
+}
+
+/// The same, where it is known which saved `tables` are stored.
+pub fn plan_with(
+    tables: TableOptions,
+    schema: &Schema,
+    sizes: &Sizes,
+    sql: &str,
+    permit: &Permit,
+    links: Links,
+) -> Result<Plan, Refusal> {
     let costs = CostModel { delay_us: 1000 * u64::from(links.delay_ms.get()), ..CostModel::default() };
     let costs = links.mbit_s.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s.get().into()));
     let query_bits = permit.budget.map(|budget| budget.query_bits);
-    let options = Options { disclosure: permit.disclosure, query_bits, costs, ..Options::default() };
+    let options = Options { disclosure: permit.disclosure, query_bits, costs, tables, ..Options::default() };
     let query = trefoil_plan::compile(schema, sizes, sql, &options).map_err(refusal)?;
     if query.graph.exchanging_pairs() > MAX_EXCHANGING_PAIRS {
         let help = Some("split it into several queries, or lower join_rows".to_owned());
@@ -57,10 +69,13 @@ pub fn plan(
     }
 }
 
-/// The planner's only failure that is not the query's fault is that of reading the vocabulary.
+/// A vocabulary that cannot be read, and a table that is not stored, are not the query's fault.
 fn refusal(error: PlanError) -> Refusal {
     if error.lacks_vocabulary() {
         return Failure::Unavailable(format!("{LACKS_VOCABULARY}{}", error.message)).into();
+    }
+    if let Some(place) = trefoil_plan::missing_table(&error) {
+        return Refusal::TableMissing(place);
     }
     let PlanError { message, span, help } = error;
     Refusal::Sql { message, span, help }

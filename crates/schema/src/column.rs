@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use trefoil_bits::bits_for;
 
-use crate::{Datum, Privacy, Type};
+use crate::{Datum, Fraction, Privacy, Type};
 
 /// One column of a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,9 @@ pub struct Column {
     pub encoding: Encoding,
     /// What the disclosure policy takes it for.
     pub privacy: Privacy,
+    /// Only a saved table can hold a computed fraction.
+    #[serde(skip)]
+    pub fraction: Option<Box<Fraction>>,
 }
 
 /// The values that a column's type and its `CHECK`s allow. Never empty.

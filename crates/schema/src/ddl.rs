@@ -286,6 +286,7 @@ fn column(definition: &ColumnDef) -> Result<Column, String> {
         is_padded: matches!(definition.data_type, DataType::Char(_) | DataType::Character(_)),
         nullable,
         is_added: false,
+        fraction: None,
         has_default: definition.options.iter().any(|it| is_default_value(&it.option)),
         encoding: domain.encoding(),
         domain,

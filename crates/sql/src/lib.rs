@@ -41,7 +41,7 @@ pub use normalize::{Name, normalize, simplify};
 pub use places::Places;
 pub use regex::Regex;
 use saved::{Definition, Reader};
-pub use saved::{MAX_ROWS, Sources, Stored};
+pub use saved::{MAX_ROWS, MAX_TABLES, Sources, Stored};
 pub use ties::{Ties, break_ties};
 pub use tree::*;
 

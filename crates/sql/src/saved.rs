@@ -14,8 +14,8 @@ use crate::*;
 
 /// The bounds of `max_rows`, which is a power of two.
 pub const MAX_ROWS: std::ops::RangeInclusive<usize> = 1 << 10..=1 << 24;
-/// Of the network's tables in one definition, counted once for each use.
-const MAX_TABLES: usize = 500;
+/// Of the network's tables in a definition, or in a query of stored tables, counted once for each use.
+pub const MAX_TABLES: usize = 500;
 const MAX_NESTING: usize = 32;
 
 /// What marks a [`SharedRel`] as a table that is stored in shares. No rewrite looks into it, and its ids are its own.
@@ -29,6 +29,8 @@ pub struct Stored {
     pub join_rows: Option<usize>,
     /// The outputs, in the order in which they are stored.
     pub columns: Vec<ColumnId>,
+    /// The stored tables that its SQL names.
+    pub made_from: Vec<Arc<SharedRel>>,
 }
 
 /// A saved table, as a query sees it.
@@ -46,6 +48,17 @@ pub struct Sources {
     pub stored: Vec<Arc<SharedRel>>,
     /// Whether it names a table of the schema outside any saved table.
     pub has_schema_table: bool,
+}
+
+impl Statement {
+    /// The query with the defining SQL in the place of each stored table.
+    pub fn with_definitions(mut self, schema: &Schema) -> Statement {
+        if !self.sources.stored.is_empty() && self.rel.copied_size() <= MAX_TABLES {
+            let wanted = self.fields.iter().map(|field| field.column).collect();
+            self.rel = normalize(self.rel.with_definitions(&mut self.ids), &wanted, schema, &mut self.ids);
+        }
+        self
+    }
 }
 
 /// The reading of one text.
@@ -66,7 +79,7 @@ pub(crate) fn stand_in_name(number: usize) -> String {
 
 /// The schema in which names are looked up. The stand-ins' types mean nothing.
 pub(crate) fn with_stand_ins(schema: &Schema, definitions: &[Definition]) -> Schema {
-    let blank = Schema::parse("CREATE TABLE t (c INT)", 1).expect("it is valid").tables.remove(0);
+    let blank = Schema::blank_table();
     let column = |place: usize| Column { name: place.to_string(), ..blank.columns[0].clone() };
     let mut schema = schema.clone();
     schema.tables.extend(definitions.iter().enumerate().map(|(number, definition)| Table {
@@ -122,9 +135,6 @@ impl<'a> Reader<'a> {
         room: Room,
         body: Vec<TokenWithSpan>,
     ) -> Result<Definition, SqlError> {
-        if room.max_rows.is_some() {
-            return Err(SqlError::unsupported("max_rows"));
-        }
         let place = self.begun;
         (self.begun, self.open) = (self.begun + 1, self.open + 1);
         if self.open > MAX_NESTING {
@@ -144,7 +154,14 @@ impl<'a> Reader<'a> {
         *rel = break_ties(rows, &outputs, Ties::All, ids);
         if let Some(max_rows) = room.max_rows.filter(|_| self.is_planned) {
             let rows = normalize::resolve_rows(rel.take(), &outputs, self.schema, ids)?;
-            let stored = Stored { name: name.clone(), place, max_rows, join_rows: room.join_rows, columns };
+            let stored = Stored {
+                name: name.clone(),
+                place,
+                max_rows,
+                join_rows: room.join_rows,
+                columns,
+                made_from: sources.stored.clone(),
+            };
             let source = SharedRel::stored(normalize(rows, &outputs, self.schema, ids), stored);
             (*rel, sources.stored) = (source.read_whole(), vec![source]);
         }

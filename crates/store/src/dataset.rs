@@ -85,21 +85,29 @@ pub enum Folder {
         /// Tells apart the batches, and the tries.
         id: Digest,
     },
+    /// A saved table. No entry lists it.
+    Table {
+        /// The number of the snapshot that it is of.
+        snapshot: u64,
+        /// Tells apart the queries that make one.
+        id: Digest,
+    },
 }
 
 impl Folder {
     pub(crate) const UPLOADS: &str = "uploads";
     pub(crate) const TIMELINES: &str = "timelines";
+    pub(crate) const TABLES: &str = "tables";
 
     /// Whether it is for the shares of a batch.
     pub fn is_raw(self) -> bool {
-        !matches!(self, Self::Timelines { .. })
+        matches!(self, Self::Upload(_) | Self::Rewrite { .. })
     }
 
     /// The number of the only entry that can be the first to list it. Any can list an upload.
     pub fn made_for(self) -> Option<u64> {
         match self {
-            Self::Upload(_) => None,
+            Self::Upload(_) | Self::Table { .. } => None,
             Self::Timelines { snapshot, .. } | Self::Rewrite { snapshot, .. } => Some(snapshot),
         }
     }
@@ -117,6 +125,10 @@ impl Folder {
                 let (snapshot, nonce) = name.split_once('-')?;
                 Some(Self::Timelines { snapshot: snapshot.parse().ok()?, nonce: nonce.parse().ok()? })
             }
+            (Self::TABLES, name) => {
+                let (snapshot, id) = name.split_once('-')?;
+                Some(Self::Table { snapshot: snapshot.parse().ok()?, id: Digest::parse(id)? })
+            }
             _ => None,
         }
     }
@@ -128,6 +140,7 @@ impl fmt::Display for Folder {
             Self::Upload(id) => write!(f, "{}/{id}", Self::UPLOADS),
             Self::Rewrite { snapshot, id } => write!(f, "{}/{snapshot}-{id}", Self::UPLOADS),
             Self::Timelines { snapshot, nonce } => write!(f, "{}/{snapshot}-{nonce}", Self::TIMELINES),
+            Self::Table { snapshot, id } => write!(f, "{}/{snapshot}-{id}", Self::TABLES),
         }
     }
 }
@@ -180,7 +193,7 @@ impl Dataset {
 
     /// Whether it has salts that only each share's two holders know. A hospital chose those of its upload.
     pub fn has_secret_salts(&self) -> bool {
-        matches!(self.folder, Folder::Timelines { .. }) && !self.chunks.is_empty()
+        !self.folder.is_raw() && !self.chunks.is_empty()
     }
 
     /// The object that holds one share of one chunk.

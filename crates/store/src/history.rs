@@ -344,7 +344,7 @@ impl History {
         // A timeline is in no snapshot before the one that it was made for.
         let first = match folder {
             Folder::Timelines { snapshot, .. } => oldest.max(snapshot).saturating_sub(1),
-            Folder::Upload(_) | Folder::Rewrite { .. } => self.head().number,
+            Folder::Table { .. } | Folder::Upload(_) | Folder::Rewrite { .. } => self.head().number,
         };
         let timelines = self.after(first).flat_map(|entry| entry.snapshot.timelines());
         let raw = self.sharing_since(folder, oldest).into_iter().flat_map(|batch| &batch.manifest.datasets);

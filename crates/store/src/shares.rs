@@ -94,7 +94,18 @@ impl Shares {
         }
     }
 
-    /// The folders that exist.
+    /// The folders of saved tables.
+    pub async fn table_folders(&self) -> Result<Vec<Folder>, StoreError> {
+        Ok(self
+            .0
+            .folders_in(Folder::TABLES)
+            .await?
+            .iter()
+            .filter_map(|path| Folder::parse(path.as_ref()))
+            .collect())
+    }
+
+    /// All other folders that exist.
     pub async fn folders(&self) -> Result<Vec<Folder>, StoreError> {
         let paths = [self.0.folders_in(Folder::UPLOADS).await?, self.0.folders_in(Folder::TIMELINES).await?];
         Ok(paths.iter().flatten().filter_map(|path| Folder::parse(path.as_ref())).collect())

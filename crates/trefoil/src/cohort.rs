@@ -28,6 +28,9 @@ pub struct Arguments {
     /// Also save the cohort as a table of this name, with subject_id, cohort_start_date and cohort_end_date
     #[arg(long, value_name = "NAME", conflicts_with = "sql")]
     save: Option<String>,
+    /// Keep that table in shares, with room for so many rows. It needs a study
+    #[arg(long, value_name = "N", requires = "save")]
+    max_rows: Option<u64>,
     /// Take no person's observation periods to overlap. If some do, the counts may differ from Circe's
     #[arg(long)]
     disjoint_periods: bool,
@@ -39,7 +42,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
-    let Arguments { profile, destination, sql, save, disjoint_periods, snapshot, file } = arguments;
+    let Arguments { profile, destination, sql, save, max_rows, disjoint_periods, snapshot, file } = arguments;
     let periods = if disjoint_periods { Periods::Disjoint } else { Periods::Any };
     let definition = Definition::parse(&files::read_text(&file)?).or_bad_input(file.display())?;
     let cohort = definition.cohort(periods).or_bad_input(file.display())?;
@@ -48,7 +51,7 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
         return output::print_bytes(format!("{cohort};\n\n{attrition};\n").as_bytes());
     }
     let snapshot = match save {
-        Some(name) => saved(&profile, &name, &cohort, snapshot).await?,
+        Some(name) => saved(&profile, &name, max_rows, &cohort, snapshot).await?,
         None => snapshot,
     };
     let is_dearer = definition.attrition(Periods::Disjoint).is_ok_and(|disjoint| disjoint != attrition);
@@ -61,6 +64,7 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
 async fn saved(
     profile: &ProfileOption,
     name: &str,
+    max_rows: Option<u64>,
     cohort: &str,
     snapshot: Option<u64>,
 ) -> Result<Option<u64>, Failure> {
@@ -68,7 +72,8 @@ async fn saved(
         return Err(Failure::bad_input(format!("--save takes a table's name, and `{name}` is none")));
     };
     let session = Script { profile, snapshot, format: Some(Format::Table) }.session().await?;
-    execute(&session, &format!("CREATE TABLE {name}\nAS {cohort}"), Format::Table).await?;
+    let room = max_rows.map_or(String::new(), |rows| format!("WITH (max_rows = {rows})"));
+    execute(&session, &format!("CREATE TABLE {name}\n{room} AS {cohort}"), Format::Table).await?;
     Ok(session.views()?.iter().find(|view| view.name == *folded).and_then(trefoil_proxy::View::snapshot))
 }
 

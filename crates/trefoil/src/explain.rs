@@ -28,8 +28,8 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let (profile, sql) = (arguments.profile.load()?, arguments.text.read()?);
     let script = Script { profile: &arguments.profile, snapshot: None, format: None };
     let last = script.up_to_last_query(&sql).await?;
-    let (sql, whole) =
-        last.ok_or_else(|| Failure::bad_input("the text must end with the query that is to be explained"))?;
+    let (sql, whole) = last
+        .ok_or_else(|| Failure::bad_input("the text must end with a query, or make a table with max_rows"))?;
     let forecast = explain::run_on(&profile, &whole.sql, whole.snapshot)
         .await
         .map_err(|error| explain_failure(whole.locate(error), sql))?;

@@ -170,6 +170,7 @@ pub async fn watch<T>(interrupted: &str, work: impl AsyncFnOnce(Show<'_>) -> T) 
 pub fn explain_failure(error: QueryError, sql: &str) -> Failure {
     match error {
         QueryError::Sql { message, span, help } => Failure::in_text(message, help, sql, span),
+        QueryError::TableMissing(_) => Failure::new(Exit::Unavailable, error),
         QueryError::Data(error) => Failure::bad_input(error),
         QueryError::Failed(failure) => failure.into(),
     }

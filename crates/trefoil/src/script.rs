@@ -30,6 +30,7 @@ impl Script<'_> {
             return Ok(Some((sql, whole.map_err(|error| explain_failure(error, sql))?)));
         }
         let (session, last) = (self.session().await?, statements.pop_if(|last| is_query(last)));
+        let before = Vec::from_iter(session.views()?.into_iter().map(|view| view.definition));
         for statement in statements.into_iter().filter(|it| self.format.is_some() || !is_query(it)) {
             if self.format == Some(Format::Parquet) && is_query(statement) {
                 return Err(Failure::bad_input(
@@ -38,7 +39,14 @@ impl Script<'_> {
             }
             execute(&session, statement, self.format.unwrap_or(Format::Table)).await?;
         }
-        let Some(last) = last else { return Ok(None) };
+        let Some(last) = last else {
+            // A rehearsal has left the storing of its last table undone.
+            let table = session
+                .views()?
+                .pop()
+                .filter(|view| self.format.is_none() && !before.contains(&view.definition));
+            return Ok(table.and_then(|table| WithViews::storing(&table)).map(|whole| ("", whole)));
+        };
         Ok(Some((last, session.with_views(last).await.map_err(|error| explain_failure(error, last))?)))
     }
 

@@ -2,6 +2,7 @@
 
 mod certify;
 mod leases;
+mod tables;
 
 use std::time::Duration;
 
@@ -206,6 +207,7 @@ fn ended_badly(error: QueryError) -> QueryError {
         QueryError::Failed(Failure::Unavailable(why)) => {
             Failure::Refused(format!("the detached query failed, and must be asked again: {why}")).into()
         }
+        QueryError::TableMissing(_) => ended_badly(Failure::Unavailable(error.to_string()).into()),
         other => other,
     }
 }

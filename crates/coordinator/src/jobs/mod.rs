@@ -67,7 +67,7 @@ pub(crate) struct Prepared {
 impl Prepared {
     pub fn new(spec: JobSpec) -> Self {
         let id = spec.id();
-        let is_merge = spec.sink.merge().is_some();
+        let is_merge = spec.sink.merge().is_some() && spec.class == Class::Background;
         let plan_bytes = spec.graph.memory_bytes();
         let summary = GraphSummary { is_merge, plan_bytes, ..GraphSummary::of(&spec.graph, &spec.class) };
         let returned = |group: &Outputs| {

@@ -219,8 +219,9 @@ impl Commit {
         };
         let objects = timelines.iter().flatten().flat_map(|it| it.objects_of_party(self.ledger.party));
         let clean = BTreeSet::from_iter(objects.map(|(_, id)| id.commitment));
-        for folder in shares.folders().await? {
+        for folder in [shares.folders().await?, shares.table_folders().await?].concat() {
             let is_left = match folder {
+                Folder::Table { snapshot, .. } => (first..added).contains(&snapshot),
                 Folder::Timelines { snapshot, .. } => {
                     (first..=added).contains(&snapshot) && !shares.list(folder).await?.is_subset(&clean)
                 }

@@ -44,6 +44,7 @@ mod test_query;
 pub(crate) mod tests;
 mod uploads;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,7 +60,7 @@ use tokio::sync::{Notify, watch};
 use trefoil_node::Timers;
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Log, Shares};
+use trefoil_store::{Commitment, Folder, Log, Shares, StoreError};
 use trefoil_wire::{Endpoint, Party, PrivateKey};
 
 use crate::clock::Clock;
@@ -122,6 +123,21 @@ impl Ledger {
     /// Why this party signs, answers and deletes nothing, if it is below what it has vouched for.
     pub(crate) fn shortfall(&self) -> Option<String> {
         self.log.shortfall().map(|why| format!("nothing is signed, answered or deleted, since {why}"))
+    }
+
+    pub(crate) async fn table_folders(&self) -> Result<Vec<Folder>, StoreError> {
+        self.parts.shares.table_folders().await
+    }
+
+    /// Deletes the objects of a saved table that are not to be kept.
+    pub(crate) async fn delete_table(
+        &self,
+        folder: Folder,
+        keep: &BTreeSet<Commitment>,
+    ) -> Result<(), StoreError> {
+        assert!(matches!(folder, Folder::Table { .. }), "all other shares are the collector's");
+        self.parts.term.confirm().await?;
+        self.parts.shares.retain(folder, keep).await
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {

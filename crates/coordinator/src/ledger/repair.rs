@@ -362,7 +362,7 @@ impl Repair {
 
 impl Ledger {
     /// This party's objects of `datasets` that have no file. The files are not read.
-    pub(super) async fn missing(&self, datasets: &[Dataset]) -> Result<Vec<ObjectId>, StoreError> {
+    pub(crate) async fn missing(&self, datasets: &[Dataset]) -> Result<Vec<ObjectId>, StoreError> {
         let wanted =
             || datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.party)).map(|(_, id)| id);
         let present = self.parts.shares.list_all(wanted().map(|id| id.folder).collect()).await?;

@@ -120,6 +120,10 @@ impl Queries {
         let output = Output { study: permit.study, bits };
         // The schema of snapshot 0 is the network file's.
         let terms = Digest::of("trefoil offer's terms", &(self.planning_terms(), snapshot.manifest.schema));
+        let terms = room
+            .tables
+            .as_ref()
+            .map_or(terms, |it| Digest::of("trefoil offer's tables", &(terms, &it.folders)));
         let id = charge_id(&query.question(snapshot.position), &output, query.times_s.unwrap_or_default());
         let vote = SignedVote::new(id, self.ledger.endpoint().party(), self.ledger.signing_key());
         let offer = Offer {

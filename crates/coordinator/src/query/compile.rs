@@ -4,18 +4,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use trefoil_plan::{Query as Plan, ResultLayout};
+use trefoil_plan::{Query as Plan, ResultLayout, TableOptions};
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_protocol::query::Refusal;
+use trefoil_protocol::tables::TableShares;
 use trefoil_sandbox::permit::Permit;
-use trefoil_sandbox::planning::{check_newest, lacks_vocabulary, plan};
+use trefoil_sandbox::planning::{check_newest, lacks_vocabulary, plan_with};
 use trefoil_sandbox::{Limits, Work};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Dataset, Digest, Manifest};
+use trefoil_store::{ChunkSize, Dataset, Digest, Folder, Manifest, encode};
 use trefoil_wire::Links;
 
 use super::room::Reservation;
+use super::tables::Readable;
 use super::{Queries, Query};
 use crate::jobs::Prepared;
 use crate::ledger::Pinned;
@@ -37,6 +39,8 @@ pub struct Compile {
     account: Digest,
     datasets: Vec<Dataset>,
     class: Class,
+    snapshot: u64,
+    tables: Readable,
 }
 
 /// What comes of a [`Compile`].
@@ -45,6 +49,9 @@ pub struct Compiled {
     job: Prepared,
     layout: ResultLayout,
     charged_bits: u64,
+    /// The saved tables that it reads, and the one that it makes, with blank commitments.
+    read: Vec<Folder>,
+    made: Option<(String, TableShares)>,
 }
 
 impl Work for Compile {
@@ -56,15 +63,44 @@ impl Work for Compile {
     }
 
     fn run(self) -> Result<Compiled, Refusal> {
-        let Compile { sql, permit, schema, later_schemas, sizes, links, label, account, datasets, class } =
-            self;
+        let Compile {
+            sql,
+            permit,
+            schema,
+            later_schemas,
+            sizes,
+            links,
+            label,
+            account,
+            mut datasets,
+            class,
+            snapshot,
+            tables,
+        } = self;
         for later in later_schemas {
             check_newest(&schema, &later, &sql, &permit)?;
         }
-        let Plan { graph, result: layout, charged_bits, .. } = plan(&schema, &sizes, &sql, &permit, links)?;
-        let job = Prepared::new(JobSpec { label, account, graph, datasets, sink: Sink::Return, class });
+        let stored =
+            TableOptions::new(tables.iter().map(|(id, (layout, _))| (*id, layout.clone())).collect());
+        let Plan { graph, result: layout, charged_bits, tables: used, .. } =
+            plan_with(stored, &schema, &sizes, &sql, &permit, links)?;
+        datasets.retain(|_| !used.are_read_alone);
+        datasets.extend(used.read.iter().map(|id| tables[id].1.clone()));
+        let (read, folder) =
+            (used.read.iter().map(|id| tables[id].1.folder).collect(), Folder::Table { snapshot, id: label });
+        let made = used.made.map(|(name, id, layout)| {
+            let (planes, stage) = (&graph.outputs[0].indices, &graph.stages[graph.outputs[0].stage]);
+            let size = ChunkSize { planes: planes.len(), rows: stage.program.output_lens()[planes[0]] };
+            let dataset = Dataset { folder, size, chunks: vec![Default::default(); stage.chunks] };
+            (name, TableShares { version: trefoil_wire::VERSION, id, layout: encode(&layout), dataset })
+        });
+        // A party can have a table made again by claiming to have lost it, so all tries at one count together.
+        let (sink, account) = made.as_ref().map_or((Sink::Return, account), |(_, table)| {
+            (Sink::Store(folder), Digest::of("trefoil table's tries", &(&class, snapshot, table.id)))
+        });
+        let job = Prepared::new(JobSpec { label, account, graph, datasets, sink, class });
         job.check_size(u64::MAX).map_err(Failure::from)?;
-        Ok(Compiled { job: job.without_programs(), layout, charged_bits })
+        Ok(Compiled { job: job.without_programs(), layout, charged_bits, read, made })
     }
 }
 
@@ -92,13 +128,34 @@ impl Queries {
         let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position, schema_id));
         let account = Digest::of("trefoil query's tries", &(&query.researcher, query.request.series()));
         let class = Class::Query(query.researcher.clone());
-        let work =
-            Compile { sql, permit, schema, later_schemas, sizes, links, label, account, datasets, class };
+        // Most queries name no stored table, and need not have the store listed.
+        let tables = match sql.to_lowercase().contains("max_rows") {
+            true => {
+                self.readable_tables(&query.researcher, snapshot.position).await.map_err(Failure::from)?
+            }
+            false => Readable::new(),
+        };
+        let snapshot = snapshot.position.number;
+        let work = Compile {
+            sql,
+            permit,
+            schema,
+            later_schemas,
+            sizes,
+            links,
+            label,
+            account,
+            datasets,
+            class,
+            snapshot,
+            tables,
+        };
 
         let began = Instant::now();
-        let (Compiled { mut job, layout, charged_bits }, _turn) =
+        let (Compiled { mut job, layout, charged_bits, read, made }, _turn) =
             self.plan_in_turn(query, work, max_wait).await?;
-        let reservation = self.room.reserve(&query.researcher, job.held_bytes(), max_wait).await?;
+        let mut reservation = self.room.reserve(&query.researcher, job.held_bytes(), max_wait).await?;
+        reservation.tables = self.claim_tables(query, (job.id, snapshot), read, made).await?;
         job.planning_skew = MAX_PLANNING_SKEW.min(PLANNING_SKEW * began.elapsed());
         Ok((job, layout, charged_bits, reservation))
     }

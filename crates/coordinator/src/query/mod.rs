@@ -7,6 +7,7 @@ mod resumable;
 mod retention;
 mod room;
 mod stewards;
+mod tables;
 mod turns;
 
 use std::collections::HashMap;
@@ -21,6 +22,7 @@ use tokio::sync::{SetOnce, watch};
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_node::Retention;
 use trefoil_node::monitor::metrics::{EVENTS, count};
+use trefoil_plan::ResultLayout;
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{Proof, Question};
 use trefoil_protocol::job::JobId;
@@ -71,6 +73,7 @@ pub(crate) struct Queries {
     links: Links,
     planners: turns::Planners,
     room: room::Room,
+    tables: tables::Claims,
     by_label: Mutex<HashMap<Digest, Weak<Query>>>,
     /// Of the last coordinator's long queries whose clients have not come back yet.
     inherited: Mutex<resumable::Snapshots>,
@@ -128,6 +131,7 @@ impl Queries {
             links: network.links,
             planners,
             room: room::Room::default(),
+            tables: tables::Claims::default(),
             by_label: Mutex::default(),
             inherited: Mutex::default(),
             in_charge_since: Instant::now(),
@@ -279,7 +283,13 @@ impl Queries {
         loop {
             let (new, error) = {
                 let view = view.borrow_and_update();
-                (view.candidates[sent..].to_vec(), view.ended.clone().and_then(Result::err))
+                // Of a table, the client gets only commitments: those of the outcome that all three have.
+                let outcomes = match (&view.ended, started.admission.layout == ResultLayout::NONE) {
+                    (Some(Ok(outcome)), true) => std::slice::from_ref(outcome),
+                    (_, true) => &[],
+                    (_, false) => &view.candidates,
+                };
+                (outcomes[sent..].to_vec(), view.ended.clone().and_then(Result::err))
             };
             if let Some(error) = error {
                 return Failure::from(error).into();

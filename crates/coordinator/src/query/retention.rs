@@ -71,6 +71,10 @@ impl Queries {
             (Author::Researcher(researcher), &Body::Keep { snapshot, until_s, .. }) => {
                 self.leases.vote_for_lease(proposal, researcher, snapshot, until_s).await
             }
+            (Author::Researcher(researcher), table @ Body::StoreTable { .. }) => {
+                self.check_table_record(researcher, table)?;
+                records.vote(proposal, |_| Ok(())).await
+            }
             (_, Body::Discard { .. }) => {
                 let vote = records.vote(proposal, |_| Ok(())).await;
                 // Even if the vote could not be stored, since this makes room.
@@ -112,6 +116,10 @@ impl Queries {
             }
             RetentionRequest::Fetch(signed) => encode(&self.fetch(researcher, signed).await?),
             RetentionRequest::Recover(ticket) => encode(&self.recover(researcher, ticket).await?),
+            RetentionRequest::TableTerms(ticket) => encode(&self.table_terms(researcher, ticket)?),
+            RetentionRequest::Tables(name, snapshot) => {
+                encode(&self.table_tickets(researcher, &name, snapshot))
+            }
             RetentionRequest::Clock => encode(&ledger.clock().now_s()),
             RetentionRequest::Waiting
             | RetentionRequest::ReleaseResult(..)

@@ -22,6 +22,8 @@ pub struct Room(watch::Sender<Reservations>);
 pub struct Reservation {
     all: watch::Sender<Reservations>,
     number: u64,
+    /// The folders of saved tables that the query holds for as long.
+    pub(super) tables: Option<std::sync::Arc<super::tables::Claim>>,
 }
 
 impl Room {
@@ -57,7 +59,7 @@ impl Room {
             {
                 let number = all.last_key_value().map_or(0, |(last, _)| last + 1);
                 all.insert(number, (researcher.to_owned(), bytes));
-                reservation = Some(Reservation { all: self.0.clone(), number });
+                reservation = Some(Reservation { all: self.0.clone(), number, tables: None });
             }
             // Nobody waits for less room.
             false

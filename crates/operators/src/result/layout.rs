@@ -31,6 +31,17 @@ pub struct ResultLayout<Unit = BigInt> {
     pub(super) small_cells: SmallCells,
 }
 
+impl ResultLayout {
+    /// That of a job which stores its outputs, and gives the researcher none.
+    pub const NONE: ResultLayout = ResultLayout {
+        rows: 0,
+        faults: Vec::new(),
+        columns: Vec::new(),
+        order: Vec::new(),
+        small_cells: SmallCells::NotSuppressed,
+    };
+}
+
 /// What becomes of the cells below the least, which is given. The first two are stored as an `Option<u32>` is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum SmallCells {

@@ -168,7 +168,7 @@ impl Value {
     }
 
     /// The values but NULL that are listed: at least one, and each with its bits.
-    fn possibilities(&self) -> Option<Vec<(BigInt, Constant)>> {
+    pub(super) fn possibilities(&self) -> Option<Vec<(BigInt, Constant)>> {
         match &self.form {
             Form::Exact { number, .. } => {
                 let (low, codes) = (number.low.to_i128()?, self.listed_ranges(number)?.into_iter().flatten());

@@ -3,6 +3,7 @@
 mod compare;
 mod domain;
 mod encoding;
+mod saved;
 mod set;
 mod unify;
 
@@ -96,6 +97,7 @@ impl Value {
         });
         let texts = |texts: &[String]| texts.iter().cloned().map(Constant::Text).collect::<Vec<_>>();
         let form = match &column.encoding {
+            _ if let Some(fraction) = &column.fraction => Form::Ratio(saved::ratio(fraction, &bits)),
             &trefoil_schema::Encoding::Offset { min, max } => {
                 Form::Exact { number: Number::new(&bits, min, max), year, month_and_day: Vec::new() }
             }

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use tokio::task::block_in_place;
+use trefoil_client::query::Progress;
+use trefoil_client::retention::RetentionClient;
 use trefoil_operators::{Heading, Kind};
 use trefoil_sandbox::planning::TableColumn;
 use trefoil_schema::Schema;
@@ -28,11 +30,15 @@ pub struct Tables<'a> {
 
 impl Tables<'_> {
     /// Returns the command's tag. It has no number of rows, since that is secret.
-    pub async fn run(&self, statement: Statement<'_>) -> Result<&'static str, Error> {
+    pub async fn run(
+        &self,
+        statement: Statement<'_>,
+        progress: impl FnMut(Progress),
+    ) -> Result<&'static str, Error> {
         match statement {
             Statement::Create(create) => {
                 let tag = if create.query.is_some() { "CREATE TABLE AS" } else { "CREATE TABLE" };
-                self.create(create).await.map(|()| tag)
+                self.create(create, progress).await.map(|()| tag)
             }
             Statement::Insert { name, columns, query } => {
                 self.insert(&name, &columns, query).await.map(|()| "INSERT")
@@ -46,6 +52,7 @@ impl Tables<'_> {
                         &old,
                         View { columns: old.columns.clone(), ..self.view_of(&name, empty).await? },
                     )?;
+                    self.delete_shares(&old).await;
                 }
                 Ok("TRUNCATE TABLE")
             }
@@ -53,7 +60,11 @@ impl Tables<'_> {
                 for name in names {
                     match self.own(&name) {
                         Err(error) if is_optional && error.code == UNDEFINED_TABLE => {}
-                        own => own.and_then(|_| block_in_place(|| self.views.remove(&name, &self.schema)))?,
+                        own => {
+                            let (old, _) = own?;
+                            block_in_place(|| self.views.remove(&name, &self.schema))?;
+                            self.delete_shares(&old).await;
+                        }
                     }
                 }
                 Ok("DROP TABLE")
@@ -72,14 +83,11 @@ impl Tables<'_> {
         }
     }
 
-    async fn create(&self, create: Create<'_>) -> Result<(), Error> {
+    async fn create(&self, create: Create<'_>, progress: impl FnMut(Progress)) -> Result<(), Error> {
         let Create { name, is_temporary, is_optional, columns, max_rows, query, with_data } = create;
         match self.views.check_free(&name, &self.schema) {
             Err(error) if is_optional && error.code == DUPLICATE_TABLE => return Ok(()),
             checked => checked?,
-        }
-        if max_rows.is_some() {
-            return Err(Error::new(NOT_SUPPORTED, "max_rows is not supported"));
         }
         let (snapshot, join_rows, parts) = Default::default();
         let mut table = Table { snapshot, max_rows, join_rows, columns, is_declared: query.is_none(), parts };
@@ -102,7 +110,23 @@ impl Tables<'_> {
             }
         }
         check_distinct(&Vec::from_iter(table.columns.iter().map(|column| column.name.clone())))?;
-        self.views.add_table(self.view_of(&name, table).await?, is_temporary)
+        let view = self.view_of(&name, table).await?;
+        if let Some(sql) = view.storing().filter(|_| !self.views.is_rehearsal()) {
+            let stored =
+                trefoil_client::query::run(&self.network.profile, &sql, view.snapshot(), progress).await;
+            stored.map_err(|error| Error::of_query(error, usize::MAX, ""))?;
+        }
+        self.views.add_table(view, is_temporary)
+    }
+
+    /// Shares that are not deleted now expire, and those that a rollback misses are made again.
+    async fn delete_shares(&self, old: &View) {
+        if let Some(snapshot) =
+            old.snapshot().filter(|_| old.storing().is_some() && !self.views.is_rehearsal())
+            && let Ok(parties) = RetentionClient::new(&self.network.profile)
+        {
+            _ = parties.drop_table(&old.name, snapshot).await;
+        }
     }
 
     async fn insert(&self, name: &str, names: &[String], query: &str) -> Result<(), Error> {
@@ -133,7 +157,9 @@ impl Tables<'_> {
                 .try_for_each(|(&place, given)| check_scale(&old.columns[place], given))?;
         }
         self.add(&mut table, reading, targets, self.views.is_temporary(name)).await?;
-        self.views.replace_table(&old, self.view_of(name, table).await?)
+        self.views.replace_table(&old, self.view_of(name, table).await?)?;
+        self.delete_shares(&old).await;
+        Ok(())
     }
 
     /// A table has the date of the day on which it was filled.

@@ -95,6 +95,15 @@ impl Table {
     }
 }
 
+impl View {
+    /// The text that has it stored in shares, if it is such a table.
+    pub(crate) fn storing(&self) -> Option<String> {
+        self.snapshot().and(self.table.as_ref()?.max_rows)?;
+        let query = format!("WITH {} SELECT COUNT(*) FROM {}", self.definition, quoted(&self.name));
+        Some(trefoil_client::query::storing(0, &query))
+    }
+}
+
 /// What a query reads.
 struct Reading {
     found: Surveyed,

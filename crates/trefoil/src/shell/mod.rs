@@ -24,7 +24,7 @@ const HISTORY_ENTRIES: usize = 2000;
 const HELP: &str = r"SELECT ...;                    ask a query; Tab completes, and Ctrl-C cancels it on the cluster
 EXPLAIN SELECT ...;            its plan and its cost, without running it
 CREATE VIEW name AS ...;       name a query for later; with TEMPORARY, for this run alone
-CREATE TABLE name AS ...;      save a cohort as it is now
+CREATE TABLE name AS ...;      save a cohort as it is now; WITH (max_rows = N) before AS keeps it in shares
 SET small_cells = 'suppress';  mask small cells, where the policy would withhold the answer
 SET snapshot = N;              read a kept snapshot, until RESET snapshot
 \d                             list the tables and views

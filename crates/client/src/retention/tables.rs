@@ -1,0 +1,49 @@
+//! The records of saved tables that are stored in shares.
+
+use trefoil_protocol::job::{Delivery, Outcome};
+use trefoil_protocol::retention::{RetentionRequest, Ticket};
+use trefoil_protocol::tables::{TableTerms, has_stored};
+use trefoil_store::upload::Failure;
+use trefoil_wire::PARTIES;
+
+use super::RetentionClient;
+use super::certify::ALL_THERE;
+
+impl RetentionClient {
+    /// Has all three certify the table that the query with this ticket has just stored. The query must still be attached.
+    pub(crate) async fn certify_table(
+        &self,
+        ticket: Ticket,
+        outcomes: [&Outcome; PARTIES],
+    ) -> Result<(), Failure> {
+        // Each party's first share is the one with its own number.
+        let first = |outcome: &Outcome, chunk: usize| match outcome.groups.first()?.get(chunk)? {
+            Delivery::Stored([first, _]) => Some(*first),
+            Delivery::Shares(_) => None,
+        };
+        let [a, b, c] = outcomes;
+        let chunks =
+            Vec::from_iter((0..).map_while(|at| Some([first(a, at)?, first(b, at)?, first(c, at)?])));
+        let mut terms = self.all::<(u64, TableTerms)>(&RetentionRequest::TableTerms(ticket)).await?;
+        if (0..PARTIES)
+            .any(|party| !has_stored(party, outcomes[party], &chunks) || terms[party].1 != terms[0].1)
+        {
+            return Err(Failure::Tampered("the parties differ on the table that they have stored".into()));
+        }
+        terms.sort_by_key(|(time_s, _)| *time_s);
+        let [_, (time_s, terms), _] = terms;
+        self.certify(&self.propose(terms.record(ticket, time_s, chunks))?, ALL_THERE).await
+    }
+
+    /// Has the shares deleted of this researcher's tables with this name and snapshot.
+    pub async fn drop_table(&self, name: &str, snapshot: u64) -> Result<(), Failure> {
+        let lists = self.all::<Vec<Ticket>>(&RetentionRequest::Tables(name.to_owned(), snapshot)).await?;
+        // One party alone could name the ticket of a detached query.
+        let is_seconded = |ticket: &&Ticket| lists.iter().filter(|list| list.contains(ticket)).count() > 1;
+        let tickets = lists.iter().flatten().filter(is_seconded).map(|ticket| ticket.0);
+        for ticket in std::collections::BTreeSet::from_iter(tickets) {
+            self.discard(Ticket(ticket)).await?;
+        }
+        Ok(())
+    }
+}

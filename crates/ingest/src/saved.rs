@@ -1,0 +1,28 @@
+//! A query's rows as a timeline of their own.
+
+use trefoil_circuits::sort::{Rows, sort};
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_schema::Layout;
+
+use crate::derived::derive;
+use crate::stored::Stored;
+
+/// All planes of the timeline of one table, from those that a batch would have. Its padding must come last if it `is_sorted`.
+pub fn timeline_of(
+    c: &mut Circuit,
+    layout: &Layout,
+    shape: Shape,
+    planes: Vec<Wire>,
+    is_sorted: bool,
+) -> Vec<Wire> {
+    let rows = Stored { layout, shape, planes };
+    let mut planes = match is_sorted || layout.key.is_none() {
+        true => rows.planes,
+        false => {
+            let key = rows.sort_key(c);
+            sort(c, &Rows { shape, key, payload: rows.planes }).payload
+        }
+    };
+    planes.resize(layout.planes, Wire::ZERO);
+    derive(c, layout, shape, !planes[layout.tables[0].tag], planes, |_, _| Vec::new())
+}

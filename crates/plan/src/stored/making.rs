@@ -1,0 +1,230 @@
+//! The circuit that makes a stored table: its query, a compaction, and what any timeline has.
+
+use std::sync::Arc;
+
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_operators::{Faults, Finished, ResultLayout, Table, Value};
+use trefoil_policy::Guarded;
+use trefoil_schema::{Extent, Layout, SavedTable, Schema, Sizes};
+use trefoil_sql::{
+    ColumnId, ColumnIds, DatePart, Field, Function, Rel, Scalar, SharedRel, Stored, normalize,
+};
+
+use super::{Source, TableLayout, Tables, error, guarded, id_of, stored};
+use crate::draft::Drafter;
+use crate::lower::{Lowering, NeedsRewriting};
+use crate::{Options, PlanError, Purpose, Query, narrow, sets};
+
+/// For the values that a table's columns list. Its layout has to fit in a certified record.
+const LIST_BYTES: usize = 2000;
+
+/// The table that a draft ends in.
+pub(crate) struct Making<'a> {
+    stored: &'a Stored,
+    /// The place of a column that holds a timeline's key, and whether no two rows have the same.
+    key: Option<(usize, bool)>,
+}
+
+/// The plan that stores the table at this `place` in the text, which is among those `named` or those they are made from.
+pub(crate) fn make(
+    place: usize,
+    named: &[Arc<SharedRel>],
+    schema: &Schema,
+    sizes: &Sizes,
+    options: &Options,
+) -> Result<Query, PlanError> {
+    fn find(place: usize, named: &[Arc<SharedRel>]) -> Option<&Arc<SharedRel>> {
+        named.iter().find_map(|it| {
+            if stored(it).place == place { Some(it) } else { find(place, &stored(it).made_from) }
+        })
+    }
+    let unknown = || error("the query reads no such table with max_rows".to_owned(), "leave out store_table");
+    table(find(place, named).ok_or_else(unknown)?, schema, sizes, options)
+}
+
+pub(super) fn table(
+    source: &Arc<SharedRel>,
+    schema: &Schema,
+    sizes: &Sizes,
+    options: &Options,
+) -> Result<Query, PlanError> {
+    let (source, mut ids, mut options) =
+        (guarded(source, schema, options)?, ColumnIds::default(), options.clone());
+    let ((rel, names), stored) = (source.rel.duplicate(&mut ids), stored(&source));
+    options.sort.join_rows = stored.join_rows;
+    let columns = Vec::from_iter(stored.columns.iter().map(|own| names[own]));
+    let fields =
+        Vec::from_iter(columns.iter().map(|&column| Field { name: String::new(), column, declared: None }));
+    let mut query = Guarded::open(normalize(rel, &columns.iter().copied().collect(), schema, &mut ids));
+    let key = columns.iter().position(|&id| is_key(&query.rel, id, schema));
+    let making = Making { stored, key: key.map(|key| (key, query.rel.is_unique_on(&[columns[key]].into()))) };
+
+    let made_from = Tables::find(&stored.made_from, schema, sizes, &options)?;
+    let Source { schema, sizes, options, tables } =
+        &made_from.read_by(&mut query, &fields, (schema, sizes, &options), &mut ids);
+    let query = &Guarded::open(narrow::keys(query.rel));
+    let drafter = Drafter {
+        schema,
+        sizes,
+        whole: sizes,
+        options,
+        query,
+        fields: &fields,
+        ids,
+        numbers_keys: false,
+        making: Some(&making),
+    };
+    let mut planned = sets::cheapest(&drafter)?;
+    let too_wide = || {
+        error(
+            format!("a column of {} can have over 38 digits", stored.name),
+            "cast it, or bound it with LEAST",
+        )
+    };
+    let (name, _, layout) = planned.tables.made.ok_or_else(too_wide)?;
+    planned.tables = super::TableUse { made: Some((name, id_of(&source), layout)), ..tables.clone() };
+    Ok(planned)
+}
+
+/// Whether a column of `rel` is a copy of a timeline's key.
+fn is_key(rel: &Rel, id: ColumnId, schema: &Schema) -> bool {
+    fn of<T>(columns: &[(ColumnId, T)], id: ColumnId) -> Option<&T> {
+        columns.iter().find(|it| it.0 == id).map(|it| &it.1)
+    }
+    match rel {
+        Rel::Scan { table, columns } => {
+            of(columns, id).is_some_and(|&at| schema.tables[*table].key_column == Some(at))
+        }
+        Rel::Shared { source, columns } => {
+            of(columns, id).is_some_and(|&own| is_key(&source.rel, own, schema))
+        }
+        Rel::Project { input, columns } => match of(columns, id) {
+            Some(Scalar::Call(Function::Coalesce, keys)) => keys[0].as_column(),
+            value => value.and_then(Scalar::as_column),
+        }
+        .is_some_and(|id| is_key(input, id, schema)),
+        Rel::UnionAll { inputs, columns } => of(columns, id)
+            .is_some_and(|ids| inputs.iter().zip(ids).any(|(input, &id)| is_key(input, id, schema))),
+        _ => rel.inputs().into_iter().any(|input| is_key(input, id, schema)),
+    }
+}
+
+impl Making<'_> {
+    /// Lowers the `query`, and leaves the table's layout with the `lowering`, unless a column is too wide.
+    pub fn build(
+        &self,
+        lowering: &mut Lowering<'_>,
+        query: &Guarded,
+        fields: &[Field],
+    ) -> Result<Finished, NeedsRewriting> {
+        let Stored { name, max_rows, .. } = self.stored;
+        let step = lowering.begin(format!("store {name} in {max_rows} rows"), Purpose::Order);
+        let mut rows = lowering.lower(&query.rel, &fields.iter().map(|field| field.column).collect())?;
+        let (columns, places) = distinct_columns(&mut rows, fields);
+        let (index, is_sorted) = self.index(lowering, &rows, &columns, &places);
+
+        let Lowering { circuit: c, faults, .. } = lowering;
+        let overflow =
+            format!("the table {name} has more than {max_rows} rows; make it again with a larger max_rows");
+        faults.raise_if_longer(c, &rows, *max_rows as u64, &overflow);
+        let len = Extent::usual_len(*max_rows);
+        let shape = Shape::new(max_rows / len, len);
+        let mut rows = rows.compact(c, shape);
+        let (messages, flags): (Vec<String>, Vec<Wire>) = faults.flags(c).into_iter().unzip();
+        let flags = Vec::from_iter(
+            flags.into_iter().map(|flag| Value::boolean(flag).in_every_row(c, shape).is_true(c)),
+        );
+        // After a fault, values may be outside their domains. Such a table has only padding.
+        let has_failed = word::any(c, &flags);
+        rows.valid = c.and(rows.valid, !has_failed);
+
+        let (list_bytes, mut wires) = (&mut { LIST_BYTES }, flags.clone());
+        let saved: Option<(Vec<_>, Vec<_>)> =
+            columns.iter().map(|id| rows.columns[id].to_saved(c, list_bytes)).collect();
+        if let Some((saved, bits)) = saved {
+            let table = SavedTable { rows: *max_rows, columns: saved, index };
+            let layout = Schema::of_saved([(name.as_str(), &table)]).0.table_groups.remove(0).layout;
+            let planes = planes(c, &layout, &rows, columns.into_iter().zip(bits));
+            wires.splice(..0, trefoil_ingest::timeline_of(c, &layout, shape, planes, is_sorted));
+            lowering.tables.made =
+                Some((name.clone(), [0; 32], TableLayout { table, places, faults: messages }));
+        }
+        lowering.end(step, wires.iter().copied());
+        Ok(Finished { shape, wires, layout: ResultLayout::NONE, charged_bits: flags.len().max(1) as u64 })
+    }
+
+    /// The columns to sort by, and whether the `rows` are in that order already: those of a timeline are, where they lie.
+    fn index(
+        &self,
+        lowering: &mut Lowering<'_>,
+        rows: &Table,
+        columns: &[ColumnId],
+        places: &[usize],
+    ) -> (Vec<usize>, bool) {
+        let Some((key, is_unique)) = self.key.map(|(key, is_unique)| (places[key], is_unique)) else {
+            return (Vec::new(), true);
+        };
+        let dates = (0..columns.len())
+            .filter(|&at| at != key && columns[at].ty() == trefoil_sql::Type::Date && !is_unique);
+        let mut choices = Vec::from_iter(dates.map(|date| vec![key, date]));
+        if choices.is_empty() {
+            choices.push(vec![key]);
+        }
+        let Lowering { circuit: c, schema, sizes, .. } = lowering;
+        let sorted = choices.iter().find(|index| {
+            schema.tables.iter().enumerate().any(|(number, table)| {
+                let own = table.key_column.into_iter().chain(table.order_column);
+                let read = Vec::from_iter(index.iter().map(|&at| columns[at]).zip(own));
+                let timeline = Table::stored(c, schema, sizes, number, &read);
+                let is_stored =
+                    |(id, _): &(ColumnId, _)| rows.columns[id].is_in_order_of(&timeline.columns[id]);
+                read.len() == index.len() && timeline.shape == rows.shape && read.iter().all(is_stored)
+            })
+        });
+        (sorted.unwrap_or(&choices[0]).clone(), sorted.is_some())
+    }
+}
+
+/// Leaves each value of the `fields` in `rows` once. Returns their columns, and each field's place among those.
+fn distinct_columns(rows: &mut Table, fields: &[Field]) -> (Vec<ColumnId>, Vec<usize>) {
+    let mut kept: Vec<(ColumnId, Value)> = Vec::new();
+    let places = Vec::from_iter(fields.iter().map(|field| {
+        let value = rows.columns[&field.column].without_derived_columns();
+        kept.iter().position(|known| known.1 == value).unwrap_or_else(|| {
+            kept.push((field.column, value));
+            kept.len() - 1
+        })
+    }));
+    let columns = kept.iter().map(|(id, _)| *id).collect();
+    rows.columns = kept.into_iter().collect();
+    (columns, places)
+}
+
+/// The planes that a batch of these `rows` would have, given each column's bits. All that stands for nothing is zero.
+fn planes(
+    c: &mut Circuit,
+    layout: &Layout,
+    rows: &Table,
+    columns: impl Iterator<Item = (ColumnId, Vec<Wire>)>,
+) -> Vec<Wire> {
+    let mut planes = vec![Wire::ZERO; layout.batch_planes];
+    planes[layout.tables[0].tag] = rows.valid;
+    for ((id, bits), field) in columns.zip(&layout.tables[0].columns) {
+        let is_known = c.and(rows.valid, !rows.columns[&id].null);
+        planes[field.value.clone()].copy_from_slice(&word::mask(c, is_known, &bits));
+        if let Some(plane) = field.null {
+            planes[plane] = c.xor(rows.valid, is_known);
+        }
+        if let Some(stored) = &field.year {
+            let year = Scalar::Call(Function::Extract(DatePart::AstronomicalYear), vec![id.into()]);
+            let year = rows.evaluate(c, &mut Faults::default(), &year).number(c).within(
+                c,
+                stored.first,
+                stored.last,
+            );
+            planes[stored.planes.clone()].copy_from_slice(&word::mask(c, is_known, &year.bits));
+        }
+    }
+    planes
+}
