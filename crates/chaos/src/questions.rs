@@ -20,12 +20,14 @@ pub enum Question {
     TopClaims,
     /// The same, sorted by a shuffle.
     ShuffledClaims,
+    /// [`Question::Returns`] of a saved table, which is stored in shares whenever a party lacks it.
+    StoredReturns,
 }
 
 impl Question {
     /// Those that change no setting.
     pub const USUAL: [Question; 4] = [Self::Census, Self::Exposure, Self::Returns, Self::TopClaims];
-    /// All of them.
+    /// All that can be asked of the newest snapshot.
     pub const ALL: [Question; 5] =
         [Self::Census, Self::Exposure, Self::Returns, Self::TopClaims, Self::ShuffledClaims];
 
@@ -52,6 +54,10 @@ impl Question {
                     .into()
             }
             Self::ShuffledClaims => format!("SET sort_method = 'shuffle'; {}", Self::TopClaims.sql()),
+            Self::StoredReturns => format!(
+                "WITH visits AS TABLE WITH (max_rows = 32768) (SELECT * FROM visits WHERE code IN (1, 2)) {}",
+                Self::Returns.sql()
+            ),
         }
     }
 
@@ -67,7 +73,7 @@ impl Question {
                 ("name,hospital_id,n,total", lines.collect())
             }
             Self::Exposure => ("code,n", exposure(patients, visits, &days(drugs, 5))),
-            Self::Returns => {
+            Self::Returns | Self::StoredReturns => {
                 let later = days(visits.clone(), 2);
                 let returned = |row: &&Row| row.code == 1 && has_day(&later, row, 1, 30);
                 ("hospital_id,n,total", by_hospital(visits.filter(returned)))

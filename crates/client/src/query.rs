@@ -30,7 +30,9 @@ use crate::retention::{RetentionClient, TIMEOUT};
 
 /// How often a query is sent afresh because a snapshot had reached some parties and not others, or a clock is off.
 const MAX_SUBMISSIONS: usize = 20;
-const MAX_MISSING_TABLES: usize = 16;
+/// How often one query has a saved table stored again, and all its tables together. A party may lie about a loss.
+const MAX_STORINGS: usize = 2;
+const MAX_STORINGS_IN_ALL: usize = 16;
 /// A party has one result for each attempt at the last task that it has verified.
 const MAX_OUTCOMES: usize = 64;
 /// Of a party's words on a text.
@@ -83,7 +85,7 @@ pub enum QueryError {
     #[error(transparent)]
     Data(#[from] DataError),
     /// A party lacks the shares of the saved table with this place in the text, though they have been made again.
-    #[error("a party has lost its shares of a saved table again")]
+    #[error("a party lacks its shares of a saved table, and they could not be made again")]
     TableMissing(usize),
     /// Anything else.
     #[error(transparent)]
@@ -206,7 +208,7 @@ async fn detach_on(
     Err(error)
 }
 
-/// Has a query admitted. A saved table that any party lacks is first stored again, but each only once.
+/// Has a query admitted. A saved table that any party lacks is first stored again, [`MAX_STORINGS`] times at most.
 async fn submit(
     profile: &Profile,
     sql: &str,
@@ -225,7 +227,8 @@ async fn submit(
         };
         match admitted {
             Err(QueryError::TableMissing(place))
-                if !missed.contains(&place) && missed.len() < MAX_MISSING_TABLES =>
+                if missed.iter().filter(|&&it| it == place).count() < MAX_STORINGS
+                    && missed.len() < MAX_STORINGS_IN_ALL =>
             {
                 missed.push(place);
                 pending.push(place);
@@ -233,7 +236,11 @@ async fn submit(
             Err(QueryError::Sql { message, help, .. }) if !pending.is_empty() => {
                 return Err(QueryError::Sql { message, span: None, help });
             }
-            Ok(storing) if pending.pop().is_some() => _ = await_answer(profile, storing, progress).await?,
+            Ok(storing) if pending.pop().is_some() => match await_answer(profile, storing, progress).await {
+                // A coordinator that has taken over before its vote knows nothing of the table, and will say that it is missing.
+                Ok(_) | Err(QueryError::Failed(Failure::Unavailable(_))) => {}
+                Err(error) => return Err(error),
+            },
             other => return other,
         }
     }

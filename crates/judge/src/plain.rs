@@ -1,13 +1,21 @@
 //! The whole engine, on plain bits.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, anyhow};
 use trefoil_bits::Plane;
 use trefoil_ingest::Timeline;
 use trefoil_operators::Heading;
-use trefoil_plan::{Disclosure, Options, Purpose, Query, Sets, Shuffles, SortOptions};
-use trefoil_schema::{Datum, Schema};
+use trefoil_plan::{
+    Disclosure, Options, Purpose, Query, Sets, Shuffles, SortOptions, TableId, TableLayout, TableOptions,
+    missing_table,
+};
+use trefoil_schema::{Datum, Extent, Schema};
 
 use crate::{Data, Rows};
+
+/// Saved tables in the clear.
+type Tables = BTreeMap<TableId, (TableLayout, Vec<Plane>)>;
 
 /// A snapshot in the clear.
 pub struct Plain {
@@ -82,9 +90,44 @@ impl Plain {
 
     /// The plan of `sql`, and all the bits that the researcher opens.
     pub fn open(&self, sql: &str, options: &Options) -> Result<(Query, Vec<Plane>)> {
-        let query = trefoil_plan::compile(&self.schema, &self.timeline.sizes, sql, options)?;
-        let stored = |table_group, plane, chunk| self.timeline.plane(table_group, plane, chunk);
+        self.open_with(&mut BTreeMap::new(), None, sql, options)
+    }
+
+    /// The same for the table `to_store`, if there is one. Like a client, it first stores those that are missing.
+    fn open_with(
+        &self,
+        tables: &mut Tables,
+        to_store: Option<usize>,
+        sql: &str,
+        options: &Options,
+    ) -> Result<(Query, Vec<Plane>)> {
+        let query = loop {
+            let mut known =
+                TableOptions::new(tables.iter().map(|(id, table)| (*id, table.0.clone())).collect());
+            known.to_store = to_store;
+            match trefoil_plan::compile(
+                &self.schema,
+                &self.timeline.sizes,
+                sql,
+                &Options { tables: known, ..options.clone() },
+            ) {
+                Err(error) if missing_table(&error).is_some() => {
+                    self.open_with(tables, missing_table(&error), sql, options)?
+                }
+                planned => break planned?,
+            };
+        };
+        let first_table = if query.tables.are_read_alone { 0 } else { self.timeline.sizes.extents().count() };
+        let stored = |dataset: usize, plane: usize, chunk: usize| match dataset.checked_sub(first_table) {
+            Some(number) => {
+                let whole = &tables[&query.tables.read[number]].1[plane];
+                let len = Extent::usual_len(whole.len());
+                whole.slice(chunk * len, len)
+            }
+            None => self.timeline.plane(dataset, plane, chunk),
+        };
         let planes = trefoil_gates::plain::evaluate(&query.graph, stored).swap_remove(0);
+        tables.extend(query.tables.made.clone().map(|(_, id, layout)| (id, (layout, planes.clone()))));
         Ok((query, planes))
     }
 

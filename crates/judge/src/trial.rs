@@ -18,6 +18,9 @@ const SEEDS_PER_DATA: u64 = 10;
 /// How many simpler cases are tried for one failure.
 const SHRINK_TRIES: usize = 400;
 
+/// In place of a CTE's `AS`, it makes that a stored table. PostgreSQL is given the CTE.
+pub const STORED: &str = "AS TABLE WITH (max_rows = 1024)";
+
 /// The engine and PostgreSQL, holding the same data.
 pub struct Oracle {
     pub schema: Schema,
@@ -116,7 +119,7 @@ impl Oracle {
                 return Ok(Verdict::Refused(format!("panicked: {}", message.unwrap_or_default())));
             }
         };
-        Ok(match (self.postgres.run(sql)?, outcome) {
+        Ok(match (self.postgres.run(&sql.replace(STORED, "AS"))?, outcome) {
             (Ok(mut answer), Ok(run)) => {
                 answer.may_have_residue = self.is_of_trials && has_sums(sql);
                 // A translation has names and types of its own.

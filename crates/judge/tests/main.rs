@@ -15,4 +15,5 @@ mod scans;
 mod sets;
 mod sorting;
 mod spellings;
+mod stored_tables;
 mod tpch;

@@ -23,7 +23,7 @@ pub struct TableShares {
 impl TableShares {
     /// `None` for those of another version.
     pub fn decode(bytes: &[u8]) -> Option<TableShares> {
-        decode(bytes).filter(|shares: &TableShares| shares.version == trefoil_wire::VERSION)
+        decode(bytes).filter(|shares: &TableShares| shares.version == trefoil_wire::PROTOCOL_VERSION)
     }
 }
 

@@ -1,6 +1,9 @@
 //! Saved tables, from the command line.
 
-use crate::support::{Ended, Network};
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use crate::support::{Ended, Network, eventually};
 
 fn run(network: &Network, sql: &str) -> Ended {
     Ended::of(network.client("query --format csv", "researcher").arg(sql))
@@ -78,6 +81,8 @@ fn a_table_keeps_its_rows_and_no_query_mixes_two_snapshots() {
     run(&network, third).fails(2, &["cannot be kept"]);
     run(&network, &format!("DROP TABLE new; {third}")).succeeds();
     assert_eq!([count("old").succeeds(), count("newest").succeeds()], ["old\n4\n", "old\n6\n"]);
+    Ended::of(&mut network.client("snapshots release 2", "researcher")).succeeds();
+    count("old").fails(2, &["snapshot 2", "not kept"]);
 }
 
 #[test]
@@ -90,4 +95,101 @@ fn every_query_sees_the_same_choice_among_ties() {
     let value = |sql: &str| run(&network, sql).succeeds().lines().nth(1).unwrap().to_owned();
     let twice = |column| value(&format!("SELECT {column} FROM first INTERSECT SELECT {column} FROM first"));
     assert_eq!(value("SELECT ward, cost FROM first"), format!("{},{}", twice("ward"), twice("cost")));
+}
+
+const STORE: &str =
+    "CREATE TABLE stays WITH (max_rows = 100) AS SELECT ward, day, cost FROM visits WHERE cost > 0";
+const BY_WARD: &str = "SET small_cells = 'suppress'; SELECT ward, COUNT(*) AS n FROM stays GROUP BY 1";
+
+/// Ward a has 30 patients, and the ICU has 30 visits of 3.
+fn with_stored_table() -> Network {
+    let network = Network::guarded();
+    let visits =
+        (0..30).map(|person| format!("{person},1,2021-03-01,a,1\n{},1,2021-04-01,icu,2\n", person % 3));
+    network.upload(1, "first", &String::from_iter(visits)).succeeds();
+    study(&network, STORE).succeeds();
+    network
+}
+
+fn study(network: &Network, sql: &str) -> Ended {
+    Ended::of(network.client("query --format csv", "approved").arg(sql))
+}
+
+/// The files of a party's stored tables.
+fn files(network: &Network, party: usize) -> BTreeSet<PathBuf> {
+    let inside =
+        |folder: PathBuf| folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    inside(network.path().join(format!("party-{party}/store/tables"))).flat_map(inside).collect()
+}
+
+fn restart(network: &Network, meanwhile: impl FnOnce()) {
+    network.kill(|_| true);
+    meanwhile();
+    Ended::of(&mut network.dev("up")).succeeds();
+}
+
+#[test]
+fn max_rows_needs_a_study_and_a_dropped_table_leaves_no_shares() {
+    let network = with_stored_table();
+    run(&network, STORE).fails(2, &["needs a study"]);
+    run(&network, "SELECT COUNT(*) FROM stays").fails(2, &["no table stays"]);
+    let explain = |sql: &str| Ended::of(network.client("explain", "approved").arg(sql)).succeeds();
+    assert!(explain(&STORE.replace("stays", "again")).contains("store again in 1024 rows"));
+    assert!(!explain(BY_WARD).contains("visits"));
+
+    let stored = files(&network, 0);
+    assert_eq!(study(&network, BY_WARD).succeeds(), "ward,n\na,30\n");
+    let ticket = Ended::of(network.client("query --detach", "approved").arg(BY_WARD)).succeeds();
+    assert_eq!(
+        Ended::of(network.client("fetch --format csv", "approved").arg(ticket.trim())).succeeds(),
+        "ward,n\na,30\n"
+    );
+    study(&network, "SELECT * FROM stays").fails(2, &["only aggregates"]);
+    assert!(stored.len() == 2 && files(&network, 0) == stored);
+
+    study(&network, "CREATE TABLE pairs WITH (max_rows = 1024) AS SELECT a.ward FROM stays a, stays b")
+        .succeeds();
+    study(&network, "SELECT COUNT(*) FROM pairs").fails(2, &["pairs has more than 1024 rows"]);
+    study(&network, "DROP TABLE stays, pairs").succeeds();
+    eventually(|| (0..3).all(|party| files(&network, party).is_empty()));
+}
+
+#[test]
+fn shares_outlast_a_restart_and_lost_ones_are_made_again_from_the_same_snapshot() {
+    let network = with_stored_table();
+    study(&network, "CREATE TABLE all_stays WITH (max_rows = 9) AS SELECT * FROM stays").succeeds();
+    network.upload(1, "second", "99,1,2022-01-01,a,1\n").succeeds();
+    let assert_right =
+        || assert_eq!(study(&network, &BY_WARD.replace("stays", "all_stays")).succeeds(), "ward,n\na,30\n");
+    let stored = files(&network, 0);
+    restart(&network, || ());
+    assert_right();
+    assert_eq!(files(&network, 0), stored);
+
+    restart(&network, || std::fs::remove_dir_all(network.path().join("party-1/store/tables")).unwrap());
+    assert_right();
+    eventually(|| files(&network, 0).is_disjoint(&stored));
+
+    restart(&network, || files(&network, 2).iter().for_each(|file| std::fs::write(file, "rot").unwrap()));
+    study(&network, "SELECT COUNT(*) FROM all_stays").fails(3, &[]);
+    study(&network, "SELECT COUNT(*) FROM stays").fails(3, &[]);
+    assert_right();
+}
+
+#[test]
+fn a_withdrawal_reaches_the_shares() {
+    let network = with_stored_table();
+    let leaving = network.write("leaving.csv", "person\n7\n");
+    Ended::of(network.client("withdraw --wait", "hospital-1").arg("--patients").arg(leaving)).succeeds();
+    assert!((0..3).all(|party| files(&network, party).is_empty()));
+    let refused = study(&network, BY_WARD);
+    assert!(refused.stdout.is_empty() && refused.stderr.contains("erased"), "{refused:?}");
+
+    assert_eq!(
+        study(&network, &format!("DROP TABLE stays; {STORE}; {BY_WARD}")).succeeds(),
+        "ward,n\na,29\n"
+    );
+    Ended::of(&mut network.client("withdraw --batch first", "hospital-1")).succeeds();
+    study(&network, BY_WARD).fails(2, &["erased"]);
+    eventually(|| (0..3).all(|party| files(&network, party).is_empty()));
 }

@@ -12,6 +12,9 @@ use super::Load;
 use crate::questions::Question;
 use crate::record::{Call, Reply};
 
+/// With more, the table of [`Question::StoredReturns`] could outgrow its room.
+const MAX_ROWS_TO_STORE: usize = 100_000;
+
 impl Load {
     /// Keeps the newest snapshot, reads it for a while, and releases it. Beside the hold on `paper`, that takes all
     /// the room that a researcher has, so a hold that comes back from an old disk shows.
@@ -24,6 +27,9 @@ impl Load {
                     let question = draw(&Question::USUAL[..3], &mut random);
                     if let Some(new) = self.call(&Call::Pinned(number, question))?.new_number() {
                         self.call(&Call::Pinned(new, question))?;
+                    }
+                    if question == Question::Returns && self.options.rows <= MAX_ROWS_TO_STORE {
+                        self.call(&Call::Pinned(number, Question::StoredReturns))?;
                     }
                 }
                 rest(&mut random);

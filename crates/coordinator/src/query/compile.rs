@@ -92,7 +92,10 @@ impl Work for Compile {
             let (planes, stage) = (&graph.outputs[0].indices, &graph.stages[graph.outputs[0].stage]);
             let size = ChunkSize { planes: planes.len(), rows: stage.program.output_lens()[planes[0]] };
             let dataset = Dataset { folder, size, chunks: vec![Default::default(); stage.chunks] };
-            (name, TableShares { version: trefoil_wire::VERSION, id, layout: encode(&layout), dataset })
+            (
+                name,
+                TableShares { version: trefoil_wire::PROTOCOL_VERSION, id, layout: encode(&layout), dataset },
+            )
         });
         // A party can have a table made again by claiming to have lost it, so all tries at one count together.
         let (sink, account) = made.as_ref().map_or((Sink::Return, account), |(_, table)| {

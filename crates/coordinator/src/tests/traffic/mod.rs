@@ -2,6 +2,7 @@
 
 mod corrections;
 mod sets;
+mod tables;
 mod transcript;
 
 use std::path::{Path, PathBuf};

@@ -1,0 +1,34 @@
+//! A saved table of no rows, one that is full, and one that overflows make the same traffic.
+
+use super::*;
+use crate::ledger::tests::cluster::SCHEMA;
+
+const SQL: &str =
+    "WITH t AS TABLE WITH (max_rows = 1024) (SELECT * FROM visits WHERE person < 500) SELECT COUNT(*) FROM t";
+
+/// Stores and counts a table of so many `rows`, and counts it again.
+async fn record(rows: u64) -> (Vec<Transcript>, String) {
+    let (network, mut transcripts) = (Tapped::start(SCHEMA, Policy::Open).await, Vec::new());
+    let people = Vec::from_iter((0..2000).map(|row| row % 500 + if row < rows { 0 } else { 500 }));
+    network.cluster.upload(1, "first", &people).await.unwrap();
+    network.ready().await;
+    let (sql, mut answer) = (format!("SET sort_method = 'shuffle'; {SQL}"), String::new());
+    for sql in [query::storing(0, SQL), query::storing(0, &sql), sql] {
+        let (ending, transcript) =
+            watched(&network, Fault::Break, query::run(&network.researcher, &sql, None, drop)).await;
+        assert!(transcript.messages > 0 && (ending.is_ok() || transcripts.len() == 2));
+        answer = ending.map_or_else(|error| error.to_string(), |it| format!("{:?}", it.rows.rows));
+        transcripts.push(transcript);
+    }
+    (transcripts, answer)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_traffic_shows_how_many_rows_a_saved_table_has() {
+    let (none, full, over) = tokio::join!(record(0), record(1024), record(1025));
+    assert_eq!([&none.1, &full.1], ["[[Integer(0)]]", "[[Integer(1024)]]"]);
+    assert!(over.1.contains("more than 1024 rows"));
+    for other in [full.0, over.0] {
+        none.0.iter().zip(&other).for_each(|(one, other)| assert_eq!(one.difference(other), None));
+    }
+}
