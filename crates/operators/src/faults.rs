@@ -51,7 +51,7 @@ impl Faults {
     }
 
     /// The same faults under one message, which does not say which of them was raised.
-    pub(crate) fn merged(self) -> Faults {
+    pub fn merged(self) -> Faults {
         let messages: Vec<_> = self.raised.keys().rev().map(String::as_str).collect();
         let (message, mut merged) = (messages.join("\nor else: "), Faults::default());
         for (&shape, wires) in self.raised.values().flatten() {

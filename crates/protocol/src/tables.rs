@@ -11,7 +11,7 @@ use crate::retention::Ticket;
 /// What a [`Body::StoreTable`] says of the shares.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableShares {
-    /// The protocol's version. Under another, the table is made again.
+    /// That of the engine. Under another, the table is made again.
     pub version: u32,
     /// The planner's name for the rows.
     pub id: [u8; 32],
@@ -23,7 +23,7 @@ pub struct TableShares {
 impl TableShares {
     /// `None` for those of another version.
     pub fn decode(bytes: &[u8]) -> Option<TableShares> {
-        decode(bytes).filter(|shares: &TableShares| shares.version == trefoil_wire::PROTOCOL_VERSION)
+        decode(bytes).filter(|shares: &TableShares| shares.version == trefoil_wire::ENGINE)
     }
 }
 
@@ -35,6 +35,8 @@ pub struct TableTerms {
     /// Their dataset has no chunks yet.
     pub shares: TableShares,
 }
+
+trefoil_wire::sent_verbatim!(TableTerms);
 
 impl TableTerms {
     /// The record of the table that the query with this ticket has stored under these commitments.

@@ -73,6 +73,7 @@ pub(super) fn table(
         fields: &fields,
         ids,
         numbers_keys: false,
+        fit: None,
         making: Some(&making),
     };
     let mut planned = sets::cheapest(&drafter)?;
