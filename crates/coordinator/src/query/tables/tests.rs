@@ -93,7 +93,8 @@ async fn a_party_votes_only_for_what_it_has_stored_and_keeps_nothing_else() {
         party.call(&request, Duration::from_secs(60)).await.unwrap()
     };
     let (time_s, terms): (u64, TableTerms) =
-        decode(&ask(&ada, RetentionRequest::TableTerms(ticket)).await.unwrap()).unwrap();
+        trefoil_wire::message::decode(&ask(&ada, RetentionRequest::TableTerms(ticket)).await.unwrap())
+            .unwrap();
     let gets_vote = async |profile: &Profile, terms: &TableTerms, time_s, chunks: &[_]| {
         let (author, body) =
             (Author::of(&profile.role).unwrap(), terms.clone().record(ticket, time_s, chunks.to_vec()));

@@ -143,6 +143,7 @@ impl Arena {
                     |error| match error {
                         QueryError::Failed(failure) => failure,
                         QueryError::Sql { message, .. } => Failure::Refused(message),
+                        QueryError::TableMissing(_) => Failure::Unavailable(error.to_string()),
                         QueryError::Data(error) => panic!("a false error of the data: {error}"),
                     },
                 )?;

@@ -18,7 +18,7 @@ async fn record(rows: u64) -> (Vec<Transcript>, String) {
             watched(&network, Fault::Break, query::run(&network.researcher, &sql, None, drop)).await;
         assert!(transcript.messages > 0 && (ending.is_ok() || transcripts.len() == 2));
         answer = ending.map_or_else(|error| error.to_string(), |it| format!("{:?}", it.rows.rows));
-        transcripts.push(transcript);
+        transcripts.push(transcript.of_certifying());
     }
     (transcripts, answer)
 }

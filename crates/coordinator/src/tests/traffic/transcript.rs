@@ -126,6 +126,20 @@ fn blanked(field: &str, value: Value) -> Value {
 }
 
 impl Transcript {
+    /// For a step that certifies a record. Whether the parties compare their records just then depends on timing, and
+    /// of the researcher's record, whose bytes are random, only their number is left.
+    pub fn of_certifying(mut self) -> Self {
+        let timeless = |line: String| match line.split_once(", errand") {
+            Some((link, _)) if link.matches("coordinator").count() == 2 => None,
+            Some((link, request)) if request.starts_with(':') => {
+                Some(format!("{link}{}{} items", request.split('{').next()?, request.split(',').count()))
+            }
+            _ => Some(line),
+        };
+        self.control = self.control.into_iter().filter_map(timeless).collect();
+        self
+    }
+
     /// The first thing that one has and the other has not.
     pub fn difference(&self, other: &Self) -> Option<String> {
         let gates = |it: &Self| -> BTreeSet<_> {
