@@ -17,8 +17,7 @@ impl Value {
     /// Whether it is a `stored` column that has not moved, so that its rows are in that one's order.
     pub fn is_in_order_of(&self, stored: &Value) -> bool {
         let [own, stored] = [self, stored].map(Value::without_derived_columns);
-        own.form == stored.form
-            && (own.null == stored.null || own.null == Wire::ZERO && own.zeroed == stored.zeroed)
+        own.form == stored.form && own.null == stored.null
     }
 
     /// The column that holds it, and its bits in that column's encoding. `None` for an integer of over 127 bits.

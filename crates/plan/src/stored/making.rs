@@ -178,8 +178,12 @@ impl Making<'_> {
                 let own = table.key_column.into_iter().chain(table.order_column);
                 let read = Vec::from_iter(index.iter().map(|&at| columns[at]).zip(own));
                 let timeline = Table::stored(c, schema, sizes, number, &read);
-                let is_stored =
-                    |(id, _): &(ColumnId, _)| rows.columns[id].is_in_order_of(&timeline.columns[id]);
+                // Another table's NULLs come last, though they look like this one's least value.
+                let is_stored = |&(id, at): &(ColumnId, usize)| {
+                    rows.columns[&id].is_in_order_of(&timeline.columns[&id])
+                        && table.columns[at].nullable
+                            == schema.table_layout(number).columns[at].null.is_some()
+                };
                 read.len() == index.len() && timeline.shape == rows.shape && read.iter().all(is_stored)
             })
         });

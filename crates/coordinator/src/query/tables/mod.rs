@@ -25,8 +25,6 @@ use crate::audit::DAY_S;
 const SWEEP_PERIOD: Duration = Duration::from_secs(2);
 /// The store is listed only so often, unless something has happened.
 const IDLE_SWEEP_PERIOD: Duration = Duration::from_secs(60);
-/// The tables that one researcher is making at a time.
-const MAX_MAKING: usize = 4;
 /// What a record has room for, beside its other fields.
 const MAX_DESCRIPTION_BYTES: usize = 7 << 10;
 const MAX_NAME_BYTES: usize = 63;
@@ -34,12 +32,13 @@ const MAX_NAME_BYTES: usize = 63;
 /// The tables that a query may read.
 pub(super) type Readable = BTreeMap<TableId, (TableLayout, Dataset)>;
 
-/// What one query does with tables. Their folders stay while it lives.
+/// What one query does with tables.
 pub(super) struct Claim {
     researcher: String,
     job: JobId,
     pub folders: Vec<Folder>,
     made: Option<TableTerms>,
+    made_mib: u64,
 }
 
 #[derive(Default)]
@@ -50,17 +49,13 @@ impl Claims {
         self.0.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
-    fn add(&self, claim: Claim) -> Result<Arc<Claim>, Failure> {
+    /// The tables that a researcher is making take at most `most_mib` together.
+    fn add(&self, claim: Claim, most_mib: u64) -> Result<Arc<Claim>, Failure> {
         let mut all = self.0.lock();
         all.retain(|it| it.strong_count() > 0);
-        let making = all
-            .iter()
-            .filter_map(Weak::upgrade)
-            .filter(|it| it.made.is_some() && it.researcher == claim.researcher);
-        if claim.made.is_some() && making.count() >= MAX_MAKING {
-            return Err(Failure::Unavailable(format!(
-                "you are making {MAX_MAKING} tables, which is the most"
-            )));
+        let own = all.iter().filter_map(Weak::upgrade).filter(|it| it.researcher == claim.researcher);
+        if claim.made.is_some() && own.map(|it| it.made_mib).sum::<u64>() + claim.made_mib > most_mib {
+            return Err(Failure::Unavailable("the other tables that you are making leave no room".into()));
         }
         let claim = Arc::new(claim);
         all.push(Arc::downgrade(&claim));
@@ -122,7 +117,7 @@ impl Queries {
         mut folders: Vec<Folder>,
         made: Option<(String, TableShares)>,
     ) -> Result<Option<Arc<Claim>>, Failure> {
-        let mut terms = None;
+        let (mut terms, made_mib) = (None, made.as_ref().map_or(0, |it| mib_of(&it.1.dataset)));
         if let Some((name, mut shares)) = made {
             self.check_making(query, &name, &shares).await?;
             folders.push(shares.dataset.folder);
@@ -132,8 +127,8 @@ impl Queries {
                 snapshot.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
             terms = Some(TableTerms { name, snapshot, shares });
         }
-        let claim = Claim { researcher: query.researcher.clone(), job, folders, made: terms };
-        (!claim.folders.is_empty()).then(|| self.tables.add(claim)).transpose()
+        let claim = Claim { researcher: query.researcher.clone(), job, folders, made: terms, made_mib };
+        (!claim.folders.is_empty()).then(|| self.tables.add(claim, self.retention().tables_mib())).transpose()
     }
 
     async fn check_making(&self, query: &Query, name: &str, shares: &TableShares) -> Result<(), Failure> {
@@ -210,7 +205,7 @@ impl Queries {
         let mut last = None;
         loop {
             tokio::time::sleep(SWEEP_PERIOD).await;
-            let claimed = Vec::from_iter(self.tables.all().iter().flat_map(|claim| claim.folders.clone()));
+            let claimed = self.claimed_folders();
             let grounds = (self.ledger.records().state(), self.ledger.newest_known().position, claimed);
             let is_fresh = |(known, at): &(_, tokio::time::Instant)| {
                 *known == grounds && at.elapsed() < IDLE_SWEEP_PERIOD
@@ -226,10 +221,23 @@ impl Queries {
         }
     }
 
+    /// Those that a query is still to read, and those that wait for their record. A client that stays connected keeps no others.
+    fn claimed_folders(&self) -> BTreeSet<Folder> {
+        let queries = Vec::from_iter(self.by_label.lock().values().filter_map(Weak::upgrade));
+        let ended = BTreeSet::from_iter(
+            queries.iter().filter(|it| it.has_ended()).filter_map(|it| Some(it.admission()?.job)),
+        );
+        let folders = |claim: Arc<Claim>| match ended.contains(&claim.job) {
+            true => claim.made.iter().map(|terms| terms.shares.dataset.folder).collect(),
+            false => claim.folders.clone(),
+        };
+        self.tables.all().into_iter().flat_map(folders).collect()
+    }
+
     async fn sweep_tables_once(&self) -> Result<(), StoreError> {
         // A folder is claimed before it is there, and has a vote before its claim ends. So in this order none is missed.
         let folders = self.ledger.table_folders().await?;
-        let claimed = BTreeSet::from_iter(self.tables.all().iter().flat_map(|claim| claim.folders.clone()));
+        let claimed = self.claimed_folders();
         let (kept, party) = (self.kept_tables(), self.ledger.endpoint().party());
         for folder in folders {
             let Folder::Table { snapshot, .. } = folder else { continue };
