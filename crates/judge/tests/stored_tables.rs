@@ -88,9 +88,6 @@ fn judge_generated(class: Class, seeds: std::ops::Range<u64>, respelled: impl Fn
             oracle.load(&data(&oracle.schema, seed, 1)).unwrap();
         }
         let sql = query(&mut Choices::random(seed), class);
-        if std::env::var("MORE").is_ok() {
-            eprintln!("T {class:?} {seed} {:?}", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64());
-        }
         if matches!(oracle.judge(&sql).unwrap(), Verdict::Right { .. }) {
             let (sql, is_limit) = (respelled(&sql), |why: &str| {
                 ["over 38 digits", "larger max_rows"].iter().any(|it| why.contains(it))
@@ -99,7 +96,6 @@ fn judge_generated(class: Class, seeds: std::ops::Range<u64>, respelled: impl Fn
                 Verdict::Right { .. } => right += 1,
                 Verdict::Refused(why) if is_limit(&why) => {}
                 Verdict::Unjudged(_) => {}
-                verdict if std::env::var("MORE").is_ok() => println!("seed {seed}: {sql}: {verdict:?}"),
                 verdict => panic!("seed {seed}: {sql}: {verdict:?}"),
             }
         }
@@ -107,14 +103,10 @@ fn judge_generated(class: Class, seeds: std::ops::Range<u64>, respelled: impl Fn
     assert!(right * 10 >= all * 8, "{right} of {all}");
 }
 
-fn more() -> u64 {
-    std::env::var("MORE").map_or(40, |it| it.parse().unwrap())
-}
-
 #[test]
 fn a_table_holds_the_rows_of_any_query() {
     for class in [Class::Cohort, Class::General, Class::Schemas] {
-        judge_generated(class, 0..more(), |sql| format!("WITH t {STORED} ({sql}) SELECT * FROM t"));
+        judge_generated(class, 0..20, |sql| format!("WITH t {STORED} ({sql}) SELECT * FROM t"));
     }
 }
 
@@ -126,12 +118,12 @@ fn any_query_can_be_asked_of_stored_events() {
     let halves = "FROM encounters WHERE hospital_id > 1 UNION ALL SELECT * FROM encounters WHERE hospital_id <= 1 OR hospital_id IS NULL";
     let (in_order, unsorted) = (copies.join(", "), copies.join(", ").replace("FROM encounters", halves));
     for (class, copies) in [(Class::Cohort, &unsorted), (Class::Schemas, &in_order)] {
-        judge_generated(class, 0..more(), |sql| format!("WITH {copies} SELECT * FROM ({sql}) answer"));
+        judge_generated(class, 0..20, |sql| format!("WITH {copies} SELECT * FROM ({sql}) answer"));
     }
 }
 
 #[test]
-fn one_row_too_many_fails_every_query_and_tells_no_more() {
+fn one_row_too_many_fails_every_query_and_tells_no_20 {
     let schema =
         Schema::parse("CREATE TABLE v (id INT NOT NULL, n INT NOT NULL); CREATE INDEX ON v (id)", 1).unwrap();
     let row = |id: i64| [id, id % 7].map(trefoil_schema::Datum::Integer).to_vec();

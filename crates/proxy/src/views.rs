@@ -47,9 +47,14 @@ impl View {
         notes.read(FILE)
     }
 
-    pub(crate) fn of_table(name: &str, definition: String, table: Table) -> View {
-        let (columns, table_columns) = Default::default();
-        View { name: name.to_owned(), definition, columns, table_columns, table: Some(table) }
+    pub(crate) fn of_table(
+        name: &str,
+        definition: String,
+        table: Table,
+        schema: &Schema,
+    ) -> Result<View, Error> {
+        let table_columns = table_columns(name, &Text::new(&definition)?, schema, &[]);
+        Ok(View { name: name.to_owned(), definition, columns: Vec::new(), table_columns, table: Some(table) })
     }
 
     /// The snapshot that it is of, if it is a saved table.
@@ -342,12 +347,16 @@ pub fn used_by<'a>(views: &'a [View], query: &Text<'_>) -> Vec<&'a View> {
 
 /// Refuses a query with a view that means something else under `schema` than when it was made.
 pub fn check(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<(), Error> {
-    for View { name, definition, table_columns: then, .. } in used_by(views, query) {
+    for View { name, definition, table_columns: then, table: saved, .. } in used_by(views, query) {
         if schema.all_tables().any(|table| table.name == *name) {
             let why = format!(
                 "\"{name}\" is both a table and a view of yours; DROP VIEW it, and give it another name"
             );
             return Err(Error::new(DUPLICATE_TABLE, why));
+        }
+        // A saved table is read under its own snapshot's schema.
+        if saved.is_some() {
+            continue;
         }
         let definition = Text::new(definition)?;
         let (now, words) = (table_columns(name, &definition, schema, views), definition.words());

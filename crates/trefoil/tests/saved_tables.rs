@@ -182,13 +182,16 @@ fn a_withdrawal_reaches_the_shares() {
     let leaving = network.write("leaving.csv", "person\n7\n");
     Ended::of(network.client("withdraw --wait", "hospital-1").arg("--patients").arg(leaving)).succeeds();
     assert!((0..3).all(|party| files(&network, party).is_empty()));
+    network.upload(1, "second", "99,1,2022-01-01,a,1\n").succeeds();
+    eventually(|| study(&network, BY_WARD).code != Some(3));
     let refused = study(&network, BY_WARD);
-    assert!(refused.stdout.is_empty() && refused.stderr.contains("erased"), "{refused:?}");
+    let mut words = refused.stderr.split_whitespace().skip_while(|&word| word != "lives");
+    let revision: u64 = words.find_map(|word| word.parse().ok()).unwrap();
+    refused.fails(2, &["erased", "REFRESH TABLE"]);
+    study(&network, &format!("SET snapshot = {revision}; REFRESH TABLE stays")).succeeds();
+    assert_eq!(study(&network, BY_WARD).succeeds(), "ward,n\na,29\n");
+    assert_eq!(study(&network, &format!("REFRESH TABLE stays; {BY_WARD}")).succeeds(), "ward,n\na,30\n");
 
-    assert_eq!(
-        study(&network, &format!("DROP TABLE stays; {STORE}; {BY_WARD}")).succeeds(),
-        "ward,n\na,29\n"
-    );
     Ended::of(&mut network.client("withdraw --batch first", "hospital-1")).succeeds();
     study(&network, BY_WARD).fails(2, &["erased"]);
     eventually(|| (0..3).all(|party| files(&network, party).is_empty()));

@@ -43,6 +43,7 @@ impl Tables<'_> {
             Statement::Insert { name, columns, query } => {
                 self.insert(&name, &columns, query).await.map(|()| "INSERT")
             }
+            Statement::Refresh(names) => self.refresh(&names).await.map(|()| "REFRESH TABLE"),
             Statement::Index(name) => self.own(&name).map(|_| "CREATE INDEX"),
             Statement::Truncate(names) => {
                 for name in names {
@@ -119,6 +120,31 @@ impl Tables<'_> {
         self.views.add_table(view, is_temporary)
     }
 
+    /// Moves tables to the session's snapshot. The next query stores them.
+    async fn refresh(&self, names: &[String]) -> Result<(), Error> {
+        let (leases, mut chosen) = (Leases::new(self.network, self.views)?, self.settings.snapshot());
+        for name in names {
+            let (old, mut table) = self.own(name)?;
+            if table.snapshot.is_some() {
+                let (wanted, is_temporary) =
+                    (chosen.unwrap_or(leases.newest().await?), self.views.is_temporary(name));
+                chosen = Some(leases.keep(wanted, chosen.is_none(), is_temporary).await?);
+                table.snapshot = chosen;
+                let new = self.view_of(name, table).await?;
+                // Under another schema its text could mean something else.
+                if new.table_columns != old.table_columns {
+                    let why = format!(
+                        "the columns of the tables that \"{name}\" reads have changed; drop it, and make it again"
+                    );
+                    return Err(Error::new(NOT_SUPPORTED, why));
+                }
+                self.views.replace_table(&old, new)?;
+                self.delete_shares(&old).await;
+            }
+        }
+        Ok(())
+    }
+
     /// Shares that are not deleted now expire, and those that a rollback misses are made again.
     async fn delete_shares(&self, old: &View) {
         if let Some(snapshot) =
@@ -156,17 +182,30 @@ impl Tables<'_> {
                 .zip(&given)
                 .try_for_each(|(&place, given)| check_scale(&old.columns[place], given))?;
         }
+        let parts = table.parts.len();
         self.add(&mut table, reading, targets, self.views.is_temporary(name)).await?;
-        self.views.replace_table(&old, self.view_of(name, table).await?)?;
+        // To read all rows again for each one more would take quadratic time.
+        let new = match table.parts.len() == parts && cells(query).is_some_and(|rows| rows.len() == 1) {
+            true => View { definition: table.definition(name), table: Some(table), ..old.clone() },
+            false => self.view_of(name, table).await?,
+        };
+        self.views.replace_table(&old, new)?;
         self.delete_shares(&old).await;
         Ok(())
     }
 
     /// A table has the date of the day on which it was filled.
     async fn read(&self, query: &str) -> Result<Reading, Error> {
+        // A list of constants needs no word from the parties.
+        let known = cells(query).map(|_| &self.schema);
         let (views, dated) = (self.views.all()?, Dates::today(query).0);
-        let reading =
-            Reading::of(&self.network.profile, &views, &Text::new(&dated)?, self.settings.snapshot()).await;
+        let reading = Reading::of(
+            &self.network.profile,
+            &views,
+            &Text::new(&dated)?,
+            (self.settings.snapshot(), known),
+        )
+        .await;
         let reading = reading.map_err(|error| if dated == query { error } else { error.without_place() })?;
         if self.settings.zone() != Zone::Utc {
             let described =
@@ -194,7 +233,7 @@ impl Tables<'_> {
             if let Some(own) = table.snapshot.filter(|&own| own != wanted) {
                 let why = format!("the table is of snapshot {own}, and these rows are of snapshot {wanted}");
                 return Err(Error::new(NOT_SUPPORTED, why)
-                    .with_hint(format!("write SET snapshot = {own} first, or make the table again")));
+                    .with_hint(format!("write SET snapshot = {own} first, or REFRESH TABLE it")));
             }
             let may_be_later = chosen.or(table.snapshot).is_none();
             table.snapshot = Some(leases.keep(wanted, may_be_later, is_temporary).await?);
@@ -202,17 +241,17 @@ impl Tables<'_> {
         table.join_rows =
             table.join_rows.max(self.settings.show("join_rows").ok().and_then(|it| it.parse().ok()));
         // A driver may insert a code list row by row.
-        let is_alike = |part: &&mut Part| part.targets == targets && cells(&part.query).is_some();
+        let is_alike = |part: &&mut Part| part.targets == targets && part.is_list;
         match (table.parts.iter_mut().find(is_alike), cells(&reading.sql)) {
             (Some(part), Some(_)) => part.query += &format!(", {}", Text::new(&reading.sql)?.from(1)),
-            _ => table.parts.push(Part { query: reading.sql, targets }),
+            (_, rows) => table.parts.push(Part { is_list: rows.is_some(), query: reading.sql, targets }),
         }
         Ok(())
     }
 
     async fn view_of(&self, name: &str, table: Table) -> Result<View, Error> {
         let schema = schema_of(&self.network.profile, table.snapshot).await?;
-        let view = View::of_table(name, table.definition(name), table);
+        let view = View::of_table(name, table.definition(name), table, &schema)?;
         let select = format!("SELECT * FROM {}", quoted(name));
         let described =
             views::describe(std::slice::from_ref(&view), &Text::new(&select)?, schema, false).await;

@@ -45,6 +45,9 @@ struct Part {
     query: String,
     /// For each of its columns, the place of the table's, and its own type.
     targets: Vec<(usize, String)>,
+    /// Whether the query is `VALUES` and no more.
+    #[serde(default)]
+    is_list: bool,
 }
 
 pub(crate) fn quoted(name: &str) -> String {
@@ -76,7 +79,7 @@ impl Table {
     }
 
     /// A part is a table by itself, so that no later one changes how its ties are broken.
-    fn operand(&self, Part { query, targets }: &Part) -> String {
+    fn operand(&self, Part { query, targets, .. }: &Part) -> String {
         let columns = listed(targets.iter().map(|(place, _)| format!("c{place}")));
         format!(
             "(WITH part({columns}) AS TABLE ({query}{AFTER_QUERY} SELECT {} FROM part)",
@@ -115,15 +118,19 @@ struct Reading {
 }
 
 impl Reading {
+    /// The schema of the `pinned` snapshot, or else of the newest, may be `known`.
     async fn of(
         profile: &Profile,
         views: &[View],
         query: &Text<'_>,
-        pinned: Option<u64>,
+        (pinned, known): (Option<u64>, Option<&Arc<Schema>>),
     ) -> Result<Reading, Error> {
         let (sql, prefix_len) = views::spelled_out(views, query, "");
         let survey = async |snapshot| {
-            let schema = schema_of(profile, snapshot).await?;
+            let schema = match known.filter(|_| snapshot == pinned) {
+                Some(schema) => schema.clone(),
+                None => schema_of(profile, snapshot).await?,
+            };
             let found = sandbox::run(&Survey { schema: schema.clone(), sql: sql.clone() }).await;
             let found = found.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))?;
             Ok::<_, Error>((found, schema))
@@ -140,10 +147,24 @@ impl Reading {
         let read = views.iter().filter(|view| found.saved.contains(&view.name));
         let read = Vec::from_iter(read.filter_map(|view| Some((view.name.as_str(), view.snapshot()?))));
         let snapshot = common_snapshot(profile, &read, pinned, found.has_schema_table).await?;
-        let (found, schema) =
-            if snapshot.or(pinned) == tried { (found, schema) } else { survey(snapshot.or(pinned)).await? };
+        let (found, schema) = if snapshot.or(pinned) == tried {
+            (found, schema)
+        } else {
+            survey(snapshot.or(pinned)).await.map_err(|error| with_way_on(error, &read))?
+        };
         Ok(Reading { found, sql, schema, snapshot })
     }
+}
+
+/// Adds to the parties' word on a snapshot that is gone what can be done about its `tables`.
+fn with_way_on(error: Error, tables: &[(&str, u64)]) -> Error {
+    if error.hint.is_some() || tables.is_empty() {
+        return error;
+    }
+    error.with_hint(format!(
+        "REFRESH TABLE {} makes it again: on the newest snapshot, or after SET snapshot = N on that one",
+        listed(tables.iter().map(|table| quoted(table.0)))
+    ))
 }
 
 /// The snapshot that a query must be asked on: that of its saved tables, or else the one that is `pinned`.
@@ -156,7 +177,7 @@ pub(crate) async fn snapshot_for(
     if views::used_by(views, query).into_iter().filter_map(View::snapshot).all(|own| Some(own) == pinned) {
         return Ok(pinned);
     }
-    Ok(Reading::of(profile, views, query, pinned).await?.snapshot.or(pinned))
+    Ok(Reading::of(profile, views, query, (pinned, None)).await?.snapshot.or(pinned))
 }
 
 /// A query reads one snapshot, and reads the network's tables as they were only if it has been told to.
@@ -172,7 +193,7 @@ async fn common_snapshot(
     };
     if let Some((other, its)) = tables.iter().find(|table| table.1 != snapshot) {
         return Err(refusal(format!("\"{other}\" of snapshot {its}")).with_hint(format!(
-            "a query reads one snapshot: make \"{other}\" again after SET snapshot = {snapshot}"
+            "a query reads one snapshot: REFRESH TABLE \"{name}\", \"{other}\" makes both again on the same"
         )));
     }
     let wanted = match pinned {
@@ -183,6 +204,6 @@ async fn common_snapshot(
         return Ok(Some(snapshot));
     }
     Err(refusal(format!("the query is on snapshot {wanted}")).with_hint(format!(
-        "to read all tables as they were then, write SET snapshot = {snapshot}, or give --snapshot {snapshot}; or make \"{name}\" again"
+        "to read all tables as they were then, write SET snapshot = {snapshot}, or give --snapshot {snapshot}; or REFRESH TABLE \"{name}\""
     )))
 }

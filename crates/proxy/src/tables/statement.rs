@@ -14,6 +14,7 @@ pub enum Statement<'a> {
         query: &'a str,
     },
     Truncate(Vec<String>),
+    Refresh(Vec<String>),
     Drop {
         names: Vec<String>,
         is_optional: bool,
@@ -42,7 +43,12 @@ impl<'a> Statement<'a> {
                 words.lifetime();
                 ["table", "index", "unique"].iter().any(|kind| words.take(&[kind]))
             }
-            false => words.take(&["insert"]) || words.take(&["truncate"]) || words.take(&["drop", "table"]),
+            false => {
+                words.take(&["insert"])
+                    || words.take(&["truncate"])
+                    || words.take(&["drop", "table"])
+                    || words.take(&["refresh", "table"])
+            }
         }
     }
 
@@ -56,6 +62,8 @@ impl<'a> Statement<'a> {
             return Ok(Statement::Insert { name, columns, query: query(text.from(words.at))? });
         } else if words.take(&["truncate", "table"]) || words.take(&["truncate"]) {
             return words.names().map(Statement::Truncate);
+        } else if words.take(&["refresh", "table"]) {
+            return words.names().map(Statement::Refresh);
         } else if words.take(&["drop", "table"]) {
             let is_optional = words.take(&["if", "exists"]);
             return Ok(Statement::Drop { names: words.names()?, is_optional });
