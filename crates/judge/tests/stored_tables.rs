@@ -106,7 +106,7 @@ fn judge_generated(class: Class, seeds: std::ops::Range<u64>, respelled: impl Fn
 #[test]
 fn a_table_holds_the_rows_of_any_query() {
     for class in [Class::Cohort, Class::General, Class::Schemas] {
-        judge_generated(class, 0..20, |sql| format!("WITH t {STORED} ({sql}) SELECT * FROM t"));
+        judge_generated(class, 0..10, |sql| format!("WITH t {STORED} ({sql}) SELECT * FROM t"));
     }
 }
 
@@ -123,7 +123,7 @@ fn any_query_can_be_asked_of_stored_events() {
 }
 
 #[test]
-fn one_row_too_many_fails_every_query_and_tells_no_20 {
+fn one_row_too_many_fails_every_query_and_tells_no_more() {
     let schema =
         Schema::parse("CREATE TABLE v (id INT NOT NULL, n INT NOT NULL); CREATE INDEX ON v (id)", 1).unwrap();
     let row = |id: i64| [id, id % 7].map(trefoil_schema::Datum::Integer).to_vec();

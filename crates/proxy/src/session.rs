@@ -447,6 +447,8 @@ impl Session {
         let ((sql, prefix_len), pinned) = self.spelled_out(text).await?;
         let zone_use = self.zone_use(text).await?;
         let answer = query::run(&self.network.profile, &sql, pinned, progress).await;
+        let of_tables = pinned.filter(|_| self.settings.lock().snapshot().is_none());
+        let answer = answer.map_err(|error| tables::with_way_on(error, of_tables));
         let rows = answer.map_err(|error| Error::of_query(error, prefix_len, text.text))?.rows;
         self.zone().check_answer(&zone_use, &rows).map(|()| rows.into())
     }

@@ -18,6 +18,8 @@ pub struct WithViews {
     pub sql: String,
     /// The retained snapshot that it must be asked on: the one that was named, or that of its saved tables.
     pub snapshot: Option<u64>,
+    /// The same, unless it was named.
+    of_tables: Option<u64>,
     /// The length of a session's settings, which come before all that follows.
     settings_len: usize,
     /// The bytes that have been put before the query.
@@ -44,8 +46,14 @@ impl WithViews {
     ) -> Result<WithViews, QueryError> {
         let (sql, dates) = Dates::today(sql);
         let sql = sql.as_str();
-        let unchanged =
-            WithViews { sql: sql.into(), snapshot: pinned, settings_len: 0, inserted: 0..0, dates };
+        let unchanged = WithViews {
+            sql: sql.into(),
+            snapshot: pinned,
+            of_tables: None,
+            settings_len: 0,
+            inserted: 0..0,
+            dates,
+        };
         // The planner says what is wrong with any other text.
         let Some(place) = Text::new(sql).ok().and_then(|text| text.statement_places().next_back()) else {
             return Ok(unchanged);
@@ -63,13 +71,26 @@ impl WithViews {
             return Ok(unchanged);
         }
         let (sql, prefix_len) = views::spelled_out(views, &query, &sql[..place.start]);
-        Ok(WithViews { sql, snapshot, inserted: place.start..prefix_len, ..unchanged })
+        Ok(WithViews {
+            sql,
+            snapshot,
+            of_tables: snapshot.filter(|_| pinned.is_none()),
+            inserted: place.start..prefix_len,
+            ..unchanged
+        })
     }
 
     /// What stores a saved table in shares, if it has `max_rows`.
     pub fn storing(table: &View) -> Option<WithViews> {
         let (sql, dates) = Dates::today(&table.storing()?);
-        Some(WithViews { settings_len: sql.len(), sql, snapshot: table.snapshot(), inserted: 0..0, dates })
+        Some(WithViews {
+            settings_len: sql.len(),
+            sql,
+            snapshot: table.snapshot(),
+            of_tables: None,
+            inserted: 0..0,
+            dates,
+        })
     }
 
     pub(crate) fn after(self, settings: &str) -> WithViews {
@@ -91,6 +112,6 @@ impl WithViews {
             }
             .map(|span| self.dates.written(span));
         }
-        error
+        tables::with_way_on(error, self.of_tables)
     }
 }

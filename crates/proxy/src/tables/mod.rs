@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trefoil_client::query::QueryError;
 use trefoil_client::retention::RetentionClient;
+use trefoil_client::upload::Failure;
 use trefoil_sandbox as sandbox;
 use trefoil_sandbox::planning::{Survey, Surveyed, TableColumn};
 use trefoil_schema::Schema;
@@ -147,24 +149,23 @@ impl Reading {
         let read = views.iter().filter(|view| found.saved.contains(&view.name));
         let read = Vec::from_iter(read.filter_map(|view| Some((view.name.as_str(), view.snapshot()?))));
         let snapshot = common_snapshot(profile, &read, pinned, found.has_schema_table).await?;
-        let (found, schema) = if snapshot.or(pinned) == tried {
-            (found, schema)
-        } else {
-            survey(snapshot.or(pinned)).await.map_err(|error| with_way_on(error, &read))?
-        };
+        let (found, schema) =
+            if snapshot.or(pinned) == tried { (found, schema) } else { survey(snapshot.or(pinned)).await? };
         Ok(Reading { found, sql, schema, snapshot })
     }
 }
 
-/// Adds to the parties' word on a snapshot that is gone what can be done about its `tables`.
-fn with_way_on(error: Error, tables: &[(&str, u64)]) -> Error {
-    if error.hint.is_some() || tables.is_empty() {
-        return error;
+/// If the parties have refused the `snapshot` of a query's saved tables, adds what can be done.
+pub(crate) fn with_way_on(error: QueryError, snapshot: Option<u64>) -> QueryError {
+    match (error, snapshot) {
+        (QueryError::Failed(Failure::Refused(message)), Some(number))
+            if message.contains(&format!("snapshot {number} ")) =>
+        {
+            let help = "a saved table is of that snapshot. REFRESH TABLE name makes it again: on the newest, or after SET snapshot = N on that one";
+            QueryError::Sql { message, span: None, help: Some(help.to_owned()) }
+        }
+        (error, _) => error,
     }
-    error.with_hint(format!(
-        "REFRESH TABLE {} makes it again: on the newest snapshot, or after SET snapshot = N on that one",
-        listed(tables.iter().map(|table| quoted(table.0)))
-    ))
 }
 
 /// The snapshot that a query must be asked on: that of its saved tables, or else the one that is `pinned`.
