@@ -37,6 +37,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
+- [saved-cohorts](saved-cohorts.md): a saved table's shares are a cache of its SQL, as the policy has left it.
 - [sets](sets.md): a query runs on only the tables, settings and years that it reads.
 - [stored-ranks](stored-ranks.md): an order for each further index, kept as ranks and used through a fresh shuffle.
 - [orders-by-default](orders-by-default.md): which indexes pay, where a night's disk went, and the policy's counts behind a join.

@@ -46,6 +46,13 @@ fn a_study_fits_a_model_and_draws_a_curve() {
         ]
     );
 
+    let logistic =
+        |table| ask(&format!("fit --model logistic --table {table} --format csv"), "event ~ arm").succeeds();
+    let of_people = rounded(&logistic("people"));
+    ask("query", "CREATE TABLE saved WITH (max_rows = 200) AS SELECT * FROM people").succeeds();
+    network.upload_files(1, "later", &[("people", "patient_id,arm,event,days\n999,a,true,50\n")]).succeeds();
+    assert_eq!(rounded(&logistic("saved")), of_people);
+
     ask("query", "CREATE VIEW few AS SELECT * FROM people WHERE days < 4").succeeds();
     ask("fit --model linear --table few", "days ~ arm").fails(2, &["fewer than 11 patients"]);
     ask("fit --model linear --table people", "days ~ arms").fails(2, &["arms"]);

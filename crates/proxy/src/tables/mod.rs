@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trefoil_client::query::QueryError;
 use trefoil_client::retention::RetentionClient;
+use trefoil_client::upload::Failure;
 use trefoil_sandbox as sandbox;
 use trefoil_sandbox::planning::{Survey, Surveyed, TableColumn};
 use trefoil_schema::Schema;
@@ -45,6 +47,9 @@ struct Part {
     query: String,
     /// For each of its columns, the place of the table's, and its own type.
     targets: Vec<(usize, String)>,
+    /// Whether the query is `VALUES` and no more.
+    #[serde(default)]
+    is_list: bool,
 }
 
 pub(crate) fn quoted(name: &str) -> String {
@@ -76,7 +81,7 @@ impl Table {
     }
 
     /// A part is a table by itself, so that no later one changes how its ties are broken.
-    fn operand(&self, Part { query, targets }: &Part) -> String {
+    fn operand(&self, Part { query, targets, .. }: &Part) -> String {
         let columns = listed(targets.iter().map(|(place, _)| format!("c{place}")));
         format!(
             "(WITH part({columns}) AS TABLE ({query}{AFTER_QUERY} SELECT {} FROM part)",
@@ -95,6 +100,15 @@ impl Table {
     }
 }
 
+impl View {
+    /// The text that has it stored in shares, if it is such a table.
+    pub(crate) fn storing(&self) -> Option<String> {
+        self.snapshot().and(self.table.as_ref()?.max_rows)?;
+        let query = format!("WITH {} SELECT COUNT(*) FROM {}", self.definition, quoted(&self.name));
+        Some(trefoil_client::query::storing(0, &query))
+    }
+}
+
 /// What a query reads.
 struct Reading {
     found: Surveyed,
@@ -106,15 +120,19 @@ struct Reading {
 }
 
 impl Reading {
+    /// The schema of the `pinned` snapshot, or else of the newest, may be `known`.
     async fn of(
         profile: &Profile,
         views: &[View],
         query: &Text<'_>,
-        pinned: Option<u64>,
+        (pinned, known): (Option<u64>, Option<&Arc<Schema>>),
     ) -> Result<Reading, Error> {
         let (sql, prefix_len) = views::spelled_out(views, query, "");
         let survey = async |snapshot| {
-            let schema = schema_of(profile, snapshot).await?;
+            let schema = match known.filter(|_| snapshot == pinned) {
+                Some(schema) => schema.clone(),
+                None => schema_of(profile, snapshot).await?,
+            };
             let found = sandbox::run(&Survey { schema: schema.clone(), sql: sql.clone() }).await;
             let found = found.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))?;
             Ok::<_, Error>((found, schema))
@@ -137,6 +155,19 @@ impl Reading {
     }
 }
 
+/// If the parties have refused the `snapshot` of a query's saved tables, adds what can be done.
+pub(crate) fn with_way_on(error: QueryError, snapshot: Option<u64>) -> QueryError {
+    match (error, snapshot) {
+        (QueryError::Failed(Failure::Refused(message)), Some(number))
+            if message.contains(&format!("snapshot {number} ")) =>
+        {
+            let help = "a saved table is of that snapshot. REFRESH TABLE name makes it again: on the newest, or after SET snapshot = N on that one";
+            QueryError::Sql { message, span: None, help: Some(help.to_owned()) }
+        }
+        (error, _) => error,
+    }
+}
+
 /// The snapshot that a query must be asked on: that of its saved tables, or else the one that is `pinned`.
 pub(crate) async fn snapshot_for(
     profile: &Profile,
@@ -147,7 +178,7 @@ pub(crate) async fn snapshot_for(
     if views::used_by(views, query).into_iter().filter_map(View::snapshot).all(|own| Some(own) == pinned) {
         return Ok(pinned);
     }
-    Ok(Reading::of(profile, views, query, pinned).await?.snapshot.or(pinned))
+    Ok(Reading::of(profile, views, query, (pinned, None)).await?.snapshot.or(pinned))
 }
 
 /// A query reads one snapshot, and reads the network's tables as they were only if it has been told to.
@@ -163,7 +194,7 @@ async fn common_snapshot(
     };
     if let Some((other, its)) = tables.iter().find(|table| table.1 != snapshot) {
         return Err(refusal(format!("\"{other}\" of snapshot {its}")).with_hint(format!(
-            "a query reads one snapshot: make \"{other}\" again after SET snapshot = {snapshot}"
+            "a query reads one snapshot: REFRESH TABLE \"{name}\", \"{other}\" makes both again on the same"
         )));
     }
     let wanted = match pinned {
@@ -174,6 +205,6 @@ async fn common_snapshot(
         return Ok(Some(snapshot));
     }
     Err(refusal(format!("the query is on snapshot {wanted}")).with_hint(format!(
-        "to read all tables as they were then, write SET snapshot = {snapshot}, or give --snapshot {snapshot}; or make \"{name}\" again"
+        "to read all tables as they were then, write SET snapshot = {snapshot}, or give --snapshot {snapshot}; or REFRESH TABLE \"{name}\""
     )))
 }
