@@ -10,6 +10,7 @@ use trefoil_sql::{ColumnIds, Field, Rel};
 use crate::late_counts::Postponed;
 use crate::lower::{Lowering, NeedsRewriting, Strategy};
 use crate::model::{Fit, Pending};
+use crate::stored::Making;
 use crate::timeline::{LEAST_GATES_TO_SORT, Obstacle};
 use crate::{Clearance, MAX_RESULT_BITS, Options, PlanError, Purpose, Query, rewrite};
 
@@ -37,6 +38,8 @@ pub struct Drafter<'a> {
     pub numbers_keys: bool,
     /// The model of which the query gives the rows.
     pub fit: Option<&'a Fit>,
+    /// The stored table of which the query gives the rows.
+    pub making: Option<&'a Making<'a>>,
 }
 
 /// A circuit that has not been cut into tasks.
@@ -82,10 +85,11 @@ impl<'a> Drafter<'a> {
             Strategy { numbers_keys, crosses_keys, is_rewritten: false, whole: Some(self.whole) },
         );
         let mut lowering = Lowering::new(schema, sizes, options, ids.clone(), strategy);
-        let build = |lowering: &mut Lowering<'_>, query: &Guarded, fields| match self.fit {
-            Some(fit) => fit.rows(lowering, query, fields),
-            None => build(lowering, query, fields)
-                .map(|it| Outputs { wires: it.wires.clone(), ending: Ending::Answer(it) }),
+        let answer = |it: Finished| Outputs { wires: it.wires.clone(), ending: Ending::Answer(it) };
+        let build = |lowering: &mut Lowering<'_>, query: &Guarded, fields| match (self.fit, self.making) {
+            (Some(fit), _) => fit.rows(lowering, query, fields),
+            (_, Some(table)) => table.build(lowering, query, fields).map(answer),
+            _ => build(lowering, query, fields).map(answer),
         };
         let result = build(&mut lowering, query, fields).unwrap_or_else(|NeedsRewriting(obstacle)| {
             let mut query = query.clone();
@@ -128,6 +132,7 @@ impl Draft<'_> {
             graph,
             result: layout,
             charged_bits,
+            tables: lowering.tables,
             physical_plans: lowering.printed_plans,
         })
     }
