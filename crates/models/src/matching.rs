@@ -40,7 +40,8 @@ pub struct Pairs {
 impl Candidates {
     pub fn matched(self, c: &mut Circuit, caliper: &BigInt) -> Pairs {
         let Candidates { shape, valid, is_treated, partition, score, order } = self;
-        let (partition, width) = ([partition, vec![valid]].concat(), word::bits_for(shape.rows() as u128));
+        // Padding comes last, so that neither its length nor its bits change a pair's number.
+        let (partition, width) = ([partition, vec![!valid]].concat(), word::bits_for(shape.rows() as u128));
         let key = [&order[..], &[is_treated], &score, &partition].concat();
         let (Rows { key, .. }, by_score) = sort_stably(c, &Rows { shape, key, payload: Vec::new() });
         let (is_treated, (score, partition)) =
@@ -58,7 +59,7 @@ impl Candidates {
             score: steps.payload,
             caliper,
         };
-        let Pairs { is_matched, number, is_unfinished } = line.pairs(c, steps.key[steps.key.len() - 1]);
+        let Pairs { is_matched, number, is_unfinished } = line.pairs(c, !steps.key[steps.key.len() - 1]);
         let wires = unsort(c, shape, &by_step, &[vec![is_matched], number].concat());
         let wires = unsort(c, shape, &by_score, &wires);
         Pairs { is_matched: wires[0], number: wires[1..].to_vec(), is_unfinished }

@@ -121,3 +121,9 @@ fn matching_takes_the_closest_pair_first() {
         assert_eq!(found, expected);
     }
 }
+
+#[test]
+fn the_number_of_a_pair_tells_nothing_of_rows_that_are_left_out() {
+    let sql = "SELECT k, MATCHED_PAIR(y, age, 1) OVER (ORDER BY id) FROM t WHERE k >= 20 ORDER BY 1";
+    assert_eq!(small_cohort(1).run(sql).unwrap().rows, small_cohort(30).run(sql).unwrap().rows);
+}
