@@ -42,6 +42,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [orders-by-default](orders-by-default.md): which indexes pay, where a night's disk went, and the policy's counts behind a join.
 - [review-of-orders](review-of-orders.md): what a model tried against stored orders and the seeds of merges.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
+- [models](models.md): regression in fixed point, in one circuit; matching; what each costs.
+- [review-of-stored-tables](review-of-stored-tables.md): attacks on tables that are kept in shares.
 - [sorting](sorting.md): the cost of the merging network, and why three general queries missed their budget.
 - [shuffle](shuffle.md): a sort that opens comparisons, in a graph that is fixed beforehand; a proof in place of MACs.
 - [faster-move](faster-move.md): a shuffle's move, proved in two rounds by tables of inner products.

@@ -193,3 +193,49 @@ fn a_query_costs_by_the_table_s_room_and_not_by_the_snapshot() {
         assert_eq!(storing.sorts().count(), 0, "{table}");
     }
 }
+
+/// `sql` with each of its subqueries in turn as a saved table, which is made `how`.
+fn with_each_subquery_saved(sql: &str, how: &str) -> Vec<String> {
+    let saved = |(start, _)| {
+        let mut depth = 0;
+        let len = sql[start..].find(|letter| {
+            depth += i32::from(letter == '(') - i32::from(letter == ')');
+            depth == 0
+        })?;
+        let (subquery, rest) = sql[start..].split_at(len + 1);
+        Some(format!("{}(WITH saved {how} {subquery} SELECT * FROM saved){rest}", &sql[..start]))
+    };
+    sql.match_indices("(SELECT").filter_map(saved).collect()
+}
+
+fn compare_subqueries(seeds: std::ops::Range<u64>) {
+    let (schema, mut answered) = (Schema::parse(SCHEMA, 18).unwrap(), 0);
+    for seed in seeds.clone() {
+        let plain = Plain::new(&schema, &Data::hostile(&schema, seed, 2))
+            .unwrap()
+            .guarded((seed % 3 > 0).then_some(3));
+        let sql = query(&mut Choices::random(seed), [Class::Cohort, Class::General][seed as usize % 2]);
+        let sql = format!("SET small_cells = 'suppress'; {sql}");
+        let [in_place, stored] =
+            ["AS TABLE", "AS TABLE WITH (max_rows = 8192)"].map(|how| with_each_subquery_saved(&sql, how));
+        for (in_place, stored) in in_place.iter().zip(&stored) {
+            // A stored table computes all its rows, and so may fail where nothing reads them.
+            if let (expected, found @ Ok(_)) = (sorted(&plain, in_place), sorted(&plain, stored)) {
+                assert_eq!(found, expected, "seed {seed}: {stored}");
+                answered += 1;
+            }
+        }
+    }
+    assert!(answered * 4 > seeds.count());
+}
+
+#[test]
+fn to_store_a_subquery_changes_no_answer_and_no_mask() {
+    compare_subqueries(0..8);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn to_store_a_subquery_changes_none_of_many_answers() {
+    compare_subqueries(8..500);
+}

@@ -193,3 +193,54 @@ fn a_withdrawal_reaches_the_shares() {
     study(&network, BY_WARD).fails(2, &["erased"]);
     eventually(|| (0..3).all(|party| files(&network, party).is_empty()));
 }
+
+#[test]
+fn a_withdrawal_reaches_a_table_whose_snapshot_is_gone_and_one_from_an_old_disk() {
+    let network = with_stored_table();
+    let old =
+        Vec::from_iter(files(&network, 1).into_iter().map(|file| (std::fs::read(&file).unwrap(), file)));
+    network.upload(1, "second", "99,1,2022-01-01,a,1\n").succeeds();
+    Ended::of(&mut network.client("snapshots release 1", "approved")).succeeds();
+    Ended::of(&mut network.client("withdraw --batch first", "hospital-1")).succeeds();
+    eventually(|| (0..3).all(|party| files(&network, party).is_empty()));
+    restart(&network, || {
+        for (bytes, file) in &old {
+            std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+            std::fs::write(file, bytes).unwrap();
+        }
+    });
+    eventually(|| files(&network, 1).is_empty());
+}
+
+#[test]
+fn the_files_of_another_table_give_no_answer() {
+    let network = with_stored_table();
+    let own = [0, 1, 2].map(|party| files(&network, party));
+    study(&network, &format!("{} AND person < 20", STORE.replace("stays", "fewer"))).succeeds();
+    restart(&network, || {
+        for (party, own) in own.iter().enumerate() {
+            let by_size = |files: &BTreeSet<PathBuf>| {
+                BTreeSet::from_iter(files.iter().map(|file| (file.metadata().unwrap().len(), file.clone())))
+            };
+            for ((_, from), (_, to)) in by_size(&(&files(&network, party) - own)).iter().zip(by_size(own)) {
+                std::fs::copy(from, to).unwrap();
+            }
+        }
+    });
+    study(&network, BY_WARD).fails(3, &[]);
+    assert_eq!(study(&network, BY_WARD).succeeds(), "ward,n\na,30\n");
+}
+
+#[test]
+fn a_request_to_store_that_is_written_by_hand_opens_nothing() {
+    let network = with_stored_table();
+    let stored = files(&network, 0);
+    let text =
+        "SET store_table = 0; WITH t AS TABLE WITH (max_rows = 1024) (SELECT * FROM visits) SELECT * FROM t";
+    let ask = |verb: &str, profile: &str, text: &str| Ended::of(network.client(verb, profile).arg(text));
+    ask("query --detach", "researcher", text).fails(2, &["needs a study"]);
+    ask("query --for-release", "researcher", text).fails(2, &["needs a study"]);
+    ask("query --detach", "approved", text).fails(2, &["cannot be detached"]);
+    eventually(|| files(&network, 0) == stored);
+    assert_eq!(ask("query", "approved", text).succeeds().trim(), "(0 rows)");
+}

@@ -331,6 +331,9 @@ impl Queries {
         let not_running = || Failure::Unavailable("the query is not running".into());
         let query = self.find(researcher, ticket).ok_or_else(not_running)?;
         let (admission, trail) = query.admission().zip(query.trail()).ok_or_else(not_running)?;
+        if admission.layout == trefoil_plan::ResultLayout::NONE {
+            return Err(Failure::Refused("the making of a table cannot be detached".into()));
+        }
         // It is never charged or recorded again.
         trail.await_written().await?;
         let left = self.ledger.time_to_erasure(admission.snapshot.number).await;
