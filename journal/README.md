@@ -37,6 +37,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
+- [saved-cohorts](saved-cohorts.md): a saved table's shares are a cache of its SQL, as the policy has left it.
 - [sets](sets.md): a query runs on only the tables, settings and years that it reads.
 - [stored-ranks](stored-ranks.md): an order for each further index, kept as ranks and used through a fresh shuffle.
 - [orders-by-default](orders-by-default.md): which indexes pay, where a night's disk went, and the policy's counts behind a join.
@@ -122,3 +123,6 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [policy-attack](policy-attack.md): a third of 100,000 rows in one day's budget, and the rules that broke.
 - [review-of-tapes](review-of-tapes.md): what a model tried against joined rounds and overlapping proofs.
 - [review-of-corrections-and-sets](review-of-corrections-and-sets.md): what a model tried against erasure, corrections and partitions, and the five things that broke.
+- [backup](backup.md): copying by the log, and lineages by which a restored party knows whom to believe.
+- [release](release.md): one reproducible build for the archive and the wheel.
+- [invitations](invitations.md): a registrar, and invitations that are on no disk.
