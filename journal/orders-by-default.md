@@ -94,7 +94,7 @@ The survey has few joins on the encounter alone, so we wrote 28 plain ones, and 
 | `encounter_id IN (...)`, by 5 groups; by 18 | 2,983; 3,215 | 446; 933 | the matched rows are found for each group; a NULL partition is scanned in place, and takes no pass of a counting sort |
 | patients, their visits, and fills on the encounter | 21,222 | 281 | a far side of several rows is split by its small columns |
 | `ROW_NUMBER() = 1` by an indexed column | 2,940 | 292 | a scan for the least, in the order |
-| a count of an `INTERSECT` or `EXCEPT` of encounter ids | 13,482 | 325 | the policy takes `COUNT(*)` of any distinct values as `COUNT(DISTINCT x)`, which a researcher could have written |
+| a count of an `INTERSECT` or `EXCEPT` of encounter ids | 13,482 | 325 | a study's policy takes `COUNT(*)` of any distinct values as `COUNT(DISTINCT x)`. At first self-service did too, and showed a count that a test demands to be masked |
 | a count of the groups of an indexed column | 461 | 173 | the second draft is tried from 200 gates on |
 
 Still dear: such an `IN` below `GROUP BY patient_id HAVING` (5,058) or by 80 years (2,804); a `UNION` of encounter ids (2,411); drugs by the visit's diagnosis, joined on the encounter alone (10,509);

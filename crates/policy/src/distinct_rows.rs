@@ -15,12 +15,14 @@ pub(crate) struct DistinctRows {
 
 impl Guard<'_> {
     /// `COUNT(*)` of the distinct values of `x` as `COUNT(DISTINCT x)`, so that nobody is counted for each value first.
+    /// Self-service does count them, since a small group masks that count.
     pub(crate) fn with_values_counted(&self, node: Rel) -> Rel {
         if let Rel::Aggregate { input, keys, aggregates } = &node
             && let ([], [(id, count)]) = (&keys[..], &aggregates[..])
             && let Rel::Aggregate { input: rows, keys, aggregates } = &**input
             && let (&[value], []) = (&keys[..], &aggregates[..])
             && *count == Aggregate::count_rows()
+            && (!self.is_self_service() || self.has_patient(&[value].into(), rows))
             && rows.not_null(self.schema).contains(&value)
         {
             return (**rows).clone().aggregate(Vec::new(), vec![(*id, count_of(value))]);
