@@ -23,6 +23,7 @@ pub use aggregate::{
     Fold, Grouping, KeyCount, KeyCounts, Part, Partial, aggregate_listed_groups, stored_indexes,
     weighted_percentiles,
 };
+pub use clustered::{Clustered, Unclustered};
 pub use expression::{Steps, error_of_constant, restrictions, share_tables};
 pub use faults::Faults;
 pub use moves::Copies;

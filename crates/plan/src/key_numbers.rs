@@ -3,7 +3,7 @@
 //! The keys of a timeline are numbered in their order, in less than half the bits of a 64-bit token. The number does
 //! as well wherever keys are only compared with each other, grouped, ordered or counted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_policy::Guarded;
 use trefoil_schema::Schema;
@@ -21,7 +21,7 @@ pub fn with_tokens(
     schema: &Schema,
     ids: &mut ColumnIds,
 ) -> Option<Guarded> {
-    let mut uses = Uses { schema, contents: BTreeMap::new() };
+    let mut uses = Uses { schema, contents: BTreeMap::new(), shared: BTreeSet::new() };
     let mut query = query.clone();
     for rel in query.withholding.iter_mut().map(|(count, _)| count).chain([&mut query.rel]) {
         *rel = rel.take().rewrite(&mut |node| uses.with_token(node, ids));
@@ -55,6 +55,8 @@ enum Content {
 struct Uses<'a> {
     schema: &'a Schema,
     contents: BTreeMap<ColumnId, Content>,
+    /// The shared relations that have been gone through.
+    shared: BTreeSet<usize>,
 }
 
 impl Uses<'_> {
@@ -77,7 +79,12 @@ impl Uses<'_> {
         rel.inputs().into_iter().try_for_each(|input| self.relation(input))?;
         let mut made = Vec::new();
         match rel {
-            Rel::Shared { .. } => return None,
+            Rel::Shared { source, columns } => {
+                if self.shared.insert(source.number) {
+                    self.relation(&source.rel)?;
+                }
+                made.extend(columns.iter().filter_map(|(id, own)| Some((*id, *self.contents.get(own)?))));
+            }
             Rel::Values { .. } | Rel::Sort { .. } => {}
             Rel::Scan { table, columns } => {
                 let keys = columns.iter().filter(|&&it| {

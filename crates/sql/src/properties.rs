@@ -213,13 +213,17 @@ impl Rel {
             Rel::Filter { input, predicate } if let Some(partition) = one_of_each(input, predicate) => {
                 partition.iter().all(|key| columns.contains(key)) || input.is_unique_on(columns)
             }
-            Rel::Window { partition, functions, .. }
-                if partition.is_empty()
-                    && functions
-                        .iter()
-                        .any(|(id, it)| *it == WindowFunction::RowNumber && columns.contains(id)) =>
+            Rel::Filter { input, predicate } => {
+                let fixed = predicate.columns().into_iter().filter(|&id| fixes(predicate, &id.into()));
+                input.is_unique_on(&fixed.chain(columns.iter().copied()).collect())
+            }
+            Rel::Window { input, partition, functions, .. }
+                if functions
+                    .iter()
+                    .any(|(id, it)| *it == WindowFunction::RowNumber && columns.contains(id)) =>
             {
-                true
+                partition.iter().all(|&key| columns.contains(&key) || input.has_one_value(&key.into()))
+                    || input.is_unique_on(columns)
             }
             Rel::Values { rows, .. } => rows.len() <= 1,
             Rel::Shared { source, columns: read } => source
@@ -238,6 +242,20 @@ impl Rel {
                 input.is_unique_on(&copied.collect())
             }
             _ => self.inputs()[0].is_unique_on(columns),
+        }
+    }
+
+    /// Whether a filter has left only rows that agree in `value`.
+    fn has_one_value(&self, value: &Scalar) -> bool {
+        match self {
+            Rel::Filter { input, predicate } => fixes(predicate, value) || input.has_one_value(value),
+            Rel::Project { input, columns } => value.as_column().is_some_and(|id| {
+                columns.iter().any(|(own, value)| *own == id && input.has_one_value(value))
+            }),
+            Rel::Join { kind: JoinKind::Full, .. } => false,
+            Rel::Join { left, .. } if value.reads_only(&left.columns()) => left.has_one_value(value),
+            Rel::Join { kind: JoinKind::Inner, right, .. } => right.has_one_value(value),
+            _ => false,
         }
     }
 
@@ -296,4 +314,16 @@ fn one_of_each<'r>(window: &'r Rel, predicate: &Scalar) -> Option<&'r [ColumnId]
 
 fn chosen<T>(columns: &[(ColumnId, T)], test: impl Fn(&T) -> bool) -> Vec<ColumnId> {
     columns.iter().filter(|(_, definition)| test(definition)).map(|(id, _)| *id).collect()
+}
+
+/// Whether `value` is the same in all the rows that pass `predicate`.
+fn fixes(predicate: &Scalar, value: &Scalar) -> bool {
+    predicate.conjuncts().iter().any(|term| match term {
+        _ if term == value || matches!(value, Scalar::Not(of) if **of == *term) => true,
+        Scalar::Compare(Comparison::Eq, own, other) => {
+            **own == *value && matches!(**other, Scalar::Literal(_, ty) if ty == value.ty())
+        }
+        Scalar::Not(of) => **of == *value,
+        _ => false,
+    })
 }

@@ -195,6 +195,11 @@ impl Timeline {
         TagRange { first: rank, last: rank }
     }
 
+    /// Whether a key that has rows of the table begins with one.
+    pub fn leads_its_keys(&self, table: usize) -> bool {
+        self.undated > 0 && self.tables[0] == table
+    }
+
     /// The fold, at each target row, of the `bits` of the source rows in its window.
     ///
     /// `None` if it takes more than scans and a merge: the greatest of a sliding window, say.

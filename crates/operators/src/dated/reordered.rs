@@ -21,6 +21,13 @@ pub struct Matching {
     pub is_across_keys: bool,
 }
 
+impl Matching {
+    /// Whether a stored order brings together just the rows that match.
+    pub fn has_stored_order(&self, c: &mut Circuit) -> bool {
+        self.source == self.target && Regrouped::has_stored_order(c, &self.source)
+    }
+}
+
 /// The rows in their new order, and the way back.
 pub struct Reordered {
     /// The runs of rows that match.

@@ -8,6 +8,7 @@ use trefoil_sql::{Arithmetic, Constant, Scalar, Type};
 use super::Evaluator;
 use crate::Value;
 use crate::number::{Number, Ratio, power_of_ten};
+use crate::value::MAX_LISTED;
 use crate::value::Set;
 
 /// Repeated squaring doubles a range's width each time. Past this it is cut, and checked instead.
@@ -17,7 +18,9 @@ const MAX_BITS: usize = 384;
 const MAX_UNIT_BITS: u64 = 1000;
 
 /// The longest list that a product becomes.
-const MAX_MULTIPLES: u8 = 64;
+const MAX_MULTIPLES: u16 = 64;
+/// The same for one that could not be listed otherwise, such as `code * 1000`.
+const MAX_SPARSE_MULTIPLES: u16 = 1 << 12;
 
 impl Evaluator<'_> {
     pub(super) fn arithmetic(&mut self, operator: Arithmetic, left: &Value, right: &Value) -> Value {
@@ -30,6 +33,11 @@ impl Evaluator<'_> {
         let (a, b) = (left.number(self.c), right.number(self.c));
         if let (Arithmetic::Add | Arithmetic::Subtract, Some(step)) = (operator, b.as_constant()) {
             let step = if operator == Arithmetic::Add { step.clone() } else { -step };
+            if let Some(listed) =
+                left.with_entries_offset(&step).filter(|_| ty == Type::Integer && left.ty() == ty)
+            {
+                return listed;
+            }
             let (low, high) = left.extremes(&a);
             return Value::exact(ty, a.offset(step.clone()))
                 .restricted(&Set::between(low + &step, high + step));
@@ -158,9 +166,10 @@ impl Evaluator<'_> {
 fn few_multiples(ty: Type, a: &Number, b: &Number) -> Option<Value> {
     let (number, factor) =
         b.as_constant().map(|factor| (a, factor)).or_else(|| Some((b, a.as_constant()?)))?;
-    let span =
-        number.span().to_u8().filter(|span| (1..MAX_MULTIPLES).contains(span) && *factor > BigInt::one())?;
-    let multiple = |step: u8| Some(Constant::Number(((&number.low + step) * factor).to_i128()?));
+    let is_sparse = ty == Type::Integer && number.span() * factor >= MAX_LISTED.into();
+    let most = if is_sparse { MAX_SPARSE_MULTIPLES } else { MAX_MULTIPLES };
+    let span = number.span().to_u16().filter(|span| (1..most).contains(span) && *factor > BigInt::one())?;
+    let multiple = |step: u16| Some(Constant::Number(((&number.low + step) * factor).to_i128()?));
     Some(Value::dictionary(ty, &number.bits, (0..=span).map(multiple).collect::<Option<_>>()?))
 }
 

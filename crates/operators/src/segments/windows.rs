@@ -2,10 +2,10 @@
 
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_sql::{AggregateFunction, Frame, Scalar, Type, WindowFunction};
+use trefoil_sql::{Aggregate, AggregateFunction, Bound, Frame, FrameUnit, Scalar, Type, WindowFunction};
 
 use super::values::{carried, count_to};
-use super::{Op, Segments, aggregate, one_row};
+use super::{Kinds, Op, Segments, aggregate, one_row};
 use crate::{Partial, Value};
 
 /// Rows in the order of a window.
@@ -57,17 +57,69 @@ impl Partitions {
             WindowFunction::Shift { offset, .. } => self.shift(c, *offset, &values[0], &values[1]),
             WindowFunction::FirstValue(_, frame) => one_row(c, &values[0], valid, first, &self.frame(*frame)),
             WindowFunction::LastValue(_, frame) => one_row(c, &values[0], valid, last, &self.frame(*frame)),
-            WindowFunction::Aggregate(call, _) if call.distinct => None,
             WindowFunction::Aggregate(call, frame) => {
-                let when = if call.filter == Scalar::TRUE { Wire::ONE } else { values[1].is_true(c) };
-                if let Some(cap) = cap.filter(|_| call.function == AggregateFunction::Count) {
-                    let when = trefoil_circuits::word::all(c, &[valid, when, !values[0].null]);
-                    return count_to(c, when, cap, &self.frame(*frame));
-                }
-                let partial = Partial::of_rows(c, call.function, &values[0], when)?;
-                Some(aggregate(c, &partial, valid, self.max_rows, &self.frame(*frame))?.finish(c))
+                self.aggregate(c, call, values, cap, &self.frame(*frame))
             }
         }
+    }
+
+    /// As [`Partitions::function`], where the rows of each of the `kinds` are a partition of their own. `None` unless the
+    /// function is a row number, or an aggregate of all rows on one side or on both, and takes at most `max_bits` for all kinds.
+    pub fn function_of_kind(
+        &self,
+        c: &mut Circuit,
+        (kinds, max_bits): (Kinds<'_>, usize),
+        function: &WindowFunction,
+        values: &[Value],
+        cap: Option<u128>,
+    ) -> Option<Value> {
+        let Partitions { whole, direction, valid, .. } = *self;
+        let side = |c: &mut Circuit, direction, op, bits: &[Wire]| {
+            (kinds.count * bits.len() <= max_bits)
+                .then(|| whole.before_of_kind(c, direction, kinds, op, bits))
+        };
+        let reach = |Frame { unit, start, end }| {
+            move |c: &mut Circuit, op: Op, bits: &[Wire]| {
+                [(start, direction), (end, direction.opposite())].into_iter().try_fold(
+                    bits.to_vec(),
+                    |fold, (bound, way)| match bound {
+                        Bound::Unbounded => {
+                            side(c, way, op, bits).map(|met| op.combine_along(c, way, &met, &fold))
+                        }
+                        Bound::Offset(0) if unit == FrameUnit::Rows => Some(fold),
+                        Bound::Offset(_) => None,
+                    },
+                )
+            }
+        };
+        match function {
+            WindowFunction::RowNumber => {
+                self.place(c, valid, cap, &|c, op, bits| side(c, direction, op, bits))
+            }
+            WindowFunction::LastValue(_, frame) => {
+                one_row(c, &values[0], valid, Op::nearest(direction), &reach(*frame))
+            }
+            WindowFunction::Aggregate(call, frame) => self.aggregate(c, call, values, cap, &reach(*frame)),
+            _ => None,
+        }
+    }
+
+    fn aggregate(
+        &self,
+        c: &mut Circuit,
+        call: &Aggregate,
+        values: &[Value],
+        cap: Option<u128>,
+        reach: super::Reach<'_>,
+    ) -> Option<Value> {
+        (!call.distinct).then_some(())?;
+        let when = if call.filter == Scalar::TRUE { Wire::ONE } else { values[1].is_true(c) };
+        if let Some(cap) = cap.filter(|_| call.function == AggregateFunction::Count) {
+            let when = trefoil_circuits::word::all(c, &[self.valid, when, !values[0].null]);
+            return count_to(c, when, cap, reach);
+        }
+        let partial = Partial::of_rows(c, call.function, &values[0], when)?;
+        Some(aggregate(c, &partial, self.valid, self.max_rows, reach)?.finish(c))
     }
 
     /// One more than the number of `rows` in reach.

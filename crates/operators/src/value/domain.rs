@@ -16,7 +16,10 @@ use crate::lookup;
 use crate::number::{Number, Ratio};
 
 /// No domain with more values than this is listed.
-const MAX_LISTED: usize = 1 << 16;
+pub(crate) const MAX_LISTED: usize = 1 << 16;
+
+/// To find a value's place among more takes more gates than moving it in fewer bits saves.
+const MAX_RECODED: usize = 16;
 
 /// A value as a place in a list.
 #[derive(Clone, Debug)]
@@ -67,6 +70,14 @@ impl Value {
         Value { possible: prefixes.map(Arc::new).or(self.possible.clone()), ..self.clone() }
     }
 
+    /// A number from a list, plus `step`, as a place in another list. It is never NULL.
+    pub(crate) fn with_entries_offset(&self, step: &BigInt) -> Option<Value> {
+        let (Form::Dictionary { code, entries }, None) = (&self.form, &self.possible) else { return None };
+        let entries =
+            entries.iter().map(|entry| (super::ordinal(entry) + step).to_i128().map(Constant::Number));
+        Some(Value::dictionary(self.ty, code, entries.collect::<Option<_>>()?))
+    }
+
     /// The same text, known to have one character at most. A range of those can be listed.
     pub(crate) fn as_character(&self) -> Value {
         Value { possible: Some(Arc::new(Set::characters())), ..self.clone() }
@@ -105,6 +116,22 @@ impl Value {
         Value {
             form: Form::Exact { number, year: year.clone(), month_and_day: month_and_day.clone() },
             ..self.clone()
+        }
+    }
+
+    /// The same value, as a place in a list if a filter has left it so few possibilities that this takes far fewer bits.
+    pub fn in_fewest_bits(&self, c: &mut Circuit) -> Value {
+        let known = self.with_null(Wire::ZERO);
+        let bits = known.wires().iter().filter(|wire| wire.as_constant().is_none()).count();
+        let is_narrow = |size: usize| size <= MAX_RECODED && 2 * word::bits_for(size as u128 - 1) < bits;
+        match (self.ty == Type::Integer || self.ty == Type::Text)
+            && known.domain_size().is_some_and(is_narrow)
+        {
+            true => known
+                .listing(c)
+                .map_or(known, |it| Value::dictionary(self.ty, &it.code, it.entries.into()))
+                .with_null(self.null),
+            false => self.clone(),
         }
     }
 

@@ -80,7 +80,7 @@ pub(crate) fn numbers_of(planes: &[Plane], rows: impl Iterator<Item = usize>) ->
 impl Value {
     /// The value in some `rows` of one chunk of `len`, if it is public and not a double.
     /// What stands for no constant, in a row that does not count, is given as NULL.
-    pub(crate) fn constants(
+    pub fn constants(
         &self,
         c: &mut Circuit,
         len: usize,

@@ -17,8 +17,12 @@ use trefoil_sql::{Constant, Type};
 use crate::lookup;
 use crate::number::{Number, Ratio, power_of_ten};
 pub use domain::Listing;
+pub(crate) use domain::MAX_LISTED;
 pub(crate) use encoding::{Clear, Encoding, numbers_of};
 pub use set::Set;
+
+/// Of a longer list of evenly spaced numbers, one is worked out in fewer gates than it is looked up.
+const MAX_LOOKED_UP_MULTIPLES: usize = 128;
 
 /// One SQL value in each row of a table. Where it is NULL, its other wires mean nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -229,6 +233,12 @@ impl Value {
             Form::Dictionary { code, entries } => {
                 let numbers: Vec<BigInt> = entries.iter().map(ordinal).collect();
                 let (low, high) = (&numbers[0], &numbers[numbers.len() - 1]);
+                if numbers.len() > MAX_LOOKED_UP_MULTIPLES
+                    && let step = &numbers[1] - low
+                    && numbers.windows(2).all(|pair| &pair[1] - &pair[0] == step)
+                {
+                    return Number::new(code, 0, numbers.len() - 1).scaled(c, step).offset(low.clone());
+                }
                 let bits = lookup::list(
                     c,
                     code,

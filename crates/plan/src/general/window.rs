@@ -37,7 +37,13 @@ impl General<'_> {
         let [row_number, dense_rank] = [(); 2].map(|()| self.ids.fresh(Type::Integer));
         let mut pending =
             vec![(row_number, WindowFunction::RowNumber), (dense_rank, WindowFunction::DenseRank)];
-        pending.extend_from_slice(functions);
+        let mut totals = Vec::new();
+        for function in functions {
+            match partition.is_empty().then(|| self.grand_total(&input.table, function)).flatten() {
+                Some(total) => totals.push((function.0, total)),
+                None => pending.push(function.clone()),
+            }
+        }
 
         let sorted = self.order(&input, &keys);
         let mut table = self.scan_partitions(sorted, partition.len(), false, &mut pending);
@@ -51,7 +57,16 @@ impl General<'_> {
         for (id, function) in pending {
             rows.table = self.frame_by_join(&rows, id, &function);
         }
+        for (id, total) in totals {
+            rows.table.columns.insert(id, total.in_every_row(self.c, rows.table.shape));
+        }
         rows.table
+    }
+
+    /// An aggregate over all the rows, in one row. What is worked out from that alone is not done again in each.
+    fn grand_total(&mut self, table: &Table, (id, function): &(ColumnId, WindowFunction)) -> Option<Value> {
+        let WindowFunction::Aggregate(call, Frame::WHOLE) = function else { return None };
+        self.count_groups(table, &[], &[(*id, call.clone())], None)?.columns.remove(id)
     }
 
     /// The `columns` of the rows of a `window`, given its `input`. Means and deviations are rounded once for each partition, if those are few.
@@ -94,7 +109,8 @@ impl General<'_> {
             .collect();
         groups.columns.retain(|id, _| !partition.contains(id));
         // If the rows would have to be sorted to look them up, the scans come cheaper.
-        let is_cheap = groups.shape.rows() * groups.payload().len() <= gates_to_sort(self.c.costs, input, 1);
+        let is_cheap = groups.shape.rows() * groups.payload().len() <= gates_to_sort(self.c.costs, input, 1)
+            || self.gates_to_look_up_listed(&groups, input).is_some();
         (is_cheap || !more.is_empty()).then(|| self.left_look_up(Side::of(groups), input.clone(), &keys))
     }
 

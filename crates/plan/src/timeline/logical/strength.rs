@@ -13,7 +13,7 @@ use super::algebra::UNORDERED;
 use super::form::{Definition, Fold, Form, Kind, Ordering, Row, Select, Window};
 use super::linear::{Linear, difference, difference_in};
 use super::lookup::Lookup;
-use super::scalars::{all_in_turn, guarded, is_null, is_true, not_null, rises_with, zero};
+use super::scalars::{all_in_turn, guarded, is_null, is_true, not_null, replaced, rises_with, zero};
 
 /// Beyond this, a total that stops saves too little.
 const HIGHEST_CAP: i128 = 1 << 24;
@@ -24,6 +24,21 @@ const LONGEST_GAP: u128 = 1 << 12;
 pub fn reduce(form: &mut Form, scalar: Scalar, row: Row) -> Scalar {
     let gap_bits = gap_bits(form, std::slice::from_ref(&scalar));
     reduce_with(form, scalar, row, gap_bits)
+}
+
+/// The same value in rows of which all that is `known` is true. A count that has a bound there may stop just past it.
+pub fn with_known_caps(form: &mut Form, mut scalar: Scalar, known: &[Scalar]) -> Scalar {
+    for term in known {
+        if let Scalar::Compare(how @ (Comparison::Le | Comparison::Lt), count, bound) = term
+            && count.ty() == Type::Integer
+            && count.as_column().is_some_and(|id| scalar.columns().contains(&id))
+            && let Some(bound @ 1..HIGHEST_CAP) = bound.as_number()
+        {
+            let cap = bound.unsigned_abs() + u128::from(*how == Comparison::Le);
+            scalar = replaced(scalar, count, &capped(form, (**count).clone(), cap));
+        }
+    }
+    scalar
 }
 
 /// Conditions that are all true at the same rows `row`.

@@ -32,6 +32,13 @@ pub fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
 /// See [`Definition::AcrossKeys`].
 pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
     let mut order = &window.order[..];
+    // No two first rows of keys tie in the key.
+    if window.row == Row::HEAD
+        && let Some(at) =
+            order.iter().position(|key| o.form.definition_of(&key.value) == Some(&Definition::Key))
+    {
+        order = &order[..=at];
+    }
     // The sort is stable, so rows that tie stay in the order of their keys.
     if let (WindowFunction::RowNumber, [others @ .., last]) = (&window.function, order)
         && o.form.definition_of(&last.value) == Some(&Definition::Key)

@@ -27,7 +27,7 @@ use super::logical::duplicates::without_implied;
 use super::logical::form::{Definition, Form, Row};
 use super::logical::layers::AccessPath;
 use super::logical::scalars::{assuming, replaced, size, without_repeats};
-use super::logical::strength::{reduce, reduce_filter};
+use super::logical::strength::{reduce, reduce_filter, with_known_caps};
 use super::physical::{Expression, Node, NodeId, Operator};
 use super::rules::{Context, pick_each, skip_peers};
 use super::{Obstacle, Planned};
@@ -144,7 +144,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         scalar: &Scalar,
         mut inputs: BTreeMap<ColumnId, NodeId>,
     ) -> Planned<NodeId> {
-        let simplest = assuming(scalar.clone(), &rows.known);
+        let simplest = with_known_caps(self.form, assuming(scalar.clone(), &rows.known), &rows.known);
         let simplest = self.with_context(|cx| skip_peers::in_value(cx, simplest, &rows.known));
         let reduced = reduce(self.form, simplest, rows.row);
         let reduced = self.with_context(|cx| pick_each::at_each_target(cx, reduced, rows.row, &rows.known));

@@ -66,6 +66,9 @@ fn is_native(o: &Optimizer<'_, '_>, column: ColumnId, table: usize) -> bool {
         Definition::Fold(ref fold) => fold.select.rows.iter().all(|&row| form.is_of(row, table)),
         // Only the timeline has stored orders.
         Definition::AcrossKeys(ref window) if window.partition.iter().any(|it| form.is_ordered(it)) => false,
+        Definition::AcrossKeys(ref window) if window.row == Row::HEAD => {
+            window.filter.iter().any(|term| requires(form, term, table))
+        }
         Definition::Window(ref window)
         | Definition::AcrossKeys(ref window)
         | Definition::Gap { ref window, .. } => form.is_of(window.row, table),
@@ -165,14 +168,17 @@ pub fn import<'a>(
     o.add(Operator::Step { description, input })
 }
 
-/// A column that the optimizer's access path can make. A window function that takes a scan for each of many classes
-/// may cost less in a projection, although its whole value has to be moved back.
+/// A column that the optimizer's access path can make. A window function that takes a scan for each of many classes,
+/// or a sort of the keys, may cost less in a projection, although its whole value has to be moved back.
 pub fn here_or_exported(o: &mut Optimizer<'_, '_>, column: ColumnId, row: Row) -> Planned<NodeId> {
     let may_gain = o.path == AccessPath::Timeline
         && matches!(o.form.definition(column), Definition::Window(window)
     if !window.partition.is_empty() && (window.function != WindowFunction::RowNumber || window.cap == Some(2)));
+    let is_of_keys = o.path == AccessPath::Timeline
+        && matches!(o.form.definition(column), Definition::AcrossKeys(window) if window.row == Row::HEAD);
+    let may_gain = |table| may_gain || is_of_keys && o.memo.emitted.whole().leads_its_keys(table);
     let tables = o.memo.emitted.projections.iter().map(|projection| projection.table);
-    let tables = tables.filter(|&table| may_gain && is_native(o, column, table)).map(Some);
+    let tables = tables.filter(|&table| may_gain(table) && is_native(o, column, table)).map(Some);
     o.cheapest([None].into_iter().chain(tables).collect(), |o, table| {
         let Some(table) = table else { return o.native_column(column, row) };
         let value = o.on(AccessPath::Projection(table)).column(column, row)?;

@@ -6,6 +6,7 @@
 mod across_keys;
 mod display;
 mod emit;
+mod in_order;
 mod relation;
 mod scan;
 mod sorted;

@@ -9,7 +9,7 @@ use trefoil_operators::segments::{self, Kinds, Op, Segments};
 use trefoil_operators::{Grouping, Number, Partial, Value};
 use trefoil_sql::Type;
 
-use super::{BandScan, Emitter, MatchingScan, NodeId, OtherPeriod, Periods, Scan};
+use super::{BandScan, Emitter, Matching, MatchingScan, NodeId, OtherPeriod, Periods, Scan};
 use crate::timeline::logical::algebra::function_of;
 use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::layers::AccessPath;
@@ -41,18 +41,7 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &Scan) -> Pla
 /// See [`Operator::ScanByKind`](super::Operator::ScanByKind).
 pub fn by_kind(emitter: &mut Emitter<'_, '_>, path: AccessPath, by_kind: &MatchingScan) -> Planned<Value> {
     let MatchingScan { matching, scan, .. } = by_kind;
-    let is_source = matching.is_source.map(|is_source| emitter.flag(is_source)).transpose()?;
-    let mut shared = Vec::new();
-    for sides in &matching.equal {
-        let sides = emitter.values(sides)?;
-        let c = &mut emitter.lowering.circuit;
-        let sides = Value::unify(c, &sides);
-        shared.push(match is_source {
-            Some(is_source) => Value::choose(c, is_source, &sides[0], &sides[1]),
-            None if sides[0].wires() == sides[1].wires() => sides[0].clone(),
-            None => return Err(Obstacle::WideEquality),
-        });
-    }
+    let shared = shared_values(emitter, matching)?;
     let (sources, argument) = (emitter.flag(scan.sources)?, emitter.value(scan.argument)?);
     let has_date = scan.has_date.map_or(Ok(Wire::ONE), |has_date| emitter.flag(has_date))?;
     let (timeline, c) = (emitter.timeline(path), &mut emitter.lowering.circuit);
@@ -65,6 +54,23 @@ pub fn by_kind(emitter: &mut Emitter<'_, '_>, path: AccessPath, by_kind: &Matchi
         Some(op.mask(c, has_date, &folded))
     };
     fold(c, scan.kind, scan.max_rows, &argument, sources, &reach).ok_or(Obstacle::WideEquality)
+}
+
+/// In each row, what it has of the values that must match, if no row has two of any.
+pub fn shared_values(emitter: &mut Emitter<'_, '_>, matching: &Matching) -> Planned<Vec<Value>> {
+    let is_source = matching.is_source.map(|is_source| emitter.flag(is_source)).transpose()?;
+    let mut shared = Vec::new();
+    for sides in &matching.equal {
+        let sides = emitter.values(sides)?;
+        let c = &mut emitter.lowering.circuit;
+        let sides = Value::unify(c, &sides);
+        shared.push(match is_source {
+            Some(is_source) => Value::choose(c, is_source, &sides[0], &sides[1]),
+            None if sides[0].wires() == sides[1].wires() => sides[0].clone(),
+            None => return Err(Obstacle::WideEquality),
+        });
+    }
+    Ok(shared)
 }
 
 /// The values of a [`Scan`]'s nodes.
@@ -139,6 +145,8 @@ pub fn fold(
     sources: Wire,
     reach: segments::Reach<'_>,
 ) -> Option<Value> {
+    let is_picked = matches!(kind, Kind::First | Kind::Last | Kind::Min | Kind::Max);
+    let argument = &if is_picked { argument.in_fewest_bits(c) } else { argument.clone() };
     match kind {
         Kind::Exists => return reach(c, Op::Max, &[sources]).map(|any| Value::boolean(any[0])),
         Kind::First => return segments::one_row(c, argument, sources, Op::First, reach),

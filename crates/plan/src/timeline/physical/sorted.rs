@@ -11,7 +11,7 @@ use trefoil_operators::segments::{Boundaries, Op, Partitions, Reach, Regrouped, 
 use trefoil_sql::WindowFunction;
 
 use super::tie_breakers::{first_or_second, is_first_or_not};
-use super::{Emitter, Matching, MatchingScan, RangeScan, SortedRows, WindowScan, scan};
+use super::{Emitter, Matching, MatchingScan, RangeScan, SortedRows, WindowScan, in_order, scan};
 use crate::explain::Purpose;
 use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::layers::AccessPath;
@@ -22,7 +22,7 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
     let rows = emitter.flag(window.rows)?;
     let (whole, peers) =
         (emitter.segments(path, &window.partitions)?, emitter.segments(path, &window.peers)?);
-    let (classes, arguments) = (emitter.values(&window.classes)?, emitter.values(&window.arguments)?);
+    let (classes, arguments) = (emitter.values(&window.classes)?, super::window::arguments(emitter, window)?);
     let mut ties = Vec::new();
     for key in window.tie_breakers.iter().rev() {
         let value = emitter.value(key.value)?;
@@ -39,6 +39,19 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
             && let Some(firsts) = whole.first_in_stored_order(c, window.direction, rows, &class)
         {
             return Ok(first_or_second(firsts));
+        }
+        if ties.is_empty() {
+            let rows = Partitions {
+                whole,
+                peers,
+                direction: window.direction,
+                valid: rows,
+                is_dense: false,
+                max_rows: window.max_rows,
+            };
+            if let Some(result) = in_order::window(c, rows, &classes, window, &arguments) {
+                return Ok(result);
+            }
         }
         // Peers stay together without being compared, unless their order among themselves is to change.
         let [whole_ends, peer_ends] = [whole, peers].map(|segments| match ties.is_empty() {
@@ -78,6 +91,9 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, sorted: &MatchingSc
     }
     let (sources, values) =
         (emitter.flag(scan.sources)?, [emitter.value(scan.argument)?, Value::boolean(has_date)]);
+    if let Some(found) = in_order::scan(emitter, path, sorted, sources, &values) {
+        return Ok(found);
+    }
     among_matches(
         emitter,
         path,
@@ -199,7 +215,7 @@ impl Emitter<'_, '_> {
         made
     }
 
-    fn matching(
+    pub(super) fn matching(
         &mut self,
         &Matching { ref equal, is_source, is_across_keys }: &Matching,
         tells_nulls: bool,

@@ -2,9 +2,9 @@
 
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::Wire;
-use trefoil_operators::segments::{Partitions, Segments};
+use trefoil_operators::segments::{Kinds, Partitions, Segments};
 use trefoil_operators::{Grouping, Value};
-use trefoil_sql::WindowFunction;
+use trefoil_sql::{AggregateFunction, WindowFunction};
 
 use super::tie_breakers::{TieBreakers, first_or_second, is_first_or_not};
 use super::{Emitter, WindowScan};
@@ -14,6 +14,10 @@ use crate::timeline::{Obstacle, Planned};
 
 /// A partition by a column with more values than this takes more scans than a sort is worth.
 const MAX_CLASSES: usize = 1100;
+/// With fewer classes than this, a scan for each costs less than one by kind.
+const MIN_KINDS: usize = 10;
+/// If a fold has more bits for all classes together, a sort costs less than that.
+const MAX_BITS_BY_KIND: usize = 1200;
 
 /// See [`WindowScan`].
 pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowScan) -> Planned<Value> {
@@ -21,7 +25,7 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
     let rows = emitter.flag(window.rows)?;
     let (whole, peers) =
         (emitter.segments(path, &window.partitions)?, emitter.segments(path, &window.peers)?);
-    let (classes, arguments) = (emitter.values(&window.classes)?, emitter.values(&window.arguments)?);
+    let (classes, arguments) = (emitter.values(&window.classes)?, arguments(emitter, window)?);
     let keys = window.tie_breakers.iter().map(|&key| Ok((key, emitter.value(key.value)?)));
     let keys = keys.collect::<Planned<_>>()?;
 
@@ -34,6 +38,19 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
     }
     if classes.size() > MAX_CLASSES {
         return Err(Obstacle::WidePartition);
+    }
+    if classes.size() >= MIN_KINDS && tie_breakers.is_none() && window.class_cuts.is_empty() {
+        let partitions = Partitions { whole, peers, direction, valid: rows, is_dense: false, max_rows };
+        let kinds = Kinds { code: classes.code(), count: classes.size() };
+        if let Some(result) = partitions.function_of_kind(
+            c,
+            (kinds, MAX_BITS_BY_KIND),
+            &window.function,
+            &arguments,
+            window.cap,
+        ) {
+            return Ok(result);
+        }
     }
     let mut results = Vec::new();
     for valid in classes.one_hot(c, rows) {
@@ -59,6 +76,21 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
     }
     let (_, last) = results.pop().expect("there is a class");
     Ok(if results.is_empty() { last } else { Value::select(&mut emitter.lowering.circuit, &results, &last) })
+}
+
+/// The values of a window's arguments. One that is only picked from some row takes as few bits as it can.
+pub fn arguments(emitter: &mut Emitter<'_, '_>, window: &WindowScan) -> Planned<Vec<Value>> {
+    let mut values = emitter.values(&window.arguments)?;
+    let is_picked = match &window.function {
+        WindowFunction::Aggregate(call, _) => {
+            matches!(call.function, AggregateFunction::Min | AggregateFunction::Max)
+        }
+        _ => true,
+    };
+    if let Some(first) = values.first_mut().filter(|_| is_picked) {
+        *first = first.in_fewest_bits(&mut emitter.lowering.circuit);
+    }
+    Ok(values)
 }
 
 /// 1 in the first of the `rows` of each class in each segment, and 2 in the others. Many classes take a sort.

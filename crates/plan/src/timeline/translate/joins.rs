@@ -15,6 +15,8 @@ use crate::timeline::{Obstacle, Planned};
 
 /// A table of constants becomes a branch for each row, if it has no more than this.
 const MAX_CONSTANT_ROWS: usize = 64;
+/// Likewise groups, such as the years that have a visit.
+const MAX_GROUPS_AS_CONSTANTS: usize = 100;
 
 /// One side of a join.
 #[derive(Clone)]
@@ -84,7 +86,7 @@ impl Translator<'_, '_> {
         let (mut leaves, mut conditions) = (Vec::new(), Vec::new());
         flatten(rel, &mut leaves, &mut conditions);
         let read = demand.with(conditions.iter().flat_map(Scalar::columns));
-        let mut sides = self.sides(&leaves, &read)?;
+        let mut sides = self.sides(&leaves, &conditions, &read)?;
         if conditions.contains(&Scalar::FALSE) || sides.iter().any(|side| side.branches.is_empty()) {
             return Ok(Vec::new());
         }
@@ -104,12 +106,14 @@ impl Translator<'_, '_> {
     }
 
     /// The leaves of an inner join. Groups across keys count only beside rows that stay in the timeline.
-    fn sides(&mut self, leaves: &[&Rel], demand: &Demand) -> Planned<Vec<Side>> {
+    fn sides(&mut self, leaves: &[&Rel], conditions: &[Scalar], demand: &Demand) -> Planned<Vec<Side>> {
         let (mut sides, mut grouped) = (Vec::new(), Vec::new());
+        let has_equality =
+            |leaf: &Rel| conditions.iter().any(|term| term.as_equality_with(&leaf.columns()).is_some());
         for leaf in leaves {
             match self.side(leaf, demand) {
                 Err(obstacle @ (Obstacle::GroupOffKey | Obstacle::WindowOffKey))
-                    if !leaves.iter().all(|leaf| is_summary(leaf)) =>
+                    if !leaves.iter().all(|leaf| is_summary(leaf)) || !has_equality(leaf) =>
                 {
                     grouped.push((leaf, obstacle))
                 }
@@ -117,6 +121,14 @@ impl Translator<'_, '_> {
             }
         }
         for (leaf, obstacle) in grouped {
+            // With no equality to sort by, a few groups are joined as a list of constants is.
+            if sides.iter().any(|side| side.is_keyed)
+                && !has_equality(leaf)
+                && let Ok(branches) = self.global(leaf, MAX_GROUPS_AS_CONSTANTS)
+            {
+                sides.push(Side { branches, columns: leaf.columns(), is_keyed: false });
+                continue;
+            }
             if !sides.iter().any(|side| side.is_keyed) || !self.lowering.may_cross_keys() {
                 return Err(obstacle);
             }
@@ -161,9 +173,9 @@ impl Translator<'_, '_> {
                 self.keyless(input)?.map(|rows| rows.into_iter().map(|row| row.project(columns)).collect())
             }
             Rel::Filter { input, predicate } => self.keyless(input)?.map(|rows| self.filter(rows, predicate)),
-            Rel::Aggregate { keys, .. } if keys.is_empty() => Some(vec![self.global(rel)?]),
-            Rel::Shared { .. } if rel.is_unique_on(&ColumnSet::new()) => Some(vec![self.global(rel)?]),
-            Rel::Sort { limit: Some(1), .. } => Some(vec![self.global(rel)?]),
+            Rel::Aggregate { keys, .. } if keys.is_empty() => Some(self.global(rel, 1)?),
+            Rel::Shared { .. } if rel.is_unique_on(&ColumnSet::new()) => Some(self.global(rel, 1)?),
+            Rel::Sort { limit: Some(1), .. } => Some(self.global(rel, 1)?),
             _ => None,
         })
     }

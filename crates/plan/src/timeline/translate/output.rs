@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use trefoil_gates::Wire;
-use trefoil_operators::{KeyCount, Value};
+use trefoil_operators::{KeyCount, Table, Value};
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Rel, Scalar, Type};
 
 use super::apart::is_fraction;
@@ -375,25 +375,32 @@ impl Translator<'_, '_> {
         })
     }
 
-    /// A relation of at most one row, as columns that every key sees.
-    pub fn global(&mut self, rel: &Rel) -> Planned<Branch> {
-        let table = self
-            .lowering
-            .lower(rel, &rel.columns())
-            .ok()
-            .filter(|table| table.shape.rows() == 1)
-            .ok_or(Obstacle::Subrelation)?;
-        let mut column = |value: Value, ty: Type| {
+    /// A relation of at most `most` rows, each as columns that every key sees.
+    pub fn global(&mut self, rel: &Rel, most: usize) -> Planned<Vec<Branch>> {
+        let table = self.lowering.lower(rel, &rel.columns()).ok();
+        let table =
+            table.filter(|it| it.shape.chunks == 1 && it.shape.len <= most).ok_or(Obstacle::Subrelation)?;
+        Ok((0..table.shape.len).map(|row| self.global_row(&table, row)).collect())
+    }
+
+    fn global_row(&mut self, table: &Table, row: usize) -> Branch {
+        let len = table.shape.len;
+        let mut column = |value: &Value, ty: Type| {
+            let c = &mut self.lowering.circuit;
+            if len > 1
+                && let Some(mut public) = value.constants(c, len, row..=row)
+            {
+                return Scalar::Literal(public.remove(0), ty);
+            }
+            let value = value.map_wires(|wire| if len == 1 { wire } else { c.slice(wire, row, 1) });
             self.memo.add_parameter(&value);
             self.parameters.push(value);
             self.form.define(Definition::Global(self.parameters.len() - 1), ty)
         };
-        let select = Select::default()
-            .and((table.valid != Wire::ONE).then(|| column(Value::boolean(table.valid), Type::Boolean)));
-        Ok(Branch {
-            select,
-            columns: table.columns.into_iter().map(|(id, value)| (id, column(value, id.ty()))).collect(),
-        })
+        let is_valid =
+            (table.valid != Wire::ONE).then(|| column(&Value::boolean(table.valid), Type::Boolean));
+        let columns = table.columns.iter().map(|(&id, value)| (id, column(value, id.ty()))).collect();
+        Branch { select: Select::default().and(is_valid), columns }
     }
 }
 

@@ -241,6 +241,24 @@ impl Translator<'_, '_> {
                 let value = self.form.moved(branch.read(argument), row, pick);
                 Some(self.form.picked(value, pick))
             }
+            // Rows that tie have one value, so it does not matter which of them is the last.
+            WindowFunction::LastValue(
+                argument,
+                frame @ Frame { start: Bound::Unbounded, end: Bound::Unbounded, .. },
+            ) if self.form.follows_from(
+                &branch.read(argument),
+                row,
+                &Vec::from_iter(order.iter().map(|key| &key.value)),
+            ) =>
+            {
+                let reversed = |key: &Ordering| Ordering {
+                    descending: !key.descending,
+                    nulls_first: !key.nulls_first,
+                    ..key.clone()
+                };
+                let first = WindowFunction::FirstValue(argument.clone(), *frame);
+                self.over_whole_key(row, branch, &Vec::from_iter(order.iter().map(reversed)), id, &first)
+            }
             _ => None,
         }
     }
