@@ -9,6 +9,7 @@ mod clustered;
 pub mod dated;
 mod expression;
 mod faults;
+mod group_lookup;
 mod hashed_set;
 mod lookup;
 mod moves;
@@ -23,9 +24,9 @@ pub use aggregate::{
     Fold, Grouping, KeyCount, KeyCounts, Part, Partial, aggregate_listed_groups, stored_indexes,
     weighted_percentiles,
 };
-pub use clustered::{Clustered, Unclustered};
 pub use expression::{Steps, error_of_constant, restrictions, share_tables};
 pub use faults::Faults;
+pub use group_lookup::GroupLookup;
 pub use moves::Copies;
 pub use number::{Number, Sum};
 pub use ordered::{Merged, Ordered};

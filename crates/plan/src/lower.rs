@@ -10,7 +10,7 @@ use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
 
 use crate::Options;
 use crate::explain::{Purpose, Step, Steps, describe};
-use crate::general::{Bounds, General, Orders, of_partitions};
+use crate::general::{Bounds, General, Orders};
 use crate::late_counts::LateCounts;
 use crate::timeline::{self, Obstacle};
 
@@ -152,16 +152,6 @@ impl<'a> Lowering<'a> {
         }
         if matches!(rel, Rel::Join { .. }) && !self.strategy.is_rewritten && !is_summary(rel) {
             return Err(NeedsRewriting(obstacle));
-        }
-        if let Rel::Project { input: window, columns } = rel
-            && !of_partitions(columns, window).is_empty()
-        {
-            let step = self.begin(describe(window, self.schema), Purpose::of(window));
-            obstacle.into_iter().for_each(|obstacle| self.steps.blame(&step, obstacle));
-            let input = self.lower(window.inputs()[0], &(&rel.columns_read() | &window.columns_read()));
-            let table = input.map(|input| self.general().projected_window(columns, window, input));
-            self.end(step, table.iter().flat_map(Table::wires));
-            return table;
         }
         let needed = match rel {
             Rel::Project { .. } | Rel::Aggregate { .. } | Rel::UnionAll { .. } => rel.columns_read(),

@@ -16,6 +16,8 @@ mod sorting;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use trefoil_gates::rows::{PLACE_BITS, Steer, list};
 use trefoil_gates::{Circuit, Pattern, Piece, Route, Shape, Wire};
 
@@ -255,6 +257,10 @@ fn splitters(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> Lanes {
 /// Each level takes some more rows. They search for their gaps among those that are sorted, and then every two
 /// that share a gap are compared.
 fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level]) -> List {
+    let name = (rows.key().to_vec(), bounds, levels.to_vec());
+    if let Some(&order) = c.notes::<KnownOrders>().0.get(&name) {
+        return order;
+    }
     let (rows, mut order) = (keys(rows), zeros(rows.shape.with_len(1)));
     for &Level { sorted, new, pairs: room } in levels {
         let (new_rows, pivots) =
@@ -266,8 +272,13 @@ fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level]) -> List 
         let is_less = compare(c, &firsts, &seconds);
         order = c.steer(Steer::Insert { sorted }, &[bounds, gaps, order, is_less]);
     }
+    c.notes::<KnownOrders>().0.insert(name, order);
     order
 }
+
+/// What [`order`] has made. A sort that moves other wires has the same gates, but to find them again takes long.
+#[derive(Default)]
+struct KnownOrders(BTreeMap<(Vec<Wire>, List, Vec<Level>), List>);
 
 /// For each row, how many of the `pivots` are less. They are sorted, and one fewer than a power of two.
 ///

@@ -47,7 +47,7 @@ pub(super) struct Buckets {
 }
 
 /// Adds `new` rows to `sorted` ones, which are one fewer than a power of two.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Level {
     pub sorted: usize,
     pub new: usize,

@@ -6,7 +6,7 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use super::Timeline;
-use crate::segments::{Regrouped, Segments};
+use crate::segments::{Op, Regrouped, Segments};
 use crate::{Number, Value};
 
 /// What a source and a target must have in common beside the key.
@@ -32,6 +32,8 @@ impl Matching {
 pub struct Reordered {
     /// The runs of rows that match.
     pub keys: Segments,
+    /// The number that each run is in the order of, if it was sorted by one.
+    order: Vec<Wire>,
     rows: Regrouped,
     copies: Copies,
 }
@@ -69,7 +71,8 @@ impl Timeline {
         let moving = copies.both(c, &[payload, &self.date, &[self.no_date]].concat());
         let moving = [&moving[..], boundaries.wires(), &[copies.is_target]].concat();
         let rows = Regrouped::by_equality(c, copies.shape, &shared, &moving);
-        let rows = Reordered { keys: rows.segments(c, &boundaries, &shared), rows, copies };
+        let rows =
+            Reordered { keys: rows.segments(c, &boundaries, &shared), order: Vec::new(), rows, copies };
 
         let date: Vec<Wire> = self.date.iter().map(|&bit| rows.wire(c, bit)).collect();
         let no_date = rows.wire(c, self.no_date);
@@ -95,7 +98,8 @@ impl Timeline {
         let is_later = copies.is_target.inverted_if(direction == Direction::Backward);
         let payload = [copies.both(c, payload), vec![copies.is_target]].concat();
         let rows = Regrouped::new(c, copies.shape, &[&[is_later], &order[..], &run].concat(), &payload);
-        Reordered { keys: rows.runs(c, &run), rows, copies }
+        let order = order.iter().map(|&bit| rows.wire(bit)).collect();
+        Reordered { keys: rows.runs(c, &run), order, rows, copies }
     }
 }
 
@@ -114,6 +118,20 @@ impl Reordered {
     pub fn among_sources(&self, c: &mut Circuit, flag: Wire) -> Wire {
         let flag = self.wire(c, flag);
         if self.copies.are_two { c.and(flag, !self.rows.wire(self.copies.is_target)) } else { flag }
+    }
+
+    /// After [`Timeline::by_value`] backward: at each target, the fold of the sources whose values are its bound or one of
+    /// the next, `width` in all. There are so many ways to cut the values into such bands, and each takes a scan.
+    pub fn fold_band(&self, c: &mut Circuit, width: usize, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        let cut = |shift: usize| {
+            let (band, place) = Number::unsigned(&self.order).offset(shift).divided_bitwise(c, width as u128);
+            (
+                !word::any(c, &place),
+                self.keys.split_by(c, &band.bits).through(c, Direction::Backward, op, bits),
+            )
+        };
+        let folds = Vec::from_iter((0..width).map(cut));
+        word::select(c, &Vec::from_iter(folds.iter().map(|(begins_band, fold)| (*begins_band, &fold[..]))))
     }
 
     /// A value at the targets, in the timeline's order.

@@ -23,6 +23,7 @@ use trefoil_sql::{Arithmetic, ColumnId, Comparison, Function, Numeric, Scalar, T
 
 pub use self::memo::share_tables;
 pub use self::steps::Steps;
+use crate::GroupLookup;
 use crate::Value;
 use crate::number::Ratio;
 pub use sets::restrictions;
@@ -84,7 +85,23 @@ impl Evaluator<'_> {
         value
     }
 
+    /// An expression that reads only what the rows have been told by their groups.
+    fn for_each_group(&mut self, scalar: &Scalar) -> Option<Value> {
+        (scalar.as_column().is_none() && GroupLookup::is_in_use(self.c)).then_some(())?;
+        let read = scalar.columns().into_iter().map(|id| (id, &self.columns[&id]));
+        let (lookup, columns) = GroupLookup::behind(self.c, read)?;
+        let (value, raised) = Evaluator::run(self.c, &columns, scalar);
+        for (message, groups) in raised {
+            let rows = lookup.wire(self.c, groups);
+            self.raise(message, rows);
+        }
+        Some(lookup.value(self.c, &value))
+    }
+
     fn new_value(&mut self, scalar: &Scalar) -> Value {
+        if let Some(value) = self.for_each_group(scalar) {
+            return value;
+        }
         if let Some((operand, set)) = sets::test(scalar) {
             let operand = self.value(operand);
             return Value::boolean(operand.is_in(self.c, &set)).or_null(self.c, operand.null);

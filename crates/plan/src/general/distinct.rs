@@ -9,8 +9,8 @@ use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word;
 use trefoil_gates::Wire;
 use trefoil_operators::segments::{Gathered, Op};
-use trefoil_operators::{Grouping, Table, Value};
-use trefoil_sql::{Aggregate, ColumnId, Type};
+use trefoil_operators::{Grouping, Ordered, Table, Value};
+use trefoil_sql::{Aggregate, ColumnId, SortKey, Type};
 
 use super::keys::ascending;
 use super::{General, Side, unsigned};
@@ -77,6 +77,21 @@ impl General<'_> {
             }
         }
         Some([shared, rest].concat())
+    }
+
+    /// The distinct values of `keys`, if the rows are in the order of the first of those, and the others can be listed.
+    pub(super) fn distinct_in_place(&mut self, input: &Side<'_>, keys: &[SortKey]) -> Option<Table> {
+        let mut table = input.table.clone();
+        let values = Vec::from_iter(keys.iter().map(|key| table.columns[&key.column].clone()));
+        let (ordered, others) = values.split_at(self.orders.depth(keys, &values));
+        let is_dense = !self.is_worth_compacting(table.shape, self.shape_for(input.rows));
+        (is_dense && !ordered.is_empty() && !others.is_empty()).then_some(())?;
+        let kinds = Grouping::new(self.c, others)?;
+        let ordered = Vec::from_iter(ordered.iter().map(|value| value.equality_key(self.c)));
+        let runs = Ordered::sort_within(self.c, &table, &ordered, ordered.len()).runs(self.c, ordered.len());
+        table.valid =
+            runs.first_of_kind(self.c, Direction::Backward, table.valid, kinds.code(), kinds.size())?;
+        Some(table)
     }
 
     /// True in one of the rows that bring each value to each group.

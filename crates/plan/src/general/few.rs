@@ -28,15 +28,18 @@ impl General<'_> {
         let payload: Vec<Wire> = few.payload().into_iter().filter(|wire| !theirs.contains(wire)).collect();
         // Comparisons with constants share nearly all their gates.
         let to_compare = if theirs.iter().all(|&bit| self.c.is_public(bit)) { 2 } else { theirs.len() };
-        let gates = few.shape.len * (to_compare + payload.len());
+        let (gates, most) = (
+            few.shape.len * (to_compare + payload.len()),
+            gates_to_sort(self.c.costs, &probe.side, ours.len()),
+        );
         if self
             .gates_to_look_up_listed(&source.side.table, &probe.side)
-            .is_some_and(|listed| 2 * listed < gates)
+            .is_some_and(|listed| listed <= gates.min(most))
             && let Some(table) = self.look_up_listed(source, probe)
         {
             return Some(table);
         }
-        if gates > gates_to_sort(self.c.costs, &probe.side, ours.len()) {
+        if gates > most {
             return None;
         }
         let shape = probe.side.table.shape;

@@ -5,7 +5,7 @@ use trefoil_circuits::word::{bits_for, resize};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::segments::{self, Segments};
 use trefoil_operators::{
-    Fold, KeyCounts, Ordered, Part, Partial, Table, Value, aggregate_listed_groups, stored_indexes,
+    Fold, Grouping, KeyCounts, Ordered, Part, Partial, Table, Value, aggregate_listed_groups, stored_indexes,
 };
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Comparison, JoinKind, Scalar, SortKey, Type};
 
@@ -18,6 +18,9 @@ const ROWS_PER_GROUP: usize = 8;
 const LEAST_BLOCKS: usize = 64;
 /// The network sorts longer blocks at a higher price than a shuffle sorts the whole.
 const CHEAP_BLOCK_ROWS: usize = 1 << 10;
+/// About the gates a row that an aggregate of sorted rows takes, with the move of its totals; and those for each plane.
+const GATES_TO_FOLD: usize = 150;
+const GATES_TO_FOLD_A_PLANE: usize = 15;
 
 impl General<'_> {
     pub(super) fn aggregate(
@@ -28,7 +31,7 @@ impl General<'_> {
     ) -> Table {
         let aggregates = &self.without_ordered_distincts(&mut input, keys, aggregates);
         let order = self.orders.arrange(&input.table, keys);
-        if !self.was_sorted_by(&input.table, &order)
+        if !self.is_cheaper_by_its_sort(&input.table, &order, aggregates.len())
             && let Some(table) = self.count_groups(&input.table, keys, aggregates, None)
         {
             return table;
@@ -39,6 +42,11 @@ impl General<'_> {
         let aggregates = self.with_arguments(&mut input.table, aggregates);
         if aggregates.iter().any(|(_, aggregate)| is_holistic(aggregate)) {
             return self.aggregate_holistic(input, keys, aggregates);
+        }
+        if aggregates.is_empty()
+            && let Some(table) = self.distinct_in_place(&input, &order)
+        {
+            return table;
         }
         if let Some(groups) = self.aggregate_in_order(&input, keys, &aggregates, None) {
             return groups;
@@ -55,6 +63,17 @@ impl General<'_> {
         }
         let sorted = self.order(&input, &order);
         self.fold_runs(sorted, &order, &aggregates, input.rows, max_groups)
+    }
+
+    /// Whether the table has been sorted by `keys` already, and so many `aggregates` cost less in that order than by counting.
+    fn is_cheaper_by_its_sort(&mut self, table: &Table, keys: &[SortKey], aggregates: usize) -> bool {
+        let groups =
+            Grouping::size_of(&Vec::from_iter(keys.iter().map(|key| table.columns[&key.column].clone())));
+        let planes = table.payload().len();
+        let in_order = GATES_TO_FOLD_A_PLANE * planes + GATES_TO_FOLD * aggregates;
+        self.was_sorted_by(table, keys)
+            && groups
+                .is_none_or(|groups| in_order < Grouping::gates_to_total(self.c, table.shape, groups, planes))
     }
 
     /// A row for each run of equal keys, of which there are at most `max_groups`. No aggregate is holistic.

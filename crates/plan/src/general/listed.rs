@@ -1,13 +1,12 @@
 //! Joins to groups that can be listed, such as the mean stay of each diagnosis.
 //!
-//! The other side's rows are clustered by their keys, are told their group's columns, and go back. So they keep their
-//! order, and whatever counts patients above the join is still a scan.
+//! The other side's rows are told their group's columns where they lie. So
+//! whatever counts patients above the join is still a scan.
 
 use std::collections::BTreeMap;
 
-use trefoil_gates::rows::Shuffles;
-use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
-use trefoil_operators::{Clustered, Grouping, Table, Unclustered, Value};
+use trefoil_gates::{Circuit, Piece, Route, Shape};
+use trefoil_operators::{GroupLookup, Grouping, Table, Value};
 use trefoil_sql::Constant;
 
 use super::keys::Keyed;
@@ -16,13 +15,9 @@ use super::{General, Side};
 impl General<'_> {
     /// About what [`General::look_up_listed`] takes for each row of `probe`, unless that had better be compacted.
     pub(super) fn gates_to_look_up_listed(&self, groups: &Table, probe: &Side<'_>) -> Option<usize> {
-        let (shape, planes) = (probe.table.shape, groups.payload().len());
-        if self.c.shuffles == Shuffles::Always {
-            return Some(0);
-        }
-        let is_large =
-            self.is_shuffled(shape) && !self.is_worth_compacting(shape, self.shape_for(probe.rows));
-        Clustered::gates_per_row(self.c, shape, groups.shape.rows(), planes).filter(|_| is_large)
+        let shape = probe.table.shape;
+        (!self.is_worth_compacting(shape, self.shape_for(probe.rows)))
+            .then(|| GroupLookup::gates_per_row(self.c, shape, groups.shape.rows(), groups.payload().len()))
     }
 
     /// For each row of `probe`, the one row of `source` that has its keys, if the keys of that are public.
@@ -45,24 +40,15 @@ impl General<'_> {
         let listed = grouping.keys(c);
         let pieces = public_rows(c, grouping.shape(), &listed)?.into_iter().map(piece);
         let route = Route::packed(vec![groups.shape], pieces, grouping.shape());
-        let wires = [vec![groups.valid], groups.payload()].concat();
-        let in_order = Vec::from_iter(wires.iter().map(|&wire| c.route(&route, &[wire])));
+        let payload = groups.payload();
+        let in_order = Vec::from_iter(payload.iter().map(|&wire| c.route(&route, &[wire])));
+        let groups = groups.rewired(grouping.shape(), c.route(&route, &[groups.valid]), &payload, &in_order);
 
-        let Table { shape, valid, .. } = *rows;
-        let clustered = Clustered::new(
-            c,
-            Unclustered {
-                shape,
-                valid,
-                code: grouping.code(),
-                groups: grouping.size(),
-                payload: &[],
-                key_starts: Wire::ZERO,
-            },
-        );
-        let told = clustered.broadcast(c, &in_order);
-        let told = Vec::from_iter(told.into_iter().map(|wire| clustered.back(c, wire)));
-        Some(groups.rewired(shape, told[0], &wires, &told))
+        let lookup = GroupLookup::new(c, &grouping, rows.shape, rows.valid, groups.payload().len());
+        let mut columns =
+            BTreeMap::from_iter(groups.columns.iter().map(|(&id, value)| (id, lookup.value(c, value))));
+        columns.extend(source.keys.iter().map(|key| key.column).zip(ours));
+        Some(Table { shape: rows.shape, valid: lookup.wire(c, groups.valid), columns })
     }
 }
 

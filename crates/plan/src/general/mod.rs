@@ -32,7 +32,6 @@ pub use bounds::SortOptions;
 use condition::Term;
 pub(crate) use keys::Orders;
 pub(crate) use max_rows::Bounds;
-pub(crate) use window::of_partitions;
 
 /// Builds the circuits of operators that sort.
 pub(crate) struct General<'a> {

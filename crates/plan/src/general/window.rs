@@ -2,23 +2,12 @@
 
 use trefoil_circuits::scan::Direction;
 use trefoil_operators::segments::Partitions;
-use trefoil_operators::{Ordered, Table, Value};
-use trefoil_sql::{ColumnId, Comparison, Frame, Function, Rel, Scalar, SortKey, Type, WindowFunction};
+use trefoil_operators::{GroupLookup, Grouping, Ordered, Table, Value};
+use trefoil_sql::{ColumnId, Frame, SortKey, Type, WindowFunction};
 
-use super::condition::Term;
 use super::few::gates_to_sort;
 use super::frames::Placed;
 use super::{General, Side};
-
-/// Those `columns` that round what nothing but the functions of `window` give.
-pub fn of_partitions(columns: &[(ColumnId, Scalar)], window: &Rel) -> Vec<(ColumnId, Scalar)> {
-    let made = window.columns_made().into_iter().collect();
-    let is_own = |value: &Scalar| {
-        matches!((window, value), (Rel::Window { .. }, Scalar::Call(Function::Numeric(_), _)))
-            && value.reads_only(&made)
-    };
-    columns.iter().filter(|(_, value)| is_own(value)).cloned().collect()
-}
 
 impl General<'_> {
     pub(super) fn window(
@@ -28,7 +17,7 @@ impl General<'_> {
         order: &[SortKey],
         functions: &[(ColumnId, WindowFunction)],
     ) -> Table {
-        if let Some(table) = self.window_by_counting(&input, partition, functions, &[]) {
+        if let Some(table) = self.window_by_counting(&input, partition, functions) {
             return table;
         }
         let numbers = functions.iter().filter(|(_, function)| *function == WindowFunction::RowNumber);
@@ -69,49 +58,31 @@ impl General<'_> {
         self.count_groups(table, &[], &[(*id, call.clone())], None)?.columns.remove(id)
     }
 
-    /// The `columns` of the rows of a `window`, given its `input`. Means and deviations are rounded once for each partition, if those are few.
-    pub fn projected_window(&mut self, columns: &[(ColumnId, Scalar)], window: &Rel, input: Table) -> Table {
-        let Rel::Window { input: rel, partition, order, functions } = window else {
-            unreachable!("the caller has matched a window")
-        };
-        let (input, own) = (self.side(rel, input), of_partitions(columns, window));
-        let Some(table) = self.window_by_counting(&input, partition, functions, &own) else {
-            return self.window(input, partition, order, functions).project(self.c, self.faults, columns);
-        };
-        let rest = |column @ (id, _): &(ColumnId, Scalar)| {
-            if own.contains(column) { (*id, (*id).into()) } else { column.clone() }
-        };
-        table.project(self.c, self.faults, &Vec::from_iter(columns.iter().map(rest)))
-    }
-
-    /// Aggregates over whole partitions that are few are a GROUP BY, which each row looks up, with `more` columns of it.
+    /// Aggregates over whole partitions that are few are a GROUP BY, which each row looks up.
     fn window_by_counting(
         &mut self,
         input: &Side<'_>,
         partition: &[ColumnId],
         functions: &[(ColumnId, WindowFunction)],
-        more: &[(ColumnId, Scalar)],
     ) -> Option<Table> {
         let over_whole = |(id, function): &(ColumnId, WindowFunction)| match function {
             WindowFunction::Aggregate(aggregate, Frame::WHOLE) => Some((*id, aggregate.clone())),
             _ => None,
         };
         let aggregates: Vec<_> = functions.iter().map(over_whole).collect::<Option<_>>()?;
-        let mut groups = self.count_groups(&input.table, partition, &aggregates, None)?;
-        groups.columns.extend(groups.project(self.c, self.faults, more).columns);
-        let keys: Vec<Term> = partition
-            .iter()
-            .map(|&key| {
-                let renamed = self.ids.fresh(key.ty());
-                groups.columns.insert(renamed, groups.columns[&key].clone());
-                Term { source: renamed.into(), how: Comparison::NotDistinct, probe: key.into() }
-            })
-            .collect();
+        let mut table = input.table.clone();
+        let mut groups = self.count_groups(&table, partition, &aggregates, None)?;
         groups.columns.retain(|id, _| !partition.contains(id));
-        // If the rows would have to be sorted to look them up, the scans come cheaper.
-        let is_cheap = groups.shape.rows() * groups.payload().len() <= gates_to_sort(self.c.costs, input, 1)
-            || self.gates_to_look_up_listed(&groups, input).is_some();
-        (is_cheap || !more.is_empty()).then(|| self.left_look_up(Side::of(groups), input.clone(), &keys))
+        let planes = groups.payload().len();
+        let gates = GroupLookup::gates_per_row(self.c, table.shape, groups.shape.rows(), planes);
+        // After a sort, each row would round the fractions for itself.
+        let has_fractions = groups.columns.keys().any(|id| id.ty() == Type::Double);
+        (has_fractions || gates <= gates_to_sort(self.c.costs, input, 1)).then_some(())?;
+        let grouping =
+            Grouping::new(self.c, &Vec::from_iter(partition.iter().map(|key| table.columns[key].clone())))?;
+        let lookup = GroupLookup::new(self.c, &grouping, table.shape, table.valid, planes);
+        table.columns.extend(groups.columns.iter().map(|(&id, total)| (id, lookup.value(self.c, total))));
+        Some(table)
     }
 
     /// The sorted rows, with those of the `pending` functions that scans can do.

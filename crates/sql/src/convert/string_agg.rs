@@ -1,4 +1,5 @@
-//! `STRING_AGG` of a text with a few known values, each of which comes once at most. Its length then has a public bound.
+//! `STRING_AGG` of a text with a few known values, each of which comes once at most, or of a few rows. Its length
+//! then has a public bound.
 
 use super::grouping::Formula;
 use super::text::{constant, text_literal};
@@ -29,10 +30,15 @@ impl Converter<'_> {
         });
         let texts = texts_of(&value, rel, self.schema)
             .filter(|it| it.len() <= MAX_VALUES && (is_distinct || is_once));
-        let texts = texts.ok_or_else(|| {
+        // One row of a group may have NULL, and takes a place too.
+        let places =
+            texts.as_ref().map(|it| it.len() + usize::from(!value.never_null(&rel.not_null(self.schema))));
+        let has_places = !is_distinct && !order.is_empty();
+        let places = places.or_else(|| most_rows(rel, keys.filter(|_| has_places)?)).ok_or_else(|| {
             SqlError::unsupported("STRING_AGG with no bound on its length").help(format!(
                 "it takes up to {MAX_VALUES} texts that a CASE or a CHECK lists, with DISTINCT, \
-                 or with ORDER BY from a subquery that is grouped by the text"
+                 or with ORDER BY from a subquery that is grouped by the text; \
+                 or with ORDER BY, the rows of each group up to `ROW_NUMBER() <= {MAX_VALUES}`"
             ))
         })?;
 
@@ -42,7 +48,7 @@ impl Converter<'_> {
             aggregates.push((id, Aggregate { filter, ..Aggregate::new(AggregateFunction::Max, argument) }));
             Scalar::from(id)
         };
-        if is_by_value {
+        if let Some(texts) = texts.filter(|_| is_by_value) {
             for text in texts.into_iter().map(text_literal) {
                 let is_there = greatest(
                     &mut self.ids,
@@ -56,8 +62,7 @@ impl Converter<'_> {
             }
         } else {
             let place = self.places_in(&order, keys.unwrap_or_default(), rel)?;
-            // One row of a group may have NULL, and takes a place too.
-            for number in 1..=texts.len() + usize::from(!value.never_null(&rel.not_null(self.schema))) {
+            for number in 1..=places {
                 let is_next = place.clone().compare(Comparison::Eq, Scalar::integer(number as i128));
                 items.push(greatest(&mut self.ids, value.clone(), is_next));
             }
@@ -90,6 +95,47 @@ fn joined(items: Vec<Scalar>, separator: &str) -> Scalar {
     let all = items.into_iter().map(with_separator).fold(text_literal(""), concat);
     let rest = Function::Substring { skip: separator.chars().count() as u32, take: None };
     has_none.choose(Scalar::null(Type::Text), Scalar::Call(rest, vec![all]))
+}
+
+/// The most rows that agree in `keys`, if a column with few values tells them apart.
+fn most_rows(rel: &Rel, keys: &[ColumnId]) -> Option<usize> {
+    let tells_apart = |id: &ColumnId| rel.is_unique_on(&keys.iter().copied().chain([*id]).collect());
+    let counts = rel.columns().into_iter().filter(tells_apart).filter_map(|id| most_values(id, rel));
+    counts.min().filter(|&count| count <= MAX_VALUES)
+}
+
+/// How many values a filter has left of a column: those of a list, or the first row numbers.
+fn most_values(id: ColumnId, rel: &Rel) -> Option<usize> {
+    let (mut id, mut rel, mut greatest) = (id, rel, None);
+    loop {
+        match rel {
+            Rel::Filter { predicate, .. } => {
+                for term in predicate.conjuncts() {
+                    match term {
+                        Scalar::InList(own, values) if own.as_column() == Some(id) => {
+                            return Some(values.len());
+                        }
+                        Scalar::Compare(how @ (Comparison::Le | Comparison::Lt), own, bound)
+                            if own.as_column() == Some(id) =>
+                        {
+                            greatest = bound
+                                .as_number()
+                                .map(|it| it - i128::from(*how == Comparison::Lt))
+                                .or(greatest);
+                        }
+                        _ => {}
+                    }
+                }
+            }
+            Rel::Window { functions, .. } if made(id, functions) == Some(&WindowFunction::RowNumber) => {
+                return usize::try_from(greatest?.max(1)).ok();
+            }
+            Rel::Project { columns, .. } => id = made(id, columns)?.as_column()?,
+            Rel::Window { .. } | Rel::Aggregate { .. } => {}
+            _ => return None,
+        }
+        rel = rel.inputs().into_iter().find(|input| input.columns().contains(&id))?;
+    }
 }
 
 /// The texts that `value` can be in the rows of `rel`, if the query or the schema lists them.

@@ -13,6 +13,9 @@ use crate::timeline::logical::scalars::{guarded, rises_with};
 use crate::timeline::physical::{NodeId, Operator, RangeScan, SortedRows};
 use crate::timeline::{Obstacle, Planned};
 
+/// A scan for each value of a band of up to this width costs less than a sort for each of its ends.
+const MAX_SCANNED_WIDTH: usize = 8;
+
 /// Such a lookup, and how its rows are to be sorted.
 pub struct Range<'l> {
     lookup: &'l Lookup,
@@ -22,14 +25,28 @@ pub struct Range<'l> {
     direction: Direction,
     /// Set if only a projection is sorted.
     projection: Option<SortedRows>,
+    /// See [`RangeScan::width`].
+    width: Option<usize>,
 }
 
 /// The lookup, by a sort of all rows.
 pub fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
     let (equalities, others) = lookup.equalities(o.form);
     let range = range_of(o.form, lookup, others).ok_or(Obstacle::ListsPairs)?;
-    let direction = *directions(o.form, lookup, &range).first().ok_or(Obstacle::ListsPairs)?;
-    Range { lookup, equalities, range, direction, projection: None }.plan(o)
+    let width = narrow_width(lookup, &range);
+    let direction =
+        width.map(|_| Direction::Backward).or(directions(o.form, lookup, &range).first().copied());
+    let direction = direction.ok_or(Obstacle::ListsPairs)?;
+    Range { lookup, equalities, range, direction, projection: None, width }.plan(o)
+}
+
+/// The number of values in the range, if those are few, and their order does not matter.
+fn narrow_width(lookup: &Lookup, range: &ValueRange) -> Option<usize> {
+    let ([low], [high]) = (&range.lows[..], &range.highs[..]) else { return None };
+    let is_band = low.terms == high.terms && !matches!(lookup.kind, Kind::First | Kind::Last);
+    usize::try_from(high.constant - low.constant + 1)
+        .ok()
+        .filter(|width| is_band && (1..=MAX_SCANNED_WIDTH).contains(width))
 }
 
 /// What the lookup's window and these `predicates` say of one value.
@@ -87,17 +104,26 @@ impl<'l> Range<'l> {
             None if follows_date(&range.value) => (*directions.first()?, SortedRows::Targets(of_targets?)),
             found => found?,
         };
-        Some(Range { lookup, equalities: Vec::new(), range, direction, projection: Some(projection) })
+        Some(Range {
+            lookup,
+            equalities: Vec::new(),
+            range,
+            direction,
+            projection: Some(projection),
+            width: None,
+        })
     }
 
     /// The lookup's value at its targets.
     pub fn plan(&self, o: &mut Optimizer<'_, '_>) -> Planned<NodeId> {
         let (lookup, [low, high]) = (self.lookup, self.range.tightest());
-        if let (Kind::Total | Kind::CountTo(_), Some(low), Some(high)) = (lookup.kind, &low, &high) {
+        if let (Kind::Total | Kind::CountTo(_), Some(low), Some(high), None) =
+            (lookup.kind, &low, &high, self.width)
+        {
             let total = self.difference(o.form, low, high);
             return o.value_at(lookup.target, &total);
         }
-        let (limit, bound) = self.direction.ordered(low, high);
+        let (limit, bound) = self.direction.ordered(low, high.filter(|_| self.width.is_none()));
         let scan = self.scan(o, &bound.expect("the direction has a bound"), limit)?;
         let found = o.add(Operator::RangeScan(scan))?;
 
@@ -153,6 +179,7 @@ impl<'l> Range<'l> {
             bound: o.on(target_path).value_at(target, bound)?,
             direction,
             limit: limit.map(|limit| o.on(target_path).value_at(target, &limit)).transpose()?,
+            width: self.width,
             sorted,
             max_rows: o.max_matches(lookup),
         })

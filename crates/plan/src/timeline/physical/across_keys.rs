@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::segments::{Partitions, Regrouped, Segments};
-use trefoil_operators::{Faults, Grouping, Table, Value, aggregate_listed_groups};
-use trefoil_sql::{Aggregate, ColumnId, ColumnIds, Frame, Scalar, Type, WindowFunction};
+use trefoil_operators::{Faults, GroupLookup, Grouping, Table, Value, aggregate_listed_groups};
+use trefoil_sql::{Aggregate, ColumnId, ColumnIds, Frame, Scalar, WindowFunction};
 
 use super::tie_breakers::first_or_second;
 use super::{Emitter, WindowAcrossKeys};
@@ -17,7 +17,7 @@ use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::{Obstacle, Planned};
 
 /// With more partitions, telling each row the total of its own costs more than a sort.
-const MAX_PARTITIONS: usize = 64;
+const MAX_PARTITIONS: usize = 1 << 12;
 
 /// The rows of a window, and its values.
 struct Inputs {
@@ -64,8 +64,7 @@ fn by_counting(c: &mut Circuit, function: &WindowFunction, inputs: &Inputs) -> O
     let groups =
         aggregate_listed_groups(c, &mut Faults::default(), &table, &keys, &[(total, call)], &[], None)?;
     let total = &groups.columns[&total];
-    (total.ty() != Type::Double)
-        .then(|| total.with_wires(&grouping.broadcast(c, inputs.shape, &total.wires())))
+    Some(GroupLookup::new(c, &grouping, inputs.shape, inputs.rows, total.wires().len()).value(c, total))
 }
 
 fn by_sorting(c: &mut Circuit, window: &WindowAcrossKeys, inputs: Inputs, order: Vec<Wire>) -> Option<Value> {

@@ -124,7 +124,8 @@ impl Printer<'_> {
     fn range(&mut self, scan: &RangeScan) -> String {
         let [argument, sources, value, bound] =
             [scan.argument, scan.sources, scan.value, scan.bound].map(|node| self.name(node));
-        let limit = scan.limit.map(|limit| self.name(limit)).unwrap_or_default();
+        let end = scan.width.map(|width| format!("{bound} + {}", width - 1));
+        let limit = scan.limit.map(|limit| self.name(limit)).or(end).unwrap_or_default();
         let (low, high) = scan.direction.ordered(limit, bound);
         let (sorted, matching) = match &scan.sorted {
             SortedRows::All(matching) => ("sort", self.matching(matching)),
@@ -206,6 +207,14 @@ impl Printer<'_> {
                 let calls: Vec<String> =
                     totals.calls.iter().map(|(_, call)| format!("{:?}", call.function)).collect();
                 format!("{} by {} keys of {}", calls.join(", "), totals.keys.len(), self.relation(input))
+            }
+            Relation::AggregateEach { cases, totals } => {
+                let alone = |(rows, max_rows): &(Relation, usize)| Relation::Aggregate {
+                    input: Box::new(rows.clone()),
+                    max_rows: *max_rows,
+                    totals: totals.clone(),
+                };
+                self.relation(&Relation::Append(cases.iter().map(alone).collect()))
             }
             Relation::Percentiles { input, keys, .. } => {
                 format!("weighted percentiles by {} keys of {}", keys.len(), self.relation(input))

@@ -4,6 +4,7 @@
 //! any circuit. Values form a graph in which equal nodes are one; above them is a tree of [`Relation`]s.
 
 mod across_keys;
+mod cases;
 mod display;
 mod emit;
 mod in_order;
@@ -230,6 +231,8 @@ pub struct RangeScan {
     pub direction: Direction,
     /// If set, there is no result unless the value that is nearest to the bound is not beyond this.
     pub limit: Option<NodeId>,
+    /// If set, only so many values count, from the bound up. The scan then goes backward, over all rows.
+    pub width: Option<usize>,
     pub sorted: SortedRows,
     pub max_rows: usize,
 }
@@ -338,6 +341,11 @@ pub enum Relation {
     Aggregate {
         input: Box<Relation>,
         max_rows: usize,
+        totals: Totals,
+    },
+    /// The same for each of several tables with such a bound, one after the other.
+    AggregateEach {
+        cases: Vec<(Relation, usize)>,
         totals: Totals,
     },
     /// Percentiles of the input's columns, in which each row counts as often as its `weight` says.

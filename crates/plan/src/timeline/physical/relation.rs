@@ -4,7 +4,7 @@ use trefoil_gates::{Shape, Wire};
 use trefoil_operators::{KeyCounts, Number, Table, Value, weighted_percentiles};
 use trefoil_sql::{ColumnId, Constant, Type};
 
-use super::{Emitter, NodeId, Relation, Totals};
+use super::{Emitter, NodeId, Relation, Totals, cases};
 use crate::explain::Purpose;
 use crate::timeline::{Obstacle, Planned};
 
@@ -26,11 +26,9 @@ impl Emitter<'_, '_> {
             }
             Relation::Aggregate { input, max_rows, totals } => {
                 let table = self.relation(input)?;
-                match self.count_keys(&table, totals) {
-                    Some(count) => count,
-                    None => self.aggregate(input, table, *max_rows, totals)?,
-                }
+                self.aggregate(input, table, *max_rows, totals)?
             }
+            Relation::AggregateEach { cases, totals } => self.aggregate_each(cases, totals)?,
             Relation::Percentiles { input, keys, weight, calls } => {
                 let table = self.relation(input)?;
                 let step = self.lowering.begin("percentiles of weighted rows".to_owned(), Purpose::Group);
@@ -57,6 +55,23 @@ impl Emitter<'_, '_> {
         })
     }
 
+    fn aggregate_each(&mut self, cases: &[(Relation, usize)], totals: &Totals) -> Planned<Table> {
+        let tables = cases.iter().map(|(input, _)| self.relation(input)).collect::<Planned<Vec<_>>>()?;
+        let step =
+            self.lowering.begin(format!("total over all keys, in {} cases", cases.len()), Purpose::Group);
+        self.lowering.steps.blame(&step, Obstacle::of_groups(&tables[0], &totals.keys, &totals.calls));
+        let together = cases::totals_together(&mut self.lowering.general(), &tables, totals);
+        self.lowering.end(step, together.iter().flatten().flat_map(Table::wires));
+        let alone = |((input, max_rows), table): (&(Relation, usize), _)| {
+            self.aggregate(input, table, *max_rows, totals)
+        };
+        let groups: Vec<Table> = match together {
+            Some(groups) => groups.into_iter().map(|groups| with_sums_of_nothing(groups, totals)).collect(),
+            None => cases.iter().zip(tables).map(alone).collect::<Planned<_>>()?,
+        };
+        Ok(self.lowering.general().append(&groups))
+    }
+
     /// The `totals` of `table`, which has the rows of `input`.
     fn aggregate(
         &mut self,
@@ -65,6 +80,9 @@ impl Emitter<'_, '_> {
         max_rows: usize,
         totals: &Totals,
     ) -> Planned<Table> {
+        if let Some(count) = self.count_keys(&table, totals) {
+            return Ok(count);
+        }
         let (Totals { keys, calls, .. }, mut counts) = (totals, totals.key_counts.clone());
         let (starts, postponed) = match input {
             _ if counts.is_empty() => (Wire::ZERO, Vec::new()),
@@ -83,10 +101,7 @@ impl Emitter<'_, '_> {
             Some(key_counts) => general.aggregate_with_key_counts(table, max_rows, keys, calls, key_counts),
         };
         table.columns.extend(postponed);
-        // The sum of nothing comes out as zero, so nobody need count whether there was anything.
-        for &sum in &totals.sums {
-            table.columns.entry(sum).and_modify(|total| *total = total.with_null(Wire::ZERO));
-        }
+        let table = with_sums_of_nothing(table, totals);
         self.lowering.end(step, table.wires());
         Ok(table)
     }
@@ -118,4 +133,12 @@ impl Emitter<'_, '_> {
         table.columns.insert(mean, bounded);
         Ok(())
     }
+}
+
+/// The sum of nothing comes out as zero, so nobody need count whether there was anything.
+fn with_sums_of_nothing(mut groups: Table, totals: &Totals) -> Table {
+    for &sum in &totals.sums {
+        groups.columns.entry(sum).and_modify(|total| *total = total.with_null(Wire::ZERO));
+    }
+    groups
 }

@@ -148,7 +148,10 @@ pub fn range(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &RangeScan) 
                 let (sources, values) =
                     (rows.among_sources(c, sources), values.map(|value| rows.value(c, &value)));
                 let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
-                    Some(rows.keys.through(c, scan.direction, op, bits))
+                    Some(match scan.width {
+                        Some(width) => rows.fold_band(c, width, op, bits),
+                        None => rows.keys.through(c, scan.direction, op, bits),
+                    })
                 };
                 Ok(range_folds(c, scan, sources, &values, &reach)?.map(|value| rows.back(c, &value)))
             })?

@@ -143,8 +143,11 @@ fn together(lots: Vec<(Relation, Calls)>, keys: &[ColumnId]) -> Planned<Relation
         input: Box::new(table),
         columns: all.iter().copied().filter(|id| !own.contains(id)).collect(),
     };
-    let input =
-        put_together(tables.into_iter().map(widened).collect(), &totals_of(keys, &Parts::default()), &all);
+    let input = put_together(
+        Relation::Append(tables.into_iter().map(widened).collect()),
+        &totals_of(keys, &Parts::default()),
+        &all,
+    );
     Ok(Relation::Finish {
         input: Box::new(input),
         results: all_results,

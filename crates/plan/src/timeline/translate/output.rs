@@ -83,7 +83,9 @@ impl Translator<'_, '_> {
         {
             let has_parts = !aggregate.distinct
                 || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument))
-                || self.is_wide(branches, &aggregate.argument) && self.lowering.may_cross_keys();
+                || self.is_wide(branches, &aggregate.argument)
+                    && (self.has_order_in_several(branches, &aggregate.argument)
+                        || self.lowering.may_cross_keys());
             if !(has_parts && parts.add(&mut self.lowering.ids, *id, aggregate)) {
                 holistic.push((*id, aggregate));
             }
@@ -109,6 +111,12 @@ impl Translator<'_, '_> {
             let domain = self.optimizer().with_context(|cx| cx.domains.domain(cx.form, row, &[], &value));
             domain.is_some_and(|domain| domain.size.is_none())
         })
+    }
+
+    /// Whether a value has a stored order, which the rows of several branches would lose by being appended.
+    fn has_order_in_several(&self, branches: &[Branch], value: &Scalar) -> bool {
+        let mut values = branches.iter().map(|branch| unguarded(branch.read(value)).1);
+        branches.len() > 1 && values.all(|value| is_null(&value) || self.form.is_ordered(&value))
     }
 
     /// The groups, where all aggregates have parts. Each layer is then added up by itself.
@@ -141,8 +149,12 @@ impl Translator<'_, '_> {
             let middle = self.totals(&layers[layers.len() / 2..][..1], keys, parts, totals)?;
             self.optimizer().extrapolate(sample, &middle)?;
         }
-        let each = layers.chunks(1).map(|layer| self.totals(layer, keys, parts, totals));
-        Ok(put_together(each.collect::<Planned<_>>()?, totals, &[]))
+        let case = |layer: &Layer| {
+            let rows = self.optimizer().layer(layer, keys, parts)?;
+            Ok((rows, self.optimizer().max_rows_where(layer.row, &layer.filter)))
+        };
+        let cases = layers.iter().map(case).collect::<Planned<_>>()?;
+        Ok(put_together(Relation::AggregateEach { cases, totals: totals.clone() }, totals, &[]))
     }
 
     /// The layers for some contributions. Totals of totals are taken at the rows themselves, where that costs less.
@@ -272,7 +284,7 @@ impl Translator<'_, '_> {
             Relation::WithNulls { input: Box::new(of_parts), columns: ids.clone() },
             Relation::WithNulls { input: Box::new(of_rows), columns: others.collect() },
         ];
-        Ok(put_together(both, totals, &ids))
+        Ok(put_together(Relation::Append(both), totals, &ids))
     }
 
     /// For each mean that is of one row's values, those values in each branch. It lies within their domain.
@@ -416,10 +428,10 @@ pub(super) fn totals_of(keys: &[ColumnId], parts: &Parts) -> Totals {
     }
 }
 
-/// The groups of several tables of `totals`, in which only one table has a value in each of the columns `whole`.
-pub(super) fn put_together(tables: Vec<Relation>, totals: &Totals, whole: &[ColumnId]) -> Relation {
+/// The groups of several appended tables of `totals`, in which only one table has a value in each of the columns `whole`.
+pub(super) fn put_together(tables: Relation, totals: &Totals, whole: &[ColumnId]) -> Relation {
     let greatest = whole.iter().map(|&id| (id, Aggregate::new(AggregateFunction::Max, id.into())));
     let calls = totals.calls.iter().cloned().chain(greatest).collect();
     let totals = Totals { calls, ..totals.clone() };
-    Relation::Aggregate { input: Box::new(Relation::Append(tables)), max_rows: usize::MAX, totals }
+    Relation::Aggregate { input: Box::new(tables), max_rows: usize::MAX, totals }
 }
