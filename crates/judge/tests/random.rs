@@ -5,7 +5,11 @@ use std::path::Path;
 use trefoil_judge::{Class, Data, Oracle, Trials, Verdict, crashes, mangled};
 
 fn check(class: Class, count: u64, scale: usize) {
-    let summary = Trials { class, seed: 0, count, scale, padding: None, min_cell: None }.run(8, 1).unwrap();
+    check_under(None, class, count, scale);
+}
+
+fn check_under(min_cell: Option<u32>, class: Class, count: u64, scale: usize) {
+    let summary = Trials { class, seed: 0, count, scale, padding: None, min_cell }.run(8, 1).unwrap();
     let schema = Oracle::open().unwrap().schema;
     println!("{class:?}: {summary}");
     assert!(summary.failures.is_empty(), "{summary}\n{}", summary.failures[0].report(&schema));
@@ -26,6 +30,82 @@ fn random_general_queries_are_answered_as_postgresql_answers_them() {
 #[test]
 fn random_queries_of_the_rules_shapes_are_answered_as_postgresql_answers_them() {
     check(Class::Shapes, 60, 1);
+}
+
+/// These shapes are too few among the others to be met often.
+mod shape {
+    use super::*;
+
+    fn check(name: &'static str) {
+        let count = std::env::var("N").map_or(64, |n| n.parse().unwrap()); // TEMP
+        if std::env::var("F").is_ok() {
+            // TEMP
+            let summary = Trials {
+                class: Class::Shape(name, true),
+                seed: 100000,
+                count,
+                scale: 3,
+                padding: None,
+                min_cell: None,
+            }
+            .run(8, 1)
+            .unwrap();
+            println!("{name} {summary}");
+            assert!(
+                summary.failures.is_empty(),
+                "{summary}\n{}",
+                summary.failures[0].report(&Oracle::open().unwrap().schema)
+            );
+            return;
+        }
+        check_under(None, Class::Shape(name, false), count, 1);
+        check_under(Some(2), Class::Shape(name, false), count / 2, 1);
+    }
+
+    #[test]
+    fn narrow_bands() {
+        check("narrow bands");
+    }
+
+    #[test]
+    fn windows_by_kind() {
+        check("windows by kind");
+    }
+
+    #[test]
+    fn few_picked_values() {
+        check("few picked values");
+    }
+
+    #[test]
+    fn sparse_codes() {
+        check("sparse codes");
+    }
+
+    #[test]
+    fn told_by_groups() {
+        check("told by groups");
+    }
+
+    #[test]
+    fn ranks_of_keys() {
+        check("ranks of keys");
+    }
+
+    #[test]
+    fn groups_as_constants() {
+        check("groups as constants");
+    }
+
+    #[test]
+    fn cases_together() {
+        check("cases together");
+    }
+
+    #[test]
+    fn texts_of_few_rows() {
+        check("texts of few rows");
+    }
 }
 
 #[test]

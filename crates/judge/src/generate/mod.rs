@@ -28,6 +28,9 @@ pub enum Class {
     Schemas,
     /// The shapes that the planner has rules for. A third of `ties`, `failing` and `schemas` are such too.
     Shapes,
+    /// One of the shapes, by its name, and whether its expressions can fail.
+    #[value(skip)]
+    Shape(&'static str, bool),
 }
 
 /// One query.
@@ -36,7 +39,7 @@ pub fn query(choices: &mut Choices, class: Class) -> String {
     let mut generator = Generator {
         choices,
         general,
-        can_fail: class == Class::Failing,
+        can_fail: matches!(class, Class::Failing | Class::Shape(_, true)),
         has_every_type: class == Class::Schemas,
         ctes: Vec::new(),
         names: 0,
@@ -47,6 +50,7 @@ pub fn query(choices: &mut Choices, class: Class) -> String {
         || !matches!(class, Class::Cohort | Class::General) && generator.choices.chance(33);
     let body = match class {
         Class::Ties => generator.read_twice(has_shape),
+        Class::Shape(name, _) => format!("WITH {} {}", generator.shape("tables"), generator.shape(name)),
         _ if has_shape => generator.shape("query"),
         _ => generator.report(),
     };
