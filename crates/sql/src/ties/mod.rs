@@ -121,6 +121,7 @@ fn is_public(rel: &Rel) -> bool {
 fn depends_on_ties(function: &WindowFunction) -> bool {
     match function {
         WindowFunction::Rank | WindowFunction::DenseRank => false,
+        WindowFunction::Adjustment(Adjustment::Propensity { .. }) => false,
         WindowFunction::Aggregate(_, frame) => frame.unit == FrameUnit::Rows && *frame != Frame::WHOLE,
         _ => true,
     }
@@ -210,7 +211,9 @@ impl Readers<'_> {
         shared: &mut SharedReads,
         count: &mut dyn FnMut(Kind),
     ) {
-        if let Rel::Shared { source, columns } = node {
+        if let Rel::Shared { source, columns } = node
+            && source.stored.is_none()
+        {
             let read = columns.iter().filter(|(id, _)| wanted.contains(id)).map(|(_, own)| *own);
             return shared.entry(source.number).or_default().extend(read);
         }
