@@ -133,6 +133,18 @@ pub fn sort_stably(c: &mut Circuit, rows: &Rows) -> (Rows, Origins) {
     }
 }
 
+/// As [`sort_stably`], but each run of rows that begins at `first` is sorted in its own place. That takes fewer gates than
+/// to put the runs' numbers in the key. `None` unless the table is to be shuffled.
+pub fn sort_runs(c: &mut Circuit, rows: &Rows, first: Wire) -> Option<(Rows, Origins)> {
+    let (packing, tables) = Packing::new(&[rows]);
+    (first.as_constant().is_none() && tables[0].key_bits > 0).then_some(())?;
+    let key_bits = tables[0].key_bits + sample::ROUNDING_BITS;
+    let sizes = shuffled_sizes(c, rows.shape, key_bits, key_bits + USUAL_PAYLOAD_BITS)?;
+    c.note_sort(rows.shape.rows());
+    let (sorted, sorting) = sample::sort_runs(c, &tables[0], first, &sizes);
+    Some((packing.unpack(&sorted), Origins(Way::Compared(Box::new(sorting)))))
+}
+
 /// Wires in the order that [`sort_stably`] made, back in the order before it.
 ///
 /// A sort that shuffled is retraced, which opens nothing, and takes four gates for each wire and shuffle.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::merge::merge;
 use trefoil_circuits::scan::{Direction, latest};
-use trefoil_circuits::sort::{Rows, sort, sort_blocks, sort_stably, sort_thinned};
+use trefoil_circuits::sort::{Rows, sort, sort_blocks, sort_runs, sort_stably, sort_thinned};
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Route, Shape, Wire};
 
@@ -54,6 +54,13 @@ impl Ordered {
         }
         let (fixed, width) = (joined(&outer.keys), bits_for(table.shape.rows() as u128));
         let firsts = outer.runs(c, depth).first;
+        let rows = unsorted(&outer.table, &keys[depth..], &fixed);
+        if 2 * fixed.iter().filter(|bit| bit.as_constant().is_none()).count() > width
+            && let Some((sorted, _)) = sort_runs(c, &rows, firsts)
+        {
+            let inner = Ordered::of(&outer.table, &keys[depth..], &rows, &sorted);
+            return Ordered { table: inner.table, keys: [outer.keys, inner.keys].concat() };
+        }
         let lead = if fixed.len() > width {
             prefix_sum(c, table.shape, &[firsts], width).through
         } else {

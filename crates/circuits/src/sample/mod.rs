@@ -11,6 +11,7 @@
 //! Only the shuffle and the comparisons send anything. `docs/shuffle.md` has the security argument.
 
 mod placement;
+mod segments;
 mod sizes;
 mod sorting;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use crate::compact::prefix_sum;
 use crate::compare::less;
 use crate::network::Lanes;
 use crate::word::{self, constant};
+pub(crate) use segments::ROUNDING_BITS;
 
 /// Opened places or counts, and their shape in bits.
 type List = (Wire, Shape);
@@ -41,9 +43,30 @@ pub(crate) fn sort(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Lanes {
 
 /// As [`sort`], with the way back.
 pub(crate) fn sort_undoably(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> (Lanes, Sorting) {
-    let (shuffled, name) = shuffle(c, rows, &[], sizes.shape);
+    let shuffled = shuffle(c, rows, &[], sizes.shape);
+    sorted(c, rows, shuffled, sizes)
+}
+
+/// As [`sort_undoably`], but each run of rows that begins at `first` is sorted in its own place.
+pub(crate) fn sort_runs(c: &mut Circuit, rows: &Lanes, first: Wire, sizes: &Sizes) -> (Lanes, Sorting) {
+    let (shape, route) = (sizes.shape, Route::append(&[rows.shape], sizes.shape));
+    let wires = placement::routed(c, &route, &rows.wires);
+    // Each row that is added is a run of its own.
+    let first = !c.route(&route, &[!first]);
+    let name = segments::distinct_keys(c, shape, first, &wires[..rows.key_bits]);
+    let shuffled = Lanes { shape, wires: c.shuffle(shape, &name, &wires), key_bits: name.len() };
+    sorted(c, rows, (shuffled, name), sizes)
+}
+
+/// The `rows` in the order of the keys of a `shuffled` table, whose last wires they are.
+fn sorted(
+    c: &mut Circuit,
+    rows: &Lanes,
+    (shuffled, name): (Lanes, Vec<Wire>),
+    sizes: &Sizes,
+) -> (Lanes, Sorting) {
     let ordered = Ordered::new(c, &shuffled, sizes);
-    let tag_bits = shuffled.key_bits - rows.key_bits;
+    let tag_bits = shuffled.wires.len() - rows.wires.len();
     let sorted = Lanes { wires: ordered.laid_out(c, rows.shape).split_off(tag_bits), ..*rows };
     let lanes = sorted.wires.iter().copied().zip(tag_bits..).collect();
     (sorted, Sorting { table: rows.shape, name, ordered, lanes })

@@ -93,13 +93,16 @@ impl Timeline {
         let copies = Copies::new(c, self.keys.shape, matching.is_source);
         let unified = Number::unify(c, &[value.clone(), bound.clone()]);
         let order = copies.either(c, &unified[0].bits, &unified[1].bits);
-        let numbers = self.keys_of(matching).numbers(c);
-        let run = [copies.both(c, &numbers), copies.either(c, &matching.source, &matching.target)].concat();
+        let (keys, shared) = (
+            copies.segments(c, self.keys_of(matching)),
+            copies.either(c, &matching.source, &matching.target),
+        );
         let is_later = copies.is_target.inverted_if(direction == Direction::Backward);
         let payload = [copies.both(c, payload), vec![copies.is_target]].concat();
-        let rows = Regrouped::new(c, copies.shape, &[&[is_later], &order[..], &run].concat(), &payload);
+        let rows = Regrouped::within(c, keys, &[&[is_later], &order[..], &shared].concat(), &payload);
         let order = order.iter().map(|&bit| rows.wire(bit)).collect();
-        Reordered { keys: rows.runs(c, &run), order, rows, copies }
+        let changes = rows.runs(c, &shared).first;
+        Reordered { keys: Segments::new(copies.shape, c.or(keys.first, changes)), order, rows, copies }
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::sort::{Origins, Placement, Rows, counting_passes, sort_stably, unsort};
+use trefoil_circuits::sort::{Origins, Placement, Rows, counting_passes, sort_runs, sort_stably, unsort};
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
 
@@ -99,8 +99,21 @@ impl Regrouped {
             return Regrouped::placed(c, shape, &[key, payload].concat(), None, passes);
         }
         let rows = Rows { shape, key: key.to_vec(), payload: payload.to_vec() };
-        let (sorted, origins) = sort_stably(c, &rows);
-        let moved = key.iter().chain(payload).copied().zip(sorted.key.into_iter().chain(sorted.payload));
+        Regrouped::sorted(sort_stably(c, &rows), rows)
+    }
+
+    /// As [`Regrouped::new`], but each of the `segments` is sorted in its own place.
+    pub fn within(c: &mut Circuit, segments: Segments, key: &[Wire], payload: &[Wire]) -> Regrouped {
+        let rows = Rows { shape: segments.shape, key: key.to_vec(), payload: payload.to_vec() };
+        if let Some(sorted) = sort_runs(c, &rows, segments.first) {
+            return Regrouped::sorted(sorted, rows);
+        }
+        let numbers = segments.numbers(c);
+        Regrouped::new(c, segments.shape, &[key, &numbers].concat(), payload)
+    }
+
+    fn sorted((sorted, origins): (Rows, Origins), Rows { shape, key, payload }: Rows) -> Regrouped {
+        let moved = key.into_iter().chain(payload).zip(sorted.key.into_iter().chain(sorted.payload));
         Regrouped { shape, moved: moved.collect(), way: Way::Sorted(origins) }
     }
 

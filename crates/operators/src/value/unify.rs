@@ -53,7 +53,8 @@ impl Value {
             values.iter().map(|value| word::xor(c, &value.wires(), &last)).collect();
         let change =
             word::select(c, &flags.into_iter().zip(changes.iter().map(|x| &x[..])).collect::<Vec<_>>());
-        values[0].with_wires(&word::xor(c, &last, &change))
+        let chosen = values[0].with_wires(&word::xor(c, &last, &change));
+        if values.iter().all(Value::is_zeroed) { chosen.known_zeroed() } else { chosen }
     }
 
     /// The code and the entries of a dictionary, or of a constant.

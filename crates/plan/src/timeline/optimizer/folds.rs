@@ -161,7 +161,16 @@ fn by_kind(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<NodeId> {
     if !is_plain || is_divisible && sorted::shared_values(o, lookup, &equalities) < MIN_KINDS {
         return None;
     }
-    sorted::matching_scan(o, lookup, &equalities).and_then(|scan| o.add(Operator::ScanByKind(scan))).ok()
+    // The extremes of the date lie in the first row and the last, which take no comparisons to find.
+    let is_date = o.form.date_of(&lookup.argument) == Some(lookup.source) && !o.form.is_date_nullable;
+    let kind = match lookup.kind {
+        Kind::Min if is_date => Kind::First,
+        Kind::Max if is_date => Kind::Last,
+        kind => kind,
+    };
+    sorted::matching_scan(o, &Lookup { kind, ..lookup.clone() }, &equalities)
+        .and_then(|scan| o.add(Operator::ScanByKind(scan)))
+        .ok()
 }
 
 /// What the `rules` make of a lookup. Those that nearly apply add their `reasons`.

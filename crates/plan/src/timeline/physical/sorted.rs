@@ -7,7 +7,7 @@ use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::Value;
 use trefoil_operators::dated::{self, SmallTable, Timeline};
-use trefoil_operators::segments::{Boundaries, Op, Partitions, Reach, Regrouped, one_row};
+use trefoil_operators::segments::{Boundaries, Op, Partitions, Reach, Regrouped, Segments, one_row};
 use trefoil_sql::WindowFunction;
 
 use super::tie_breakers::{first_or_second, is_first_or_not};
@@ -63,10 +63,23 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
         let values: Vec<Wire> = arguments.iter().flat_map(Value::wires).collect();
         let payload = [&[rows], &values[..], whole_ends.wires(), peer_ends.wires()].concat();
         let sort = if ties.is_empty() { Regrouped::by_equality } else { Regrouped::new };
-        let sorted = sort(c, whole.shape, &key, &payload);
+        let (sorted, whole, peers) = if class.is_empty() && !ties.is_empty() {
+            let sorted = Regrouped::within(c, peers, &ties, &payload);
+            let changes = sorted.runs(c, &ties).first;
+            (sorted, whole, Segments::new(peers.shape, c.or(peers.first, changes)))
+        } else {
+            let sorted = sort(c, whole.shape, &key, &payload);
+            let (whole, peers) = (
+                sorted.segments(c, &whole_ends, &class),
+                sorted.segments(c, &peer_ends, &[&class[..], &ties].concat()),
+            );
+            emitter.lowering.general().orders.note_stable_sort(key);
+            (sorted, whole, peers)
+        };
+        let c = &mut emitter.lowering.circuit;
         let partitions = Partitions {
-            whole: sorted.segments(c, &whole_ends, &class),
-            peers: sorted.segments(c, &peer_ends, &[&class[..], &ties].concat()),
+            whole,
+            peers,
             direction: window.direction,
             valid: sorted.wire(rows),
             is_dense: false,
@@ -74,9 +87,7 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
         };
         let arguments: Vec<Value> = arguments.iter().map(|argument| sorted.value(argument)).collect();
         let result = partitions.function(c, &window.function, &arguments, window.cap);
-        let result = sorted.back(c, &result.ok_or(Obstacle::WindowFrame)?);
-        emitter.lowering.general().orders.note_stable_sort(key);
-        Ok(result)
+        Ok(sorted.back(c, &result.ok_or(Obstacle::WindowFrame)?))
     })
 }
 

@@ -3,7 +3,9 @@
 //! An inner join only puts the rows of its sides in one select. Every other kind makes a fold of its
 //! right side. Nothing here decides how a join is computed.
 
-use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar};
+use std::collections::BTreeSet;
+
+use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Comparison, Constant, JoinKind, Rel, Scalar};
 
 use super::{Branch, MAX_BRANCHES, Translator};
 use crate::demand::Demand;
@@ -328,9 +330,36 @@ fn with_lists_passed_on(mut branch: Branch, known: &[Scalar]) -> Branch {
             lists.extend(equal.map(|(_, other)| Scalar::InList(other.clone(), values.clone())));
         }
     }
+    lists.extend(filter.iter().flat_map(lists_of_alternatives));
     lists.retain(|list| !filter.contains(list) && !known.contains(list));
     branch.select.filter.extend(lists);
     branch
+}
+
+/// `a = 1 AND p OR a = 2 AND q` says `a IN (1, 2)`.
+fn lists_of_alternatives(term: &Scalar) -> Vec<Scalar> {
+    let Scalar::Or(alternatives) = term else { return Vec::new() };
+    let values_in = |alternative: &Scalar, id: ColumnId| {
+        alternative.conjuncts().iter().find_map(|term| match term {
+            Scalar::InList(column, values) if column.as_column() == Some(id) => Some(values.to_vec()),
+            Scalar::Compare(Comparison::Eq, column, value)
+                if let Scalar::Literal(value, ty) = &**value
+                    && column.as_column() == Some(id)
+                    && *ty == id.ty() =>
+            {
+                Some(vec![value.clone()])
+            }
+            _ => None,
+        })
+    };
+    let list = |id: ColumnId| {
+        let values = alternatives.iter().map(|it| values_in(it, id)).collect::<Option<Vec<_>>>()?;
+        let values =
+            BTreeSet::from_iter(values.into_iter().flatten().filter(|value| *value != Constant::Null));
+        (!term.can_fail() && values.len() > 1)
+            .then(|| Scalar::InList(Box::new(id.into()), values.into_iter().collect()))
+    };
+    term.columns().into_iter().filter_map(list).collect()
 }
 
 /// Every pair of a row of each that share their key.
