@@ -305,7 +305,7 @@ impl Trials {
         let sql = query(&mut choices, self.class);
         let verdict = match oracle.judge(&sql)? {
             // SQL leaves open whether a value is computed for a row that is then dropped. PostgreSQL often does so.
-            Verdict::Wrong(why) if self.class == Class::Failing && why.ends_with("division by zero") => {
+            Verdict::Wrong(why) if self.class.can_fail() && why.ends_with("division by zero") => {
                 Verdict::Unjudged(why)
             }
             verdict => verdict,

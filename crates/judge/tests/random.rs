@@ -106,6 +106,21 @@ mod shape {
     fn texts_of_few_rows() {
         check("texts of few rows");
     }
+
+    #[test]
+    fn widths_of_bands() {
+        check("widths of bands");
+    }
+
+    #[test]
+    fn implied_conditions() {
+        check("implied conditions");
+    }
+
+    #[test]
+    fn sorts_within_runs() {
+        check("sorts within runs");
+    }
 }
 
 #[test]

@@ -33,13 +33,20 @@ pub enum Class {
     Shape(&'static str, bool),
 }
 
+impl Class {
+    /// Whether its expressions can raise errors.
+    pub(crate) fn can_fail(self) -> bool {
+        matches!(self, Class::Failing | Class::Shape(_, true))
+    }
+}
+
 /// One query.
 pub fn query(choices: &mut Choices, class: Class) -> String {
     let general = class == Class::General || class != Class::Cohort && choices.chance(30);
     let mut generator = Generator {
         choices,
         general,
-        can_fail: matches!(class, Class::Failing | Class::Shape(_, true)),
+        can_fail: class.can_fail(),
         has_every_type: class == Class::Schemas,
         ctes: Vec::new(),
         names: 0,

@@ -5,11 +5,14 @@
 //! the next, so the greatest source of the one and the least of the other decide. A scan carries those two for each
 //! bucket, from block to block. Within a block, each source is compared with each target.
 //!
+//! A bucket may be a little wider, if that makes it a power of two and so saves a division. A band that then lies *inside*
+//! one bucket, away from both its ends, has a flag of its own.
+//!
 //! Dates have too many buckets. But if values and bands lie near their rows' own dates, only a few are in reach of
 //! any row. Buckets are then dealt into so many *classes* that no two of a class are in reach at once.
 
 use trefoil_circuits::add::add;
-use trefoil_circuits::compare::{equal, less, less_than_constant};
+use trefoil_circuits::compare::{equal, in_range, less, less_than_constant};
 use trefoil_circuits::greatest::greater;
 use trefoil_circuits::scan::{self, Direction};
 use trefoil_circuits::word::{self, bits_for};
@@ -22,6 +25,8 @@ use crate::segments::{Decoded, Lanes, Op};
 /// A scan of more bits than this costs about as much as a sort, and takes too long to plan.
 const MAX_CARRIED_BITS: usize = 4800;
 const MAX_BLOCK_ROWS: usize = 32;
+/// More flags for bands inside a bucket cost more than the division that they save.
+const MAX_INSIDE: u128 = 2;
 
 /// Whether any of `sources` has `low <= value < low + width`, where `low` is the target's.
 #[derive(Clone)]
@@ -59,7 +64,7 @@ impl Band {
 pub enum Bounds {
     /// From the first number to the second.
     Fixed(i128, i128),
-    /// So many days after the row's own date. So does all of each target's band.
+    /// So many days after the row's own date. So does all of each target's band, and the day before it.
     NearDate(i128, i128),
 }
 
@@ -75,9 +80,11 @@ struct Place {
 struct Lane {
     is_source: Wire,
     value: Place,
+    /// The number just before the band.
     low: Place,
-    /// The bucket after that of `low`.
+    /// The bucket after that of `low`, and how many of its places the band covers.
     next_bucket: Vec<Wire>,
+    in_next: Vec<Wire>,
     differs: [Vec<Wire>; 2],
 }
 
@@ -87,6 +94,8 @@ struct Buckets {
     /// The first number of bucket 0.
     base: i128,
     width: u128,
+    /// By how much that is more than the band's.
+    slack: u128,
     count: u128,
     classes: usize,
     /// A band can begin in so many of the first classes.
@@ -121,27 +130,31 @@ impl Timeline {
         // The place of a band that lies outside the buckets means nothing.
         let Bounds::Fixed(_, last) = band.bounds else { return Some(found) };
         let (is_early, is_in_time) =
-            (band.low.is_below(c, &buckets.base.into()), band.low.is_below(c, &(last + 1).into()));
+            (band.low.is_below(c, &(buckets.base + 1).into()), band.low.is_below(c, &(last + 1).into()));
         Some(word::all(c, &[found, !is_early, is_in_time]))
     }
 
     fn buckets(&self, band: &Band) -> Option<Buckets> {
-        let width = band.width;
+        let most_inside = if band.is_ordered && band.differs.is_none() { MAX_INSIDE } else { 0 };
+        let slack = Some(band.width.checked_next_power_of_two()? - band.width);
+        let slack = slack.filter(|&slack| slack <= 1 + most_inside.min(band.width / 8)).unwrap_or(0);
+        let width = band.width + slack;
         let (base, count, classes) = match band.bounds {
             Bounds::Fixed(first, last) => {
-                let base = (first - i128::try_from(width).ok()? + 1).max(i128::try_from(&band.low.low).ok()?);
-                let last = last.min(i128::try_from(&band.low.high).ok()?).max(base);
+                let base =
+                    (first - i128::try_from(band.width).ok()?).max(i128::try_from(&band.low.low).ok()? - 1);
+                let last = (last.min(i128::try_from(&band.low.high).ok()?) - 1).max(base);
                 let count = last.abs_diff(base) / width + 2;
                 (base, count, count)
             }
             Bounds::NearDate(first, last) => {
-                let classes = last.abs_diff(first).div_ceil(width) + 2;
+                let classes = (last.abs_diff(first) + slack).div_ceil(width) + 1;
                 (band.first_date + first, (1 << self.date.len()) / width + classes, classes)
             }
         };
         let classes = usize::try_from(classes).ok()?;
         let first_classes = classes - usize::from(matches!(band.bounds, Bounds::Fixed(..)));
-        Some(Buckets { base, width, count, classes, first_classes })
+        Some(Buckets { base, width, slack, count, classes, first_classes })
     }
 }
 
@@ -183,16 +196,19 @@ impl Place {
 struct Offers {
     /// For bands that begin in the bucket, and for those that end in it.
     ends: [Vec<Wire>; 2],
-    /// The bits of a place in a bucket, counted from 1.
+    /// The bits of a place in a bucket.
     place_bits: usize,
+    /// A flag for each band that lies inside the bucket.
+    inside: Vec<Wire>,
 }
 
 /// One scan over the blocks.
 struct Sweep {
     lanes: Lanes,
     rows: Vec<Lane>,
-    /// Each lane's [`Offers::ends`], one after the other.
+    /// Each lane's [`Offers::ends`], of so many bits each, and then its [`Offers::inside`].
     offers: Vec<Vec<Wire>>,
+    end_bits: usize,
     place_bits: usize,
     buckets: Buckets,
     is_ordered: bool,
@@ -208,12 +224,11 @@ impl Sweep {
         buckets: Buckets,
         direction: Direction,
     ) -> Option<Sweep> {
-        let (value, low) = (buckets.place(c, &band.value), buckets.place(c, &band.low));
-        let Offers { ends, place_bits } = Offers::new(c, timeline, band, &value);
-        let carried = buckets
-            .first_classes
-            .checked_mul(ends.concat().len())
-            .filter(|&bits| bits <= MAX_CARRIED_BITS)?;
+        let (value, low) = (buckets.place(c, &band.value), buckets.place(c, &band.low.offset(-1)));
+        let Offers { ends, place_bits, inside } = Offers::new(c, timeline, band, buckets, &value);
+        let (end_bits, offers) = (ends[0].len(), [ends.concat(), inside].concat());
+        let carried =
+            buckets.first_classes.checked_mul(offers.len()).filter(|&bits| bits <= MAX_CARRIED_BITS)?;
         let differs = band.differs.clone().unwrap_or_default();
         let per_pair = (2 * value.bucket.len() + place_bits + differs[0].len() + 3)
             * if band.is_ordered { 2 } else { 3 };
@@ -224,6 +239,9 @@ impl Sweep {
 
         let next_bucket = add(c, &low.bucket, &[Wire::ONE], low.bucket.len());
         let (sources, next_buckets) = (lanes.of(c, band.sources), lanes.of_word(c, &next_bucket));
+        let less_slack = word::constant(1_u128.wrapping_sub(buckets.slack), place_bits);
+        let in_next = add(c, &low.within, &less_slack, place_bits);
+        let in_next = lanes.of_word(c, &in_next);
         let (values, lows) = (value.in_lanes(c, &lanes), low.in_lanes(c, &lanes));
         let differs = differs.map(|word| lanes.of_word(c, &word));
         let lane = |at: usize| Lane {
@@ -231,6 +249,7 @@ impl Sweep {
             value: values[at].clone(),
             low: lows[at].clone(),
             next_bucket: next_buckets[at].clone(),
+            in_next: in_next[at].clone(),
             differs: [differs[0][at].clone(), differs[1][at].clone()],
         };
         let reach = match band.bounds {
@@ -245,8 +264,8 @@ impl Sweep {
                 Some([own, next].map(|date| buckets.place(c, &Number::unsigned(&date).offset(buckets.base))))
             }
         };
-        let (rows, offers) = ((0..lanes.count()).map(lane).collect(), lanes.of_word(c, &ends.concat()));
-        Some(Sweep { lanes, rows, offers, place_bits, buckets, is_ordered: band.is_ordered, reach })
+        let (rows, offers) = ((0..lanes.count()).map(lane).collect(), lanes.of_word(c, &offers));
+        Some(Sweep { lanes, rows, offers, end_bits, place_bits, buckets, is_ordered: band.is_ordered, reach })
     }
 
     fn found(&self, c: &mut Circuit) -> Wire {
@@ -263,37 +282,58 @@ impl Sweep {
     /// Whether one row of a block is a source for a later one.
     fn matches(&self, c: &mut Circuit, source: usize, target: usize) -> Wire {
         let (s, t) = (&self.rows[source], &self.rows[target]);
-        let is_in_next = less(c, &s.value.within, &t.low.within);
+        let bits = s.value.within.len();
+        // The numbers between the two, modulo the bucket's width if there is slack.
+        let mut between = add(c, &s.value.within, &word::not(&t.low.within), bits + 1);
+        let is_in_next = !between.remove(bits);
+        let Buckets { width, slack, .. } = self.buckets;
+        let is_near = if slack == 0 { Wire::ONE } else { less_than_constant(c, &between, width - slack) };
         let bucket = word::mux(c, is_in_next, &t.next_bucket, &t.low.bucket);
         let differs =
             if s.differs[0].is_empty() { Wire::ONE } else { !equal(c, &s.differs[0], &t.differs[1]) };
-        let tests =
-            [s.is_source, self.lanes.passes(c, source, target), equal(c, &s.value.bucket, &bucket), differs];
+        let tests = [
+            s.is_source,
+            self.lanes.passes(c, source, target),
+            equal(c, &s.value.bucket, &bucket),
+            is_near,
+            differs,
+        ];
         word::all(c, &tests)
     }
 
     /// Whether a source of an earlier block lies in a target's band.
     fn found_in_table(&self, c: &mut Circuit, table: &[Vec<Wire>], target: usize) -> Wire {
-        let (Lane { low, next_bucket, differs, .. }, half) = (&self.rows[target], self.offers[0].len() / 2);
-        let entry =
-            |class: usize| [&table[class][..half], &table[(class + 1) % table.len()][half..]].concat();
+        let (Lane { low, next_bucket, in_next, differs, .. }, half) = (&self.rows[target], self.end_bits);
+        let entry = |class: usize| {
+            [
+                &table[class][..half],
+                &table[(class + 1) % table.len()][half..2 * half],
+                &table[class][2 * half..],
+            ]
+            .concat()
+        };
         let entries: Vec<Vec<Wire>> = (0..self.buckets.first_classes).map(entry).collect();
         let class = &low.class[..bits_for(entries.len() as u128 - 1)];
-        let entry = Decoded::new(c, class, entries.len(), 2 * half).select(c, &entries);
+        let entry = Decoded::new(c, class, entries.len(), entries[0].len()).select(c, &entries);
+        let inside = &entry[2 * half..];
+        let is_inside = word::one_hot(c, Wire::ONE, &low.within, inside.len());
+        let has_ends = !c.xor_all(&is_inside);
         let mut found = Vec::new();
         for (is_end, bucket) in [(false, &low.bucket), (true, next_bucket)] {
             let (place, rest) = entry[usize::from(is_end) * half..][..half].split_at(self.place_bits);
-            let is_inside = |c: &mut Circuit, place: &[Wire]| match is_end {
+            let is_covered = |c: &mut Circuit, place: &[Wire]| match is_end {
                 false => less(c, &low.within, place),
-                true => less(c, &word::not(place), &low.within),
+                true => less(c, &word::not(place), in_next),
             };
-            let mut is_found = is_inside(c, place);
+            let mut is_found = is_covered(c, place);
             if !rest.is_empty() {
                 let (change, theirs) = rest.split_at(self.place_bits);
-                let (is_same, has_two) = (equal(c, theirs, &differs[1]), is_inside(c, change));
+                let (is_same, has_two) = (equal(c, theirs, &differs[1]), is_covered(c, change));
                 let is_other = c.and(is_found, !is_same);
                 is_found = c.or(is_other, has_two);
             }
+            let flags = is_inside.iter().copied().zip(inside.iter().copied()).filter(|_| !is_end);
+            let is_found = c.dot(&Vec::from_iter(flags.chain([(has_ends, is_found)])));
             let is_in_reach = self.is_in_reach(c, bucket, 0);
             found.push(c.and(is_found, is_in_reach));
         }
@@ -316,7 +356,7 @@ impl Sweep {
 
     /// For each class, what the earlier blocks of its key say of the bucket that is in reach of a block's first row.
     fn arriving(&self, c: &mut Circuit) -> Vec<Vec<Wire>> {
-        let (half, elements) = (self.offers[0].len() / 2, self.resets(c).into_iter().zip(self.leaving(c)));
+        let (half, elements) = (self.end_bits, self.resets(c).into_iter().zip(self.leaving(c)));
         let elements = Vec::from_iter(elements.map(|(reset, entry)| [vec![reset], entry].concat()));
         let combine = |c: &mut Circuit, met: &[Wire], next: &[Wire]| {
             let mut both = vec![c.or(met[0], next[0])];
@@ -363,10 +403,15 @@ impl Sweep {
         let passed: Vec<Wire> = self.rows.iter().enumerate().map(passes_on).collect();
         let (mut places, mut offers) = (Vec::new(), Vec::new());
         for (at, row) in self.rows.iter().enumerate() {
-            let counts = if self.is_ordered { [passed[at]; 2] } else { self.is_extreme(c, &passed, at) };
-            let ends = self.offers[at].chunks(bits / 2).zip(counts);
-            offers.push(ends.flat_map(|(end, counts)| word::mask(c, counts, end)).collect());
-            places.push(Decoded::new(c, &row.value.class, classes, bits));
+            let place = Decoded::new(c, &row.value.class, classes, bits);
+            if self.is_ordered {
+                offers.push(self.offers[at].clone());
+                places.push(place.only_where(c, passed[at]));
+            } else {
+                let ends = self.offers[at].chunks(self.end_bits).zip(self.is_extreme(c, &passed, at));
+                offers.push(ends.flat_map(|(end, counts)| word::mask(c, counts, end)).collect());
+                places.push(place);
+            }
         }
         Decoded::scatter(c, &places, &offers, classes)
     }
@@ -390,14 +435,12 @@ impl Sweep {
 
 impl Offers {
     /// A greater offer is in more bands. Of ordered sources, only the last and the first of a bucket make one.
-    fn new(c: &mut Circuit, timeline: &Timeline, band: &Band, value: &Place) -> Offers {
+    fn new(c: &mut Circuit, timeline: &Timeline, band: &Band, buckets: Buckets, value: &Place) -> Offers {
         let place_bits = bits_for(band.width);
-        let places = [
-            add(c, &value.within, &[Wire::ONE], place_bits),
-            word::not(&word::resize(&value.within, place_bits)),
-        ];
+        let place = word::resize(&value.within, place_bits);
+        let places = [place.clone(), word::not(&place)];
         if !band.is_ordered {
-            return Offers { ends: places, place_bits };
+            return Offers { ends: places, place_bits, inside: Vec::new() };
         }
         let runs = timeline.keys.split_by(c, &value.bucket);
         let mut end = |direction: Direction, place: &[Wire]| {
@@ -418,9 +461,12 @@ impl Offers {
             }
             offer
         };
-        Offers {
-            ends: [end(Direction::Backward, &places[0]), end(Direction::Forward, &places[1])],
-            place_bits,
-        }
+        let ends = [end(Direction::Backward, &places[0]), end(Direction::Forward, &places[1])];
+        let inside = |first: u128| {
+            let is_covered = in_range(c, &place, first, first + band.width - 1);
+            let is_covered = c.and(band.sources, is_covered);
+            runs.first_with(c, Direction::Backward, is_covered)
+        };
+        Offers { ends, place_bits, inside: (1..buckets.slack).map(inside).collect() }
     }
 }

@@ -180,7 +180,7 @@ impl Timeline {
     ) -> Option<Wire> {
         let (date, width, far) = (Number::unsigned(&self.date), far - near + 1, i128::try_from(far).ok()?);
         let (low, bounds) = match direction {
-            Direction::Forward => (date.offset(-far), Bounds::NearDate(-far, 0)),
+            Direction::Forward => (date.offset(-far), Bounds::NearDate(-far - 1, 0)),
             Direction::Backward => (date.offset(near), Bounds::NearDate(0, far)),
         };
         let band =

@@ -22,6 +22,11 @@ impl Decoded {
         Decoded { low, high }
     }
 
+    /// The same class where `flag` is set, and none elsewhere.
+    pub fn only_where(self, c: &mut Circuit, flag: Wire) -> Decoded {
+        Decoded { high: word::mask(c, flag, &self.high), ..self }
+    }
+
     /// The class's entry.
     pub fn select(&self, c: &mut Circuit, entries: &[Vec<Wire>]) -> Vec<Wire> {
         let of_group = |group: &[Vec<Wire>]| {

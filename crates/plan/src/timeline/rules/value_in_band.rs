@@ -90,7 +90,7 @@ impl Offsets {
     }
 
     fn bounds(&self, width: i128) -> Bounds {
-        Bounds::NearDate(self.source.0.min(self.target.0), self.source.1.max(self.target.1 + width - 1))
+        Bounds::NearDate(self.source.0.min(self.target.0 - 1), self.source.1.max(self.target.1 + width - 1))
     }
 }
 
