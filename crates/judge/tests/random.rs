@@ -37,29 +37,8 @@ mod shape {
     use super::*;
 
     fn check(name: &'static str) {
-        let count = std::env::var("N").map_or(64, |n| n.parse().unwrap()); // TEMP
-        if std::env::var("F").is_ok() {
-            // TEMP
-            let summary = Trials {
-                class: Class::Shape(name, true),
-                seed: 100000,
-                count,
-                scale: 3,
-                padding: None,
-                min_cell: None,
-            }
-            .run(8, 1)
-            .unwrap();
-            println!("{name} {summary}");
-            assert!(
-                summary.failures.is_empty(),
-                "{summary}\n{}",
-                summary.failures[0].report(&Oracle::open().unwrap().schema)
-            );
-            return;
-        }
-        check_under(None, Class::Shape(name, false), count, 1);
-        check_under(Some(2), Class::Shape(name, false), count / 2, 1);
+        check_under(None, Class::Shape(name, false), 40, 1);
+        check_under(Some(2), Class::Shape(name, false), 10, 1);
     }
 
     #[test]

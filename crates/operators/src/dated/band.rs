@@ -470,3 +470,54 @@ impl Offers {
         Offers { ends, place_bits, inside: (1..buckets.slack).map(inside).collect() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use trefoil_gates::Shape;
+    use trefoil_gates::plain::Bench;
+
+    use super::*;
+    use crate::segments::Segments;
+
+    const ROWS: usize = 1024;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(96))]
+
+        /// Sources are about a band's width apart, so that each of its ends often decides.
+        #[test]
+        fn a_band_near_the_date_has_just_its_own_sources(
+            width in prop_oneof![1..34u128, 28..33u128, 13..17u128],
+            (most, is_ordered) in (1..200u128, any::<bool>()),
+            draws in prop::collection::vec(any::<[u16; 5]>(), ROWS),
+        ) {
+            let (shape, mut bench) = (Shape::new(2, ROWS / 2), Bench::default());
+            let draw = |row: usize, which: usize, bound: u128| u128::from(draws[row][which]) % bound;
+            let (mut keys, mut dates) = (vec![0], vec![0]);
+            for row in 1..ROWS {
+                let date = dates[row - 1] + draw(row, 0, if draw(row, 1, 20) == 0 { 400 } else { width + 1 });
+                keys.push(keys[row - 1] + date / 1024);
+                dates.push(date % 1024);
+            }
+            let after = |which, bound| Vec::from_iter((0..ROWS).map(|row| dates[row] + draw(row, which, bound)));
+            let (values, before) = (after(2, if is_ordered { 1 } else { most }), after(3, most + 1));
+            let is_source = |row| draw(row, 4, 2) == 0;
+
+            let runs = Segments::new(shape, bench.bit(shape, |row| row > 0 && keys[row] != keys[row - 1]));
+            let (date, tables, derived_columns) = (bench.number(shape, 10, &dates), Vec::new(), Vec::new());
+            let timeline = Timeline { keys: runs, days: runs, date, no_date: Wire::ZERO, tables, undated: 0, derived_columns };
+            let [value, low] = [&values, &before].map(|numbers| Number::unsigned(&bench.number(shape, 11, numbers)));
+            let (sources, bounds) = (bench.bit(shape, is_source), Bounds::NearDate(0, (most + width) as i128));
+            let band = Band { sources, value, low: low.offset(1), width, bounds, first_date: 0, is_ordered, differs: None };
+            let found = timeline.any_in_band(&mut bench.circuit, &band, &[Direction::Forward, Direction::Backward], usize::MAX);
+
+            let has_source = |target: usize| {
+                let is_in_band = |row: usize| (before[target] + 1..=before[target] + width).contains(&values[row]);
+                (0..ROWS).any(|row| row != target && keys[row] == keys[target] && is_source(row) && is_in_band(row))
+            };
+            let expected = Vec::from_iter((0..ROWS).map(has_source).map(u128::from));
+            prop_assert!(bench.run(&[(shape, vec![found.unwrap()])])[0] == expected);
+        }
+    }
+}
