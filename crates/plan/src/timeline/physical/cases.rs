@@ -37,7 +37,7 @@ pub fn totals_together(general: &mut General<'_>, cases: &[Table], totals: &Tota
     let valid = word::any(general.c, &Vec::from_iter(cases.iter().map(|case| case.valid)));
     let groups = general.aggregate_table(Table { shape, valid, columns }, shape.rows(), &keys, &calls);
 
-    let of_case = |(case, (has_rows, own)): (&Table, (ColumnId, Vec<(ColumnId, ColumnId)>))| {
+    let of_case = |(case, (has_rows, own)): (&Table, (ColumnId, Vec<_>))| {
         let key = |id: &ColumnId| (*id, groups.columns.get(id).unwrap_or(&case.columns[id]).clone());
         let own = own.into_iter().map(|(id, total)| (id, groups.columns[&total].clone()));
         let has_rows = groups.columns[&has_rows].is_true(general.c);
