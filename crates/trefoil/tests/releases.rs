@@ -50,7 +50,8 @@ fn unpack(release: &str) -> Site {
     let stopped_s: i64 = site.read("stopped").trim().parse().unwrap();
     let offset_s = stopped_s + 60 - UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
     site.environment = vec![
-        ("LD_PRELOAD", shell(&site, "faketime -m now printenv LD_PRELOAD").trim().to_owned()),
+        // The program `faketime` fails if a killed process of the same id has left a semaphore. Its library does not.
+        ("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1".to_owned()),
         ("FAKETIME", format!("{offset_s:+}")),
         ("FAKETIME_DONT_FAKE_MONOTONIC", "1".to_owned()),
     ];
