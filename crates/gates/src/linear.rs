@@ -62,7 +62,7 @@ impl Linear {
             Linear::Spread { times } => next().spread(out, times),
             Linear::Tile { times } => next().tile(out, times),
             Linear::Reverse => next().reverse(out),
-            Linear::PrefixXor => lines::prefix_xor(out, next().lines(), false),
+            Linear::PrefixXor => lines::prefix_xor(out, next().lines()),
             Linear::Parity { block } => next().parity(out, block),
         }
     }

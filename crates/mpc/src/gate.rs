@@ -23,7 +23,7 @@ pub(crate) fn is_packed(len: usize) -> bool {
 }
 
 /// Names the key streams of one gate's masks. It cannot be copied, since a mask that is used twice leaks.
-pub(crate) struct GateNumber(u64);
+struct GateNumber(u64);
 
 /// Computes this party's `z`.
 pub(crate) struct Masker {
@@ -39,7 +39,7 @@ impl Masker {
     }
 
     /// All parties must number their gates in the same order.
-    pub fn next_number(&mut self) -> GateNumber {
+    fn next_number(&mut self) -> GateNumber {
         self.gates_made += 1;
         GateNumber(self.gates_made - 1)
     }
@@ -50,15 +50,10 @@ impl Masker {
         Shared::new([&self.keys.first, &self.keys.second].map(|key| key.masks.plane(stream, len)))
     }
 
-    /// A gate's `z` from line number `first` on, which is where its products begin.
-    pub fn write<O: Output>(
-        &mut self,
-        out: O,
-        number: &GateNumber,
-        first: usize,
-        products: &[Product<'_>],
-    ) -> O::Made {
+    /// The next gate's `z`.
+    pub fn write<O: Output>(&mut self, out: O, products: &[Product<'_>]) -> O::Made {
+        let GateNumber(stream) = self.next_number();
         let keys = [&self.keys.first.masks, &self.keys.second.masks];
-        gate_share(self.isa, out, products, (keys, number.0, first), &mut self.masks)
+        gate_share(self.isa, out, products, (keys, stream), &mut self.masks)
     }
 }

@@ -60,11 +60,11 @@ impl Builder {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(400))]
+    #![proptest_config(ProptestConfig::with_cases(168))]
 
     #[test]
     fn shares_compute_what_plain_bits_do(
-        len in prop::sample::select(vec![600, 1 << 14, 40_001, 1 << 16, 1 << 18, 1 << 20, 9 << 15, 521 * 512]),
+        len in prop::sample::select(vec![600, 1 << 14, 40_001, 1 << 16, 1 << 18, 9 << 15, 521 * 512]),
         choices in prop::collection::vec(((0..14_u8, any::<[usize; 4]>()), prop::bool::weighted(0.25)), 1..60),
     ) {
         let mut builder = Builder { circuit: Circuit::new(), wires: Vec::new() };

@@ -173,7 +173,7 @@ impl JobShare {
     /// Waits until the calling thread may compute. It counts as computing until it calls [`Self::release_processor`].
     pub fn take_processor(&self, is_cancelled: impl Fn() -> bool) {
         self.yield_down_to(Tier::Last);
-        let turns_per_core = || if self.stands_back.load(Relaxed) { 1 } else { static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_TURNS").map_or(TURNS_PER_CORE, |v| v.parse().unwrap())); *K };
+        let turns_per_core = || if self.stands_back.load(Relaxed) { 1 } else { TURNS_PER_CORE };
         if self.resources.may_keep_processor(self.rank.load(Relaxed), turns_per_core()) {
             return;
         }

@@ -10,12 +10,12 @@ use crate::simd::{Isa, Line, Vector, dispatch, prefetch};
 pub type Product<'a> = ([&'a [Line]; 4], [bool; 2]);
 
 /// A party's share of a sum of products: of `(a + i)(b + j) + a d + b c`, where `[i, j]` are the complements, and of
-/// stream number `stream` of both keys from `first_line` on. Those are made in `masks`, a page at a time.
+/// stream number `stream` of both keys. Those are made in `masks`, a page at a time.
 pub fn gate_share<O: Output>(
     isa: Isa,
     out: O,
     products: &[Product<'_>],
-    (keys, stream, first_line): ([&Prg; 2], u64, usize),
+    (keys, stream): ([&Prg; 2], u64),
     masks: &mut [Page; 2],
 ) -> O::Made {
     let (count, (first, others)) =
@@ -24,8 +24,8 @@ pub fn gate_share<O: Output>(
     dispatch!(isa, V => out.write(#[inline(always)] move |i| {
         if i % PAGE_LINES == 0 {
             let lines = PAGE_LINES.min(count - i);
-            keys[0].fill(stream, (first_line + i) as u64, &mut masks[0][..lines]);
-            keys[1].fill(stream, (first_line + i) as u64, &mut masks[1][..lines]);
+            keys[0].fill(stream, i as u64, &mut masks[0][..lines]);
+            keys[1].fill(stream, i as u64, &mut masks[1][..lines]);
             for product in others {
                 for (sum, i) in masks[0][..lines].iter_mut().zip(i..) {
                     *sum = (V::load(sum) ^ product_share::<V>(product, i)).line();

@@ -88,9 +88,9 @@ pub fn count_ones(words: &[u64]) -> usize {
     })
 }
 
-/// Each bit is the XOR of those up to it, and of `parity`.
-pub fn prefix_xor<O: Output>(out: O, lines: &[Line], parity: bool) -> O::Made {
-    let mut carry = u8::from(parity).wrapping_neg();
+/// Each bit is the XOR of those up to it.
+pub fn prefix_xor<O: Output>(out: O, lines: &[Line]) -> O::Made {
+    let mut carry = 0;
     dispatch!(Isa::best(), V => out.write(#[inline(always)] move |i| {
         let sums = prefix_xor_in_words(V::load(&lines[i]));
         // Each word now ends in its parity, and is flipped by the parity of all before it.

@@ -58,7 +58,7 @@ impl Bits<'_> {
                 self.parity(New(self.len / first), first).bits().parity(out, block / first)
             }
             _ => {
-                let sums = lines::prefix_xor(New(self.len), self.lines, false);
+                let sums = lines::prefix_xor(New(self.len), self.lines);
                 out.write_bits(|i| sums.get((i + 1) * block - 1) ^ (i > 0 && sums.get(i * block - 1)))
             }
         }

@@ -31,10 +31,9 @@ impl Slab {
         Slab { lines: Box::new_uninit_slice(lines), written: 0 }
     }
 
-    /// The lines that it has room for.
-    #[inline]
-    pub fn capacity(&self) -> usize {
-        self.lines.len()
+    /// Whether it has no room at all.
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty()
     }
 
     /// Up to the last that was written.

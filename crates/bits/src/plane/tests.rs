@@ -71,7 +71,7 @@ proptest! {
     fn reversals_and_prefix_sums(len in lens()) {
         let (plane, mut sum) = (random(0, len), false);
         check(|| plane.bits().reverse(New(len)), len, |i| plane.get(len - 1 - i));
-        check(|| lines::prefix_xor(New(len), plane.lines(), false), len, |i| { sum ^= plane.get(i); sum });
+        check(|| lines::prefix_xor(New(len), plane.lines()), len, |i| { sum ^= plane.get(i); sum });
     }
 
     #[test]

@@ -81,7 +81,7 @@ impl OpenSegment {
     /// mostly wait for the network: the time to prove.
     pub fn ends_with_round(&mut self) -> bool {
         let is_lull = std::mem::take(&mut self.round_pages) * LULL_RATIO <= self.pages;
-        self.pages >= ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_SEG").map_or(SEGMENT_PAGES, |v| v.parse().unwrap())); *K }) || (is_lull && self.pages > SMALL_PAGES)
+        self.pages >= SEGMENT_PAGES || (is_lull && self.pages > SMALL_PAGES)
     }
 
     /// `None` if it has no gates.

@@ -1,6 +1,5 @@
 //! The memory of one attempt. Most values lie in a few large *slabs*. Those that come from outside or go there, as inputs,
-//! messages and outputs do, are planes of their own, so that they are never copied. So are the results of
-//! sweeps, which are written past the cache.
+//! messages and outputs do, are planes of their own, so that they are never copied.
 
 use std::sync::Arc;
 
@@ -50,8 +49,6 @@ pub(crate) struct Arena {
     /// Each gets its memory when it is first written.
     slabs: Vec<Slab>,
     planes: Vec<Option<Plane>>,
-    /// Where sweeps keep both shares of their tiles.
-    pub(super) tiles: Vec<[Slab; 2]>,
 }
 
 /// Where one share is to be written.
@@ -72,7 +69,7 @@ pub(crate) struct Reader<'a> {
 impl Arena {
     pub(super) fn new(layout: Arc<Layout>) -> Arena {
         let slabs = layout.slab_lines.iter().map(|_| Slab::default()).collect();
-        Arena { slabs, tiles: Vec::new(), planes: vec![None; layout.planes], layout }
+        Arena { slabs, planes: vec![None; layout.planes], layout }
     }
 
     pub fn reader(&self) -> Reader<'_> {
@@ -99,7 +96,7 @@ impl Arena {
             }
         };
         let (mut slab, end) = (std::mem::take(&mut self.slabs[number]), start + len.div_ceil(Line::BITS));
-        if slab.capacity() == 0 {
+        if slab.is_empty() {
             slab = Slab::new(self.layout.slab_lines[number]);
         }
         let (before, room, after) = slab.room(start, len);

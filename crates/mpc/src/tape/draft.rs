@@ -31,8 +31,6 @@ pub(super) struct Life {
     pub is_public: bool,
     /// It is wanted as a [`Plane`]: it leaves the attempt, or its rows are moved.
     pub is_apart: bool,
-    /// Only its own sweep needs it, so it has no place.
-    pub is_fleeting: bool,
 }
 
 impl Draft {

@@ -59,13 +59,6 @@ pub(super) fn lay_out(Draft { instructions: drafted, operands, values, outputs, 
             | Instruction::Pack { sides: Sides::Second, .. } => {}
             Instruction::Linear { to, .. } | Instruction::Pack { to, .. } => placing.place(to, 2, false),
             Instruction::Gate { to, .. } => placing.place(to, 1, false),
-            Instruction::Sweep(ref sweep) => {
-                sweep
-                    .steps
-                    .iter()
-                    .filter(|step| step.is_kept)
-                    .for_each(|step| placing.place(step.to, step.shares(), true));
-            }
             Instruction::Receive(gates) => incoming[round] -= placing.receive(&operands[gates.range()]),
             Instruction::Rows(ref rows) => {
                 rows.to.iter().for_each(|&to| placing.place(to, 2, true));
@@ -92,7 +85,7 @@ pub(super) fn lay_out(Draft { instructions: drafted, operands, values, outputs, 
 
 /// The last use and the number of each value that has memory of its own, in order.
 fn by_last_use(lives: &[Life]) -> Vec<(u32, u32)> {
-    let whole = lives.iter().zip(0..).filter(|(life, _)| life.within.is_none() && !life.is_fleeting);
+    let whole = lives.iter().zip(0..).filter(|(life, _)| life.within.is_none());
     let mut ends: Vec<_> = whole.map(|(life, value)| (life.last_use, value)).collect();
     ends.sort_unstable_by_key(|&(last_use, value)| u64::from(last_use) << 32 | u64::from(value));
     ends

@@ -147,7 +147,7 @@ impl Lowering {
         self.open.push(to, len, factors);
         self.unsent.push((to, false));
         self.unsent_bits += len;
-        if self.unsent_bits >= (MESSAGE_BITS >> 21 << ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_MSG").map_or(21, |v| v.parse().unwrap())); *K })) {
+        if self.unsent_bits >= MESSAGE_BITS {
             self.send();
         }
         to

@@ -1,8 +1,7 @@
 //! A program as the protocol runs it. Every address, every message and every step of every proof is fixed before any
 //! data is read, and is the same for all tasks of a stage.
 //!
-//! `lower` orders the instructions and counts their cost, `tiling` gathers those on long planes,
-//! `layout` gives each value its place, and `run` follows them.
+//! `lower` orders the instructions and counts their cost, `layout` gives each value its place, and `run` follows them.
 
 pub(crate) mod arena;
 mod draft;
@@ -10,8 +9,6 @@ mod layout;
 mod lower;
 mod run;
 mod space;
-mod sweep;
-mod tiling;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -58,7 +55,7 @@ pub fn cost(program: &Program) -> Cost {
 impl Tape {
     /// Compiles `program`.
     pub fn new(program: &Program) -> Tape {
-        layout::lay_out(if ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_TILES").map_or(0, |v| v.parse().unwrap())); *K }) == 1 { tiling::tile(lower::lower(program)) } else { lower::lower(program) })
+        layout::lay_out(lower::lower(program))
     }
 }
 
@@ -122,7 +119,6 @@ enum Instruction {
         from: Operands,
         sides: Sides,
     },
-    Sweep(Box<sweep::Sweep>),
     /// Fresh random bits.
     Random {
         to: Value,

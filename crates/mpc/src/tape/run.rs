@@ -68,7 +68,6 @@ impl Tape {
             Instruction::Gate { to, from } => {
                 gate(arena, &mut protocol.masker, to, &self.operands[from.range()])
             }
-            Instruction::Sweep(ref sweep) => sweep.run(arena, &mut protocol.masker),
             Instruction::Random { to } => arena.put_both(to, protocol.masker.random(arena.home(to).len)),
             Instruction::Show(masked) => protocol.flights.show(arena.reader().share(masked, 0))?,
             Instruction::Learn { to, from } => {
@@ -104,7 +103,6 @@ impl Tape {
 
 /// Makes this party's share of a gate.
 fn gate(arena: &mut Arena, masker: &mut Masker, to: Value, factors: &[Operand]) {
-    let number = masker.next_number();
     arena.write(to, 0, |target, reader| {
         let product = |&[(x, flips_x), (y, flips_y)]: &[Operand; 2]| {
             let ([a, c], [b, d]) = (reader.lines(x), reader.lines(y));
@@ -112,8 +110,8 @@ fn gate(arena: &mut Arena, masker: &mut Masker, to: Value, factors: &[Operand]) 
         };
         let products: SmallVec<[_; 4]> = factors.as_chunks().0.iter().map(product).collect();
         match target {
-            Target::New(out) => return Some(masker.write(out, &number, 0, &products)),
-            Target::Room(out) => masker.write(out, &number, 0, &products),
+            Target::New(out) => return Some(masker.write(out, &products)),
+            Target::Room(out) => masker.write(out, &products),
         }
         None
     });

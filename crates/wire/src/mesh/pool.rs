@@ -207,9 +207,8 @@ impl Connection {
 
     fn write(&mut self, head: &[u8], body: &[&[u8]]) -> Result<(), WireError> {
         let (mut pieces, mut bytes) = (vec![IoSlice::new(head)], 0);
-        let most = ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_WRITE").map_or(WRITE_BYTES >> 10, |v| v.parse().unwrap())); *K }) << 10;
-        for piece in body.iter().flat_map(|part| part.chunks(most)) {
-            if bytes + piece.len() > most {
+        for piece in body.iter().flat_map(|part| part.chunks(WRITE_BYTES)) {
+            if bytes + piece.len() > WRITE_BYTES {
                 self.write_at_once(&std::mem::take(&mut pieces))?;
                 bytes = 0;
             }
