@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::fleet::{Fleet, LONG_SHARE};
+use crate::fleet::Fleet;
 use crate::job::Job;
 
 /// A job that would take longer than this alone, rounds and bandwidth included, checkpoints every task.
@@ -81,19 +81,4 @@ pub fn has_outgrown_memory<'a>(job: &Job, others: impl Iterator<Item = &'a Job>,
 fn promised_bytes<'a>(jobs: impl Iterator<Item = &'a Job>, storage: Storage) -> u64 {
     let running = jobs.filter(|job| job.storage == Some(storage) && !job.finished);
     running.map(|job| job.size.peak_output_bytes).sum()
-}
-
-/// How much of all checkpoints may stay in memory too, for `job` to add to them.
-///
-/// That saves little if the stores are folders, and the room is better used to work in. A read from S3 is slow, so
-/// there it gets most of the room, unless it could hold only a small part of the job's checkpoints.
-pub fn cache_bytes(job: &Job, fleet: &Fleet) -> u64 {
-    let room = (LONG_SHARE * fleet.memory_bytes() as f64) as u64;
-    let spare = room.saturating_sub(job.size.peak_working_bytes);
-    match job.storage {
-        Some(Storage::Checkpoints) if job.size.peak_output_bytes > fleet.memory_bytes() => 0,
-        Some(Storage::Checkpoints) if fleet.has_remote_store() => spare.max(fleet.memory_bytes() / 12 * 5),
-        Some(Storage::Checkpoints) => spare,
-        Some(Storage::Memory) | None => 0,
-    }
 }

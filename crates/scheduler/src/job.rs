@@ -12,6 +12,7 @@ use trefoil_wire::{PARTIES, Party};
 
 use crate::Time;
 use crate::admission::Storage;
+use crate::caching::Pieces;
 use crate::fleet::{Charge, Claim, Fleet};
 
 /// The tasks of a stage cost the same, so one is late once it has taken this many times as long as is usual in its
@@ -24,6 +25,12 @@ const LATE_ALONE: Duration = Duration::from_secs(5);
 const VERY_LATE_FACTOR: u32 = 3;
 /// One that is so many times as late is taken to be stuck, and is tried again whatever that costs others.
 const STUCK_FACTOR: u32 = 8;
+/// When all but this part of a stage has settled, the rest is late after so many times as long by the real clock.
+/// More urgent jobs hold up all of a stage's tasks, and not a few.
+const STRAGGLERS_PART: usize = 25;
+const STRAGGLER_FACTOR: u32 = 2;
+/// A stage whose tasks read so many others in all is not placed early. Each of those reads would wait as an open call.
+const MAX_EARLY_LINKS: usize = 1 << 15;
 /// A task that keeps failing waits this long before its third try, and twice as long before each further one. Later,
 /// each wait is about a third of all before it. So the tries that a party allows a query last a quarter of an hour.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -124,12 +131,30 @@ impl Attempt {
     fn reader_ahead(&self) -> u32 {
         if self.has_reached(Progress::Computed) { 0 } else { self.ahead + 1 }
     }
+
+    fn as_input(&self) -> Input {
+        Input {
+            serial: self.placement.name.serial,
+            reader_ahead: self.reader_ahead(),
+            health: self.health,
+            is_settled: self.is_settled(),
+            is_checkpoint: self.placement.checkpoint,
+        }
+    }
+}
+
+/// What its readers need to know of an attempt.
+#[derive(Clone, Copy)]
+struct Input {
+    serial: u64,
+    reader_ahead: u32,
+    health: Health,
+    is_settled: bool,
+    is_checkpoint: bool,
 }
 
 #[derive(Clone, Default)]
 struct TaskState {
-    /// The healthy attempt that has come furthest.
-    best: Option<AttemptName>,
     tries: u32,
     failures: u32,
     not_before: Time,
@@ -179,6 +204,7 @@ pub struct Job {
     /// Whether it has been counted among the recent jobs.
     pub is_known: bool,
     pub size: Size,
+    pub pieces: Pieces,
     pub arrived: Time,
     /// See [`crate::priority::owners_backlog`].
     pub owners_backlog: f64,
@@ -212,6 +238,8 @@ pub struct Job {
     /// In the order of their tasks, and so each after its inputs.
     attempts: BTreeMap<AttemptName, Attempt>,
     tasks: Vec<TaskState>,
+    /// For each task, the healthy attempt that had come furthest at the last review. One pass reads millions of these.
+    best: Vec<Option<Input>>,
     stages: Vec<StageState>,
     /// Of any one task.
     max_tries: u32,
@@ -220,6 +248,8 @@ pub struct Job {
 impl Job {
     pub fn describe(&mut self, summary: Arc<GraphSummary>, class: Class, now: Time) {
         self.tasks = vec![TaskState::default(); summary.tasks.len()];
+        self.best = vec![None; summary.tasks.len()];
+        self.pieces = Pieces::of(&summary);
         self.stages = vec![StageState::default(); summary.stages.len()];
         self.size = Size::of(&summary);
         let links: usize = summary.tasks.iter().map(|task| task.inputs.len()).sum();
@@ -363,27 +393,50 @@ impl Job {
     pub fn add(&mut self, placement: Placement, ahead: u32) {
         let name = placement.name;
         let ready_since = (ahead == 0).then_some(self.clock);
-        self.attempts
-            .insert(name, Attempt { ahead, ready_since, ..Attempt::new(placement, Some(Progress::Placed)) });
+        let attempt = Attempt { ahead, ready_since, ..Attempt::new(placement, Some(Progress::Placed)) };
+        self.best[name.task] = Some(attempt.as_input());
+        self.attempts.insert(name, attempt);
         let state = &mut self.tasks[name.task];
-        (state.best, state.tries) = (Some(name), state.tries + 1);
+        state.tries += 1;
         self.max_tries = self.max_tries.max(state.tries);
     }
 
     /// The attempts that a new attempt at `task` would read, and how many stages it would wait; or `None` if it
     /// cannot be placed yet.
     pub fn inputs_for(&self, task: TaskIndex, now: Time) -> Option<(Vec<AttemptName>, u32)> {
-        let mut ahead = 0;
-        let input = |&input: &TaskIndex| {
-            let name = self.tasks[input].best?;
-            let attempt = self.attempts.get(&name)?;
-            ahead = attempt.reader_ahead().max(ahead);
+        let (&TaskState { not_before, tries, .. }, read) =
+            (&self.tasks[task], &self.summary.tasks[task].inputs);
+        let links = read.len() * self.summary.stage_of(task).tasks.len();
+        let (may_be_early, mut ahead) = (tries < EARLY_TRIES && links <= MAX_EARLY_LINKS, 0);
+        let input = |&task: &TaskIndex| {
+            let Input { serial, reader_ahead, is_settled, is_checkpoint, .. } = self.best[task]?;
+            ahead = reader_ahead.max(ahead);
             // A checkpoint is written only when it is settled.
-            (attempt.is_settled() || !attempt.placement.checkpoint).then_some(name)
+            let can_be_read = (is_settled || !is_checkpoint) && (ahead == 0 || may_be_early);
+            can_be_read.then_some(AttemptName { task, serial })
         };
-        let inputs = self.summary.tasks[task].inputs.iter().map(input).collect::<Option<_>>()?;
-        let &TaskState { not_before, tries, .. } = &self.tasks[task];
-        (not_before <= now && (ahead == 0 || tries < EARLY_TRIES)).then_some((inputs, ahead))
+        let inputs = read.iter().map(input).collect::<Option<_>>()?;
+        (not_before <= now).then_some((inputs, ahead))
+    }
+
+    fn best_name(&self, task: TaskIndex) -> Option<AttemptName> {
+        self.best[task].map(|Input { serial, .. }| AttemptName { task, serial })
+    }
+
+    /// The name may be from a corrupt party's report.
+    fn if_best(&self, name: &AttemptName) -> Option<Input> {
+        self.best.get(name.task)?.filter(|best| best.serial == name.serial)
+    }
+
+    fn input(&self, name: &AttemptName) -> Option<Input> {
+        self.if_best(name).or_else(|| self.attempts.get(name).map(Attempt::as_input))
+    }
+
+    /// An attempt has been dropped.
+    fn forget(&mut self, name: &AttemptName) {
+        if self.if_best(name).is_some() {
+            self.best[name.task] = None;
+        }
     }
 
     pub fn workers_to_avoid(&self, task: TaskIndex) -> Vec<WorkerId> {
@@ -405,9 +458,20 @@ impl Job {
 
     /// The size of its checkpoints that are, or will be, in the workers' memory too.
     pub fn cached_bytes(&self) -> u64 {
+        self.cached_bytes_of(|_| true)
+    }
+
+    pub fn cached_scattered_bytes(&self) -> u64 {
+        self.cached_bytes_of(|stage| self.pieces.is_scattered[stage])
+    }
+
+    fn cached_bytes_of(&self, is_counted: impl Fn(usize) -> bool) -> u64 {
         let cached = self.attempts.values().filter(|attempt| attempt.placement.cached);
         let tasks = cached.filter_map(|attempt| self.summary.tasks.get(attempt.placement.name.task));
-        tasks.map(|task| self.summary.stages[task.stage].cost.output_bytes).sum()
+        tasks
+            .filter(|task| is_counted(task.stage))
+            .map(|task| self.summary.stages[task.stage].cost.output_bytes)
+            .sum()
     }
 
     /// Adds what its attempts take to their workers' loads. If the job has just become long, it gives up the
@@ -432,21 +496,25 @@ impl Job {
             };
             fleet.charge(&attempt.placement.workers, &charge);
         }
-        evicted.iter().for_each(|name| _ = self.attempts.remove(name));
+        for name in &evicted {
+            self.attempts.remove(name);
+            self.forget(name);
+        }
         evicted
     }
 
     pub fn review(&mut self, fleet: &mut Fleet, now: Time) -> Review {
         self.next_review = now + self.rest;
         self.time_stages(fleet);
-        self.tasks.iter_mut().for_each(|task| task.best = None);
+        self.best.fill(None);
         for name in self.attempts.keys().copied().collect::<Vec<_>>() {
             self.judge(name, fleet, now);
         }
         let (missing, kept) = self.demand();
         let dropped: Vec<_> = self.attempts.extract_if(.., |name, _| !kept.contains(name)).collect();
+        dropped.iter().for_each(|(name, _)| self.forget(name));
         let settled =
-            |&task: &TaskIndex| self.tasks[task].best.filter(|best| self.attempts[best].is_settled());
+            |&task: &TaskIndex| self.best_name(task).filter(|best| self.attempts[best].is_settled());
         let winners: Option<Vec<_>> = self.summary.finals.iter().map(settled).collect();
         self.finished = winners.is_some();
         self.measure_what_is_left(&missing);
@@ -455,9 +523,8 @@ impl Job {
 
     fn measure_what_is_left(&mut self, missing: &[TaskIndex]) {
         let cost_of = |task: TaskIndex| self.summary.stage_of(task).cost;
-        let best = self.tasks.iter().filter_map(|task| self.attempts.get_key_value(task.best.as_ref()?));
-        let running = best.filter(|(_, attempt)| !attempt.has_reached(Progress::Computed));
-        let running: Vec<_> = running.map(|(name, _)| name.task).collect();
+        let is_running = |&task: &TaskIndex| self.best[task].is_some_and(|best| best.reader_ahead > 0);
+        let running = Vec::from_iter((0..self.best.len()).filter(is_running));
         self.work_left = running.iter().chain(missing).map(|&task| cost_of(task).work).sum();
 
         let mut bytes_by_stage = BTreeMap::<usize, u64>::new();
@@ -497,12 +564,12 @@ impl Job {
     fn judge(&mut self, name: AttemptName, fleet: &Fleet, now: Time) {
         let attempt = &self.attempts[&name];
         let Some(task) = self.summary.tasks.get(name.task) else { return };
-        let inputs = || attempt.placement.inputs.iter().map(|input| self.attempts.get(input));
+        let inputs = || attempt.placement.inputs.iter().map(|input| self.input(input));
         let independent = attempt.independent
             || attempt.is_settled()
             || attempt.has_reached(Progress::Running)
-                && inputs().all(|input| input.is_some_and(Attempt::is_settled));
-        let ahead = if independent { None } else { inputs().flatten().map(Attempt::reader_ahead).max() };
+                && inputs().all(|input| input.is_some_and(|it| it.is_settled));
+        let ahead = if independent { None } else { inputs().flatten().map(|it| it.reader_ahead).max() };
         let ahead = ahead.unwrap_or(0);
         let first_late = !attempt.late && self.is_late(attempt, task.stage, fleet);
         let mut health = self.own_health(attempt, fleet);
@@ -541,15 +608,15 @@ impl Job {
         if attempt.health == Health::Healthy {
             let rank =
                 |name: &AttemptName| (self.attempts[name].progress.into_iter().min(), Reverse(name.serial));
-            state.best = state.best.into_iter().chain([name]).max_by_key(rank);
+            let best = self.best_name(name.task).into_iter().chain([name]).max_by_key(rank);
+            self.best[name.task] = best.map(|best| self.attempts[&best].as_input());
         }
     }
 
     /// Whether all of a task's inputs exist, be it from other attempts than those that it waits for.
     fn is_overtaken(&self, task: TaskIndex) -> bool {
-        let best = |&input: &TaskIndex| self.attempts.get(&self.tasks[input].best?);
-        let mut inputs = self.summary.tasks[task].inputs.iter().map(best);
-        inputs.all(|input| input.is_some_and(|input| input.has_reached(Progress::Computed)))
+        let mut inputs = self.summary.tasks[task].inputs.iter();
+        inputs.all(|&input| self.best[input].is_some_and(|input| input.reader_ahead == 0))
     }
 
     /// An attempt's health, whatever that of its inputs.
@@ -595,8 +662,11 @@ impl Job {
             // If three are late, the cause is not their workers.
             _ => return false,
         };
-        self.clock.own - since.own > limit * if self.may_double { 1 } else { STUCK_FACTOR }
-            && fleet.has_choice()
+        let is_straggler = tasks.len().saturating_sub(self.stages[stage].settled)
+            < tasks.len() / STRAGGLERS_PART
+            && self.clock.real.saturating_sub(since.real) > limit * STRAGGLER_FACTOR;
+        let is_late = self.clock.own - since.own > limit * if self.may_double { 1 } else { STUCK_FACTOR };
+        (is_late || is_straggler) && fleet.has_choice()
     }
 
     /// Works back from the job's outputs to the tasks that lack an attempt, and the attempts worth keeping.
@@ -604,20 +674,28 @@ impl Job {
         let mut needed = vec![false; self.tasks.len()];
         self.summary.finals.iter().for_each(|&task| needed[task] = true);
         let (mut missing, mut kept, mut read) = (Vec::new(), BTreeSet::new(), BTreeSet::<AttemptName>::new());
+        let mut best_is_read = vec![false; self.tasks.len()];
         let mut attempts = self.attempts.iter().rev().skip_while(|(name, _)| name.task >= self.tasks.len());
         let mut next = attempts.next();
-        for (task, TaskState { best, .. }) in self.tasks.iter().enumerate().rev() {
+        for (task, best) in self.best.iter().enumerate().rev() {
             if needed[task] && best.is_none() {
                 missing.push(task);
                 self.summary.tasks[task].inputs.iter().for_each(|&input| needed[input] = true);
             }
             // Until one attempt at a task has settled, all that are not lost race for it.
-            let decided = best.is_some_and(|best| self.attempts[&best].is_settled());
+            let decided = best.is_some_and(|best| best.is_settled);
             while let Some((&name, attempt)) = next.filter(|(name, _)| name.task == task) {
-                let wanted = read.contains(&name) || needed[task] && (*best == Some(name) || !decided);
+                let is_best = self.if_best(&name).is_some();
+                let is_read = if is_best { best_is_read[task] } else { read.contains(&name) };
+                let wanted = is_read || needed[task] && (is_best || !decided);
                 if wanted && attempt.health != Health::Lost {
                     kept.insert(name);
-                    read.extend(attempt.placement.inputs.iter().filter(|_| !attempt.is_settled()));
+                    for input in if attempt.is_settled() { &[] } else { &attempt.placement.inputs[..] } {
+                        match self.if_best(input) {
+                            Some(_) => best_is_read[input.task] = true,
+                            None => _ = read.insert(*input),
+                        }
+                    }
                 }
                 next = attempts.next();
             }

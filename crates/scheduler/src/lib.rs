@@ -10,6 +10,7 @@
 //! [`admission`] and [`overload`] whether one may begin.
 
 mod admission;
+mod caching;
 mod deferral;
 mod fleet;
 mod job;
@@ -30,6 +31,7 @@ use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
 use self::admission::Storage;
+use self::caching::CacheRoom;
 use self::deferral::Deferrals;
 use self::fleet::{Fleet, Need};
 use self::job::Job;
@@ -310,10 +312,7 @@ impl Scheduler {
 
     /// Places what it can of the `missing` tasks. Notes whether there was room for all whose inputs are ready.
     fn place(&mut self, id: JobId, mut missing: Vec<TaskIndex>, reserved_share: f64, now: Time) {
-        let mut cache_room_bytes = match admission::cache_bytes(&self.jobs[&id], &self.fleet) {
-            0 => 0,
-            bytes => bytes.saturating_sub(self.jobs.values().map(Job::cached_bytes).sum()),
-        };
+        let mut cache_room = CacheRoom::of(&self.jobs[&id], self.jobs.values(), &self.fleet);
         let job = self.jobs.get_mut(&id).expect("the job was just reviewed");
         let summary = job.summary().clone();
         job.lacks_room = false;
@@ -351,8 +350,8 @@ impl Scheduler {
             self.next_serial += 1;
             let checkpoint = job.storage == Some(Storage::Checkpoints);
             let is_read = summary.tasks[task].first_reader.is_some();
-            let cached = checkpoint && is_read && need.claim.output_bytes < cache_room_bytes;
-            cache_room_bytes -= if cached { need.claim.output_bytes } else { 0 };
+            let is_scattered = job.pieces.is_scattered[summary.tasks[task].stage];
+            let cached = checkpoint && is_read && cache_room.take(need.claim.output_bytes, is_scattered);
             let placement = Placement { name, workers, inputs, checkpoint, cached };
             self.doubling.note_attempt(summary.stage_of(task).cost.work, job.is_untried(task), &self.fleet);
             job.add(placement.clone(), ahead);

@@ -1,6 +1,7 @@
 //! The real scheduler among simulated workers. A failure replays from the seed in its message.
 
 mod isolation;
+mod large;
 mod links;
 mod overload;
 mod world;

@@ -1,0 +1,59 @@
+//! Jobs of the size that a billion rows give.
+
+use super::*;
+
+/// Two large stages whose outputs wait to the end, and between them an exchange of all chunks with all.
+fn exchange(chunks: usize) -> Arc<GraphSummary> {
+    let mut summary = GraphSummary::default();
+    summary.add_stage(cost(1, 1, 8), vec![vec![]; chunks]);
+    summary.add_stage(cost(1, 1, 8), (0..chunks).map(|chunk| vec![chunk]).collect());
+    summary.add_stage(cost(1, 1, 4), (0..chunks).map(|chunk| vec![chunks + chunk]).collect());
+    summary.add_stage(cost(1, 1, 0), vec![(2 * chunks..3 * chunks).collect(); chunks]);
+    let own = |chunk: usize| [0, 1, 3].map(|stage| stage * chunks + chunk).to_vec();
+    summary.add_stage(cost(1, 1, 0), (0..chunks).map(own).collect());
+    summary.set_outputs([4].into_iter());
+    Arc::new(summary)
+}
+
+#[test]
+fn outputs_that_all_tasks_read_stay_in_memory_though_others_came_first() {
+    let (mut world, summary) = (World::new([8; PARTIES]), exchange(512));
+    world.report_all(Report::Store(StoreRoom { is_remote: true, ..StoreRoom::default() }));
+    let job = world.submit(&summary, Class::Background);
+    world.finish(job);
+    let uncached = |stages: &[usize]| {
+        let placements = world.jobs[&job].placements.iter();
+        placements.filter(|it| !it.cached && stages.contains(&summary.tasks[it.name.task].stage)).count()
+    };
+    assert!(uncached(&[0, 1]) > 0);
+    assert_eq!(uncached(&[2]), 0);
+    assert!(world.peak_bytes <= CAPACITY.memory_bytes);
+}
+
+#[test]
+fn a_large_exchange_is_not_placed_before_its_inputs_exist() {
+    for (chunks, is_early) in [(64, true), (256, false)] {
+        let mut summary = GraphSummary::default();
+        summary.add_stage(cost(1, 50, 0), vec![vec![]; chunks]);
+        summary.add_stage(cost(1, 1, 0), vec![(0..chunks).collect(); chunks]);
+        summary.set_outputs([1].into_iter());
+        let mut world = World::new([8; PARTIES]);
+        let job = world.submit(&Arc::new(summary), researcher("ada"));
+        world.run_for(Duration::from_millis(100));
+        assert_eq!(world.jobs[&job].placements.len() > chunks, is_early);
+        world.finish(job);
+    }
+}
+
+#[test]
+fn a_slow_worker_among_many_is_soon_passed_by_a_query_that_does_not_lead() {
+    let mut world = World::new([50; PARTIES]);
+    let slow = worker(&world, 1, 30);
+    world.machines[1].get_mut(&slow).unwrap().handicap = 99;
+    let mut leader = GraphSummary::default();
+    leader.add_stage(cost(7000, 1, 0), vec![vec![]]);
+    leader.set_outputs([0].into_iter());
+    let leader = world.submit(&Arc::new(leader), researcher("bob"));
+    let (_, took) = ask(&mut world, &scan(200, 100));
+    assert!(took < Duration::from_secs(5) && world.jobs[&leader].took.is_none(), "{took:?}");
+}
