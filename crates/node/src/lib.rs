@@ -4,6 +4,7 @@ mod config;
 pub mod dev;
 pub mod meter;
 pub mod monitor;
+pub mod traffic;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};

@@ -12,7 +12,6 @@ mod seeds;
 mod settled;
 mod sharing;
 mod stripes;
-mod traffic;
 
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
@@ -25,6 +24,7 @@ use tokio::sync::{Notify, OnceCell, mpsc, watch};
 use tokio::task::JoinSet;
 use trefoil_mpc::Tape;
 use trefoil_node::monitor::{Condition, Monitor};
+use trefoil_node::traffic::{self, Traffic};
 use trefoil_node::{Config, NodeError, WorkerConfig, monitor};
 use trefoil_protocol::job::{JobId, Plan};
 use trefoil_protocol::links::Neighbour;
@@ -68,7 +68,7 @@ struct Worker {
     links: Links,
     monitor: Monitor,
     stopwatch: Stopwatch,
-    traffic: Mutex<traffic::Traffic>,
+    traffic: Mutex<Traffic>,
     holdings: Mutex<Holdings>,
     resources: Arc<Resources>,
     reports: Reports,

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use trefoil_node::meter::{Meter, PROBE_PERIOD};
+use trefoil_node::traffic::{self, Traffic};
 use trefoil_protocol::links::Neighbour;
 use trefoil_protocol::schedule::WorkerId;
 use trefoil_protocol::status::{Dependency, Probe, Probes, Standby};
@@ -343,13 +344,15 @@ impl Prober {
         }
         let publish = async {
             let mut last_workers = std::mem::take(&mut report.lost_workers);
+            let mut traffic = Traffic::default();
             loop {
                 sleep(PROBE_PERIOD).await;
                 let own = jobs.set_neighbours(self.neighbours(), matches!(self.probes().store, Some(Err(_))));
                 last_workers = if own.is_empty() { last_workers } else { own.clone() };
                 let has_lost_all = own.is_empty() && self.state.lock().is_listening;
+                let is_busy = traffic.note(traffic::machine_bytes(), Instant::now());
                 report.update(
-                    self.reach(),
+                    if is_busy { self.reach().untimed() } else { self.reach() },
                     if has_lost_all { &last_workers } else { &[] },
                     self.endpoint.party(),
                 );

@@ -42,6 +42,16 @@ enum Advantage {
 }
 
 impl Reach {
+    /// Says only what is reached. For a coordinator whose own traffic delays its probes, as it would a successor's.
+    pub fn untimed(self) -> Self {
+        let untimed = |delay: Option<Duration>| delay.and(Some(Duration::ZERO));
+        Self {
+            parties: self.parties.map(untimed),
+            store: untimed(self.store),
+            catalog: untimed(self.catalog),
+        }
+    }
+
     /// The greatest that this has over `other` on any one link.
     fn advantage_over(&self, other: &Self) -> Advantage {
         let links = |reach: &Self| reach.parties.into_iter().chain([reach.store, reach.catalog]);
@@ -158,6 +168,12 @@ mod tests {
         assert_eq!(takeover([0, 10, 1], [0, 10, 1], 0), None);
         assert_eq!(takeover([0, 10, 1], [10, 10, 0], 0), None);
         assert_eq!(takeover([60, 60, 50], [10, 10, 1], 0), None);
+    }
+
+    #[test]
+    fn a_coordinator_whose_link_is_full_is_replaced_only_for_a_dead_one() {
+        let advantage = |holder| reach([10, 10, 1]).advantage_over(&reach(holder).untimed());
+        assert_eq!([[400, 400, 900], [0, 400, 900]].map(advantage), [Advantage::None, Advantage::Reaches]);
     }
 
     /// Its own work makes it slow, or another party answers it late on purpose.

@@ -7,6 +7,7 @@ const BUSY_BYTES_PER_S: f64 = 10e6;
 /// Probes that were sent into a queue come back, or are given up, within this time.
 const AFTERMATH: Duration = Duration::from_secs(2);
 
+/// The latest readings.
 #[derive(Default)]
 pub struct Traffic {
     last_reading: Option<(Instant, u64)>,
