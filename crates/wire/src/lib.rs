@@ -25,6 +25,7 @@ mod peak;
 mod policy;
 pub mod printable;
 pub mod reconnecting;
+mod registrar;
 mod revocation;
 mod room;
 pub mod rpc;
@@ -50,11 +51,12 @@ pub use network::{Links, Network, PartyInfo, Profile, SigningKey, SigningKeys};
 pub use network_file::{NetworkFile, NetworkFileError, PartyEntry};
 pub use peak::Peak;
 pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Zeros};
+pub use registrar::{Grant, Registrar};
 pub use revocation::{Revocation, RevocationFile, Revocations};
 pub use shaping::Shaping;
 pub use window::UploadWindow;
 
-sent_verbatim!(mesh::Address, Links, PublicKey, Revocation, Signature, UploadWindow, Zeros);
+sent_verbatim!(mesh::Address, Grant, Links, PublicKey, Revocation, Role, Signature, UploadWindow, Zeros);
 
 /// A party's number: 0, 1 or 2.
 pub type Party = usize;

@@ -47,6 +47,9 @@ impl Queries {
                     RetentionRequest::Record(name) => {
                         Ok(encode_for_party(&self.detached.finished(&name)).into())
                     }
+                    RetentionRequest::Lineage => {
+                        Ok(encode_for_party(&self.ledger.continuity().lineage()).into())
+                    }
                     _ => return,
                 },
                 _ => return,
@@ -99,6 +102,7 @@ impl Queries {
             RetentionRequest::StoredResult | RetentionRequest::Fetch(_) | RetentionRequest::Recover(_)
         ) {
             // An old disk may not know that a result is discarded, or its study withdrawn.
+            ledger.continuity().await_no_gap().await?;
             ledger.records().await_caught_up().await?;
             self.apply_discards().await?;
         }
@@ -127,6 +131,7 @@ impl Queries {
             | RetentionRequest::Withdrawals
             | RetentionRequest::Recompute(_)
             | RetentionRequest::Record(_)
+            | RetentionRequest::Lineage
             | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }
