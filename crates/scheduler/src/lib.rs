@@ -6,12 +6,11 @@
 //!
 //! There is no code for recovery as such. After any news, [`job`] works out afresh which tasks lack a healthy
 //! attempt and which attempts are of no more use, and [`fleet`] finds room for the former.
-//! [`priority`], [`deferral`] and [`shares`] say which job comes first, and
+//! [`priority`] and [`shares`] say which job comes first, and
 //! [`admission`] and [`overload`] whether one may begin.
 
 mod admission;
 mod caching;
-mod deferral;
 mod fleet;
 mod job;
 mod links;
@@ -32,7 +31,6 @@ use trefoil_wire::{PARTIES, Party};
 
 use self::admission::Storage;
 use self::caching::CacheRoom;
-use self::deferral::Deferrals;
 use self::fleet::{Fleet, Need};
 use self::job::Job;
 use self::links::Links;
@@ -64,7 +62,6 @@ pub struct Scheduler {
     links: Links,
     jobs: BTreeMap<JobId, Job>,
     recent: RecentQueries,
-    deferrals: Deferrals,
     shares: Shares,
     slowdown: Slowdown,
     doubling: DoublingBudget,
@@ -86,7 +83,6 @@ impl Scheduler {
             links: Links::default(),
             jobs: BTreeMap::new(),
             recent: RecentQueries::default(),
-            deferrals: Deferrals::default(),
             shares: Shares::default(),
             slowdown: Slowdown::default(),
             doubling: DoublingBudget::default(),
@@ -185,8 +181,7 @@ impl Scheduler {
         if self.is_ready() {
             self.fleet.begin_pass(now);
             self.welcome_new_jobs(now);
-            let mut order =
-                priority::order(&mut self.jobs, &mut self.recent, &mut self.deferrals, &self.fleet, now);
+            let mut order = priority::order(&mut self.jobs, &mut self.recent, &self.fleet, now);
             self.shares.even_out(&mut order, &self.jobs, &self.fleet, now);
             let missing = self.review(now);
             self.place_in_order(&order, missing, now);
