@@ -12,11 +12,14 @@ use trefoil_protocol::schedule::{AttemptName, Placement};
 use trefoil_protocol::work::{Fault, Lineage, Settlement};
 use trefoil_store::{Scratch, StoreError};
 
+use crate::Worker;
 use crate::attempt::Run;
 use crate::inputs::{Fetched, Span};
 use crate::stripes::Stripes;
 
 const RECORD: &str = ".record";
+/// By one worker. Its tasks may lack thousands of checkpoints at once, and a store buffers megabytes for each read.
+pub(super) const READS_AT_ONCE: usize = 16;
 
 /// All about a checkpoint but its outputs.
 #[derive(Serialize, Deserialize)]
@@ -76,14 +79,15 @@ pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Re
     let lens = run.plan.spec.graph.stages[run.plan.summary.tasks[name.task].stage].program.output_lens();
     let layout = Stripes::new(lens);
     let (wanted, ranges): (Vec<_>, Vec<_>) = layout.holding(spans).into_iter().unzip();
-    let (scratch, job) = (run.worker.scratch.clone(), run.attempt.job);
+    let (worker, job) = (run.worker.clone(), run.attempt.job);
     let (record, parts) = run
         .spawn(async move {
-            let record = record(&scratch, job, name).await?;
+            let (_turn, scratch) = (worker.checkpoint_reads.acquire().await, &worker.scratch);
+            let record = record(scratch, job, name).await?;
             let end = ranges.last().map_or(0, |range| range.end);
             match scratch.get_ranges(&job.to_string(), &file(name, ""), &ranges).await {
                 Ok(parts) => Ok((record, parts)),
-                Err(error) => Err(blame(&scratch, job, name, ("", end), error).await),
+                Err(error) => Err(blame(scratch, job, name, ("", end), error).await),
             }
         })
         .await?;
@@ -97,8 +101,9 @@ pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Re
     Ok(Fetched { id, flights, spans: layout.read(&stripes, spans) })
 }
 
-pub(super) async fn lineage(scratch: &Scratch, job: JobId, name: AttemptName) -> Result<Lineage, Fault> {
-    Ok(record(scratch, job, name).await?.settlement.lineage)
+pub(super) async fn lineage(worker: &Worker, job: JobId, name: AttemptName) -> Result<Lineage, Fault> {
+    let _turn = worker.checkpoint_reads.acquire().await;
+    Ok(record(&worker.scratch, job, name).await?.settlement.lineage)
 }
 
 /// The records of a job that can still be read.

@@ -188,7 +188,7 @@ async fn read_lineage(
         Source::Worker(holder) => fetch_from(holder).await,
         Source::Checkpoint(holder) => match OptionFuture::from(holder.map(fetch_from)).await {
             Some(Ok(lineage)) => Ok(lineage),
-            _ => checkpoint::lineage(&worker.scratch, job, name).await,
+            _ => checkpoint::lineage(worker, job, name).await,
         },
     }
 }

@@ -34,6 +34,8 @@ const SLOW_SLACK: Duration = Duration::from_millis(50);
 /// the time doubles with each relapse.
 const FIRST_PROBATION: Duration = Duration::from_secs(4);
 const MAX_PROBATION: Duration = Duration::from_secs(120);
+/// A full link drops probes in bursts. So while the links are busy, a sound one must seem dead for this much longer.
+const BUSY_PATIENCE: Duration = Duration::from_secs(6);
 
 struct Link {
     /// `host:port`.
@@ -41,17 +43,27 @@ struct Link {
     meter: Meter,
     last_probed: Option<Instant>,
     impairment: Option<Impairment>,
+    seems_dead_since: Option<Instant>,
     /// When the probes last showed something wrong, and for how long that counts against the link.
     probation: Option<(Instant, Duration)>,
 }
 
 impl Link {
     fn new(address: String) -> Self {
-        Self { address, meter: Meter::default(), last_probed: None, impairment: None, probation: None }
+        Self {
+            address,
+            meter: Meter::default(),
+            last_probed: None,
+            impairment: None,
+            seems_dead_since: None,
+            probation: None,
+        }
     }
 
-    fn judge(&mut self, limit: Duration, now: Instant) {
-        let found = match self.meter.is_dead(now) {
+    fn judge(&mut self, limit: Duration, is_busy: bool, now: Instant) {
+        self.seems_dead_since = self.meter.is_dead(now).then(|| self.seems_dead_since.unwrap_or(now));
+        let patience = if is_busy && self.impairment.is_none() { BUSY_PATIENCE } else { Duration::ZERO };
+        let found = match self.seems_dead_since.is_some_and(|since| now - since >= patience) {
             true => Some(Impairment::Dead),
             false => self.meter.is_slower_than(limit).then_some(Impairment::Slow),
         };
@@ -141,7 +153,7 @@ impl Links {
         for (target, link) in links.iter_mut() {
             let party = self.party_of(target);
             let limit = best[party].saturating_mul(2).saturating_add(slack);
-            link.judge(limit, now);
+            link.judge(limit, self.are_busy.load(Ordering::Relaxed), now);
             in_doubt[party] |= link.meter.is_awaited() || link.meter.has_exceeded(limit);
         }
 
@@ -311,6 +323,16 @@ mod tests {
             bench.0.set_busy(are_busy);
             bench.run(10, delays(queued_ms));
             assert_eq!(bench.found(), [(target(1, 2), Impairment::Slow), (Target::Store, Impairment::Dead)]);
+        }
+    }
+
+    #[test]
+    fn a_full_link_that_drops_all_probes_for_a_few_seconds_is_not_dead() {
+        let mut bench = Bench::new();
+        bench.0.set_busy(true);
+        for delay_ms in [None, Some(10), None] {
+            bench.run(5, |_| delay_ms);
+            assert_eq!(bench.found(), []);
         }
     }
 
