@@ -18,6 +18,8 @@ const ORIGIN_TOP: i32 = 24;
 const ORIGIN_POINT: i32 = 48;
 /// A standard error must be 2 to this many units of its coefficient, or rounding could be a thousandth of it.
 const LEAST_ERROR_BITS: i32 = 12;
+/// A column's range may be 2 to this many times the deviation that the other columns leave of it.
+const RANGE_OVER_SPREAD_BITS: i32 = 14;
 const VARIANCE_POINT: i32 = 90;
 
 /// Where the variances come from.
@@ -60,6 +62,7 @@ impl Estimates<'_> {
         });
         let unfit = [
             is_too_fine,
+            self.has_few_bits(c),
             variances.sign(),
             variances.is_zero(c),
             estimates.exceeds(c, TOP),
@@ -70,7 +73,7 @@ impl Estimates<'_> {
         let unfit = c.and(unfit, !is_null);
         let unfit = [space.any(c, unfit), is_far, is_exact];
         let message = "an estimate is beyond the precision of `fit`: the model fits perfectly, its weights are huge, \
-                       or a column needs another unit or origin";
+                       or a column has an extreme outlier, or needs another unit or origin";
         errors.push((message.to_owned(), word::any(c, &unfit)));
         Report {
             terms: design.columns.iter().map(|column| column.name.clone()).collect(),
@@ -82,6 +85,13 @@ impl Estimates<'_> {
             rows: rows.spread(c, space.0),
             errors,
         }
+    }
+
+    /// The columns whose rows that count differ only in the last bits that were kept, as beside a distant outlier.
+    fn has_few_bits(&self, c: &mut Circuit) -> Wire {
+        let (space, total) = (self.design.space(), self.design.rows.sum(c, &self.maximum.weights));
+        let total = total.spread(c, space.0);
+        space.diagonal(c, &self.maximum.covariance).times(c, &total, 0).exceeds(c, 2 * RANGE_OVER_SPREAD_BITS)
     }
 
     /// The coefficients and their variances, with the intercept where all columns are zero, and not at their least. Also

@@ -15,6 +15,9 @@ pub const TABLE: &str = "CREATE TABLE t (
     stays INTEGER NOT NULL, cost DECIMAL(12, 2) NOT NULL, died SMALLINT NOT NULL, days INTEGER NOT NULL
 ); CREATE INDEX ON t (id);";
 
+/// These seeds give hard tables, for which an error is right too.
+const STRAINED: RangeInclusive<usize> = 9000..=9119;
+
 fn compare(seeds: RangeInclusive<usize>, most_rows: usize) {
     let folder = tempfile::tempdir().unwrap();
     run_r("cases.R", folder.path(), &[*seeds.start(), *seeds.end(), most_rows]);
@@ -27,6 +30,10 @@ fn compare(seeds: RangeInclusive<usize>, most_rows: usize) {
         let outcome = match found {
             // R leaves out the later of two collinear terms.
             Err(error) if error.contains("collinear") && expected.iter().any(|term| term.1.is_nan()) => {
+                Ok(0.0)
+            }
+            Err(error) if STRAINED.contains(seed) => {
+                println!("{error}");
                 Ok(0.0)
             }
             found => found.and_then(|found| distance(&found, &expected)),
@@ -52,4 +59,10 @@ fn two_hundred_random_models_equal_r() {
 #[ignore = "takes minutes"]
 fn models_of_half_a_million_rows_equal_r() {
     (2000..2008).for_each(|seed| compare(seed..=seed, 500_000));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_strained_model_equals_r_or_fails() {
+    compare(STRAINED, 2000);
 }

@@ -37,6 +37,18 @@ random_terms <- function() {
   paste(sample(groups, one_of(1, 2, 3, 5, 9)), collapse = " + ")
 }
 
+# Seeds from 9000 on strain the fixed point: nearly equal terms, an outlier, uneven or huge weights, and large counts.
+strained <- function(d) {
+  n <- nrow(d)
+  switch(sample(5, 1),
+    transform(d, lab = round(age + rnorm(n, 0, 10^runif(1, -2.5, 0)), 4)),
+    transform(d, visits = replace(visits, 1, round(10^runif(1, 3, 9)))),
+    transform(d, w = round(pmin(rlnorm(n, 3, runif(1, 2, 5)), 9e5), 3)),
+    transform(d, w = round(w * 10^runif(1, 2, 4), 3), stays = stays * sample(200, 1)),
+    transform(d, cost = round(age * 10^runif(1, 2, 7) + rnorm(n), 2), span = round(span * 10^runif(n, 0, 3)))
+  )
+}
+
 for (seed in as.integer(arguments[2]):as.integer(arguments[3])) {
   set.seed(seed)
   d <- random_table(round(as.integer(arguments[4]) / one_of(1, 2, 5)))
@@ -48,16 +60,17 @@ for (seed in as.integer(arguments[2]):as.integer(arguments[3])) {
     logistic = one_of("event ~", "event ~", "event ~ offset(log(span)) +"),
     poisson = "stays ~ offset(log(span)) +",
     cox = one_of("Surv(days, died) ~", "Surv(days, died) ~ strata(span > 300) +")
-  ), random_terms())
+  ), if (seed < 9000) random_terms() else "age + lab + visits")
+  if (seed >= 9000) d <- strained(d)
   if (!"white" %in% d$race) formula <- sub("white", d$race[1], formula)
   rows <- if (has_weights) d[d$w > 0, ] else transform(d, w = 1)
   if (family == "cox") {
     fit <- coxph(as.formula(formula), rows, weights = w, robust = is_robust)
     variance <- vcov(fit)
   } else {
-    # By default glm stops so early that its own standard errors can be off by a thousandth.
+    # By default glm stops so early that its own standard errors can be off by a thousandth. With large weights its start diverges.
     link <- switch(family, linear = gaussian, logistic = binomial, poisson = poisson)
-    fit <- suppressWarnings(glm(as.formula(formula), link, rows, weights = w, epsilon = 1e-13))
+    fit <- suppressWarnings(glm(as.formula(formula), link, rows, weights = w, mustart = if (family == "logistic") 0.25 + event / 2, epsilon = 1e-13))
     scores <- model.matrix(fit) * fit$prior.weights * (fit$y - fitted(fit))
     variance <- if (is_robust) crossprod(scores[, !is.na(coef(fit)), drop = FALSE] %*% summary(fit)$cov.unscaled) else vcov(fit)
   }

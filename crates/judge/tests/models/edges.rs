@@ -16,6 +16,10 @@ fn a_model_without_an_answer_says_why() {
             ("FIT logistic 'y ~ I(y == 1 & x == 1)' ITERATIONS 25; SELECT * FROM t", "did not converge"),
             ("FIT logistic 'y ~ 1' ITERATIONS 3; SELECT * FROM t WHERE y = 0", "no events"),
             ("FIT logistic 'y ~ age' ITERATIONS 1; SELECT * FROM t", "did not converge"),
+            (
+                "FIT linear 'cost ~ ifelse(k == 3, 1e6, age)' WEIGHTS 'ifelse(k == 3, 1e-9, 1)'; SELECT * FROM t",
+                "extreme outlier",
+            ),
             ("FIT logistic 'age ~ x' ITERATIONS 1; SELECT * FROM t", "`age` is neither 0 nor 1"),
             ("FIT poisson 'y ~ offset(log(k))' ITERATIONS 1; SELECT * FROM t", "logarithm of zero"),
             ("FIT linear 'cost ~ x' WEIGHTS 'k - 1'; SELECT * FROM t", "`k - 1` is negative"),
