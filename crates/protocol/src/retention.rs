@@ -113,6 +113,12 @@ pub enum RetentionRequest {
     /// From another party, which lacks the ticket with this name: gives its record, if there is a result.
     #[n(19)]
     Record(#[n(0)] String),
+    /// Gives a time and the [`crate::tables::TableTerms`] for the table that my attached query has made.
+    #[n(40)]
+    TableTerms(#[n(0)] Ticket),
+    /// Gives the tickets of my stored tables with this name and snapshot.
+    #[n(41)]
+    Tables(#[n(0)] String, #[n(1)] u64),
     /// For another party: gives the lineage of this one's disks, unless it has yet to catch up after a restore.
     #[n(50)]
     Lineage,

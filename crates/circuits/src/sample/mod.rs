@@ -11,10 +11,13 @@
 //! Only the shuffle and the comparisons send anything. `docs/shuffle.md` has the security argument.
 
 mod placement;
+mod segments;
 mod sizes;
 mod sorting;
 #[cfg(test)]
 mod tests;
+
+use std::collections::BTreeMap;
 
 use trefoil_gates::rows::{PLACE_BITS, Steer, list};
 use trefoil_gates::{Circuit, Pattern, Piece, Route, Shape, Wire};
@@ -28,6 +31,7 @@ use crate::compact::prefix_sum;
 use crate::compare::less;
 use crate::network::Lanes;
 use crate::word::{self, constant};
+pub(crate) use segments::ROUNDING_BITS;
 
 /// Opened places or counts, and their shape in bits.
 type List = (Wire, Shape);
@@ -39,9 +43,30 @@ pub(crate) fn sort(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Lanes {
 
 /// As [`sort`], with the way back.
 pub(crate) fn sort_undoably(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> (Lanes, Sorting) {
-    let (shuffled, name) = shuffle(c, rows, &[], sizes.shape);
+    let shuffled = shuffle(c, rows, &[], sizes.shape);
+    sorted(c, rows, shuffled, sizes)
+}
+
+/// As [`sort_undoably`], but each run of rows that begins at `first` is sorted in its own place.
+pub(crate) fn sort_runs(c: &mut Circuit, rows: &Lanes, first: Wire, sizes: &Sizes) -> (Lanes, Sorting) {
+    let (shape, route) = (sizes.shape, Route::append(&[rows.shape], sizes.shape));
+    let wires = placement::routed(c, &route, &rows.wires);
+    // Each row that is added is a run of its own.
+    let first = !c.route(&route, &[!first]);
+    let name = segments::distinct_keys(c, shape, first, &wires[..rows.key_bits]);
+    let shuffled = Lanes { shape, wires: c.shuffle(shape, &name, &wires), key_bits: name.len() };
+    sorted(c, rows, (shuffled, name), sizes)
+}
+
+/// The `rows` in the order of the keys of a `shuffled` table, whose last wires they are.
+fn sorted(
+    c: &mut Circuit,
+    rows: &Lanes,
+    (shuffled, name): (Lanes, Vec<Wire>),
+    sizes: &Sizes,
+) -> (Lanes, Sorting) {
     let ordered = Ordered::new(c, &shuffled, sizes);
-    let tag_bits = shuffled.key_bits - rows.key_bits;
+    let tag_bits = shuffled.wires.len() - rows.wires.len();
     let sorted = Lanes { wires: ordered.laid_out(c, rows.shape).split_off(tag_bits), ..*rows };
     let lanes = sorted.wires.iter().copied().zip(tag_bits..).collect();
     (sorted, Sorting { table: rows.shape, name, ordered, lanes })
@@ -255,6 +280,10 @@ fn splitters(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> Lanes {
 /// Each level takes some more rows. They search for their gaps among those that are sorted, and then every two
 /// that share a gap are compared.
 fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level]) -> List {
+    let name = (rows.key().to_vec(), bounds, levels.to_vec());
+    if let Some(&order) = c.notes::<KnownOrders>().0.get(&name) {
+        return order;
+    }
     let (rows, mut order) = (keys(rows), zeros(rows.shape.with_len(1)));
     for &Level { sorted, new, pairs: room } in levels {
         let (new_rows, pivots) =
@@ -266,8 +295,13 @@ fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level]) -> List 
         let is_less = compare(c, &firsts, &seconds);
         order = c.steer(Steer::Insert { sorted }, &[bounds, gaps, order, is_less]);
     }
+    c.notes::<KnownOrders>().0.insert(name, order);
     order
 }
+
+/// What [`order`] has made. A sort that moves other wires has the same gates, but to find them again takes long.
+#[derive(Default)]
+struct KnownOrders(BTreeMap<(Vec<Wire>, List, Vec<Level>), List>);
 
 /// For each row, how many of the `pivots` are less. They are sorted, and one fewer than a power of two.
 ///
