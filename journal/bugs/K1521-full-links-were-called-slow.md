@@ -6,7 +6,12 @@
 One machine has no such queues, so no test had shown it.
 
 **Fix.** Invariant: delay that the network's own work causes says nothing of a link. A worker with work reports whether its machine moves over 10 MB/s. While any does, its party's workers time no probe on a link that was sound.
-A dead link is found as before. A narrow one holds the work up, and is found when the bytes stop. The same load then called no link slow, and no attempt failed.
+A narrow link holds the work up, and is found when the bytes stop. The same load then called no link slow, and no attempt failed.
+
+**Two more of the same cause** showed at a billion rows, and go by the same meter (`node/src/traffic.rs`).
+
+- A hundred first uploads filled the coordinators' links, and two standbys took over. A busy coordinator now reports what it reaches, and no delays.
+- Full links drop probes, and some 2,800 were called dead in 40 s. While links are busy, a sound one must seem dead for 6 s more.
 
 | not taken | why |
 | --- | --- |
@@ -16,4 +21,5 @@ A dead link is found as before. A narrow one holds the work up, and is found whe
 
 **Left.** A link that turns slow while others stay busy is not named until a lull. Its tasks are late, and are tried elsewhere.
 
-**Test.** `full_links_are_not_slow_but_dead_ones_and_those_that_hold_the_work_up_are_found`.
+**Tests.** `full_links_are_not_slow_but_dead_ones_and_those_that_hold_the_work_up_are_found`, `a_full_link_that_drops_all_probes_for_a_few_seconds_is_not_dead`,
+`a_coordinator_whose_link_is_full_is_replaced_only_for_a_dead_one`.

@@ -1,0 +1,9 @@
+# K1524. A sort of a billion rows takes many minutes (open)
+
+**How it shows.** On 100 workers of 5,500 MiB a party, a query that sends 470 GB had not ended after 365 s. At the links' rate, with its checkpoints and fetches, it needs about 140 s.
+Two queries of 47 and 95 GB that came after it had not ended either. Cheap queries passed it in 3 to 25 s. The one machine that we looked at sent a tenth to a half of what it can for most of that time.
+
+**Cause,** from counts and not from a trace. Long jobs have about 190 GB of a party's memory. The sort keeps up to 137 GB of checkpoints there, and each of its 1,024 bucket tasks takes 300 MB or more.
+So they run in many waves, each of thousands of rounds, while the links idle. A long job that lacks room also keeps later long ones from beginning.
+
+**What to try.** Several times the memory; or smaller tasks with fewer rounds where they must run in waves. Since that run, long queries go by least work left, which should free the two smaller ones.
