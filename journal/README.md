@@ -91,6 +91,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [busiest-hour](busiest-hour.md): who gets the processors, links and memory when queries overlap.
 - [long-jobs](long-jobs.md): checkpoints by time, long stages in pieces, and waiting for an absent party.
 - [scale](scale.md): 300 workers and a billion rows, and the five things that broke.
+- [billion-rows](billion-rows.md): the same again with partitions, the policy and a night.
 - [shared-scans](shared-scans.md): why waiting queries do not share a scan.
 - [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.
 - [operating](operating.md): telling which party is slow, and stopping a node.
