@@ -14,7 +14,7 @@ use crate::design::Design;
 use crate::fixed::{EXACT, Fixed};
 use crate::float::Float;
 use crate::glm::{PREDICTOR_POINT, PREDICTOR_TOP};
-use crate::newton::{Derivatives, Likelihood};
+use crate::newton::{Derivatives, Likelihood, Maximum};
 use crate::risk_sets::RiskSets;
 
 /// A row's weight times its hazard, beside that of the mean event.
@@ -91,6 +91,33 @@ impl<'a> Cox<'a> {
             .zip(centres)
             .map(|(column, centre)| column.minus(c, &centre).cut(2, 16))
             .collect()
+    }
+
+    /// The sum over each row's risk sets of `risk * hazard * (x - a)' V (x - a)`.
+    pub fn leverages(&self, c: &mut Circuit, Maximum { previous, covariance, .. }: &Maximum) -> Fixed {
+        const POINT: i32 = 28;
+        let (rows, columns, size) = (self.design.rows, self.design.values(), self.design.columns.len());
+        let fitted = self.fitted(c, previous, MEAN_POINT);
+        let (own, product) =
+            (rows.quadratic(c, &columns, covariance, POINT), rows.apply(c, &columns, covariance, POINT));
+        let (expected_means, means) = (self.expected_means(c, &fitted), rows.split(c, &fitted.means, size));
+        let mixed = rows.dot(c, [&expected_means, &product], size, POINT);
+        let steps =
+            rows.quadratic(c, &means, covariance, POINT).size(c).times(c, &fitted.hazard, HAZARD_POINT);
+        let of_means = self.up_to_own_time(c, &steps, 1);
+        Fixed::sum(
+            c,
+            &[(1, &fitted.expected, &own), (-2, &mixed, &Fixed::one()), (1, &fitted.risk, &of_means)],
+            POINT,
+        )
+    }
+
+    /// The sum over each row's risk sets of `risk * hazard * a`, in lanes.
+    fn expected_means(&self, c: &mut Circuit, Fitted { risk, hazard, means, .. }: &Fitted) -> Fixed {
+        let size = self.design.columns.len();
+        let steps = hazard.tile(c, size).times(c, means, HAZARD_POINT);
+        let passed = self.up_to_own_time(c, &steps, size);
+        risk.tile(c, size).times(c, &passed, EXPECTED_POINT).cut(EXPECTED_TOP + 1, EXACT)
     }
 
     fn fitted(&self, c: &mut Circuit, coefficients: &Fixed, mean_point: i32) -> Fitted {
@@ -181,18 +208,17 @@ impl Likelihood for Cox<'_> {
     /// A row's score is `weight * event * (x - its tie's mean a)`, less `risk * hazard * (x - a)` for each of its risk sets.
     fn score_products(&self, c: &mut Circuit, coefficients: &Fixed) -> Fixed {
         let (rows, size) = (self.design.rows, self.design.columns.len());
-        let Fitted { risk, hazard, expected, means, .. } = self.fitted(c, coefficients, MEAN_POINT);
+        let fitted = self.fitted(c, coefficients, MEAN_POINT);
         let observed = self.design.weights.values.only(c, self.event);
-        let residual = observed.minus(c, &expected);
-        let [risk, hazard, observed, residual] =
-            [risk, hazard, observed, residual].map(|it| it.tile(c, size));
-        let (steps, each_mean) = (hazard.times(c, &means, HAZARD_POINT), rows.split(c, &means, size));
-        let (passed, [_, of_tie]) = (self.up_to_own_time(c, &steps, size), self.sets.in_ties(c, &each_mean));
+        let residual = observed.minus(c, &fitted.expected);
+        let [observed, residual] = [observed, residual].map(|it| it.tile(c, size));
+        let (expected_means, means) = (self.expected_means(c, &fitted), rows.split(c, &fitted.means, size));
+        let [_, of_tie] = self.sets.in_ties(c, &means);
         let of_tie = self.over_tied.map(|bit| c.tile(bit, size)).scale(c, &of_tie, 1, MEAN_POINT);
-        let columns = Fixed::in_lanes(c, rows.0, &self.design.values());
-        let scores =
-            Fixed::sum(c, &[(1, &residual, &columns), (-1, &observed, &of_tie), (1, &risk, &passed)], 32);
-        let scores = rows.split(c, &scores.cut(EXPECTED_TOP + 1, EXACT), size);
+        let (columns, one) = (Fixed::in_lanes(c, rows.0, &self.design.values()), Fixed::one());
+        let terms = [(1, &residual, &columns), (-1, &observed, &of_tie), (1, &expected_means, &one)];
+        let scores = Fixed::sum(c, &terms, EXPECTED_POINT).cut(EXPECTED_TOP + 1, EXACT);
+        let scores = rows.split(c, &scores, size);
         rows.gram(c, &scores, &Fixed::one())
     }
 }

@@ -160,16 +160,23 @@ impl Groups {
         let variance = share.times(c, &of_rest, 40).times(c, &for_ties, 40);
 
         let outcomes = Vec::from_iter(self.members.iter().map(|members| members.only(c, self.event)));
-        let is_compared = Fixed::flag(!variance.is_zero(c));
-        let sets = [self.members.clone(), rows.split(c, &is_compared, count), outcomes.clone()].concat();
+        let (is_compared, least) =
+            (Fixed::flag(!variance.is_zero(c)), Fixed::of_units(self.limits.min_cell, 0));
+        let own_compared = Fixed::in_lanes(c, rows.0, &outcomes).only(c, is_compared.bit(0));
+        let sets = [self.members.clone(), rows.split(c, &own_compared, count), outcomes.clone()].concat();
         let is_small = self.limits.any_is_small(c, rows, &Vec::from_iter(sets.iter().map(|set| set.bit(0))));
+        let [own_are_few, others_are_few] = [&own, &rest].map(|at_risk| at_risk.is_less(c, &least));
+        let among_many = is_compared.only(c, !own_are_few).only(c, !others_are_few);
+        let [expected, variance, among_many] =
+            [share, variance, among_many].map(|lanes| rows.sums(c, &lanes, count));
+        let (is_null, is_thin) = (variance.is_zero(c), among_many.is_less(c, &least));
+        let is_thin = c.and(is_thin, !is_null);
+        let is_thin = Space(count).any(c, is_thin);
         let message = format!(
-            "{WITHHELD}a group has fewer than {} events, of its own or while it can be compared with others",
+            "{WITHHELD}a group has fewer than {} events of its own, or is compared at fewer with as many at risk",
             self.limits.min_cell
         );
-        self.errors.push((message, is_small));
-        let [expected, variance] = [share, variance].map(|lanes| rows.sums(c, &lanes, count));
-        let is_null = variance.is_zero(c);
+        self.errors.push((message, c.or(is_small, is_thin)));
         self.errors
             .push(("no two groups are at risk at any event".to_owned(), !Space(count).any(c, !is_null)));
         Report {

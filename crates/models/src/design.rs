@@ -16,7 +16,7 @@ use crate::float::moved;
 use crate::matrix::Space;
 use crate::rows::Rows;
 
-const WEIGHT_BITS: i32 = 28;
+const WEIGHT_BITS: i32 = 36;
 
 /// An amount as `(units - origin) * 2^exponent`.
 pub struct Scaled {

@@ -9,6 +9,7 @@ use trefoil_gates::{Circuit, Wire};
 use crate::design::{Design, Scaled};
 use crate::fixed::{EXACT, Fixed};
 use crate::float::{Float, log2, negative};
+use crate::glm::MEAN_POINT;
 use crate::newton::Maximum;
 use crate::report::{Errors, POINT, Report, SHOWN_BITS, TOP};
 use crate::rows::ONE_ROW;
@@ -62,7 +63,7 @@ impl Estimates<'_> {
         });
         let unfit = [
             is_too_fine,
-            self.has_few_bits(c),
+            self.has_few_bits(c, &rows, &log_errors),
             variances.sign(),
             variances.is_zero(c),
             estimates.exceeds(c, TOP),
@@ -72,7 +73,7 @@ impl Estimates<'_> {
         let unfit = word::any(c, &unfit);
         let unfit = c.and(unfit, !is_null);
         let unfit = [space.any(c, unfit), is_far, is_exact];
-        let message = "an estimate is beyond the precision of `fit`: the model fits perfectly, its weights are huge, \
+        let message = "an estimate is beyond the precision of `fit`: the model fits perfectly, its weights or rates are extreme, \
                        or a column has an extreme outlier, or needs another unit or origin";
         errors.push((message.to_owned(), word::any(c, &unfit)));
         Report {
@@ -87,11 +88,23 @@ impl Estimates<'_> {
         }
     }
 
-    /// The columns whose rows that count differ only in the last bits that were kept, as beside a distant outlier.
-    fn has_few_bits(&self, c: &mut Circuit) -> Wire {
-        let (space, total) = (self.design.space(), self.design.rows.sum(c, &self.maximum.weights));
-        let total = total.spread(c, space.0);
-        space.diagonal(c, &self.maximum.covariance).times(c, &total, 0).exceeds(c, 2 * RANGE_OVER_SPREAD_BITS)
+    /// The terms that rest on the last bits that were kept: of a column beside a distant outlier, of tiny weights, or of tiny
+    /// means. An error of `e` in each of `n` rows moves a coefficient by about `e n` times its variance.
+    fn has_few_bits(&self, c: &mut Circuit, rows: &Fixed, log_errors: &Fixed) -> Wire {
+        let (space, table) = (self.design.space(), self.design.rows);
+        let variances = space.diagonal(c, &self.maximum.covariance);
+        let weights = table.sum(c, &self.design.weights.values).plus(c, &rows.doubled(-4));
+        let totals = [table.sum(c, &self.maximum.weights), rows.clone(), weights];
+        let [of_columns, of_weights, of_means] =
+            totals.map(|total| total.spread(c, space.0).times(c, &variances, 24));
+        let of_means = log2(c, &of_means).minus(c, log_errors);
+        let has_tiny_means = Fixed::of_units(MEAN_POINT - 11, 0).is_less(c, &of_means);
+        let ways = [
+            of_columns.exceeds(c, 2 * RANGE_OVER_SPREAD_BITS),
+            of_weights.exceeds(c, MEAN_POINT - 10),
+            if self.response.is_some() { Wire::ZERO } else { has_tiny_means },
+        ];
+        word::any(c, &ways)
     }
 
     /// The coefficients and their variances, with the intercept where all columns are zero, and not at their least. Also

@@ -18,8 +18,7 @@ const OFFSET_TOP: i32 = 10;
 /// A linear model has no scale but its response's range, of which a standard error can be a tiny part.
 pub const LINEAR_POINT: i32 = 44;
 /// A mean is summed over millions of rows, of which a dozen may have the event.
-const MEAN_POINT: i32 = 36;
-const VARIANCE_POINT: i32 = 32;
+pub const MEAN_POINT: i32 = 36;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Link {
@@ -71,7 +70,7 @@ impl Glm<'_> {
             let (overflows, mean) = (mean.exceeds(c, top), mean.clamped(c, top));
             return Fitted {
                 residual: self.response.minus(c, &mean),
-                variance: mean.cut(top, VARIANCE_POINT),
+                variance: mean.cut(top, MEAN_POINT),
                 overflows,
             };
         }
@@ -80,14 +79,14 @@ impl Glm<'_> {
         let odds = Float::exp2(c, &power).fixed(c, 1, MEAN_POINT).clamped(c, 0);
         let greater = over_one_plus(c, &odds);
         let lesser = odds.times(c, &greater, MEAN_POINT).cut(0, MEAN_POINT);
-        let variance = lesser.times(c, &greater.cut(1, 18), VARIANCE_POINT).cut(-1, EXACT);
+        let variance = lesser.times(c, &greater.cut(1, 18), MEAN_POINT).cut(-1, EXACT);
         let of_no_event = lesser.places(0, MEAN_POINT).into_iter().map(|bit| c.xor(bit, predictor.sign()));
         let residual = Fixed::signed(of_no_event.chain([!self.response.bit(0)]).collect(), MEAN_POINT);
         Fitted { residual, variance, overflows: Wire::ZERO }
     }
 
     fn weighted(&self, c: &mut Circuit, number: &Fixed) -> Fixed {
-        number.times(c, &self.design.weights.values, number.point.max(VARIANCE_POINT) + 8)
+        number.times(c, &self.design.weights.values, number.point.max(MEAN_POINT) + 8)
     }
 
     /// How far each row's mean is from its response.

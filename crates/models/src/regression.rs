@@ -2,6 +2,7 @@
 
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
+use trefoil_operators::Number;
 
 use crate::cox::Cox;
 use crate::data::Data;
@@ -9,7 +10,7 @@ use crate::design::{Design, Scaled};
 use crate::disclosure::{Evidence, Limits, shares};
 use crate::estimates::{Estimates, Spread};
 use crate::fixed::{EXACT, Fixed};
-use crate::glm::{Glm, LINEAR_POINT, Link, binary_offset};
+use crate::glm::{Glm, LINEAR_POINT, Link, MEAN_POINT, binary_offset};
 use crate::newton::{Likelihood, Maximum, maximize};
 use crate::report::{Errors, Report};
 use crate::risk_sets::RiskSets;
@@ -33,6 +34,8 @@ struct Fit {
     outcomes: Vec<Wire>,
     /// The columns, from the point at which a row has no leverage.
     levers: Vec<Fixed>,
+    /// Each row's leverage within its own risk sets.
+    leverages: Option<Fixed>,
     /// Each row's part in a total that the answer gives away.
     amounts: Option<Fixed>,
 }
@@ -78,6 +81,8 @@ fn linear(c: &mut Circuit, data: &mut Data<'_>, request: &Request) -> Result<Fit
     data.rechunk(c);
     let (design, offset) = (Design::new(c, data, LINEAR_COLUMN_BITS)?, data.offset(c)?);
     let response = data.amount(c, data.formula.response)?.plus(c, &offset, -1);
+    let is_zero = response.units.equals(c, &Number::constant(0));
+    let contributors = c.and(design.valid, !is_zero);
     let response = Scaled::new(c, data, &response, design.has_intercept, LINEAR_POINT);
     let glm = Glm {
         design: &design,
@@ -88,9 +93,11 @@ fn linear(c: &mut Circuit, data: &mut Data<'_>, request: &Request) -> Result<Fit
     let maximum = maximize(c, &design, &glm, LINEAR_STEPS);
     let squares = glm.squares(c, &maximum.previous);
     let usual = Spread::Residuals(design.rows.sum(c, &squares));
-    let (spread, outcomes) = (spread(c, &glm, &maximum, request, usual), response.sides.to_vec());
+    let (spread, outcomes) =
+        (spread(c, &glm, &maximum, request, usual), [&response.sides[..], &[contributors]].concat());
     Ok(Fit {
         levers: design.values(),
+        leverages: None,
         design,
         maximum,
         spread,
@@ -107,7 +114,7 @@ fn generalized(c: &mut Circuit, data: &mut Data<'_>, request: &Request) -> Resul
         let event = data.flag(c, variable)?;
         (Link::Logit, Fixed::flag(event), vec![event, c.xor(event, design.valid)], None)
     } else {
-        let count = data.amount(c, variable)?.fixed(c, COLUMN_BITS);
+        let count = data.amount(c, variable)?.fixed(c, MEAN_POINT);
         let is_large = count.exceeds(c, COUNT_BITS);
         data.forbid(c, count.sign(), variable, "negative");
         data.forbid(c, is_large, variable, &format!("{} or more", 1 << COUNT_BITS));
@@ -118,7 +125,16 @@ fn generalized(c: &mut Circuit, data: &mut Data<'_>, request: &Request) -> Resul
     let glm = Glm { design: &design, link, response, offset: binary_offset(c, data)? };
     let maximum = maximize(c, &design, &glm, request.iterations);
     let spread = spread(c, &glm, &maximum, request, Spread::Information);
-    Ok(Fit { levers: design.values(), design, maximum, spread, response: None, outcomes, amounts })
+    Ok(Fit {
+        levers: design.values(),
+        leverages: None,
+        design,
+        maximum,
+        spread,
+        response: None,
+        outcomes,
+        amounts,
+    })
 }
 
 fn cox(c: &mut Circuit, data: &mut Data<'_>, request: &Request, time: usize) -> Result<Fit, String> {
@@ -128,7 +144,17 @@ fn cox(c: &mut Circuit, data: &mut Data<'_>, request: &Request, time: usize) -> 
     let cox = Cox::new(c, &design, sets, event, &offset);
     let maximum = maximize(c, &design, &cox, request.iterations);
     let (spread, levers) = (spread(c, &cox, &maximum, request, Spread::Information), cox.centred_columns(c));
-    Ok(Fit { design, maximum, spread, response: None, outcomes: vec![event], levers, amounts: None })
+    let leverages = Some(cox.leverages(c, &maximum));
+    Ok(Fit {
+        design,
+        maximum,
+        spread,
+        response: None,
+        outcomes: vec![event],
+        levers,
+        leverages,
+        amounts: None,
+    })
 }
 
 impl Fit {
@@ -155,12 +181,15 @@ impl Fit {
         let all_cells = [valid].into_iter().chain(cells.iter().flat_map(|cells| &cells.rows));
         let sets = all_cells.flat_map(|&cell| word::mask(c, cell, &outcomes)).collect();
         let distance = rows.quadratic(c, &self.levers, covariance, weights.top().max(0) + 24);
-        let leverage = distance.size(c).times(c, weights, 28).clamped(c, 0);
+        // Two patients who share a contrast have a half each, less rounding. So 4/9 counts as a half.
+        let leverages = [distance.times(c, weights, 28)].into_iter().chain(self.leverages.clone());
+        let leverages =
+            Vec::from_iter(leverages.map(|it| it.size(c).clamped(c, 0).times(c, &Fixed::of_units(9, 3), 28)));
         let own = data.formula.weights.map(|_| &self.design.weights.values);
         let of_outcomes = self.outcomes.iter().filter_map(|&outcome| Some(own?.only(c, outcome)));
         let weights = Vec::from_iter(of_outcomes.chain([weights.clone()]));
         let parts = weights.iter().chain(&self.amounts).map(|amounts| shares(c, *rows, amounts));
-        let evidence = Evidence { sets, shares: parts.chain([leverage]).collect() };
+        let evidence = Evidence { sets, shares: parts.chain(leverages).collect() };
         let patient = limits.patient.map(|id| data.table.columns[&id].equality_key(c));
         let Evidence { sets, shares } = evidence.by_patient(c, *rows, patient);
 

@@ -112,8 +112,8 @@ impl Rows {
         Fixed::sum(c, &Vec::from_iter(terms.map(|(a, b)| (1, a, b))), point)
     }
 
-    /// `x' M x` in each row.
-    pub fn quadratic(self, c: &mut Circuit, columns: &[Fixed], matrix: &Fixed, point: i32) -> Fixed {
+    /// `M x` in each row, as lanes.
+    pub fn apply(self, c: &mut Circuit, columns: &[Fixed], matrix: &Fixed, point: i32) -> Fixed {
         let (size, matrix) = (columns.len(), matrix.cut(matrix.top(), point));
         let mut product = Fixed::zero();
         for (at, column) in columns.iter().enumerate() {
@@ -123,8 +123,19 @@ impl Rows {
             let term = self.broadcast(c, &row, size).times(c, &copies, point);
             product = product.plus(c, &term).cut(matrix.top() + 8, point);
         }
-        let terms = Fixed::in_lanes(c, self.0, columns).times(c, &product, point);
-        let (terms, one) = (self.split(c, &terms, size), Fixed::one());
+        product
+    }
+
+    /// The sum of the products of two sets of `count` lanes.
+    pub fn dot(self, c: &mut Circuit, [a, b]: [&Fixed; 2], count: usize, point: i32) -> Fixed {
+        let terms = a.times(c, b, point);
+        let (terms, one) = (self.split(c, &terms, count), Fixed::one());
         Fixed::sum(c, &Vec::from_iter(terms.iter().map(|term| (1, term, &one))), point)
+    }
+
+    /// `x' M x` in each row.
+    pub fn quadratic(self, c: &mut Circuit, columns: &[Fixed], matrix: &Fixed, point: i32) -> Fixed {
+        let (lanes, product) = (Fixed::in_lanes(c, self.0, columns), self.apply(c, columns, matrix, point));
+        self.dot(c, [&lanes, &product], columns.len(), point)
     }
 }

@@ -90,3 +90,10 @@ fn small_rates_and_weights_keep_their_digits_or_are_an_error() {
         }
     }
 }
+
+#[test]
+fn zeros_do_not_pad_an_arm() {
+    let text =
+        "FIT linear 'cost ~ x + offset(ifelse(x == 0, 150, ifelse(k == 5, 0, cost)))'; SELECT * FROM t";
+    assert_errors(&small_cohort(1).guarded(Some(11)), &[(text, "`x` has fewer")]);
+}

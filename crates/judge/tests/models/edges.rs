@@ -17,8 +17,8 @@ fn a_model_without_an_answer_says_why() {
             ("FIT logistic 'y ~ 1' ITERATIONS 3; SELECT * FROM t WHERE y = 0", "no events"),
             ("FIT logistic 'y ~ age' ITERATIONS 1; SELECT * FROM t", "did not converge"),
             (
-                "FIT linear 'cost ~ ifelse(k == 3, 1e6, age)' WEIGHTS 'ifelse(k == 3, 1e-9, 1)'; SELECT * FROM t",
-                "extreme outlier",
+                "FIT linear 'cost ~ 0 + factor(x)' WEIGHTS 'ifelse(x == 1, 1e-9, 1)'; SELECT * FROM t",
+                "beyond the precision",
             ),
             ("FIT logistic 'age ~ x' ITERATIONS 1; SELECT * FROM t", "`age` is neither 0 nor 1"),
             ("FIT poisson 'y ~ offset(log(k))' ITERATIONS 1; SELECT * FROM t", "logarithm of zero"),

@@ -141,7 +141,9 @@ fn sql(expr: &Expr) -> Result<String, String> {
         Expr::Prefix("!", operand) => format!("(NOT {})", sql(operand)?),
         Expr::Prefix(_, operand) => format!("(- {})", sql(operand)?),
         Expr::Infix(left, operator, right) => match (sql(left)?, *operator, &**right) {
-            (left, "%in%", right) => format!("({left} IN ({}))", joined(&Vec::from_iter(&list(right)?))?),
+            (left, "%in%", right) => {
+                format!("COALESCE({left} IN ({}), FALSE)", joined(&Vec::from_iter(&list(right)?))?)
+            }
             (left, "^", &Expr::Number(power @ (1.0 | 2.0 | 3.0 | 4.0))) => {
                 format!("(CAST(1 AS BIGINT){})", format!(" * {left}").repeat(power as usize))
             }
