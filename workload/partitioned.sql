@@ -45,6 +45,12 @@ CREATE INDEX patients_by_patient    ON patients    (patient_id);
 CREATE INDEX encounters_by_patient  ON encounters  (patient_id, admit_date);
 CREATE INDEX medications_by_patient ON medications (patient_id, start_date);
 
+-- Stored orders: joins and groups by these columns scan, and do not sort. Each adds a sort to every merge.
+CREATE INDEX encounters_by_id       ON encounters  (encounter_id);
+CREATE INDEX medications_by_visit   ON medications (encounter_id);
+CREATE INDEX encounters_by_code     ON encounters  (dx_code);
+CREATE INDEX encounters_by_provider ON encounters  (provider_id);
+
 -- A hospital names the rows that it corrects by these columns. Several rows may have one key.
 COMMENT ON TABLE patients    IS 'trefoil: key (patient_id)';
 COMMENT ON TABLE encounters  IS 'trefoil: key (encounter_id)';

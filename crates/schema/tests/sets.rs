@@ -11,6 +11,11 @@ fn stored(ddl: &str, rows: &[usize]) -> Vec<String> {
 }
 
 #[test]
+fn the_partitioned_workload_only_adds_to_the_other() {
+    assert!(include_str!("../../../workload/partitioned.sql").starts_with(TIDEWATER));
+}
+
+#[test]
 fn without_a_declaration_the_smaller_tables_are_stored_once_that_pays() {
     assert_eq!(stored(TIDEWATER, &[6_000_000, 60_000_000, 18_000_000]), ["patients, medications"]);
     assert_eq!(stored(TIDEWATER, &[6000, 60_000, 18_000]), [""; 0]);
