@@ -7,7 +7,7 @@ use trefoil_judge::{Data, Oracle, Plain, SCHEMA, Verdict};
 use trefoil_plan::{Disclosure, Options, Shuffles, compile};
 use trefoil_schema::{Schema, Sizes};
 
-const INDEXES: &str =     "CREATE INDEX ON encounters (provider_id, enc_type); CREATE INDEX ON medications (patient_id, drug_id, start_date);";
+const INDEXES: &str = "CREATE INDEX ON encounters (provider_id, enc_type); CREATE INDEX ON medications (patient_id, drug_id, start_date);";
 
 /// Each `<name>` becomes one of its choices, anew at each place.
 const GRAMMAR: [(&str, &[&str]); 13] = [
