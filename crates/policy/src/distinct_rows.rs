@@ -21,7 +21,6 @@ impl Guard<'_> {
             && let Rel::Aggregate { input: rows, keys, aggregates } = &**input
             && let (&[value], []) = (&keys[..], &aggregates[..])
             && *count == Aggregate::count_rows()
-            && self.has_patient(&[value].into(), rows)
             && rows.not_null(self.schema).contains(&value)
         {
             return (**rows).clone().aggregate(Vec::new(), vec![(*id, count_of(value))]);
@@ -74,6 +73,10 @@ impl Guard<'_> {
     }
 
     fn has_patient(&self, wanted: &ColumnSet, rows: &Rel) -> bool {
+        if let Rel::Shared { source, columns } = rows {
+            let own = columns.iter().filter(|(id, _)| wanted.contains(id)).map(|(_, own)| *own);
+            return self.has_patient(&own.collect(), &source.rel);
+        }
         let Rel::Scan { table, columns } = rows else {
             return rows.inputs().into_iter().any(|input| self.has_patient(wanted, input));
         };

@@ -45,6 +45,7 @@ mod test_query;
 pub(crate) mod tests;
 mod uploads;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,10 +61,11 @@ use tokio::sync::{Notify, watch};
 use trefoil_node::Timers;
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Log, Shares};
+use trefoil_store::{Commitment, Folder, Log, Shares, StoreError};
 use trefoil_wire::{Endpoint, Party, PrivateKey};
 
 use crate::clock::Clock;
+use crate::continuity::Continuity;
 use crate::jobs::Jobs;
 use crate::records::Records;
 
@@ -93,6 +95,8 @@ pub struct Parts {
     pub retention: trefoil_node::Retention,
     /// The certified records, which say what researchers keep.
     pub records: Arc<Records>,
+    /// Whether it has been restored from a backup.
+    pub continuity: Continuity,
     /// Its time of day.
     pub clock: Clock,
 }
@@ -125,12 +129,31 @@ impl Ledger {
         self.log.shortfall().map(|why| format!("nothing is signed, answered or deleted, since {why}"))
     }
 
+    pub(crate) async fn table_folders(&self) -> Result<Vec<Folder>, StoreError> {
+        self.parts.shares.table_folders().await
+    }
+
+    /// Deletes the objects of a saved table that are not to be kept.
+    pub(crate) async fn delete_table(
+        &self,
+        folder: Folder,
+        keep: &BTreeSet<Commitment>,
+    ) -> Result<(), StoreError> {
+        assert!(matches!(folder, Folder::Table { .. }), "all other shares are the collector's");
+        self.parts.term.confirm().await?;
+        self.parts.shares.retain(folder, keep).await
+    }
+
     pub(crate) fn endpoint(&self) -> &Endpoint {
         &self.parts.endpoint
     }
 
     pub(crate) fn records(&self) -> &Arc<Records> {
         &self.parts.records
+    }
+
+    pub(crate) fn continuity(&self) -> &Continuity {
+        &self.parts.continuity
     }
 
     pub(crate) fn clock(&self) -> &Clock {

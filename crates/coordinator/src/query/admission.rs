@@ -93,6 +93,7 @@ impl Queries {
     }
 
     async fn record_and_plan(&self, query: &Query) -> Result<Planned, Refusal> {
+        self.ledger.continuity().await_no_gap().await?;
         let snapshot = self.snapshot_for(query).await?;
         let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
         trail.note_proof(query.proof.clone());
@@ -120,6 +121,10 @@ impl Queries {
         let output = Output { study: permit.study, bits };
         // The schema of snapshot 0 is the network file's.
         let terms = Digest::of("trefoil offer's terms", &(self.planning_terms(), snapshot.manifest.schema));
+        let terms = room
+            .tables
+            .as_ref()
+            .map_or(terms, |it| Digest::of("trefoil offer's tables", &(terms, &it.folders)));
         let id = charge_id(&query.question(snapshot.position), &output, query.times_s.unwrap_or_default());
         let vote = SignedVote::new(id, self.ledger.endpoint().party(), self.ledger.signing_key());
         let offer = Offer {

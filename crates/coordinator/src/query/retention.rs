@@ -47,6 +47,9 @@ impl Queries {
                     RetentionRequest::Record(name) => {
                         Ok(encode_for_party(&self.detached.finished(&name)).into())
                     }
+                    RetentionRequest::Lineage => {
+                        Ok(encode_for_party(&self.ledger.continuity().lineage()).into())
+                    }
                     _ => return,
                 },
                 _ => return,
@@ -78,6 +81,10 @@ impl Queries {
             (Author::Researcher(researcher), &Body::Keep { snapshot, until_s, .. }) => {
                 self.leases.vote_for_lease(proposal, researcher, snapshot, until_s).await
             }
+            (Author::Researcher(researcher), table @ Body::StoreTable { .. }) => {
+                self.check_table_record(researcher, table)?;
+                records.vote(proposal, |_| Ok(())).await
+            }
             (_, Body::Discard { .. }) => {
                 let vote = records.vote(proposal, |_| Ok(())).await;
                 // Even if the vote could not be stored, since this makes room.
@@ -99,6 +106,7 @@ impl Queries {
             RetentionRequest::StoredResult | RetentionRequest::Fetch(_) | RetentionRequest::Recover(_)
         ) {
             // An old disk may not know that a result is discarded, or its study withdrawn.
+            ledger.continuity().await_no_gap().await?;
             ledger.records().await_caught_up().await?;
             self.apply_discards().await?;
         }
@@ -119,6 +127,10 @@ impl Queries {
             }
             RetentionRequest::Fetch(signed) => encode(&self.fetch(researcher, signed).await?),
             RetentionRequest::Recover(ticket) => encode(&self.recover(researcher, ticket).await?),
+            RetentionRequest::TableTerms(ticket) => encode(&self.table_terms(researcher, ticket)?),
+            RetentionRequest::Tables(name, snapshot) => {
+                encode(&self.table_tickets(researcher, &name, snapshot))
+            }
             RetentionRequest::Clock => encode(&ledger.clock().now_s()),
             RetentionRequest::Waiting
             | RetentionRequest::ReleaseResult(..)
@@ -127,6 +139,7 @@ impl Queries {
             | RetentionRequest::Withdrawals
             | RetentionRequest::Recompute(_)
             | RetentionRequest::Record(_)
+            | RetentionRequest::Lineage
             | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }

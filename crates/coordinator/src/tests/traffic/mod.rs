@@ -3,6 +3,7 @@
 mod corrections;
 mod models;
 mod sets;
+mod tables;
 mod transcript;
 
 use std::path::{Path, PathBuf};
