@@ -41,6 +41,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [sets](sets.md): a query runs on only the tables, settings and years that it reads.
 - [stored-ranks](stored-ranks.md): an order for each further index, kept as ranks and used through a fresh shuffle.
 - [orders-by-default](orders-by-default.md): which indexes pay, where a night's disk went, and the policy's counts behind a join.
+- [merge-disk](merge-disk.md): what a merge really keeps on the disk, and why it stores its rows before it derives anything.
 - [review-of-orders](review-of-orders.md): what a model tried against stored orders and the seeds of merges.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
 - [models](models.md): regression in fixed point, in one circuit; matching; what each costs.

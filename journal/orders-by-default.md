@@ -42,7 +42,7 @@ Every query that sorts and moves back gains about 135 gates a row by that. A buc
 
 ## At full size they missed
 
-So the indexes are in `workload/indexes.sql`, and not in the default schema. Both runs had 60 million encounters, 32 cores, 5 ms, and about 80 GB of disk.
+So the indexes stayed out of the default schema, until [a merge took two jobs](merge-disk.md). Both runs had 60 million encounters, 32 cores, 5 ms, and about 80 GB of disk.
 
 | | first load | night | most disk |
 | --- | --- | --- | --- |

@@ -189,8 +189,10 @@ impl GraphSummary {
         };
         let alive_in = |now: usize| {
             let alive: u64 = (0..=now).filter(|&stage| last_read_in[stage] >= now).map(bytes).sum();
-            let replaced =
-                (0..now).filter(|&stage| last_read_in[stage] == now && self.is_chunkwise(stage, now));
+            // A checkpoint goes only once its reader has settled, and the tasks of a merge's stage may all do that at once.
+            let replaced = (0..now).filter(|&stage| {
+                !self.is_merge && last_read_in[stage] == now && self.is_chunkwise(stage, now)
+            });
             alive - replaced.map(bytes).sum::<u64>().min(bytes(now))
         };
         (0..self.stages.len()).map(alive_in).collect()

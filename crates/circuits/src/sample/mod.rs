@@ -3,7 +3,7 @@
 //! Each row's number is added to its key, so no two keys are equal. After the shuffle the rows are then in a
 //! uniformly random order whatever the data, and comparing any two of them tells nothing (Hamada et al., ICISC 2012).
 //!
-//! 1. One task sorts the first rows, and takes evenly spaced *splitters* from them.
+//! 1. The first rows are sorted, by one task or else by these same steps. Evenly spaced *splitters* are taken from them.
 //! 2. Every row finds its *bucket* by a binary search of the splitters, and is dealt into a slot for it.
 //! 3. One task sorts each bucket.
 //! 4. Each bucket lays its rows out by their ranks, and neighbours are added up, which closes the gaps.
@@ -265,12 +265,11 @@ fn deal(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> (Lanes, List, Deali
 /// See [`Dealing::splitters`].
 fn splitters(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> Lanes {
     let (count, each) = (rows.shape.chunks, buckets.sampled);
-    let shape = Shape::single(count * each);
+    let (shape, all) = (buckets.sample.shape, Shape::single(count * each));
     let route = Route::append(&[rows.shape], shape);
     let sample = Lanes { shape, ..rows.map(shape.len, |wire| c.route(&route, &[wire])) };
-    let bounds = all_rows(c, 1, shape.len);
-    let order = order(c, &sample, bounds, &buckets.sample_levels);
-    let sorted = pick(c, &sample, order, 0);
+    let wires = Ordered::new(c, &sample, &buckets.sample).laid_out(c, all);
+    let sorted = Lanes { shape: all, wires, ..sample };
     let ends = fixed_list(c, 1, &(1..count).map(|bucket| (bucket * each - 1) as u32).collect::<Vec<_>>());
     pick(c, &sorted, ends, 0)
 }

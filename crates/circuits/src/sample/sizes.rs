@@ -7,9 +7,11 @@ use trefoil_gates::{CostModel, Shape};
 
 use crate::word::bits_for;
 
-/// The sample is this part of the table, or else about [`SAMPLE_ROWS`] rows: one task sorts it while all others wait.
+/// The sample is this part of the table, or else about [`SAMPLE_ROWS`] rows: all other work waits until it is sorted.
 const SAMPLED_PART: usize = 32;
 const SAMPLE_ROWS: usize = 1 << 20;
+/// One task would take seconds of gates to sort so many, so they are dealt into buckets too.
+const SAMPLE_BUCKETS: usize = 16;
 /// With fewer sampled rows for each bucket, the buckets need over a quarter more room than they use.
 const LEAST_SAMPLED: usize = 2048;
 /// A level compares at most so many pairs for each row, or else [`FEW_PAIRS`]. That bounds its memory.
@@ -37,7 +39,8 @@ pub(crate) struct Sizes {
 pub(super) struct Buckets {
     /// The rows of the sample that each bucket has.
     pub sampled: usize,
-    pub sample_levels: Vec<Level>,
+    /// For just the rows of the sample.
+    pub sample: Box<Sizes>,
     /// For the rows of one bucket.
     pub room: usize,
     /// For the rows of one bucket that come from one chunk.
@@ -67,14 +70,21 @@ impl Sizes {
             Shape::new(chunks, rows.div_ceil(chunks).next_multiple_of(if rows > 1 << 12 { 512 } else { 1 }));
         let (tag_bits, rows) = (tag_bits(shape), shape.rows() as u64);
         let (key_bits, moves) = ((key_bits + tag_bits) as u64, if chunks == 1 { 3 } else { 6 });
-        let mut total =
-            costs.weigh(rows * (width + tag_bits) as u64 * moves, moves * u64::from(Pass::FLIGHTS));
+        let mut sizes = Sizes::once_shuffled(costs, shape, key_bits);
+        sizes.cost += costs.weigh(rows * (width + tag_bits) as u64 * moves, moves * u64::from(Pass::FLIGHTS));
+        sizes
+    }
+
+    /// The same for a table that has been shuffled into this `shape`, and whose key has the rows' numbers.
+    pub(super) fn once_shuffled(costs: CostModel, shape: Shape, key_bits: u64) -> Sizes {
+        let (chunks, rows, mut total) = (shape.chunks, shape.rows() as u64, 0);
         let buckets = (chunks > 1).then(|| {
             let sampled = (shape.len / SAMPLED_PART).clamp(1, LEAST_SAMPLED.max(SAMPLE_ROWS / chunks));
-            let (sample_levels, sample_cost) = levels(costs, chunks * sampled, key_bits);
+            let tasks = if chunks * sampled < SAMPLE_ROWS { 1 } else { SAMPLE_BUCKETS.min(chunks) };
+            let sample = Sizes::once_shuffled(costs, Shape::new(tasks, chunks / tasks * sampled), key_bits);
             let steps = u64::from(chunks.ilog2());
-            total += sample_cost + costs.weigh(steps * rows * key_bits, steps * COMPARISON_FLIGHTS);
-            Buckets::new(shape, sampled, sample_levels)
+            total += sample.cost + costs.weigh(steps * rows * key_bits, steps * COMPARISON_FLIGHTS);
+            Buckets::new(shape, sampled, sample)
         });
         let room = buckets.as_ref().map_or(shape.len, |buckets| buckets.room);
         let (levels, buckets_cost) = levels(costs, room, chunks as u64 * key_bits);
@@ -83,13 +93,13 @@ impl Sizes {
 }
 
 impl Buckets {
-    fn new(shape: Shape, sampled: usize, sample_levels: Vec<Level>) -> Buckets {
+    fn new(shape: Shape, sampled: usize, of_sample: Sizes) -> Buckets {
         let (rows, sample) = (shape.rows(), shape.chunks * sampled);
         let room = rows_with(sampled, sample, rows);
         let mean = (shape.len * (room - sampled)).div_ceil((rows - sample).max(1)).max(1);
         let slot = surely_at_most(mean).next_multiple_of(64).min(shape.len);
         let margin = (stray(sample) * rows).div_ceil(sample).next_multiple_of(64).min(rows);
-        Buckets { sampled, sample_levels, room, slot, margin }
+        Buckets { sampled, sample: of_sample.into(), room, slot, margin }
     }
 }
 

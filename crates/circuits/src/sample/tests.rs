@@ -100,6 +100,18 @@ fn sorts_a_table_whose_bounds_are_far_below_the_worst_case() {
 }
 
 #[test]
+fn a_sample_is_sorted_in_buckets_of_its_own() {
+    let tasks = |sizes: &Sizes| sizes.buckets.as_ref().map(|buckets| buckets.sample.shape.chunks);
+    assert_eq!(tasks(&Sizes::new(Default::default(), 75_000_000, 128, 40, 64)), Some(16));
+
+    let shape = Shape::new(5, 40_001);
+    let mut sizes = Sizes::new(Default::default(), shape.rows(), 8, 12, 32);
+    let buckets = sizes.buckets.as_mut().unwrap();
+    *buckets.sample = Sizes::once_shuffled(Default::default(), Shape::new(4, 2 * buckets.sampled), 30);
+    check(shape, &sizes, |row| (row * row) as u128);
+}
+
+#[test]
 fn what_is_opened_is_equally_likely_whatever_the_data() {
     let (shape, mut c) = (Shape::new(2, 2), Circuit::new());
     let rows = lanes(&mut c, shape, 2);
