@@ -7,10 +7,7 @@ use trefoil_judge::{Data, Oracle, Plain, SCHEMA, Verdict};
 use trefoil_plan::{Disclosure, Options, Shuffles, compile};
 use trefoil_schema::{Schema, Sizes};
 
-const INDEXES: &str = concat!(
-    include_str!("../../../workload/indexes.sql"),
-    "CREATE INDEX ON encounters (provider_id, enc_type); CREATE INDEX ON medications (patient_id, drug_id, start_date);"
-);
+const INDEXES: &str = "CREATE INDEX ON encounters (provider_id, enc_type); CREATE INDEX ON medications (patient_id, drug_id, start_date);";
 
 /// Each `<name>` becomes one of its choices, anew at each place.
 const GRAMMAR: [(&str, &[&str]); 13] = [
@@ -18,6 +15,8 @@ const GRAMMAR: [(&str, &[&str]); 13] = [
         "<query>",
         &[
             "SELECT e.enc_type, <of both>, <of e> FROM encounters e <join> medications m ON <on> WHERE <e> GROUP BY 1",
+            "SELECT patient_id, encounter_id, hospital_id, BOOL_OR(<e>), MAX(enc_type) FROM encounters e GROUP BY 1, 2, 3 HAVING COUNT(*) < 3",
+            "SELECT patient_id, dx_code, enc_type, admit_date, MIN(length_of_stay) FROM encounters e WHERE <e> GROUP BY 1, 2, 3, 4",
             "SELECT m.hospital_id, <of both> FROM medications m <join> encounters e ON <on> AND <e> WHERE <m> GROUP BY 1",
             "SELECT p.sex, <of both> FROM medications m JOIN encounters e ON <on> JOIN patients p ON p.patient_id = m.patient_id WHERE <e> GROUP BY 1",
             "SELECT <of e> FROM encounters e WHERE EXISTS (SELECT 1 FROM medications m WHERE <on> AND <m>) OR <e>",

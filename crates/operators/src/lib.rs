@@ -9,6 +9,7 @@ mod clustered;
 pub mod dated;
 mod expression;
 mod faults;
+mod group_lookup;
 mod hashed_set;
 mod lookup;
 mod moves;
@@ -25,6 +26,7 @@ pub use aggregate::{
 };
 pub use expression::{Steps, error_of_constant, restrictions, share_tables};
 pub use faults::Faults;
+pub use group_lookup::GroupLookup;
 pub use moves::Copies;
 pub use number::{Number, Sum};
 pub use ordered::{Merged, Ordered};

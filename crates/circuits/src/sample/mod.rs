@@ -3,7 +3,7 @@
 //! Each row's number is added to its key, so no two keys are equal. After the shuffle the rows are then in a
 //! uniformly random order whatever the data, and comparing any two of them tells nothing (Hamada et al., ICISC 2012).
 //!
-//! 1. One task sorts the first rows, and takes evenly spaced *splitters* from them.
+//! 1. The first rows are sorted, by one task or else by these same steps. Evenly spaced *splitters* are taken from them.
 //! 2. Every row finds its *bucket* by a binary search of the splitters, and is dealt into a slot for it.
 //! 3. One task sorts each bucket.
 //! 4. Each bucket lays its rows out by their ranks, and neighbours are added up, which closes the gaps.
@@ -11,10 +11,13 @@
 //! Only the shuffle and the comparisons send anything. `docs/shuffle.md` has the security argument.
 
 mod placement;
+mod segments;
 mod sizes;
 mod sorting;
 #[cfg(test)]
 mod tests;
+
+use std::collections::BTreeMap;
 
 use trefoil_gates::rows::{PLACE_BITS, Steer, list};
 use trefoil_gates::{Circuit, Pattern, Piece, Route, Shape, Wire};
@@ -28,6 +31,7 @@ use crate::compact::prefix_sum;
 use crate::compare::less;
 use crate::network::Lanes;
 use crate::word::{self, constant};
+pub(crate) use segments::ROUNDING_BITS;
 
 /// Opened places or counts, and their shape in bits.
 type List = (Wire, Shape);
@@ -39,9 +43,30 @@ pub(crate) fn sort(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Lanes {
 
 /// As [`sort`], with the way back.
 pub(crate) fn sort_undoably(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> (Lanes, Sorting) {
-    let (shuffled, name) = shuffle(c, rows, &[], sizes.shape);
+    let shuffled = shuffle(c, rows, &[], sizes.shape);
+    sorted(c, rows, shuffled, sizes)
+}
+
+/// As [`sort_undoably`], but each run of rows that begins at `first` is sorted in its own place.
+pub(crate) fn sort_runs(c: &mut Circuit, rows: &Lanes, first: Wire, sizes: &Sizes) -> (Lanes, Sorting) {
+    let (shape, route) = (sizes.shape, Route::append(&[rows.shape], sizes.shape));
+    let wires = placement::routed(c, &route, &rows.wires);
+    // Each row that is added is a run of its own.
+    let first = !c.route(&route, &[!first]);
+    let name = segments::distinct_keys(c, shape, first, &wires[..rows.key_bits]);
+    let shuffled = Lanes { shape, wires: c.shuffle(shape, &name, &wires), key_bits: name.len() };
+    sorted(c, rows, (shuffled, name), sizes)
+}
+
+/// The `rows` in the order of the keys of a `shuffled` table, whose last wires they are.
+fn sorted(
+    c: &mut Circuit,
+    rows: &Lanes,
+    (shuffled, name): (Lanes, Vec<Wire>),
+    sizes: &Sizes,
+) -> (Lanes, Sorting) {
     let ordered = Ordered::new(c, &shuffled, sizes);
-    let tag_bits = shuffled.key_bits - rows.key_bits;
+    let tag_bits = shuffled.wires.len() - rows.wires.len();
     let sorted = Lanes { wires: ordered.laid_out(c, rows.shape).split_off(tag_bits), ..*rows };
     let lanes = sorted.wires.iter().copied().zip(tag_bits..).collect();
     (sorted, Sorting { table: rows.shape, name, ordered, lanes })
@@ -240,12 +265,11 @@ fn deal(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> (Lanes, List, Deali
 /// See [`Dealing::splitters`].
 fn splitters(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> Lanes {
     let (count, each) = (rows.shape.chunks, buckets.sampled);
-    let shape = Shape::single(count * each);
+    let (shape, all) = (buckets.sample.shape, Shape::single(count * each));
     let route = Route::append(&[rows.shape], shape);
     let sample = Lanes { shape, ..rows.map(shape.len, |wire| c.route(&route, &[wire])) };
-    let bounds = all_rows(c, 1, shape.len);
-    let order = order(c, &sample, bounds, &buckets.sample_levels);
-    let sorted = pick(c, &sample, order, 0);
+    let wires = Ordered::new(c, &sample, &buckets.sample).laid_out(c, all);
+    let sorted = Lanes { shape: all, wires, ..sample };
     let ends = fixed_list(c, 1, &(1..count).map(|bucket| (bucket * each - 1) as u32).collect::<Vec<_>>());
     pick(c, &sorted, ends, 0)
 }
@@ -255,6 +279,10 @@ fn splitters(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> Lanes {
 /// Each level takes some more rows. They search for their gaps among those that are sorted, and then every two
 /// that share a gap are compared.
 fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level]) -> List {
+    let name = (rows.key().to_vec(), bounds, levels.to_vec());
+    if let Some(&order) = c.notes::<KnownOrders>().0.get(&name) {
+        return order;
+    }
     let (rows, mut order) = (keys(rows), zeros(rows.shape.with_len(1)));
     for &Level { sorted, new, pairs: room } in levels {
         let (new_rows, pivots) =
@@ -266,8 +294,13 @@ fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level]) -> List 
         let is_less = compare(c, &firsts, &seconds);
         order = c.steer(Steer::Insert { sorted }, &[bounds, gaps, order, is_less]);
     }
+    c.notes::<KnownOrders>().0.insert(name, order);
     order
 }
+
+/// What [`order`] has made. A sort that moves other wires has the same gates, but to find them again takes long.
+#[derive(Default)]
+struct KnownOrders(BTreeMap<(Vec<Wire>, List, Vec<Level>), List>);
 
 /// For each row, how many of the `pivots` are less. They are sorted, and one fewer than a power of two.
 ///

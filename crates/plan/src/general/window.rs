@@ -2,23 +2,12 @@
 
 use trefoil_circuits::scan::Direction;
 use trefoil_operators::segments::Partitions;
-use trefoil_operators::{Ordered, Table, Value};
-use trefoil_sql::{ColumnId, Comparison, Frame, Function, Rel, Scalar, SortKey, Type, WindowFunction};
+use trefoil_operators::{GroupLookup, Grouping, Ordered, Table, Value};
+use trefoil_sql::{ColumnId, Frame, SortKey, Type, WindowFunction};
 
-use super::condition::Term;
 use super::few::gates_to_sort;
 use super::frames::Placed;
 use super::{General, Side};
-
-/// Those `columns` that round what nothing but the functions of `window` give.
-pub fn of_partitions(columns: &[(ColumnId, Scalar)], window: &Rel) -> Vec<(ColumnId, Scalar)> {
-    let made = window.columns_made().into_iter().collect();
-    let is_own = |value: &Scalar| {
-        matches!((window, value), (Rel::Window { .. }, Scalar::Call(Function::Numeric(_), _)))
-            && value.reads_only(&made)
-    };
-    columns.iter().filter(|(_, value)| is_own(value)).cloned().collect()
-}
 
 impl General<'_> {
     pub(super) fn window(
@@ -28,7 +17,7 @@ impl General<'_> {
         order: &[SortKey],
         functions: &[(ColumnId, WindowFunction)],
     ) -> Table {
-        if let Some(table) = self.window_by_counting(&input, partition, functions, &[]) {
+        if let Some(table) = self.window_by_counting(&input, partition, functions) {
             return table;
         }
         let numbers = functions.iter().filter(|(_, function)| *function == WindowFunction::RowNumber);
@@ -37,7 +26,13 @@ impl General<'_> {
         let [row_number, dense_rank] = [(); 2].map(|()| self.ids.fresh(Type::Integer));
         let mut pending =
             vec![(row_number, WindowFunction::RowNumber), (dense_rank, WindowFunction::DenseRank)];
-        pending.extend_from_slice(functions);
+        let mut totals = Vec::new();
+        for function in functions {
+            match partition.is_empty().then(|| self.grand_total(&input.table, function)).flatten() {
+                Some(total) => totals.push((function.0, total)),
+                None => pending.push(function.clone()),
+            }
+        }
 
         let sorted = self.order(&input, &keys);
         let mut table = self.scan_partitions(sorted, partition.len(), false, &mut pending);
@@ -51,51 +46,43 @@ impl General<'_> {
         for (id, function) in pending {
             rows.table = self.frame_by_join(&rows, id, &function);
         }
+        for (id, total) in totals {
+            rows.table.columns.insert(id, total.in_every_row(self.c, rows.table.shape));
+        }
         rows.table
     }
 
-    /// The `columns` of the rows of a `window`, given its `input`. Means and deviations are rounded once for each partition, if those are few.
-    pub fn projected_window(&mut self, columns: &[(ColumnId, Scalar)], window: &Rel, input: Table) -> Table {
-        let Rel::Window { input: rel, partition, order, functions } = window else {
-            unreachable!("the caller has matched a window")
-        };
-        let (input, own) = (self.side(rel, input), of_partitions(columns, window));
-        let Some(table) = self.window_by_counting(&input, partition, functions, &own) else {
-            return self.window(input, partition, order, functions).project(self.c, self.faults, columns);
-        };
-        let rest = |column @ (id, _): &(ColumnId, Scalar)| {
-            if own.contains(column) { (*id, (*id).into()) } else { column.clone() }
-        };
-        table.project(self.c, self.faults, &Vec::from_iter(columns.iter().map(rest)))
+    /// An aggregate over all the rows, in one row. What is worked out from that alone is not done again in each.
+    fn grand_total(&mut self, table: &Table, (id, function): &(ColumnId, WindowFunction)) -> Option<Value> {
+        let WindowFunction::Aggregate(call, Frame::WHOLE) = function else { return None };
+        self.count_groups(table, &[], &[(*id, call.clone())], None)?.columns.remove(id)
     }
 
-    /// Aggregates over whole partitions that are few are a GROUP BY, which each row looks up, with `more` columns of it.
+    /// Aggregates over whole partitions that are few are a GROUP BY, which each row looks up.
     fn window_by_counting(
         &mut self,
         input: &Side<'_>,
         partition: &[ColumnId],
         functions: &[(ColumnId, WindowFunction)],
-        more: &[(ColumnId, Scalar)],
     ) -> Option<Table> {
         let over_whole = |(id, function): &(ColumnId, WindowFunction)| match function {
             WindowFunction::Aggregate(aggregate, Frame::WHOLE) => Some((*id, aggregate.clone())),
             _ => None,
         };
         let aggregates: Vec<_> = functions.iter().map(over_whole).collect::<Option<_>>()?;
-        let mut groups = self.count_groups(&input.table, partition, &aggregates, None)?;
-        groups.columns.extend(groups.project(self.c, self.faults, more).columns);
-        let keys: Vec<Term> = partition
-            .iter()
-            .map(|&key| {
-                let renamed = self.ids.fresh(key.ty());
-                groups.columns.insert(renamed, groups.columns[&key].clone());
-                Term { source: renamed.into(), how: Comparison::NotDistinct, probe: key.into() }
-            })
-            .collect();
+        let mut table = input.table.clone();
+        let mut groups = self.count_groups(&table, partition, &aggregates, None)?;
         groups.columns.retain(|id, _| !partition.contains(id));
-        // If the rows would have to be sorted to look them up, the scans come cheaper.
-        let is_cheap = groups.shape.rows() * groups.payload().len() <= gates_to_sort(self.c.costs, input, 1);
-        (is_cheap || !more.is_empty()).then(|| self.left_look_up(Side::of(groups), input.clone(), &keys))
+        let planes = groups.payload().len();
+        let gates = GroupLookup::gates_per_row(self.c, table.shape, groups.shape.rows(), planes);
+        // After a sort, each row would round the fractions for itself.
+        let has_fractions = groups.columns.keys().any(|id| id.ty() == Type::Double);
+        (has_fractions || gates <= gates_to_sort(self.c.costs, input, 1)).then_some(())?;
+        let grouping =
+            Grouping::new(self.c, &Vec::from_iter(partition.iter().map(|key| table.columns[key].clone())))?;
+        let lookup = GroupLookup::new(self.c, &grouping, table.shape, table.valid, planes);
+        table.columns.extend(groups.columns.iter().map(|(&id, total)| (id, lookup.value(self.c, total))));
+        Some(table)
     }
 
     /// The sorted rows, with those of the `pending` functions that scans can do.

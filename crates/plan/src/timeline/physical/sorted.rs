@@ -7,11 +7,11 @@ use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::Value;
 use trefoil_operators::dated::{self, SmallTable, Timeline};
-use trefoil_operators::segments::{Boundaries, Op, Partitions, Reach, Regrouped, one_row};
+use trefoil_operators::segments::{Boundaries, Op, Partitions, Reach, Regrouped, Segments, one_row};
 use trefoil_sql::WindowFunction;
 
 use super::tie_breakers::{first_or_second, is_first_or_not};
-use super::{Emitter, Matching, MatchingScan, RangeScan, SortedRows, WindowScan, scan};
+use super::{Emitter, Matching, MatchingScan, RangeScan, SortedRows, WindowScan, in_order, scan};
 use crate::explain::Purpose;
 use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::layers::AccessPath;
@@ -22,7 +22,7 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
     let rows = emitter.flag(window.rows)?;
     let (whole, peers) =
         (emitter.segments(path, &window.partitions)?, emitter.segments(path, &window.peers)?);
-    let (classes, arguments) = (emitter.values(&window.classes)?, emitter.values(&window.arguments)?);
+    let (classes, arguments) = (emitter.values(&window.classes)?, super::window::arguments(emitter, window)?);
     let mut ties = Vec::new();
     for key in window.tie_breakers.iter().rev() {
         let value = emitter.value(key.value)?;
@@ -40,6 +40,19 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
         {
             return Ok(first_or_second(firsts));
         }
+        if ties.is_empty() {
+            let rows = Partitions {
+                whole,
+                peers,
+                direction: window.direction,
+                valid: rows,
+                is_dense: false,
+                max_rows: window.max_rows,
+            };
+            if let Some(result) = in_order::window(c, rows, &classes, window, &arguments) {
+                return Ok(result);
+            }
+        }
         // Peers stay together without being compared, unless their order among themselves is to change.
         let [whole_ends, peer_ends] = [whole, peers].map(|segments| match ties.is_empty() {
             true => segments.boundaries(c, &class),
@@ -50,10 +63,23 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
         let values: Vec<Wire> = arguments.iter().flat_map(Value::wires).collect();
         let payload = [&[rows], &values[..], whole_ends.wires(), peer_ends.wires()].concat();
         let sort = if ties.is_empty() { Regrouped::by_equality } else { Regrouped::new };
-        let sorted = sort(c, whole.shape, &key, &payload);
+        let (sorted, whole, peers) = if class.is_empty() && !ties.is_empty() {
+            let sorted = Regrouped::within(c, peers, &ties, &payload);
+            let changes = sorted.runs(c, &ties).first;
+            (sorted, whole, Segments::new(peers.shape, c.or(peers.first, changes)))
+        } else {
+            let sorted = sort(c, whole.shape, &key, &payload);
+            let (whole, peers) = (
+                sorted.segments(c, &whole_ends, &class),
+                sorted.segments(c, &peer_ends, &[&class[..], &ties].concat()),
+            );
+            emitter.lowering.general().orders.note_stable_sort(key);
+            (sorted, whole, peers)
+        };
+        let c = &mut emitter.lowering.circuit;
         let partitions = Partitions {
-            whole: sorted.segments(c, &whole_ends, &class),
-            peers: sorted.segments(c, &peer_ends, &[&class[..], &ties].concat()),
+            whole,
+            peers,
             direction: window.direction,
             valid: sorted.wire(rows),
             is_dense: false,
@@ -61,9 +87,7 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
         };
         let arguments: Vec<Value> = arguments.iter().map(|argument| sorted.value(argument)).collect();
         let result = partitions.function(c, &window.function, &arguments, window.cap);
-        let result = sorted.back(c, &result.ok_or(Obstacle::WindowFrame)?);
-        emitter.lowering.general().orders.note_stable_sort(key);
-        Ok(result)
+        Ok(sorted.back(c, &result.ok_or(Obstacle::WindowFrame)?))
     })
 }
 
@@ -78,6 +102,9 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, sorted: &MatchingSc
     }
     let (sources, values) =
         (emitter.flag(scan.sources)?, [emitter.value(scan.argument)?, Value::boolean(has_date)]);
+    if let Some(found) = in_order::scan(emitter, path, sorted, sources, &values) {
+        return Ok(found);
+    }
     among_matches(
         emitter,
         path,
@@ -132,7 +159,10 @@ pub fn range(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &RangeScan) 
                 let (sources, values) =
                     (rows.among_sources(c, sources), values.map(|value| rows.value(c, &value)));
                 let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
-                    Some(rows.keys.through(c, scan.direction, op, bits))
+                    Some(match scan.width {
+                        Some(width) => rows.fold_band(c, width, op, bits),
+                        None => rows.keys.through(c, scan.direction, op, bits),
+                    })
                 };
                 Ok(range_folds(c, scan, sources, &values, &reach)?.map(|value| rows.back(c, &value)))
             })?
@@ -199,7 +229,7 @@ impl Emitter<'_, '_> {
         made
     }
 
-    fn matching(
+    pub(super) fn matching(
         &mut self,
         &Matching { ref equal, is_source, is_across_keys }: &Matching,
         tells_nulls: bool,
