@@ -1,0 +1,94 @@
+"""What `--tables` adds: a study that stores tables on the kept snapshots, reads them and fits models, and the judging of that."""
+
+import csv
+import io
+import math
+import shutil
+from typing import Any
+
+Event = dict[str, Any]
+# With 4,000 encounters, some of these fit their room and some do not.
+DEFINITIONS = [
+    "SELECT patient_id, hospital_id, length_of_stay AS y, provider_id AS x FROM encounters WHERE dx_group <= {}",
+    "SELECT patient_id, hospital_id, length_of_stay AS y, provider_id AS x FROM encounters WHERE dx_group > {} + 4",
+    "SELECT patient_id, MIN(hospital_id % 2) AS hospital_id, MAX(length_of_stay) AS y, MIN(provider_id) AS x FROM encounters WHERE dx_group <= {} GROUP BY 1",
+]
+READINGS = ["SELECT hospital_id, COUNT(*), SUM(y), COUNT(x) FROM saved GROUP BY 1 ORDER BY 1", "SELECT COUNT(DISTINCT patient_id), SUM(x) FROM saved"]
+MOMENTS = "SELECT regr_count(y, x), regr_intercept(y, x), regr_slope(y, x), regr_avgx(y, x), regr_sxx(y, x), regr_sxy(y, x), regr_syy(y, x) FROM saved"
+# The term for which the client has a table's snapshot kept.
+DAYS = 365
+
+
+def study(recorder: Any) -> None:
+    """Has one table at a time, in a profile of its own, until that is dropped or its snapshot is released."""
+    dice, made = recorder.dice("tables"), 0
+
+    def call(kind: str, words: list[str], writes: str | None = None, kill_after_s: float | None = None, **about: Any) -> Any:
+        return recorder.call(kind, recorder.asker, words, {**table, **about}, writes, kill_after_s, profile=profile)
+
+    def read(**about: Any) -> Any:
+        sql = dice.choice(READINGS)
+        return call("query", ["query", "--format", "csv", f"{sql}\n-- @TAG"], "--stats", name="table", sql=table["prefix"] + sql, **about)
+
+    while not recorder.over.wait(dice.uniform(0.5, 2)):
+        with recorder.tabling:
+            if not recorder.holds:
+                continue
+            made += 1
+            profile = shutil.copy(recorder.profile(recorder.asker, False), recorder.net / f"profiles/table-{made}.toml")
+            number, room, definition = dice.choice(recorder.holds), dice.choice([1024, 2048, 4096]), dice.choice(DEFINITIONS).format(dice.randrange(1, 4))
+            table: Event = {"pinned": number, "room": room, "prefix": f"WITH saved AS ({definition}) /* in {room} rows */ "}
+            create = f"SET snapshot = {number}; CREATE TABLE saved WITH (max_rows = {room}) AS {definition}"
+            if call("table", ["query", create])["code"] != 0:
+                continue
+        while not recorder.over.wait(dice.uniform(0.2, 2)):
+            with recorder.tabling:
+                if number not in recorder.holds:
+                    read(is_released=True)
+                    break
+                if dice.random() < 0.25:
+                    call("fit", ["fit", "--model", "linear", "--table", "saved", "--format", "csv", "y ~ x"])
+                end = read()
+                if dice.random() < (0.5 if is_overflow(end) else 0.08):
+                    # Half are left behind, for a withdrawal to find.
+                    if dice.random() < 0.5:
+                        call("drop", ["query", "DROP TABLE saved"])
+                    break
+
+
+def is_overflow(call: Event) -> bool:
+    return "room" in call and call.get("code") == 2 and f"has more than {call['room']} rows" in call["err"].replace("│ ", "")
+
+
+def is_right_model(out: str, moments: list[float]) -> bool:
+    """Within a thousandth of a standard error of least squares."""
+    n, intercept, slope, mean, sxx, sxy, syy = moments
+    variance = (syy - sxy * slope) / (n - 2)
+    expected = {"(Intercept)": (intercept, math.sqrt(variance * (1 / n + mean**2 / sxx))), "x": (slope, math.sqrt(variance / sxx))}
+    got = {row["term"]: row for row in csv.DictReader(io.StringIO(out))}
+    return got.keys() == expected.keys() and all(
+        int(got[term]["n"]) == n and max(abs(float(got[term]["estimate"]) - estimate), abs(float(got[term]["std_error"]) - error)) < error / 1000
+        for term, (estimate, error) in expected.items())
+
+
+def check(judge: Any) -> None:
+    calls = [it for it in judge.of("table", "fit", "query") if "room" in it and it.get("code") in (0, 2)]
+    for call in sorted(calls, key=lambda it: it["pinned"]):
+        number, batches = call["pinned"], judge.batches_in(call["pinned"])
+        contents = [judge.contents[batch] for batch in batches if batch in judge.contents]
+        if call["kind"] != "query":
+            # A query is judged as any other on a kept snapshot.
+            judge.require(170, call["code"] == 0 or call["kind"] == "fit" and is_overflow(call) or judge.may_be_erased(number, call), call, call["err"])
+            is_erased = any(judge.acknowledged.get(("withdraw", batch), math.inf) < call["began"] for batch in batches)
+            judge.require(172, call["code"] == 2 or not is_erased, call, f"the erased snapshot {number} was read")
+        if call["kind"] != "table" and (call["code"] == 0 or is_overflow(call)):
+            [(rows,)] = judge.plaintext.answer(call["prefix"] + "SELECT COUNT(*) FROM saved", contents)
+            judge.require(171, (rows > call["room"]) == is_overflow(call), call, f"exit {call['code']}, with {rows} rows in a room of {call['room']}")
+        if call["kind"] == "fit" and call["code"] == 0:
+            [moments] = judge.plaintext.answer(call["prefix"] + MOMENTS, contents)
+            judge.require(173, is_right_model(call["out"], moments), call, f"got {call['out']!r} for {moments}")
+    for disks in judge.of("disks") if calls else []:
+        gone = {batch for batch, fate in judge.fates.items() if fate["withdrawn"] != math.inf}
+        newest_list = max((it["side"]["receipt"]["fate"]["added"]["number"] for it in judge.done("upload") if it.get("patients")), default=0)
+        left = [number for number in disks["tables"] if gone & judge.batches_in(number) or number < newest_list]
+        judge.require(172, not left, disks, f"tables of the erased snapshots {left} are still on a disk")
