@@ -42,14 +42,15 @@ def study(recorder: Any) -> None:
             if call("table", ["query", create])["code"] != 0:
                 continue
         while not recorder.over.wait(dice.uniform(0.2, 2)):
+            # A model takes too long for a release to wait for it.
+            if dice.random() < 0.12:
+                call("fit", ["fit", "--model", "linear", "--table", "saved", "--format", "csv", "y ~ x"])
             with recorder.tabling:
                 if number not in recorder.holds:
                     read(is_released=True)
                     break
-                if dice.random() < 0.25:
-                    call("fit", ["fit", "--model", "linear", "--table", "saved", "--format", "csv", "y ~ x"])
                 end = read()
-                if dice.random() < (0.5 if is_overflow(end) else 0.08):
+                if dice.random() < (0.5 if is_overflow(end) else 0.15):
                     # Half are left behind, for a withdrawal to find.
                     if dice.random() < 0.5:
                         call("drop", ["query", "DROP TABLE saved"])
@@ -78,7 +79,9 @@ def check(judge: Any) -> None:
         contents = [judge.contents[batch] for batch in batches if batch in judge.contents]
         if call["kind"] != "query":
             # A query is judged as any other on a kept snapshot.
-            judge.require(170, call["code"] == 0 or call["kind"] == "fit" and is_overflow(call) or judge.may_be_erased(number, call), call, call["err"])
+            is_released = any(it["pinned"] == number and it["began"] < call["ended"] for it in judge.of("release"))
+            has_reason = call["kind"] == "fit" and (is_overflow(call) or is_released) or judge.may_be_erased(number, call)
+            judge.require(170, call["code"] == 0 or has_reason, call, call["err"])
             is_erased = any(judge.acknowledged.get(("withdraw", batch), math.inf) < call["began"] for batch in batches)
             judge.require(172, call["code"] == 2 or not is_erased, call, f"the erased snapshot {number} was read")
         if call["kind"] != "table" and (call["code"] == 0 or is_overflow(call)):

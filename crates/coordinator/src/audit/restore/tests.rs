@@ -150,6 +150,17 @@ fn a_second_witness_corrects_the_first_once_and_a_lost_ending_comes_back() {
     }
 }
 
+/// See journal/bugs/K1482. Party 0 has lost an ending, and hears one witness. Then both others lose their logs.
+#[test]
+#[should_panic(expected = "no log has the answer")]
+fn known_issue_an_ending_that_one_party_lacks_is_lost_with_the_other_two() {
+    let keys = network();
+    let asked = voted_by(&keys, &[0, 1, 2], confirmed(&ada(&keys), "ada"));
+    let (answered, mut log) = (reaching(&asked, Ending::Answered, None), vec![asked]);
+    log.extend(copies(&keys, &log, &[(2, answered)]));
+    assert!(log.iter().any(|entry| entry.ending == Some(Ending::Answered)), "no log has the answer");
+}
+
 /// The same query, when it has come this far.
 fn reaching(entry: &Entry, ending: Ending, steward: Option<&str>) -> Entry {
     let evidence = Evidence { released_by: steward.map(str::to_owned), ..entry.evidence.clone() };
