@@ -1,7 +1,6 @@
 //! Rules that turn one spelling of a relation into another that means the same. Each file has one, and its identity.
 
 mod distinct_under_idempotent;
-mod group_has_a_row;
 mod keys_of_one_row;
 mod nested_aggregates;
 mod window_as_group;
@@ -19,7 +18,6 @@ const RULES: &[&dyn Rule] = &[
     &distinct_under_idempotent::DistinctUnderIdempotent,
     &nested_aggregates::NestedAggregates,
     &keys_of_one_row::KeysOfOneRow,
-    &group_has_a_row::GroupHasARow,
 ];
 
 /// The node after each rule that applies to it, in turn.
