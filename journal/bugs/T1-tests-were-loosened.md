@@ -7,9 +7,10 @@ passed by doing nothing without namespaces.
 **Cause.** Each had been changed to pass, where the product should have been.
 
 **Fix.** They are strict again, and the bugs behind them are fixed. Two limits on what a spelling may cost are about speed alone, and were back as
-expected failures. Both [now hold](../spelling.md#the-test).
+expected failures. One of them [now holds](../spelling.md#the-test).
 
-**Test.** `judge/tests/{analysts,spellings}.rs`, `judge/tests/policy/`, and `trefoil/tests/{faults,links}.rs`.
+**Test.** `judge/tests/{analysts,spellings}.rs`, `judge/tests/policy/`, and `trefoil/tests/{faults,links}.rs`. Still open:
+`known_issue_a_needless_test_of_a_count_costs_more_than_none`.
 
 **Compared with `8b0ad91`,** by somebody who wrote none of them, at `4a509527`: every removed or changed line of a test, of the judge and of the fault suite.
 
