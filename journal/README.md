@@ -41,6 +41,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [sets](sets.md): a query runs on only the tables, settings and years that it reads.
 - [stored-ranks](stored-ranks.md): an order for each further index, kept as ranks and used through a fresh shuffle.
 - [orders-by-default](orders-by-default.md): which indexes pay, where a night's disk went, and the policy's counts behind a join.
+- [merge-disk](merge-disk.md): what a merge really keeps on the disk, and why it stores its rows before it derives anything.
 - [review-of-orders](review-of-orders.md): what a model tried against stored orders and the seeds of merges.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
 - [models](models.md): regression in fixed point, in one circuit; matching; what each costs.
@@ -92,6 +93,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [the-hour-at-full-size](the-hour-at-full-size.md): fewer checkpoints, no deferrals, and six trials of the runtime.
 - [long-jobs](long-jobs.md): checkpoints by time, long stages in pieces, and waiting for an absent party.
 - [scale](scale.md): 300 workers and a billion rows, and the five things that broke.
+- [billion-rows](billion-rows.md): the same again with partitions, the policy and a night.
 - [shared-scans](shared-scans.md): why waiting queries do not share a scan.
 - [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.
 - [operating](operating.md): telling which party is slow, and stopping a node.
