@@ -4,20 +4,24 @@
 
 Counts are for 2^19 rows with 12 covariates, under the policy, with a sort by the patient (`scripts/test --test plan models:: --run-ignored only --no-capture`). Two covariates are wide, and ten are flags.
 
-| | 10^9 gates | rounds before joining | with 12 wide covariates, at 10 steps |
+| | 10^9 gates | rounds before joining | 10^9 gates, if all 12 are wide |
 | --- | --- | --- | --- |
-| linear | 77 | 1,986 | 309 |
-| logistic | 158 | 6,494 | 869 |
-| Poisson, with an offset | 165 | 6,188 | 995 |
-| Cox | 619 | 11,776 | 1,774, before the coarse means |
+| linear | 78 | 1,991 | 309 |
+| logistic | 164 | 6,508 | 771 |
+| Poisson, with an offset | 171 | 6,201 | 875 |
+| Cox | 907 | 12,341 | 1,666 |
+
+The review's fixes took Cox from 619 to 907, and the logistic model from 158 to 164. The leverage within risk sets multiplies by all 58 bits of the inverse, in both halves of the matrix. Fewer would do; that was not tried.
+
+Before those fixes, 520,000 rows were fitted once on nodes, with all three parties on 8 cores of an overloaded machine, at 5 ms each way: 158 s for the logistic model, 379 s for Cox, and 10 s for a curve. Nothing was timed on 32 cores.
 
 ## One circuit
 
 The request is text before a query, so nothing changed in admission, audit, retries or results. A `SET` would have been less code, but a steward's template ignores settings.
 Opening each step to the client would need no solver on shares. It would also let the client choose the next coefficients, and so single out any row.
 
-A plan's size was the expected limit, and is the nearest: 206 MB in each worker for the logistic model, and 466 MB for Cox. Like products lie end to end in one wire, so that grows with the terms and hardly with their square.
-Forty terms plan at 8 steps, and not at 25.
+A plan's size was the expected limit, and is the nearest: 212 MB in each worker for the logistic model, and 534 MB for Cox. Like products lie end to end in one wire, so that grows with the terms and hardly with their square.
+Before the review, forty terms planned at 8 steps, and not at 25.
 
 ## Fixed point, with secret scales
 
@@ -48,6 +52,7 @@ We had guessed that wide adders were a third of the gates. They are a twentieth,
 
 200 random models of up to 5,000 rows, and 8 of up to 500,000, were all within 0.00004 standard errors, which was the 16 bits then shown.
 The first generator drew `age` beside `I(age/10)` five times. We said "collinear", and `glm` with a tight tolerance printed 3 * 10^12 for the one that we looked at. The generator no longer draws that pair.
+Of 120 tables made to strain the fixed point, 32 gave an error, and the others were within 0.0003. There `glm` itself diverged five times on large weights, until it was given another start.
 
 ## Matching
 
