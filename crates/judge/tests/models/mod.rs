@@ -1,6 +1,7 @@
 //! Models on plain bits, judged by R.
 
 mod against_r;
+mod attacks;
 mod disclosure;
 mod edges;
 mod study;
