@@ -18,4 +18,4 @@ The differences all fail closed, or are open in SQL too.
 - A count of `DISTINCT ON (sex)` rows is withheld when stored, and shown in place, where it has become a count of groups before the policy sees it.
 
 Read and not run: a corrupt party's votes (the author's test has those), a takeover between the job and its vote, and collisions of the tree's digest.
-Tables that are being made count towards no quota of bytes. Four of them, of 4 GiB each, can be held for as long as their queries stay attached.
+Tables that were being made counted towards no quota of bytes. They now share `tables_mib`.

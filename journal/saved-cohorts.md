@@ -18,8 +18,13 @@ Counted by `costs --guarded`, in gates for each of the 75 million rows; rounds. 
 | life table by day | 892; 463 | 17; 1,059 |
 | Kaplan-Meier at two days; log-rank | 814; 1,165 and 842; 544 | 6.0; 944 and 4.7; 332 |
 
+Of the 1,459, the query is 640 and the storing 819, against a goal of 1,000.
+
 On running nodes, with 500,000 encounters and N = 4,096, all 15 steps showed the same cells stored as in place, and each equalled DuckDB's. A count went from 45 MB to 20 KB.
 Table 1's rounds are those of its quotients and square roots, and no smaller table lowers them much: 385 at N = 4,096.
+
+With N = 262,144 there, 5 ms each way and the `quick` profile on an overloaded machine, one run each: nine steps took 0.6 to 1.7 s, and Kaplan-Meier in SQL 11 s. Over their goal of 3 s were Table 1 (4.3 s),
+a correlation (6.0 s), log-rank in SQL (4.0 s) and a life table by unbounded days (11 s). Four clients then asked for 110 s, while a party's tables were deleted nine times and four nodes were killed: 43 answers were right, and one query exited 3.
 
 ## Options
 
@@ -43,4 +48,5 @@ The client then needs no name for the shares: a party that lacks them says so, a
 - A table's name cannot be found by its word, as a view's is. A column or a CTE of that name would have moved a query to an old snapshot. The binder says which tables are read.
 - The patient's token is 64 of the planes that the compaction moves. A table that never joins another could keep a number of 27 bits.
 - Two stored tables of one cohort could share a timeline, and then join by scans.
+- psycopg 3 inserts a code list row by row, at 40 ms each on that machine; it was 120 while each insertion read all rows again.
 - In a stored table the planner no longer knows that the patient is unique. The policy still does.

@@ -12,9 +12,10 @@ for driver in ["psycopg", "psycopg2"]:
     engine = sqlalchemy.create_engine(f"postgresql+{driver}://")
     assert "paid" in sqlalchemy.inspect(engine).get_table_names()
     assert sorted(pandas.read_sql_table("paid", engine).cost) == [10.5, 99]
-    WARDS.to_sql("wards", engine, if_exists="replace")
-    weights = pandas.read_sql("SELECT weight FROM visits JOIN wards USING (ward) WHERE day >= since", engine)
-    assert list(weights.weight) == [3]
+    for method in [None, "multi"]:
+        WARDS.to_sql("wards", engine, if_exists="replace", method=method)
+        weights = pandas.read_sql("SELECT weight FROM visits JOIN wards USING (ward) WHERE day >= since", engine)
+        assert list(weights.weight) == [3]
 
 with psycopg.connect() as connection:
     connection.execute("CREATE TEMP TABLE dear AS SELECT person, ward FROM paid WHERE ward = %s", ["icu"])
