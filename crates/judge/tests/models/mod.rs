@@ -1,7 +1,6 @@
 //! Models on plain bits, judged by R.
 
 mod against_r;
-mod attacks;
 mod disclosure;
 mod edges;
 mod study;
