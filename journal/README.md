@@ -46,6 +46,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
 - [models](models.md): regression in fixed point, in one circuit; matching; what each costs.
 - [review-of-stored-tables](review-of-stored-tables.md): attacks on tables that are kept in shares.
+- [review-of-models](review-of-models.md): leaks and wrong answers that a model found in `fit`, and what is still answered.
 - [sorting](sorting.md): the cost of the merging network, and why three general queries missed their budget.
 - [shuffle](shuffle.md): a sort that opens comparisons, in a graph that is fixed beforehand; a proof in place of MACs.
 - [faster-move](faster-move.md): a shuffle's move, proved in two rounds by tables of inner products.

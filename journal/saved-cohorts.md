@@ -23,7 +23,7 @@ Of the 1,459, the query is 640 and the storing 819, against a goal of 1,000.
 On running nodes, with 500,000 encounters and N = 4,096, all 15 steps showed the same cells stored as in place, and each equalled DuckDB's. A count went from 45 MB to 20 KB.
 Table 1's rounds are those of its quotients and square roots, and no smaller table lowers them much: 385 at N = 4,096.
 
-With N = 262,144 there, 5 ms each way and the `quick` profile on an overloaded machine, one run each: nine steps took 0.6 to 1.7 s, and Kaplan-Meier in SQL 11 s. Over their goal of 3 s were Table 1 (4.3 s),
+With N = 262,144 there, 5 ms each way and the `quick` profile on an overloaded machine, one run each: ten steps took 0.6 to 1.7 s, and Kaplan-Meier in SQL 11 s. Over their goal of 3 s were Table 1 (4.3 s),
 a correlation (6.0 s), log-rank in SQL (4.0 s) and a life table by unbounded days (11 s). Four clients then asked for 110 s, while a party's tables were deleted nine times and four nodes were killed: 43 answers were right, and one query exited 3.
 
 ## Options
