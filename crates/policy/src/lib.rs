@@ -25,6 +25,7 @@ mod lineage;
 mod models;
 mod scales;
 mod self_service;
+mod stored;
 mod support;
 pub mod template;
 mod terms;

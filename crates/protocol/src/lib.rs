@@ -12,6 +12,7 @@ pub mod schedule;
 pub mod schema;
 pub mod status;
 pub mod summary;
+pub mod tables;
 pub mod vocabulary;
 pub mod work;
 
