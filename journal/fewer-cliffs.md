@@ -9,9 +9,9 @@ Figures are gates for each of 75 million rows, by `costs --guarded` with the ord
 
 | mean; p95; worst | f158976d | after |
 | --- | --- | --- |
-| `survey` | 407; 1,071; 63,850 | 323; 1,020; 30,418 |
+| `survey` | 407; 1,071; 63,850 | 333; 1,020; 30,418 |
 | `held-out` | 402; 2,247; 66,221 | 369; 2,057; 66,221 |
-| `held-out-2` | 446; 2,039; 27,287, and one refused | 400; 1,658; 25,980 |
+| `held-out-2` | 446; 2,039; 27,287, and one refused | 409; 2,039; 25,980 |
 | `held-out-3` | 240; 766; 36,072 | 154; 739; 14,585 |
 | `analysts` | 191; 559; 917 | 189; 555; 917 |
 
@@ -37,14 +37,22 @@ Figures are gates for each of 75 million rows, by `costs --guarded` with the ord
 | distinct values of several branches use their stored order | `pneumonia_readmission_excluding_deaths` | 19,519 | 6,002 |
 | a `DISTINCT` of rows that are mostly in order does not sort | `older_mothers` | 7,922 | 5,432 |
 | groups are counted side by side even after a sort by them, if that is cheaper | `children_admitted_by_site` | 1,426 | 1,106 |
-| large groups lie far apart, so one row of each run is kept | `admissions_by_code_chapter` | 4,082 | 3,083 |
-| so do keys with several rows, for their quotients | the survey's `usual_provider_continuity`; `bice_boxerman_continuity` | 5,473; 13,412 | 2,627; 7,551 |
-| a window over distinct values has narrow counts | `consecutive_years_in_care` | 4,798 | 1,456 |
 | a bounded row number is capped where it is read too | `stay_by_admission_number` | 3,596 | 845 |
 | `LAST_VALUE` is a pick | `first_and_last_hospital_for_cancer` | 2,492 | 153 |
 | an extreme date by kind is the first or last row's | `antibiotic_during_sepsis_stay` | 456 | 271 |
 | an `OR` of pairs of codes lists each side's | `treated_for_matching_condition` | 504 | 70 |
 | a band's buckets are a power of two wide | `readmission_from_discharge`, with products | 826 / 1,297 | 752 / 1,210 |
+
+## Set aside
+
+f4f66920 and f31d7a90 are reverted, only because the policy's tests did not finish on them in time. They take the mean of all from 328 to 319, and the p95 of `held-out-2` to 1,658.
+
+| change | query | before | after |
+| --- | --- | --- | --- |
+| large groups lie far apart, so one row of each run is kept | `admissions_by_code_chapter` | 4,082 | 3,083 |
+| so do keys with several rows, for their quotients | the survey's `usual_provider_continuity`; `bice_boxerman_continuity` | 5,473; 13,412 | 2,627; 7,551 |
+| a window over distinct values has narrow counts | `consecutive_years_in_care` | 4,798 | 1,456 |
+| a fold by kind in a stored order is costed | `order_to_fill_delay` | 5,036 | 4,382 |
 
 ## The busiest hour's tail hardly moved
 
@@ -60,7 +68,7 @@ Its dearest shapes are the days after a discharge, and sums of an amount by 18 t
 
 ## What went wrong, or was not built
 
-- Wide counts by kind in a stored order saved no gates and added a third to the products. Only narrow folds go that way. As a fixed rule even those made `order_to_fill_delay` 17% dearer, since its counting sort was paid anyway. Now both are costed.
+- Wide counts by kind in a stored order saved no gates and added a third to the products. Only narrow folds go that way. As a fixed rule even those make `order_to_fill_delay` 17% dearer, since its counting sort is paid anyway.
 - Adding cases up together first *raised* the transfers to 28,825: the groups took a sort that was there, and scanned 54 bits for each sum.
 - Dropping `HAVING COUNT(*) > 0` in the normal form took `confirmed_epilepsy_circe` from 431 to 53, but self-service then refused a query that it had answered. It was taken out again; the first table still has its gain, of about 1 in the mean of all.
 - Listing the transfers' pairs would cost about 14,000 (paper), but the query could then fail for room. An operator that counts them in the sorted order would take about 10,000, for that one shape.

@@ -15,7 +15,6 @@ mod in_order;
 mod join;
 mod key_counts;
 mod keys;
-mod large_groups;
 mod listed;
 mod max_rows;
 mod pairs;
