@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// Changes whenever a circuit or a message between nodes does. Nodes that differ refuse each other.
-pub const ENGINE: u32 = 26;
+pub const ENGINE: u32 = 27;
 /// Changes whenever something does that a client sends, reads or checks.
 pub const CLIENT: u32 = 27;
 /// A coordinator serves clients from this version to its own [`CLIENT`].
