@@ -28,7 +28,7 @@ def study(recorder: Any) -> None:
 
     def read(**about: Any) -> Any:
         sql = dice.choice(READINGS)
-        return call("query", ["query", "--format", "csv", f"{sql}\n-- @TAG"], "--stats", name="table", sql=table["prefix"] + sql, **about)
+        return call("query", ["query", "--format", "csv", sql.replace("saved", "saved call_@TAG")], "--stats", name="table", sql=table["prefix"] + sql, **about)
 
     while not recorder.over.wait(dice.uniform(0.5, 2)):
         with recorder.tabling:
