@@ -144,3 +144,31 @@ Six more were at `74f9956c`, with eight minutes of load each, at a mean load ave
 | 95006 | `--no-standby --hours --short-timers --bad-disks --faults 'disk\|commit\|overlap\|everybody'` | 48 | 874 | none |
 
 The breach is [X253](bugs/X253-a-study-s-join-is-slow.md). A study's join began 4 s before an outage ended, had not finished through two power cuts and four other faults, and exited 3 in the next outage, after 132 s.
+
+## Stored tables, models and backups
+
+`--tables` and `--backups` were added by a model that wrote neither feature. All runs had both, on the program of `3d7873db`. The load average was 130 to 360 on 32 cores,
+and the runs had low priority, so that a process got a twentieth to a fifth of a core.
+
+| seed | options | faults | answers | broken |
+| --- | --- | --- | --- | --- |
+| 168001 | only the new faults | 11 | 236 | P75 |
+| 168002 | `--corrections --policy guarded` | 26 | 748 | P35, P37 |
+| 168003 | `--servers` | 26 | 321 | P35, P37, P75 |
+| 168004 | `--power-cuts --short-timers` | 32 | 455 | |
+| 168005 | `--full-disks --corrections --short-timers`, but no disk's turn came to be full | 17 | 357 | P35, P75 |
+
+- No answer was wrong, and nothing was lost. The breaches go by the clock ([X253](bugs/X253-a-study-s-join-is-slow.md)): calls took up to 279 s, and coordinators lost their leases with no fault in force. These runs cannot show whether K1481's fix keeps P35.
+- Not explained: in 168003, for 75 s after everybody's restart, `discard` and `fetch` timed out at two parties, though a query had just been answered. A discard deletes from S3 under the tickets' one lock.
+- Each run also reported P61, once for each answered query on a table. That was the check's fault: the client drops the last comment, which had the call's id. An alias has it now.
+- A check of upgrades was written, but no program had both them and these features in time, so it never ran. Reverting `1aa9cd75` brings it back.
+
+These were read, and nothing was found to break them: `bits/src/region.rs` and `plane/slab.rs`, `wire/src/mesh/records.rs`, `plan/src/late_counts.rs`, and the following.
+
+| | why it holds |
+| --- | --- |
+| the proof, with six row variables | 31 / 2^64 for an attempt of any size, times 2^18 attempts, is under 2^-41. More gates can only have a job refused |
+| a part that is swept | a part with rows is read by a later job of the merge, whose last job writes to the same folder, and that folder is recorded before the signature. A revision's signer looks again only for what the last job wrote |
+| one seed for two tables | a job's id covers the commitments of all that it reads, so a part that is made again gives other seeds |
+| the room for 65,536 groups | under a policy its flag is merged with every other failure. It counts hidden rows too, so it is one more way in which [a failure tells a bit](../docs/policy.md#what-it-does-not-stop) |
+| `with_values_counted` | it gives an equal query, which the policy then judges as if it had been written so |
