@@ -75,6 +75,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [merging](merging.md): Batcher's odd-even network, in two passes over the data.
 - [share-objects](share-objects.md): objects that are checked plane by plane, of which two in three are seeds.
 - [manifests](manifests.md): stored data that says what it is, and how it follows a change of the schema.
+- [switching releases](switching-releases.md): a version for clients, and an upgrade by agreement.
 - [upgrades](upgrades.md): timelines and audit records that an older release wrote.
 - [lost-results](lost-results.md): why a lost detached result is computed again, and not copied.
 - [catalog](catalog.md): three calls on SQLite or etcd, and an election built on them.

@@ -7,7 +7,7 @@ use trefoil_protocol::status::Status;
 use trefoil_sandbox as sandbox;
 use trefoil_sandbox::permit::{Permit, basis_of};
 use trefoil_store::upload::Failure;
-use trefoil_wire::{ENGINE, Endpoint, PARTIES, Profile, Role};
+use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
 
 pub use crate::explanation::{Explain, Explanation};
 use crate::query::QueryError;
@@ -97,7 +97,7 @@ pub async fn run_on(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result
     let cores = statuses.iter().map(cores_of).min().unwrap_or(0);
     let (description, schema) = SchemaClient::new(endpoint).snapshot(pinned).await?;
     let (snapshot, sizes) = (description.snapshot, description.sizes(&schema.version.schema));
-    let is_estimate = statuses.iter().any(|status| status.engine != ENGINE);
+    let is_estimate = statuses.iter().any(|status| status.engine != trefoil_wire::engine());
     let researcher = if let Role::Researcher(name) = &profile.role { name.as_str() } else { "" };
     let permit = Permit::of(&basis_of(profile, sql), &profile.network.policy, researcher, sql)?;
     let spent =

@@ -11,6 +11,7 @@ pub mod query;
 pub mod remerge;
 pub mod retention;
 pub mod schema;
+mod switch;
 pub mod synth;
 pub mod token;
 pub mod upload;

@@ -27,6 +27,7 @@ use trefoil_wire::{
 };
 
 use crate::retention::{RetentionClient, TIMEOUT};
+use crate::switch::Switches;
 
 /// How often a query is sent afresh because a snapshot had reached some parties and not others, or a clock is off.
 const MAX_SUBMISSIONS: usize = 20;
@@ -107,7 +108,7 @@ impl From<Refusal> for QueryError {
         match refusal {
             Refusal::Sql { message, span, help } => QueryError::Sql { message, span, help },
             Refusal::Failed(failure) => QueryError::Failed(failure),
-            Refusal::SnapshotGone(_) => Failure::Unavailable(refusal.to_string()).into(),
+            Refusal::SnapshotGone(_) | Refusal::Switched => Failure::Unavailable(refusal.to_string()).into(),
         }
     }
 }
@@ -120,8 +121,29 @@ pub async fn run(
     pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let (mut submission, admission) =
-        submit(profile, sql, basis_of(profile, sql), pinned, &mut progress).await?;
+    // With the same nonce it is charged once, unless the snapshot has changed too.
+    let (request, switches) = (new_request(sql, pinned), Switches::default());
+    loop {
+        let answer = run_once(profile, request.clone(), &switches, &mut progress).await;
+        if answer.is_ok() || !switches.should_ask_again().await {
+            return answer;
+        }
+    }
+}
+
+fn new_request(sql: &str, pinned: Option<u64>) -> Request {
+    let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
+    Request { nonce: Digest(random_bytes()), sql: sql.into(), reading }
+}
+
+async fn run_once(
+    profile: &Profile,
+    request: Request,
+    switches: &Switches,
+    mut progress: impl FnMut(Progress),
+) -> Result<Answer, QueryError> {
+    let basis = basis_of(profile, &request.sql);
+    let (mut submission, admission) = submit(profile, request, basis, switches, &mut progress).await?;
     loop {
         if let Some(outcomes) = submission.outcomes() {
             return Answer::of(&admission, outcomes)?.named(&admission.layout, profile).await;
@@ -149,8 +171,24 @@ async fn detach_on(
     sql: &str,
     pinned: Option<u64>,
 ) -> Result<Ticket, QueryError> {
+    let switches = Switches::default();
+    loop {
+        // A try that fails discards its ticket for good, so each has its own.
+        let ticket = detach_once(profile, new_request(sql, pinned), basis.clone(), &switches).await;
+        if ticket.is_ok() || !switches.should_ask_again().await {
+            return ticket;
+        }
+    }
+}
+
+async fn detach_once(
+    profile: &Profile,
+    request: Request,
+    basis: Basis,
+    switches: &Switches,
+) -> Result<Ticket, QueryError> {
     let retention = RetentionClient::new(profile)?;
-    let (mut submission, _) = submit(profile, sql, basis, pinned, &mut drop).await?;
+    let (mut submission, _) = submit(profile, request, basis, switches, &mut drop).await?;
     let ticket = submission.question.request.ticket();
     // A coordinator that takes over now has never heard of the query, until it has been sent again.
     let stay_attached = async {
@@ -187,16 +225,14 @@ async fn detach_on(
 /// it. It confirms only once, so no party can have the researcher charged twice.
 async fn submit(
     profile: &Profile,
-    sql: &str,
+    request: Request,
     basis: Basis,
-    pinned: Option<u64>,
+    switches: &Switches,
     progress: &mut impl FnMut(Progress),
 ) -> Result<(Submission, Admission), QueryError> {
     let endpoint = Endpoint::client(profile).map_err(Failure::from)?;
     endpoint.await_revocations(TIMEOUT).await.map_err(|(party, error)| unanswered(error).at(party))?;
-    let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
-    let request = Request { nonce: Digest(random_bytes()), sql: sql.into(), reading };
-    let send = |request, times_s| Submission::new(profile, &endpoint, request, &basis, times_s);
+    let send = |request, times_s| Submission::new(profile, &endpoint, request, &basis, times_s, switches);
     send_until_agreed(profile, request, send, progress).await
 }
 
@@ -224,10 +260,11 @@ async fn send_until_agreed(
             Reading::Newest { at_least } if numbers != [numbers[0]; PARTIES] => {
                 *at_least = numbers.into_iter().fold(0, u64::max);
             }
-            _ if !is_on_time => {}
+            _ if !is_on_time || offers.iter().any(|offer| offer.engine != offers[0].engine) => {}
             _ => {
                 let votes = SignedVotes(offers.iter().map(|offer| offer.vote.clone()).collect());
                 let offer = agreed(offers)?;
+                submission.switches.confirm(offer.engine)?;
                 submission.confirm(profile, &offer, votes);
                 while !submission.said.iter().all(|said| said.has_admitted) {
                     submission.hear(progress).await?;
@@ -236,7 +273,8 @@ async fn send_until_agreed(
             }
         }
     }
-    Err(Failure::Unavailable("the parties do not agree on the newest snapshot".into()).into())
+    Err(Failure::Unavailable("the parties do not agree on the newest snapshot, or on a release".into())
+        .into())
 }
 
 /// The offer that all three parties have made on one snapshot.
@@ -276,6 +314,7 @@ struct Submission {
     replies: SelectAll<BoxStream<'static, (Party, Result<Reply, Failure>)>>,
     said: [Said; PARTIES],
     waited: Waited,
+    switches: Switches,
 }
 
 /// How long a query has waited, over all its submissions.
@@ -335,6 +374,7 @@ impl Submission {
         request: Request,
         basis: &Basis,
         times_s: [u64; PARTIES],
+        switches: &Switches,
     ) -> Self {
         let (outbox, signature) = (Outbox::default(), request.sign(&profile.key));
         let replies_of = |party| {
@@ -365,6 +405,7 @@ impl Submission {
             replies,
             said: Default::default(),
             waited: Waited::default(),
+            switches: switches.clone(),
         }
     }
 
@@ -377,11 +418,17 @@ impl Submission {
         }
     }
 
-    fn confirm(&mut self, profile: &Profile, Offer { admission, output, .. }: &Offer, votes: SignedVotes) {
+    fn confirm(
+        &mut self,
+        profile: &Profile,
+        Offer { admission, output, engine, .. }: &Offer,
+        votes: SignedVotes,
+    ) {
         self.question.snapshot = admission.snapshot;
         let proof = Proof::new(profile, &self.question, Some(output), self.times_s);
         self.outbox.tell(Ask::Confirm(
-            Confirmation { snapshot: admission.snapshot, job: admission.job, proof, votes }.into(),
+            Confirmation { snapshot: admission.snapshot, job: admission.job, proof, votes, engine: *engine }
+                .into(),
         ));
         self.confirmed = Some(admission.clone());
     }
@@ -453,7 +500,12 @@ impl Submission {
             Reply::Shares(_) => {
                 return Err(Failure::Tampered("it sent too many results".into()).at(party).into());
             }
-            Reply::Refused(refusal) => return Err(QueryError::at(refusal, party)),
+            Reply::Refused(refusal) => {
+                if let Refusal::Switched = refusal {
+                    self.switches.note();
+                }
+                return Err(QueryError::at(refusal, party));
+            }
         }
         Ok(())
     }
@@ -600,13 +652,14 @@ mod tests {
     }
 
     fn offer() -> Offer {
-        let (admission, output, terms, time_s) = trefoil_store::decode(&[0; 256]).unwrap();
+        let (admission, output, terms, time_s, engine) = trefoil_store::decode(&[0; 256]).unwrap();
         let key = trefoil_wire::PrivateKey::generate();
         Offer {
             admission,
             output,
             terms,
             time_s,
+            engine,
             vote: trefoil_records::SignedVote::new(trefoil_records::RecordId([0; 32]), 0, &key),
         }
     }
@@ -623,11 +676,11 @@ mod tests {
         };
         let key = trefoil_wire::PrivateKey::generate();
         let request = Request { nonce: Digest::default(), sql: String::new(), reading: Reading::Retained(0) };
-        let (researcher, snapshot, times_s, confirmed, outbox, said, waited) = Default::default();
+        let (researcher, snapshot, times_s, confirmed, outbox, said, waited, switches) = Default::default();
         let question =
             Question { researcher, key: key.public(), signature: request.sign(&key), request, snapshot };
         let replies = select_all(replies.into_iter().enumerate().map(party));
-        Submission { question, times_s, confirmed, outbox, replies, said, waited }
+        Submission { question, times_s, confirmed, outbox, replies, said, waited, switches }
     }
 
     #[tokio::test(start_paused = true)]

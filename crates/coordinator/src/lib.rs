@@ -18,6 +18,7 @@ mod self_test;
 mod testing;
 #[cfg(test)]
 mod tests;
+pub mod upgrades;
 mod vocabularies;
 
 use std::net::SocketAddr;
@@ -28,7 +29,7 @@ use futures::future::join;
 use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
 use trefoil_node::monitor::{Condition, Monitor};
-use trefoil_node::{Config, CoordinatorConfig, NodeError, RELEASE, monitor};
+use trefoil_node::{Config, CoordinatorConfig, NodeError, monitor};
 use trefoil_protocol::audit::{Incomplete, Page};
 use trefoil_protocol::schema::{self, definition_of};
 use trefoil_protocol::status::{SelfTest, Status};
@@ -37,7 +38,7 @@ use trefoil_schema::SchemaVersion;
 use trefoil_store::catalog::{self, Catalog, Term};
 use trefoil_store::upload::Failure;
 use trefoil_store::{ObjectId, Owner, RecordedSchema, Scratch, Shares, StoreError};
-use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc, vital};
+use trefoil_wire::{Channel, Endpoint, PARTIES, Release, Service, rpc, vital};
 
 use crate::audit::Audit;
 use crate::clock::Clock;
@@ -50,6 +51,7 @@ use crate::records::Records;
 use crate::revocations::StoredRevocations;
 use crate::scheduling::SchedulerInbox;
 use crate::self_test::SelfTests;
+use crate::upgrades::Upgrades;
 use crate::vocabularies::Vocabularies;
 
 /// How long a standby waits for a sign of life before it takes over.
@@ -59,6 +61,9 @@ const PORT_RETRY_PAUSE: Duration = Duration::from_millis(25);
 const COMPACTION_PERIOD: Duration = Duration::from_secs(10);
 /// While its metrics are read, a coordinator tests itself this often.
 const SELF_TEST_PERIOD: Duration = Duration::from_secs(10);
+/// How long queries have to end before a switch of releases, and how long new ones wait for all parties after it.
+const SWITCH_DRAIN: Duration = Duration::from_secs(15);
+const SWITCH_HOLD: Duration = Duration::from_secs(20);
 
 struct Coordinator {
     name: String,
@@ -71,6 +76,7 @@ struct Coordinator {
     storage: Arc<Storage>,
     queries: Arc<Queries>,
     audit: Arc<Audit>,
+    upgrades: Upgrades,
     /// In the party that schedules.
     scheduler: Option<SchedulerInbox>,
 }
@@ -145,6 +151,10 @@ async fn stand_and_serve(
     let serve = async {
         term.check_format().await?;
         ownership::await_answer(|| owner.claim_store()).await?;
+        let upgrades = Upgrades::open(term.clone(), &config.store, endpoint, &own.signing_key).await?;
+        if let Some(release) = upgrades.due() {
+            return Err(NodeError::Superseded(release));
+        }
         let scratch = Scratch::open(&config.store)?;
         if let Err(error) = scratch.renew_token().await {
             tracing::warn!(%error, "the store keeps its old token for workers");
@@ -178,6 +188,7 @@ async fn stand_and_serve(
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(inbox);
         let queries =
             Queries::new(jobs.clone(), &storage, audit.clone(), detached, vocabularies, &config.network);
+        queries.hold(upgrades.has_certificate());
         queries.resume_detached();
         queries.inherit_resumable(&term).await?;
         let coordinator = Arc::new(Coordinator {
@@ -191,6 +202,7 @@ async fn stand_and_serve(
             storage,
             queries,
             audit,
+            upgrades,
             scheduler,
         });
         tokio::select! {
@@ -199,6 +211,7 @@ async fn stand_and_serve(
             foreign = ownership::keep_marking(&owner, &scratch) => return Err(foreign.into()),
             () = keep_alarms => unreachable!("it keeps them for ever"),
             never = revocations.keep_storing(&term, &endpoint) => match never {},
+            release = coordinator.serve_until_switch() => return Err(NodeError::Superseded(release)),
             () = monitor.drain_by(coordinator.finish()) => {}
         }
         Ok::<_, NodeError>(())
@@ -239,6 +252,7 @@ impl Coordinator {
             self.queries.keep_mending(),
             self.queries.vocabularies.keep_sound(),
             self.ledger.records().keep_comparing(),
+            self.upgrades.keep_taking(),
             self.queries.record_resumable(&self.term),
             monitor.keep_noting(|| self.condition()),
             self.keep_testing(monitor),
@@ -268,6 +282,7 @@ impl Coordinator {
             (Service::Remerge, _) => {
                 rpc::serve(channel, |after| self.storage.commit.clone().remerge_for_auditor(after)).await
             }
+            (Service::Releases, _) => self.upgrades.serve(channel).await,
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.storage.clone().serve(channel).await,
@@ -313,6 +328,28 @@ impl Coordinator {
         self.audit.flush().await;
     }
 
+    /// Admits queries from when all parties are ready until they agree on another release. Returns that once it has drained.
+    async fn serve_until_switch(&self) -> Release {
+        let admit = async {
+            let deadline = tokio::time::Instant::now() + SWITCH_HOLD;
+            while !self.status(None).ready && tokio::time::Instant::now() < deadline {
+                tokio::time::sleep(4 * PORT_RETRY_PAUSE).await;
+            }
+            self.queries.hold(false);
+            std::future::pending().await
+        };
+        let release =
+            tokio::select! { release = self.upgrades.await_due() => release, never = admit => never };
+        tracing::info!(%release, "draining for a switch");
+        self.queries.hold(true);
+        tokio::select! {
+            _ = tokio::time::timeout(SWITCH_DRAIN, self.queries.await_idle()) => {}
+            () = self.upgrades.await_another_on(&release) => {}
+        }
+        _ = tokio::time::timeout(ELECTION_TIMEOUT, self.audit.flush()).await;
+        release
+    }
+
     async fn test(&self) -> SelfTest {
         self.self_tests.run(&self.storage, &self.term, self.status(None).ready).await
     }
@@ -337,14 +374,15 @@ impl Coordinator {
         status.alarms.extend(self.ledger.conflict());
         status.obstacles.extend(self.ledger.shortfall());
         status.obstacles.extend(self.ledger.overdue_erasure());
+        status.obstacles.extend(self.upgrades.obstacles());
         let Pinned { position, manifest, .. } = self.ledger.newest_known();
         let is_tested = self_test.as_ref().is_none_or(SelfTest::has_passed);
         let ready = status.ready && self.ledger.is_caught_up() && probes.are_answered() && is_tested;
         let (uploads, upload_wait) = self.storage.uploads.backlog();
         Status {
             coordinator: self.name.clone(),
-            release: RELEASE.into(),
-            engine: trefoil_wire::ENGINE,
+            release: Release::own().into(),
+            engine: trefoil_wire::engine(),
             ready,
             snapshot: position.number,
             snapshot_time_s: self.ledger.time_of(position.number),

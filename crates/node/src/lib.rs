@@ -23,6 +23,9 @@ const PORT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Why a node has stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
+    /// It is to execute another program.
+    #[error("the parties have agreed on release {0}")]
+    Superseded(trefoil_wire::Release),
     /// Its address is taken, or is not this machine's.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),

@@ -32,8 +32,10 @@ pub struct JobSpec {
 }
 
 impl JobSpec {
+    /// It covers the engine, so no release takes up the checkpoints of another.
     pub fn id(&self) -> JobId {
-        Digest::of("trefoil job", &(self.label, self.graph.digest(), &self.datasets, &self.sink, &self.class))
+        let work = (self.label, self.graph.digest(), &self.datasets, &self.sink, &self.class);
+        Digest::of("trefoil job", &(work, trefoil_wire::engine()))
     }
 }
 

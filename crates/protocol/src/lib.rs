@@ -11,6 +11,7 @@ pub mod schedule;
 pub mod schema;
 pub mod status;
 pub mod summary;
+pub mod upgrade;
 pub mod vocabulary;
 pub mod work;
 

@@ -97,6 +97,9 @@ pub struct Offer {
     /// For the [`crate::audit::charge_id`].
     #[n(4)]
     pub vote: SignedVote,
+    /// The [`trefoil_wire::engine`] that has planned it.
+    #[n(5)]
+    pub engine: u32,
 }
 
 /// A researcher's agreement to an offer.
@@ -115,6 +118,9 @@ pub struct Confirmation {
     /// Those of the three offers.
     #[n(3)]
     pub votes: SignedVotes,
+    /// As offered.
+    #[n(4)]
+    pub engine: u32,
 }
 
 /// The first party whose value is not that of another, unless all are alike.
@@ -198,4 +204,7 @@ pub enum Refusal {
     /// The query can be asked anew, but it is no use to wait.
     #[error("snapshot {0}, on which the query began, is gone")]
     SnapshotGone(u64),
+    /// What was confirmed is the plan of another engine. The query can be asked anew at once.
+    #[error("the parties have switched to another release since the query began")]
+    Switched,
 }

@@ -25,7 +25,7 @@ pub struct Status {
     /// Its release of the program.
     #[n(1)]
     pub release: String,
-    /// The [`trefoil_wire::ENGINE`] of that release.
+    /// The [`trefoil_wire::engine`] of that release.
     #[n(2)]
     pub engine: u32,
     /// Whether nothing is known to be in the way: the scheduler hears from all three parties, they have workers that

@@ -80,7 +80,7 @@ impl SignedVote {
         Self { party, key: key.public(), signature: key.sign(VOTE_CONTEXT, &id.0) }
     }
 
-    fn weight(&self, network: &Network) -> Vote {
+    pub(crate) fn weight(&self, network: &Network) -> Vote {
         if self.key == network.parties[self.party].signing_key { Vote::Present } else { Vote::Retired }
     }
 }
@@ -105,6 +105,16 @@ impl SignedVotes {
     pub fn count(&self, network: &Network) -> Votes {
         let of = |party| self.0.iter().filter(move |it| it.party == party).map(|it| it.weight(network));
         Votes(std::array::from_fn(|party| of(party).max().unwrap_or_default()))
+    }
+
+    pub(crate) fn has(&self, party: Party) -> bool {
+        self.0.iter().any(|vote| vote.party == party)
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.0.extend(other.0);
+        self.0.sort_by_cached_key(|vote| (vote.party, vote.key, vote.signature.to_string()));
+        self.0.dedup_by_key(|vote| (vote.party, vote.key));
     }
 
     /// Whether there are none.
@@ -145,9 +155,6 @@ impl Ballot {
 
     /// Adds the votes of another copy.
     pub fn merge(&mut self, other: Self) {
-        let votes = &mut self.votes.0;
-        votes.extend(other.votes.0);
-        votes.sort_by_cached_key(|vote| (vote.party, vote.key, vote.signature.to_string()));
-        votes.dedup_by_key(|vote| (vote.party, vote.key));
+        self.votes.merge(other.votes);
     }
 }

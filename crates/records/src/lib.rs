@@ -8,10 +8,12 @@ mod ballot;
 mod record;
 mod set;
 mod state;
+mod upgrade;
 
 pub use ballot::{Authorship, Ballot, Proposal, SignedVote, SignedVotes};
 pub use record::{Author, Body, MAX_NAMED, Record, RecordId, SnapshotName};
 pub use set::{AuthorKey, MAX_RECORDS_EACH, RecordSet, Vote, Votes};
 pub use state::{Lease, LeaseStatus, State};
+pub use upgrade::{Motion, Step, Tally};
 
-trefoil_wire::sent_verbatim!(Ballot, Proposal, SignedVote, SignedVotes);
+trefoil_wire::sent_verbatim!(Ballot, Proposal, SignedVote, SignedVotes, Tally);

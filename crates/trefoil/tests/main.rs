@@ -29,4 +29,5 @@ mod services;
 mod stewards;
 mod stolen_keys;
 mod support;
+mod upgrades;
 mod uploads;

@@ -24,11 +24,13 @@ use crate::room::Allowance;
 use crate::shaping::{self, Shaper};
 use crate::{
     Channel, Credential, Held, Network, Party, Peer, Profile, PublicKey, Revocations, Role, Shaping,
-    WireError, tls,
+    WireError, engine, tls,
 };
 
 /// Changes whenever a circuit or a message between nodes does. Nodes that differ refuse each other.
-pub const ENGINE: u32 = 26;
+pub(crate) const ENGINE: u32 = 26;
+/// Changes whenever this release can store something that the one before could not read.
+pub(crate) const STORED: u32 = 1;
 /// Changes whenever something does that a client sends, reads or checks.
 pub const CLIENT: u32 = 27;
 /// A coordinator serves clients from this version to its own [`CLIENT`].
@@ -73,6 +75,8 @@ pub enum Service {
     Revocations,
     /// An auditor has the timelines merged anew from the raw batches.
     Remerge,
+    /// A node of any engine asks a coordinator which release is in force.
+    Releases,
 }
 
 impl Service {
@@ -89,6 +93,7 @@ impl Service {
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,
             Self::Audit => matches!(peer.role, Role::Auditor(_) | Role::Coordinator),
+            Self::Releases => peer.role.is_node(),
             Self::Remerge => matches!(peer.role, Role::Auditor(_)),
             Self::Schedule | Self::Ping => peer.role == Role::Coordinator,
         }
@@ -178,7 +183,7 @@ impl Endpoint {
     }
 
     fn version(&self) -> u32 {
-        if self.serving.is_some() { ENGINE } else { CLIENT }
+        if self.serving.is_some() { engine() } else { CLIENT }
     }
 
     /// Connects to `peer` at `address`.
@@ -338,6 +343,14 @@ impl Endpoint {
                 service if service.admits(&channel.peer, *party) => return Ok((service, channel, allowance)),
                 service => format!("{} may not use the {service:?} service", channel.peer),
             },
+            Some(reason) if channel.peer.role.is_node() => {
+                if let Ok(Service::Releases) = channel.receiver.recv().await {
+                    return Ok((Service::Releases, channel, allowance));
+                }
+                // In a switch this passes within seconds, and a refusal would fail the work that the node has in hand.
+                tokio::time::sleep(STANDBY_REDIAL).await;
+                return Err(WireError::Refused(reason));
+            }
             Some(reason) => reason,
         };
         channel.refuse(reason.clone()).await;
@@ -348,7 +361,7 @@ impl Endpoint {
 /// Why `party` turns away a `peer` that speaks this version, if it does.
 pub(crate) fn mismatch(party: Party, peer: &Peer, version: u32) -> Option<String> {
     let (spoken, own) = match peer.role.is_node() {
-        true => (ENGINE..=ENGINE, format!("engine version {ENGINE}")),
+        true => (engine()..=engine(), format!("engine version {}", engine())),
         false => (OLDEST_CLIENT..=CLIENT, format!("client versions {OLDEST_CLIENT} to {CLIENT}")),
     };
     let older = if version < *spoken.start() { peer.to_string() } else { format!("party {party}") };

@@ -25,6 +25,7 @@ mod peak;
 mod policy;
 pub mod printable;
 pub mod reconnecting;
+mod release;
 mod revocation;
 mod room;
 pub mod rpc;
@@ -41,7 +42,7 @@ mod window;
 
 pub use channel::{Channel, Receiver, Sender};
 pub use decoding::{Held, decode_untrusted};
-pub use endpoint::{CLIENT, ENGINE, Endpoint, OLDEST_CLIENT, Service};
+pub use endpoint::{CLIENT, Endpoint, OLDEST_CLIENT, Service};
 pub use error::WireError;
 pub use identity::{Peer, Role};
 pub use ipnet::IpNet;
@@ -50,11 +51,12 @@ pub use network::{Links, Network, PartyInfo, Profile, SigningKey, SigningKeys};
 pub use network_file::{NetworkFile, NetworkFileError, PartyEntry};
 pub use peak::Peak;
 pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Zeros};
+pub use release::{Release, engine};
 pub use revocation::{Revocation, RevocationFile, Revocations};
 pub use shaping::Shaping;
 pub use window::UploadWindow;
 
-sent_verbatim!(mesh::Address, Links, PublicKey, Revocation, Signature, UploadWindow, Zeros);
+sent_verbatim!(mesh::Address, Links, PublicKey, Release, Revocation, Signature, UploadWindow, Zeros);
 
 /// A party's number: 0, 1 or 2.
 pub type Party = usize;

@@ -1,5 +1,7 @@
 # The image built from deploy/Containerfile. None is published: a party should build what it has read.
 image: ""
+# Those of other releases, which nodes run once all three parties have activated them.
+otherImages: []
 imagePullSecrets: []
 
 # Secrets whose keys become variables of every node, such as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.

@@ -41,9 +41,10 @@ impl Queries {
 
     /// A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
     pub(super) async fn start(&self, query: &Query) -> Result<Started, Refusal> {
+        _ = self.is_holding.subscribe().wait_for(|is_holding| !is_holding).await;
         let mut planned = self.record_and_plan(query).await?;
         query.offer.send_replace(Some(planned.offer.clone()));
-        let Confirmation { snapshot, job, proof, votes } = query.await_confirmation().await?;
+        let Confirmation { snapshot, job, proof, votes, .. } = query.await_confirmation().await?;
         if snapshot != planned.snapshot.position {
             // It is an earlier coordinator's offer that was confirmed.
             drop(planned);
@@ -128,6 +129,7 @@ impl Queries {
             terms,
             time_s: now_s(),
             vote,
+            engine: trefoil_wire::engine(),
         };
         Ok(Planned {
             offer,

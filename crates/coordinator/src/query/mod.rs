@@ -75,6 +75,8 @@ pub(crate) struct Queries {
     /// Of the last coordinator's long queries whose clients have not come back yet.
     inherited: Mutex<resumable::Snapshots>,
     in_charge_since: Instant,
+    /// While it is set, new queries wait.
+    is_holding: watch::Sender<bool>,
 }
 
 /// It is cancelled when the last connection that is attached to it lets go.
@@ -131,6 +133,7 @@ impl Queries {
             by_label: Mutex::default(),
             inherited: Mutex::default(),
             in_charge_since: Instant::now(),
+            is_holding: watch::Sender::new(false),
         })
     }
 
@@ -203,6 +206,8 @@ impl Queries {
                 return;
             }
         };
+        let is_outdated = query.confirmation.borrow().iter().any(|it| it.engine != trefoil_wire::engine());
+        let refusal = if is_outdated { Refusal::Switched } else { refusal };
         query.trail().inspect(|trail| trail.note_refusal(&refusal.to_string()));
         let has_failed = matches!(refusal, Refusal::Failed(Failure::Unavailable(_) | Failure::Tampered(_)));
         count(&EVENTS.queries, if has_failed { "failed" } else { "refused" });
@@ -216,6 +221,22 @@ impl Queries {
         while !open.is_empty() || !detached.is_empty() {
             detached = &detached & &self.detached.under_way();
             open.retain(|query| query.upgrade().is_some_and(|query| !query.has_ended()));
+            tokio::time::sleep(COORDINATOR_HEARTBEAT).await;
+        }
+    }
+
+    /// Makes new queries wait, or lets them go on.
+    pub fn hold(&self, is_holding: bool) {
+        self.is_holding.send_replace(is_holding);
+    }
+
+    /// Waits until every query that has got past [`Queries::hold`] is over, and its client has left with all its shares.
+    pub async fn await_idle(&self) {
+        let has_begun = || {
+            let open = Vec::from_iter(self.by_label.lock().values().filter_map(Weak::upgrade));
+            open.iter().any(|query| query.trail().is_some())
+        };
+        while has_begun() || !self.detached.under_way().is_empty() {
             tokio::time::sleep(COORDINATOR_HEARTBEAT).await;
         }
     }
@@ -448,10 +469,11 @@ mod tests {
                 signed.clone(),
             );
             profile.certificates[0] += &" ".repeat(padding);
-            let (snapshot, job, votes) = Default::default();
+            let (snapshot, job, votes, engine) = Default::default();
             let proof = Proof::new(&profile, &query.question(snapshot), None, [0; PARTIES]);
-            let ask =
-                trefoil_store::encode(&Ask::Confirm(Confirmation { snapshot, job, proof, votes }.into()));
+            let ask = trefoil_store::encode(&Ask::Confirm(
+                Confirmation { snapshot, job, proof, votes, engine }.into(),
+            ));
             let frame = [&(ask.len() as u32).to_le_bytes()[..], &ask].concat();
             _ = query
                 .listen(&mut trefoil_wire::fuzzing::channel(profile.role.clone(), &frame).receiver)

@@ -75,9 +75,10 @@ impl Offered {
             .votes
             .clone()
             .unwrap_or_else(|| votes_for(&cluster.keys, charge_id(&question, output, times_s())));
-        self.channel
-            .sender
-            .post(&Ask::Confirm(Confirmation { snapshot, job: admission.job, proof, votes }.into()));
+        self.channel.sender.post(&Ask::Confirm(
+            Confirmation { snapshot, job: admission.job, proof, votes, engine: trefoil_wire::engine() }
+                .into(),
+        ));
     }
 
     /// Confirms it, and returns why no shares come.

@@ -11,7 +11,7 @@ use prometheus::{
     exponential_buckets,
 };
 use trefoil_protocol::status::{Pace, Probe, Probes, SelfTest, Status};
-use trefoil_wire::ENGINE;
+use trefoil_wire::engine;
 
 use super::{Condition, Monitor};
 use crate::RELEASE;
@@ -80,7 +80,7 @@ pub fn count(events: &IntCounterVec, ending: &str) {
 pub(super) fn render(monitor: &Monitor) -> String {
     let page = Page(Registry::new_custom(Some("trefoil".into()), None).expect(WELL_FORMED));
     page.gauges("build_info", "The program's release.", "release", [(RELEASE.to_owned(), 1.0)]);
-    page.gauge("protocol_version", "Nodes and clients that differ in it refuse each other.", ENGINE);
+    page.gauge("protocol_version", "The engine. Nodes that differ in it refuse each other.", engine());
     page.gauge("ready", "Whether the node does its own part.", monitor.readiness().is_ok());
     page.gauge("draining", "Whether it has been told to stop.", monitor.is_draining());
     if let Some(expiry_s) = monitor.certificate_expiry_s {

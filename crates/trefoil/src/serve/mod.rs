@@ -3,6 +3,7 @@
 pub mod drain;
 mod http;
 pub mod memory;
+pub mod releases;
 
 use std::convert::Infallible;
 use std::ffi::CString;
@@ -18,7 +19,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 use trefoil_node::{Config, Duty, Monitor, NodeError};
 use trefoil_store::StoreError;
-use trefoil_wire::vital;
+use trefoil_wire::{Release, vital};
 
 use crate::failure::{Blame, Failure};
 use crate::files;
@@ -49,6 +50,8 @@ pub struct Arguments {
     /// A coordinator's name, in place of the one in its settings
     #[arg(long)]
     name: Option<String>,
+    #[command(flatten)]
+    releases: releases::Releases,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -84,6 +87,13 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
             Duty::Worker(own) => trefoil_worker::run(&config, own, &monitor).await,
         }
     };
+    let run_node = async {
+        let endpoint = config.endpoint()?;
+        tokio::select! {
+            ended = run_node => ended,
+            release = arguments.releases.follow_coordinator(&config, &endpoint) => Err(NodeError::Superseded(release)),
+        }
+    };
     // The node drains itself. But one that is still starting may wait for its store or its catalog, and not hear of it.
     let out_of_time = async {
         stop.recv().await;
@@ -98,6 +108,9 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
                 tracing::error!(%error, "starting over");
                 match start_over().or_unavailable("the node cannot start over")? {}
             }
+            if let Err(NodeError::Superseded(release)) = &ended {
+                return if monitor.is_draining() { Ok(()) } else { switch(&arguments.releases, release) };
+            }
             ended.inspect_err(|error| tracing::error!(%error, "stopped")).or_unavailable("the node stopped")
         }
         () = out_of_time => Ok(()),
@@ -106,7 +119,19 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
 
 /// Replaces this process with a new one, which remembers nothing that the catalog has lost. It returns only if it fails.
 fn start_over() -> std::io::Result<Infallible> {
-    let words = [std::env::current_exe()?.into_os_string()].into_iter().chain(std::env::args_os().skip(1));
+    execute(std::env::current_exe()?)
+}
+
+/// Likewise, with another release.
+fn switch(releases: &releases::Releases, release: &Release) -> Result<(), Failure> {
+    tracing::info!(from = %Release::own(), to = %release, "switching releases");
+    let Err(why) = releases.program_of(release).and_then(|it| execute(it).map_err(|error| error.to_string()));
+    tracing::error!(%release, why, "cannot switch");
+    Err(why).or_unavailable(format!("the parties have agreed on release {release}"))
+}
+
+fn execute(program: PathBuf) -> std::io::Result<Infallible> {
+    let words = [program.into_os_string()].into_iter().chain(std::env::args_os().skip(1));
     let words = words.map(|word| CString::new(word.into_vec())).collect::<Result<Vec<_>, _>>()?;
     // The standard library's way first stops ignoring SIGPIPE, while other threads still write to closing connections.
     Ok(nix::unistd::execv(&words[0], &words)?)

@@ -102,6 +102,11 @@ impl Network {
         network
     }
 
+    /// Only its folder is there yet.
+    pub fn stopped() -> Network {
+        Network(tempfile::tempdir().unwrap())
+    }
+
     pub fn path(&self) -> &Path {
         self.0.path()
     }

@@ -9,7 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use rustls::ClientConnection;
 
 use super::{Address, Greeting};
-use crate::endpoint::{self, ENGINE, HANDSHAKE_TIMEOUT};
+use crate::endpoint::{self, HANDSHAKE_TIMEOUT};
 use crate::{Endpoint, Party, Peer, PublicKey, Role, WireError, tls};
 
 /// A worker that takes no byte for this long is given up.
@@ -197,7 +197,8 @@ impl Connection {
         std::thread::sleep(pool.endpoint.shaper.connected(&peer).saturating_duration_since(Instant::now()));
 
         let mut connection = Self { tls, socket, peer_key };
-        let greeting = Greeting { version: ENGINE, from: pool.from, background: pool.route.background };
+        let greeting =
+            Greeting { version: crate::engine(), from: pool.from, background: pool.route.background };
         let greeting = postcard::to_stdvec(&greeting)?;
         connection.write(&[greeting.len() as u8], &[&greeting])?;
         Ok(connection)

@@ -192,7 +192,7 @@ mod tests {
             let tls = rustls::ClientConnection::new(sender.dialling[1].clone(), name).unwrap();
             let mut stream = rustls::StreamOwned::new(tls, TcpStream::connect(socket).unwrap());
             let greeting =
-                Greeting { version: endpoint::ENGINE, from: Address { run: 0, socket }, background: false };
+                Greeting { version: crate::engine(), from: Address { run: 0, socket }, background: false };
             let greeting = postcard::to_stdvec(&greeting).unwrap();
             let header = Header { tag: [1; 16], mark: [0; 8], lane: 0, number: 0, len: 4 << 20 };
             let (header, body) = (header.to_bytes(), vec![0; 4 << 20]);

@@ -40,6 +40,20 @@ spec:
     runAsNonRoot: true
     fsGroup: 7400
     seccompProfile: {type: RuntimeDefault}
+  # Each image adds its release to those that the node can switch to.
+  initContainers:
+    {{- range $number, $image := prepend $all.otherImages $all.image }}
+    - name: install-{{ $number }}
+      image: {{ $image | quote }}
+      args: [upgrade, install]
+      resources: {{ toJson $own.resources }}
+      securityContext:
+        allowPrivilegeEscalation: false
+        readOnlyRootFilesystem: true
+        capabilities: {drop: [ALL]}
+      volumeMounts:
+        - {name: releases, mountPath: /usr/local/lib/trefoil}
+    {{- end }}
   containers:
     - name: {{ .role }}
       image: {{ required "set `image` to the one that you built from deploy/Containerfile" $all.image | quote }}
@@ -86,12 +100,14 @@ spec:
         capabilities: {drop: [ALL]}
       volumeMounts:
         - {name: settings, mountPath: /etc/trefoil/settings, readOnly: true}
+        - {name: releases, mountPath: /usr/local/lib/trefoil, readOnly: true}
         - {name: lists, mountPath: /etc/trefoil/lists, readOnly: true}
         {{- if $own.etcdSecret }}
         - {name: etcd, mountPath: /etc/trefoil/etcd, readOnly: true}
         {{- end }}
   volumes:
     - {name: settings, secret: {secretName: {{ $own.settingsSecret | quote }}, defaultMode: 288}} # 0440
+    - {name: releases, emptyDir: {}}
     - {name: lists, configMap: {name: {{ .top.Release.Name }}-lists}}
     {{- with $own.etcdSecret }}
     - {name: etcd, secret: {secretName: {{ . | quote }}, defaultMode: 288}}

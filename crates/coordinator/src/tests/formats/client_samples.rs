@@ -16,7 +16,7 @@ use trefoil_store::{
 use trefoil_wire::{CLIENT, Links, OLDEST_CLIENT};
 
 use super::protocol_version::root;
-use super::recorded_for_client;
+use super::recorded;
 
 /// Between them they have every kind of column, an order, a fault and masks.
 const QUERIES: [(&str, Option<u32>); 3] = [
@@ -124,8 +124,12 @@ fn batches_and_results_mean_the_same_to_every_client_that_is_served() {
         serde_json::to_string(&(samples.batch(), samples.results(), samples)).unwrap()
     };
     for version in OLDEST_CLIENT..=CLIENT {
-        let (batch, results, samples): (Digest, Digest, Samples) =
-            serde_json::from_str(&recorded_for_client(version, "samples.json", write)).unwrap();
+        let (batch, results, samples): (Digest, Digest, Samples) = serde_json::from_str(&recorded(
+            &format!("client-{version}-samples.json"),
+            version == CLIENT,
+            write,
+        ))
+        .unwrap();
         assert_eq!(samples.batch(), batch, "clients of version {version} encode batches otherwise");
         assert_eq!(samples.results(), results, "clients of version {version} read results otherwise");
     }

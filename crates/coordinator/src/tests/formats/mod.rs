@@ -1,13 +1,13 @@
 //! Formats change only together with their versions. `docs/formats.md` says what to do when one of these fails.
 
-mod client_messages;
 mod client_samples;
 mod old_data;
+mod outlines;
 mod protocol_version;
 
 use trefoil_protocol::query::{Reading, Request};
 use trefoil_store::{Digest, Position, encode};
-use trefoil_wire::{CLIENT, PrivateKey, RECORD_VERSION};
+use trefoil_wire::{PrivateKey, RECORD_VERSION};
 
 /// The test vector of RFC 8410.
 const KEY: &str = "-----BEGIN PRIVATE KEY-----
@@ -19,10 +19,10 @@ fn is_recording() -> bool {
     std::env::var_os("TREFOIL_RECORD_FORMATS").is_some()
 }
 
-/// A file about the clients of this version. That of the present version can be written, once.
-fn recorded_for_client(version: u32, name: &str, write: impl Fn() -> String) -> String {
-    let file = protocol_version::root().join(format!("crates/coordinator/formats/client-{version}-{name}"));
-    if version == CLIENT && is_recording() && !file.exists() {
+/// A file about some version. That of the present version can be written, once.
+fn recorded(name: &str, is_present: bool, write: impl Fn() -> String) -> String {
+    let file = protocol_version::root().join("crates/coordinator/formats").join(name);
+    if is_present && is_recording() && !file.exists() {
         std::fs::write(&file, write()).unwrap();
     }
     std::fs::read_to_string(file).expect("this version is not recorded; see docs/formats.md")

@@ -11,7 +11,7 @@ use trefoil_sandbox::permit::Permit;
 use trefoil_sandbox::planning::{STACK_BYTES, plan};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::Digest;
-use trefoil_wire::{ENGINE, Links};
+use trefoil_wire::{Links, engine};
 
 /// The crates that define what nodes and clients send each other.
 pub const CRATES: [&str; 11] = [
@@ -116,7 +116,7 @@ fn the_protocol_version_changes_with_every_message_and_plan() {
     let plans = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(plan_digests).unwrap();
     let (types, plans) = (Digest::of("types", &encoded_types()), Digest::of("plans", &plans.join().unwrap()));
     let (start, file) =
-        (format!("version {ENGINE}:"), root().join("crates/coordinator/formats/protocol-versions.txt"));
+        (format!("version {}:", engine()), root().join("crates/coordinator/formats/protocol-versions.txt"));
     let (line, recorded) =
         (format!("{start} types {types:?}, plans {plans:?}"), fs::read_to_string(&file).unwrap());
     match recorded.lines().find(|recorded| recorded.starts_with(&start)) {

@@ -1,19 +1,39 @@
 //! Clients' messages change only with `CLIENT`, and only in ways that the older clients in its range can follow.
+//! Stored types change only with `STORED`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use quote::ToTokens;
-use trefoil_wire::{CLIENT, OLDEST_CLIENT};
+use trefoil_wire::{CLIENT, OLDEST_CLIENT, Release};
 
 use super::protocol_version::{CRATES, files_under, root};
-use super::recorded_for_client;
+use super::recorded;
 
 /// Beside the types with numbered fields: what surrounds messages, and what lies in their strings of bytes.
-const ROOTS: [(&str, &str); 4] =
+const CLIENTS_ROOTS: [(&str, &str); 4] =
     [("endpoint", "Service"), ("upload", "Failure"), ("audit", "Record"), ("version", "SchemaRecord")];
 /// They belong to the engine. `client_samples` has the sizes of batches.
-const LEFT_OUT: [&str; 2] = ["Sizes", "Inventory"];
+const NOT_FOR_CLIENTS: [&str; 2] = ["Sizes", "Inventory"];
+/// What a party's catalog and store have, but for scratch.
+const STORED_ROOTS: [(&str, &str); 16] = [
+    ("accounts", "Account"),
+    ("alarms", "Alarm"),
+    ("audit", "Record"),
+    ("ballot", "Ballot"),
+    ("custody", "Cut"),
+    ("custody", "Signed"),
+    ("election", "Claim"),
+    ("history", "Entry"),
+    ("job", "Outcome"),
+    ("legacy", "EncodedSizes"),
+    ("mod", "Slot"),
+    ("query", "Admission"),
+    ("record", "Record"),
+    ("revocation", "Revocation"),
+    ("upgrade", "Tally"),
+    ("version", "SchemaRecord"),
+];
 
 struct Definition {
     krate: &'static str,
@@ -63,7 +83,7 @@ impl Definition {
         }
         let krate = import.iter().find_map(|word| word.strip_prefix("trefoil_")).unwrap_or(self.krate);
         let fit = |it: &Self| (it.krate == krate, import.contains(&it.module), it.module == self.module);
-        let named = || all.iter().filter(|it| it.item.ident == name && !LEFT_OUT.contains(&name.as_str()));
+        let named = || all.iter().filter(|it| it.item.ident == name);
         named().filter(|it| Some(fit(it)) == named().map(fit).max()).collect()
     }
 
@@ -92,14 +112,17 @@ fn child(parent: &str, place: usize, attributes: &[syn::Attribute]) -> String {
     number.map_or(format!("{parent}/{place}"), |number| format!("{parent}/#{number}"))
 }
 
-/// Every struct, variant and field that a client can meet, by its path.
-fn outline() -> BTreeMap<String, String> {
-    let all = definitions();
-    let is_root = |it: &&Definition| {
-        ROOTS.iter().any(|(module, name)| it.module == *module && it.item.ident == name)
-            || it.item.attrs.iter().any(|it| it.path().is_ident("derive") && text(it).contains("Decode"))
-    };
-    let (mut to_do, mut outline) = (Vec::from_iter(all.iter().filter(is_root)), BTreeMap::new());
+fn find<'a>(all: &'a [Definition], (module, name): (&str, &str)) -> &'a Definition {
+    all.iter().find(|it| it.module == module && it.item.ident == name).expect(name)
+}
+
+/// Every struct, variant and field that can be reached from these types, by its path.
+fn outline<'a>(
+    all: &'a [Definition],
+    mut to_do: Vec<&'a Definition>,
+    left_out: &[&str],
+) -> BTreeMap<String, String> {
+    let mut outline = BTreeMap::new();
     while let Some(definition) = to_do.pop() {
         for (path, name, fields) in definition.parts() {
             if outline.insert(path.clone(), name.to_string()).is_some() {
@@ -109,7 +132,8 @@ fn outline() -> BTreeMap<String, String> {
             for (place, field) in fields.iter().filter(is_sent).enumerate() {
                 let line = format!("{}:{}", text(&field.ident), text(&field.ty));
                 outline.insert(child(&path, place, &field.attrs), line);
-                to_do.extend(words(&field.ty).iter().flat_map(|name| definition.resolve(name, &all)));
+                let names = words(&field.ty).into_iter().filter(|name| !left_out.contains(&name.as_str()));
+                to_do.extend(names.flat_map(|name| definition.resolve(&name, all)));
             }
         }
     }
@@ -127,6 +151,10 @@ fn breaks(old: &BTreeMap<String, String>, new: &BTreeMap<String, String>) -> BTr
     changed.chain(demanded).map(|(path, _)| path.clone()).collect()
 }
 
+fn lines(outline: &BTreeMap<String, String>) -> String {
+    outline.iter().map(|(path, line)| format!("{path} {line}\n")).collect()
+}
+
 fn parse(text: &str) -> BTreeMap<String, String> {
     text.lines()
         .filter_map(|line| line.split_once(' '))
@@ -136,10 +164,15 @@ fn parse(text: &str) -> BTreeMap<String, String> {
 
 #[test]
 fn the_client_version_changes_with_every_message_and_older_clients_can_follow() {
-    let now = outline();
-    let write = || now.iter().map(|(path, line)| format!("{path} {line}\n")).collect();
+    let all = definitions();
+    let is_numbered = |it: &&Definition| {
+        it.item.attrs.iter().any(|it| it.path().is_ident("derive") && text(it).contains("Decode"))
+    };
+    let roots = all.iter().filter(is_numbered).chain(CLIENTS_ROOTS.map(|root| find(&all, root)));
+    let now = outline(&all, roots.collect(), &NOT_FOR_CLIENTS);
     for version in (OLDEST_CLIENT..=CLIENT).rev() {
-        let then = parse(&recorded_for_client(version, "messages.txt", write));
+        let then =
+            parse(&recorded(&format!("client-{version}-messages.txt"), version == CLIENT, || lines(&now)));
         let broken = breaks(&then, &now);
         assert!(
             broken.is_empty(),
@@ -148,6 +181,16 @@ fn the_client_version_changes_with_every_message_and_older_clients_can_follow() 
         let added = Vec::from_iter(now.keys().filter(|path| !then.contains_key(*path)));
         assert!(version < CLIENT || added.is_empty(), "raise CLIENT in wire/src/endpoint.rs for {added:?}");
     }
+}
+
+#[test]
+fn the_stored_format_changes_with_every_stored_type() {
+    let all = definitions();
+    let now = outline(&all, STORED_ROOTS.map(|root| find(&all, root)).into(), &[]);
+    let then = parse(&recorded(&format!("stored-{}-types.txt", Release::own().stored), true, || lines(&now)));
+    let changed =
+        BTreeSet::from_iter(now.keys().chain(then.keys()).filter(|it| now.get(*it) != then.get(*it)));
+    assert!(changed.is_empty(), "a rollback could not read {changed:?}; see docs/formats.md");
 }
 
 #[test]

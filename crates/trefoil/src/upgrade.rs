@@ -1,0 +1,163 @@
+//! `trefoil upgrade`: an operator installs a release, and votes on when the network runs it.
+
+use std::path::PathBuf;
+
+use trefoil_coordinator::upgrades::Votes;
+use trefoil_node::{Config, CoordinatorConfig, Duty};
+use trefoil_protocol::upgrade::{Inquiry, Line, Report};
+use trefoil_records::{Motion, Step, Tally};
+use trefoil_store::{catalog, decode, encode};
+use trefoil_wire::{Endpoint, PARTIES, Release};
+
+use crate::failure::{Blame, Exit, Failure};
+use crate::files;
+use crate::output::grid;
+use crate::serve::releases::Releases;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Copy this program beside the releases on this machine, and print its name. No node runs it yet
+    Install(Releases),
+    /// Vote for running a release. All nodes switch when all three parties have; an earlier release is a rollback
+    Activate {
+        /// As `trefoil upgrade install` has printed it
+        release: Release,
+        #[command(flatten)]
+        settings: Settings,
+        /// When no coordinator starts: take the other parties' votes from this file, if it exists, and add this one.
+        /// Nodes are not checked
+        #[arg(long, value_name = "FILE")]
+        offline: Option<PathBuf>,
+    },
+    /// Vote for letting the running release store its own formats. This party then votes for no rollback past it
+    Finalize {
+        /// The release that runs now
+        release: Release,
+        #[command(flatten)]
+        settings: Settings,
+    },
+    /// Show the release in force, each party's vote, and what this party's nodes have installed
+    Status(Settings),
+}
+
+#[derive(clap::Args)]
+pub struct Settings {
+    /// The settings of this party's coordinator
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub async fn run(command: Command) -> Result<(), Failure> {
+    let tally = match command {
+        Command::Install(releases) => {
+            let program = releases.install_own().or_bad_input(releases.folder.display())?;
+            eprintln!("Installed {}.", program.display());
+            println!("{}", Release::own());
+            return Ok(());
+        }
+        Command::Activate { release, settings, offline: Some(file) } => {
+            let shown = match std::fs::read(&file) {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => Some(Tally::default()),
+                bytes => decode(&bytes.or_bad_input(file.display())?),
+            };
+            let shown = shown.ok_or("it is not a file of votes").or_bad_input(file.display())?;
+            let tally = Operator::new(settings)?.vote(Motion::Activate(release), shown).await?;
+            std::fs::write(&file, encode(&tally)).or_bad_input(file.display())?;
+            tally
+        }
+        Command::Activate { release, settings, offline: None } => {
+            Operator::new(settings)?.check_and_vote(Motion::Activate(release)).await?
+        }
+        Command::Finalize { release, settings } => {
+            Operator::new(settings)?.check_and_vote(Motion::Finalize(release)).await?
+        }
+        Command::Status(settings) => {
+            let Report { tally, nodes, .. } = Operator::new(settings)?.report().await?;
+            let rows = nodes.into_iter().map(|(name, (running, installed))| {
+                vec![name, running.into(), Vec::from_iter(installed.into_iter().map(String::from)).join(" ")]
+            });
+            println!("{}", grid(["node", "runs", "has installed"], rows).trim_fmt());
+            tally
+        }
+    };
+    print_votes(&tally);
+    Ok(())
+}
+
+fn print_votes(tally: &Tally) {
+    let words = |Step { stored, sequence, release }: &Step| {
+        format!("{release}, storing format {stored} (step {sequence})")
+    };
+    match tally.certified() {
+        Some(step) => println!("In force: {}.", words(step)),
+        None => println!("No release has been activated. Format {} is stored.", tally.stored()),
+    }
+    for party in (0..PARTIES).filter(|&party| tally.vote_of(party) > tally.certified()) {
+        tally.vote_of(party).inspect(|step| println!("Party {party} votes for {}.", words(step)));
+    }
+}
+
+struct Operator {
+    endpoint: Endpoint,
+    own: CoordinatorConfig,
+}
+
+impl Operator {
+    fn new(Settings { config }: Settings) -> Result<Self, Failure> {
+        let config: Config = files::read_toml(&config)?;
+        match (config.endpoint()?, config.duty) {
+            (endpoint, Duty::Coordinator(own)) => Ok(Self { endpoint, own }),
+            _ => Err(Failure::bad_input("these are a worker's settings, and a coordinator's are needed")),
+        }
+    }
+
+    async fn report(&self) -> Result<Report, Failure> {
+        let mut line = Line::new(&self.endpoint, self.endpoint.party());
+        line.ask(&Inquiry::default()).await.or_unavailable("this party's coordinator")
+    }
+
+    async fn check_and_vote(&self, motion: Motion) -> Result<Tally, Failure> {
+        let Report { running, tally, is_caught_up, nodes } = self.report().await?;
+        if !is_caught_up {
+            let why = "the coordinator has yet to hear from its nodes, and from both other parties";
+            return Err(Failure::new(Exit::Unavailable, why));
+        }
+        let needed = match &motion {
+            // The one that runs is the way back.
+            Motion::Activate(release) => vec![release, &running],
+            Motion::Finalize(release) if *release == running => vec![release],
+            Motion::Finalize(release) => {
+                return Err(Failure::bad_input(format!(
+                    "this party runs {running}; activate {release} first"
+                )));
+            }
+        };
+        for release in needed {
+            let lacking = nodes.iter().filter(|(_, (_, installed))| !installed.contains(release));
+            let lacking = Vec::from_iter(lacking.map(|(name, _)| name.as_str())).join(", ");
+            if !lacking.is_empty() {
+                return Err(Failure::bad_input(format!(
+                    "{release} is not installed at {lacking}; run its `trefoil upgrade install` there"
+                )));
+            }
+        }
+        self.vote(motion, tally).await
+    }
+
+    async fn vote(&self, motion: Motion, shown: Tally) -> Result<Tally, Failure> {
+        let (network, party, key) = (self.endpoint.network(), self.endpoint.party(), &self.own.signing_key);
+        if key.public() != network.parties[party].signing_key {
+            return Err(Failure::bad_input(
+                "these settings have an earlier key; finish the change of keys first",
+            ));
+        }
+        let catalog = catalog::open(&self.own.catalog).await.or_unavailable("the catalog")?;
+        let mut votes = Votes::read(&*catalog).await.or_unavailable("the catalog")?;
+        votes.tally.take(shown, network);
+        votes.tally.vote(motion, party, key).map_err(Failure::bad_input)?;
+        if !votes.write(&*catalog).await.or_unavailable("the catalog")? {
+            return Err(Failure::new(Exit::Unavailable, "somebody else has just voted for this party"));
+        }
+        Ok(votes.tally)
+    }
+}
