@@ -27,7 +27,7 @@ use trefoil_wire::{
 };
 
 use crate::retention::{RetentionClient, TIMEOUT};
-use crate::switch::Switches;
+use crate::switch::{Nonce, Switches};
 
 /// How often a query is sent afresh because a snapshot had reached some parties and not others, or a clock is off.
 const MAX_SUBMISSIONS: usize = 20;
@@ -121,12 +121,14 @@ pub async fn run(
     pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    // With the same nonce it is charged once, unless the snapshot has changed too.
-    let (request, switches) = (new_request(sql, pinned), Switches::default());
+    let (mut request, switches) = (new_request(sql, pinned), Switches::default());
     loop {
-        let answer = run_once(profile, request.clone(), &switches, &mut progress).await;
-        if answer.is_ok() || !switches.should_ask_again().await {
-            return answer;
+        match run_once(profile, request.clone(), &switches, &mut progress).await {
+            Err(error) => match switches.next_try().await.ok_or(error)? {
+                Nonce::Same => {}
+                Nonce::Fresh => request = new_request(sql, pinned),
+            },
+            answer => return answer,
         }
     }
 }
@@ -175,7 +177,7 @@ async fn detach_on(
     loop {
         // A try that fails discards its ticket for good, so each has its own.
         let ticket = detach_once(profile, new_request(sql, pinned), basis.clone(), &switches).await;
-        if ticket.is_ok() || !switches.should_ask_again().await {
+        if ticket.is_ok() || switches.next_try().await.is_none() {
             return ticket;
         }
     }

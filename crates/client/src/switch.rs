@@ -20,7 +20,15 @@ enum State {
     Confirmed(u32),
     /// Some party says that the engine is another by now.
     Outdated(u32),
-    AskedAgain(u32),
+    AskedAgain(u32, Nonce),
+}
+
+/// How a query is asked again.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Nonce {
+    /// It costs nothing more, but the parties refuse it if there is a new snapshot.
+    Same,
+    Fresh,
 }
 
 impl Switches {
@@ -30,7 +38,7 @@ impl Switches {
 
     /// Before an offer of all three parties is confirmed. So no one party can have a query charged twice.
     pub fn confirm(&self, engine: u32) -> Result<(), Failure> {
-        if matches!(*self.state(), State::AskedAgain(earlier) if earlier == engine) {
+        if matches!(*self.state(), State::AskedAgain(earlier, _) if earlier == engine) {
             return Err(Failure::Unavailable(
                 "a party has dropped the query for a switch that did not happen".into(),
             ));
@@ -47,12 +55,16 @@ impl Switches {
         }
     }
 
-    /// After a failure: whether a switch was its cause.
-    pub async fn should_ask_again(&self) -> bool {
-        let State::Outdated(engine) = *self.state() else { return false };
-        *self.state() = State::AskedAgain(engine);
+    /// After a failure: the next try, if a switch was its cause.
+    pub async fn next_try(&self) -> Option<Nonce> {
+        let (engine, nonce) = match *self.state() {
+            State::Outdated(engine) => (engine, Nonce::Same),
+            State::AskedAgain(engine, Nonce::Same) => (engine, Nonce::Fresh),
+            _ => return None,
+        };
+        *self.state() = State::AskedAgain(engine, nonce);
         tokio::time::sleep(PAUSE).await;
-        true
+        Some(nonce)
     }
 }
 
@@ -63,12 +75,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_query_is_confirmed_again_only_on_another_engine() {
         let switches = Switches::default();
-        let is_believed = async || (switches.note(), switches.should_ask_again().await).1;
-        assert!(!is_believed().await);
+        let when_told = async || (switches.note(), switches.next_try().await).1;
+        assert_eq!(when_told().await, None);
         switches.confirm(1).unwrap();
-        assert!(!switches.should_ask_again().await && is_believed().await);
+        assert_eq!([switches.next_try().await, when_told().await], [None, Some(Nonce::Same)]);
         switches.confirm(2).unwrap();
-        assert!(is_believed().await && !is_believed().await);
-        assert!(switches.confirm(2).is_err() && !is_believed().await);
+        for nonce in [Some(Nonce::Same), Some(Nonce::Fresh), None] {
+            assert!(when_told().await == nonce && switches.confirm(2).is_err());
+        }
     }
 }

@@ -7,29 +7,19 @@ use std::time::Duration;
 
 use futures::future::join3;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_protocol::upgrade::{Inquiry, Line, Node, PERIOD, Report};
 use trefoil_records::Tally;
 use trefoil_store::catalog::{Catalog, Term};
-use trefoil_store::{Merge, Mirrored, StoreError, decode, encode};
-use trefoil_wire::{Channel, Endpoint, PARTIES, Party, PrivateKey, Release, WireError};
+use trefoil_store::{Mirrored, StoreError, Versioned, decode, encode};
+use trefoil_wire::{Channel, Endpoint, Network, PARTIES, Party, PrivateKey, Release, WireError};
 
 const KEY: &str = "releases";
 /// Where `trefoil upgrade` leaves votes. It needs no coordinator for that, since a bad release may not start.
 const OPERATORS_KEY: &str = "operator/releases";
 /// A node that has not asked for this long has gone.
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct StoredTally(Tally);
-
-impl Merge for StoredTally {
-    fn merge(&mut self, other: Self) {
-        self.0.merge(other.0);
-    }
-}
 
 fn tally_in(cell: Option<&[u8]>) -> Tally {
     cell.and_then(decode).unwrap_or_default()
@@ -44,10 +34,11 @@ pub struct Votes {
 
 impl Votes {
     /// Reads them.
-    pub async fn read(catalog: &dyn Catalog) -> Result<Self, StoreError> {
-        let (mut tally, cell) =
-            (tally_in(catalog.get(KEY).await?.as_deref()), catalog.get(OPERATORS_KEY).await?);
-        tally.merge(tally_in(cell.as_deref()));
+    pub async fn read(catalog: &dyn Catalog, network: &Network) -> Result<Self, StoreError> {
+        let (stored, cell) = (catalog.get(KEY).await?, catalog.get(OPERATORS_KEY).await?);
+        let mut tally =
+            stored.and_then(|it| decode::<Versioned<Tally>>(&it)).map(|it| it.value).unwrap_or_default();
+        tally.take(tally_in(cell.as_deref()), network);
         Ok(Self { tally, cell })
     }
 
@@ -63,7 +54,7 @@ pub(crate) struct Upgrades {
     endpoint: Endpoint,
     key: PrivateKey,
     term: Arc<Term>,
-    stored: Mirrored<StoredTally>,
+    stored: tokio::sync::Mutex<Mirrored<Versioned<Tally>>>,
     known: watch::Sender<Known>,
     nodes: Mutex<BTreeMap<String, (Instant, Node)>>,
 }
@@ -77,7 +68,7 @@ struct Known {
 
 impl Known {
     fn due(&self) -> Option<Release> {
-        Some(self.tally.certified()?.release.clone()).filter(|release| *release != Release::own())
+        Some(self.tally.certified()?.release.clone()).filter(|release| !release.works_like(&Release::own()))
     }
 }
 
@@ -89,9 +80,10 @@ impl Upgrades {
         endpoint: &Endpoint,
         key: &PrivateKey,
     ) -> Result<Self, StoreError> {
-        let (stored, (known, nodes)) = (Mirrored::open(term.clone(), store, KEY).await?, Default::default());
+        let (stored, (known, nodes)) =
+            (Mirrored::open(term.clone(), store, KEY).await?.into(), Default::default());
         let this = Self { endpoint: endpoint.clone(), key: key.clone(), term, stored, known, nodes };
-        this.take(Votes::read(this.term.catalog()).await?.tally).await;
+        this.take(tally_in(this.term.catalog().get(OPERATORS_KEY).await?.as_deref())).await;
         // An old disk may name a release that has been removed since.
         if this.due().is_some() {
             let [mut one, mut other] = this.others().map(|party| (party, Line::new(endpoint, party)));
@@ -105,7 +97,7 @@ impl Upgrades {
         [1, 2].map(|step| (self.endpoint.party() + step) % PARTIES)
     }
 
-    /// The release that is in force, unless it is this one.
+    /// The release that is in force, unless this one works like it.
     pub fn due(&self) -> Option<Release> {
         self.known.borrow().due()
     }
@@ -123,7 +115,11 @@ impl Upgrades {
 
     /// Returns when another party says that it runs `release`.
     pub async fn await_another_on(&self, release: &Release) {
-        _ = self.known.subscribe().wait_for(|known| known.running.values().any(|it| it == release)).await;
+        _ = self
+            .known
+            .subscribe()
+            .wait_for(|known| known.running.values().any(|it| it.works_like(release)))
+            .await;
     }
 
     /// Takes votes from the operator and from each other party, for ever.
@@ -156,12 +152,16 @@ impl Upgrades {
 
     /// Returns whether all that counts of it is stored.
     async fn take(&self, shown: Tally) -> bool {
-        let stored = || self.stored.get("").unwrap_or_default().0;
-        let mut tally = stored();
+        let stored = self.stored.lock().await;
+        let now = || stored.get("").map(|it| it.value).unwrap_or_default();
+        let mut tally = now();
         tally.take(shown, self.endpoint.network());
         tally.renew(self.endpoint.party(), &self.key);
-        let written = if tally == stored() { Ok(()) } else { self.stored.put("", StoredTally(tally)).await };
-        self.known.send_modify(|known| known.tally = stored());
+        let written = match tally == now() {
+            true => Ok(()),
+            false => stored.put("", Versioned::after(stored.get("").as_ref(), tally)).await,
+        };
+        self.known.send_modify(|known| known.tally = now());
         written.inspect_err(|error| tracing::warn!(%error, "cannot store a vote for a release")).is_ok()
     }
 

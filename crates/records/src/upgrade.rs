@@ -70,17 +70,22 @@ impl Tally {
         self.0.iter().rev().find(|(_, votes)| fits(votes)).map(|(step, _)| step)
     }
 
-    /// Takes the true votes under present keys from what anybody shows.
+    /// Takes the true votes under present keys from what anybody shows. Drops those that a thief may have cast with a key
+    /// that is retired now, unless they are in the certificate.
     pub fn take(&mut self, shown: Self, network: &Network) {
+        let (certified, is_present) =
+            (self.certified().cloned(), |vote: &SignedVote| vote.weight(network) == Vote::Present);
+        let open = self.0.iter_mut().filter(|(step, _)| Some(*step) != certified.as_ref());
+        open.for_each(|(_, votes)| votes.0.retain(is_present));
         let verified = shown.0.into_iter().rev().take(PARTIES + 1).map(|(step, votes)| {
             let mut votes = votes.verified(step.id(), network);
-            votes.0.retain(|vote| vote.weight(network) == Vote::Present);
+            votes.0.retain(is_present);
             (step, votes)
         });
         self.merge(Self(verified.collect()));
     }
 
-    /// Adds a copy from this party's own disks.
+    /// Adds votes without checking them.
     pub fn merge(&mut self, other: Self) {
         for (step, votes) in other.0 {
             self.0.entry(step).or_default().merge(votes);
@@ -104,9 +109,10 @@ impl Tally {
                 "{release} cannot read format {floor}, which this party has voted to finalize"
             ));
         }
-        let next = last.map_or(1, |step| step.sequence + 1);
+        let next = last.map_or(1, |step| step.sequence.saturating_add(1));
         let is_alike = |step: &&Step| (step.stored, &step.release) == (stored, &release);
-        let open = self.0.keys().filter(|step| Some(*step) >= last && step.sequence < next + MAX_LEAP);
+        let open =
+            self.0.keys().filter(|step| Some(*step) >= last && step.sequence < next.saturating_add(MAX_LEAP));
         let sequence = open.filter(is_alike).map(|step| step.sequence).max().unwrap_or(next);
         self.sign(Step { stored, sequence, release }, party, key);
         Ok(())

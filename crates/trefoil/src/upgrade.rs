@@ -119,13 +119,21 @@ impl Operator {
     async fn check_and_vote(&self, motion: Motion) -> Result<Tally, Failure> {
         let Report { running, tally, is_caught_up, nodes } = self.report().await?;
         if !is_caught_up {
-            let why = "the coordinator has yet to hear from its nodes, and from both other parties";
+            let why = "the coordinator has yet to hear from both other parties";
             return Err(Failure::new(Exit::Unavailable, why));
         }
+        let in_force = tally.certified().map_or(&running, |step| &step.release);
         let needed = match &motion {
-            // The one that runs is the way back.
-            Motion::Activate(release) => vec![release, &running],
-            Motion::Finalize(release) if *release == running => vec![release],
+            Motion::Activate(release)
+                if release.works_like(&running) && ![in_force, &running].contains(&release) =>
+            {
+                return Err(Failure::bad_input(format!(
+                    "{release} needs no vote; restart one node at a time with it"
+                )));
+            }
+            // The one in force is the way back.
+            Motion::Activate(release) => vec![release, in_force],
+            Motion::Finalize(release) if release.works_like(&running) => vec![release],
             Motion::Finalize(release) => {
                 return Err(Failure::bad_input(format!(
                     "this party runs {running}; activate {release} first"
@@ -152,7 +160,7 @@ impl Operator {
             ));
         }
         let catalog = catalog::open(&self.own.catalog).await.or_unavailable("the catalog")?;
-        let mut votes = Votes::read(&*catalog).await.or_unavailable("the catalog")?;
+        let mut votes = Votes::read(&*catalog, network).await.or_unavailable("the catalog")?;
         votes.tally.take(shown, network);
         votes.tally.vote(motion, party, key).map_err(Failure::bad_input)?;
         if !votes.write(&*catalog).await.or_unavailable("the catalog")? {

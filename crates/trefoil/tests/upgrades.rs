@@ -182,14 +182,26 @@ fn an_upgrade_and_its_rollback_under_load_lose_nothing_and_fail_no_client() {
 
 #[test]
 fn a_query_that_outlasts_the_drain_is_answered_by_the_new_release() {
+    switch_under_queries(false);
+}
+
+#[test]
+fn so_is_one_whose_snapshot_has_been_replaced() {
+    switch_under_queries(true);
+}
+
+fn switch_under_queries(with_upload: bool) {
     let site = Upgrade::prepared(&["--workers", "1", "--delay-ms", "50"]);
-    let slow = "SELECT SUM(person * 7 / (hospital_id + 1)) + 41 + COUNT(*) AS n FROM visits";
+    let slow = "SELECT SUM(person / (hospital_id + 1) / (hospital_id + 2) / (hospital_id + 3)) + 41 + COUNT(*) AS n FROM visits";
     (0..2).for_each(|party| _ = site.operate(party, &["activate", &site.new]).succeeds());
     let ticket = site.ask("query", &["--detach", slow]);
     std::thread::scope(|scope| {
         let attached = scope.spawn(|| site.ask("query", &["--format", "csv", slow]));
         let log = || fs::read_to_string(site.network.path().join("party-0/logs/coordinator-0.log")).unwrap();
         eventually(|| log().matches(" asked ").count() == 2);
+        if with_upload {
+            site.upload(1).succeeds();
+        }
         // Without the check of the nodes, which would take a part of the queries' time.
         let votes = site.network.path().join("votes");
         site.operate(2, &["activate", &site.new, "--offline", votes.to_str().unwrap()]).succeeds();
@@ -197,7 +209,7 @@ fn a_query_that_outlasts_the_drain_is_answered_by_the_new_release() {
         eventually(|| log().contains("draining for a switch"));
         site.network.kill(|node| node["party"] == 2);
         site.up(&[]);
-        assert_eq!(number_in(&attached.join().unwrap()), 42);
+        assert_eq!(number_in(&attached.join().unwrap()), 42 + u64::from(with_upload));
         assert!(
             log().split_once("switching releases").unwrap().1.matches("class=Query").count() >= 2,
             "{}",
@@ -227,6 +239,11 @@ fn a_switch_needs_all_three_and_stragglers_follow_it_until_finalizing_ends_the_w
     site.up(&[]);
     site.switch_to(new);
     site.upload(1).succeeds();
+    site.operate(0, &["activate", &format!("9{new}")]).fails(2, &["needs no vote"]);
+    let by_old_program = Ended::of(
+        trefoil().args(["log", "compare", "--config"]).arg(party.join("config/coordinator-0.toml")),
+    );
+    assert!((by_old_program.stdout + &by_old_program.stderr).contains("must upgrade"));
     site.operate(0, &["activate", old]).succeeds();
     eventually(|| status(1).contains(&format!("Party 0 votes for {old}")));
 
@@ -250,6 +267,9 @@ fn a_release_that_does_not_start_is_rolled_back_with_no_coordinator_running() {
     let site = Upgrade::prepared(&["--workers", "1"]);
     fs::write(site.network.path().join(format!("{RELEASES}/{}/trefoil", site.new)), "#!/bin/sh\nexit 1\n")
         .unwrap();
+    let mut again = Command::new(later_program(site.network.path()));
+    Ended::of(again.args(["upgrade", "install", "--releases"]).arg(site.network.path().join(RELEASES)))
+        .fails(2, &["another program"]);
     site.agree(&["activate", &site.new]);
     eventually(|| site.nodes().len() < 6);
     site.network.kill(|node| node["role"] == "coordinator");

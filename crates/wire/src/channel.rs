@@ -321,7 +321,7 @@ impl Receiver {
         shaping::sleep_until(self.next.as_ref().ok_or(WireError::Closed)?.0).await;
         let frame = self.next.take().ok_or(WireError::Closed)?.1?;
         if frame.refusal {
-            return Err(WireError::Refused(crate::printable::escaped(&String::from_utf8_lossy(
+            return Err(WireError::refusal(crate::printable::escaped(&String::from_utf8_lossy(
                 &frame.bytes,
             ))));
         }

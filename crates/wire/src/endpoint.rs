@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::channel::Watchdog;
+use crate::error::FOR_NOW;
 use crate::exchange::LastHeard;
 use crate::limits::{ConnectionLimits, Guests};
 use crate::revocation::RECHECK_PERIOD;
@@ -347,9 +348,9 @@ impl Endpoint {
                 if let Ok(Service::Releases) = channel.receiver.recv().await {
                     return Ok((Service::Releases, channel, allowance));
                 }
-                // In a switch this passes within seconds, and a refusal would fail the work that the node has in hand.
+                // In a switch this passes within seconds, so the node keeps its work in hand, and dials again.
                 tokio::time::sleep(STANDBY_REDIAL).await;
-                return Err(WireError::Refused(reason));
+                format!("{FOR_NOW}{reason}")
             }
             Some(reason) => reason,
         };

@@ -2,6 +2,9 @@ use std::io;
 
 use crate::{Party, Peer};
 
+/// Begins the reason for a refusal that may pass.
+pub(crate) const FOR_NOW: &str = "for now, ";
+
 /// Why a message did not get through.
 #[derive(Debug, thiserror::Error)]
 pub enum WireError {
@@ -17,6 +20,9 @@ pub enum WireError {
     /// One end will not talk to the other: a wrong certificate, role or version.
     #[error("refused: {0}")]
     Refused(String),
+    /// The other end has another engine. Trying again may help.
+    #[error("refused: {0}")]
+    RefusedForNow(String),
     /// The other end has a key that is revoked. Trying again may reach its successor.
     #[error("the key of {0} is revoked")]
     Revoked(Peer),
@@ -43,6 +49,10 @@ impl WireError {
                 "party {party} does not say which keys are revoked: {self}"
             ))),
         }
+    }
+
+    pub(crate) fn refusal(reason: String) -> Self {
+        if reason.starts_with(FOR_NOW) { Self::RefusedForNow(reason) } else { Self::Refused(reason) }
     }
 
     /// Of either end. It passes when the disk is repaired.

@@ -41,6 +41,11 @@ impl Release {
     pub fn own() -> Self {
         Self { version: env!("CARGO_PKG_VERSION").into(), engine: engine(), stored: black_box(&STAMP).stored }
     }
+
+    /// Whether the two differ in nothing that concerns another party. Each operator chooses among those alone.
+    pub fn works_like(&self, other: &Self) -> bool {
+        (self.engine, self.stored) == (other.engine, other.stored)
+    }
 }
 
 impl fmt::Display for Release {

@@ -198,7 +198,9 @@ impl<Response: DeserializeOwned + Send + 'static> Connection<Response> {
 
     fn failure(&self) -> WireError {
         match &*self.waiting.lock() {
-            Err(WireError::Refused(reason)) => WireError::Refused(reason.clone()),
+            Err(WireError::Refused(reason) | WireError::RefusedForNow(reason)) => {
+                WireError::refusal(reason.clone())
+            }
             Err(WireError::Malformed(reason)) => WireError::Malformed(reason.clone()),
             _ => WireError::Closed,
         }

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use trefoil_node::dev::DevNetwork;
 use trefoil_records::{Motion, SignedVote, SignedVotes, Step};
-use trefoil_wire::{Network, Policy};
+use trefoil_wire::Policy;
 
 use super::*;
 
@@ -114,6 +114,8 @@ fn a_retired_key_completes_no_certificate_and_its_party_signs_a_true_one_again()
     let (mut network, keys) = parties();
     let (mut tally, new_key) =
         (agreed(Tally::default(), Motion::Activate(release(2)), &keys), PrivateKey::generate());
+    let thiefs = Step { stored: u32::MAX, sequence: u64::MAX, release: release(3) };
+    tally.take(forged(thiefs, 0, &keys[0]), &network);
     network.parties[0].signing_key = new_key.public();
     network.parties[0]
         .earlier_signing_keys
@@ -121,6 +123,8 @@ fn a_retired_key_completes_no_certificate_and_its_party_signs_a_true_one_again()
     let mut wiped = Tally::default();
     wiped.take(tally.clone(), &network);
     assert_eq!(wiped.certified(), None);
+    tally.take(Tally::default(), &network);
+    assert_eq!(tally.vote_of(0), tally.certified());
     tally.renew(0, &new_key);
     wiped.take(tally.clone(), &network);
     assert!(wiped.certified().is_some() && wiped.certified() == tally.certified());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{Access, access};
 use trefoil_node::{Config, Duty};
 use trefoil_protocol::upgrade::{Inquiry, Line, Node};
+use trefoil_records::Step;
 use trefoil_wire::{Endpoint, Release};
 
 /// A standby ends a paused coordinator only if their programs have one name.
@@ -39,7 +40,7 @@ impl Releases {
             .collect()
     }
 
-    /// Copies this program in, whole or not at all.
+    /// Copies this program in, whole or not at all. It replaces no other, which may be the way back.
     pub fn install_own(&self) -> io::Result<PathBuf> {
         let (folder, public) = (self.folder.join(Release::own().to_string()), Permissions::from_mode(0o755));
         // Nodes run under another account, whatever the installer's umask.
@@ -47,13 +48,20 @@ impl Releases {
             fs::create_dir_all(folder)?;
             fs::set_permissions(folder, public.clone())?;
         }
+        let (own, program) = (fs::read(std::env::current_exe()?)?, folder.join(PROGRAM));
+        if fs::read(&program).is_ok_and(|other| other != own) {
+            return Err(io::Error::other(format!(
+                "another program is installed as {}; delete it first",
+                Release::own()
+            )));
+        }
         let mut copy = tempfile::NamedTempFile::new_in(&folder)?;
-        io::copy(&mut File::open(std::env::current_exe()?)?, copy.as_file_mut())?;
+        copy.write_all(&own)?;
         copy.as_file().set_permissions(public)?;
         copy.as_file().sync_all()?;
-        copy.into_temp_path().persist(folder.join(PROGRAM))?;
+        copy.into_temp_path().persist(&program)?;
         [&folder, &self.folder].into_iter().try_for_each(|folder| File::open(folder)?.sync_all())?;
-        Ok(folder.join(PROGRAM))
+        Ok(program)
     }
 
     /// The program of another release than this one.
@@ -83,13 +91,14 @@ impl Releases {
                 installed: installed.into_keys().collect(),
             };
             if let Ok(report) = line.ask(&Inquiry { node: Some(node) }).await
-                && report.running != Release::own()
-                && report.tally.certified().is_some_and(|step| step.release == report.running)
+                && let Some(Step { release, .. }) = report.tally.certified()
+                && release.works_like(&report.running)
+                && !release.works_like(&Release::own())
             {
-                match self.program_of(&report.running) {
-                    Ok(_) => return report.running,
+                match self.program_of(release) {
+                    Ok(_) => return release.clone(),
                     Err(why) if next_complaint <= Instant::now() => {
-                        tracing::error!(release = %report.running, why, "cannot follow the coordinator");
+                        tracing::error!(%release, why, "cannot follow the coordinator");
                         next_complaint = Instant::now() + COMPLAINT_PERIOD;
                     }
                     Err(_) => {}
