@@ -143,9 +143,10 @@ fn an_upgrade_and_its_rollback_under_load_lose_nothing_and_fail_no_client() {
     let query = || checked(&|| site.count());
     let detached = || {
         checked(&|| {
-            number_in(
-                &site.ask("fetch", &["--format", "csv", site.ask("query", &["--detach", COUNT]).trim()]),
-            )
+            let ticket = site.ask("query", &["--detach", COUNT]);
+            let answer = site.ask("fetch", &["--format", "csv", ticket.trim()]);
+            site.ask("discard", &[ticket.trim()]);
+            number_in(&answer)
         })
     };
     let clients: [&(dyn Fn() + Sync); _] = [&upload, &query, &query, &detached];
@@ -192,7 +193,10 @@ fn so_is_one_whose_snapshot_has_been_replaced() {
 
 fn switch_under_queries(with_upload: bool) {
     let site = Upgrade::prepared(&["--workers", "1", "--delay-ms", "50"]);
-    let slow = "SELECT SUM(person / (hospital_id + 1) / (hospital_id + 2) / (hospital_id + 3)) + 41 + COUNT(*) AS n FROM visits";
+    // Each division takes some 35 rounds, and an upload 60.
+    let divisions =
+        String::from_iter((2..if with_upload { 9 } else { 6 }).map(|n| format!(" / (person + {n})")));
+    let slow = &format!("SELECT SUM(person{divisions}) + 41 + COUNT(*) AS n FROM visits");
     (0..2).for_each(|party| _ = site.operate(party, &["activate", &site.new]).succeeds());
     let ticket = site.ask("query", &["--detach", slow]);
     std::thread::scope(|scope| {
