@@ -1,7 +1,10 @@
 //! A coordinator: takes its party's uploads and queries. It keeps nothing that the catalog or the workers lack.
 
 mod audit;
+pub mod backup;
 mod clock;
+mod continuity;
+pub mod enrolment;
 #[cfg(any(test, feature = "testing"))]
 pub mod fuzzing;
 pub mod jobs;
@@ -42,6 +45,8 @@ use trefoil_wire::{Channel, Endpoint, PARTIES, Release, Service, rpc, vital};
 
 use crate::audit::Audit;
 use crate::clock::Clock;
+use crate::continuity::Continuity;
+use crate::enrolment::Enrolment;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned, Schemas, Storage};
 use crate::probes::{Challenger, Prober};
@@ -77,6 +82,7 @@ struct Coordinator {
     queries: Arc<Queries>,
     audit: Arc<Audit>,
     upgrades: Upgrades,
+    enrolment: Arc<Enrolment>,
     /// In the party that schedules.
     scheduler: Option<SchedulerInbox>,
 }
@@ -164,6 +170,7 @@ async fn stand_and_serve(
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let clock = Clock::default();
         let records = Records::open(term.clone(), &config.store, endpoint, own, clock.clone()).await?;
+        let enrolment = Enrolment::open(term.clone(), &config.store, endpoint, own).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
@@ -176,6 +183,7 @@ async fn stand_and_serve(
             timers: own.timers,
             retention: own.retention.clone(),
             records,
+            continuity: Continuity::open(term.clone(), &config.store).await?,
             clock,
         };
         let storage = Storage::open(parts, &config.store).await?;
@@ -203,6 +211,7 @@ async fn stand_and_serve(
             queries,
             audit,
             upgrades,
+            enrolment,
             scheduler,
         });
         tokio::select! {
@@ -237,6 +246,7 @@ impl Coordinator {
     ) {
         let coordinator = self.clone();
         let knows_revocations = || self.ledger.records().knows_revocations();
+        let is_caught_up = || self.ledger.is_caught_up() && !self.audit.is_restoring();
         tokio::join!(
             endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel)),
             self.jobs.attend(endpoint),
@@ -253,6 +263,7 @@ impl Coordinator {
             self.queries.vocabularies.keep_sound(),
             self.ledger.records().keep_comparing(),
             self.upgrades.keep_taking(),
+            self.ledger.continuity().keep_tracking(self.ledger.records(), &self.storage.repair, is_caught_up),
             self.queries.record_resumable(&self.term),
             monitor.keep_noting(|| self.condition()),
             self.keep_testing(monitor),
@@ -283,6 +294,7 @@ impl Coordinator {
                 rpc::serve(channel, |after| self.storage.commit.clone().remerge_for_auditor(after)).await
             }
             (Service::Releases, _) => self.upgrades.serve(channel).await,
+            (Service::Enrol, _) => self.enrolment.clone().serve(channel).await,
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.storage.clone().serve(channel).await,
@@ -375,6 +387,9 @@ impl Coordinator {
         status.obstacles.extend(self.ledger.shortfall());
         status.obstacles.extend(self.ledger.overdue_erasure());
         status.obstacles.extend(self.upgrades.obstacles());
+        let gap = self.ledger.continuity().obstacle();
+        status.ready &= gap.is_none();
+        status.obstacles.extend(gap);
         let Pinned { position, manifest, .. } = self.ledger.newest_known();
         let is_tested = self_test.as_ref().is_none_or(SelfTest::has_passed);
         let ready = status.ready && self.ledger.is_caught_up() && probes.are_answered() && is_tested;

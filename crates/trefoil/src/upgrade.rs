@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use trefoil_coordinator::upgrades::Votes;
-use trefoil_node::{Config, CoordinatorConfig, Duty};
+use trefoil_node::{Config, CoordinatorConfig};
 use trefoil_protocol::upgrade::{Inquiry, Line, Report};
 use trefoil_records::{Motion, Step, Tally};
 use trefoil_store::{catalog, decode, encode};
@@ -105,10 +105,7 @@ struct Operator {
 impl Operator {
     fn new(Settings { config }: Settings) -> Result<Self, Failure> {
         let config: Config = files::read_toml(&config)?;
-        match (config.endpoint()?, config.duty) {
-            (endpoint, Duty::Coordinator(own)) => Ok(Self { endpoint, own }),
-            _ => Err(Failure::bad_input("these are a worker's settings, and a coordinator's are needed")),
-        }
+        Ok(Self { own: files::coordinator_of(&config)?.clone(), endpoint: config.endpoint()? })
     }
 
     async fn report(&self) -> Result<Report, Failure> {

@@ -1,12 +1,14 @@
 //! The program, used as its users do. They are one binary, which is linked once.
 
 mod alter;
+mod backup;
 mod breakages;
 mod canaries;
 mod commands;
 mod console;
 mod corrections;
 mod endings;
+mod enrolment;
 mod faults;
 mod faults_in_turn;
 mod keeping;

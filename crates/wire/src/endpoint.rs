@@ -78,6 +78,8 @@ pub enum Service {
     Remerge,
     /// A node of any engine asks a coordinator which release is in force.
     Releases,
+    /// An operator invites a client, and a client has its key certified.
+    Enrol,
 }
 
 impl Service {
@@ -88,6 +90,8 @@ impl Service {
 
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
         match self {
+            Self::Enrol => peer.role != Role::Worker && peer.party == own_party,
+            _ if matches!(peer.role, Role::Invitee(_)) => false,
             Self::Status | Self::SelfTest | Self::Schema | Self::Revocations => true,
             Self::Query => matches!(peer.role, Role::Researcher(_)),
             Self::Keep => matches!(peer.role, Role::Researcher(_) | Role::Steward(_) | Role::Coordinator),

@@ -16,14 +16,16 @@ const CLIENTS_ROOTS: [(&str, &str); 4] =
 /// They belong to the engine. `client_samples` has the sizes of batches.
 const NOT_FOR_CLIENTS: [&str; 2] = ["Sizes", "Inventory"];
 /// What a party's catalog and store have, but for scratch.
-const STORED_ROOTS: [(&str, &str); 16] = [
+const STORED_ROOTS: [(&str, &str); 18] = [
     ("accounts", "Account"),
     ("alarms", "Alarm"),
     ("audit", "Record"),
     ("ballot", "Ballot"),
+    ("continuity", "Record"),
     ("custody", "Cut"),
     ("custody", "Signed"),
     ("election", "Claim"),
+    ("enrolment", "Member"),
     ("history", "Entry"),
     ("job", "Outcome"),
     ("legacy", "EncodedSizes"),
