@@ -24,6 +24,7 @@ use super::Prepared;
 use super::accounts::Accounts;
 use super::alarms::Alarms;
 use super::availability::Availability;
+use super::folders::JobFolders;
 use super::job::{Job, LINGER, View};
 use super::suspicion::Suspicion;
 
@@ -56,6 +57,7 @@ struct Session {
     /// When it was last seen to have no job. It then speaks less often.
     last_idle: Instant,
     pace: Pace,
+    link_is_busy: bool,
     impaired_links: Vec<ImpairedLink>,
     /// How many attempts it has lately failed by itself, and when it last did.
     failures: Option<(u32, Instant)>,
@@ -80,6 +82,7 @@ struct Orphan {
 
 pub struct JobTable {
     pub(super) accounts: Accounts,
+    pub(super) folders: JobFolders,
     party: Party,
     scratch: Scratch,
     workers: HashMap<WorkerId, Session>,
@@ -117,6 +120,7 @@ impl JobTable {
         let (last_tick, last_heartbeat) = (Instant::now(), Instant::now());
         Self {
             accounts: Accounts::default(),
+            folders: JobFolders::default(),
             party,
             scratch,
             workers,
@@ -161,6 +165,7 @@ impl JobTable {
             prepared.check_room(memories.sum(), self.store_room)?;
         }
         let mut job = Job::new(prepared, parcel);
+        job.has_scratch |= self.folders.of(id).spare();
         let brought = self.orphans.remove(&id).into_iter().flat_map(|orphan| orphan.attempts.into_values());
         let recovered =
             records.into_iter().map(|record| (record.placement, AttemptState::Settled(record.settlement)));
@@ -187,7 +192,7 @@ impl JobTable {
         if job.has_scratch {
             let scratch = self.scratch.clone();
             // What cannot be deleted now is swept later.
-            tokio::spawn(async move { scratch.delete_job(&id.to_string()).await });
+            self.folders.of(id).delete(async move { _ = scratch.delete_job(&id.to_string()).await });
         }
     }
 
@@ -344,7 +349,8 @@ impl JobTable {
         if now - self.last_heartbeat >= COORDINATOR_HEARTBEAT {
             self.last_heartbeat = now;
             self.report(Report::Heartbeat);
-            self.command_all(&Command::Heartbeat);
+            let links_are_busy = self.workers.values().any(|session| session.link_is_busy);
+            self.command_all(&Command::Heartbeat { links_are_busy });
         }
         self.watch_workers(now);
         self.lost_workers.pop_front_if(|(_, since)| now - *since > MISSED_FOR);
@@ -551,6 +557,7 @@ impl JobTable {
             last_heard: now,
             last_idle: now,
             pace: Pace::default(),
+            link_is_busy: false,
             impaired_links: Vec::new(),
             failures: None,
         };
@@ -598,8 +605,8 @@ impl JobTable {
             session.failures = Some((count.saturating_add(1), session.last_heard));
         }
         session.failures.take_if(|(_, last)| last.elapsed() > PROBATION);
-        if let WorkerEvent::Condition { draining, pace } = event {
-            (session.member.draining, session.pace) = (draining, pace);
+        if let WorkerEvent::Condition { draining, pace, link_is_busy } = event {
+            (session.member.draining, session.pace, session.link_is_busy) = (draining, pace, link_is_busy);
         }
         if let WorkerEvent::Links(links) = &event {
             session.impaired_links.clone_from(links);
