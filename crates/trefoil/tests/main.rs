@@ -32,4 +32,5 @@ mod services;
 mod stewards;
 mod stolen_keys;
 mod support;
+mod upgrades;
 mod uploads;
