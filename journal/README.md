@@ -124,3 +124,4 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [backup](backup.md): copying by the log, and lineages by which a restored party knows whom to believe.
 - [release](release.md): one reproducible build for the archive and the wheel.
 - [invitations](invitations.md): a registrar, and invitations that are on no disk.
+- [review-of-upgrades](review-of-upgrades.md): what a model tried against the switch of releases, also with restores.

@@ -25,4 +25,4 @@ Budgets need no code in the coordinator: they last a day, so `reopen` waits that
 - That a party can answer once its operator agrees. Such backups have no timeline in common, so the first query was admitted on a lost one, stalled, and blamed the store. A gap now also waits for the merge.
   A query on a timeline that both holders have lost in some other way still ends like that.
 
-**Not done.** Backups are not encrypted, as stores are not. `reopen` takes the operator's word that hospitals and stewards have repeated their withdrawals.
+**Not done.** A backup has not been timed on a large store. Backups are not encrypted, as stores are not. `reopen` takes the operator's word that hospitals and stewards have repeated their withdrawals.

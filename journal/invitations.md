@@ -17,3 +17,6 @@ Only the last was built. It costs a new invitation if a coordinator restarts bet
 could forge a researcher's endings there. No existing network gets that by renewing its settings. ed4d51c could revoke a registrar's key; we left that out, since the same theft takes the signing key, and the root is then replaced.
 
 Unlike ed4d51c's, a registrar refuses a network file that is not in force before it uses the invitation up (S22), and a profile that is written over keeps its approvals and earlier keys (B7).
+
+**A model's review** found that the client believed any network file that vouched for itself, so a corrupt party could have had a hospital send it all three shares. Invitations now name the file, and a renewal dials under the old roots.
+It also found that all invitees shared one allowance of connections.

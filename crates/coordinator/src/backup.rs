@@ -11,12 +11,13 @@ use trefoil_records::LeaseStatus;
 use trefoil_store::backup::{self, BackupError, Disks, Scope, Taken};
 use trefoil_store::catalog::{Catalog, Term};
 use trefoil_store::{History, Owner, Shares, StoreError, decode, encode};
-use trefoil_wire::Party;
+use trefoil_wire::{Party, Release};
 
 use crate::audit::{DAY_S, now_s};
 pub use crate::continuity::Gap;
 use crate::continuity::{self, Record};
 use crate::records::Records;
+use crate::upgrades::Votes;
 
 /// A result may be discarded after the backup, and can be computed again. Work that was under way has lost its shares.
 const LEFT_OUT: [&str; 9] = [
@@ -69,6 +70,14 @@ impl Operator<'_> {
     pub async fn back_up(&self, location: &str, accepts_loss: bool) -> Result<Taken, BackupError> {
         // It is read first, so that the lineages in it are older than all that the backup lacks.
         let note = encode(&self.continuity().await?);
+        let (stored, own) =
+            (Votes::read(&*self.catalog, &self.config.network).await?.tally.stored(), Release::own());
+        if stored > own.stored {
+            let why = format!(
+                "{own} cannot read format {stored}, which this party stores; use the release in force"
+            );
+            return Err(BackupError::Refused(why));
+        }
         let scope = Scope { left_out: &LEFT_OUT, note, accepts_loss };
         backup::take(&self.disks(), location, scope, async |history| self.kept_snapshots(history).await).await
     }

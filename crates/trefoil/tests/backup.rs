@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::records::{COUNT, MOST, approve, ask, detach, guarded, run, spend_a_budget};
 use crate::support::{Ended, Network, eventually, trefoil};
 
-const REOPEN: &str = "reopen --accept-loss --forgive-budgets";
+pub const REOPEN: &str = "reopen --accept-loss --forgive-budgets";
 
 fn command(network: &Network, party: usize, line: &str) -> Command {
     let mut command = trefoil();
@@ -17,17 +17,17 @@ fn command(network: &Network, party: usize, line: &str) -> Command {
     command
 }
 
-fn operate(network: &Network, party: usize, line: &str) -> Ended {
+pub fn operate(network: &Network, party: usize, line: &str) -> Ended {
     Ended::of(&mut command(network, party, line))
 }
 
 /// Returns the backup's snapshot.
-fn back_up(network: &Network, party: usize) -> u64 {
+pub fn back_up(network: &Network, party: usize) -> u64 {
     let printed = operate(network, party, &format!("backup --to backup-{party}")).succeeds();
     printed.split([' ', ',']).find_map(|word| word.parse().ok()).unwrap()
 }
 
-fn restore(network: &Network, party: usize) -> Ended {
+pub fn restore(network: &Network, party: usize) -> Ended {
     operate(network, party, &format!("restore --from backup-{party}"))
 }
 
@@ -35,7 +35,7 @@ fn shell(network: &Network, script: &str) -> String {
     Ended::of(Command::new("sh").args(["-ec", script]).current_dir(network.path())).succeeds()
 }
 
-fn wipe(network: &Network, parties: &[usize]) {
+pub fn wipe(network: &Network, parties: &[usize]) {
     network.kill(|node| parties.iter().any(|&party| node["party"] == party));
     for party in parties {
         shell(network, &format!("cd party-{party}; rm -r store catalog"));
@@ -54,7 +54,7 @@ fn start_closed(network: &Network, parties: usize) {
 }
 
 /// A party notes the others' lineages within ten seconds, and each change of them rewrites this cell.
-fn await_lineages(network: &Network) {
+pub fn await_lineages(network: &Network) {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     for party in 0..3 {
         let folder = network.path().join(format!("party-{party}/catalog"));
