@@ -8,7 +8,7 @@ use futures::stream::{BoxStream, SelectAll, select_all};
 use serde::Serialize;
 use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
-use trefoil_operators::{DataError, Rows};
+use trefoil_operators::{DataError, ResultLayout, Rows};
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Proof, Question};
 use trefoil_protocol::job::{Delivery, Outcome};
@@ -31,6 +31,9 @@ use crate::switch::{Nonce, Switches};
 
 /// How often a query is sent afresh because a snapshot had reached some parties and not others, or a clock is off.
 const MAX_SUBMISSIONS: usize = 20;
+/// How often one query has a saved table stored again, and all its tables together. A party may lie about a loss.
+const MAX_STORINGS: usize = 2;
+const MAX_STORINGS_IN_ALL: usize = 16;
 /// A party has one result for each attempt at the last task that it has verified.
 const MAX_OUTCOMES: usize = 64;
 /// Of a party's words on a text.
@@ -82,6 +85,9 @@ pub enum QueryError {
     /// The query ran, and the data made it fail.
     #[error(transparent)]
     Data(#[from] DataError),
+    /// A party lacks the shares of the saved table with this place in the text, though they have been made again.
+    #[error("a party lacks its shares of a saved table, and they could not be made again")]
+    TableMissing(usize),
     /// Anything else.
     #[error(transparent)]
     Failed(#[from] Failure),
@@ -108,6 +114,7 @@ impl From<Refusal> for QueryError {
         match refusal {
             Refusal::Sql { message, span, help } => QueryError::Sql { message, span, help },
             Refusal::Failed(failure) => QueryError::Failed(failure),
+            Refusal::TableMissing(place) => QueryError::TableMissing(place),
             Refusal::SnapshotGone(_) | Refusal::Switched => Failure::Unavailable(refusal.to_string()).into(),
         }
     }
@@ -121,36 +128,56 @@ pub async fn run(
     pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let (mut request, switches) = (new_request(sql, pinned), Switches::default());
+    let (mut nonce, switches) = (Digest(random_bytes()), Switches::default());
     loop {
-        match run_once(profile, request.clone(), &switches, &mut progress).await {
-            Err(error) => match switches.next_try().await.ok_or(error)? {
-                Nonce::Same => {}
-                Nonce::Fresh => request = new_request(sql, pinned),
-            },
-            answer => return answer,
+        let answer = match submit(
+            profile,
+            request(nonce, sql, pinned),
+            basis_of(profile, sql),
+            &switches,
+            &mut progress,
+        )
+        .await
+        {
+            Ok(admitted) => await_answer(profile, admitted, &mut progress).await,
+            Err(error) => Err(error),
+        };
+        let Err(error) = answer else { return answer };
+        if switches.next_try().await.ok_or(error)? == Nonce::Fresh {
+            nonce = Digest(random_bytes());
         }
     }
 }
 
-fn new_request(sql: &str, pinned: Option<u64>) -> Request {
-    let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
-    Request { nonce: Digest(random_bytes()), sql: sql.into(), reading }
+fn request(nonce: Digest, sql: &str, pinned: Option<u64>) -> Request {
+    Request {
+        nonce,
+        sql: sql.into(),
+        reading: pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained),
+    }
 }
 
-async fn run_once(
+/// The text that stores the saved table with this `place` in `sql`. Its answer has no columns.
+pub fn storing(place: usize, sql: &str) -> String {
+    format!("SET store_table = {place}; {sql}")
+}
+
+async fn await_answer(
     profile: &Profile,
-    request: Request,
-    switches: &Switches,
-    mut progress: impl FnMut(Progress),
+    (mut submission, admission): (Submission, Admission),
+    progress: &mut impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let basis = basis_of(profile, &request.sql);
-    let (mut submission, admission) = submit(profile, request, basis, switches, &mut progress).await?;
+    let ticket = submission.question.request.ticket();
     loop {
         if let Some(outcomes) = submission.outcomes() {
-            return Answer::of(&admission, outcomes)?.named(&admission.layout, profile).await;
+            if admission.layout != ResultLayout::NONE {
+                return Answer::of(&admission, outcomes)?.named(&admission.layout, profile).await;
+            }
+            RetentionClient::new(profile)?.certify_table(ticket, outcomes).await?;
+            let rows = Rows { columns: Vec::new(), rows: Vec::new(), suppression: None };
+            return Ok(Answer { rows, stats: Stats::of(&admission, outcomes) });
         }
-        submission.hear(&mut progress).await?;
+        submission.hear(progress).await?;
     }
 }
 
@@ -176,7 +203,9 @@ async fn detach_on(
     let switches = Switches::default();
     loop {
         // A try that fails discards its ticket for good, so each has its own.
-        let ticket = detach_once(profile, new_request(sql, pinned), basis.clone(), &switches).await;
+        let ticket =
+            detach_once(profile, request(Digest(random_bytes()), sql, pinned), basis.clone(), &switches)
+                .await;
         if ticket.is_ok() || switches.next_try().await.is_none() {
             return ticket;
         }
@@ -223,9 +252,56 @@ async fn detach_once(
     Err(error)
 }
 
+/// Has a query admitted. A saved table that any party lacks is first stored again, [`MAX_STORINGS`] times at most.
+async fn submit(
+    profile: &Profile,
+    request: Request,
+    basis: Basis,
+    switches: &Switches,
+    progress: &mut impl FnMut(Progress),
+) -> Result<(Submission, Admission), QueryError> {
+    let (mut missed, mut pending) = (Vec::new(), Vec::new());
+    loop {
+        // A table may be made from another that is missing too.
+        let admitted = match pending.last() {
+            Some(&place) => {
+                let (sql, own) = (&request.sql, Switches::default());
+                let request = Request {
+                    nonce: Digest(random_bytes()),
+                    sql: storing(place, sql),
+                    reading: request.reading,
+                };
+                match admit(profile, request, basis_of(profile, sql), &own, progress).await {
+                    Err(_) if own.next_try().await.is_some() => continue,
+                    admitted => admitted,
+                }
+            }
+            None => admit(profile, request.clone(), basis.clone(), switches, progress).await,
+        };
+        match admitted {
+            Err(QueryError::TableMissing(place))
+                if missed.iter().filter(|&&it| it == place).count() < MAX_STORINGS
+                    && missed.len() < MAX_STORINGS_IN_ALL =>
+            {
+                missed.push(place);
+                pending.push(place);
+            }
+            Err(QueryError::Sql { message, help, .. }) if !pending.is_empty() => {
+                return Err(QueryError::Sql { message, span: None, help });
+            }
+            Ok(storing) if pending.pop().is_some() => match await_answer(profile, storing, progress).await {
+                // A coordinator that has taken over before its vote knows nothing of the table, and will say that it is missing.
+                Ok(_) | Err(QueryError::Failed(Failure::Unavailable(_))) => {}
+                Err(error) => return Err(error),
+            },
+            other => return other,
+        }
+    }
+}
+
 /// Sends a query afresh until all three parties make the same offer, confirms that, and waits until they have admitted
 /// it. It confirms only once, so no party can have the researcher charged twice.
-async fn submit(
+async fn admit(
     profile: &Profile,
     request: Request,
     basis: Basis,
@@ -528,17 +604,25 @@ pub(crate) fn alike([a, b, c]: [&Admission; PARTIES]) -> Result<&Admission, Fail
     (a == b && a == c).then_some(a).ok_or_else(compiled_differently)
 }
 
-impl Answer {
-    /// Puts together three outcomes of one lineage.
-    pub(crate) fn of(admission: &Admission, outcomes: [&Outcome; PARTIES]) -> Result<Answer, QueryError> {
+impl Stats {
+    fn of(admission: &Admission, outcomes: [&Outcome; PARTIES]) -> Stats {
         let traffic = outcomes.map(|outcome| outcome.traffic);
-        let stats = Stats {
+        Stats {
             snapshot: admission.snapshot.number,
             bytes_sent: traffic.map(|traffic| traffic.bytes_sent),
             bytes_wasted: traffic.iter().fold(0, |sum, traffic| traffic.bytes_wasted.saturating_add(sum)),
             rounds: traffic.iter().fold(0, |most, traffic| traffic.rounds.max(most)),
-        };
-        Ok(Answer { rows: admission.layout.decode(&reconstruct(outcomes)?)?, stats })
+        }
+    }
+}
+
+impl Answer {
+    /// Puts together three outcomes of one lineage.
+    pub(crate) fn of(admission: &Admission, outcomes: [&Outcome; PARTIES]) -> Result<Answer, QueryError> {
+        Ok(Answer {
+            rows: admission.layout.decode(&reconstruct(outcomes)?)?,
+            stats: Stats::of(admission, outcomes),
+        })
     }
 }
 

@@ -9,10 +9,10 @@ use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
 
 use crate::explain::{Purpose, Step, Steps, describe};
-use crate::general::{Bounds, General, Orders, of_partitions};
+use crate::general::{Bounds, General, Orders};
 use crate::late_counts::LateCounts;
 use crate::timeline::{self, Obstacle};
-use crate::{Options, PlanError, adjustments};
+use crate::{Options, PlanError, TableUse, adjustments};
 
 /// A join has to sort, and should first be rewritten for that. It has the obstacle to scans of the query as it was written.
 pub(crate) struct NeedsRewriting(pub Option<Obstacle>);
@@ -53,6 +53,7 @@ pub(crate) struct Lowering<'a> {
     /// Whether [`Strategy::crosses_keys`] has made a difference.
     pub has_asked_to_cross_keys: bool,
     pub late_counts: LateCounts,
+    pub tables: TableUse,
     /// Why the query is refused, if that only shows in the domains of its columns.
     pub refusal: Option<PlanError>,
     orders: Orders,
@@ -74,7 +75,8 @@ impl<'a> Lowering<'a> {
         ids: ColumnIds,
         strategy: Strategy<'a>,
     ) -> Lowering<'a> {
-        let (mut circuit, faults, steps): (Circuit, _, _) = Default::default();
+        let (mut circuit, steps): (Circuit, _) = Default::default();
+        let faults = options.tables.faults(&mut circuit);
         (circuit.shuffles, circuit.costs) = (options.sort.shuffles, options.costs);
         let orders =
             if options.scans { Orders::stored(&mut circuit, schema, sizes) } else { Orders::default() };
@@ -100,6 +102,7 @@ impl<'a> Lowering<'a> {
             strategy,
             has_asked_to_cross_keys: false,
             late_counts: LateCounts::default(),
+            tables: TableUse::default(),
             refusal: None,
             orders,
             bounds: Bounds::default(),
@@ -156,17 +159,6 @@ impl<'a> Lowering<'a> {
         }
         if matches!(rel, Rel::Join { .. }) && !self.strategy.is_rewritten && !is_summary(rel) {
             return Err(NeedsRewriting(obstacle));
-        }
-        if let Rel::Project { input: window, columns } = rel
-            && !adjustments::is_among(window)
-            && !of_partitions(columns, window).is_empty()
-        {
-            let step = self.begin(describe(window, self.schema), Purpose::of(window));
-            obstacle.into_iter().for_each(|obstacle| self.steps.blame(&step, obstacle));
-            let input = self.lower(window.inputs()[0], &(&rel.columns_read() | &window.columns_read()));
-            let table = input.map(|input| self.general().projected_window(columns, window, input));
-            self.end(step, table.iter().flat_map(Table::wires));
-            return table;
         }
         let needed = match rel {
             Rel::Project { .. } | Rel::Aggregate { .. } | Rel::UnionAll { .. } => rel.columns_read(),

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use trefoil_records::{RecordId, SignedVotes};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, encode};
-use trefoil_wire::message::verbatim;
 use trefoil_wire::{
     Endpoint, Network, PARTIES, Party, PrivateKey, Profile, PublicKey, Role, Service, Signature, rpc,
 };
@@ -440,7 +439,7 @@ pub struct Page {
     #[n(0)]
     pub newest: u64,
     /// Encoded, as they are stored. Those that the party has lost are left out.
-    #[cbor(n(1), with = "verbatim")]
+    #[cbor(n(1), with = "records_of_page")]
     pub records: Vec<Vec<u8>>,
     /// Why the log may have a gap for the time being.
     #[n(2)]
@@ -448,6 +447,31 @@ pub struct Page {
 }
 
 trefoil_wire::message!(to_client Page);
+
+/// Each record is one string of bytes. A page can have megabytes, which serde would take one at a time.
+mod records_of_page {
+    use minicbor::decode::{self, Decoder};
+    use minicbor::encode::{self, Encoder};
+
+    pub fn encode<C, W: encode::Write>(
+        records: &[Vec<u8>],
+        to: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        to.array(records.len() as u64)?;
+        records.iter().try_for_each(|record| to.bytes(record)?.ok())
+    }
+
+    /// Of a page that is too long it keeps only enough to show that.
+    pub fn decode<C>(from: &mut Decoder, _: &mut C) -> Result<Vec<Vec<u8>>, decode::Error> {
+        let mut records = Vec::new();
+        for record in from.array_iter::<&minicbor::bytes::ByteSlice>()? {
+            let record = record?;
+            records.extend((records.len() as u64 <= super::PAGE_RECORDS).then(|| record.to_vec()));
+        }
+        Ok(records)
+    }
+}
 
 impl Page {
     /// Whether it should be full, having this number, and is empty.

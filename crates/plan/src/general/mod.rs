@@ -15,6 +15,7 @@ mod in_order;
 mod join;
 mod key_counts;
 mod keys;
+mod listed;
 mod max_rows;
 mod pairs;
 mod summary;
@@ -31,7 +32,6 @@ pub use bounds::SortOptions;
 use condition::Term;
 pub(crate) use keys::Orders;
 pub(crate) use max_rows::Bounds;
-pub(crate) use window::of_partitions;
 
 /// Builds the circuits of operators that sort.
 pub(crate) struct General<'a> {

@@ -16,7 +16,7 @@ const CLIENTS_ROOTS: [(&str, &str); 4] =
 /// They belong to the engine. `client_samples` has the sizes of batches.
 const NOT_FOR_CLIENTS: [&str; 2] = ["Sizes", "Inventory"];
 /// What a party's catalog and store have, but for scratch.
-const STORED_ROOTS: [(&str, &str); 18] = [
+const STORED_ROOTS: [(&str, &str); 20] = [
     ("accounts", "Account"),
     ("alarms", "Alarm"),
     ("audit", "Record"),
@@ -29,10 +29,12 @@ const STORED_ROOTS: [(&str, &str); 18] = [
     ("history", "Entry"),
     ("job", "Outcome"),
     ("legacy", "EncodedSizes"),
+    ("mod", "Index"),
     ("mod", "Slot"),
     ("query", "Admission"),
     ("record", "Record"),
     ("revocation", "Revocation"),
+    ("tables", "TableShares"),
     ("upgrade", "Tally"),
     ("version", "SchemaRecord"),
 ];
