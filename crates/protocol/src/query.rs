@@ -98,6 +98,9 @@ pub struct Offer {
     /// For the [`crate::audit::charge_id`].
     #[n(4)]
     pub vote: SignedVote,
+    /// The [`trefoil_wire::engine`] that has planned it.
+    #[n(5)]
+    pub engine: u32,
 }
 
 /// A researcher's agreement to an offer.
@@ -116,6 +119,9 @@ pub struct Confirmation {
     /// Those of the three offers.
     #[n(3)]
     pub votes: SignedVotes,
+    /// As offered.
+    #[n(4)]
+    pub engine: u32,
 }
 
 /// The first party whose value is not that of another, unless all are alike.
@@ -202,4 +208,7 @@ pub enum Refusal {
     /// The query can be asked anew, once the saved table with this place in its text has been stored.
     #[error("the shares of a saved table that the query reads are gone")]
     TableMissing(usize),
+    /// What was confirmed is the plan of another engine. The query can be asked anew at once.
+    #[error("the parties have switched to another release since the query began")]
+    Switched,
 }

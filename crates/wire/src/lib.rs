@@ -26,6 +26,7 @@ mod policy;
 pub mod printable;
 pub mod reconnecting;
 mod registrar;
+mod release;
 mod revocation;
 mod room;
 pub mod rpc;
@@ -42,7 +43,7 @@ mod window;
 
 pub use channel::{Channel, Receiver, Sender};
 pub use decoding::{Held, decode_untrusted};
-pub use endpoint::{CLIENT, ENGINE, Endpoint, OLDEST_CLIENT, Service};
+pub use endpoint::{CLIENT, Endpoint, OLDEST_CLIENT, Service};
 pub use error::WireError;
 pub use identity::{Peer, Role};
 pub use ipnet::IpNet;
@@ -52,11 +53,23 @@ pub use network_file::{NetworkFile, NetworkFileError, PartyEntry};
 pub use peak::Peak;
 pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Zeros};
 pub use registrar::{Grant, Registrar};
+pub use release::{Release, engine};
 pub use revocation::{Revocation, RevocationFile, Revocations};
 pub use shaping::Shaping;
 pub use window::UploadWindow;
 
-sent_verbatim!(mesh::Address, Grant, Links, PublicKey, Revocation, Role, Signature, UploadWindow, Zeros);
+sent_verbatim!(
+    mesh::Address,
+    Grant,
+    Links,
+    PublicKey,
+    Release,
+    Revocation,
+    Role,
+    Signature,
+    UploadWindow,
+    Zeros
+);
 
 /// A party's number: 0, 1 or 2.
 pub type Party = usize;

@@ -61,7 +61,14 @@ async fn store(cluster: &Cluster, ada: &Profile) -> (Ticket, [Digest; PARTIES], 
         SignedVotes(offers.iter().map(|it| it.vote.clone()).collect()),
     );
     let confirm = Ask::Confirm(
-        Confirmation { snapshot: question.snapshot, job: offers[0].admission.job, proof, votes }.into(),
+        Confirmation {
+            engine: trefoil_wire::engine(),
+            snapshot: question.snapshot,
+            job: offers[0].admission.job,
+            proof,
+            votes,
+        }
+        .into(),
     );
     channels.iter().for_each(|channel| channel.sender.post(&confirm));
     let mut chunk = [Digest::default(); PARTIES];

@@ -1,0 +1,60 @@
+//! Withdrawals, leases and saved tables that come between two backups, or between a backup and its restore.
+
+use super::*;
+
+#[test]
+fn a_lease_on_withdrawn_rows_neither_stops_backups_nor_keeps_those_rows_in_them() {
+    let network = Network::loaded(&[]);
+    network.write("list.csv", "person\n1\n");
+    let timelines = || shell(&network, "ls backup-1/timelines");
+    for (hospital, words) in
+        [("hospital-1", &["--patients", "list.csv", "--wait"][..]), ("hospital-2", &["--batch", "first"])]
+    {
+        run(&network, "researcher", "snapshots keep", &[]).succeeds();
+        back_up(&network, 1);
+        let before = timelines();
+        run(&network, hospital, "withdraw", words).succeeds();
+        back_up(&network, 1);
+        assert!(timelines().lines().all(|folder| !before.contains(folder)), "{before}\n{}", timelines());
+    }
+}
+
+#[test]
+fn a_restored_party_erases_what_was_withdrawn_after_its_backup() {
+    let network = Network::loaded(&[]);
+    run(&network, "researcher", "snapshots keep", &[]).succeeds();
+    await_lineages(&network);
+    back_up(&network, 1);
+    let before = shell(&network, "cd backup-1; ls -d uploads/* timelines/*");
+    run(&network, "hospital-2", "withdraw", &["--batch", "first"]).succeeds();
+    network.write("list.csv", "person\n1\n");
+    run(&network, "hospital-1", "withdraw", &["--patients", "list.csv", "--wait"]).succeeds();
+
+    wipe(&network, &[1]);
+    restore(&network, 1).succeeds();
+    start(&network);
+    assert_count(&network, 1);
+    eventually(|| {
+        let files = shell(&network, "find party-1/store -type f || true");
+        before.lines().all(|folder| !files.contains(folder))
+    });
+}
+
+#[test]
+fn a_saved_table_whose_record_is_restored_without_its_shares_is_made_again() {
+    let network = Network::loaded(&[]);
+    let count = || ask(&network, "query", &["SELECT COUNT(*) AS n FROM cohort"]).succeeds();
+    ask(&network, "query", &["CREATE TABLE cohort AS SELECT DISTINCT person FROM visits"]).succeeds();
+    assert_eq!(count(), "n\n3\n");
+    await_lineages(&network);
+    (0..3).for_each(|party| _ = back_up(&network, party));
+    for parties in [&[1][..], &[0, 1, 2]] {
+        wipe(&network, parties);
+        for &party in parties {
+            restore(&network, party).succeeds();
+            operate(&network, party, REOPEN).succeeds();
+        }
+        start(&network);
+        assert_eq!(count(), "n\n3\n");
+    }
+}
