@@ -57,6 +57,17 @@ A shuffled bit took about three times the processor time of a gate. So the set, 
 **Since then, and not timed.** A sort's sample is dealt into 16 buckets of its own. Its longest path has 0.5 G gates and not 2.9, and 394 rounds and not 442, for 1% more gates in the sort. Large sorts of queries gain the same.
 `trefoil dev up` also gives a party twice the memory on that machine, which halves the waves.
 
+## OMOP does not fit in 65 GB
+
+Its row has 3,529 planes. Counted for a night at 75 million rows, in GB a party (`merge_costs 1 --shares=ROWS`, with the rows that `judge omop-costs --night` prints):
+
+| | a snapshot | the stored rows | checkpoints: merging; deriving |
+| --- | --- | --- | --- |
+| the preset | 26 | 18 | 114; 12 |
+| with `lean.sql` | 9 | 5 | 27; 12 |
+
+So the sets are no longer the cause. The passes of the merge are, and their count is an upper bound. A shorter row is the first remedy; storing each pass is the next.
+
 ## Wrong guesses
 
 - We expected the copy of lasting outputs to lower the peak by itself. The stage that mattered had too much that lasted, half of it public.
