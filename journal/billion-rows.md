@@ -10,7 +10,7 @@ These were written before any machine was borrowed. One machine of 32 cores cann
 3. What do a paused, a slowed and a killed worker and a cut link add to that p95?
 4. Does a night finish at that size, with queries running and a worker killed, and within 20 minutes?
 
-[docs/sizing.md](../docs/sizing.md) has the machines and the results. The answers: 1, to 16 but not to 64; 2, no; 3, not run; 4, not beside sorts. Each figure is one run.
+[docs/sizing.md](../docs/sizing.md) has the machines and the results. The answers: 1, to 16 but not to 64; 2, no; 3, not measured; 4, beside cheap queries, but not shown beside sorts. Each figure is one run.
 
 ## How it was run
 
@@ -57,6 +57,15 @@ Some small queries pay more: `seniors_on_many_drugs` goes from 12 GB and 1,022 r
 - The first try at a night collapsed, by [K1523](bugs/K1523-reads-of-checkpoints-had-no-bound.md). We had restarted all nodes on a new build in mid-merge. We then took the waiting batches out of the catalogs by hand.
 - [K1524](bugs/K1524-a-sort-of-a-billion-rows-crawls.md): sorts crawl. It is open, and is why the hour missed. With no p95 to compare with, we spent the remaining time on the night and not on faults.
 - Links are the limit, and not processors: a busy machine sent 1.2 to 1.6 Gbit/s while a third idle. About half of that is gates.
+
+## The night
+
+The second try had the first's arrivals (200 an hour, seeds 11 on) and its kill at 170 s, but no restart of all nodes. Those seeds deal 3.2 TB of sorts in 15 minutes, over twice the mean.
+After 336 s the merge had nearly done the first of its two jobs, two sorts were running, and the disks were filling, partly with the first try's checkpoints. We judged that it could not end while we had the machines.
+So **we gave that test up**: we ended the two sorts, deleted the old checkpoints by hand, and went on with 150 queries an hour of under 40 GB each.
+
+All 101 uploads were then acknowledged, 833 to 870 s after they began, in one snapshot. The merge sent 1,462 GB and wasted 1.4. The 20 cheap queries took 5 to 21 s.
+No answer on the new snapshot was recorded. The deletion of one folder failed with an error from S3 just afterwards; we did not look into it.
 
 ## Three changes to the scheduler, made on paper
 
