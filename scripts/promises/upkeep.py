@@ -1,12 +1,19 @@
-"""What `--backups` adds: operators who follow docs/backup.md, and the judging of that."""
+"""What `--backups` and `--upgrades` add: operators who follow docs/backup.md and docs/upgrades.md, and the judging of that."""
 
+import contextlib
+import os
 import re
+import struct
+import subprocess
 import time
+from pathlib import Path
 from typing import Any
 
 PARTIES = range(3)
 # A party notes the others' lineages every ten seconds.
 LINEAGES_S = 15
+# The longest pause of a switch, and the longest of any other call.
+PAUSE_S, LIMIT_S = 30, 120
 
 
 def operate(recorder: Any, party: int, kind: str, words: list[Any], kill_after_s: float | None = None, **about: Any) -> Any:
@@ -60,6 +67,60 @@ def restore(network: Any, party: int) -> None:
             event["is_back"] = network.await_whole()
 
 
+def install(recorder: Any) -> list[str]:
+    """Returns the names of this release and of a later one, which is a copy with other numbers in its stamp."""
+    def run(program: Any) -> str:
+        return subprocess.run([program, "upgrade", "install"], capture_output=True, text=True, check=True).stdout.strip()
+
+    os.environ["TREFOIL_RELEASES"] = str(recorder.work / "releases")
+    own, later = run(recorder.options.trefoil), recorder.work / "releases/later"
+    engine, stored = map(int, re.findall(r"-[es](\d+)", own))
+    old, new = (b"trefoil's release stamp:" + struct.pack("2I", engine + more, stored + more) for more in (0, 1))
+    later.write_bytes(Path(recorder.options.trefoil).read_bytes().replace(old, new))
+    later.chmod(0o755)
+    return [own, run(later)]
+
+
+def switch(network: Any, party: int, is_calm: bool) -> None:
+    """An upgrade, or its rollback. This party votes last. Unless all is calm, another fault strikes at once."""
+    recorder, dice = network.recorder, network.dice
+    network.releases.reverse()
+    release = network.releases[0]
+    program = recorder.work / "releases" / release / "trefoil"
+
+    def runs_it(node: Any) -> bool:
+        with contextlib.suppress(OSError):
+            return Path(f"/proc/{node.pid()}/exe").samefile(program)
+        return False
+
+    def vote(voter: int) -> bool:
+        end = recorder.until_decided(lambda: operate(recorder, voter, "upgrade", ["activate", release]))
+        return f"In force: {release}" in end["out"]
+
+    network.await_whole()
+    time.sleep(17 * is_calm)
+    for other in (it for it in PARTIES if it != party):
+        vote(other)
+    time.sleep(3)
+    with network.fault(f"switch{' amid a fault' * (not is_calm)}", is_calm_switch=is_calm, early=sum(map(runs_it, network.nodes))) as event:
+        vote(party)
+        if not is_calm:
+            time.sleep(dice.uniform(0, 2))
+            network.single[dice.choice(sorted(network.single))](dice.choice(PARTIES))
+        deadline = time.time() + LIMIT_S
+        # A node that the old program starts after a rollback has no reason to execute its copy.
+        while (behind := [f"{it.party} {it.name}" for it in network.nodes if not same_program(it.pid(), program)]) and time.time() < deadline:
+            time.sleep(1)
+            # The fault may have taken a vote that no other party had yet heard of.
+            if not is_calm and time.time() > deadline - LIMIT_S + PAUSE_S and len(behind) == len(network.nodes):
+                any(map(vote, PARTIES))
+        event["behind"], recorder.in_force = behind, program
+
+
+def same_program(pid: int | None, program: Path) -> bool:
+    return subprocess.run(["cmp", "--silent", f"/proc/{pid}/exe", program], check=False).returncode == 0
+
+
 def check(judge: Any) -> None:
     sound_at = [0.0 for _ in PARTIES]
     for call in (it for it in judge.of("backup") if it.get("code") in (0, 2)):
@@ -74,8 +135,15 @@ def check(judge: Any) -> None:
     for fault in judge.faults:
         if "is_back" in fault:
             judge.require(175, fault["is_back"], fault, f"{fault['text']}: no query was answered afterwards")
+        if "behind" in fault:
+            judge.require(160, not fault["early"], fault, f"{fault['early']} nodes switched on two votes")
+            judge.require(160, not fault["behind"], fault, f"these have not switched: {fault['behind']}")
     restores = judge.of("restore")
     for place, call in enumerate(restores):
         # One that is killed may have ended its work.
         is_done = place and restores[place - 1].get("code") == "killed" and "overwrites nothing" in call.get("err", "").replace("│ ", "")
         judge.require(175, call.get("code") in (0, "killed") or is_done, call, f"the restore failed: {call.get('err')}")
+    for fault in (it for it in judge.faults if it.get("is_calm_switch")):
+        for call in judge.of("query", "detach", "fetch", "upload", "withdraw", "table", "fit"):
+            if judge.near([fault], call) and judge.near(judge.faults, call) == [fault] and not judge.near(judge.restarts, call, 5):
+                judge.require(160, call.get("code") != 3 or judge.is_being_revised(call), call, f"{call['kind']} failed in a switch: {call.get('err')}")
