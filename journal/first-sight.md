@@ -157,3 +157,17 @@ The set shares its author's habits with the survey, so another author's will gai
 Self-service refuses 8 of them while planning, which have 3.7% of the weight.
 
 The three orders are not yet in `workload/schema.sql`. They take a night from 527 to 1,160 G gates, and from 1,300 to 7,200 rounds.
+
+## The held-out sets' first counts
+
+Bytes a row by `costs --guarded`: the weighted mean, the weighted p95, and the worst. A model wrote each set from the schema and the generator. Bold marks the build for which the set was new.
+
+| | `held-out-2` | `held-out-3` | `held-out-4` |
+| --- | --- | --- | --- |
+| e31de846 | 148; 887; 5,362 | mean not taken; 346; 6,533 | 62; 353; 2,950 |
+| 4d2e4155 | **74; 349; 3,411** | **41; 162; 4,509** | 32; 311; 503 |
+| the same, with the indexes | **56; 255; 3,411** | **30; 96; 4,509** | 17.9; 102; 281 |
+| d1c3c550, with [more rules](fewer-cliffs.md) | | | **17.8; 96; 306** |
+
+**The rules did not carry over.** They took over a third off the mean of `held-out-3`, which was in view, and under 1% off that of `held-out-4`, which has no such cliff. All of that set's gain is the indexes'.
+The last two sets were asked for in nearly the same words, and share some questions, so the fourth is less new than its name says. Self-service refuses 2% of it by weight.
