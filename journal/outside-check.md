@@ -161,7 +161,6 @@ and the runs had low priority, so that a process got a twentieth to a fifth of a
 - No answer was wrong, and nothing was lost. The breaches go by the clock ([X253](bugs/X253-a-study-s-join-is-slow.md)): calls took up to 279 s, and coordinators lost their leases with no fault in force. These runs cannot show whether K1481's fix keeps P35.
 - Not explained: in 168003, for 75 s after everybody's restart, `discard` and `fetch` timed out at two parties, though a query had just been answered. A discard deletes from S3 under the tickets' one lock.
 - Each run also reported P61, once for each answered query on a table. That was the check's fault: the client drops the last comment, which had the call's id. An alias has it now.
-- A check of upgrades was written, but no program had both them and these features in time, so it never ran. Reverting `1aa9cd75` brings it back.
 
 These were read, and nothing was found to break them: `bits/src/region.rs` and `plane/slab.rs`, `wire/src/mesh/records.rs`, `plan/src/late_counts.rs`, and the following.
 
