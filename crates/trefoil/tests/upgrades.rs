@@ -193,7 +193,17 @@ fn so_is_one_whose_snapshot_has_been_replaced() {
     switch_under_queries(true);
 }
 
-fn switch_under_queries(with_upload: bool) {
+/// See journal/bugs/K1680.
+#[test]
+#[should_panic(expected = "two queries have 3 charges")]
+fn known_issue_a_query_that_meets_a_switch_and_a_commit_is_charged_twice() {
+    let audit = switch_under_queries(true);
+    let charges = audit["queries"].as_array().unwrap().iter().filter(|it| it["output_bits"].is_u64()).count();
+    assert!(charges == 2, "two queries have {charges} charges");
+}
+
+/// Returns the audit's report.
+fn switch_under_queries(with_upload: bool) -> Value {
     let site = Upgrade::prepared(&["--workers", "1", "--delay-ms", "50"]);
     // Each division takes some 35 rounds, and an upload 60.
     let divisions =
@@ -223,7 +233,7 @@ fn switch_under_queries(with_upload: bool) {
         );
     });
     assert_eq!(number_in(&site.ask("fetch", &["--format", "csv", ticket.trim()])), 42);
-    Ended::of(&mut site.network.client("audit", "auditor")).succeeds();
+    serde_json::from_str(&Ended::of(&mut site.network.client("audit --json", "auditor")).succeeds()).unwrap()
 }
 
 #[test]
