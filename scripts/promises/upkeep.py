@@ -87,6 +87,7 @@ def switch(network: Any, party: int, is_calm: bool) -> None:
     network.releases.reverse()
     release = network.releases[0]
     program = recorder.work / "releases" / release / "trefoil"
+    nodes = [it for it in network.nodes if it.role in ("coordinator", "worker")]
 
     def runs_it(node: Any) -> bool:
         with contextlib.suppress(OSError):
@@ -102,17 +103,17 @@ def switch(network: Any, party: int, is_calm: bool) -> None:
     for other in (it for it in PARTIES if it != party):
         vote(other)
     time.sleep(3)
-    with network.fault(f"switch{' amid a fault' * (not is_calm)}", is_calm_switch=is_calm, early=sum(map(runs_it, network.nodes))) as event:
+    with network.fault(f"switch{' amid a fault' * (not is_calm)}", is_calm_switch=is_calm, early=sum(map(runs_it, nodes))) as event:
         vote(party)
         if not is_calm:
             time.sleep(dice.uniform(0, 2))
             network.single[dice.choice(sorted(network.single))](dice.choice(PARTIES))
         deadline = time.time() + LIMIT_S
         # A node that the old program starts after a rollback has no reason to execute its copy.
-        while (behind := [f"{it.party} {it.name}" for it in network.nodes if not same_program(it.pid(), program)]) and time.time() < deadline:
+        while (behind := [f"{it.party} {it.name}" for it in nodes if not same_program(it.pid(), program)]) and time.time() < deadline:
             time.sleep(1)
             # The fault may have taken a vote that no other party had yet heard of.
-            if not is_calm and time.time() > deadline - LIMIT_S + PAUSE_S and len(behind) == len(network.nodes):
+            if not is_calm and time.time() > deadline - LIMIT_S + PAUSE_S and len(behind) == len(nodes):
                 any(map(vote, PARTIES))
         event["behind"], recorder.in_force = behind, program
 

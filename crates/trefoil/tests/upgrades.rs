@@ -202,6 +202,20 @@ fn known_issue_a_query_that_meets_a_switch_and_a_commit_is_charged_twice() {
     assert!(charges == 2, "two queries have {charges} charges");
 }
 
+/// See journal/bugs/K1682.
+#[test]
+#[should_panic(expected = "its plan has changed")]
+fn known_issue_a_result_that_is_lost_after_a_switch_is_not_computed_again() {
+    let site = Upgrade::prepared(&["--workers", "1"]);
+    let ticket = site.ask("query", &["--detach", COUNT]);
+    let fetch = || site.ask("fetch", &["--format", "csv", ticket.trim()]);
+    let answer = fetch();
+    site.switch_to(&site.new);
+    assert_eq!(site.count(), 1);
+    fs::remove_dir_all(site.network.path().join("party-1/store/results")).unwrap();
+    assert_eq!(fetch(), answer);
+}
+
 /// Returns the audit's report.
 fn switch_under_queries(with_upload: bool) -> Value {
     let site = Upgrade::prepared(&["--workers", "1", "--delay-ms", "50"]);

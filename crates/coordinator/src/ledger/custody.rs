@@ -72,6 +72,8 @@ struct Drafts {
     open: Vec<MergeCommand>,
     /// How often each job was begun. A proposer can vary its label, so it is known by its place in its merge.
     runs: BTreeMap<(Folder, usize), usize>,
+    /// The folders of those of which an object was found damaged. No party lends what no snapshot lists.
+    spoiled: BTreeSet<Folder>,
 }
 
 pub(super) struct Custodian {
@@ -122,6 +124,18 @@ impl Custodian {
             .iter()
             .find(|order| order.folders().contains(&folder))
             .map_or(folder, MergeCommand::folder)
+    }
+
+    /// Notes that an object in `folder` cannot be had again, if a merge under way writes to that.
+    pub(super) fn note_spoiled(&self, folder: Folder) {
+        let mut drafts = self.drafts.lock();
+        if drafts.open.iter().any(|order| order.folder() == folder) {
+            drafts.spoiled.insert(folder);
+        }
+    }
+
+    pub(super) fn is_spoiled(&self, folder: Folder) -> bool {
+        self.drafts.lock().spoiled.contains(&folder)
     }
 
     pub(super) async fn mend_record(&self) -> Result<(), StoreError> {

@@ -116,7 +116,8 @@ impl Repair {
 
     /// Returns once a share of these is found to be lost. Damage shows only when a worker reads it.
     pub(super) async fn await_loss_in(self: &Arc<Self>, datasets: Vec<Dataset>) {
-        while !(self.has_lost(&datasets) && self.has_still_lost(&datasets).await) {
+        let is_spoiled = || datasets.iter().any(|it| self.ledger.custodian.is_spoiled(it.folder));
+        while !(is_spoiled() || self.has_lost(&datasets) && self.has_still_lost(&datasets).await) {
             sleep(POLL).await;
         }
     }

@@ -463,9 +463,12 @@ impl Commit {
         Ok(self.ledger.log.sign(&self.vouch_for(order, commitments, time_s).await?).await?)
     }
 
-    /// Whether some of what the jobs of a merge have stored here is gone, or the record of it. Nothing can fetch that
-    /// again, since no signed snapshot lists it.
+    /// Whether some of what the jobs of a merge have stored here is gone or was found damaged, or the record of it is gone.
+    /// Nothing can fetch that again, since no signed snapshot lists it.
     pub(super) async fn has_lost_draft(&self, order: &MergeCommand) -> Result<bool, Failure> {
+        if self.ledger.custodian.is_spoiled(order.folder()) {
+            return Ok(true);
+        }
         let Some(parts) = self.ledger.parts_before(order).await? else { return Ok(true) };
         let last = self.merges.result(&order.job_name()).map(|draft| draft.own.clone());
         let stored = Vec::from_iter(parts.into_iter().map(|part| part.own).chain(last).flatten().flatten());

@@ -130,6 +130,35 @@ mod tests {
         }
     }
 
+    /// See journal/bugs/K1681.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_merge_whose_part_has_rotted_gives_way_to_another() {
+        let ddl = format!("{SCHEMA} CREATE INDEX ON visits (hospital_id);");
+        let cluster = Cluster::stopped(&ddl, trefoil_wire::Policy::Open).started();
+        cluster.upload(2, "first", &[0]).await.unwrap();
+        let catalog =
+            trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+        let order =
+            async || decode::<MergeCommand>(&catalog.get("merge/order").await.unwrap().unwrap()).unwrap();
+        let rot = async {
+            eventually(async || order().await.after.is_some()).await;
+            cluster.kill_party(1);
+            let folder = order().await.folder();
+            for file in cluster.path(1, &format!("store/{folder}")).read_dir().unwrap() {
+                let path = file.unwrap().path();
+                let bytes = Vec::from_iter(std::fs::read(&path).unwrap().iter().map(|byte| !byte));
+                std::fs::write(path, bytes).unwrap();
+            }
+            cluster.start_party(1);
+            folder
+        };
+        let people = vec![0; 1 + (1 << 18)];
+        let (upload, rotten) = tokio::join!(cluster.upload(1, "history", &people[1..]), rot);
+        upload.unwrap();
+        assert!(order().await.folder() != rotten);
+        cluster.assert_holds(&people).await;
+    }
+
     #[tokio::test]
     async fn a_merge_does_not_go_on_from_a_part_of_another() {
         let cluster = Cluster::start();

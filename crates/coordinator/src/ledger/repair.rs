@@ -135,7 +135,7 @@ impl Repair {
             Err(StoreError::Damaged(_)) => {}
             Err(error) => return Err(error.into()),
         }
-        let holder = self.other_holder(&id)?;
+        let holder = self.other_holder(&id).inspect_err(|_| self.ledger.custodian.note_spoiled(id.folder))?;
         let Some(object) = self.borrow(holder, id).await? else {
             if !self.is_needed(&id) {
                 // The reader was late, and nothing is lost.
