@@ -96,7 +96,7 @@ async fn journey(arguments: &Arguments, folder: &Folder, files: &Path) -> Result
 }
 
 async fn explore(folder: &Folder) -> Result<(), Failure> {
-    println!();
+    println!("");
     tokio::select! {
         failed = console::serve(network_of(&folder.profile("approved")).await?, 0) => failed,
         _ = tokio::signal::ctrl_c() => Ok(()),

@@ -37,6 +37,13 @@ fn a_query_joins_hospitals_and_costs_what_explain_says() {
 }
 
 #[test]
+fn a_reader_that_has_left_is_no_error() {
+    let (network, (reader, writer)) = (Network::loaded(&[]), std::io::pipe().unwrap());
+    drop(reader);
+    Ended::of(network.dev("ps").stdout(writer)).succeeds();
+}
+
+#[test]
 fn bad_input_is_refused_and_changes_nothing() {
     let network = Network::loaded(&[]);
     let good = "4,1,2022-01-01,a,1\n";
