@@ -35,10 +35,11 @@ Its circuits do not, and it writes no new format. No release has a second format
 ## Measured
 
 Twelve nodes on eight shared cores, the profile `quick`, 200,000 encounters, 5 ms between parties. Six clients of the earlier release run throughout: uploads, counts, cohort queries twice, detached ones, and a query of 9 s.
-Answers on a kept snapshot are compared with those from before. Each run has three upgrades and three rollbacks.
+Answers on a kept snapshot are compared with those from before. The first run has three upgrades and three rollbacks.
 
 | the later program | calls | failed | longest short call | longest long one |
 | --- | --- | --- | --- | --- |
 | built with other constants of the planner, which turned out to change no cohort query's bytes or rounds | 163 | 0 | 17.8 s | 24.8 s |
+| built to join no rounds, which changes all nine cohort plans; 40,000 encounters, one upgrade and one rollback | 162 | 0 | 7.1 s | 6.7 s |
 
 Most of that wait is the drain of the long query. With none, as in `trefoil/tests/upgrades.rs`, the longest of 159 calls took 4.2 s.
