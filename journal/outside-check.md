@@ -145,9 +145,9 @@ Six more were at `74f9956c`, with eight minutes of load each, at a mean load ave
 
 The breach is [X253](bugs/X253-a-study-s-join-is-slow.md). A study's join began 4 s before an outage ended, had not finished through two power cuts and four other faults, and exited 3 in the next outage, after 132 s.
 
-## Stored tables, models and backups
+## Stored tables, models, backups and upgrades
 
-`--tables` and `--backups` were added by a model that wrote neither feature. All runs had both, on the program of `3d7873db`. The load average was 130 to 360 on 32 cores,
+`--tables` and `--backups` were added by a model that wrote neither feature. All runs had both. Up to 168009 they were on `3d7873db`, then on `39cf88a9`, and the last two on `503d0e8d`. The load average was mostly 100 to 360 on 32 cores,
 and the runs had low priority, so that a process got a twentieth to a fifth of a core.
 
 | seed | options | faults | answers | broken |
@@ -157,10 +157,23 @@ and the runs had low priority, so that a process got a twentieth to a fifth of a
 | 168003 | `--servers` | 26 | 321 | P35, P37, P75 |
 | 168004 | `--power-cuts --short-timers` | 32 | 455 | |
 | 168005 | `--full-disks --corrections --short-timers`, but no disk's turn came to be full | 17 | 357 | P35, P75 |
+| 168006 | `--policy guarded --short-timers` | 19 | 249 | P35 |
+| 168007 | `--servers` | 18 | 196 | P35, P75 |
+| 168008 | `--policy guarded`, only the new faults | 13 | 644 | P75 |
+| 168009 | `--full-disks`, four times full | 15 | 589 | P75 |
+| 168010 | `--upgrades`, only switches | 14 | 574 | P57 and P62 (K1680), P75 |
+| 168011 | `--upgrades --corrections --policy guarded` | 36 | 1,608 | P91 (K1682) |
+| 168012 | `--upgrades --corrections --servers` | 24 | 955 | none; but the check expected etcd and S3 to switch too |
+| 168013 | `--upgrades --corrections --power-cuts --short-timers` | 27 | 793 | P57 and P62 (K1680) |
+| 168014 | `--corrections --policy guarded`, faults of disks and commits | 16 | 481 | P35 |
+| 168015 | `--upgrades --servers` | 14 | 205 | P75 |
 
-- No answer was wrong, and nothing was lost. The breaches go by the clock ([X253](bugs/X253-a-study-s-join-is-slow.md)): calls took up to 279 s, and coordinators lost their leases with no fault in force. These runs cannot show whether K1481's fix keeps P35.
+- No answer was wrong, and nothing was lost. P35, P37 and P75 go by the clock ([X253](bugs/X253-a-study-s-join-is-slow.md)): calls took up to 311 s, and coordinators lost their leases with no fault in force. With `--corrections`, P35 held in the three runs on a less busy machine, 168011 to 168013.
 - Not explained: in 168003, for 75 s after everybody's restart, `discard` and `fetch` timed out at two parties, though a query had just been answered. A discard deletes from S3 under the tickets' one lock.
-- Each run also reported P61, once for each answered query on a table. That was the check's fault: the client drops the last comment, which had the call's id. An alias has it now.
+- Each run up to 168007 also reported P61, once for each answered query on a table. That was the check's fault: the client drops the last comment, which had the call's id. An alias has it now.
+
+Of 84 new seeds of the simulator, two failed: [K1681](bugs/K1681-a-rotten-part-held-a-merge-up.md), which the reading below had missed. Of 5,900 queries of `judge random`, none was answered wrongly, and PostgreSQL could not answer 96.
+Two were errors where it answers: `--class failing --seed 16812027`, of W74's kind, and `--class schemas --seed 16812041`, which compares a `CHAR(n)` with another text.
 
 These were read, and nothing was found to break them: `bits/src/region.rs` and `plane/slab.rs`, `wire/src/mesh/records.rs`, `plan/src/late_counts.rs`, and the following.
 
