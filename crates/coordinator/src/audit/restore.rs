@@ -428,6 +428,8 @@ impl Missing {
                 }
                 Some(Own::LoneCopy) => has_two || countersigned.is_some(),
                 Some(Own::Unended) => has_two && have_ended,
+                // The copy would lack the signatures of the fetch and the release, and no later pass would add them.
+                Some(Own::Whole) if self.doubts_keys => false,
                 Some(Own::Whole) => has_two && reached.is_some_and(|&it| agreed.is_beyond(it)),
             };
             if is_wanted {

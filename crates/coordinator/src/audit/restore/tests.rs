@@ -73,6 +73,26 @@ fn a_party_that_has_yet_to_hear_the_revocations_copies_only_what_has_votes() {
     }
 }
 
+/// As K1660.
+#[test]
+fn a_fetch_comes_back_with_its_signature_though_the_revocations_are_heard_late() {
+    let keys = network();
+    let endpoint = keys.coordinator(0, 0, std::path::Path::new("")).unwrap().endpoint().unwrap();
+    let profile = ada(&keys);
+    let stored = voted_by(&keys, &[0, 1, 2], reaching(&confirmed(&profile, "ada"), Ending::Stored, None));
+    let mut fetched = reaching(&stored, Ending::Answered, None);
+    fetched.evidence.fetch = Some(SignedTicket::new(&profile, stored.question.request.ticket()).into());
+    let mut own = vec![stored];
+    for doubts_keys in [true, false] {
+        let mut missing = Missing { doubts_keys, ..Missing::default() };
+        own.iter().for_each(|entry| missing.note_own(entry, true));
+        (1..=2).for_each(|party| _ = missing.note(party, fetched.clone()));
+        missing.drop_false_signatures(&endpoint);
+        own.extend(missing.into_copies(|entry| is_proved(entry, &endpoint), NOW_S));
+    }
+    assert!(own.iter().any(|entry| entry.evidence.fetch.is_some()));
+}
+
 #[test]
 fn votes_count_only_for_what_was_offered_and_confirmed() {
     let keys = network();
