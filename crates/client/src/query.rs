@@ -27,7 +27,7 @@ use trefoil_wire::{
 };
 
 use crate::retention::{RetentionClient, TIMEOUT};
-use crate::switch::{Nonce, Switches};
+use crate::switch::{Confirmed, Switches};
 
 /// How often a query is sent afresh because a snapshot had reached some parties and not others, or a clock is off.
 const MAX_SUBMISSIONS: usize = 20;
@@ -128,7 +128,7 @@ pub async fn run(
     pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let (mut nonce, switches) = (Digest(random_bytes()), Switches::default());
+    let (nonce, switches) = (Digest(random_bytes()), Switches::default());
     loop {
         let answer = match submit(
             profile,
@@ -142,9 +142,8 @@ pub async fn run(
             Ok(admitted) => await_answer(profile, admitted, &mut progress).await,
             Err(error) => Err(error),
         };
-        let Err(error) = answer else { return answer };
-        if switches.next_try().await.ok_or(error)? == Nonce::Fresh {
-            nonce = Digest(random_bytes());
+        if answer.is_ok() || !switches.await_next_try().await {
+            return answer;
         }
     }
 }
@@ -200,26 +199,28 @@ async fn detach_on(
     sql: &str,
     pinned: Option<u64>,
 ) -> Result<Ticket, QueryError> {
-    let switches = Switches::default();
-    loop {
-        // A try that fails discards its ticket for good, so each has its own.
-        let ticket =
-            detach_once(profile, request(Digest(random_bytes()), sql, pinned), basis.clone(), &switches)
-                .await;
-        if ticket.is_ok() || switches.next_try().await.is_none() {
-            return ticket;
+    let (retention, switches) = (RetentionClient::new(profile)?, Switches::default());
+    let (request, mut was_admitted) = (request(Digest(random_bytes()), sql, pinned), false);
+    let error = loop {
+        let detach = async {
+            let (submission, _) =
+                submit(profile, request.clone(), basis.clone(), &switches, &mut drop).await?;
+            was_admitted = true;
+            leave_to_parties(&retention, submission).await
+        };
+        let Err(error) = detach.await else { return Ok(request.ticket()) };
+        if !switches.await_next_try().await {
+            break error;
         }
+    };
+    if was_admitted {
+        // What cannot be taken back now fails for want of the third party, and expires.
+        _ = retention.discard(request.ticket()).await;
     }
+    Err(error)
 }
 
-async fn detach_once(
-    profile: &Profile,
-    request: Request,
-    basis: Basis,
-    switches: &Switches,
-) -> Result<Ticket, QueryError> {
-    let retention = RetentionClient::new(profile)?;
-    let (mut submission, _) = submit(profile, request, basis, switches, &mut drop).await?;
+async fn leave_to_parties(retention: &RetentionClient, mut submission: Submission) -> Result<(), QueryError> {
     let ticket = submission.question.request.ticket();
     // A coordinator that takes over now has never heard of the query, until it has been sent again.
     let stay_attached = async {
@@ -240,16 +241,10 @@ async fn detach_once(
             }
         }
     };
-    let error = tokio::select! {
-        detached = detach => match detached {
-            Ok(_) => return Ok(ticket),
-            Err(failure) => failure.into(),
-        },
-        error = stay_attached => error,
-    };
-    // What cannot be taken back now fails for want of the third party, and expires.
-    _ = retention.discard(ticket).await;
-    Err(error)
+    tokio::select! {
+        detached = detach => Ok(detached.map(drop)?),
+        error = stay_attached => Err(error),
+    }
 }
 
 /// Has a query admitted. A saved table that any party lacks is first stored again, [`MAX_STORINGS`] times at most.
@@ -272,7 +267,11 @@ async fn submit(
                     reading: request.reading,
                 };
                 match admit(profile, request, basis_of(profile, sql), &own, progress).await {
-                    Err(_) if own.next_try().await.is_some() => continue,
+                    // The parties will say again that it is missing.
+                    Err(_) if own.await_next_try().await => {
+                        pending.pop();
+                        continue;
+                    }
                     admitted => admitted,
                 }
             }
@@ -300,7 +299,7 @@ async fn submit(
 }
 
 /// Sends a query afresh until all three parties make the same offer, confirms that, and waits until they have admitted
-/// it. It confirms only once, so no party can have the researcher charged twice.
+/// it. It confirms only one request on one snapshot, so no party can have the researcher charged twice.
 async fn admit(
     profile: &Profile,
     request: Request,
@@ -311,53 +310,70 @@ async fn admit(
     let endpoint = Endpoint::client(profile).map_err(Failure::from)?;
     endpoint.await_revocations(TIMEOUT).await.map_err(|(party, error)| unanswered(error).at(party))?;
     let send = |request, times_s| Submission::new(profile, &endpoint, request, &basis, times_s, switches);
-    send_until_agreed(profile, request, send, progress).await
+    send_until_agreed(profile, request, switches.confirmed(), send, progress).await
 }
 
 async fn send_until_agreed(
     profile: &Profile,
     mut request: Request,
+    earlier: Option<Confirmed>,
     send: impl Fn(Request, [u64; PARTIES]) -> Submission,
     progress: &mut impl FnMut(Progress),
 ) -> Result<(Submission, Admission), QueryError> {
     let mut times_s = [UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs()); PARTIES];
+    if let Some(earlier) = &earlier {
+        (request, times_s) = (earlier.request.clone(), earlier.times_s);
+    }
     let mut waited = Waited::default();
     for _ in 0..MAX_SUBMISSIONS {
         let mut submission = send(request.clone(), times_s);
         submission.waited = waited;
         let offers = submission.offers(progress).await?;
         waited = submission.waited;
-        let is_on_time =
-            (0..PARTIES).all(|party| offers[party].time_s.abs_diff(times_s[party]) < MAX_CLOCK_ERROR_S / 4);
-        times_s = offers.each_ref().map(|offer| offer.time_s);
-        let numbers = offers.each_ref().map(|offer| offer.admission.snapshot.number);
-        match &mut request.reading {
-            Reading::Retained(number) if numbers != [*number; PARTIES] => {
-                return Err(Failure::Tampered("a party read another snapshot".into()).into());
-            }
-            Reading::Newest { at_least } if numbers != [numbers[0]; PARTIES] => {
-                *at_least = numbers.into_iter().fold(0, u64::max);
-            }
-            _ if !is_on_time || offers.iter().any(|offer| offer.engine != offers[0].engine) => {}
-            _ => {
-                let votes = SignedVotes(offers.iter().map(|offer| offer.vote.clone()).collect());
-                let offer = agreed(offers)?;
-                submission.switches.confirm(offer.engine)?;
-                submission.confirm(profile, &offer, votes);
-                while !submission.said.iter().all(|said| said.has_admitted) {
-                    submission.hear(progress).await?;
-                }
-                return Ok((submission, offer.admission));
-            }
+        if let Some(earlier) = &earlier {
+            (0..PARTIES)
+                .try_for_each(|party| earlier.check_sequel(&offers[party]).map_err(|it| it.at(party)))?;
+        } else if must_resend(&offers, &mut request, &mut times_s)? {
+            continue;
         }
+        let votes = SignedVotes(offers.iter().map(|offer| offer.vote.clone()).collect());
+        let offer = agreed(offers)?;
+        submission.confirm(profile, &offer, votes);
+        while !submission.said.iter().all(|said| said.has_admitted) {
+            submission.hear(progress).await?;
+        }
+        return Ok((submission, offer.admission));
     }
     Err(Failure::Unavailable("the parties do not agree on the newest snapshot, or on a release".into())
         .into())
 }
 
+/// Whether the offers differ in snapshot or engine, or a clock is off. Amends the request and its times to match.
+fn must_resend(
+    offers: &[Offer; PARTIES],
+    request: &mut Request,
+    times_s: &mut [u64; PARTIES],
+) -> Result<bool, Failure> {
+    let is_on_time =
+        (0..PARTIES).all(|party| offers[party].time_s.abs_diff(times_s[party]) < MAX_CLOCK_ERROR_S / 4);
+    *times_s = offers.each_ref().map(|offer| offer.time_s);
+    let numbers = offers.each_ref().map(|offer| offer.admission.snapshot.number);
+    match &mut request.reading {
+        Reading::Retained(number) if numbers != [*number; PARTIES] => {
+            Err(Failure::Tampered("a party read another snapshot".into()))
+        }
+        Reading::Newest { at_least } if numbers != [numbers[0]; PARTIES] => {
+            *at_least = numbers.into_iter().fold(0, u64::max);
+            Ok(true)
+        }
+        _ => Ok(!is_on_time || offers.iter().any(|offer| offer.engine != offers[0].engine)),
+    }
+}
+
 /// The offer that all three parties have made on one snapshot.
 fn agreed(offers: [Offer; PARTIES]) -> Result<Offer, Failure> {
-    let are_alike = odd_one_out(offers.each_ref().map(|offer| (&offer.admission, &offer.output))).is_none();
+    let are_alike =
+        odd_one_out(offers.each_ref().map(|offer| (&offer.admission, &offer.output, offer.engine))).is_none();
     let [snapshots, terms] = [|it: &Offer| it.admission.snapshot.digest, |it: &Offer| it.terms]
         .map(|of| odd_one_out(offers.each_ref().map(of)));
     let [offer, ..] = offers;
@@ -509,6 +525,8 @@ impl Submission {
                 .into(),
         ));
         self.confirmed = Some(admission.clone());
+        let (request, times_s) = (self.question.request.clone(), self.times_s);
+        self.switches.confirm(Confirmed { request, times_s, snapshot: admission.snapshot, engine: *engine });
     }
 
     /// Signs of life alone do not let one party hold a query for ever.
@@ -737,6 +755,12 @@ mod tests {
         Outcome { groups, lineage: Digest::default(), traffic: Default::default() }
     }
 
+    fn ada() -> Profile {
+        let ddl = "CREATE TABLE t (n INT)".into();
+        let network = trefoil_node::dev::DevNetwork::generate(ddl, 1, trefoil_wire::Policy::Open, 1).unwrap();
+        network.profile(Role::Researcher("ada".into())).unwrap()
+    }
+
     fn offer() -> Offer {
         let (admission, output, terms, time_s, engine) = trefoil_store::decode(&[0; 256]).unwrap();
         let key = trefoil_wire::PrivateKey::generate();
@@ -833,10 +857,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn nor_by_having_the_query_sent_afresh() {
-        let ddl = "CREATE TABLE t (n INT)".into();
-        let network = trefoil_node::dev::DevNetwork::generate(ddl, 1, trefoil_wire::Policy::Open, 1).unwrap();
-        let ada = network.profile(Role::Researcher("ada".into())).unwrap();
-        let offer = offer();
+        let (ada, offer) = (ada(), offer());
         let mut other = offer.clone();
         other.admission.snapshot.number += 1;
         // Each time party 1 is just in time, and offers another snapshot.
@@ -852,9 +873,42 @@ mod tests {
         let reading = Reading::Newest { at_least: 0 };
         let (request, began) =
             (Request { nonce: Digest::default(), sql: String::new(), reading }, tokio::time::Instant::now());
-        let error = send_until_agreed(&ada, request, send, &mut drop).await.err().unwrap();
+        let error = send_until_agreed(&ada, request, None, send, &mut drop).await.err().unwrap();
         assert!(began.elapsed() < Duration::from_secs(120), "{:?}", began.elapsed());
         assert!(error.to_string().contains("party 1: it has fallen far behind"), "{error}");
+    }
+
+    /// See journal/bugs/K1680.
+    #[tokio::test(start_paused = true)]
+    async fn a_query_is_confirmed_again_only_on_another_engine_and_with_all_else_the_same() {
+        let (ada, switches, sent) = (ada(), Switches::default(), Mutex::new(Vec::new()));
+        let is_confirmed = async |engine, number| {
+            let mut offer = Offer { engine, ..offer() };
+            offer.admission.snapshot.number = number;
+            let replies = vec![Reply::Offered(offer.clone()), Reply::Admitted(offer.admission)];
+            let send = |request: Request, times_s| {
+                sent.lock().unwrap().push((request.nonce, times_s));
+                let mut submission = submission(Duration::ZERO, Default::default());
+                let each = |reply: Reply| (0..PARTIES).map(move |party| (party, Ok(reply.clone())));
+                submission
+                    .replies
+                    .push(futures::stream::iter(replies.clone().into_iter().flat_map(each)).boxed());
+                (submission.question.request, submission.times_s) = (request, times_s);
+                submission.switches = switches.clone();
+                submission
+            };
+            let request = request(Digest(random_bytes()), "", None);
+            send_until_agreed(&ada, request, switches.confirmed(), send, &mut drop).await.is_ok()
+        };
+        let when_told = async || (switches.note(), switches.await_next_try().await).1;
+        assert!(!when_told().await && is_confirmed(1, 7).await);
+        let first = sent.lock().unwrap().drain(..).next_back().unwrap();
+        assert!(!switches.await_next_try().await && when_told().await);
+        assert!(!is_confirmed(2, 8).await && is_confirmed(2, 7).await);
+        for is_sent_again in [true, true, true, false] {
+            assert!(when_told().await == is_sent_again && !is_confirmed(2, 7).await);
+        }
+        assert!(sent.lock().unwrap().iter().all(|it| *it == first));
     }
 
     #[test]

@@ -1,34 +1,53 @@
-//! A query that the parties had confirmed when they switched to another engine is asked again.
+//! A query that was confirmed when the parties switched to another engine goes on under a new plan.
+//!
+//! All else stays as it was confirmed. So it is the same query to the parties, who charge and list it once.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use trefoil_protocol::query::{Offer, Request};
+use trefoil_store::Position;
 use trefoil_store::upload::Failure;
+use trefoil_wire::PARTIES;
 
-/// A submission's time is signed in seconds, and tells it from the one before.
+/// Time for the parties to drop the outdated submission, which has the same label.
 const PAUSE: Duration = Duration::from_secs(1);
+/// For one confirmation. A party may lie about a switch.
+const MAX_TRIES: usize = 3;
 
 /// Shared by all submissions of one query.
 #[derive(Clone, Default)]
 pub(crate) struct Switches(Arc<Mutex<State>>);
 
-#[derive(Clone, Copy, Default)]
-enum State {
-    #[default]
-    Unconfirmed,
-    /// On this engine.
-    Confirmed(u32),
-    /// Some party says that the engine is another by now.
-    Outdated(u32),
-    AskedAgain(u32, Nonce),
+#[derive(Default)]
+struct State {
+    confirmed: Option<Confirmed>,
+    /// Whether some party says that the engine is another by now.
+    is_outdated: bool,
+    tries: usize,
 }
 
-/// How a query is asked again.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Nonce {
-    /// It costs nothing more, but the parties refuse it if there is a new snapshot.
-    Same,
-    Fresh,
+/// What the researcher has signed for, and the engine that had planned it.
+#[derive(Clone)]
+pub(crate) struct Confirmed {
+    pub request: Request,
+    pub times_s: [u64; PARTIES],
+    pub snapshot: Position,
+    pub engine: u32,
+}
+
+impl Confirmed {
+    /// Checks that `offer` carries this query on.
+    pub fn check_sequel(&self, offer: &Offer) -> Result<(), Failure> {
+        let why = if offer.admission.snapshot != self.snapshot {
+            "it has lost the query in a switch of releases"
+        } else if offer.engine == self.engine {
+            "the query was dropped for a switch of releases, which this party has not made"
+        } else {
+            return Ok(());
+        };
+        Err(Failure::Unavailable(why.into()))
+    }
 }
 
 impl Switches {
@@ -36,52 +55,29 @@ impl Switches {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Before an offer of all three parties is confirmed. So no one party can have a query charged twice.
-    pub fn confirm(&self, engine: u32) -> Result<(), Failure> {
-        if matches!(*self.state(), State::AskedAgain(earlier, _) if earlier == engine) {
-            return Err(Failure::Unavailable(
-                "a party has dropped the query for a switch that did not happen".into(),
-            ));
-        }
-        *self.state() = State::Confirmed(engine);
-        Ok(())
+    pub fn confirmed(&self) -> Option<Confirmed> {
+        self.state().confirmed.clone()
+    }
+
+    pub fn confirm(&self, confirmed: Confirmed) {
+        *self.state() = State { confirmed: Some(confirmed), ..State::default() };
     }
 
     /// A party has refused the query because of a switch.
     pub fn note(&self) {
-        let mut state = self.state();
-        if let State::Confirmed(engine) = *state {
-            *state = State::Outdated(engine);
-        }
+        self.state().is_outdated = true;
     }
 
-    /// After a failure: the next try, if a switch was its cause.
-    pub async fn next_try(&self) -> Option<Nonce> {
-        let (engine, nonce) = match *self.state() {
-            State::Outdated(engine) => (engine, Nonce::Same),
-            State::AskedAgain(engine, Nonce::Same) => (engine, Nonce::Fresh),
-            _ => return None,
+    /// After a failure: whether a switch was its cause, and the query is to be sent again.
+    pub async fn await_next_try(&self) -> bool {
+        let is_due = {
+            let mut state = self.state();
+            state.tries += 1;
+            std::mem::take(&mut state.is_outdated) && state.confirmed.is_some() && state.tries <= MAX_TRIES
         };
-        *self.state() = State::AskedAgain(engine, nonce);
-        tokio::time::sleep(PAUSE).await;
-        Some(nonce)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_query_is_confirmed_again_only_on_another_engine() {
-        let switches = Switches::default();
-        let when_told = async || (switches.note(), switches.next_try().await).1;
-        assert_eq!(when_told().await, None);
-        switches.confirm(1).unwrap();
-        assert_eq!([switches.next_try().await, when_told().await], [None, Some(Nonce::Same)]);
-        switches.confirm(2).unwrap();
-        for nonce in [Some(Nonce::Same), Some(Nonce::Fresh), None] {
-            assert!(when_told().await == nonce && switches.confirm(2).is_err());
+        if is_due {
+            tokio::time::sleep(PAUSE).await;
         }
+        is_due
     }
 }

@@ -188,18 +188,10 @@ fn a_query_that_outlasts_the_drain_is_answered_by_the_new_release() {
     switch_under_queries(false);
 }
 
-#[test]
-fn so_is_one_whose_snapshot_has_been_replaced() {
-    switch_under_queries(true);
-}
-
 /// See journal/bugs/K1680.
 #[test]
-#[should_panic(expected = "two queries have 3 charges")]
-fn known_issue_a_query_that_meets_a_switch_and_a_commit_is_charged_twice() {
-    let audit = switch_under_queries(true);
-    let charges = audit["queries"].as_array().unwrap().iter().filter(|it| it["output_bits"].is_u64()).count();
-    assert!(charges == 2, "two queries have {charges} charges");
+fn so_is_one_whose_snapshot_has_been_replaced_and_it_is_charged_once() {
+    switch_under_queries(true);
 }
 
 /// See journal/bugs/K1682.
@@ -216,8 +208,7 @@ fn known_issue_a_result_that_is_lost_after_a_switch_is_not_computed_again() {
     assert_eq!(fetch(), answer);
 }
 
-/// Returns the audit's report.
-fn switch_under_queries(with_upload: bool) -> Value {
+fn switch_under_queries(with_upload: bool) {
     let site = Upgrade::prepared(&["--workers", "1", "--delay-ms", "50"]);
     // Each division takes some 35 rounds, and an upload 60.
     let divisions =
@@ -239,7 +230,7 @@ fn switch_under_queries(with_upload: bool) -> Value {
         eventually(|| log().contains("draining for a switch"));
         site.network.kill(|node| node["party"] == 2);
         site.up(&[]);
-        assert_eq!(number_in(&attached.join().unwrap()), 42 + u64::from(with_upload));
+        assert_eq!(number_in(&attached.join().unwrap()), 42);
         assert!(
             log().split_once("switching releases").unwrap().1.matches("class=Query").count() >= 2,
             "{}",
@@ -247,7 +238,12 @@ fn switch_under_queries(with_upload: bool) -> Value {
         );
     });
     assert_eq!(number_in(&site.ask("fetch", &["--format", "csv", ticket.trim()])), 42);
-    serde_json::from_str(&Ended::of(&mut site.network.client("audit --json", "auditor")).succeeds()).unwrap()
+    let audit = Ended::of(&mut site.network.client("audit --json", "auditor")).succeeds();
+    assert_eq!(
+        serde_json::from_str::<Value>(&audit).unwrap()["queries"].as_array().unwrap().len(),
+        2,
+        "{audit}"
+    );
 }
 
 #[test]

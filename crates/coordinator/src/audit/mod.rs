@@ -187,6 +187,11 @@ impl Audit {
         self.has_charged_up_to(question, u64::MAX)
     }
 
+    /// The snapshot on which this party has charged for the same submission. It runs that on no other.
+    pub fn charged_snapshot(&self, question: &Question) -> Option<Position> {
+        self.state.lock().usage.get(&question.researcher)?.charged_snapshot(question.submission())
+    }
+
     fn has_charged_up_to(&self, question: &Question, record: u64) -> bool {
         let has_charged = |usage: &Usage| usage.has_charged(question.identity(), record);
         self.state.lock().usage.get(&question.researcher).is_some_and(has_charged)

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use trefoil_protocol::audit::{Entry, Output, Question};
-use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Position};
 use trefoil_wire::{PARTIES, Party};
 
 use super::DAY_S;
@@ -29,6 +29,7 @@ pub(super) struct Usage {
 struct Asking {
     submission: Digest,
     identity: Digest,
+    snapshot: Position,
     time_s: u64,
     text_bytes: usize,
     output: Option<Output>,
@@ -62,6 +63,7 @@ impl Usage {
         let asking = Asking {
             submission,
             identity,
+            snapshot: question.snapshot,
             time_s,
             text_bytes,
             output: None,
@@ -176,6 +178,11 @@ impl Usage {
             ))),
             None => Ok(()),
         }
+    }
+
+    /// The snapshot on which a submission has been charged.
+    pub fn charged_snapshot(&self, submission: Digest) -> Option<Position> {
+        self.askings().find(|it| it.submission == submission && it.output.is_some()).map(|it| it.snapshot)
     }
 
     /// Whether a record up to the one with this number has charged for it.

@@ -42,6 +42,10 @@ impl Queries {
     /// A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
     pub(super) async fn start(&self, query: &Query) -> Result<Started, Refusal> {
         _ = self.is_holding.subscribe().wait_for(|is_holding| !is_holding).await;
+        // Before any planning, so that the client is back while its snapshot is still kept for it.
+        if query.is_outdated() {
+            return Err(Refusal::Switched);
+        }
         let mut planned = self.record_and_plan(query).await?;
         query.offer.send_replace(Some(planned.offer.clone()));
         let Confirmation { snapshot, job, proof, votes, .. } = query.await_confirmation().await?;
@@ -150,7 +154,9 @@ impl Queries {
         let confirmed = query.confirmation.borrow().as_ref().map(|confirmation| confirmation.snapshot);
         let inherited = self.inherited.lock().get(&query.label).copied();
         let has_charged = |&position: &Position| self.is_taken_over(query, &query.question(position));
-        if let Some(position) = inherited.or(confirmed.filter(has_charged)) {
+        // After a switch of releases the client has nothing to confirm until it has a new offer.
+        let earlier = confirmed.or_else(|| self.audit.charged_snapshot(&query.question(newest.position)));
+        if let Some(position) = inherited.or(earlier.filter(has_charged)) {
             return self.ledger.pin_offered(position, true).await;
         }
         match (query.request.reading, confirmed) {
@@ -165,6 +171,11 @@ impl Queries {
 }
 
 impl Query {
+    /// Whether what was confirmed is the plan of another engine.
+    pub(super) fn is_outdated(&self) -> bool {
+        self.confirmation.borrow().iter().any(|it| it.engine != trefoil_wire::engine())
+    }
+
     async fn await_confirmation(&self) -> Result<Confirmation, Failure> {
         let mut confirmations = self.confirmation.subscribe();
         let confirmed = tokio::time::timeout(OFFER_TIMEOUT, confirmations.wait_for(Option::is_some)).await;

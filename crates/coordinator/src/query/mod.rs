@@ -210,8 +210,7 @@ impl Queries {
                 return;
             }
         };
-        let is_outdated = query.confirmation.borrow().iter().any(|it| it.engine != trefoil_wire::engine());
-        let refusal = if is_outdated { Refusal::Switched } else { refusal };
+        let refusal = if query.is_outdated() { Refusal::Switched } else { refusal };
         query.trail().inspect(|trail| trail.note_refusal(&refusal.to_string()));
         let has_failed = matches!(refusal, Refusal::Failed(Failure::Unavailable(_) | Failure::Tampered(_)));
         count(&EVENTS.queries, if has_failed { "failed" } else { "refused" });

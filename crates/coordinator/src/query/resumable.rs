@@ -36,8 +36,9 @@ impl Queries {
             (!self.ledger.is_erasure_overdue(position.number).await).then_some(pinned)
         };
         let pins = join_all(positions.into_iter().map(pin_unless_overdue)).await;
-        let ledger = Arc::downgrade(&self.ledger);
+        let (ledger, mut is_holding) = (Arc::downgrade(&self.ledger), self.is_holding.subscribe());
         tokio::spawn(async move {
+            _ = is_holding.wait_for(|is_holding| !is_holding).await;
             while ledger.upgrade().is_some_and(|ledger| !ledger.is_caught_up()) {
                 tokio::time::sleep(WRITE_PERIOD).await;
             }
