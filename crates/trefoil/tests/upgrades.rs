@@ -196,8 +196,7 @@ fn so_is_one_whose_snapshot_has_been_replaced_and_it_is_charged_once() {
 
 /// See journal/bugs/K1682.
 #[test]
-#[should_panic(expected = "its plan has changed")]
-fn known_issue_a_result_that_is_lost_after_a_switch_is_not_computed_again() {
+fn a_result_that_is_lost_after_a_switch_is_computed_again() {
     let site = Upgrade::prepared(&["--workers", "1"]);
     let ticket = site.ask("query", &["--detach", COUNT]);
     let fetch = || site.ask("fetch", &["--format", "csv", ticket.trim()]);

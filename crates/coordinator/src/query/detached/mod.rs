@@ -362,8 +362,7 @@ impl Queries {
             until_s: since_s + u64::from(detached.limits.result_days) * DAY_S,
             ending: None,
         };
-        let recomputation = Recomputation::of(admission.job);
-        detached.write(&name, Slot { recomputation, ..Slot::of(record.clone()) }).await?;
+        detached.write(&name, Slot::of(record.clone())).await?;
         trail.detach();
         self.run_detached(name, record.into(), Some(&query));
         Ok(())
@@ -466,6 +465,8 @@ impl Queries {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
     use trefoil_client::audit::{Seen, audit};
     use trefoil_client::retention::RetentionClient;
     use trefoil_protocol::query::{Reading, Request};
@@ -584,10 +585,10 @@ mod tests {
         assert!(slot.version == 7 && slot.is_fetched && slot.record.is_some() && slot.discard.is_none());
     }
 
-    async fn open(catalog: &tempfile::TempDir, store: &tempfile::TempDir) -> Detached {
-        let catalog = catalog::open(catalog.path().to_str().unwrap()).await.unwrap();
+    pub(super) async fn open(catalog: &impl AsRef<Path>, store: &impl AsRef<Path>) -> Detached {
+        let catalog = catalog::open(catalog.as_ref().to_str().unwrap()).await.unwrap();
         let term = Term::win(catalog, "a", Duration::from_secs(1)).await;
-        Detached::open(term.into(), store.path().to_str().unwrap(), Retention::default()).await.unwrap()
+        Detached::open(term.into(), store.as_ref().to_str().unwrap(), Retention::default()).await.unwrap()
     }
 
     pub(super) fn record() -> Record {

@@ -24,7 +24,7 @@ const MAX_TRIES: u8 = 3;
 /// What a ticket keeps for the sake of this module.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Recomputation {
-    /// The job that was admitted. No other is sure to give the same answer.
+    /// An earlier release's note of the job that was admitted. It only keeps its place in the encoding.
     job: Option<JobId>,
     tries: u8,
     /// During a try: the lineage whose shares could not be read. They may turn up again.
@@ -34,17 +34,6 @@ pub(super) struct Recomputation {
 }
 
 impl Recomputation {
-    pub fn of(job: JobId) -> Self {
-        Self { job: Some(job), ..Self::default() }
-    }
-
-    pub fn check_job(&self, job: JobId) -> Result<(), Failure> {
-        if self.tries == 0 || self.job.is_none_or(|first| first == job) {
-            return Ok(());
-        }
-        Err(Failure::Refused("its plan has changed, so the answer could differ".into()))
-    }
-
     /// What the ticket is left with. A try that fails takes nothing away, unless a proof has failed.
     pub fn end(
         &mut self,
@@ -65,15 +54,14 @@ impl Recomputation {
 #[derive(Serialize, Deserialize)]
 pub struct Finished {
     record: Record,
-    job: JobId,
     lineage: Digest,
 }
 
 impl Finished {
-    /// The ticket on which two parties agree. One of them is honest, so all three have admitted and run this job.
+    /// The ticket on which two parties agree. One of them is honest, so all three have admitted and run this query.
     fn agreed(one: Self, other: Self) -> Option<Slot> {
-        let core = |Self { record, job, .. }: &Self| {
-            encode(&(record.label, &record.question, &record.basis, record.output_bits, job))
+        let core = |Self { record, .. }: &Self| {
+            encode(&(record.label, &record.question, &record.basis, record.output_bits))
         };
         let record = Record {
             released_by: one
@@ -85,11 +73,8 @@ impl Finished {
             ending: Some(Ok(())),
             ..one.record.clone()
         };
-        (core(&one) == core(&other) && record.until_s > now_s()).then(|| Slot {
-            lineages: vec![one.lineage],
-            recomputation: Recomputation::of(one.job),
-            ..Slot::of(record)
-        })
+        (core(&one) == core(&other) && record.until_s > now_s())
+            .then(|| Slot { lineages: vec![one.lineage], ..Slot::of(record) })
     }
 }
 
@@ -97,7 +82,7 @@ impl Detached {
     pub fn finished(&self, name: &str) -> Option<Finished> {
         let Slot { record, lineages, recomputation, .. } = self.slots.get(name)?;
         let lineage = lineages.first().copied().or(recomputation.lost)?;
-        Some(Finished { record: Arc::unwrap_or_clone(record?), job: recomputation.job?, lineage })
+        Some(Finished { record: Arc::unwrap_or_clone(record?), lineage })
     }
 
     /// Takes a ticket of which this party has no trace from the other two.
@@ -156,9 +141,8 @@ impl Queries {
         })?;
 
         let mut slot = before.clone();
-        match detached.shares(name, &slot).await? {
-            Some((admission, _)) => slot.recomputation.job = Some(admission.job),
-            None => slot.recomputation.lost = slot.lineages.pop(),
+        if detached.shares(name, &slot).await?.is_none() {
+            slot.recomputation.lost = slot.lineages.pop();
         }
         slot.recomputation.tries += 1;
         let record = Arc::new(Record { ending: None, ..Record::clone(record) });

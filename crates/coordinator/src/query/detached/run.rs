@@ -304,7 +304,6 @@ impl Queries {
         )?;
         // Nobody is there to ask it again, so it waits its turn for as long as that takes.
         let planned = self.plan(&query, pinned, permit, Duration::MAX).await?;
-        self.detached.slots.get(&run.name).unwrap_or_default().recomputation.check_job(planned.job.id)?;
         self.check_charge(run, &planned).await?;
         let view = self.jobs.reopen(&planned.job).await.map_err(Failure::from)?;
         Ok(run
@@ -322,7 +321,7 @@ impl Queries {
             return Ok(());
         }
         if !slot.is_from_earlier_release() {
-            let why = "under the present policy its result is larger than what was charged; ask it again";
+            let why = "under the present release and policy its result is larger than what was charged; ask it again";
             return Err(Failure::Refused(why.into()));
         }
         let trail = self.audit.admit(run.record.question.clone())?;

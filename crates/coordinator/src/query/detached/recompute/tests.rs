@@ -2,7 +2,7 @@ use std::fs;
 use std::process::Command;
 
 use trefoil_client::audit::{Account, Seen, audit};
-use trefoil_client::query::detach;
+use trefoil_client::query::{QueryError, detach};
 use trefoil_client::retention::RetentionClient;
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::Ending;
@@ -158,15 +158,37 @@ async fn nor_has_a_snapshot_with_a_withdrawn_batch() {
     scene.assert_refused(ticket, "has been withdrawn").await;
 }
 
+/// As K1682.
 #[tokio::test]
-async fn nor_has_another_plan_and_shares_that_turn_up_again_are_good() {
+async fn a_result_is_computed_again_by_the_plan_that_is_now_in_force() {
     let mut scene = Scene::new().await;
     let ticket = scene.finished().await;
-    let Policy::Guarded(rules) = &mut scene.cluster.network.policy else { unreachable!() };
-    rules.min_cell += 1;
-    (1..PARTIES).for_each(|party| scene.offline(party, "true"));
+    for min_cell in [3, 4] {
+        let Policy::Guarded(rules) = &mut scene.cluster.network.policy else { unreachable!() };
+        rules.min_cell = min_cell;
+        (1..PARTIES).for_each(|party| scene.offline(party, "true"));
+        scene.offline(0, "rm -r store/results");
+        let answer = RetentionClient::new(&scene.ada).unwrap().fetch(ticket, drop).await;
+        assert!(!matches!(answer, Err(QueryError::Failed(_))));
+        assert_eq!(answer.is_ok_and(|it| it.rows.rows == [[Datum::Integer(3)]]), min_cell == 3);
+    }
+    assert_eq!(scene.endings().await, [Account::Ended(Ending::Answered)]);
+}
+
+#[tokio::test]
+async fn but_not_if_that_gives_out_more_than_was_charged_and_shares_that_turn_up_again_are_good() {
+    let scene = Scene::new().await;
+    let ticket = scene.finished().await;
+    for party in 0..PARTIES {
+        scene.cluster.kill_node(party, "coordinator");
+        let [catalog, store] = ["catalog", "store"].map(|folder| scene.cluster.path(party, folder));
+        let detached = super::super::tests::open(&catalog, &store).await;
+        let (name, record) = detached.records().next().unwrap();
+        detached.update(&name, record.label, |slot| slot.edit(|it| it.output_bits -= 1)).await.unwrap();
+        scene.cluster.start_node(party, "coordinator");
+    }
     scene.offline(0, "mv store/results aside");
-    scene.assert_refused(ticket, "the answer could differ").await;
+    scene.assert_refused(ticket, "larger than what was charged").await;
     scene.offline(0, "mv -T aside store/results");
     scene.fetch(ticket).await.unwrap();
 }
@@ -186,7 +208,6 @@ async fn a_query_that_is_discarded_while_it_runs_has_an_ending_and_does_not_come
 fn one_party_adds_nothing_to_a_ticket_that_is_restored() {
     let honest = || Finished {
         record: Record { until_s: now_s() + 1000, ..RECORD.clone() },
-        job: Digest([1; 32]),
         lineage: Digest([2; 32]),
     };
     static RECORD: std::sync::LazyLock<Record> = std::sync::LazyLock::new(super::super::tests::record);
@@ -197,7 +218,7 @@ fn one_party_adds_nothing_to_a_ticket_that_is_restored() {
     };
     assert!(restored(|it| it.record.basis = Basis::SelfService).is_none());
     assert!(restored(|it| it.record.question.snapshot.number += 1).is_none());
-    assert!(restored(|it| it.job = Digest([3; 32])).is_none());
+    assert!(restored(|it| it.record.output_bits += 1).is_none());
     assert!(restored(|it| it.record.released_by = Some("sam".into())).unwrap().needs_release());
     assert!(restored(|it| it.record.until_s = u64::MAX).unwrap().until_s < now_s() + 2000);
 }
