@@ -1,8 +1,9 @@
 //! Whether a party that was restored from a backup may answer researchers. `docs/backup.md` has the argument.
 //!
 //! Each party's disks have a random *lineage*, which lasts while they have forgotten nothing that the party has confirmed.
-//! A party notes the other two's, so its backup has them. If both still have theirs after a restore, they can tell it
-//! all that has happened since. Otherwise only its operator can let it answer again.
+//! A party notes the other two's, so its backup has them. An image of a disk has its lineage too, so only a coordinator
+//! that has run since it was last caught up with the restored party is a *witness*. Two witnesses that still have their
+//! lineages can tell it all that has happened since its backup. Otherwise only its operator can let it answer again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -39,6 +40,21 @@ pub(crate) struct Lineages {
 impl Lineages {
     fn new() -> Self {
         Self { own: Digest(random_bytes()), peers: [None; 2] }
+    }
+
+    /// What keeps the gap of a party with these lineages open, when the other two have `told` it this.
+    fn awaited(&self, told: [Option<Testimony>; 2], is_caught_up: bool) -> Option<Awaited> {
+        let has_lost =
+            |at: usize| told[at].is_some_and(|it| it.lineage.is_none() || it.lineage != self.peers[at]);
+        if has_lost(0) || has_lost(1) {
+            Some(Awaited::Operator("another party has gone back or lost its disks too"))
+        } else if told.iter().flatten().any(|it| !it.witnessed.contains(&Some(self.own))) {
+            Some(Awaited::Operator(
+                "another party has restarted meanwhile, perhaps from an image of its disks",
+            ))
+        } else {
+            (!is_caught_up || told.iter().any(Option::is_none)).then_some(Awaited::Witnesses)
+        }
     }
 }
 
@@ -106,18 +122,29 @@ impl Record {
     }
 }
 
+/// What one party tells another.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// Its own, unless it has a gap.
+    lineage: Option<Digest>,
+    /// Those of the other two, when this process last saw each while it was caught up.
+    witnessed: [Option<Digest>; 2],
+}
+
 /// A coordinator's care of that record.
 pub struct Continuity {
     term: Arc<Term>,
     stored: Mirrored<Record>,
     awaited: parking_lot::Mutex<Awaited>,
+    /// As in the [`Testimony`]. It is never stored, so no old disk brings it back.
+    witnessed: parking_lot::Mutex<[Option<Digest>; 2]>,
 }
 
 /// What keeps a gap open.
-#[derive(PartialEq)]
 enum Awaited {
     Witnesses,
-    Operator,
+    /// For this reason.
+    Operator(&'static str),
     Timelines,
 }
 
@@ -127,15 +154,17 @@ impl Continuity {
             stored: Mirrored::open(term.clone(), store, KEY).await?,
             term,
             awaited: Awaited::Witnesses.into(),
+            witnessed: Default::default(),
         })
     }
 
-    /// For another party. With a gap there is none.
-    pub(crate) fn lineage(&self) -> Option<Digest> {
-        self.stored
-            .get("")
-            .filter(|record| record.open_gap().is_none())
-            .map(|record| record.lineages.value.own)
+    /// For another party.
+    pub(crate) fn testimony(&self) -> Testimony {
+        let whole = self.stored.get("").filter(|record| record.open_gap().is_none());
+        Testimony {
+            lineage: whole.map(|record| record.lineages.value.own),
+            witnessed: *self.witnessed.lock(),
+        }
     }
 
     /// Why this party answers no researcher, if it has a gap.
@@ -143,9 +172,7 @@ impl Continuity {
         self.stored.get("")?.open_gap()?;
         let why = match *self.awaited.lock() {
             Awaited::Witnesses => "has yet to learn from both other parties what has happened since",
-            Awaited::Operator => {
-                "another party has gone back or lost its disks too; its operator must run `trefoil reopen`"
-            }
+            Awaited::Operator(why) => &format!("{why}; its operator must run `trefoil reopen`"),
             Awaited::Timelines => {
                 "lacks the newest timelines; they are fetched, or merged anew once no batch is lost"
             }
@@ -157,7 +184,7 @@ impl Continuity {
     pub(crate) async fn await_no_gap(&self) -> Result<(), Failure> {
         let deadline = Instant::now() + WITNESS_TIMEOUT;
         while let Some(why) = self.obstacle() {
-            if *self.awaited.lock() == Awaited::Operator || Instant::now() > deadline {
+            if matches!(*self.awaited.lock(), Awaited::Operator(_)) || Instant::now() > deadline {
                 return Err(Failure::Unavailable(why));
             }
             sleep(RETRY_PAUSE).await;
@@ -198,12 +225,10 @@ impl Continuity {
         let Some(mut record) = self.stored.get("") else {
             return self.stored.put("", Record::new()).await.map(|()| false);
         };
-        let ask = async |peer: &Peer| peer.ask::<Option<Digest>>(&RetentionRequest::Lineage).await.ok();
+        let ask = async |peer: &Peer| peer.ask::<Testimony>(&RetentionRequest::Lineage).await.ok();
         let (told, mut lineages) =
             (<[_; 2]>::from(join(ask(&peers[0]), ask(&peers[1])).await), record.lineages.value);
         if record.open_gap().is_some() {
-            let is_witness =
-                [0, 1].map(|at| told[at].map(|told| told.is_some() && told == lineages.peers[at]));
             let accepted = self.term.catalog().get(ACCEPTED_KEY).await?;
             record
                 .closed
@@ -215,19 +240,29 @@ impl Continuity {
                     return Ok(false);
                 }
                 lineages = Lineages::new();
-            } else if is_caught_up && is_witness == [Some(true); 2] {
-                record.closed.extend(record.gaps.keys());
-            } else {
-                *self.awaited.lock() =
-                    if is_witness.contains(&Some(false)) { Awaited::Operator } else { Awaited::Witnesses };
+            } else if let Some(awaited) = lineages.awaited(told, is_caught_up) {
+                *self.awaited.lock() = awaited;
                 return Ok(false);
+            } else {
+                record.closed.extend(record.gaps.keys());
             }
         }
-        lineages.peers = [0, 1].map(|at| told[at].flatten().or(lineages.peers[at]));
+        let witnessed = self.witness(told.map(|told| told?.lineage.filter(|_| is_caught_up)));
+        lineages.peers = [0, 1].map(|at| witnessed[at].or(lineages.peers[at]));
         if lineages != record.lineages.value {
             record.lineages = Versioned::after(Some(&record.lineages), lineages);
         }
         self.stored.put("", record).await?;
-        Ok(!lineages.peers.contains(&None))
+        Ok(!witnessed.contains(&None))
+    }
+
+    /// Notes the lineages that were `seen` just now, and returns all that this process has witnessed.
+    fn witness(&self, seen: [Option<Digest>; 2]) -> [Option<Digest>; 2] {
+        let mut witnessed = self.witnessed.lock();
+        let now = [0, 1].map(|at| seen[at].or(witnessed[at]));
+        if std::mem::replace(&mut *witnessed, now) != now && !now.contains(&None) {
+            tracing::info!("can vouch for either other party after a restore");
+        }
+        now
     }
 }

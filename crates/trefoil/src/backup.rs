@@ -73,7 +73,7 @@ pub async fn restore(Restore { config, from, up_to }: Restore) -> Result<(), Fai
         );
     }
     eprintln!(
-        "Start its nodes. If another party has gone back too, no query is answered before `trefoil reopen`."
+        "Start its nodes. If another party has gone back too, or has restarted meanwhile, no query is answered before `trefoil reopen`."
     );
     Ok(())
 }

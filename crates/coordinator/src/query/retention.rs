@@ -48,7 +48,7 @@ impl Queries {
                         Ok(encode_for_party(&self.detached.finished(&name)).into())
                     }
                     RetentionRequest::Lineage => {
-                        Ok(encode_for_party(&self.ledger.continuity().lineage()).into())
+                        Ok(encode_for_party(&self.ledger.continuity().testimony()).into())
                     }
                     _ => return,
                 },

@@ -58,3 +58,31 @@ fn a_saved_table_whose_record_is_restored_without_its_shares_is_made_again() {
         assert_eq!(count(), "n\n3\n");
     }
 }
+
+/// See journal/bugs/K1820. A corrupt party 2 could act as if it had gone back.
+#[test]
+fn a_party_that_comes_back_from_an_image_of_its_disks_is_no_witness() {
+    let network = Network::loaded(&[]);
+    await_lineages(&network);
+    back_up(&network, 0);
+    network.kill(|node| node["party"] != 0);
+    shell(
+        &network,
+        "for it in 1 2; do mkdir image-$it; cp -a party-$it/store party-$it/catalog image-$it; done",
+    );
+    start(&network);
+    network.write("list.csv", "person\n1\n");
+    let withdraw = || run(&network, "hospital-1", "withdraw", &["--patients", "list.csv", "--name", "gone"]);
+    withdraw().succeeds();
+    let without = ask(&network, "query", &[COUNT]).succeeds();
+
+    wipe(&network, &[0, 1, 2]);
+    shell(&network, "for it in 1 2; do mv image-$it/* party-$it; done");
+    restore(&network, 0).succeeds();
+    start_closed(&network, 1);
+    ask(&network, "query", &[COUNT]).fails(3, &["image of its disks", "trefoil reopen"]);
+    withdraw().succeeds();
+    operate(&network, 0, REOPEN).succeeds();
+    start(&network);
+    assert_eq!(ask(&network, "query", &[COUNT]).succeeds(), without);
+}

@@ -50,6 +50,11 @@ fn backups_that_name_a_release_which_was_rolled_back_and_deleted_can_be_restored
     (0..3).for_each(|party| site.back_up_with_new_program(party));
     site.switch_to(old);
     fs::remove_dir_all(network.path().join(RELEASES).join(new)).unwrap();
+    // A switch is a restart, after which a party is no witness until it has caught up.
+    for party in [0, 2] {
+        let log = || fs::read_to_string(network.path().join(format!("party-{party}/logs/coordinator-0.log")));
+        eventually(|| log().unwrap().rsplit_once("switching releases").unwrap().1.contains("can vouch"));
+    }
 
     wipe(network, &[1]);
     restore(network, 1).succeeds();
