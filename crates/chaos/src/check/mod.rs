@@ -19,7 +19,7 @@ use history::History;
 /// The exit code for a call that is refused for good.
 const REFUSED: i32 = 2;
 
-/// What can be broken. `docs/faults.md` has the full words.
+/// What can be broken. `docs/guarantees.md` has the full words.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     /// An acknowledged batch is kept, and every later query has it. So it is with a withdrawal.
