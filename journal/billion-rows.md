@@ -10,7 +10,7 @@ These were written before any machine was borrowed. One machine of 32 cores cann
 3. What do a paused, a slowed and a killed worker and a cut link add to that p95?
 4. Does a night finish at that size, with queries running and a worker killed, and within 20 minutes?
 
-[docs/sizing.md](../docs/sizing.md) has the machines and the results. The answers: 1, to 16 but not to 64; 2, no; 3, not measured; 4, beside cheap queries, but not shown beside sorts. Each figure is one run.
+[docs/performance.md](../docs/performance.md) has the machines and the results. The answers: 1, to 16 but not to 64; 2, no; 3, not measured; 4, beside cheap queries, but not shown beside sorts. Each figure is one run.
 
 ## How it was run
 
@@ -81,3 +81,74 @@ They ran from 39cc1bc1 on. None was measured by itself, so their gains are not k
 
 That the earlier night had failed for a wrong charge on one stage: the stage after it was the larger cause. That planning would be the limit: the slowest took 7 s.
 That a first load is one job and its finishing: with a hundred batches it made a part first.
+
+## The rules of sizing, and where each is from
+
+With *R* rows, *H* queries in the busiest hour and *D* queries a day:
+
+| | rule | from |
+| --- | --- | --- |
+| sent for a query | 29 bytes × *R* on average. The median is 4.5, and a sort 100 to 1,600 | counted at a billion rows; 24 at 75 million, where a sample of 49 with fewer sorts measured 18 |
+| sent for a night | 1,300 bytes × *R*, however few rows are new | counted at a billion; 1,470 measured with 8 million new rows. The orders add about 900 by count, and have not been run there |
+| sent for the first load | 5,000 bytes × *R*, and less at fewer rows | measured at a billion |
+| busiest hour's traffic | 232 bits × *R* × *H* / 3,600 s, out and as much in | |
+| workers of 2 cores and 600 Mbit/s | one for each 125 Mbit/s of that traffic, and at least 4 | a full one carried 250. Checkpoints and fetches share its link |
+| most workers that help | *R* / 4 million, so that each has four chunks. The store must grow with them | 16 did well at 75 million rows, and 64 did not |
+| a worker's memory | `--memory-mib 5500` for each 10 million rows, on a machine with 2.5 GB more | enough for merges and scans, [and not for sorts](bugs/K1524-a-sort-of-a-billion-rows-crawls.md) |
+| a merge's time | its bits / (150 Mbit/s × workers) for a night, and 240 for a load | on 100 workers |
+| stored | 110 bytes × *R*: 88 of timelines and 22 of raw batches. Each retained snapshot adds 88 | counted |
+| free in the store | 250 bytes × *R* for a merge, and up to 270 for each sort; twice that if the store is slow to reclaim space | counted |
+| monthly traffic | 30 × (29 × *D* + 1,300) bytes × *R* | |
+
+Workers should be alike, since a stage ends when its slowest chunk does. A large party's coordinator wants 4 cores and 8 GB, and all uploads pass through its link.
+
+| | today | growth target | on paper |
+| --- | --- | --- | --- |
+| rows | 75 million | 1 billion | 20 billion |
+| queries: a day, and in the busiest hour | 400, 100 | 4,000, 1,000 | 4,000, 1,000 |
+| busiest hour's traffic | 0.5 Gbit/s | 64 Gbit/s | 1,300 Gbit/s |
+| workers | 4 | 520 | 10,000 |
+| stored, and free for a merge | 8 GB, 19 GB | 110 GB, 250 GB | 2.2 TB, 5 TB |
+| sent for a night | 0.1 TB | 1.3 TB | 26 TB |
+| **monthly traffic** | 29 TB | 3,500 TB | 70,000 TB |
+
+Traffic is the cost that matters: at the growth target the parties need private links, or one building.
+
+## What was measured
+
+Each party had its own site, with a three-member etcd, a coordinator, a standby, and SeaweedFS on its workers' machines (`scripts/spread`). Sites were 5 ms apart each way.
+A virtual machine of 4 cores and 16 GB ran two workers, and a tunnel took half a core of it. `bench/regions.py` made the rows, and `bench/hour` asked the queries.
+**All 470 recorded answers equalled DuckDB's.** None is from after the night, so that merge's result is unchecked. Each figure is one run, on uneven machines; [the journal](billion-rows.md) has the commits and commands.
+
+**75 million rows**, from clients that never pause. With all sending at once, a machine could send 1.7 Gbit/s to another party (0.6 to 2.9).
+
+| workers a party | queries an hour | for each worker |
+| --- | --- | --- |
+| 4 | 338 | 85 |
+| 16 | 1,352 | 85 |
+| 64 | 2,855 | 45 |
+
+The goal is to stay within 25%. **That holds for 16 workers, and not for 64.** They had 72 chunks to share, and the same eight machines for a store as the 16.
+
+**A billion rows, 100 workers a party**: about 984 million from 99 hospitals, and 993 million from 100 after the night. A machine could send 1.3 Gbit/s (0.4 to 2.9; 45 of 150 were under 1), so a party 63.
+
+| | goal | measured |
+| --- | --- | --- |
+| first load of 99 hospitals | | 31 minutes to its snapshot, of which 27 were the last merge |
+| 400 queries an hour, for 270 s: p95 | 60 s | **missed: over 200 s.** Of 30, 26 took 3 to 25 s and one 112 s. A sort and two long queries behind it had not ended when we stopped them |
+| the highest rate that holds | 1,000 | not found. By the rule, these workers are full at 390 |
+| the same with three faulty workers and a cut link | 1.5 times that p95 | not measured |
+| a night, with 200 queries an hour and a worker killed | 20 minutes | **not shown.** A first try collapsed. The second was acknowledged in 14.5 minutes, but after 5.6 we had ended its two sorts, and asked only cheap queries from then on |
+
+## Twenty billion rows of 1,000 a patient, on paper
+
+A scan's cost follows the rows, and not how many a patient has, so the rules above stand. Wider rows cost more: [OMOP's figures](../docs/performance.md#cohort-queries) have both lengths of history.
+Today's code cannot run this size. In the order in which we expect things to break:
+
+1. **The links**, and their bill. Only fewer bytes a row would help.
+2. **Sorts.** Each exchange would have some 400 million pieces, and a plan may have 2^26.
+3. **Merges.** A night's 800,000 tasks are more than the 2^18 attempts that a job's proofs allow.
+4. **The scheduler.** It is one thread, which a billion rows keep busy, and it takes 4,096 workers a party at most.
+5. **The coordinator's link.** It would carry 440 GB of first uploads, and read each new timeline's 1.8 TB once.
+
+Chunks sixteen times as long, on workers as much larger, would answer the second to the fourth.

@@ -8,7 +8,7 @@ Holds alone had six stores, and each fix brought the next bug: L141, L300, L342,
 
 ## The choice
 
-All three parties are needed for these calls anyway, so they sign before the event counts ([docs/records.md](../docs/records.md)). A party that has lost a record
+All three parties are needed for these calls anyway, so they sign before the event counts ([crates/records/README.md](../crates/records/README.md)). A party that has lost a record
 then needs one witness, since the certificate has its own signature. It costs a `keep` three round trips in place of two.
 
 | option | why not |

@@ -1,6 +1,6 @@
 # Benchmarks of earlier builds
 
-[docs/benchmarks.md](../docs/benchmarks.md) has today's figures. Here all three parties shared one 32-core machine, with 5 ms each way between them, no cap on bandwidth, proofs on and the
+[docs/performance.md](../docs/performance.md) has today's figures. Here all three parties shared one 32-core machine, with 5 ms each way between them, no cap on bandwidth, proofs on and the
 disclosure policy open, unless a section says otherwise. Every answer was checked against plaintext. Bytes are those of the party that sent most.
 
 ## What the fixes cost
@@ -21,16 +21,16 @@ The figures that are counted were not counted again: each row names the commit t
 | rounds: the same three | 193; 528; 1,156 | 216; 645; 1,312 |
 | gates a row, counted at `3208bcc` for 75 million rows, geometric mean | 146 | 172. Later, [S400](bugs/S400-other-ways-to-leave-out-a-few.md) and [S540](bugs/S540-a-filter-drops-rows-of-everybody.md) added 2% to the 26 self-service queries, and a fifth to one of them |
 | the greatest rises, counted at `3208bcc`: `prescribing_by_visit` with exact counts of patients; a sum of a quotient in every row | 3,870; 233 gates a row | 35,414; 5,585 |
-| a study's join that is not on the patient, counted at `86d22f0`: bytes from each party, and rounds, for fills by hospital on 6,480 stored rows (15 MB and 199 under the open policy, at both commits) | 63 MB, 747; with suppression 30 MB, 474 | 64 MB, 735 (on 6,320 rows). Both sides' patients are now counted ([S11](bugs/S11-join-on-a-provider-counted-one-side.md)), and always exactly ([W1](bugs/W1-suppression-hides-large-groups.md)). Before the counts shared their sorts ([X253](bugs/X253-a-study-s-join-is-slow.md)) it was 102 MB, and passed 120 s under faults on a machine with eight times as much work as cores ([faults.md](../docs/faults.md)) |
+| a study's join that is not on the patient, counted at `86d22f0`: bytes from each party, and rounds, for fills by hospital on 6,480 stored rows (15 MB and 199 under the open policy, at both commits) | 63 MB, 747; with suppression 30 MB, 474 | 64 MB, 735 (on 6,320 rows). Both sides' patients are now counted ([S11](bugs/S11-join-on-a-provider-counted-one-side.md)), and always exactly ([W1](bugs/W1-suppression-hides-large-groups.md)). Before the counts shared their sorts ([X253](bugs/X253-a-study-s-join-is-slow.md)) it was 102 MB, and passed 120 s under faults on a machine with eight times as much work as cores ([journal/fault-runs.md](fault-runs.md)) |
 | planning powers and logarithms, for one random query at full size, just before and after [B600](bugs/B600-a-mean-of-powers-was-too-large-to-plan.md) | 0.7 GB | 1.2 GB, and its plan has six times the gates |
 | cells that are now masked | | In self-service: a sum or mean of a computed value, if 1 to 10 patients of its group add nothing to it (S400); and a cell of all but 1 to 10 of a table's patients (S540, [S660](bugs/S660-a-key-leaves-out-a-few.md)) |
 | blocks | could be declared | gone ([S12](bugs/S12-blocks-make-traffic-depend-on-rows.md) has the speed that they gave) |
 | availability | | No query is answered while a party's store takes no writes. A party whose disks show a snapshot that its log lacks stops, and says what to do. A job that makes no progress ends with exit 3: a call behind a stuck merge after 45 s ([B740](bugs/B740-upload-refused-after-there-is-room.md)). An alarm stands until `trefoil acknowledge`. Uploads need two clocks within five minutes. A query exits 3 if one party is 90 s behind the others, or is queued for 100 s while nothing runs. One on a withdrawn batch is ended after a day, unless it is detached. A detached one can put the erasure off until its ticket ends, eight days at most by default. `audit` exits 3 while a party's log is not whole yet, and leaves out a party whose catalog takes no writes |
-| queries that are now refused | | some uses of `real`, and the spellings that [sql.md](../docs/sql.md) names; most of what PostgreSQL rejects; some grouping sets with a constant key or a column of `USING`; `end` as an alias without `AS`; some queries of the proxy's catalog; parameters whose type is in doubt, and some arithmetic on times outside UTC ([proxy.md](../docs/proxy.md)). Under a study, a query fails where it cannot be told whether a cell is small; where zeros are hidden, so do some joins of a row to several groups ([S781](bugs/S781-an-error-told-of-a-small-match.md)). In self-service with suppression, a page or a top few for each partition that mixes large and small rows, and a scalar subquery of groups whose keys are not fixed. In self-service, a query whose order or rows turn on cells that a table's filter masks, or that leave out only a few patients ([W900](bugs/W900-a-few-outside-a-cell-took-its-row.md)); and a join that lists its pairs: `new_drugs_after_discharge`, `overlapping_861_3335` and `overlapping_pairs` need a steward. 26 of the analysts' 30 stay self-service |
+| queries that are now refused | | some uses of `real`, and the spellings that [sql.md](../docs/sql.md) names; most of what PostgreSQL rejects; some grouping sets with a constant key or a column of `USING`; `end` as an alias without `AS`; some queries of the proxy's catalog; parameters whose type is in doubt, and some arithmetic on times outside UTC ([docs/clients.md](../docs/clients.md)). Under a study, a query fails where it cannot be told whether a cell is small; where zeros are hidden, so do some joins of a row to several groups ([S781](bugs/S781-an-error-told-of-a-small-match.md)). In self-service with suppression, a page or a top few for each partition that mixes large and small rows, and a scalar subquery of groups whose keys are not fixed. In self-service, a query whose order or rows turn on cells that a table's filter masks, or that leave out only a few patients ([W900](bugs/W900-a-few-outside-a-cell-took-its-row.md)); and a join that lists its pairs: `new_drugs_after_discharge`, `overlapping_861_3335` and `overlapping_pairs` need a steward. 26 of the analysts' 30 stay self-service |
 | files that are now refused | | Parquet with zoned times, floats that are too coarse, wrong totals or checksums, or stray bytes before the footer; INT96 times and durations; CSV with stray quotes, mixed line ends or leap seconds |
 | a coordinator's memory, in the Helm chart | 4 GiB | 6 GiB, with the processes that plan |
 | S3 | | Each write has a CRC-64, and a request with no answer after 2 s is sent twice |
-| formats | protocol 6 | [Protocol 22](../docs/formats.md#upgrading-from-protocol-6), so all nodes and clients upgrade together. Each cell of a catalog has a checksum. Holds and stewards' signed releases have new kinds of record. Stored data is taken over, and `8b0ad91` must not be started on it again |
+| formats | protocol 6 | [Protocol 22](../CHANGELOG.md#upgrade-steps), so all nodes and clients upgrade together. Each cell of a catalog has a checksum. Holds and stewards' signed releases have new kinds of record. Stored data is taken over, and `8b0ad91` must not be started on it again |
 
 At `74f9956c`, before the last few fixes to the policy and the front end, `judge random` ran 50,000 queries of all five classes on new seeds, a fifth of them under the default policy.
 42,277 had PostgreSQL's answer, and **none had another**. The policy declined 4,605, and PostgreSQL failed on 2,998. The other 120 were errors here alone: 44 divisions by zero ([W74](bugs/W74-subquery-that-no-row-reaches.md)),
@@ -106,7 +106,7 @@ The general queries in run B, each alone. The goals are 500 bytes a row and abou
 ## Cohort queries beside sorts and merges
 
 At full size, on 32 cores of AMD EPYC that ran nothing else, under the open policy. Each figure is one run.
-[scheduling.md](../docs/scheduling.md) has the rules. The outside harness ran the whole busiest hour, ten times as fast, at 4f38f09:
+[crates/scheduler/README.md](../crates/scheduler/README.md) has the rules. The outside harness ran the whole busiest hour, ten times as fast, at 4f38f09:
 
 | | median, s | p95, s | worst, s |
 | --- | --- | --- | --- |
@@ -233,7 +233,7 @@ tamper detection; we did not run it. The goal is a fifth of its time and of its 
 | TPC-H Q21, scale 0.1 | 7.9 | 143 | 2.15 | 55.8 |
 | TPC-H Q13, scale 1 | 4.9 | 93 | 1.39 | 39.8 |
 
-[Both sorts](../docs/sorting.md) of 2^22 keys, on 32 cores at 5 ms each way, one run each:
+[Both sorts](../docs/sql.md) of 2^22 keys, on 32 cores at 5 ms each way, one run each:
 
 | sort | seconds | at 1 Gbit/s | GB from each party | rounds |
 | --- | --- | --- | --- | --- |
@@ -250,4 +250,86 @@ All 22 [TPC-H queries](../bench/tpch/README.md) equal DuckDB's answers at scale 
 - The baseline at full size, or on the other eight queries. ORQ and CryptDough.
 - TPC-H at scale factor 1 in one run: it was run in three parts.
 
-Elsewhere: [waits under faults on separate machines](../docs/faults.md); [more workers and more rows](../docs/sizing.md); [kills during the load](full-size.md).
+Elsewhere: [waits under faults on separate machines](fault-runs.md); [more workers and more rows](../docs/performance.md); [kills during the load](full-size.md).
+
+## Whole queries, counted
+
+AND gates for each stored row, and rounds, of a whole query on Tidewater at 75 million rows, counted at `4a509527` under the open policy. Each party sends one bit for each
+gate, and a round is one flight between parties. To count any query:
+`cargo run --release -p trefoil-plan --example costs -- FILE`.
+
+| a count, with | gates a row | rounds |
+| --- | --- | --- |
+| `dx_group = 3` | 6 | 37 |
+| a range of dates | 14 | 41 |
+| `LIKE 'E04%'`; `LIKE '%04%'` | 13; 74 | 38; 41 |
+| a list of 1,000 random drug codes | 19 | 35 |
+| `EXTRACT(MONTH ...)` (a year is stored) | 85 | 48 |
+| `GROUP BY` 5 values; 530 values | 8; 95 | 36; 95 |
+| `GROUP BY` bands from a public table | 19 | 39 |
+| `SUM(charge)` in 5 groups | 71 | 97 |
+| `STDDEV` | 173 | 578 |
+| a median in 18 groups | 338 | 278 |
+| `DISTINCT patient_id` | 11 | 39 |
+| `patient_id IN (...)`; `EXCEPT` | 15; 22 | 73 |
+| a window of days after an index date | 51 | 117 |
+| `EXISTS` within 0 to 30 days; within 7 to 90 | 40; 82 | 79; 126 |
+| a correlated `COUNT` over the past year | 128 | 154 |
+| `ROW_NUMBER() = 1`; `LAG`, by patient and date | 22; 37 | 74; 80 |
+| a column of the last encounter before each fill | 324 | 248 |
+| **a join on another key** (`encounter_id`) | 2,800 | 4,000 |
+| **`GROUP BY` a wide key** (`dx_code`) | 2,800 | 5,800 |
+
+## The two sorts, counted
+
+Narrow domains pay: a `CHECK` that lists a column's values turns 56 bits into 9. Counted at 60 million encounters,
+for each of the 75 million stored rows, under the open policy at `4bc605d2`, before [the latest fixes](#what-the-fixes-cost):
+
+| gates a row | as planned | by the network alone |
+| --- | --- | --- |
+| the ten highest charges | 220 | 850 |
+| a median for each hospital | 340 | 340 |
+| charges above their hospital's mean | 1,900 | 1,900 |
+| `COUNT(*)` of a join on hospital and date | 2,200 | 8,300 |
+| sums over a join on `encounter_id` (40 bits) | 3,000 | 17,000 |
+| `GROUP BY dx_code` (56 bits), with a maximum, top 20 | 3,200 | 23,000 |
+| a join on `encounter_id`, grouped by columns of both sides | 10,000 | 33,000 |
+
+## Each client through the proxy
+
+Seconds, with connecting, by `bench/clients.py`: a table of 100,000 rows, no delay, the `quick` profile, and all nodes on three cores of a busy machine.
+
+| client | a count | all rows, 4 columns |
+| --- | --- | --- |
+| `trefoil query` | 0.10 | 1.2 |
+| psql | 0.10 | 1.0 |
+| pandas, psycopg | 0.12 | 1.4 |
+| pandas, psycopg2 | 0.10 | 1.4 |
+| asyncpg | 0.10 | 1.4 |
+| polars, ADBC | 0.14 | 1.4 |
+| polars, ConnectorX | 0.09 | 1.2 |
+| ibis | 0.16 | 1.4 |
+| ODBC | 0.09 | 1.3 |
+| R | 0.09 | 1.5 |
+| JDBC, in a new JVM | 0.38 | 1.5 |
+
+## Saved tables, counted
+
+Counted by `costs --guarded` for 75 million rows, on a new-user cohort with 12 covariates and N = 262,144. [The journal](saved-cohorts.md) has the queries.
+
+| | million gates, with the SQL in place | stored | rounds, stored |
+| --- | --- | --- | --- |
+| making the table | | 109,000 | 411 |
+| the size of each arm | 11,400 | 3 | 40 |
+| incidence | 38,700 | 23 | 106 |
+| Table 1 | 73,500 | 520 | 551 |
+| Kaplan-Meier at two days, in SQL | 61,000 | 450 | 944 |
+
+## The busiest hour at 0.1.0
+
+100 arrivals of the 30 queries in `workload/analysts`, which the planner has been worked on with, within 360 s, at full size. Every answer was checked against plaintext.
+It is one run each, with the same arrivals, on 32 cores without AVX-512. The machine is busy for most of it, so other arrivals can double the tail.
+
+| | 0.1.0 | `4d2e4155` | goal |
+| --- | --- | --- | --- |
+| wait: median; 95th percentile; worst | 2.6; 199; 270 s | 3.1; 32; 48 s | a 95th percentile of 10 s |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The promises in `docs/faults.md` are about what clients see while nodes fail. With many hospitals uploading at
+The promises in `journal/fault-runs.md` are about what clients see while nodes fail. With many hospitals uploading at
 once, an answer may rightly have any of very many sets of batches, so the check has to learn which.
 
 ## Options

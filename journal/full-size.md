@@ -80,7 +80,7 @@ bandwidth for the rest. What is left is fewer gates, and fewer passes over memor
 
 ## Afterwards: a split night, and the memory
 
-Two later runs, on a Xeon and checked against DuckDB, are in `docs/benchmarks.md`. They showed two things.
+Two later runs, on a Xeon and checked against DuckDB, are in `docs/performance.md`. They showed two things.
 
 **A night took 154 s, as two merges of 70 and 83 s.** The uploaders started about 200 ms apart. The first one's check had
 passed before the second had announced itself, so nothing was visibly under way, and a merge began for one batch. We had

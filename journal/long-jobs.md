@@ -34,7 +34,7 @@ With a million encounters and 20 ms each way, on a busy machine, a sort took 89 
 | party 1 paused for 40 s | 123 | none |
 | party 2 killed for 600 s | 689 | 0.3% |
 
-A worker killed at six points of a sort of 49 s cost at most 13% of the time. [docs/faults.md](../docs/faults.md#long-jobs) has those runs, and the merges'.
+A worker killed at six points of a sort of 49 s cost at most 13% of the time. [journal/fault-runs.md](fault-runs.md#long-jobs) has those runs, and the merges'.
 
 **Room in the store** is the most that waits for a reader at once, if stages run in order. Three parties on one disk cannot see each
 other's plans, so each takes 30% of the free space. It is an estimate and not a quota: independent stages may overlap.

@@ -1,7 +1,7 @@
 # The outside check of all promises: its earlier runs
 
 These notes were written as the runs were made, oldest first, so what they call open or unexplained was so then.
-[docs/faults.md](../docs/faults.md#the-outside-check-of-all-promises) has the totals, where each breach was fixed, and the latest runs.
+[journal/fault-runs.md](fault-runs.md#the-outside-check-of-all-promises) has the totals, where each breach was fixed, and the latest runs.
 
 [scripts/promises](../scripts/promises/README.md) judges a record against [the 80 promises](../scripts/promises/README.md). Somebody who wrote none of the fixes ran it at
 commit `71e2cbc0`, once on each seed, with 8 to 10 minutes of load. Builds and tests shared the machine's 32 cores. **In 432 faults and 11,254 answers,

@@ -58,7 +58,7 @@ each other by sockets in /tmp, named by their ports, so the three stores were on
 We also thought that a kernel's answer made the probes immune to load. But the *asker* can be busy: behind the 10,000 reads of a large withdrawal,
 a worker's probes waited so long in its own runtime that it called every link dead, and broke off 19 attempts. They now have a thread of their own.
 
-[docs/faults.md](../docs/faults.md) has the figures.
+[journal/fault-runs.md](fault-runs.md) has the figures.
 
 ## Two coordinators that each gave way to the other
 

@@ -1,6 +1,6 @@
 # A review of corrections, withdrawals, partitions and the undoing of sorts
 
-A model that wrote none of this code tried to break the arguments in [corrections.md](../docs/corrections.md),
+A model that wrote none of this code tried to break the arguments in [crates/ingest/README.md](../crates/ingest/README.md),
 [security.md](../docs/security.md#partitions) and [shuffle.md](../docs/shuffle.md), by reading and by tests. No person has reviewed it, and no machine has checked a proof.
 
 ## What broke

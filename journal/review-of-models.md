@@ -1,6 +1,6 @@
 # Review of `fit`
 
-A model that did not write `fit` read [its argument](../docs/models.md) and its code. It then ran 50 formulas against R, and 22 texts that try to learn about a few patients, on plain bits.
+A model that did not write `fit` read [its argument](../crates/models/README.md) and its code. It then ran 50 formulas against R, and 22 texts that try to learn about a few patients, on plain bits.
 The cases that are kept as tests are in `crates/judge/tests/models/attacks.rs`.
 
 ## What broke

@@ -1,6 +1,6 @@
 # A review of stored tables
 
-A model that had not written them read the argument in docs/saved-cohorts.md and its code, and attacked both. It found no wrong answer, no leak and no share that outlived a withdrawal.
+A model that had not written them read the argument in crates/coordinator/README.md and its code, and attacked both. It found no wrong answer, no leak and no share that outlived a withdrawal.
 
 | attack | outcome |
 | --- | --- |

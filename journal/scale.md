@@ -1,7 +1,7 @@
 # Three hundred workers and a billion rows
 
 **Problem.** The scheduler had been simulated with 1,000 workers, and 300 had run on one machine with little data. Neither has a
-store that is slow, links that are uneven, or a scheduler whose own time counts. [docs/sizing.md](../docs/sizing.md) has the
+store that is slow, links that are uneven, or a scheduler whose own time counts. [docs/performance.md](../docs/performance.md) has the
 machines, the commits and the results. This is what broke on the way. Each figure is one run.
 
 ## Checkpoints: written to the store, read from memory

@@ -7,7 +7,7 @@ sent 2,357,866 bytes in one and 4,292,785 in the other. Promise 4 has no excepti
 
 **Fix.** [Blocks](../blocks.md) are gone: the test for room, packing, `trefoil tune`, `network draft --capacities`, `packing` in `status`, and the
 paths for blocks in the planner and the operators. `trefoil dev tune` says that there is nothing to do. A network whose newest snapshot is in blocks merges anew
-when it starts. What stays is what signed data needs ([docs/formats.md](../../docs/formats.md#timelines-in-blocks)): three fields without effect, and the room that a
+when it starts. What stays is what signed data needs ([crates/wire/README.md](../../crates/wire/README.md#timelines-in-blocks)): three fields without effect, and the room that a
 projection in blocks took. A kept snapshot is read with its spare rows, since its number names its shares. The circuit builder keeps its identities
 for repeated bits, which apply to any spread wire.
 

@@ -22,7 +22,7 @@ store, the ledger, the jobs and the wire. Its large changes to the planner, the 
 | A number or text that outgrew its limit told of one row (likewise) | fixed: [S10](S10-one-row-raised-an-error.md) |
 | `no_gate_is_taken_from_a_revoked_worker` stuck now and then | fixed: [T3](T3-gate-test-stuck.md) |
 | `a_cheating_hospital_is_refused_alone` took "try again" from a network that had just started for its verdict | ed4d51c's form is taken over |
-| A link that is narrow but alive is not seen | stays, as docs/faults.md says. It costs time, and no answer |
+| A link that is narrow but alive is not seen | stays, as journal/fault-runs.md says. It costs time, and no answer |
 
 ## Bugs that came with its features
 

@@ -1,6 +1,6 @@
 # W51: some sums over a join listed its pairs
 
-**How it showed.** docs/sorting.md says that sums over a join need no bound. A `LEFT JOIN` grouped by its right side, and `SUM(100 / x)`, ended with
+**How it showed.** docs/sql.md says that sums over a join need no bound. A `LEFT JOIN` grouped by its right side, and `SUM(100 / x)`, ended with
 "a join has more than ... pairs of rows". No answer was cut short.
 
 **Cause.** Only the right side of a left join was ever folded into the other. An argument that can fail was computed on the pairs, so as to meet no other row.

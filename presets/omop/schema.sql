@@ -369,7 +369,7 @@ COMMENT ON INDEX timeline IS 'trefoil:
         condition_occurrence (condition_concept_id, condition_source_concept_id, condition_end_date),
         measurement (measurement_concept_id, value_as_number, value_as_concept_id, unit_concept_id)';
 
--- What the disclosure policy takes each column for (docs/stewards.md). Of the patterns, the last that fits a column holds.
+-- What the disclosure policy takes each column for (docs/schema.md). Of the patterns, the last that fits a column holds.
 -- Texts that are not declared, such as the source values, are treated as identifiers if they are wide enough.
 COMMENT ON COLUMN "*"."*_id" IS 'trefoil: identifier';
 COMMENT ON COLUMN "*"."*concept_id*" IS 'trefoil: ordinary';

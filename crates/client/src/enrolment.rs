@@ -1,4 +1,4 @@
-//! Getting certificates from the parties' registrars. See `docs/enrolment.md`.
+//! Getting certificates from the parties' registrars. See `docs/operators.md`.
 
 use serde::{Deserialize, Serialize};
 use trefoil_protocol::enrolment::{EnrolmentRequest, Issued, digest_of, sign_possession};

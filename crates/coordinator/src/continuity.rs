@@ -1,4 +1,4 @@
-//! Whether a party that was restored from a backup may answer researchers. `docs/backup.md` has the argument.
+//! Whether a party that was restored from a backup may answer researchers. `crates/store/README.md` has the argument.
 //!
 //! Each party's disks have a random *lineage*, which lasts while they have forgotten nothing that the party has confirmed.
 //! A party notes the other two's, so its backup has them. If both still have theirs after a restore, they can tell it

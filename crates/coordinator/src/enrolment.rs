@@ -1,4 +1,4 @@
-//! Certifies invited clients, renews their certificates, and keeps the list of them. See `docs/enrolment.md`.
+//! Certifies invited clients, renews their certificates, and keeps the list of them. See `docs/operators.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

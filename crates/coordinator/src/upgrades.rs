@@ -1,4 +1,4 @@
-//! One party's part in agreeing on a release. The rules are in `records`, and the argument in `docs/upgrades.md`.
+//! One party's part in agreeing on a release. The rules are in `records`, and the argument in its README.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;

@@ -1,4 +1,4 @@
-//! Whether a model rests on enough patients. docs/models.md has the rules and their argument.
+//! Whether a model rests on enough patients. crates/models/README.md has the rules and their argument.
 
 use trefoil_circuits::compare::{equal, less_than_constant};
 use trefoil_circuits::reduce::count_rows;

@@ -1,4 +1,4 @@
-//! Regression and survival models, as circuits. docs/models.md says what they compute, and what they may disclose.
+//! Regression and survival models, as circuits. docs/studies.md says what they compute, and the README what they may disclose.
 //!
 //! A [`Request`] stands before the query of its rows. A [`Model`] adds its variables to that query, which is planned like
 //! any other, and then turns the rows into a result. All steps are in the one circuit, so nothing else is opened.

@@ -1,4 +1,4 @@
-//! The rows of a model. The model itself counts their patients: see docs/models.md.
+//! The rows of a model. The model itself counts their patients: see crates/models/README.md.
 
 use trefoil_schema::Schema;
 use trefoil_sql::{

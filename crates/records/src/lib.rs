@@ -1,4 +1,4 @@
-//! Facts that the three parties share, outside the snapshot log. `docs/records.md` has the argument.
+//! Facts that the three parties share, outside the snapshot log. `crates/records/README.md` has the argument.
 //!
 //! An author signs a [`Record`], which makes it a [`Proposal`]. Each party stores it and votes for it, and a [`Ballot`]
 //! with all three votes is a certificate. A party's [`RecordSet`] says which ballots it takes from the others, and the

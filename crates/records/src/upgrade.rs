@@ -1,4 +1,4 @@
-//! Which release the network runs, and which format it stores. `docs/upgrades.md` has the argument.
+//! Which release the network runs, and which format it stores. `crates/records/README.md` has the argument.
 //!
 //! Every release must read these records, and none need read another's [`crate::RecordSet`]. So they are kept apart, in
 //! a form that never changes.

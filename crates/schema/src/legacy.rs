@@ -1,6 +1,6 @@
 //! What earlier releases signed about *blocks*, in which spare rows made each key begin at a multiple of a few rows.
 //!
-//! Nothing acts on these any more. They are kept since digests and signatures cover them. See `docs/formats.md`.
+//! Nothing acts on these any more. They are kept since digests and signatures cover them. See `crates/wire/README.md`.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,4 @@
-//! The simulator's command. `docs/simulation.md` says how it works and how to use it.
+//! The simulator's command. `crates/simulator/README.md` says how it works and how to use it.
 
 mod cluster;
 mod faults;

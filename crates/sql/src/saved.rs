@@ -1,7 +1,7 @@
 //! Saved tables, which a client spells out as `name AS TABLE [WITH (max_rows = N)] (query)` in a `WITH`.
 //!
 //! Each is read by itself, and has all its ties broken by its own columns. So its rows follow from its text and the
-//! snapshot alone, and are the same in every query. docs/saved-cohorts.md has the rest.
+//! snapshot alone, and are the same in every query. docs/studies.md has the rest.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! The rows of "When things break" in `docs/operators.md`, and the other guides' procedures, with real processes and
+//! The rows of `docs/runbook.md`, and the other guides' procedures, with real processes and
 //! a log of 130 snapshots. Those of links and of a full disk are in `links.rs`, and that of S3 in `services.rs`.
 
 use std::cell::RefCell;
@@ -657,7 +657,7 @@ fn snapshots_are_lost_for_good() {
     assert_recovered(&site, NIGHTS + 3);
 }
 
-/// The third remedy of `docs/stolen-keys.md`, and then a party that starts on its settings from before.
+/// The third remedy of `docs/runbook.md`, and then a party that starts on its settings from before.
 #[test]
 fn a_stolen_root_is_replaced_and_old_settings_lose_nothing() {
     let (mut site, _) = aged();
@@ -689,7 +689,7 @@ fn a_stolen_root_is_replaced_and_old_settings_lose_nothing() {
     site.ok("audit --profile eve");
 }
 
-/// `docs/schema-changes.md`: only coordinators restart, each in its own time, and nobody gets a new profile.
+/// `docs/schema.md`: only coordinators restart, each in its own time, and nobody gets a new profile.
 #[test]
 fn the_schema_changes_while_all_work_goes_on() {
     let (mut site, _) = aged();
@@ -924,7 +924,7 @@ fn too_many_attempts_at_a_merge_are_broken_off_in_their_proofs() {
     assert_recovered(&site, NIGHTS + 2);
 }
 
-/// The first remedy of `docs/stolen-keys.md`: all three revoke a client's key, and it makes a new one.
+/// The first remedy of `docs/runbook.md`: all three revoke a client's key, and it makes a new one.
 fn revoke_and_apply_again(site: &Site, role: &str, name: &str) {
     site.copy(name, &format!("stolen-{name}"));
     let key = trefoil_wire::Profile::load(&site.folder.path().join(name)).unwrap().key.public();
@@ -1022,7 +1022,7 @@ fn a_stewards_key_is_stolen() {
     assert_recovered(&site, NIGHTS + 1);
 }
 
-/// The second remedy of `docs/stolen-keys.md`.
+/// The second remedy of `docs/runbook.md`.
 #[test]
 fn the_keys_of_a_worker_and_a_coordinator_are_stolen() {
     let (mut site, _) = aged();

@@ -1,4 +1,4 @@
-//! Enrolment and renewal by invitation, as `docs/enrolment.md` tells of them.
+//! Enrolment and renewal by invitation, as `docs/operators.md` tells of them.
 
 use crate::support::aged::{DISKS, offline, shell};
 use crate::support::eventually;

@@ -1,4 +1,4 @@
-//! Stores that are lost, restored or mixed up, and the ways out that `docs/operators.md` gives for each.
+//! Stores that are lost, restored or mixed up, and the ways out that `docs/runbook.md` gives for each.
 
 use std::fs;
 use std::path::PathBuf;

@@ -56,7 +56,7 @@ fn relay(mut client: TcpStream, server: &str, loss: &Mutex<Loss>) -> io::Result<
     server.shutdown(Shutdown::Both)
 }
 
-// The rest are rows of "When things break" in `docs/operators.md`, on a log of 130 snapshots.
+// The rest are rows of `docs/runbook.md`, on a log of 130 snapshots.
 
 /// Changes a line of these nodes' settings.
 fn set(site: &Site, nodes: &[&str], key: &str, value: &str) {

@@ -1,4 +1,4 @@
-//! Rehearses the remedy in `docs/stolen-keys.md` for each kind of key, with the real binary.
+//! Rehearses the remedy in `docs/runbook.md` for each kind of key, with the real binary.
 
 use crate::support::site::{COUNT, Site, stop};
 use crate::support::{Ended, eventually};

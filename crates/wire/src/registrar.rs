@@ -1,4 +1,4 @@
-//! A party's online authority, which certifies clients and nobody else. `docs/enrolment.md` has the argument.
+//! A party's online authority, which certifies clients and nobody else. `crates/wire/README.md` has the argument.
 
 use std::time::{Duration, SystemTime};
 

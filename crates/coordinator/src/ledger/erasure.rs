@@ -1,4 +1,4 @@
-//! What follows once patients have withdrawn. `docs/corrections.md` has the argument.
+//! What follows once patients have withdrawn. `crates/ingest/README.md` has the argument.
 //!
 //! The merge that adds their list takes them out of the timelines, and `collect` erases every older one. Here the
 //! parties rewrite the raw batches without them; and make a kept snapshot again, when a researcher asks for it.

@@ -1,6 +1,6 @@
 //! One party's certified records: it votes, stores, and in `compare` takes what it lacks from the other two.
 //!
-//! The rules are in the crate `records`, and the argument in `docs/records.md`.
+//! The rules are in the crate `records`, and the argument in `crates/records/README.md`.
 
 mod compare;
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! Whole networks of real nodes, seen and attacked from outside. `docs/security.md` says what each test shows.
+//! Whole networks of real nodes, seen and attacked from outside. `crates/coordinator/README.md` says what each test shows.
 
 mod admission;
 mod audit_logs;

@@ -1,4 +1,4 @@
-//! Taking out the rows that hospitals' secret lists name. `docs/corrections.md` has the argument.
+//! Taking out the rows that hospitals' secret lists name. `crates/ingest/README.md` has the argument.
 //!
 //! Each entry of a list becomes a *tombstone*: a row of its table that has only the key. Rows and tombstones are merged
 //! together, each with a stamp that says whose it is and how early. `matching` finds the rows that a later tombstone

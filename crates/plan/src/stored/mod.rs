@@ -1,4 +1,4 @@
-//! Saved tables that are stored in shares. docs/saved-cohorts.md has the argument.
+//! Saved tables that are stored in shares. crates/coordinator/README.md has the argument.
 //!
 //! The shares are a cache of one subtree of a query, as the policy has left it, and are named by that subtree's digest.
 //! So to read them changes no answer and no check.

@@ -1,4 +1,4 @@
-//! The window functions that adjust for confounding. PostgreSQL has none of them: see docs/models.md.
+//! The window functions that adjust for confounding. PostgreSQL has none of them: see docs/studies.md.
 
 use super::{Scalar, Type};
 

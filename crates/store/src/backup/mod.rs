@@ -1,4 +1,4 @@
-//! A party's backup, in a folder or a bucket of its own. `docs/backup.md` has the argument.
+//! A party's backup, in a folder or a bucket of its own. `crates/store/README.md` has the argument.
 //!
 //! ```text
 //! owner/                 a mark, for which no coordinator takes this as its store

@@ -1,4 +1,4 @@
-//! A result that a party has lost is computed again by all three. `docs/security.md` argues that this discloses nothing.
+//! A result that a party has lost is computed again by all three. `crates/coordinator/README.md` argues that this discloses nothing.
 //!
 //! The party that lacks it takes the query up again, and `run` then asks the other two to do so. Each decides for itself.
 

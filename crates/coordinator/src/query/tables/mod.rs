@@ -1,5 +1,5 @@
 //! The shares of saved tables. They are a cache: a party may delete them at any time, and a client then has them made
-//! again. docs/saved-cohorts.md has the argument.
+//! again. crates/coordinator/README.md has the argument.
 
 #[cfg(test)]
 mod tests;

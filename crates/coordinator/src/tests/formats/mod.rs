@@ -1,4 +1,4 @@
-//! Formats change only together with their versions. `docs/formats.md` says what to do when one of these fails.
+//! Formats change only together with their versions. `crates/wire/README.md` says what to do when one of these fails.
 
 mod client_samples;
 mod old_data;
@@ -25,7 +25,7 @@ fn recorded(name: &str, is_present: bool, write: impl Fn() -> String) -> String 
     if is_present && is_recording() && !file.exists() {
         std::fs::write(&file, write()).unwrap();
     }
-    std::fs::read_to_string(file).expect("this version is not recorded; see docs/formats.md")
+    std::fs::read_to_string(file).expect("this version is not recorded; see crates/wire/README.md")
 }
 
 fn hex(bytes: &[u8]) -> String {

@@ -112,7 +112,7 @@ async fn stored_data_of_this_format_is_read_queried_and_merged() {
         fs::write(Fixture::path(), serde_json::to_vec_pretty(&Fixture::record().await).unwrap()).unwrap();
     }
     let fixture: Fixture =
-        serde_json::from_slice(&fs::read(Fixture::path()).expect("see docs/formats.md")).unwrap();
+        serde_json::from_slice(&fs::read(Fixture::path()).expect("see crates/wire/README.md")).unwrap();
     for (_, entry) in fixture.catalogs[0].iter().filter(|(key, _)| key.starts_with("log/")) {
         assert_eq!(encode(&decode::<Entry>(&bytes_of(entry)).unwrap()), bytes_of(entry));
     }

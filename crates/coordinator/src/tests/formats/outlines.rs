@@ -180,7 +180,7 @@ fn the_client_version_changes_with_every_message_and_older_clients_can_follow() 
         let broken = breaks(&then, &now);
         assert!(
             broken.is_empty(),
-            "clients of version {version} would fail at {broken:?}; see docs/formats.md"
+            "clients of version {version} would fail at {broken:?}; see crates/wire/README.md"
         );
         let added = Vec::from_iter(now.keys().filter(|path| !then.contains_key(*path)));
         assert!(version < CLIENT || added.is_empty(), "raise CLIENT in wire/src/endpoint.rs for {added:?}");
@@ -194,7 +194,7 @@ fn the_stored_format_changes_with_every_stored_type() {
     let then = parse(&recorded(&format!("stored-{}-types.txt", Release::own().stored), true, || lines(&now)));
     let changed =
         BTreeSet::from_iter(now.keys().chain(then.keys()).filter(|it| now.get(*it) != then.get(*it)));
-    assert!(changed.is_empty(), "a rollback could not read {changed:?}; see docs/formats.md");
+    assert!(changed.is_empty(), "a rollback could not read {changed:?}; see crates/wire/README.md");
 }
 
 #[test]

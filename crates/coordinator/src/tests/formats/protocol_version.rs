@@ -119,9 +119,9 @@ fn the_protocol_version_changes_with_every_message_and_plan() {
         (format!("{start} types {types:?}, plans {plans:?}"), fs::read_to_string(&file).unwrap());
     match recorded.lines().find(|recorded| recorded.starts_with(&start)) {
         Some(recorded) => {
-            assert_eq!(line, recorded, "raise ENGINE in wire/src/endpoint.rs; see docs/formats.md")
+            assert_eq!(line, recorded, "raise ENGINE in wire/src/endpoint.rs; see crates/wire/README.md")
         }
         None if super::is_recording() => fs::write(file, format!("{recorded}{line}\n")).unwrap(),
-        None => panic!("this version is not recorded; see docs/formats.md"),
+        None => panic!("this version is not recorded; see crates/wire/README.md"),
     }
 }

@@ -1,10 +1,7 @@
-# Faults: what is promised, and how it is tested
+# Past runs under faults
 
-Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. The fault suite
-(`crates/chaos`) tests that from outside. It shares no code with Trefoil and knows only its command line.
-
-The latest runs are in [the outside check of all promises](#the-outside-check-of-all-promises). **Unless they name a later one, all other figures on this page are of `8b0ad91` or of earlier commits**, from before
-[the fixes](../journal/bugs/) that followed it. Where such a run says that every promise held, it means the eleven below, under its own faults.
+These runs used to be in the manual. [The guarantees](../docs/guarantees.md) and [the fault suite's README](../crates/chaos/README.md) say what holds today.
+**Unless they name a later one, the figures are of `8b0ad91` or of earlier commits**, from before [the fixes](bugs/) that followed it. Where such a run says that every promise held, it means the eleven below, under its own faults.
 
 ## The promises
 
@@ -34,48 +31,7 @@ These are promised too, and are tested through those above, by causing the fault
 - A query that is cancelled leaves nothing running: at the end `status` must come to show none.
 - Nothing is deleted because an old catalog lacks it. A full disk refuses uploads and harms nothing.
 
-## Running it
-
-    cargo build --release -p trefoil -p trefoil-chaos
-    target/release/chaos local --seed 1 --standby && target/release/chaos local --seed 2 --burst 3
-
-Each run starts a network and takes some minutes. Five hospitals upload at once: new batches, repeats, two contents
-under one name, uploaders that die halfway, and withdrawals. Three researchers ask a census, two cohort queries and
-one that sorts. One more client kills each of its uploads three times and resumes it. One updates, deletes, replaces and withdraws patients. One keeps, reads and releases
-snapshots, and holds the first for the whole run. One detaches, fetches, discards and hangs up on queries, and sorts by shuffle.
-Meanwhile come 32 faults, two of each kind, and then every process is killed:
-
-| | |
-| --- | --- |
-| kill | a worker, a coordinator, a party, everybody |
-| pause | a worker, a coordinator, a party |
-| wipe | a worker's folder |
-| put back an old copy of | a catalog, a store, both |
-| empty | a catalog, a store, both |
-| under a running party | flip bits in, cut short or delete half of its objects; delete them all |
-
-With `--burst 3` every third fault waits until an upload has got through, and half of those are aimed at the end of
-a merge. Without it the faults never let up, and an upload can wait for most of the run: on a very
-busy machine it may pass the 120 s. At the end one batch is withdrawn, every raw batch is read for the last lists, and
-is replaced by one of the same size with all rows on one patient; the queries' traffic must not change. Then the
-load begins again, while each node in turn is drained and started.
-
-With `--in-turn` the log's pages have two entries, and the timers for sweeps and scrubs are seconds. Each party in turn loses its store, and then
-all three lose their catalogs at once. The same follows with each store's copy of the log, under a running party.
-
-The seed fixes the data and the draws, but not the timing. A run that fails keeps its record and the nodes' logs, and
-`chaos check RECORD` judges a record again. `scripts/test` includes a short run of each sort, and the first two have every kind of fault once.
-
-### On other machines
-
-    scripts/spread write PLAN --party A,B,C --party D,E,F --party G,H,I --schema crates/chaos/schema.sql
-    scripts/spread run PLAN HOST --data DIR --logs DIR       # on each host
-    chaos load --profiles PLAN/profiles --record record.jsonl --until over
-
-Break the machines by any means, undo the last fault, and make the file `over`. `spread` makes all keys in one place,
-so it is for tests alone; [operators.md](operators.md) sets up a real network.
-
-### That it can fail
+## That the suite can fail
 
 The checker's own tests doctor a good record in each way that it has to notice. `crates/chaos/mutants SCRATCH` builds a
 copy of the source with one bug for each promise but the last, and runs the suite against each:
@@ -129,7 +85,7 @@ about 6 s and sets the percentile without faults. The data grew during the fault
 through tunnels on their own cores, so these waits are only a guide.
 
 That run was of an earlier build and suite, before promises 9 to 11, the audit log, the workers' roster and the last fix in
-[the journal](../journal/fault-suite.md). A build with the last three went through 57 more faults of the same eight kinds,
+[the journal](fault-suite.md). A build with the last three went through 57 more faults of the same eight kinds,
 and kept every promise, with no exit 3. Its 399 queries under faults took 0.62 s at the median, 13.5 s at the 95th
 percentile and 48 s at most.
 
@@ -162,7 +118,7 @@ These runs had no partitions, power cuts, full disks, clock skew, etcd or S3. Th
 ## Dead, slow and lossy links
 
 `scripts/cut-links` cuts each kind of link in turn with a packet filter, beside `chaos load`. `cut-links rehearse` does so on one machine, and
-`crates/trefoil/tests/links.rs` has short cases for CI. [The journal](../journal/partial-failures.md) says how links are found and gone round.
+`crates/trefoil/tests/links.rs` has short cases for CI. [The journal](partial-failures.md) says how links are found and gone round.
 
 This run is of commit `f3935f1`, on 15 virtual machines of two cores, with 5 ms each way between parties. Each party had a three-member etcd,
 SeaweedFS, a coordinator, a standby and two workers, so going round a worker's link costs it half of its processors. Three hospitals, three
@@ -290,29 +246,29 @@ audit log after several catalogs were lost at once.
 ## The outside check of all promises
 
 [scripts/promises](../scripts/promises/README.md) is a second check, with more kinds of fault and request than the suite. It compares each answer with PostgreSQL's, and judges
-the record against 41 of [the 80 promises](../scripts/promises/README.md). The others rest on the tests that are named there. It was run by people who wrote none of the fixes,
+the record against 41 of [the 80 promises](../scripts/promises/README.md). The others rest on the tests that are named there. It was run by reviewers (models) that wrote none of the fixes,
 once on each seed, on a machine of 32 cores that was busy with builds and tests.
 
 At `8b0ad91`, 21 runs found eleven promises broken. Since the first fixes, at `71e2cbc0`, it has run 75 times, mostly for eight minutes.
-**In those 2,700 faults and 77,597 answers, no batch was lost and no answer was wrong.** [The journal](../journal/outside-check.md) has the earlier runs.
+**In those 2,700 faults and 77,597 answers, no batch was lost and no answer was wrong.** [The journal](outside-check.md) has the earlier runs.
 
 ### What it has found
 
-All of these are fixed, but for the first. It does not show the other [known issues](../README.md#known-issues).
+All of these are fixed, but for the first. It does not show the other [known issues](../docs/known-issues.md).
 
 | promise | what happened | bug |
 | --- | --- | --- |
-| P35, P38, P75 | **Open.** With several times more work than cores, merges and sorts took over 120 s, and up to 310 s. A test query of `status` ran out of time. Once, at a load of 515, `status` found two parties not ready with no fault near, which is not explained | [X253](../journal/bugs/X253-a-study-s-join-is-slow.md) |
-| P15 | At `8b0ad91`, a quotient of a quotient was not PostgreSQL's | [W5](../journal/bugs/W5-quotient-of-a-quotient.md) |
-| P35 | Uploads and withdrawals waited behind other merges, and a fetch for a lost snapshot | [X301](../journal/bugs/X301-a-withdrawal-waited-for-a-merge-anew.md), [K304](../journal/bugs/K304-later-merges-overtook-waiting-hospitals.md), [X87](../journal/bugs/X87-fetch-hangs-on-a-lost-snapshot.md) |
-| P36 | A list of revoked keys that could not be read passed for a revocation (by hand) | [B120](../journal/bugs/B120-unreadable-list-passes-for-a-revocation.md) |
-| P41 to P43 | A kept snapshot was lost or refused after disks were lost, unmounted or damaged, and a hold was refused at a commit | [L14](../journal/bugs/L14-kept-snapshots-lost-with-catalogs.md), [B9](../journal/bugs/B9-keep-refused-at-a-commit.md), [B46](../journal/bugs/B46-unmounted-stores-pass-for-a-loss.md), [L320](../journal/bugs/L320-a-flipped-bit-in-a-catalog-was-believed.md), [L330](../journal/bugs/L330-a-hold-was-skipped-for-a-missing-object.md), [K400](../journal/bugs/K400-a-kept-snapshot-was-refused-while-parties-caught-up.md) |
-| P44 | A detached query was ended by restarts, by a withdrawal, or by one wrong clock | [L17](../journal/bugs/L17-detached-queries-lost-to-restarts.md), [X302](../journal/bugs/X302-a-withdrawal-ended-a-detached-query.md), [K303](../journal/bugs/K303-one-clock-ended-queries-on-a-withdrawn-batch.md) |
-| P45 | A discarded result came back with old backups (by hand) | [L331](../journal/bugs/L331-a-discarded-result-came-back.md) |
-| P56 to P58 | A spent budget or a withdrawn study came back after lost catalogs or wrong clocks, and a query was charged twice | [L15](../journal/bugs/L15-old-catalogs-undo-withdrawals-and-charges.md), [S17](../journal/bugs/S17-budget-comes-back-after-losses-in-turn.md), [S351](../journal/bugs/S351-a-wrong-clock-gave-a-budget-back.md), [B2](../journal/bugs/B2-query-charged-twice-at-a-commit.md) |
-| P61, P62 | A query, or its fetch, was missing from the audit logs | [L16](../journal/bugs/L16-audit-loses-queries-to-an-old-store.md), [B5](../journal/bugs/B5-audit-wrong-about-shares-sent.md), [S350](../journal/bugs/S350-a-fetch-left-the-audit-logs.md) |
-| P63 | `audit` exited 4 with no tampering | [B4](../journal/bugs/B4-audit-cries-tampering-after-a-lost-catalog.md), [B230](../journal/bugs/B230-a-slow-catalog-passed-for-tampering.md), [B300](../journal/bugs/B300-a-log-not-whole-yet-passed-for-tampering.md), [L320](../journal/bugs/L320-a-flipped-bit-in-a-catalog-was-believed.md) |
-| P75 | A coordinator took half a minute to take charge | [X210](../journal/bugs/X210-one-lost-request-stalls-a-start.md), [X252](../journal/bugs/X252-a-start-wrote-record-by-record.md) |
+| P35, P38, P75 | **Open.** With several times more work than cores, merges and sorts took over 120 s, and up to 310 s. A test query of `status` ran out of time. Once, at a load of 515, `status` found two parties not ready with no fault near, which is not explained | [X253](bugs/X253-a-study-s-join-is-slow.md) |
+| P15 | At `8b0ad91`, a quotient of a quotient was not PostgreSQL's | [W5](bugs/W5-quotient-of-a-quotient.md) |
+| P35 | Uploads and withdrawals waited behind other merges, and a fetch for a lost snapshot | [X301](bugs/X301-a-withdrawal-waited-for-a-merge-anew.md), [K304](bugs/K304-later-merges-overtook-waiting-hospitals.md), [X87](bugs/X87-fetch-hangs-on-a-lost-snapshot.md) |
+| P36 | A list of revoked keys that could not be read passed for a revocation (by hand) | [B120](bugs/B120-unreadable-list-passes-for-a-revocation.md) |
+| P41 to P43 | A kept snapshot was lost or refused after disks were lost, unmounted or damaged, and a hold was refused at a commit | [L14](bugs/L14-kept-snapshots-lost-with-catalogs.md), [B9](bugs/B9-keep-refused-at-a-commit.md), [B46](bugs/B46-unmounted-stores-pass-for-a-loss.md), [L320](bugs/L320-a-flipped-bit-in-a-catalog-was-believed.md), [L330](bugs/L330-a-hold-was-skipped-for-a-missing-object.md), [K400](bugs/K400-a-kept-snapshot-was-refused-while-parties-caught-up.md) |
+| P44 | A detached query was ended by restarts, by a withdrawal, or by one wrong clock | [L17](bugs/L17-detached-queries-lost-to-restarts.md), [X302](bugs/X302-a-withdrawal-ended-a-detached-query.md), [K303](bugs/K303-one-clock-ended-queries-on-a-withdrawn-batch.md) |
+| P45 | A discarded result came back with old backups (by hand) | [L331](bugs/L331-a-discarded-result-came-back.md) |
+| P56 to P58 | A spent budget or a withdrawn study came back after lost catalogs or wrong clocks, and a query was charged twice | [L15](bugs/L15-old-catalogs-undo-withdrawals-and-charges.md), [S17](bugs/S17-budget-comes-back-after-losses-in-turn.md), [S351](bugs/S351-a-wrong-clock-gave-a-budget-back.md), [B2](bugs/B2-query-charged-twice-at-a-commit.md) |
+| P61, P62 | A query, or its fetch, was missing from the audit logs | [L16](bugs/L16-audit-loses-queries-to-an-old-store.md), [B5](bugs/B5-audit-wrong-about-shares-sent.md), [S350](bugs/S350-a-fetch-left-the-audit-logs.md) |
+| P63 | `audit` exited 4 with no tampering | [B4](bugs/B4-audit-cries-tampering-after-a-lost-catalog.md), [B230](bugs/B230-a-slow-catalog-passed-for-tampering.md), [B300](bugs/B300-a-log-not-whole-yet-passed-for-tampering.md), [L320](bugs/L320-a-flipped-bit-in-a-catalog-was-believed.md) |
+| P75 | A coordinator took half a minute to take charge | [X210](bugs/X210-one-lost-request-stalls-a-start.md), [X252](bugs/X252-a-start-wrote-record-by-record.md) |
 
 ### The latest runs
 
