@@ -46,3 +46,11 @@ Seconds for `upload --check` of `trefoil synth`'s encounters: the range of three
 | 2 million, Parquet | 0.7 to 1.0 | 1.0 to 1.7 | 1.7 to 2.7 |
 
 The checksum for stale exports is 17% of the time for Parquet. Hashing each column's name only once, a short cut for integers and some inlining together gained nothing that showed through the noise, and were left out. Reading uses one core.
+
+## Files saved in other ways
+
+We wrote 40 rows of `patients` and of `encounters` again in 142 forms, as spreadsheets and people save them, and uploaded each after the clean file (9cad2026).
+The check for stale exports then says whether the rows are the same. None was misread, and none crashed the command: 53 gave the same rows, 5 that had other contents gave other rows, and 84 were refused with their cause.
+
+Five ordinary forms are among the refused, each with the option that takes it: mixed line ends, an extra column, spaces around values, a space after each comma, and `""` for NULL where every field is quoted.
+In a column with listed values, padding and `""` have only one reading. We left them refused, since a rule for each kind of column would make one export pass or fail by which tables it has.
