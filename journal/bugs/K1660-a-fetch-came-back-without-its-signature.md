@@ -7,4 +7,4 @@ No later pass added that, since the entry had come as far as theirs. When both o
 
 **Fix.** Such a pass leaves the further steps of a whole entry to the next one. An entry that is missing or unended can still be copied without those signatures, which may bear on [K1482](K1482-an-ending-was-lost-with-two-disks.md).
 
-**Test.** `a_fetch_comes_back_with_its_signature_though_the_revocations_are_heard_late`.
+**Replaced**, with its test, by the fix of [K1821](K1821-a-log-that-knew-more-got-less-back.md).

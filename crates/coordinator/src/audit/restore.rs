@@ -3,8 +3,9 @@
 //! One party may make things up. So a query is copied with votes that convince, with this party's own
 //! [countersignature](countersigning), or if both others give the same account of what it gave out. One that has only
 //! the researcher's [`Proof`] is copied while that key is in force, and within a daily bound. Each copy names
-//! its witnesses. It is copied again if its result has come further by both others' account, or one has the
-//! researcher's request to fetch it. A steward is named only if both others name them, or one has their signature.
+//! its witnesses. It is copied again if its result has come further by both others' account, if one has a signature on
+//! its fetch or release that this log lacks, or if it has votes and no ending here, and one says that it was answered.
+//! A steward is named only if both others name them, or one has their signature.
 //!
 //! An old disk looks like any other, so the whole logs are compared whenever a coordinator takes charge, and daily.
 
@@ -243,6 +244,8 @@ struct Missing {
     own: BTreeMap<Digest, Own>,
     /// How far this party has seen each result come. Even of a whole entry, the later records may have been lost.
     reached: BTreeMap<Digest, Reach>,
+    /// What has some ending in this party's log.
+    ended: BTreeSet<Digest>,
     accounts: BTreeMap<Digest, BTreeMap<Party, Entry>>,
     /// What this party has once signed, and its number.
     countersigned: BTreeMap<Digest, (Party, Summary)>,
@@ -263,22 +266,39 @@ enum Own {
 }
 
 /// What has become of a result. A stored one is released and fetched days after its entry has an ending.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Reach {
     exists: bool,
     is_released: bool,
     has_left: bool,
+    /// Only with these can one party pass the release and the fetch on to another.
+    is_release_signed: bool,
+    is_fetch_signed: bool,
 }
 
 impl Reach {
-    const FINAL: Self = Self { exists: true, is_released: true, has_left: true };
+    const FINAL: Self = Self {
+        exists: true,
+        is_released: true,
+        has_left: true,
+        is_release_signed: true,
+        is_fetch_signed: true,
+    };
 
     fn of(Entry { ending, evidence, .. }: &Entry) -> Self {
         Self {
             exists: ending.as_ref().is_some_and(Ending::has_result),
             is_released: evidence.released_by.is_some(),
             has_left: *ending == Some(Ending::Answered),
+            is_release_signed: evidence.release.is_some(),
+            is_fetch_signed: evidence.fetch.is_some(),
         }
+    }
+
+    /// As much as its signatures prove.
+    fn signed(self) -> Self {
+        let has_left = self.is_fetch_signed;
+        Self { exists: has_left, is_released: self.is_release_signed, has_left, ..self }
     }
 
     fn zip(self, other: Self, join: fn(bool, bool) -> bool) -> Self {
@@ -286,6 +306,8 @@ impl Reach {
             exists: join(self.exists, other.exists),
             is_released: join(self.is_released, other.is_released),
             has_left: join(self.has_left, other.has_left),
+            is_release_signed: join(self.is_release_signed, other.is_release_signed),
+            is_fetch_signed: join(self.is_fetch_signed, other.is_fetch_signed),
         }
     }
 
@@ -312,6 +334,7 @@ impl Missing {
         };
         let (subject, reach) = (subject_of(entry), Reach::of(entry));
         self.own.entry(subject).and_modify(|known| *known = own.max(*known)).or_insert(own);
+        self.ended.extend(entry.ending.is_some().then_some(subject));
         if entry.output.is_some() {
             self.own.insert(entry.question.submission(), Own::Whole);
             // This coordinator knows best what becomes of a query that it runs, or has seen fail.
@@ -404,60 +427,82 @@ impl Missing {
     }
 
     /// What there is reason to copy. The latest charges come first, since there may not be room for all.
-    fn into_copies(self, is_proved: impl Fn(&Entry) -> bool, now_s: u64) -> Vec<Entry> {
-        let mut copies = Vec::new();
-        for (subject, accounts) in self.accounts {
-            let mut restored_from: Vec<Party> = accounts.keys().copied().collect();
-            let (has_two, have_ended) = (accounts.len() > 1, accounts.values().all(|it| it.ending.is_some()));
-            let mut accounts: Vec<Entry> = accounts.into_values().collect();
-            for account in accounts.iter_mut().filter(|account| !is_proved(account)) {
-                account.evidence.proof = None;
-            }
-            settle_steward(&mut accounts);
-            let proved = accounts.iter().position(|account| account.evidence.proof.is_some());
-            let own = self.own.get(&subject);
-            let countersigned = self.countersigned.get(&subject).filter(|_| own < Some(&Own::Unended));
-            let agreed =
-                accounts.iter().map(Reach::of).fold(Reach::FINAL, |all, it| all.zip(it, bool::bitand));
-            let reached = self.reached.get(&subject);
-            let is_fetched = proved.is_some() && accounts.iter().any(|it| it.evidence.fetch.is_some());
-            let is_wanted = match own {
-                _ if is_fetched && reached.is_some_and(|it| !it.has_left) => true,
-                None => {
-                    has_two || countersigned.is_some() || proved.is_some() && !self.lapsed.contains(&subject)
-                }
-                Some(Own::LoneCopy) => has_two || countersigned.is_some(),
-                Some(Own::Unended) => has_two && have_ended,
-                // The copy would lack the signatures of the fetch and the release, and no later pass would add them.
-                Some(Own::Whole) if self.doubts_keys => false,
-                Some(Own::Whole) => has_two && reached.is_some_and(|&it| agreed.is_beyond(it)),
-            };
-            if is_wanted {
-                let earlier_s = accounts.iter().map(|it| it.time_s).min().filter(|_| has_two).unwrap_or(0);
-                let mut copy = accounts.swap_remove(proved.unwrap_or(0));
-                accounts.into_iter().for_each(|other| combine(&mut copy, other));
-                if own == Some(&Own::Whole) && !is_fetched {
-                    agreed.limit(&mut copy);
-                }
-                if let Some((party, summary)) = countersigned {
-                    if proved.is_some() {
-                        second(&mut copy, summary)
-                    } else {
-                        restore_own(&mut copy, summary)
-                    }
-                    restored_from.extend((!has_two).then_some(party));
-                }
-                // A later time than was signed needs both witnesses.
-                let latest_s = copy.evidence.proof.as_ref().map_or(u64::MAX, Proof::latest_s).max(earlier_s);
-                copies.push(Entry { time_s: copy.time_s.min(latest_s).min(now_s), restored_from, ..copy });
-            }
-        }
+    fn into_copies(mut self, is_proved: impl Fn(&Entry) -> bool, now_s: u64) -> Vec<Entry> {
+        let accounts = std::mem::take(&mut self.accounts).into_iter();
+        let copies = accounts.filter_map(|(subject, accounts)| self.copy_of(subject, accounts, &is_proved));
+        let mut copies = Vec::from_iter(copies.map(|copy| Entry { time_s: copy.time_s.min(now_s), ..copy }));
         let ran: BTreeSet<_> =
             copies.iter().filter(|it| it.output.is_some()).map(|it| it.question.submission()).collect();
         copies.retain(|copy| copy.output.is_some() || !ran.contains(&copy.question.submission()));
         copies.sort_by_key(|copy| Reverse((copy.output.is_some(), copy.time_s)));
         copies
     }
+
+    /// What the witnesses' accounts of one query add to this party's log, if anything.
+    fn copy_of(
+        &self,
+        subject: Digest,
+        accounts: BTreeMap<Party, Entry>,
+        is_proved: impl Fn(&Entry) -> bool,
+    ) -> Option<Entry> {
+        let mut restored_from: Vec<Party> = accounts.keys().copied().collect();
+        let (has_two, have_ended) = (accounts.len() > 1, accounts.values().all(|it| it.ending.is_some()));
+        let mut accounts: Vec<Entry> = accounts.into_values().collect();
+        for account in accounts.iter_mut().filter(|account| !is_proved(account)) {
+            account.evidence.proof = None;
+        }
+        settle_steward(&mut accounts);
+        let proved = accounts.iter().position(|account| account.evidence.proof.is_some());
+        let own = self.own.get(&subject);
+        let countersigned = self.countersigned.get(&subject).filter(|_| own < Some(&Own::Unended));
+        let is_lacking = match own {
+            None => has_two || countersigned.is_some() || proved.is_some() && !self.lapsed.contains(&subject),
+            Some(Own::LoneCopy) => has_two || countersigned.is_some(),
+            Some(Own::Unended) => has_two && have_ended,
+            Some(Own::Whole) => false,
+        };
+        let is_news = |reach: Reach| self.reached.get(&subject).is_some_and(|&own| reach.is_beyond(own));
+        let credible = credible_reach(&accounts, proved.is_some());
+        // Or a party that has lost only the ending would get less back than one that has lost the whole entry.
+        let lone_answer = accounts
+            .iter()
+            .position(|it| !it.evidence.votes.is_empty() && Reach::of(it).has_left && is_news(Reach::of(it)))
+            .filter(|_| !is_lacking && !is_news(credible) && !self.ended.contains(&subject));
+        if let Some(witness) = lone_answer {
+            (accounts, restored_from) = (vec![accounts.swap_remove(witness)], vec![restored_from[witness]]);
+        } else if !is_lacking && !is_news(credible) {
+            return None;
+        }
+
+        let has_two = accounts.len() > 1;
+        let earlier_s = accounts.iter().map(|it| it.time_s).min().filter(|_| has_two).unwrap_or(0);
+        let mut copy = accounts.swap_remove(proved.filter(|_| has_two).unwrap_or(0));
+        accounts.into_iter().for_each(|other| combine(&mut copy, other));
+        if !is_lacking && lone_answer.is_none() {
+            credible.limit(&mut copy);
+        }
+        if let Some((party, summary)) = countersigned {
+            if proved.is_some() {
+                second(&mut copy, summary)
+            } else {
+                restore_own(&mut copy, summary)
+            }
+            restored_from.extend((!has_two).then_some(party));
+        }
+        // A later time than was signed needs both witnesses.
+        let latest_s = copy.evidence.proof.as_ref().map_or(u64::MAX, Proof::latest_s).max(earlier_s);
+        Some(Entry { time_s: copy.time_s.min(latest_s), restored_from, ..copy })
+    }
+}
+
+/// How far a result has come by both witnesses' word, or by the signatures that either has.
+fn credible_reach(accounts: &[Entry], is_proved: bool) -> Reach {
+    let agreed = match accounts {
+        [one, other] => Reach::of(one).zip(Reach::of(other), bool::bitand),
+        _ => Reach::default(),
+    };
+    let signed = accounts.iter().filter(|_| is_proved).map(|it| Reach::of(it).signed());
+    signed.fold(agreed, |all, it| all.zip(it, bool::bitor))
 }
 
 /// Leaves in the accounts only the name of a steward who has signed, or whom both witnesses name.

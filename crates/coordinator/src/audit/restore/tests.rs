@@ -73,24 +73,43 @@ fn a_party_that_has_yet_to_hear_the_revocations_copies_only_what_has_votes() {
     }
 }
 
-/// As K1660.
+/// See journal/bugs/K1821, and K1660 before it.
 #[test]
-fn a_fetch_comes_back_with_its_signature_though_the_revocations_are_heard_late() {
-    let keys = network();
+fn whatever_a_log_has_it_gains_each_signature_that_a_witness_shows_and_then_stays_as_it_is() {
+    let keys = DevNetwork::generate("CREATE TABLE t (a INT)".into(), 1, Policy::guarded(11), 1).unwrap();
     let endpoint = keys.coordinator(0, 0, std::path::Path::new("")).unwrap().endpoint().unwrap();
     let profile = ada(&keys);
-    let stored = voted_by(&keys, &[0, 1, 2], reaching(&confirmed(&profile, "ada"), Ending::Stored, None));
-    let mut fetched = reaching(&stored, Ending::Answered, None);
-    fetched.evidence.fetch = Some(SignedTicket::new(&profile, stored.question.request.ticket()).into());
-    let mut own = vec![stored];
-    for doubts_keys in [true, false] {
-        let mut missing = Missing { doubts_keys, ..Missing::default() };
-        own.iter().for_each(|entry| missing.note_own(entry, true));
-        (1..=2).for_each(|party| _ = missing.note(party, fetched.clone()));
-        missing.drop_false_signatures(&endpoint);
-        own.extend(missing.into_copies(|entry| is_proved(entry, &endpoint), NOW_S));
+    let asked = voted_by(&keys, &[0, 1, 2], confirmed(&profile, "ada"));
+    let (stored, unsigned) =
+        (reaching(&asked, Ending::Stored, None), reaching(&asked, Ending::Answered, Some("steward")));
+    let mut released = reaching(&asked, Ending::Stored, Some("steward"));
+    released.evidence.release = Some(sign_release(&asked.question.release_name(), &keys.steward().unwrap()));
+    let mut fetched = reaching(&released, Ending::Answered, Some("steward"));
+    let boast = fetched.clone();
+    fetched.evidence.fetch = Some(SignedTicket::new(&profile, asked.question.request.ticket()).into());
+    let lone = Entry { restored_from: vec![2], ..unsigned.clone() };
+    for own in [None, Some(&asked), Some(&stored), Some(&lone), Some(&unsigned)] {
+        for (honest, other) in
+            [(&fetched, Some(&fetched)), (&fetched, Some(&unsigned)), (&fetched, None), (&released, None)]
+        {
+            let accounts = Vec::from_iter((1..).zip([honest].into_iter().chain(other).cloned()));
+            // Its first pass comes before it has heard the revocations.
+            let (mut log, mut early) =
+                (Vec::from_iter(own.cloned()), Missing { doubts_keys: true, ..Missing::default() });
+            log.iter().for_each(|entry| early.note_own(entry, true));
+            accounts.iter().for_each(|(party, entry)| _ = early.note(*party, entry.clone()));
+            early.drop_false_signatures(&endpoint);
+            log.extend(early.into_copies(|entry| is_proved(entry, &endpoint), NOW_S));
+            log.extend(copies(&keys, &log, &accounts));
+            assert!(log.iter().any(|entry| entry.evidence.release.is_some()));
+            assert_eq!(
+                log.iter().any(|entry| entry.evidence.fetch.is_some()),
+                honest.evidence.fetch.is_some()
+            );
+            assert!(copies(&keys, &log, &accounts).is_empty());
+        }
     }
-    assert!(own.iter().any(|entry| entry.evidence.fetch.is_some()));
+    assert_eq!(copies(&keys, &[stored], &[(2, boast)])[0].ending, None, "a release passes for a fetch");
 }
 
 #[test]
@@ -172,13 +191,25 @@ fn a_second_witness_corrects_the_first_once_and_a_lost_ending_comes_back() {
 
 /// See journal/bugs/K1482. Party 0 has lost an ending, and hears one witness. Then both others lose their logs.
 #[test]
-#[should_panic(expected = "no log has the answer")]
-fn known_issue_an_ending_that_one_party_lacks_is_lost_with_the_other_two() {
+fn an_ending_that_one_party_lacks_comes_back_from_one_witness_who_is_named() {
     let keys = network();
     let asked = voted_by(&keys, &[0, 1, 2], confirmed(&ada(&keys), "ada"));
-    let (answered, mut log) = (reaching(&asked, Ending::Answered, None), vec![asked]);
-    log.extend(copies(&keys, &log, &[(2, answered)]));
-    assert!(log.iter().any(|entry| entry.ending == Some(Ending::Answered)), "no log has the answer");
+    let accounts = [(1, asked.clone()), (2, reaching(&asked, Ending::Answered, None))];
+    for accounts in [&accounts[..], &accounts[1..]] {
+        for restored_from in [vec![], vec![1, 2]] {
+            let mut log = vec![Entry { restored_from, ..asked.clone() }];
+            log.extend(copies(&keys, &log, accounts));
+            let [_, copy] = &log[..] else { panic!("no log has the answer") };
+            assert_eq!((&copy.ending, &copy.restored_from[..]), (&Some(Ending::Answered), &[2][..]));
+            assert!(copies(&keys, &log, accounts).is_empty());
+        }
+        for own in [Ending::Abandoned, Ending::Stored] {
+            assert!(
+                copies(&keys, &[reaching(&asked, own, None)], accounts).is_empty(),
+                "one party overrules another"
+            );
+        }
+    }
 }
 
 /// The same query, when it has come this far.
