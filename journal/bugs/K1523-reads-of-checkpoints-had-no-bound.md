@@ -7,4 +7,4 @@ and the kernel killed workers and gateways for lack of memory. The merge and twe
 
 **Fix.** A worker reads 16 checkpoints at a time.
 
-**Test.** None holds the bound in place, and no restart in mid-merge has been run at that size since.
+**Test.** `a_read_waits_while_too_many_others_are_under_way`. No restart in mid-merge has been run at that size since.

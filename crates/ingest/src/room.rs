@@ -52,3 +52,32 @@ fn sort_bytes(extent: Extent, order: &OrderLayout) -> u64 {
     let columns: usize = order.columns.iter().map(ExactSizeIterator::len).sum();
     (4 * (columns + 2 * OrderLayout::rank_planes(extent)) * extent.rows / 8) as u64
 }
+
+#[cfg(test)]
+mod tests {
+    use trefoil_schema::Sizes;
+
+    use super::*;
+
+    #[test]
+    fn the_bound_is_a_little_below_what_a_party_stores_of_a_merge_with_its_sets_and_orders() {
+        let ddl =
+            "CREATE TABLE visits (person INT, code SMALLINT); CREATE TABLE people (person INT, age SMALLINT);
+            CREATE INDEX ON visits (person); CREATE INDEX ON people (person); CREATE INDEX ON visits (code);";
+        let schema = Schema::parse(ddl, 1).unwrap();
+        let (empty, batch) =
+            (Sizes::empty(&schema), crate::batch_sizes(&schema, &[16 << 20, 4 << 20]).unwrap());
+        let [old, new] = [&empty, &batch].map(|sizes| Source { schema: &schema, sizes });
+        let merge = crate::merge_graph(&schema, old, &[new]);
+        let last = merge.into_graphs(&schema).pop().unwrap();
+        assert!(last.outputs.len() > 1, "there is no stored set");
+        let bits = last.outputs.iter().flat_map(|output| {
+            let stage = &last.stages[output.stage];
+            output.indices.iter().map(|&plane| stage.chunks * stage.program.output_lens()[plane])
+        });
+        // Each party holds the written share of two chunks in three.
+        let (written, bound) =
+            (bits.sum::<usize>() as u64 / 12, room_for_merge(&schema, old, &[new]).snapshot_bytes);
+        assert!((written / 20 * 19..=written).contains(&bound), "{bound} of {written}");
+    }
+}

@@ -3,6 +3,8 @@
 //! It is two files: the outputs, and then a record that holds their hashes. Neither waits for the disk. One that
 //! is missing or damaged is noticed by its reader, and made again. The hashes never leave the party.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
@@ -19,7 +21,35 @@ use crate::stripes::Stripes;
 
 const RECORD: &str = ".record";
 /// By one worker. Its tasks may lack thousands of checkpoints at once, and a store buffers megabytes for each read.
-pub(super) const READS_AT_ONCE: usize = 16;
+const READS_AT_ONCE: usize = 16;
+
+/// A worker's reads of checkpoints, of which only so many are under way.
+pub(super) struct Reader {
+    scratch: Scratch,
+    turns: tokio::sync::Semaphore,
+}
+
+impl Reader {
+    pub(super) fn new(scratch: Scratch) -> Self {
+        Self { scratch, turns: tokio::sync::Semaphore::new(READS_AT_ONCE) }
+    }
+
+    /// A checkpoint's record, and these parts of its outputs.
+    async fn get(
+        &self,
+        job: JobId,
+        name: AttemptName,
+        ranges: &[Range<u64>],
+    ) -> Result<(Record, Vec<Bytes>), Fault> {
+        let (_turn, scratch) = (self.turns.acquire().await, &self.scratch);
+        let record = record(scratch, job, name).await?;
+        let Some(last) = ranges.last() else { return Ok((record, Vec::new())) };
+        match scratch.get_ranges(&job.to_string(), &file(name, ""), ranges).await {
+            Ok(parts) => Ok((record, parts)),
+            Err(error) => Err(blame(scratch, job, name, ("", last.end), error).await),
+        }
+    }
+}
 
 /// All about a checkpoint but its outputs.
 #[derive(Serialize, Deserialize)]
@@ -80,17 +110,7 @@ pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Re
     let layout = Stripes::new(lens);
     let (wanted, ranges): (Vec<_>, Vec<_>) = layout.holding(spans).into_iter().unzip();
     let (worker, job) = (run.worker.clone(), run.attempt.job);
-    let (record, parts) = run
-        .spawn(async move {
-            let (_turn, scratch) = (worker.checkpoint_reads.acquire().await, &worker.scratch);
-            let record = record(scratch, job, name).await?;
-            let end = ranges.last().map_or(0, |range| range.end);
-            match scratch.get_ranges(&job.to_string(), &file(name, ""), &ranges).await {
-                Ok(parts) => Ok((record, parts)),
-                Err(error) => Err(blame(scratch, job, name, ("", end), error).await),
-            }
-        })
-        .await?;
+    let (record, parts) = run.spawn(async move { worker.checkpoints.get(job, name, &ranges).await }).await?;
 
     let check = |(stripe, bytes): (usize, Bytes)| {
         record.hashes.get(stripe).is_some_and(|hash| blake3::hash(&bytes) == *hash).then_some((stripe, bytes))
@@ -102,8 +122,7 @@ pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Re
 }
 
 pub(super) async fn lineage(worker: &Worker, job: JobId, name: AttemptName) -> Result<Lineage, Fault> {
-    let _turn = worker.checkpoint_reads.acquire().await;
-    Ok(record(&worker.scratch, job, name).await?.settlement.lineage)
+    Ok(worker.checkpoints.get(job, name, &[]).await?.0.settlement.lineage)
 }
 
 /// The records of a job that can still be read.
@@ -120,4 +139,27 @@ pub async fn recover(scratch: &Scratch, job: JobId) -> Vec<Record> {
 pub async fn delete(scratch: &Scratch, job: JobId, name: AttemptName) -> Result<(), StoreError> {
     scratch.delete(&job.to_string(), &file(name, RECORD)).await?;
     scratch.delete(&job.to_string(), &file(name, "")).await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// See journal/bugs/K1523.
+    #[tokio::test]
+    async fn a_read_waits_while_too_many_others_are_under_way() {
+        let store = tempfile::tempdir().unwrap();
+        let reader = Reader::new(Scratch::open(store.path().to_str().unwrap()).unwrap());
+        let read = || reader.get(JobId::default(), AttemptName { task: 0, serial: 0 }, &[]).boxed();
+        let unfinished = std::iter::repeat_with(read)
+            .filter_map(|mut it| (&mut it).now_or_never().is_none().then_some(it));
+        let (mut under_way, mut next) = (Vec::from_iter(unfinished.take(READS_AT_ONCE)), read());
+        assert!(tokio::time::timeout(Duration::from_millis(500), &mut next).await.is_err());
+        under_way.pop();
+        assert!(matches!(next.await, Err(Fault::InputLost(..))));
+    }
 }

@@ -68,7 +68,7 @@ struct Worker {
     links: Links,
     monitor: Monitor,
     stopwatch: Stopwatch,
-    checkpoint_reads: tokio::sync::Semaphore,
+    checkpoints: checkpoint::Reader,
     traffic: Mutex<Traffic>,
     holdings: Mutex<Holdings>,
     resources: Arc<Resources>,
@@ -137,6 +137,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
     let memory_bytes = memory_bytes - mesh.memory_bytes().min(memory_bytes / 16);
     let cache_bytes = memory_bytes / 12 * CACHE_TWELFTHS;
     let (reports, mut reported) = mpsc::unbounded_channel();
+    let scratch = Scratch::open(&config.store)?;
     let worker = Arc::new(Worker {
         runtime: Handle::current(),
         mesh,
@@ -147,17 +148,17 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
             link_mbit: own.link_mbit,
         },
         stored: StoredPlanes::open(&config.store, &endpoint, cache_bytes)?,
-        scratch: Scratch::open(&config.store)?,
         siblings: Siblings::new(&endpoint),
         links: Links::new(endpoint.party(), trefoil_store::server_address(&config.store)),
         monitor: monitor.clone(),
         stopwatch: Stopwatch::new(),
-        checkpoint_reads: tokio::sync::Semaphore::new(checkpoint::READS_AT_ONCE),
+        checkpoints: checkpoint::Reader::new(scratch.clone()),
         traffic: Mutex::default(),
         holdings: Mutex::default(),
         resources: Resources::new(own.cores, own.link_mbit),
         reports: Reports(reports),
         started: Notify::new(),
+        scratch,
         endpoint,
     });
     tracing::info!(%gate_address, %fetch_address, "worker started");

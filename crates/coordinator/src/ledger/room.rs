@@ -77,3 +77,29 @@ impl Uploads {
 pub(super) fn least_bytes(dataset: &Dataset) -> u64 {
     (dataset.chunks.len() * 2 / 3 * dataset.size.object_bytes()) as u64
 }
+
+#[cfg(test)]
+mod tests {
+    use trefoil_schema::Sizes;
+
+    use super::*;
+    use crate::ledger::tests::cluster::Cluster;
+
+    #[tokio::test]
+    async fn a_batch_is_put_off_if_the_disk_lacks_room_for_its_shares_or_for_its_merge() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        let (ledger, small) = (cluster.ledger(1), cluster.newest(1).await.change.added[0].clone());
+        ledger.uploads.check_room(&small).await.unwrap();
+
+        let (mut large_shares, mut large_merge) = (small.clone(), small.clone());
+        let dataset = &mut large_shares.manifest.datasets[0];
+        (dataset.size.rows, dataset.chunks) = (1 << 50, dataset.chunks.repeat(3));
+        let schema = ledger.schema_of(&small.manifest).await.unwrap();
+        large_merge.manifest.sizes = Sizes::new(&schema.version.schema, vec![1 << 46]);
+        for batch in [large_shares, large_merge] {
+            let refusal = ledger.uploads.check_room(&batch).await;
+            assert!(matches!(refusal, Err(Failure::Unavailable(why)) if why.contains("the upload needs")));
+        }
+    }
+}
