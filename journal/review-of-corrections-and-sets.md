@@ -24,6 +24,10 @@ The first two have one cause: a rewrite was given an upload's rules of deletion,
 - A lost list with batches yet to lose its patients can only be sent again. If the hospital no longer has the file, it cannot be withdrawn either, and it holds up all hospitals' withdrawals (by reading).
 - "A list must stay" is checked when its withdrawal arrives, and not when that is merged. A replacement that the same hospital sends at that moment can keep the patients (by reading).
 
+A later model judged these against the promises. The first broke one, and is [C1822](bugs/C1822-a-stale-update-brought-a-patient-back.md). The second concerns rows that were first sent after the list.
+The last equals the two commands in the other order, which the guide allows. A lost batch delays the withdrawal of any *batch*, with exit 3 and its name, as the guide says and the fifth promise allows.
+It delays no withdrawal of *patients*, unless a table lacks `hospital_id`, and then the merge really needs that batch.
+
 ## What held
 
 | tried | how |

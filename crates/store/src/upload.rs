@@ -65,6 +65,9 @@ pub enum Request {
     /// Asks for the patients of the list with this name to be erased at once, and whether they are.
     #[n(7)]
     Erase(#[n(0)] String),
+    /// Asks which of the batches of [`Request::TableMacs`] a list of patients applies to.
+    #[n(8)]
+    BeforeLists,
 }
 
 trefoil_wire::message!(from_client Request);
@@ -119,6 +122,9 @@ pub enum Reply {
     /// The party's store has no shares of those patients' rows any more.
     #[n(7)]
     Erased,
+    /// The answer to [`Request::BeforeLists`].
+    #[n(8)]
+    BeforeLists(#[n(0)] Vec<String>),
 }
 
 trefoil_wire::message!(to_client Reply);

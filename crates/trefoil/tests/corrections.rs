@@ -143,6 +143,26 @@ fn withdraw(network: &Network, options: &str, people: &str) -> Ended {
     )
 }
 
+/// See journal/bugs/C1822.
+#[test]
+fn a_stale_update_brings_no_withdrawn_patient_back_unasked() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "2"]);
+    let night = |options, rows| upload(&network, 1, options, &[("--update", "visits", &visits(rows))]);
+    let (stale, renewed) = ("1,1,10,1 2,1,11,2", "2,1,11,2");
+    night("monday", stale).succeeds();
+    withdraw(&network, "--wait", "person 1").succeeds();
+    night("tuesday", stale).fails(2, &["\"monday\"", "patients who have withdrawn", "--allow-duplicates"]);
+    night("monday", stale).succeeds();
+    assert_eq!(rows(&network, "visits"), renewed);
+
+    // An export that is rightly the same needs the option once.
+    night("tuesday", renewed).succeeds();
+    withdraw(&network, "", "person 3").succeeds();
+    night("wednesday --allow-duplicates", renewed).succeeds();
+    night("thursday", renewed).succeeds();
+    assert_eq!(rows(&network, "visits"), renewed);
+}
+
 fn ask_kept(network: &Network, number: &str) -> Ended {
     let sql = "SELECT person, hospital_id FROM visits ORDER BY 1, 2";
     Ended::of(network.client("query --format csv", "researcher").args(["--snapshot", number, sql]))

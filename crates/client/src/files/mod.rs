@@ -96,6 +96,12 @@ impl Export {
         if self.actions().contains(&&Action::Withdraw) { BatchKind::Patients } else { BatchKind::Rows }
     }
 
+    /// Whether it has rows for this table that take the place of others.
+    pub(crate) fn updates(&self, table: &Table) -> bool {
+        let is_it = |action: &Action| matches!(action, Action::Update(name) if name.eq_ignore_ascii_case(&table.name));
+        self.actions().into_iter().any(is_it)
+    }
+
     /// Whether it adds rows to this table that replace no others.
     pub(crate) fn inserts_into(&self, table: &Table) -> bool {
         let is_it = |action: &Action| matches!(action, Action::Insert(name) if name.eq_ignore_ascii_case(&table.name));

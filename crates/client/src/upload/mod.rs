@@ -26,7 +26,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt, Wait};
-use trefoil_store::upload::{LostSharing, SignedReceipt, Statement, TableMacs, check_name};
+use trefoil_store::upload::{LostSharing, SignedReceipt, Statement, check_name};
 use trefoil_store::{BatchName, Folder, SchemaId};
 use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature};
 
@@ -174,12 +174,12 @@ async fn try_upload(
     };
     // The parties are asked while the files are read, so a stale export looks to them like any other bad one.
     let (shared, earlier) = tokio::select! {
-        both = try_join(prepared, hospital.table_macs(&name)) => both?,
+        both = try_join(prepared, hospital.earlier(&name)) => both?,
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
     check_new(&input, &shared, duplicates, &earlier)?;
     // Another batch may have come in meanwhile.
-    check_new(&input, &shared, duplicates, &hospital.table_macs(&name).await?)?;
+    check_new(&input, &shared, duplicates, &hospital.earlier(&name).await?)?;
 
     let shared = Arc::new(shared);
     let receipts = match hospital.submit(&shared, None, &progress).await {
@@ -209,10 +209,10 @@ fn check_new(
     input: &Input,
     shared: &SharedBatch,
     duplicates: Duplicates,
-    earlier: &[TableMacs],
+    earlier: &stale::Earlier,
 ) -> Result<(), Failure> {
     let verdict = match (&shared.bad_keys, duplicates) {
-        _ if stale::is_in(&input.name.name, earlier) => Ok(()),
+        _ if earlier.has(&input.name.name) => Ok(()),
         (Some(problem), _) => Err(Failure::Refused(problem.to_string())),
         (None, Duplicates::Refuse) => stale::check_fresh(input, &shared.tallies, earlier),
         (None, Duplicates::Allow) => Ok(()),
@@ -356,24 +356,17 @@ impl Hospital {
         knocked.map(drop).map_err(verdict::turned_away)
     }
 
-    async fn table_macs(&self, name: &BatchName) -> Result<Vec<TableMacs>, Failure> {
-        let lists = try_join_all(self.parties.iter().map(|party| party.table_macs(&name.name))).await;
-        lists.map_err(verdict::turned_away)
+    async fn earlier(&self, name: &BatchName) -> Result<stale::Earlier, Failure> {
+        let macs = try_join_all(self.parties.iter().map(|party| party.table_macs(&name.name)));
+        let before_lists = try_join_all(self.parties.iter().map(Conversation::before_lists));
+        let both = async { Ok(stale::Earlier { macs: macs.await?, before_lists: before_lists.await? }) };
+        both.await.map_err(verdict::turned_away)
     }
 
     /// Fails if a party has gone back on an `earlier` acknowledgment.
     async fn list(&self, earlier: &[&Acknowledgment]) -> Result<Listed, Failure> {
         let lists = try_join_all(self.parties.iter().map(Conversation::list)).await?;
-        for Acknowledgment { receipt, .. } in earlier {
-            if let Some(party) =
-                lists.iter().position(|list| !list.iter().any(|now| now.receipt().upholds(receipt)))
-            {
-                let (name, number) = (&receipt.name, receipt.fate.latest().number);
-                return Err(Failure::Tampered(format!(
-                    "party {party} no longer has snapshot {number}, in which it acknowledged {name}"
-                )));
-            }
-        }
+        verdict::check_upheld(earlier, &lists)?;
         let mut listed = Listed::new();
         for (party, receipts) in lists.into_iter().enumerate() {
             for statement in receipts {

@@ -70,6 +70,16 @@ impl Conversation {
         persist(ask).await
     }
 
+    pub(super) async fn before_lists(&self) -> Result<Vec<String>, Failure> {
+        let ask = || async {
+            match self.call(&Request::BeforeLists, CALL_TIMEOUT).await? {
+                Reply::BeforeLists(names) => Ok(Some(names)),
+                _ => Ok(Some(Vec::new())),
+            }
+        };
+        persist(ask).await
+    }
+
     /// Offers the batch, sends what the party lacks, and waits for its receipt. `on_left` hears how many bytes
     /// the party still lacks. A batch that is sent again names the `lost` folder.
     pub(super) async fn submit(

@@ -33,33 +33,73 @@ fn macs_under(
     })
 }
 
-/// Whether the log has a batch of this name, by the word of two parties.
-pub(super) fn is_in(name: &str, lists: &[TableMacs]) -> bool {
-    lists.iter().filter(|list| list.contains_key(name)).count() >= 2
+/// What each party says of the hospital's latest batches. Only what two say counts, so one alone can neither hide a
+/// batch nor bring back one that was withdrawn.
+pub(super) struct Earlier {
+    pub macs: Vec<TableMacs>,
+    /// The names of those that a list of patients applies to.
+    pub before_lists: Vec<Vec<String>>,
 }
 
-/// Fails if an earlier batch brought just these rows. `lists` has each party's earlier batches. A batch counts if two
-/// parties list it, so one alone can neither hide a batch nor bring back one that was withdrawn.
-pub(super) fn check_fresh(input: &Input, tallies: &[TableTally], lists: &[TableMacs]) -> Result<(), Failure> {
-    let keys = [&input.profile.key].into_iter().chain(&input.profile.earlier_keys);
-    let keys: Vec<_> = keys.map(|key| key.secret(KEY_PURPOSE)).collect();
-    for (party, list) in lists.iter().enumerate() {
-        let is_seconded = |name, macs| lists[party + 1..].iter().any(|other| other.get(name) == Some(macs));
-        let stays = |name: &String| Some(name) != input.export.replaces.as_ref();
-        for (name, (nonce, macs)) in
-            list.iter().filter(|&(name, macs)| stays(name) && is_seconded(name, macs))
-        {
-            for key in &keys {
-                let is_repeated = macs_under(key, input, nonce, tallies).map(|mac| macs.contains(&mac));
-                let tables = telling_repeats(input, tallies, is_repeated);
-                if !tables.is_empty() {
-                    return Err(Failure::Refused(format!(
-                        "the rows for {} are just those of batch {name:?}, so the export looks stale and nothing was \
-                         sent; renew it, or give --allow-duplicates to count those rows twice",
-                        tables.join(" and ")
-                    )));
-                }
+impl Earlier {
+    pub fn has(&self, name: &str) -> bool {
+        self.macs.iter().filter(|list| list.contains_key(name)).count() >= 2
+    }
+
+    fn is_before_a_list(&self, name: &String) -> bool {
+        self.before_lists.iter().filter(|names| names.contains(name)).count() >= 2
+    }
+
+    /// For each batch that stays, under each of the hospital's keys: whether each table has just that batch's rows.
+    fn repeats(&self, input: &Input, tallies: &[TableTally]) -> Vec<(&String, Vec<bool>)> {
+        let keys = [&input.profile.key].into_iter().chain(&input.profile.earlier_keys);
+        let (keys, mut repeats) = (Vec::from_iter(keys.map(|key| key.secret(KEY_PURPOSE))), Vec::new());
+        for (party, list) in self.macs.iter().enumerate() {
+            let is_seconded =
+                |name, macs| self.macs[party + 1..].iter().any(|other| other.get(name) == Some(macs));
+            let stays = |name: &String| Some(name) != input.export.replaces.as_ref();
+            for (name, (nonce, macs)) in
+                list.iter().filter(|&(name, macs)| stays(name) && is_seconded(name, macs))
+            {
+                let under =
+                    |key| macs_under(key, input, nonce, tallies).map(|mac| macs.contains(&mac)).collect();
+                repeats.extend(keys.iter().map(|key| (name, under(key))));
             }
+        }
+        repeats
+    }
+}
+
+/// Fails if an earlier batch brought just these rows, and they would count twice or bring withdrawn patients back.
+pub(super) fn check_fresh(input: &Input, tallies: &[TableTally], earlier: &Earlier) -> Result<(), Failure> {
+    let refuse = |tables: &str, name, effect| {
+        Err(Failure::Refused(format!(
+            "the rows for {tables} are just those of batch {name:?}, so the export looks stale and nothing was sent; \
+             renew it, or give --allow-duplicates {effect}"
+        )))
+    };
+    let repeats = earlier.repeats(input, tallies);
+    for (name, is_repeated) in &repeats {
+        let tables = telling_repeats(input, tallies, is_repeated.iter().copied());
+        if !tables.is_empty() {
+            return refuse(&tables.join(" and "), *name, "to count those rows twice");
+        }
+    }
+    // The lists apply to it as they do to the batch that it replaces.
+    if input.export.replaces.as_ref().is_some_and(|name| earlier.is_before_a_list(name)) {
+        return Ok(());
+    }
+    for (number, table) in input.schema.tables.iter().enumerate() {
+        let alike =
+            Vec::from_iter(repeats.iter().filter(|(_, is_repeated)| is_repeated[number]).map(|it| it.0));
+        // Rows that were taken after the last list are known to be meant.
+        if let Some(name) = alike.last()
+            && alike.iter().all(|name| earlier.is_before_a_list(name))
+            && tallies[number].rows > 0
+            && table.patient_column().is_some()
+            && input.export.updates(table)
+        {
+            return refuse(&table.name, name, "if it has none of the patients who have withdrawn since");
         }
     }
     Ok(())

@@ -10,11 +10,11 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use trefoil_store::BatchName;
-use trefoil_store::upload::{Failure, LostSharing, SignedReceipt, Statement};
+use trefoil_store::upload::{Failure, LostSharing, Receipt, SignedReceipt, Statement};
 use trefoil_wire::{PARTIES, Party};
 
-use super::Listed;
 use super::party::Outcome;
+use super::{Acknowledgment, Listed};
 
 /// How long after one party's refusal a second is waited for. Honest parties refuse for the same reason.
 const SECOND_REFUSAL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -135,6 +135,30 @@ pub(super) fn disagreement(names: &[BatchName], listed: &Listed) -> Failure {
         names.len(),
         names.iter().take(MAX_BATCHES_NAMED).map(line).collect::<String>()
     ))
+}
+
+/// Fails if any party's list lacks what an `earlier` acknowledgment says, and names each such change in its order.
+pub(super) fn check_upheld(earlier: &[&Acknowledgment], lists: &[Vec<Statement>]) -> Result<(), Failure> {
+    let lacking =
+        |it: &Receipt| lists.iter().position(|list| !list.iter().any(|now| now.receipt().upholds(it)));
+    let mut lost = Vec::from_iter(earlier.iter().filter_map(|it| Some((&it.receipt, lacking(&it.receipt)?))));
+    lost.sort_by_key(|(receipt, _)| (receipt.fate.latest().number, receipt.fate.withdrawn.is_some()));
+    let Some((first, party)) = lost.first() else { return Ok(()) };
+    let line = |&(Receipt { name, fate, .. }, _): &(&Receipt, _)| {
+        let is_listed = lists.iter().flatten().any(|now| now.receipt().name == *name);
+        let what = match (fate.withdrawn, is_listed) {
+            (None, _) => "the batch or list of patients",
+            (Some(_), true) => "the withdrawal of",
+            (Some(_), false) => "both the upload and the withdrawal of",
+        };
+        format!("\n{what} {:?}", name.name)
+    };
+    Err(Failure::Tampered(format!(
+        "party {party} no longer has snapshot {}, in which it acknowledged {}. After a restore, repeat these in this order:{}",
+        first.fate.latest().number,
+        first.name,
+        String::from_iter(lost.iter().map(line))
+    )))
 }
 
 #[cfg(test)]

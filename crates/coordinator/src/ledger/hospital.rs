@@ -109,6 +109,7 @@ impl UploadSession {
             Request::Withdraw(name) => self.withdraw(BatchName { hospital: self.hospital, name }).await,
             Request::List(after) => self.list(after).await,
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
+            Request::BeforeLists => self.before_lists().await.map(Reply::BeforeLists),
             Request::Erase(name) => self.await_erasure(BatchName { hospital: self.hospital, name }).await,
         }
     }
@@ -369,12 +370,25 @@ impl UploadSession {
         if let Some((batch, _)) = history.batch(&BatchName { hospital: self.hospital, name }) {
             return Ok([macs(batch)].into());
         }
+        Ok(self.live_batches(&history).into_iter().take(COMPARED_BATCHES).map(macs).collect())
+    }
+
+    async fn before_lists(&self) -> Result<Vec<String>, Failure> {
+        self.uploads.repair.await_restored().await?;
+        let history = self.ledger.log.history();
+        let (live, turn) = (self.live_batches(&history), |batch: &&Batch| history.turn_of(batch, 0));
+        let last_list = live.iter().filter(|batch| batch.kind == BatchKind::Patients).map(turn).max();
+        let earlier = live.iter().take(COMPARED_BATCHES).filter(|batch| Some(turn(batch)) < last_list);
+        Ok(earlier.map(|batch| batch.name.name.clone()).collect())
+    }
+
+    /// Those of this hospital that are not withdrawn, the latest first.
+    fn live_batches<'a>(&self, history: &'a History) -> Vec<&'a Batch> {
         let is_live =
             |(batch, fate): &(&Batch, Fate)| batch.name.hospital == self.hospital && fate.withdrawn.is_none();
         let mut live: Vec<_> = history.batches().filter(is_live).collect();
         live.sort_by_key(|(_, fate)| fate.added);
-        let latest = live.iter().rev().take(COMPARED_BATCHES);
-        Ok(latest.map(|(batch, _)| macs(batch)).collect())
+        live.into_iter().rev().map(|(batch, _)| batch).collect()
     }
 
     async fn list(&self, after: Option<String>) -> Result<Reply, Failure> {
@@ -451,7 +465,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         | Request::Erase(name) => {
             return check_name(name);
         }
-        Request::Announce | Request::List(None) => true,
+        Request::Announce | Request::List(None) | Request::BeforeLists => true,
     };
     if fits { Ok(()) } else { Err(Failure::Refused("that request does not fit any upload".into())) }
 }

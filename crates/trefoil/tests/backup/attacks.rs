@@ -86,3 +86,30 @@ fn a_party_that_comes_back_from_an_image_of_its_disks_is_no_witness() {
     start(&network);
     assert_eq!(ask(&network, "query", &[COUNT]).succeeds(), without);
 }
+
+/// See journal/bugs/K1840.
+#[test]
+fn a_hospital_is_told_of_all_that_a_restore_has_undone() {
+    let network = Network::loaded(&[]);
+    (0..3).for_each(|party| _ = back_up(&network, party));
+    network.write("list.csv", "person\n9\n");
+    let send = || {
+        network.upload(1, "second", "9,1,2022-01-01,a,1\n").succeeds();
+        run(&network, "hospital-1", "withdraw", &["--batch", "first"]).succeeds();
+        run(&network, "hospital-1", "withdraw", &["--patients", "list.csv", "--name", "gone"]).succeeds();
+    };
+    send();
+    wipe(&network, &[0, 1, 2]);
+    for party in 0..3 {
+        restore(&network, party).succeeds();
+        operate(&network, party, REOPEN).succeeds();
+    }
+    start(&network);
+    let listed = run(&network, "hospital-1", "batches", &[]);
+    let places = ["patients \"second\"", "the withdrawal of \"first\"", "patients \"gone\""]
+        .map(|it| listed.stderr.find(it));
+    assert!(listed.code == Some(4) && places[0].is_some() && places.is_sorted(), "{}", listed.stderr);
+    println!("{}", listed.stderr);
+    send();
+    run(&network, "hospital-1", "batches", &[]).succeeds();
+}
