@@ -49,4 +49,8 @@ A ticket itself stays each party's own state, since it says which shares that pa
 ## Size
 
 The goal was 60% of the code. Without tests, the leases, studies, tickets, budgets and audit had 5,965 lines, and have about 5,950. The audit is 2,530 of them.
+Counted again later, they have 6,579, or 110%: the audit 2,661 (2,545 before), tickets 1,037 (803), and the rest 2,881 (2,617). That is all lines before each file's tests, in
+`client/src/{audit,retention}`, `protocol/src/{audit,retention}`, `store/src/{audit_tail,mirrored}`, `records/src`, and the coordinator's `audit`, `records`, `legacy`, `ledger/{retained,leases}` and `query/{detached,retention,stewards}`,
+without the files of upgrades and saved tables. **The goal is missed.** The audit and the tickets were never moved onto these records, and have more lines by themselves than the goal allows.
+
 So the gain is one rule and one store in place of eight stores with a rule each, and not length.

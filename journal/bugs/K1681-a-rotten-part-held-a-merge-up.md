@@ -8,3 +8,6 @@ The second seed also reported wrong answers. Two rivals for one batch name had b
 **Fix.** A party that finds such an object ends the job, and says that it has lost the draft. The merge is called off, and another is begun.
 
 **Test.** `a_merge_whose_part_has_rotted_gives_way_to_another`. Both seeds pass, each with one merge called off.
+
+**Review.** Another model read the fix, and found no way to break it. Only a party's own read marks a folder, since `lend` refuses an unlisted object first. A restart forgets the mark, and the next read sets it again.
+The marks go with their snapshot's drafts, and merges that are called off count towards the four tries.

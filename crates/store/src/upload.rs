@@ -65,15 +65,27 @@ pub enum Request {
     /// Asks for the patients of the list with this name to be erased at once, and whether they are.
     #[n(7)]
     Erase(#[n(0)] String),
-    /// Asks which of the batches of [`Request::TableMacs`] a list of patients applies to.
+    /// Asks what a new batch could undo, which replaces the one with this name, if any.
     #[n(8)]
-    BeforeLists,
+    AtStake(#[n(0)] Option<String>),
 }
 
 trefoil_wire::message!(from_client Request);
 
 /// Each batch's nonce and [`Batch::table_macs`], by its name.
 pub type TableMacs = BTreeMap<String, (Digest, Vec<Digest>)>;
+
+/// What a hospital could undo by mistake with a new batch.
+#[derive(Debug, Default, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct AtStake {
+    /// Those batches of [`Request::TableMacs`] that a list of patients applies to.
+    #[n(0)]
+    pub batches_before_lists: Vec<String>,
+    /// The tables in which the replaced batch has rows.
+    #[n(1)]
+    pub replaced_tables: Vec<String>,
+}
 
 /// A piece of a share object. The pieces of one object come in order, on one connection.
 #[derive(Serialize, Deserialize, Encode, Decode)]
@@ -122,9 +134,9 @@ pub enum Reply {
     /// The party's store has no shares of those patients' rows any more.
     #[n(7)]
     Erased,
-    /// The answer to [`Request::BeforeLists`].
+    /// The answer to [`Request::AtStake`].
     #[n(8)]
-    BeforeLists(#[n(0)] Vec<String>),
+    AtStake(#[n(0)] AtStake),
 }
 
 trefoil_wire::message!(to_client Reply);

@@ -117,6 +117,7 @@ fn a_batch_is_replaced_in_one_snapshot_and_later_corrections_still_apply() {
 
     let better = visits("1,1,10,4 1,1,11,2 1,1,12,5");
     let again = [("", "visits", &*better), people];
+    upload(&network, 1, "c --replaces a", &again[..1]).fails(2, &["rows of people too"]);
     for _ in 0..2 {
         assert!(upload(&network, 1, "c --replaces a", &again).succeeds().contains("since snapshot 4"));
     }
@@ -209,7 +210,7 @@ fn a_patient_who_withdraws_leaves_every_answer_and_a_kept_snapshot_lives_on() {
     let again = new_number(&network, &revised);
     assert_eq!(new_number(&network, "2"), again);
     assert_eq!(ask_kept(&network, &again).succeeds(), "person,hospital_id\n1,2\n3,1\n");
-    upload(&network, 1, "c --replaces a", &[("", "visits", &first)]).succeeds();
+    upload(&network, 1, "c --replaces a", &[("", "visits", &first), ("", "notes", "person,id")]).succeeds();
     assert_holds(&network, "visits", "1,2,10,4 4,1,12,5 5,2,14,7");
     ask_kept(&network, &again).fails(2, &["is erased", "batch \"a\""]);
     withdraw(&network, "--name second --wait ", "person 2").succeeds();

@@ -174,12 +174,12 @@ async fn try_upload(
     };
     // The parties are asked while the files are read, so a stale export looks to them like any other bad one.
     let (shared, earlier) = tokio::select! {
-        both = try_join(prepared, hospital.earlier(&name)) => both?,
+        both = try_join(prepared, hospital.earlier(&input)) => both?,
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
     check_new(&input, &shared, duplicates, &earlier)?;
     // Another batch may have come in meanwhile.
-    check_new(&input, &shared, duplicates, &hospital.earlier(&name).await?)?;
+    check_new(&input, &shared, duplicates, &hospital.earlier(&input).await?)?;
 
     let shared = Arc::new(shared);
     let receipts = match hospital.submit(&shared, None, &progress).await {
@@ -204,20 +204,22 @@ async fn try_upload(
     Ok(acknowledgment)
 }
 
-/// Refuses repeated keys and stale rows, unless the batch is in. Then it adds nothing, and may have to be sent again.
+/// Refuses repeated keys, stale rows and forgotten tables, unless the batch is in. Then it adds nothing, and may have to be sent again.
 fn check_new(
     input: &Input,
     shared: &SharedBatch,
     duplicates: Duplicates,
     earlier: &stale::Earlier,
 ) -> Result<(), Failure> {
+    if earlier.has(&input.name.name) {
+        return Ok(());
+    }
     let verdict = match (&shared.bad_keys, duplicates) {
-        _ if earlier.has(&input.name.name) => Ok(()),
         (Some(problem), _) => Err(Failure::Refused(problem.to_string())),
         (None, Duplicates::Refuse) => stale::check_fresh(input, &shared.tallies, earlier),
         (None, Duplicates::Allow) => Ok(()),
     };
-    verdict.inspect_err(|_| shared.resume_token.spend())
+    verdict.and(stale::check_replacement(input, earlier)).inspect_err(|_| shared.resume_token.spend())
 }
 
 fn other_rows(name: &BatchName) -> Failure {
@@ -356,10 +358,10 @@ impl Hospital {
         knocked.map(drop).map_err(verdict::turned_away)
     }
 
-    async fn earlier(&self, name: &BatchName) -> Result<stale::Earlier, Failure> {
+    async fn earlier(&self, Input { name, export, .. }: &Input) -> Result<stale::Earlier, Failure> {
         let macs = try_join_all(self.parties.iter().map(|party| party.table_macs(&name.name)));
-        let before_lists = try_join_all(self.parties.iter().map(Conversation::before_lists));
-        let both = async { Ok(stale::Earlier { macs: macs.await?, before_lists: before_lists.await? }) };
+        let at_stake = try_join_all(self.parties.iter().map(|party| party.at_stake(export.replaces.clone())));
+        let both = async { Ok(stale::Earlier { macs: macs.await?, at_stake: at_stake.await? }) };
         both.await.map_err(verdict::turned_away)
     }
 

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
 use trefoil_store::upload::{
-    Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Reply, Request, SignedReceipt, Statement,
-    TableMacs, Wait,
+    AtStake, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Reply, Request, SignedReceipt,
+    Statement, TableMacs, Wait,
 };
 use trefoil_store::{Folder, ObjectId, encode};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
@@ -70,11 +70,12 @@ impl Conversation {
         persist(ask).await
     }
 
-    pub(super) async fn before_lists(&self) -> Result<Vec<String>, Failure> {
+    pub(super) async fn at_stake(&self, replaced: Option<String>) -> Result<AtStake, Failure> {
+        let request = Request::AtStake(replaced);
         let ask = || async {
-            match self.call(&Request::BeforeLists, CALL_TIMEOUT).await? {
-                Reply::BeforeLists(names) => Ok(Some(names)),
-                _ => Ok(Some(Vec::new())),
+            match self.call(&request, CALL_TIMEOUT).await? {
+                Reply::AtStake(at_stake) => Ok(Some(at_stake)),
+                _ => Ok(Some(AtStake::default())),
             }
         };
         persist(ask).await

@@ -5,7 +5,7 @@
 //! table in common. An empty table has a MAC too, so their number follows from the schema alone.
 
 use trefoil_ingest::TableTally;
-use trefoil_store::upload::{Failure, TableMacs};
+use trefoil_store::upload::{AtStake, Failure, TableMacs};
 use trefoil_store::{Digest, encode};
 
 use super::sharing::Input;
@@ -37,8 +37,7 @@ fn macs_under(
 /// batch nor bring back one that was withdrawn.
 pub(super) struct Earlier {
     pub macs: Vec<TableMacs>,
-    /// The names of those that a list of patients applies to.
-    pub before_lists: Vec<Vec<String>>,
+    pub at_stake: Vec<AtStake>,
 }
 
 impl Earlier {
@@ -47,7 +46,7 @@ impl Earlier {
     }
 
     fn is_before_a_list(&self, name: &String) -> bool {
-        self.before_lists.iter().filter(|names| names.contains(name)).count() >= 2
+        self.at_stake.iter().filter(|it| it.batches_before_lists.contains(name)).count() >= 2
     }
 
     /// For each batch that stays, under each of the hospital's keys: whether each table has just that batch's rows.
@@ -67,6 +66,21 @@ impl Earlier {
             }
         }
         repeats
+    }
+}
+
+/// Fails if the batch has no file for a table in which the one that it replaces has rows.
+pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), Failure> {
+    let had_rows = |name| earlier.at_stake.iter().filter(|it| it.replaced_tables.contains(name)).count() >= 2;
+    let is_given = |table| input.export.inserts_into(table) || input.export.updates(table);
+    match (&input.export.replaces, input.schema.tables.iter().find(|it| had_rows(&it.name) && !is_given(it)))
+    {
+        (Some(old), Some(table)) => Err(Failure::Refused(format!(
+            "batch {old:?} has rows of {} too, which would be gone, so nothing was sent; give that table again, or a \
+             file with only its header to remove them",
+            table.name
+        ))),
+        _ => Ok(()),
     }
 }
 

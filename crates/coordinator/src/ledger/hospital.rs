@@ -13,8 +13,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use trefoil_schema::{Schema, WITHDRAWN_PATIENTS};
 use trefoil_store::upload::{
-    Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply, Request, SignedReceipt,
-    Statement, TableMacs, check_name,
+    AtStake, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply, Request,
+    SignedReceipt, Statement, TableMacs, check_name,
 };
 use trefoil_store::{
     Batch, BatchKind, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Manifest, Object,
@@ -109,7 +109,7 @@ impl UploadSession {
             Request::Withdraw(name) => self.withdraw(BatchName { hospital: self.hospital, name }).await,
             Request::List(after) => self.list(after).await,
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
-            Request::BeforeLists => self.before_lists().await.map(Reply::BeforeLists),
+            Request::AtStake(replaced) => self.at_stake(replaced).await.map(Reply::AtStake),
             Request::Erase(name) => self.await_erasure(BatchName { hospital: self.hospital, name }).await,
         }
     }
@@ -373,13 +373,25 @@ impl UploadSession {
         Ok(self.live_batches(&history).into_iter().take(COMPARED_BATCHES).map(macs).collect())
     }
 
-    async fn before_lists(&self) -> Result<Vec<String>, Failure> {
+    async fn at_stake(&self, replaced: Option<String>) -> Result<AtStake, Failure> {
         self.uploads.repair.await_restored().await?;
-        let history = self.ledger.log.history();
-        let (live, turn) = (self.live_batches(&history), |batch: &&Batch| history.turn_of(batch, 0));
-        let last_list = live.iter().filter(|batch| batch.kind == BatchKind::Patients).map(turn).max();
-        let earlier = live.iter().take(COMPARED_BATCHES).filter(|batch| Some(turn(batch)) < last_list);
-        Ok(earlier.map(|batch| batch.name.name.clone()).collect())
+        let (mut at_stake, replaced) = {
+            let history = self.ledger.log.history();
+            let (live, turn) = (self.live_batches(&history), |batch: &&Batch| history.turn_of(batch, 0));
+            let last_list = live.iter().filter(|batch| batch.kind == BatchKind::Patients).map(turn).max();
+            let earlier = live.iter().take(COMPARED_BATCHES).filter(|batch| Some(turn(batch)) < last_list);
+            let batches_before_lists = earlier.map(|batch| batch.name.name.clone()).collect();
+            let replaced = live.iter().find(|batch| Some(&batch.name.name) == replaced.as_ref());
+            (AtStake { batches_before_lists, ..AtStake::default() }, replaced.map(|it| it.manifest.clone()))
+        };
+        if let Some(manifest) = replaced {
+            let recorded = self.ledger.schema_of(&manifest).await?;
+            let tables = recorded.version.schema.tables.iter().zip(manifest.sizes.table_rows);
+            at_stake
+                .replaced_tables
+                .extend(tables.filter(|(_, rows)| *rows > 0).map(|(it, _)| it.name.clone()));
+        }
+        Ok(at_stake)
     }
 
     /// Those of this hospital that are not withdrawn, the latest first.
@@ -462,10 +474,11 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         Request::Withdraw(name)
         | Request::List(Some(name))
         | Request::TableMacs(name)
+        | Request::AtStake(Some(name))
         | Request::Erase(name) => {
             return check_name(name);
         }
-        Request::Announce | Request::List(None) | Request::BeforeLists => true,
+        Request::Announce | Request::List(None) | Request::AtStake(None) => true,
     };
     if fits { Ok(()) } else { Err(Failure::Refused("that request does not fit any upload".into())) }
 }

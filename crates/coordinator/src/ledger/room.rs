@@ -96,7 +96,7 @@ mod tests {
         let dataset = &mut large_shares.manifest.datasets[0];
         (dataset.size.rows, dataset.chunks) = (1 << 50, dataset.chunks.repeat(3));
         let schema = ledger.schema_of(&small.manifest).await.unwrap();
-        large_merge.manifest.sizes = Sizes::new(&schema.version.schema, vec![1 << 46]);
+        large_merge.manifest.sizes = Sizes::new(&schema.version.schema, vec![1 << 46, 0]);
         for batch in [large_shares, large_merge] {
             let refusal = ledger.uploads.check_room(&batch).await;
             assert!(matches!(refusal, Err(Failure::Unavailable(why)) if why.contains("the upload needs")));

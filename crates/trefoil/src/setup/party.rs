@@ -18,6 +18,7 @@ use super::keys::{EarlierKeys, Keys, KeysOption, Signed};
 use super::{Application, Certified, invitations, review, write_new};
 use crate::failure::{Blame, Failure};
 use crate::files;
+use crate::output::warn;
 
 const QUERIES_PER_DAY: usize = 500;
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -248,6 +249,7 @@ pub async fn run(command: Command) -> Result<(), Failure> {
             registrar,
         }) => {
             trefoil_store::check_catalog(&catalog).or_bad_input("--catalog")?;
+            warn_if_relative("--catalog", &catalog);
             let (mut quota, retention, had_registrar) = limits_in(&node.issue.out)?;
             quota.queries_per_day = queries_per_day.or(quota.queries_per_day);
             let Keys { signing_key, authority, .. } = node.issue.load_keys()?;
@@ -360,6 +362,8 @@ fn retire(info: &mut PartyInfo, last_snapshot: u64) {
 
 fn configure(Node { issue, network, store, revoked }: Node, role: Role, duty: Duty) -> Result<(), Failure> {
     trefoil_store::check_store(&store).or_bad_input("--store")?;
+    warn_if_relative("--store", &store);
+    warn_if_relative("--revoked", &revoked.to_string_lossy());
     let is_coordinator = |duty: &Duty| matches!(duty, Duty::Coordinator(_));
     if files::replaced_toml::<Config>(&issue.out)?
         .is_some_and(|old| is_coordinator(&old.duty) != is_coordinator(&duty))
@@ -375,6 +379,15 @@ fn configure(Node { issue, network, store, revoked }: Node, role: Role, duty: Du
     let config =
         Config { store, revoked: Some(revoked), duty, credential, shaping: Default::default(), network };
     files::write_toml(&issue.out, &config)
+}
+
+/// Settings are made on another machine than the node's, so no path can be completed here.
+fn warn_if_relative(option: &str, location: &str) {
+    if !location.contains("://") && Path::new(location).is_relative() {
+        warn(&format!(
+            "{option} {location} is relative to whichever folder the node, or a backup, is started in."
+        ));
+    }
 }
 
 fn certify(Certify { issue, who, application }: Certify) -> Result<(), Failure> {

@@ -514,7 +514,9 @@ fn a_fetch_is_copied_once_with_its_request_and_only_beside_a_proof() {
     let copy = copies(&keys, &[own], &[(1, released), (2, fetched.clone())]).remove(0);
     assert!(copy.ending == Some(Ending::Answered) && copy.evidence.fetch.is_some());
 
-    assert!(copies(&keys, &[answered], &[(2, reaching(&fetched, Ending::Answered, Some("sam")))]).is_empty());
+    let lie = [(2, reaching(&fetched, Ending::Answered, Some("sam")))];
+    let signed = copies(&keys, &[answered], &lie);
+    assert!(signed[0].evidence.released_by.is_none() && copies(&keys, &signed, &lie).is_empty());
     fetched.evidence.proof = None;
     assert!(copies(&keys, &[stored], &[(2, fetched)]).is_empty());
 }
