@@ -12,6 +12,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [baseline](baseline.md): the first version that worked, and what later ones are measured against.
 - [full-size](full-size.md): time, memory and disk at 75 million rows.
 - [manual](manual.md): one page for each reader's job, and where the rest went.
+- [reading-the-manual](reading-the-manual.md): where a newcomer stuck in a study, a correction and a restore.
 - [earlier-benchmarks](earlier-benchmarks.md): the figures of earlier builds, with their plots.
 
 ## Gates and proofs
