@@ -145,12 +145,8 @@ pub(super) fn check_upheld(earlier: &[&Acknowledgment], lists: &[Vec<Statement>]
     lost.sort_by_key(|(receipt, _)| (receipt.fate.latest().number, receipt.fate.withdrawn.is_some()));
     let Some((first, party)) = lost.first() else { return Ok(()) };
     let line = |&(Receipt { name, fate, .. }, _): &(&Receipt, _)| {
-        let is_listed = lists.iter().flatten().any(|now| now.receipt().name == *name);
-        let what = match (fate.withdrawn, is_listed) {
-            (None, _) => "the batch or list of patients",
-            (Some(_), true) => "the withdrawal of",
-            (Some(_), false) => "both the upload and the withdrawal of",
-        };
+        let what =
+            if fate.withdrawn.is_some() { "the withdrawal of" } else { "the batch or list of patients" };
         format!("\n{what} {:?}", name.name)
     };
     Err(Failure::Tampered(format!(

@@ -18,7 +18,6 @@ use super::keys::{EarlierKeys, Keys, KeysOption, Signed};
 use super::{Application, Certified, invitations, review, write_new};
 use crate::failure::{Blame, Failure};
 use crate::files;
-use crate::output::warn;
 
 const QUERIES_PER_DAY: usize = 500;
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -384,9 +383,9 @@ fn configure(Node { issue, network, store, revoked }: Node, role: Role, duty: Du
 /// Settings are made on another machine than the node's, so no path can be completed here.
 fn warn_if_relative(option: &str, location: &str) {
     if !location.contains("://") && Path::new(location).is_relative() {
-        warn(&format!(
-            "{option} {location} is relative to whichever folder the node, or a backup, is started in."
-        ));
+        eprintln!(
+            "Note: {option} {location} is relative to whichever folder the node, or a backup, is started in."
+        );
     }
 }
 
