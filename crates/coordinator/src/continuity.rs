@@ -48,7 +48,7 @@ impl Lineages {
             |at: usize| told[at].is_some_and(|it| it.lineage.is_none() || it.lineage != self.peers[at]);
         if has_lost(0) || has_lost(1) {
             Some(Awaited::Operator("another party has gone back or lost its disks too"))
-        } else if told.iter().flatten().any(|it| !it.witnessed.contains(&Some(self.own))) {
+        } else if told.iter().flatten().any(|it| !it.witnessed.as_flattened().contains(&Some(self.own))) {
             Some(Awaited::Operator(
                 "another party has restarted meanwhile, perhaps from an image of its disks",
             ))
@@ -122,13 +122,16 @@ impl Record {
     }
 }
 
+/// The latest lineages of each other party, the newest first. A party may be started on empty disks before it is restored.
+type Witnessed = [[Option<Digest>; 4]; 2];
+
 /// What one party tells another.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Testimony {
     /// Its own, unless it has a gap.
     lineage: Option<Digest>,
-    /// Those of the other two, when this process last saw each while it was caught up.
-    witnessed: [Option<Digest>; 2],
+    /// Those that this process has seen while it was caught up.
+    witnessed: Witnessed,
 }
 
 /// A coordinator's care of that record.
@@ -137,7 +140,7 @@ pub struct Continuity {
     stored: Mirrored<Record>,
     awaited: parking_lot::Mutex<Awaited>,
     /// As in the [`Testimony`]. It is never stored, so no old disk brings it back.
-    witnessed: parking_lot::Mutex<[Option<Digest>; 2]>,
+    witnessed: parking_lot::Mutex<Witnessed>,
 }
 
 /// What keeps a gap open.
@@ -256,13 +259,20 @@ impl Continuity {
         Ok(!witnessed.contains(&None))
     }
 
-    /// Notes the lineages that were `seen` just now, and returns all that this process has witnessed.
+    /// Notes the lineages that were `seen` just now, and returns the newest that this process has witnessed.
     fn witness(&self, seen: [Option<Digest>; 2]) -> [Option<Digest>; 2] {
         let mut witnessed = self.witnessed.lock();
-        let now = [0, 1].map(|at| seen[at].or(witnessed[at]));
-        if std::mem::replace(&mut *witnessed, now) != now && !now.contains(&None) {
+        let before = *witnessed;
+        for (latest, seen) in witnessed.iter_mut().zip(seen) {
+            if seen.is_some() && seen != latest[0] {
+                latest.rotate_right(1);
+                latest[0] = seen;
+            }
+        }
+        let newest = witnessed.map(|latest| latest[0]);
+        if *witnessed != before && !newest.contains(&None) {
             tracing::info!("can vouch for either other party after a restore");
         }
-        now
+        newest
     }
 }

@@ -87,6 +87,20 @@ fn a_party_that_comes_back_from_an_image_of_its_disks_is_no_witness() {
     assert_eq!(ask(&network, "query", &[COUNT]).succeeds(), without);
 }
 
+#[test]
+fn a_start_on_empty_disks_before_the_restore_costs_no_witness() {
+    let network = Network::loaded(&[]);
+    await_lineages(&network);
+    back_up(&network, 0);
+    wipe(&network, &[0]);
+    start(&network);
+    eventually(|| shell(&network, "cat party-[12]/logs/coordinator-0.log").matches("can vouch").count() == 4);
+    wipe(&network, &[0]);
+    restore(&network, 0).succeeds();
+    start(&network);
+    assert_count(&network, 4);
+}
+
 /// See journal/bugs/K1840.
 #[test]
 fn a_hospital_is_told_of_all_that_a_restore_has_undone() {
