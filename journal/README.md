@@ -79,6 +79,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [batch-check](batch-check.md): what a hospital sends, and what the parties check.
 - [exports](exports.md): which spellings have one reading, how padding is told from prose, and keys in bounded memory.
 - [large-uploads](large-uploads.md): sorting on the hospital's disk, and resuming without using a mask twice.
+- [a-hospital-s-totals](a-hospital-s-totals.md): one fixed query for each table, and what a hospital's key can now learn.
 - [corrections](corrections.md): updates, deletions and withdrawn patients, and the new number of a kept snapshot.
 - [merging](merging.md): Batcher's odd-even network, in two passes over the data.
 - [share-objects](share-objects.md): objects that are checked plane by plane, of which two in three are seeds.

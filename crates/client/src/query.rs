@@ -22,9 +22,7 @@ use trefoil_sandbox::permit::basis_of;
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
-use trefoil_wire::{
-    Endpoint, PARTIES, Party, Profile, Role, Sender, Service, WireError, printable, random_bytes,
-};
+use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Sender, Service, WireError, printable, random_bytes};
 
 use crate::retention::{RetentionClient, TIMEOUT};
 use crate::switch::{Confirmed, Switches};
@@ -479,8 +477,7 @@ impl Submission {
         };
         let replies = select_all((0..PARTIES).map(replies_of));
         // The parties turn any other role away.
-        let researcher =
-            if let Role::Researcher(name) = &profile.role { name.clone() } else { String::new() };
+        let researcher = profile.role.asker().unwrap_or_default();
         let question = Question {
             researcher,
             key: profile.key.public(),
@@ -758,7 +755,7 @@ mod tests {
     fn ada() -> Profile {
         let ddl = "CREATE TABLE t (n INT)".into();
         let network = trefoil_node::dev::DevNetwork::generate(ddl, 1, trefoil_wire::Policy::Open, 1).unwrap();
-        network.profile(Role::Researcher("ada".into())).unwrap()
+        network.profile(trefoil_wire::Role::Researcher("ada".into())).unwrap()
     }
 
     fn offer() -> Offer {

@@ -183,19 +183,13 @@ impl Proof {
 
     /// Whether, besides, an honest party has certified that key for the researcher who is named.
     pub fn holds(&self, question: &Question, output: Option<&Output>, network: &Network) -> bool {
-        let role = Role::Researcher(question.researcher.clone());
+        let role = Role::of_asker(&question.researcher);
         self.is_signed(question, output) && network.certifies(&self.certificates, &role, question.key)
     }
 
     /// Whether its key could still ask a query.
     pub fn is_in_force(&self, question: &Question, endpoint: &Endpoint, now_s: u64) -> bool {
-        is_in_force(
-            &self.certificates,
-            &Role::Researcher(question.researcher.clone()),
-            question.key,
-            endpoint,
-            now_s,
-        )
+        is_in_force(&self.certificates, &Role::of_asker(&question.researcher), question.key, endpoint, now_s)
     }
 
     /// The latest time at which the query can have begun to run.
@@ -249,7 +243,7 @@ impl Evidence {
 /// Who asked what, on which snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Question {
-    /// The name in the researcher's certificate.
+    /// The [`Role::asker`] of the certificate.
     pub researcher: String,
     /// The key in it.
     pub key: PublicKey,

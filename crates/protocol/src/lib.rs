@@ -13,6 +13,7 @@ pub mod schema;
 pub mod status;
 pub mod summary;
 pub mod tables;
+pub mod totals;
 pub mod upgrade;
 pub mod vocabulary;
 pub mod work;

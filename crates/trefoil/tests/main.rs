@@ -32,5 +32,6 @@ mod services;
 mod stewards;
 mod stolen_keys;
 mod support;
+mod totals;
 mod upgrades;
 mod uploads;

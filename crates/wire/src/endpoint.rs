@@ -93,11 +93,11 @@ impl Service {
             Self::Enrol => peer.role != Role::Worker && peer.party == own_party,
             _ if matches!(peer.role, Role::Invitee(_)) => false,
             Self::Status | Self::SelfTest | Self::Schema | Self::Revocations => true,
-            Self::Query => matches!(peer.role, Role::Researcher(_)),
+            Self::Query => peer.role.asker().is_some(),
             Self::Keep => matches!(peer.role, Role::Researcher(_) | Role::Steward(_) | Role::Coordinator),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,
-            Self::Audit => matches!(peer.role, Role::Auditor(_) | Role::Coordinator),
+            Self::Audit => matches!(peer.role, Role::Auditor(_) | Role::Hospital(_) | Role::Coordinator),
             Self::Releases => peer.role.is_node(),
             Self::Remerge => matches!(peer.role, Role::Auditor(_)),
             Self::Schedule | Self::Ping => peer.role == Role::Coordinator,
@@ -433,7 +433,7 @@ mod tests {
         // The first of the party's addresses is dead.
         let mut by_any_address = hospital.connect_coordinator(0, Service::Status).await.unwrap();
         assert_eq!(by_any_address.receiver.recv::<String>().await.unwrap(), "hospital 2");
-        assert!(matches!(seen_as(&hospital, 0, Service::Query).await, Err(WireError::Refused(_))));
+        assert!(matches!(seen_as(&hospital, 0, Service::Keep).await, Err(WireError::Refused(_))));
         let foreign_worker = world.node(1, Role::Worker);
         assert!(matches!(seen_as(&foreign_worker, 0, Service::Work).await, Err(WireError::Refused(_))));
         let no_member = Endpoint::client(&world.profile(Role::Hospital(9))).unwrap();

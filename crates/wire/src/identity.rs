@@ -33,6 +33,24 @@ impl Role {
         matches!(self, Self::Coordinator | Self::Worker)
     }
 
+    /// The name under which its queries are counted and logged, if it may ask any. No researcher's has a space.
+    pub fn asker(&self) -> Option<String> {
+        match self {
+            Self::Researcher(name) => (!name.contains(' ')).then(|| name.clone()),
+            Self::Hospital(number) => Some(format!("hospital {number}")),
+            _ => None,
+        }
+    }
+
+    /// The inverse of [`Role::asker`].
+    pub fn of_asker(name: &str) -> Self {
+        let hospital =
+            name.strip_prefix("hospital ").and_then(|number| number.parse().ok()).map(Self::Hospital);
+        hospital
+            .filter(|it| it.asker().as_deref() == Some(name))
+            .unwrap_or_else(|| Self::Researcher(name.to_owned()))
+    }
+
     /// Checks that the name is one DNS label, and so cannot be read as another role's.
     pub fn check_name(&self) -> Result<(), WireError> {
         let (Self::Researcher(name) | Self::Auditor(name) | Self::Steward(name)) = self else {

@@ -8,11 +8,12 @@ use std::time::Duration;
 use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Output, Proof, Question, charge_id};
 use trefoil_protocol::query::{Admission, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal};
 use trefoil_protocol::status::PlanningTerms;
+use trefoil_protocol::totals;
 use trefoil_records::SignedVote;
 use trefoil_sandbox::permit::Permit;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
-use trefoil_wire::PARTIES;
+use trefoil_wire::{PARTIES, Role};
 
 use super::room::Reservation;
 use super::turns::MAX_WAIT;
@@ -105,13 +106,26 @@ impl Queries {
         // Only what the quota has let through is logged. The text is in the audit log.
         tracing::info!(researcher = query.researcher, query = ?query.label, text_bytes = query.request.sql.len(), "asked");
         *query.trail.lock() = Some(trail.clone());
-        let permit =
-            if self.is_taken_over(query, trail.question()) { Permit::of_admitted } else { Permit::of };
-        let permit = permit(&query.basis, &self.policy_in_force(), &query.researcher, &query.request.sql)?;
+        let permit = self.permit_for(query, &snapshot).await?;
         let planned = self.plan(query, snapshot, permit, MAX_WAIT).await?;
         // One party's refusal then costs nothing at the others.
         trail.check_budget(&planned.offer.output, planned.budget_bits)?;
         Ok(planned)
+    }
+
+    async fn permit_for(&self, query: &Query, snapshot: &Pinned) -> Result<Permit, Failure> {
+        let Query { researcher, request, basis, .. } = query;
+        if let Role::Hospital(hospital) = Role::of_asker(researcher) {
+            let recorded = self.ledger.schema_of(&snapshot.manifest).await?;
+            let mut texts =
+                recorded.version.schema.tables.iter().filter_map(|it| totals::query(it, hospital));
+            let refusal =
+                || Failure::Refused("a hospital may ask only for its own totals, by `trefoil totals`".into());
+            return texts.any(|sql| sql == request.sql).then(Permit::default).ok_or_else(refusal);
+        }
+        let is_taken_over = self.is_taken_over(query, &query.question(snapshot.position));
+        let permit = if is_taken_over { Permit::of_admitted } else { Permit::of };
+        permit(basis, &self.policy_in_force(), researcher, &request.sql)
     }
 
     pub(super) async fn plan(

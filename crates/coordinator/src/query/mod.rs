@@ -32,7 +32,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{
-    Channel, Links, Network, PARTIES, Policy, PublicKey, Receiver, Role, Sender, Signature, WireError,
+    Channel, Links, Network, PARTIES, Policy, PublicKey, Receiver, Sender, Signature, WireError,
 };
 
 pub use self::compile::Compile;
@@ -167,7 +167,7 @@ impl Queries {
 
     /// Serves one query to one client.
     pub async fn serve(self: &Arc<Self>, mut channel: Channel) {
-        let Role::Researcher(researcher) = channel.peer.role.clone() else { return };
+        let Some(researcher) = channel.peer.role.asker() else { return };
         let Ok(Ask::Submit(request, signature, basis, proof)) =
             channel.receiver.recv_within(SUBMIT_TIMEOUT).await
         else {
@@ -459,7 +459,7 @@ impl Query {
 mod tests {
     use trefoil_node::dev::DevNetwork;
     use trefoil_protocol::query::{MAX_OUTAGE, Reading};
-    use trefoil_wire::PrivateKey;
+    use trefoil_wire::{PrivateKey, Role};
 
     use super::*;
 

@@ -1,7 +1,8 @@
-//! A hospital's commands: `upload`, `batches`, `withdraw` and `token`.
+//! A hospital's commands: `upload`, `batches`, `withdraw`, `totals` and `token`.
 
 mod export;
 pub mod token;
+pub mod totals;
 
 use std::io::Write;
 use std::path::PathBuf;
@@ -272,7 +273,7 @@ fn saved_receipts(notes: &Notes) -> std::io::Result<Vec<Acknowledgment>> {
 }
 
 fn json(value: &impl serde::Serialize) -> String {
-    serde_json::to_string_pretty(value).expect("an acknowledgment has a JSON form")
+    serde_json::to_string_pretty(value).expect("it has a JSON form")
 }
 
 #[cfg(test)]
