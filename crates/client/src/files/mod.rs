@@ -96,10 +96,9 @@ impl Export {
         if self.actions().contains(&&Action::Withdraw) { BatchKind::Patients } else { BatchKind::Rows }
     }
 
-    /// Whether it has rows for this table that take the place of others.
-    pub(crate) fn updates(&self, table: &Table) -> bool {
-        let is_it = |action: &Action| matches!(action, Action::Update(name) if name.eq_ignore_ascii_case(&table.name));
-        self.actions().into_iter().any(is_it)
+    /// Whether any of its sources is for this table.
+    pub(crate) fn names(&self, table: &Table) -> bool {
+        self.actions().iter().any(|action| action.table().eq_ignore_ascii_case(&table.name))
     }
 
     /// Whether it adds rows to this table that replace no others.

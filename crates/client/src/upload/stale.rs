@@ -72,9 +72,10 @@ impl Earlier {
 /// Fails if the batch has no file for a table in which the one that it replaces has rows.
 pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), Failure> {
     let had_rows = |name| earlier.at_stake.iter().filter(|it| it.replaced_tables.contains(name)).count() >= 2;
-    let is_given = |table| input.export.inserts_into(table) || input.export.updates(table);
-    match (&input.export.replaces, input.schema.tables.iter().find(|it| had_rows(&it.name) && !is_given(it)))
-    {
+    match (
+        &input.export.replaces,
+        input.schema.tables.iter().find(|it| had_rows(&it.name) && !input.export.names(it)),
+    ) {
         (Some(old), Some(table)) => Err(Failure::Refused(format!(
             "batch {old:?} has rows of {} too, which would be gone, so nothing was sent; give that table again, or a \
              file with only its header to remove them",
@@ -111,7 +112,7 @@ pub(super) fn check_fresh(input: &Input, tallies: &[TableTally], earlier: &Earli
             && alike.iter().all(|name| earlier.is_before_a_list(name))
             && tallies[number].rows > 0
             && table.patient_column().is_some()
-            && input.export.updates(table)
+            && input.export.names(table)
         {
             return refuse(&table.name, name, "if it has none of the patients who have withdrawn since");
         }

@@ -18,6 +18,10 @@ impl Uploads {
     /// Refuses a new batch if the store is known not to have room for it and for its merge.
     pub(super) async fn check_room(&self, batch: &Batch) -> Result<(), Failure> {
         let Some(free_bytes) = self.ledger.parts.jobs.scratch().free_bytes().await else { return Ok(()) };
+        self.check_fit(batch, free_bytes).await
+    }
+
+    async fn check_fit(&self, batch: &Batch, free_bytes: u64) -> Result<(), Failure> {
         let newest = self.ledger.newest_known();
         let (schema, own) =
             (self.ledger.schema_of(&newest.manifest).await?, self.ledger.schema_of_batch(batch).await?);
@@ -80,8 +84,6 @@ pub(super) fn least_bytes(dataset: &Dataset) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_schema::Sizes;
-
     use super::*;
     use crate::ledger::tests::cluster::Cluster;
 
@@ -89,17 +91,21 @@ mod tests {
     async fn a_batch_is_put_off_if_the_disk_lacks_room_for_its_shares_or_for_its_merge() {
         let cluster = Cluster::start();
         cluster.upload(1, "first", &[1]).await.unwrap();
-        let (ledger, small) = (cluster.ledger(1), cluster.newest(1).await.change.added[0].clone());
-        ledger.uploads.check_room(&small).await.unwrap();
+        let (ledger, mut batch) = (cluster.ledger(1), cluster.newest(1).await.change.added[0].clone());
+        ledger.uploads.check_room(&batch).await.unwrap();
 
-        let (mut large_shares, mut large_merge) = (small.clone(), small.clone());
-        let dataset = &mut large_shares.manifest.datasets[0];
-        (dataset.size.rows, dataset.chunks) = (1 << 50, dataset.chunks.repeat(3));
-        let schema = ledger.schema_of(&small.manifest).await.unwrap();
-        large_merge.manifest.sizes = Sizes::new(&schema.version.schema, vec![1 << 46, 0]);
-        for batch in [large_shares, large_merge] {
-            let refusal = ledger.uploads.check_room(&batch).await;
-            assert!(matches!(refusal, Err(Failure::Unavailable(why)) if why.contains("the upload needs")));
+        let schema = ledger.schema_of(&batch.manifest).await.unwrap();
+        batch.manifest.sizes = trefoil_ingest::batch_sizes(&schema.version.schema, &[1 << 24, 16]).unwrap();
+        let (extent, visits) = (batch.manifest.sizes.table_groups[0], &mut batch.manifest.datasets[0]);
+        (visits.size.rows, visits.chunks) = (extent.len, visits.chunks.repeat(extent.chunks));
+        let shares_bytes = least_bytes(visits);
+        for free_bytes in [0, shares_bytes * 3 / 2] {
+            let refusal = ledger.uploads.check_fit(&batch, free_bytes).await;
+            assert!(
+                matches!(&refusal, Err(Failure::Unavailable(why)) if why.contains("the upload needs")),
+                "{refusal:?}"
+            );
         }
+        ledger.uploads.check_fit(&batch, 10 * shares_bytes).await.unwrap();
     }
 }
