@@ -17,6 +17,7 @@ const GRAMMAR: [(&str, &[&str]); 13] = [
             "SELECT e.enc_type, <of both>, <of e> FROM encounters e <join> medications m ON <on> WHERE <e> GROUP BY 1",
             "SELECT patient_id, encounter_id, hospital_id, BOOL_OR(<e>), MAX(enc_type) FROM encounters e GROUP BY 1, 2, 3 HAVING COUNT(*) < 3",
             "SELECT patient_id, dx_code, enc_type, admit_date, MIN(length_of_stay) FROM encounters e WHERE <e> GROUP BY 1, 2, 3, 4",
+            "SELECT dx_code, COUNT(*), COUNT(DISTINCT patient_id) FROM encounters e WHERE <e> GROUP BY 1 HAVING COUNT(*) >= 4",
             "SELECT m.hospital_id, <of both> FROM medications m <join> encounters e ON <on> AND <e> WHERE <m> GROUP BY 1",
             "SELECT p.sex, <of both> FROM medications m JOIN encounters e ON <on> JOIN patients p ON p.patient_id = m.patient_id WHERE <e> GROUP BY 1",
             "SELECT <of e> FROM encounters e WHERE EXISTS (SELECT 1 FROM medications m WHERE <on> AND <m>) OR <e>",

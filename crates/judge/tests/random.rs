@@ -100,6 +100,12 @@ mod shape {
     fn sorts_within_runs() {
         check("sorts within runs");
     }
+
+    #[test]
+    fn large_groups() {
+        check("large groups");
+        check_under(None, Class::Shape("large groups", false), 60, 8);
+    }
 }
 
 #[test]

@@ -128,14 +128,22 @@ impl<'a> Lowering<'a> {
             Rel::Shared { source, columns } => self.lower_shared(source, columns),
             Rel::Window { .. } if adjustments::is_among(rel) => adjustments::lower(self, rel, needed),
             // The disclosure policy tells the faults of rows from those of their totals.
-            Rel::Aggregate { .. } => {
+            Rel::Aggregate { aggregates, .. } => {
                 let earlier = std::mem::take(&mut self.faults);
-                let table = self.lower_operator(rel, needed);
+                let table = self
+                    .lower_operator(rel, needed)
+                    .inspect(|groups| self.general().note_counts(aggregates, groups));
                 let own = std::mem::replace(&mut self.faults, earlier);
                 self.faults.add_of_aggregate(own);
                 table
             }
-            _ => self.lower_operator(rel, needed).inspect(|table| self.general().note_filters(rel, table)),
+            _ => {
+                self.general().expect_filters(rel);
+                let table = self.lower_operator(rel, needed)?;
+                let table = self.general().without_gaps(rel, table);
+                self.general().note_filters(rel, &table);
+                Ok(table)
+            }
         }
     }
 

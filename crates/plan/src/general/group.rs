@@ -95,6 +95,7 @@ impl General<'_> {
                 .columns
                 .insert(*id, so_far(self.c, runs, Direction::Backward, max_rows, &partial).finish(self.c));
         }
+        self.note_spacing(&sorted.table, aggregates, &table);
         let table = self.tighten(table, max_groups);
         self.orders.note(&table, order);
         table

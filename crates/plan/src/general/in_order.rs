@@ -12,6 +12,9 @@ use trefoil_sql::{Aggregate, ColumnId};
 use super::group::so_far;
 use super::{General, Side};
 
+/// That [large groups](super::large_groups) lie far apart saves about as much as to move so many planes takes.
+const PLANES_FOR_SPACING: usize = 48;
+
 impl General<'_> {
     /// GROUP BY, with each group in one of its rows. No aggregate is holistic.
     pub(super) fn aggregate_in_order(
@@ -39,8 +42,10 @@ impl General<'_> {
         };
         let mut totals = Vec::from_iter(aggregates.iter().chain(&counts).map(total));
         let total_bits = totals.iter().flat_map(|(_, total)| &total.parts).flat_map(|part| &part.bits);
-        if BTreeSet::from_iter(total_bits).len() > bits.len() {
-            table = Table { valid: is_first, ..gathered.table };
+        let credit = if self.bounds.spacing.is_wanted { PLANES_FOR_SPACING } else { 0 };
+        let stays = BTreeSet::from_iter(total_bits).len() + credit > bits.len();
+        if stays {
+            table = Table { valid: is_first, ..gathered.table.clone() };
         } else {
             table.valid = gathered.back(self.c, &[is_first])[0];
             for (_, total) in &mut totals {
@@ -50,6 +55,9 @@ impl General<'_> {
         }
         table.columns.retain(|id, _| keys.contains(id));
         table.columns.extend(totals.into_iter().map(|(id, total)| (id, total.finish(self.c))));
+        if stays {
+            self.note_spacing(&gathered.table, aggregates.iter().chain(&counts), &table);
+        }
         Some(self.tighten(table, input.max_groups(keys)))
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use trefoil_gates::{Shape, Wire};
 use trefoil_operators::Table;
 use trefoil_schema::{Schema, Sizes};
-use trefoil_sql::{AggregateFunction, ColumnId, JoinKind, Rel, Scalar, simplify};
+use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, JoinKind, Rel, Scalar, simplify};
 
 use super::General;
 use crate::timeline::logical::linear::Linear;
@@ -21,6 +21,7 @@ pub struct Bounds {
     valid_rows: BTreeMap<(Shape, Wire), usize>,
     /// For a column of row numbers, the most partitions that it numbers.
     pub(super) partitions: BTreeMap<ColumnId, usize>,
+    pub(super) spacing: super::large_groups::Spacing,
 }
 
 impl Bounds {
@@ -42,21 +43,9 @@ impl General<'_> {
 
     /// Notes what the filters at the top of `rel` say of its `table`: that only large groups are kept, or only the first
     /// rows of each partition.
-    pub fn note_filters(&mut self, mut rel: &Rel, table: &Table) {
-        let mut terms: Vec<Scalar> = Vec::new();
-        loop {
-            match rel {
-                Rel::Filter { predicate, .. } => terms
-                    .extend(predicate.conjuncts().iter().filter(|term| term.columns().len() == 1).cloned()),
-                Rel::Project { columns, .. } => {
-                    let value = |id| {
-                        columns
-                            .iter()
-                            .find(|(own, value)| *own == id && value.columns().len() == 1)
-                            .map(|(_, value)| value.clone())
-                    };
-                    terms = terms.into_iter().map(|term| term.substitute(&value)).collect();
-                }
+    pub fn note_filters(&mut self, rel: &Rel, table: &Table) {
+        for (node, terms) in filtered(rel) {
+            match node {
                 Rel::Window { functions, .. } => {
                     for (id, _) in functions {
                         if let Some((partitions, most)) =
@@ -66,27 +55,54 @@ impl General<'_> {
                         }
                     }
                 }
-                Rel::Aggregate { input, keys, aggregates } if !keys.is_empty() && !terms.is_empty() => {
-                    let not_null = input.not_null(self.schema);
-                    let counts =
-                        aggregates.iter().filter(|(_, call)| call.function == AggregateFunction::Count);
-                    let sizes = counts.map(|(id, count)| {
-                        least_count(
-                            &terms,
-                            *id,
-                            count.filter == Scalar::TRUE && count.argument.never_null(&not_null),
-                        )
-                    });
-                    return self.bounds.note(
-                        table,
-                        max_rows(input, self.schema, self.sizes) / as_rows(sizes.fold(1, i128::max)),
-                    );
+                _ => {
+                    let least = least_counts(rel, self.schema).into_values().fold(1, usize::max);
+                    self.bounds.note(table, max_rows(node.inputs()[0], self.schema, self.sizes) / least);
                 }
-                _ => return,
             }
-            rel = rel.inputs()[0];
         }
     }
+}
+
+/// The windows below the filters at the top of `rel`, and then its groups, each with the terms about single columns.
+fn filtered(mut rel: &Rel) -> Vec<(&Rel, Vec<Scalar>)> {
+    let (mut nodes, mut terms) = (Vec::new(), Vec::<Scalar>::new());
+    loop {
+        match rel {
+            Rel::Filter { predicate, .. } => {
+                terms.extend(predicate.conjuncts().iter().filter(|term| term.columns().len() == 1).cloned())
+            }
+            Rel::Project { columns, .. } => {
+                let value = |id| {
+                    columns
+                        .iter()
+                        .find(|(own, value)| *own == id && value.columns().len() == 1)
+                        .map(|(_, value)| value.clone())
+                };
+                terms = terms.into_iter().map(|term| term.substitute(&value)).collect();
+            }
+            Rel::Window { .. } => nodes.push((rel, terms.clone())),
+            Rel::Aggregate { keys, .. } if !keys.is_empty() && !terms.is_empty() => {
+                nodes.push((rel, terms));
+                return nodes;
+            }
+            _ => return nodes,
+        }
+        rel = rel.inputs()[0];
+    }
+}
+
+/// For each count of the groups below the filters at the top of `rel`, the least that passes those.
+pub(super) fn least_counts(rel: &Rel, schema: &Schema) -> BTreeMap<ColumnId, usize> {
+    let Some((Rel::Aggregate { input, aggregates, .. }, terms)) = filtered(rel).pop() else {
+        return BTreeMap::new();
+    };
+    let not_null = input.not_null(schema);
+    let least = |(id, count): &(ColumnId, Aggregate)| {
+        let is_positive = count.filter == Scalar::TRUE && count.argument.never_null(&not_null);
+        (*id, as_rows(least_count(&terms, *id, is_positive)))
+    };
+    aggregates.iter().filter(|(_, call)| call.function == AggregateFunction::Count).map(least).collect()
 }
 
 /// Each `c` for which one of the `terms` says `sign * column + c >= 0`.

@@ -15,6 +15,7 @@ mod in_order;
 mod join;
 mod key_counts;
 mod keys;
+mod large_groups;
 mod listed;
 mod max_rows;
 mod pairs;

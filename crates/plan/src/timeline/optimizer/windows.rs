@@ -84,7 +84,7 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
         tie_breakers,
         is_argument_shared,
         skips_peers: window.skips_peers && !is_argument_shared,
-        max_rows: o.form.range(window.row).max_rows,
+        max_rows: o.max_rows_of_key(window.row, &window.filter),
     });
     if scan.classes.is_empty() && scan.tie_breakers.is_empty() {
         return o.add(Operator::Window(scan));
