@@ -196,8 +196,14 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         known.sort();
         known.dedup();
         let in_small_keys = self.in_small_keys(rows.row, &scalar);
+        let least_rows = if in_small_keys.is_empty() || rows.valid.is_none() {
+            1
+        } else {
+            self.least_rows_of_key(&rows.known)
+        };
         Ok(Expression {
-            rows: if scalar.can_fail() { rows.valid } else { None },
+            least_rows,
+            rows: if scalar.can_fail() || least_rows > 1 { rows.valid } else { None },
             scalar,
             inputs,
             known,

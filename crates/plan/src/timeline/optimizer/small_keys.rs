@@ -5,9 +5,12 @@
 
 use trefoil_operators::Faults;
 
-use trefoil_sql::{AggregateFunction, Arithmetic, ColumnId, Function, Scalar, WindowFunction};
+use trefoil_sql::{
+    AggregateFunction, Arithmetic, ColumnId, Comparison, Function, Scalar, Type, WindowFunction,
+};
 
 use super::Optimizer;
+use crate::timeline::logical::algebra::unguarded_total;
 use crate::timeline::logical::form::{Definition, Fold, Kind, Row, Window};
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::physical::{Bounds, SMALL_KEY_ROWS};
@@ -20,6 +23,41 @@ impl Optimizer<'_, '_> {
         }
         let known = self.bounded_columns(scalar);
         if is_dear(scalar, &|column| known.contains_key(&column)) { known } else { Bounds::new() }
+    }
+
+    /// The fewest rows that a key can have, if all that is `known` is true of it.
+    pub(super) fn least_rows_of_key(&self, known: &[Scalar]) -> usize {
+        let least = |term: &Scalar| {
+            let Scalar::Compare(how @ (Comparison::Ge | Comparison::Gt), count, bound) = term else {
+                return None;
+            };
+            let least = bound.as_number().filter(|_| count.ty() == Type::Integer)?
+                + i128::from(*how == Comparison::Gt);
+            usize::try_from(least).ok().filter(|_| self.counts_rows_once(count))
+        };
+        known.iter().filter_map(least).fold(1, usize::max)
+    }
+
+    /// Whether a total counts some of the key's rows, and none twice: by itself, or as the sum of its groups' counts.
+    fn counts_rows_once(&self, total: &Scalar) -> bool {
+        let definition = |value: &Scalar| self.form.definition_of(&unguarded_total(value.clone()).1);
+        let Some(Definition::Fold(Fold { select, kind: Kind::Total, argument })) = definition(total) else {
+            return false;
+        };
+        let Some(row) = select.only_row().filter(|&row| !self.form.is_of_any_key(row)) else { return false };
+        let Some(Definition::Window(
+            count @ Window { function: WindowFunction::Aggregate(call, _), cap: None, .. },
+        )) = definition(argument)
+        else {
+            return unguarded_total(argument.clone()).1 == Scalar::integer(1);
+        };
+        let mut firsts = select.filter.iter().filter_map(|term| self.form.first_of_groups(term));
+        call.function == AggregateFunction::Count
+            && firsts.any(|groups| {
+                [groups.row, count.row] == [row; 2]
+                    && groups.partition == count.partition
+                    && groups.filter.iter().all(|term| select.filter.contains(term))
+            })
     }
 
     fn bounded_columns(&mut self, scalar: &Scalar) -> Bounds {
@@ -37,7 +75,11 @@ impl Optimizer<'_, '_> {
                 let row = select.only_row().filter(|&row| !self.form.is_of_any_key(row))?;
                 match kind {
                     Kind::Total if self.max_rows_of_key(row, &select.filter) > SMALL_KEY_ROWS => {
-                        self.bounds(row, argument, true).map(total)
+                        if self.counts_rows_once(&column.into()) {
+                            Some(total((0, 1)))
+                        } else {
+                            self.bounds(row, argument, true).map(total)
+                        }
                     }
                     Kind::Total => self.bounds(row, argument, false).map(total),
                     Kind::Min | Kind::Max | Kind::First | Kind::Last => self.bounds(row, argument, false),

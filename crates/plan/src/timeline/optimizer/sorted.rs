@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Checkpoint, Cost};
 use trefoil_sql::{Scalar, Type};
 
@@ -168,7 +169,13 @@ pub fn by_one_sort(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId
     if !others.is_empty() {
         return ranges::look_up(o, lookup);
     }
-    matching_scan(o, lookup, &equalities).and_then(|scan| o.add(Operator::SortedScan(scan)))
+    let scan = matching_scan(o, lookup, &equalities)?;
+    let may_move_once = equalities.len() > 1 && equalities.iter().any(|it| o.form.is_ordered(&it.own));
+    let is_forced = o.memo.circuit().shuffles == Shuffles::Always;
+    let ways = if may_move_once && !is_forced { vec![true, false] } else { vec![may_move_once] };
+    o.cheapest(ways, |o, moves_once| {
+        o.add(Operator::SortedScan(Box::new(MatchingScan { moves_once, ..*scan.clone() })))
+    })
 }
 
 /// The number of combinations of the values that the rows must share.
@@ -207,7 +214,12 @@ pub fn matching_scan(
     let equal: Vec<[Scalar; 2]> = equalities.iter().map(Equality::sides).collect();
     let matching = matching(o, [lookup.source, lookup.target], &equal)?;
     let matches_nulls = equalities.iter().any(|equality| equality.precondition().is_none());
-    Ok(Box::new(MatchingScan { matching, matches_nulls, scan: folds::scan_of(o, &lookup, None)? }))
+    Ok(Box::new(MatchingScan {
+        matching,
+        matches_nulls,
+        moves_once: false,
+        scan: folds::scan_of(o, &lookup, None)?,
+    }))
 }
 
 /// The nodes for values that the rows `source` and `target` must share.

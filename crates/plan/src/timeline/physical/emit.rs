@@ -200,10 +200,12 @@ impl Emitter<'_, '_> {
         let is_last = blocks.first_with(c, Direction::Backward, heads);
         let [small, last] = [c.xor(heads, is_last), is_last]
             .map(|flag| Table { valid: c.and(rows.valid, flag), ..rows.clone() });
-        let small = small.narrowed_to(c, &expression.in_small_keys);
+        let run = block.min(1 << expression.least_rows.ilog2());
+        let small = small.narrowed_to(c, &expression.in_small_keys).with_one_row_of_each_run(c, run);
         let last = last.with_one_row_of_each_run(c, block);
         let [narrow, wide] = [small, last].map(|rows| evaluate(&rows, c, faults, &expression.scalar));
-        let wide = wide.map_wires(|wire| c.spread(wire, block));
+        let [narrow, wide] =
+            [(narrow, run), (wide, block)].map(|(value, rows)| value.map_wires(|wire| c.spread(wire, rows)));
         Ok(Value::choose(c, is_last, &wide, &narrow))
     }
 

@@ -18,11 +18,10 @@ const MAX_BITS: usize = 200;
 pub fn scan(
     emitter: &mut Emitter<'_, '_>,
     path: AccessPath,
-    MatchingScan { matching, matches_nulls, scan }: &MatchingScan,
+    MatchingScan { matching, matches_nulls, scan, .. }: &MatchingScan,
     sources: Wire,
     values: &[Value; 2],
 ) -> Option<Value> {
-    (matching.equal.len() > 1).then_some(())?;
     let only = |at: usize| Matching { equal: vec![matching.equal[at]], ..matching.clone() };
     let has_order = |&at: &usize| {
         emitter

@@ -143,6 +143,8 @@ pub struct Expression {
     pub known: Vec<Scalar>,
     /// The bounds of some inputs in keys of at most [`SMALL_KEY_ROWS`] rows. If there are any, only the first row of each key counts.
     pub in_small_keys: Bounds,
+    /// Beside such bounds, the fewest rows of a key that counts.
+    pub least_rows: usize,
 }
 
 /// For each row, a fold of `argument` over those `sources` of its key that lie in a window.
@@ -215,6 +217,8 @@ pub struct MatchingScan {
     pub matching: Matching,
     /// Whether a NULL can match. If not, no source has one.
     pub matches_nulls: bool,
+    /// Whether the rows move only into a stored order, if a fold by kind can tell the other values apart there.
+    pub moves_once: bool,
     pub scan: Scan,
 }
 

@@ -93,7 +93,7 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
 
 /// See [`Operator::SortedScan`](super::Operator::SortedScan).
 pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, sorted: &MatchingScan) -> Planned<Value> {
-    let MatchingScan { matching, matches_nulls, scan } = sorted;
+    let MatchingScan { matching, matches_nulls, moves_once, scan } = sorted;
     let mut has_date = scan.has_date.map_or(Ok(Wire::ONE), |has_date| emitter.flag(has_date))?;
     // A target with a NULL finds nothing, like one with no date. So the sort need not tell it from others.
     for &[_, target] in matching.equal.iter().filter(|_| !matches_nulls) {
@@ -102,7 +102,7 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, sorted: &MatchingSc
     }
     let (sources, values) =
         (emitter.flag(scan.sources)?, [emitter.value(scan.argument)?, Value::boolean(has_date)]);
-    if let Some(found) = in_order::scan(emitter, path, sorted, sources, &values) {
+    if *moves_once && let Some(found) = in_order::scan(emitter, path, sorted, sources, &values) {
         return Ok(found);
     }
     among_matches(
