@@ -4,20 +4,19 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use trefoil_judge::{Data, Oracle, Plain, SCHEMA, Verdict};
-use trefoil_plan::{Disclosure, Options, Shuffles, compile};
+use trefoil_plan::{Disclosure, Options, Sets, Shuffles, compile};
 use trefoil_schema::{Schema, Sizes};
 
 const INDEXES: &str = "CREATE INDEX ON encounters (provider_id, enc_type); CREATE INDEX ON medications (patient_id, drug_id, start_date);";
 
 /// Each `<name>` becomes one of its choices, anew at each place.
-const GRAMMAR: [(&str, &[&str]); 13] = [
+const GRAMMAR: [(&str, &[&str]); 16] = [
     (
         "<query>",
         &[
             "SELECT e.enc_type, <of both>, <of e> FROM encounters e <join> medications m ON <on> WHERE <e> GROUP BY 1",
             "SELECT patient_id, encounter_id, hospital_id, BOOL_OR(<e>), MAX(enc_type) FROM encounters e GROUP BY 1, 2, 3 HAVING COUNT(*) < 3",
             "SELECT patient_id, dx_code, enc_type, admit_date, MIN(length_of_stay) FROM encounters e WHERE <e> GROUP BY 1, 2, 3, 4",
-            "SELECT dx_code, COUNT(*), COUNT(DISTINCT patient_id) FROM encounters e WHERE <e> GROUP BY 1 HAVING COUNT(*) >= 4",
             "SELECT m.hospital_id, <of both> FROM medications m <join> encounters e ON <on> AND <e> WHERE <m> GROUP BY 1",
             "SELECT p.sex, <of both> FROM medications m JOIN encounters e ON <on> JOIN patients p ON p.patient_id = m.patient_id WHERE <e> GROUP BY 1",
             "SELECT <of e> FROM encounters e WHERE EXISTS (SELECT 1 FROM medications m WHERE <on> AND <m>) OR <e>",
@@ -48,8 +47,28 @@ const GRAMMAR: [(&str, &[&str]); 13] = [
             "SELECT m.patient_id FROM medications m WHERE EXISTS (SELECT 1 FROM patients p JOIN encounters e USING (patient_id) WHERE <link> AND p.hospital_id = m.hospital_id AND <e>)",
             "SELECT patient_id, COUNT(*) OVER w, MAX(start_date) OVER w, SUM(days_supply) OVER w FROM medications m WHERE <m> WINDOW w AS (PARTITION BY encounter_id)",
             "SELECT admit_date, charge FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY <ordered> ORDER BY admit_date DESC, charge) AS n FROM encounters e WHERE <e>) t WHERE n = 1",
+            "<large>",
+            "<large>",
+            "SELECT patient_id, <of e> FROM encounters e WHERE <e> GROUP BY 1, <keys>",
+            "SELECT EXTRACT(YEAR FROM admit_date), <distinct>, <distinct> FILTER (WHERE <e>) FROM encounters e WHERE <e> AND admit_date BETWEEN '2015-01-01' AND '2025-12-31' GROUP BY 1",
+            "SELECT patient_id, COUNT(*) OVER (PARTITION BY <keys>) FROM encounters e WHERE <e> AND <e>",
         ],
     ),
+    (
+        "<large>",
+        &[
+            "SELECT dx_code, <size>, <of e> FROM encounters e WHERE <e> GROUP BY 1 HAVING <size> >= 4",
+            "SELECT dx_code, hospital_id, <of e> FROM encounters e WHERE <e> GROUP BY 1, 2 HAVING <size> > 1",
+            "SELECT provider_id, <size>, SUM(charge) FROM encounters e WHERE <e> GROUP BY 1 HAVING <size> >= 8",
+            "SELECT dx_code, <size> FROM encounters e JOIN medications m USING (patient_id) GROUP BY 1 HAVING <size> >= 8",
+            "SELECT dx_code, <distinct>, <size> FROM encounters e WHERE <e> GROUP BY 1 HAVING <size> NOT IN (1, 2, 3, 5)",
+            "SELECT <of groups>, <of groups> FROM (SELECT <groups> FROM encounters e WHERE <e> GROUP BY <keys> HAVING <size> >= 4) g WHERE <g>",
+            "SELECT LEAST(g.n, 3), <of groups>, <of groups> FROM (SELECT <groups> FROM encounters e WHERE <e> GROUP BY <keys>) g WHERE <g> GROUP BY 1",
+            "SELECT hospital_id, <of groups> FROM (SELECT hospital_id, <groups> FROM encounters e WHERE <e> GROUP BY 1, <ordered> HAVING <size> > 1) g GROUP BY 1",
+        ],
+    ),
+    ("<size>", &["COUNT(*)", "COUNT(charge)", "COUNT(DISTINCT patient_id)"]),
+    ("<keys>", &["<ordered>", "<ordered>, hospital_id", "<ordered>, enc_type"]),
     ("<ordered>", &["dx_code", "provider_id", "encounter_id", "dx_code, provider_id"]),
     (
         "<of groups>",
@@ -155,6 +174,46 @@ fn generated_queries_are_right_in_stored_orders() {
     }
 }
 
+#[test]
+fn large_groups_and_their_witnesses_are_right_in_stored_orders() {
+    let mut oracle = Oracle::open().unwrap();
+    for seed in 0..10 {
+        oracle.load(&Data::hostile(&oracle.schema, seed, 1 + seed as usize)).unwrap();
+        let rng = &mut StdRng::seed_from_u64(seed);
+        oracle.plain.options.sort.shuffles = Shuffles::Always;
+        oracle.plain.options.sets = Sets::Never;
+        for sql in GRAMMAR[1].1.iter().map(|shape| expanded(shape, rng)) {
+            let verdict = oracle.judge(&sql).unwrap();
+            assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
+        }
+    }
+}
+
+/// Small groups are left out after the LIMIT has counted them, whether or not they were ever made.
+#[test]
+fn a_suppressed_page_is_the_open_page_without_its_small_rows() {
+    let (schema, mut shown) = (schema(), 0);
+    for seed in 0..8 {
+        let plain = Plain::new(&schema, &Data::hostile(&schema, seed, 1 + seed as usize % 4)).unwrap();
+        let (rng, least, mut open) = (&mut StdRng::seed_from_u64(seed), 2 + seed as u32, Options::default());
+        open.sort.shuffles = Shuffles::Always;
+        let disclosure = Some(Disclosure { suppresses: true, ..Disclosure::approved(least) });
+        for order in ["p DESC", "n DESC", "c DESC", "p", "n"] {
+            let sql = format!(
+                "SELECT dx_code, COUNT(DISTINCT patient_id) AS p, COUNT(*) AS n, COUNT(dx_group) AS c FROM encounters e \
+                 WHERE <e> GROUP BY 1 ORDER BY {order}, 1 LIMIT 5 OFFSET {}",
+                seed % 2
+            );
+            let sql = expanded(&sql, rng);
+            let expected = format!("SELECT * FROM ({sql}) t WHERE p >= {least} ORDER BY {order}, 1");
+            let rows = plain.run_with(&sql, &Options { disclosure, ..open.clone() }).unwrap().rows;
+            assert_eq!(rows, plain.run_with(&expected, &open).unwrap().rows, "on data {seed}:\n{sql}");
+            shown += rows.len();
+        }
+    }
+    assert!((20..180).contains(&shown), "{shown}");
+}
+
 /// The counts that the policy adds behind a join are found in other ways by scans than by sorts.
 #[test]
 fn the_policy_masks_the_same_cells_in_stored_orders_as_without_scans() {
@@ -174,6 +233,8 @@ fn the_policy_masks_the_same_cells_in_stored_orders_as_without_scans() {
             "SELECT enc_type, COUNT(*) FROM encounters e WHERE encounter_id IN (SELECT encounter_id FROM medications m WHERE <m>) GROUP BY 1 ORDER BY 1",
             "SELECT COUNT(DISTINCT patient_id) FROM encounters e WHERE <e> AND NOT EXISTS (SELECT 1 FROM medications m WHERE <link> AND <m>)",
             "SELECT COUNT(*) FROM (SELECT encounter_id FROM encounters e WHERE <e> EXCEPT SELECT encounter_id FROM medications m WHERE <m>) t",
+            "SELECT hospital_id, COUNT(*) FROM (SELECT hospital_id FROM encounters e WHERE <e> GROUP BY 1, provider_id HAVING <size> > 1) t GROUP BY 1 ORDER BY 1",
+            "SELECT COUNT(*), SUM(n) FROM (SELECT <size> AS n FROM encounters e WHERE <e> GROUP BY <keys>) t WHERE n <> 2",
         ] {
             let sql = expanded(sql, rng);
             let [by_scans, by_sorts] = [true, false].map(|scans| {
@@ -198,6 +259,8 @@ fn the_patients_behind_a_join_are_counted_without_a_sort() {
         "SELECT enc_type, COUNT(*) FROM encounters WHERE encounter_id IN (SELECT encounter_id FROM medications) GROUP BY 1",
         "SELECT COUNT(*) FROM (SELECT encounter_id FROM encounters INTERSECT SELECT encounter_id FROM medications) t",
         "SELECT sex, COUNT(DISTINCT p.patient_id) FROM patients p JOIN encounters USING (patient_id) JOIN medications USING (encounter_id) GROUP BY 1",
+        "SELECT COUNT(*) FROM (SELECT 1 FROM encounters WHERE provider_id > 0 GROUP BY provider_id HAVING COUNT(*) >= 5) t",
+        "SELECT dx_code, COUNT(*) FROM encounters GROUP BY 1 HAVING COUNT(*) >= 11 ORDER BY 2 DESC, 1 LIMIT 10",
     ] {
         let gates = compile(&schema, &sizes, sql, &options).unwrap().graph.cost().gates / 75_000_000;
         assert!(gates < 600, "{gates}: {sql}");

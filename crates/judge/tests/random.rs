@@ -102,6 +102,17 @@ mod shape {
     }
 
     #[test]
+    fn tiles() {
+        check("tiles");
+        check_under(None, Class::Shape("tiles", false), 40, 4);
+    }
+
+    #[test]
+    fn groups_with_a_row() {
+        check("groups with a row");
+    }
+
+    #[test]
     fn large_groups() {
         check("large groups");
         check_under(None, Class::Shape("large groups", false), 60, 8);

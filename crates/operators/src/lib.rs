@@ -18,6 +18,7 @@ mod ordered;
 mod result;
 pub mod segments;
 mod table;
+mod tiles;
 mod value;
 
 pub use aggregate::{
@@ -35,4 +36,5 @@ pub use result::{
     finish, first_rows, mark_headings,
 };
 pub use table::Table;
+pub use tiles::tiles;
 pub use value::{Listing, Set as Possible, Value};

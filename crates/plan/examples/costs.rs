@@ -1,6 +1,6 @@
 //! Counts what queries cost on Tidewater at full size, without running them.
 //!
-//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--schema=FILE] [--mbit=N] [--delay-ms=N] [--guarded] [--sets=none|stored|working] workload/queries/cohort/*.sql
+//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--schema=FILE] [--encounters=N] [--mbit=N] [--delay-ms=N] [--guarded] [--sets=none|stored|working] workload/queries/cohort/*.sql
 //!
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
 //! A comment such as `-- weight: 5` says how often a query is asked, which the weighted figures take into account.
@@ -23,8 +23,8 @@ use trefoil_schema::{Counts, Schema, Sizes};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Patients, encounters and medications.
-const TABLE_ROWS: [usize; 3] = [6_000_000, 60_000_000, 9_000_000];
+/// Patients, encounters and medications, for each hundred encounters.
+const TABLE_SHARES: [usize; 3] = [10, 100, 15];
 
 /// As much as a party's planner has.
 const STACK_BYTES: usize = 256 << 20;
@@ -45,13 +45,16 @@ fn main() -> Result<(), Box<dyn Error>> {
     let option = |name: &str| flags.iter().find_map(|flag| flag.strip_prefix(name));
     let ddl = option("--schema=").map(std::fs::read_to_string).transpose()?;
     let schema = Schema::parse(ddl.as_deref().unwrap_or(include_str!("../../../workload/schema.sql")), 18)?;
-    let sizes = Sizes::new(&schema, TABLE_ROWS.to_vec()).with_counts(&schema, counts(&schema));
+    let number = |name: &str| option(name).map(str::parse::<u64>).transpose();
+    let encounters = number("--encounters=")?.unwrap_or(60_000_000) as usize;
+    let table_rows = TABLE_SHARES.map(|share| encounters * share / 100);
+    let sizes = Sizes::new(&schema, table_rows.to_vec()).with_counts(&schema, counts(&schema, table_rows));
+    let per_row = |count: u64| count as f64 / table_rows.iter().sum::<usize>() as f64;
     let disclosure = match (has("--guarded"), has("--self-service")) {
         (true, _) => Some(Disclosure { suppresses: true, ..Disclosure::approved(11) }),
         (_, true) => Some(Disclosure { suppresses: true, ..Disclosure::self_service(11) }),
         _ => None,
     };
-    let number = |name: &str| option(name).map(str::parse::<u64>).transpose();
     let costs = CostModel { delay_us: 1000 * number("--delay-ms=")?.unwrap_or(5), ..CostModel::default() };
     let costs = number("--mbit=")?.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s));
     let options = Options {
@@ -78,7 +81,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             query.result.padded_rows(),
             query.charged_bits
         )];
-        lines.extend(has("--plans").then(|| steps(&query)).into_iter().flatten());
+        lines.extend(has("--plans").then(|| steps(&query, per_row)).into_iter().flatten());
         lines.extend(query.physical_plans.iter().map(|plan| format!("{plan}\n")));
         Ok(Counted { name, weight: weight(text), gates_per_row: gates, obstacle: obstacle(&query), lines })
     };
@@ -101,13 +104,9 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 /// What 18 hospitals of equal size would declare.
-fn counts(schema: &Schema) -> Vec<Counts> {
-    let batch = tidewater::batch(schema, TABLE_ROWS.map(|rows| rows.div_ceil(18)).to_vec());
-    Counts::sum(schema, &TABLE_ROWS, &[(schema, &batch); 18])
-}
-
-fn per_row(count: u64) -> f64 {
-    count as f64 / TABLE_ROWS.iter().sum::<usize>() as f64
+fn counts(schema: &Schema, table_rows: [usize; 3]) -> Vec<Counts> {
+    let batch = tidewater::batch(schema, table_rows.map(|rows| rows.div_ceil(18)).to_vec());
+    Counts::sum(schema, &table_rows, &[(schema, &batch); 18])
 }
 
 fn weight(text: &str) -> f64 {
@@ -115,8 +114,8 @@ fn weight(text: &str) -> f64 {
     stated.and_then(|weight| weight.trim().parse().ok()).unwrap_or(1.0)
 }
 
-fn steps(query: &Query) -> impl Iterator<Item = String> {
-    let steps = query.operators.iter().map(|step| {
+fn steps(query: &Query, per_row: impl Fn(u64) -> f64) -> impl Iterator<Item = String> {
+    let steps = query.operators.iter().map(move |step| {
         format!(
             "{:>46.1} {:>19} {}{}",
             per_row(step.gates),

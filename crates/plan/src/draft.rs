@@ -7,6 +7,7 @@ use trefoil_policy::Guarded;
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnIds, Field, Rel};
 
+use crate::general::off_the_page;
 use crate::late_counts::Postponed;
 use crate::lower::{Lowering, NeedsRewriting, Strategy};
 use crate::model::{Fit, Pending};
@@ -171,14 +172,16 @@ fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resu
     }
     let needed = fields.iter().map(|field| field.column).chain(page.keys.iter().map(|key| key.column));
     let needed = needed.chain(query.flags()).collect();
+    let suppresses = lowering.options.disclosure.is_some_and(|disclosure| disclosure.suppresses);
+    let least = off_the_page(query, rows, page, lowering.schema).filter(|_| suppresses).unwrap_or_default();
     let (loose, page) =
         match Postponed::of(query, rows, page, &fields.iter().map(|field| field.column).collect()) {
             Some(postponed) => {
                 let needed = postponed.announce(lowering, page, &needed);
-                let table = lowering.lower(&postponed.rows, &needed)?;
+                let table = lowering.asking_for(least, |it| it.lower(&postponed.rows, &needed))?;
                 postponed.complete(lowering, table, page)
             }
-            None => (lowering.lower(rows, &needed)?, page),
+            None => (lowering.asking_for(least, |it| it.lower(rows, &needed))?, page),
         };
     let is_picked = page.limit.is_some_and(|limit| limit.saturating_add(page.offset) <= FEW_FIRST_ROWS);
     let table = if is_picked { loose.clone() } else { lowering.general().tightened(rows, loose.clone()) };

@@ -9,7 +9,7 @@ use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
 
 use crate::explain::{Purpose, Step, Steps, describe};
-use crate::general::{Bounds, General, Orders};
+use crate::general::{Bounds, General, LeastCounts, Orders, filtered_out};
 use crate::late_counts::LateCounts;
 use crate::timeline::{self, Obstacle};
 use crate::{Options, PlanError, TableUse, adjustments};
@@ -53,6 +53,8 @@ pub(crate) struct Lowering<'a> {
     /// Whether [`Strategy::crosses_keys`] has made a difference.
     pub has_asked_to_cross_keys: bool,
     pub late_counts: LateCounts,
+    /// What is asked of the groups that are being lowered.
+    pub least_counts: LeastCounts,
     pub tables: TableUse,
     /// Why the query is refused, if that only shows in the domains of its columns.
     pub refusal: Option<PlanError>,
@@ -102,6 +104,7 @@ impl<'a> Lowering<'a> {
             strategy,
             has_asked_to_cross_keys: false,
             late_counts: LateCounts::default(),
+            least_counts: LeastCounts::new(),
             tables: TableUse::default(),
             refusal: None,
             orders,
@@ -128,23 +131,31 @@ impl<'a> Lowering<'a> {
             Rel::Shared { source, columns } => self.lower_shared(source, columns),
             Rel::Window { .. } if adjustments::is_among(rel) => adjustments::lower(self, rel, needed),
             // The disclosure policy tells the faults of rows from those of their totals.
-            Rel::Aggregate { aggregates, .. } => {
+            Rel::Aggregate { .. } => {
                 let earlier = std::mem::take(&mut self.faults);
-                let table = self
-                    .lower_operator(rel, needed)
-                    .inspect(|groups| self.general().note_counts(aggregates, groups));
+                let table = self.lower_operator(rel, needed);
                 let own = std::mem::replace(&mut self.faults, earlier);
                 self.faults.add_of_aggregate(own);
                 table
             }
             _ => {
-                self.general().expect_filters(rel);
-                let table = self.lower_operator(rel, needed)?;
-                let table = self.general().without_gaps(rel, table);
+                let least = filtered_out(rel, self.schema);
+                let table = self.asking_for(least, |this| this.lower_operator(rel, needed))?;
                 self.general().note_filters(rel, &table);
                 Ok(table)
             }
         }
+    }
+
+    /// Does `work` that needs no group with less than these counts.
+    pub fn asking_for<T>(&mut self, mut least: LeastCounts, work: impl FnOnce(&mut Self) -> T) -> T {
+        for (&id, &outer) in &self.least_counts {
+            least.insert(id, least.get(&id).map_or(outer, |&own| own.max(outer)));
+        }
+        let outer = std::mem::replace(&mut self.least_counts, least);
+        let done = work(self);
+        self.least_counts = outer;
+        done
     }
 
     fn lower_operator(&mut self, rel: &Rel, needed: &ColumnSet) -> Result<Table, NeedsRewriting> {
@@ -184,7 +195,9 @@ impl<'a> Lowering<'a> {
         if let (Rel::Aggregate { keys, aggregates, .. }, Ok(inputs)) = (rel, &inputs) {
             self.steps.blame(&step, Obstacle::of_groups(&inputs[0], keys, aggregates));
         }
-        let table = inputs.map(|inputs| self.general().lower(rel, inputs));
+        let table = inputs.map(|inputs| {
+            General { least_counts: self.least_counts.clone(), ..self.general() }.lower(rel, inputs)
+        });
         self.end(step, table.iter().flat_map(Table::wires));
         table
     }
@@ -220,6 +233,7 @@ impl<'a> Lowering<'a> {
             ids,
             orders,
             bounds,
+            least_counts: LeastCounts::new(),
             numbers_keys: strategy.numbers_keys,
             whole: strategy.whole.unwrap_or(sizes),
             schema,

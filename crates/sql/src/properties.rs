@@ -215,6 +215,7 @@ impl Rel {
             }
             Rel::Filter { input, predicate } => {
                 let fixed = predicate.columns().into_iter().filter(|&id| fixes(predicate, &id.into()));
+                let fixed = fixed.chain(fixed_partition(input, predicate));
                 input.is_unique_on(&fixed.chain(columns.iter().copied()).collect())
             }
             Rel::Window { input, partition, functions, .. }
@@ -326,4 +327,13 @@ fn fixes(predicate: &Scalar, value: &Scalar) -> bool {
         Scalar::Not(of) => **of == *value,
         _ => false,
     })
+}
+
+/// The columns of a `window`'s partition whose expressions a `predicate` on its rows [`fixes`].
+fn fixed_partition(window: &Rel, predicate: &Scalar) -> Vec<ColumnId> {
+    let Rel::Window { input, partition, .. } = window else { return Vec::new() };
+    let Rel::Project { columns, .. } = &**input else { return Vec::new() };
+    let value = |id| columns.iter().find(|(own, _)| *own == id).map(|(_, value)| value.clone());
+    let predicate = predicate.clone().substitute(&value);
+    partition.iter().copied().filter(|&id| value(id).is_some_and(|value| fixes(&predicate, &value))).collect()
 }

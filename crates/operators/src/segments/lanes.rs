@@ -76,7 +76,7 @@ fn in_order(direction: Direction, mut lanes: Vec<Wire>) -> Vec<Wire> {
 }
 
 /// Deals the rows out to `count` lanes, a power of two.
-fn deal(c: &mut Circuit, wire: Wire, count: usize) -> Vec<Wire> {
+pub(super) fn deal(c: &mut Circuit, wire: Wire, count: usize) -> Vec<Wire> {
     if count == 1 {
         return vec![wire];
     }

@@ -123,6 +123,30 @@ impl Regrouped {
             .unwrap_or_else(|| Regrouped::new(c, shape, key, payload))
     }
 
+    /// For each of the `values`, bits that are equal just where it is. If one has a stored order, it has that order's bits,
+    /// and the others as few as tell their possibilities apart.
+    pub fn equality_keys(c: &mut Circuit, values: &[Value]) -> Vec<Vec<Wire>> {
+        let has_order = |value: &Value| {
+            let bits = value.with_null(Wire::ZERO).stored_key(c);
+            Regrouped::has_stored_order(c, &bits)
+        };
+        let Some(ordered) = values.iter().position(has_order) else {
+            return values.iter().map(|value| value.equality_key(c)).collect();
+        };
+        let mut keys = Vec::from_iter(values.iter().map(|value| value.stored_key(c)));
+        if Regrouped::has_stored_order(c, &keys.concat()) {
+            return keys;
+        }
+        for (at, value) in values.iter().enumerate().filter(|&(at, _)| at != ordered) {
+            let key = value.equality_key(c);
+            let is_narrower = |size: usize| bits_for(size as u128 - 1) < Regrouped::class(key.clone()).len();
+            let is_listed =
+                value.domain_size().is_some_and(|size| size <= 1 << MAX_FLAGGED_BITS && is_narrower(size));
+            keys[at] = is_listed.then(|| value.listing(c)).flatten().map_or(key, |listing| listing.code);
+        }
+        keys
+    }
+
     /// Whether a stored order is by just these `bits`.
     pub fn has_stored_order(c: &mut Circuit, bits: &[Wire]) -> bool {
         InOrder::find(c, bits, true).is_some_and(|(_, lacking)| lacking.is_empty())
@@ -257,6 +281,12 @@ impl Gathered {
             runs_of_keys,
             rows,
         })
+    }
+
+    /// Wires of the timeline, in the gathered rows.
+    pub fn forward(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
+        let Way::Placed { stored, passes } = &self.rows.way else { unreachable!("no sort gathers rows") };
+        forward(c, stored.iter().map(|stored| &stored.order.placement).chain(passes), wires)
     }
 
     /// Wires of the gathered rows, in the timeline.

@@ -109,6 +109,9 @@ impl General<'_> {
         let (value, groups) = (&table.columns[&argument], Grouping::new(self.c, &keys)?);
         let is_taken = table.predicate(self.c, self.faults, &aggregate.filter);
         let valid = word::all(self.c, &[table.valid, is_taken, !value.null]);
+        if let Some(firsts) = self.first_witnesses(value, valid, &groups) {
+            return Some(Value::boolean(firsts));
+        }
         if let Some(runs) = self.known_runs(table, argument) {
             return runs
                 .first_of_kind(self.c, Direction::Backward, valid, groups.code(), groups.size())

@@ -86,16 +86,15 @@ impl General<'_> {
         max_groups: usize,
     ) -> Table {
         let runs = sorted.runs(self.c, order.len());
-        let mut table = sorted.table.clone();
-        table.columns.retain(|id, _| order.iter().any(|key| key.column == *id));
-        table.valid = runs.first_with(self.c, Direction::Forward, table.valid);
+        let (rows, heads) = (&sorted.table, self.heads(&sorted.table, runs, aggregates));
+        let key = |key: &SortKey| {
+            (key.column, rows.columns[&key.column].map_wires(|wire| heads.first(self.c, wire)))
+        };
+        let mut table =
+            Table { shape: heads.shape, valid: heads.valid, columns: order.iter().map(key).collect() };
         for (id, aggregate) in aggregates {
-            let partial = self.partial(&sorted.table, aggregate);
-            table
-                .columns
-                .insert(*id, so_far(self.c, runs, Direction::Backward, max_rows, &partial).finish(self.c));
+            table.columns.insert(*id, self.total(rows, &heads, max_rows, aggregate).finish(self.c));
         }
-        self.note_spacing(&sorted.table, aggregates, &table);
         let table = self.tighten(table, max_groups);
         self.orders.note(&table, order);
         table

@@ -11,6 +11,7 @@ use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, Comparison, Scalar, SortKey, Type};
 
 use super::condition::Term;
+use super::witnesses::Witnesses;
 use super::{General, Side, unsigned};
 
 /// How far to look for a table's tag among the conditions on its rows.
@@ -31,6 +32,8 @@ pub struct Orders {
     stable_sorts: Vec<Vec<Wire>>,
     /// The numbers that have been asked for, by table group.
     key_numbers: BTreeMap<usize, Value>,
+    /// The keys that have left a timeline, but can be found there again.
+    pub(super) witnesses: Vec<Witnesses>,
 }
 
 impl Orders {

@@ -21,7 +21,6 @@ pub struct Bounds {
     valid_rows: BTreeMap<(Shape, Wire), usize>,
     /// For a column of row numbers, the most partitions that it numbers.
     pub(super) partitions: BTreeMap<ColumnId, usize>,
-    pub(super) spacing: super::large_groups::Spacing,
 }
 
 impl Bounds {

@@ -22,6 +22,7 @@ mod pairs;
 mod summary;
 mod together;
 mod window;
+mod witnesses;
 
 use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::{Faults, Number, Page, Table, Value, first_rows};
@@ -32,6 +33,7 @@ use crate::key_numbers::{is_numbered, is_token};
 pub use bounds::SortOptions;
 use condition::Term;
 pub(crate) use keys::Orders;
+pub(crate) use large_groups::{LeastCounts, filtered_out, off_the_page};
 pub(crate) use max_rows::Bounds;
 
 /// Builds the circuits of operators that sort.
@@ -41,6 +43,8 @@ pub(crate) struct General<'a> {
     pub ids: &'a mut ColumnIds,
     pub orders: &'a mut Orders,
     pub bounds: &'a mut Bounds,
+    /// What is asked of the groups that it makes.
+    pub least_counts: LeastCounts,
     /// See [`Strategy::numbers_keys`](crate::lower::Strategy::numbers_keys).
     pub numbers_keys: bool,
     pub schema: &'a Schema,

@@ -2,7 +2,7 @@
 
 use trefoil_circuits::scan::Direction;
 use trefoil_operators::segments::Partitions;
-use trefoil_operators::{GroupLookup, Grouping, Ordered, Table, Value};
+use trefoil_operators::{GroupLookup, Grouping, Ordered, Table, Value, tiles};
 use trefoil_sql::{ColumnId, Frame, SortKey, Type, WindowFunction};
 
 use super::few::gates_to_sort;
@@ -17,6 +17,13 @@ impl General<'_> {
         order: &[SortKey],
         functions: &[(ColumnId, WindowFunction)],
     ) -> Table {
+        if let Some(&(id, WindowFunction::Tile(count))) =
+            functions.iter().find(|(_, function)| matches!(function, WindowFunction::Tile(_)))
+        {
+            let table = self.with_tiles(&input, order, id, count as usize);
+            let others = Vec::from_iter(functions.iter().filter(|(other, _)| *other != id).cloned());
+            return self.window(Side { table, ..input }, partition, order, &others);
+        }
         if let Some(table) = self.window_by_counting(&input, partition, functions) {
             return table;
         }
@@ -50,6 +57,19 @@ impl General<'_> {
             rows.table.columns.insert(id, total.in_every_row(self.c, rows.table.shape));
         }
         rows.table
+    }
+
+    /// The rows, each with which of so many tiles it is in as the column `id`.
+    fn with_tiles(&mut self, input: &Side<'_>, order: &[SortKey], id: ColumnId, count: usize) -> Table {
+        let values = Vec::from_iter(order.iter().map(|key| input.table.columns[&key.column].clone()));
+        // Rows that tie go by their places, which tell what the last keys would if the rows are in the order of those.
+        let is_in_order =
+            |&from: &usize| self.orders.depth(&order[from..], &values[from..]) == order.len() - from;
+        let order = &order[..(0..order.len()).find(is_in_order).unwrap_or(order.len())];
+        let mut table = self.tighten(input.table.clone(), input.rows);
+        let key = Vec::from_iter(self.sort_keys(&mut table.clone(), order).into_iter().rev().flatten());
+        table.columns.insert(id, tiles(self.c, table.shape, table.valid, &key, count));
+        table
     }
 
     /// An aggregate over all the rows, in one row. What is worked out from that alone is not done again in each.

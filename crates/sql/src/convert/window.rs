@@ -8,7 +8,7 @@ use trefoil_schema::calendar::MICROS_PER_DAY;
 use super::typed::{exactly, unify};
 use super::*;
 use crate::interval::Interval;
-use Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};
+use Arithmetic::Add;
 
 /// The functions of one partition and order.
 struct Over {
@@ -172,7 +172,7 @@ impl Over {
 /// Whether the function's value depends on the order among peers, and its frame does not.
 fn tells_peers_apart(function: &WindowFunction) -> bool {
     match function {
-        WindowFunction::RowNumber | WindowFunction::Shift { .. } => true,
+        WindowFunction::RowNumber | WindowFunction::Tile(_) | WindowFunction::Shift { .. } => true,
         WindowFunction::Rank | WindowFunction::DenseRank | WindowFunction::Adjustment(_) => false,
         WindowFunction::FirstValue(_, frame) => {
             frame.unit == FrameUnit::Rows || frame.start == Bound::Unbounded && frame.end == Bound::Offset(0)
@@ -221,23 +221,9 @@ fn ranking(
     if name == "ntile" {
         let [tiles] = exactly(arguments)?;
         let tiles = Some(tiles.constant::<u32>()?).filter(|&tiles| tiles > 0);
-        let tiles =
-            Scalar::integer(tiles.ok_or_else(|| SqlError::new("NTILE needs at least one tile"))?.into());
-        // The first `rows % tiles` tiles have one row more than the others.
-        let (before, rows) = (plus(over(WindowFunction::RowNumber), -1), over(count(Frame::WHOLE)));
-        let (size, large) =
-            (rows.clone().arithmetic(Divide, tiles.clone()), rows.arithmetic(Remainder, tiles.clone()));
-        let in_large =
-            before.clone().compare(Comparison::Lt, large.clone().arithmetic(Multiply, plus(size.clone(), 1)));
-        let last_tile = Scalar::integer(tiles.as_number().expect("it is a constant") - 1);
-        let in_small = before.clone().arithmetic(Subtract, large);
-        // The bounds change no value, but tell how few there are.
-        let place = Scalar::Call(
-            Function::Greatest,
-            vec![in_large.clone().choose(before, in_small), Scalar::integer(0)],
-        );
-        let tile = place.arithmetic(Divide, at_least_one(in_large.choose(plus(size.clone(), 1), size)));
-        return Ok(plus(Scalar::Call(Function::Least, vec![tile, last_tile]), 1));
+        let tiles = tiles.ok_or_else(|| SqlError::new("NTILE needs at least one tile"))?;
+        let (number, rows) = (over(WindowFunction::RowNumber), over(count(Frame::WHOLE)));
+        return Ok(plus(WindowFunction::tile_of(number, rows, tiles), 1));
     }
     let [] = exactly(arguments)?;
     Ok(match name {

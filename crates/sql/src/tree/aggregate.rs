@@ -1,6 +1,6 @@
 //! Functions of many rows: aggregates and window functions.
 
-use super::{Adjustment, Arithmetic, Function, Scalar, Type};
+use super::{Adjustment, Arithmetic, Comparison, Function, Scalar, Type};
 
 /// One aggregate of a group. It skips the rows whose argument is NULL. Over no rows a count is 0,
 /// and any other aggregate is NULL.
@@ -118,6 +118,8 @@ pub enum WindowFunction {
     RowNumber,
     Rank,
     DenseRank,
+    /// One less than NTILE, of two tiles or more. Only the planner makes it, for a window without partitions.
+    Tile(u32),
     /// The argument `offset` rows on (LEAD) or, if negative, back (LAG). Where the partition has no
     /// such row, `default` evaluated at the current row. The offset is not 0.
     Shift {
@@ -165,10 +167,31 @@ impl Frame {
 }
 
 impl WindowFunction {
+    /// [`WindowFunction::Tile`], given the row's `number` among so many `rows`.
+    pub fn tile_of(number: Scalar, rows: Scalar, tiles: u32) -> Scalar {
+        use Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};
+        let plus = |value: Scalar, more| value.arithmetic(Add, Scalar::integer(more));
+        let at_least = |value, least| Scalar::Call(Function::Greatest, vec![value, Scalar::integer(least)]);
+        // The first `rows % tiles` tiles have one row more than the others.
+        let [size, large] = [Divide, Remainder]
+            .map(|operator| rows.clone().arithmetic(operator, Scalar::integer(tiles.into())));
+        let before = plus(number, -1);
+        let in_large =
+            before.clone().compare(Comparison::Lt, large.clone().arithmetic(Multiply, plus(size.clone(), 1)));
+        let in_small = before.clone().arithmetic(Subtract, large);
+        // The bounds change no value, but tell how few there are.
+        let place = at_least(in_large.clone().choose(before, in_small), 0);
+        let tile = place.arithmetic(Divide, at_least(in_large.choose(plus(size.clone(), 1), size), 1));
+        Scalar::Call(Function::Least, vec![tile, Scalar::integer(i128::from(tiles) - 1)])
+    }
+
     /// The type of the result.
     pub fn ty(&self) -> Type {
         match self {
-            WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => Type::Integer,
+            WindowFunction::RowNumber
+            | WindowFunction::Rank
+            | WindowFunction::DenseRank
+            | WindowFunction::Tile(_) => Type::Integer,
             WindowFunction::Shift { argument, .. } => argument.ty(),
             WindowFunction::FirstValue(argument, _) | WindowFunction::LastValue(argument, _) => argument.ty(),
             WindowFunction::Aggregate(aggregate, _) => aggregate.ty(),
@@ -179,7 +202,10 @@ impl WindowFunction {
     /// The expressions that it evaluates for each row.
     pub fn scalars(&self) -> Vec<&Scalar> {
         match self {
-            WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => Vec::new(),
+            WindowFunction::RowNumber
+            | WindowFunction::Rank
+            | WindowFunction::DenseRank
+            | WindowFunction::Tile(_) => Vec::new(),
             WindowFunction::Shift { argument, default, .. } => vec![argument, default],
             WindowFunction::FirstValue(argument, _) | WindowFunction::LastValue(argument, _) => {
                 vec![argument]
@@ -192,7 +218,10 @@ impl WindowFunction {
     /// [`WindowFunction::scalars`], to change.
     pub fn scalars_mut(&mut self) -> Vec<&mut Scalar> {
         match self {
-            WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => Vec::new(),
+            WindowFunction::RowNumber
+            | WindowFunction::Rank
+            | WindowFunction::DenseRank
+            | WindowFunction::Tile(_) => Vec::new(),
             WindowFunction::Shift { argument, default, .. } => vec![argument, default],
             WindowFunction::FirstValue(argument, _) | WindowFunction::LastValue(argument, _) => {
                 vec![argument]

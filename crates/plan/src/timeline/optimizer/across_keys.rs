@@ -40,7 +40,8 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
         order = &order[..=at];
     }
     // The sort is stable, so rows that tie stay in the order of their keys.
-    if let (WindowFunction::RowNumber, [others @ .., last]) = (&window.function, order)
+    if let (WindowFunction::RowNumber | WindowFunction::Tile(_), [others @ .., last]) =
+        (&window.function, order)
         && o.form.definition_of(&last.value) == Some(&Definition::Key)
         && !last.descending
         && !o.form.is_key_nullable
@@ -69,7 +70,7 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
 /// A value to partition by. Unless the filter narrows it, it is that of all rows, by which others may sort too.
 fn class(o: &mut Optimizer<'_, '_>, rows: &RowSet, value: &Scalar) -> Planned<NodeId> {
     let narrow = o.value(rows, value)?;
-    if value.as_column().is_none() {
+    if value.as_column().is_none() || o.form.is_ordered(value) {
         return Ok(narrow);
     }
     let plain = o.value_at(rows.row, value)?;

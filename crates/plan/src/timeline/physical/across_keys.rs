@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::segments::{Partitions, Regrouped, Segments};
-use trefoil_operators::{Faults, GroupLookup, Grouping, Table, Value, aggregate_listed_groups};
+use trefoil_operators::{Faults, GroupLookup, Grouping, Table, Value, aggregate_listed_groups, tiles};
 use trefoil_sql::{Aggregate, ColumnId, ColumnIds, Frame, Scalar, WindowFunction};
 
 use super::tie_breakers::first_or_second;
@@ -41,7 +41,10 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowAc
         emitter.lowering.steps.blame(&step, Obstacle::WideDistinct);
     }
     let (c, inputs) = (&mut emitter.lowering.circuit, Inputs { shape, rows, partition, arguments });
-    let value = by_counting(c, &window.function, &inputs).or_else(|| by_sorting(c, window, inputs, order));
+    let value = match window.function {
+        WindowFunction::Tile(count) => Some(tiles(c, shape, rows, &order, count as usize)),
+        _ => by_counting(c, &window.function, &inputs).or_else(|| by_sorting(c, window, inputs, order)),
+    };
     emitter.lowering.end(step, value.iter().flat_map(Value::wires));
     value.ok_or(Obstacle::WindowOffKey)
 }
@@ -69,7 +72,7 @@ fn by_counting(c: &mut Circuit, function: &WindowFunction, inputs: &Inputs) -> O
 
 fn by_sorting(c: &mut Circuit, window: &WindowAcrossKeys, inputs: Inputs, order: Vec<Wire>) -> Option<Value> {
     let Inputs { shape, rows, partition, arguments } = inputs;
-    let class = Regrouped::class(partition.iter().flat_map(|value| value.equality_key(c)));
+    let class = Regrouped::class(Regrouped::equality_keys(c, &partition).concat());
     if window.function == WindowFunction::RowNumber
         && window.cap == Some(2)
         && order.is_empty()

@@ -63,11 +63,15 @@ pub fn window(
     window: &WindowScan,
     arguments: &[Value],
 ) -> Option<Value> {
-    (classes.len() > 1).then_some(())?;
-    let keys = Vec::from_iter(classes.iter().map(|class| class.equality_key(c)));
+    // A stored order lacks the flag for NULL, which is then one more of the other values.
+    let key =
+        |class: &Value| Vec::from_iter(class.stored_key(c).into_iter().filter(|&bit| bit != class.null));
+    let keys = Vec::from_iter(classes.iter().map(key));
     let (ordered, mut others) =
         (keys.iter().position(|key| Regrouped::has_stored_order(c, key))?, classes.to_vec());
-    others.remove(ordered);
+    let null = others.remove(ordered).null;
+    others.extend((null != Wire::ZERO).then(|| Value::boolean(null)));
+    (!others.is_empty()).then_some(())?;
     let (key, grouping) = (&keys[ordered], Grouping::new(c, &others)?);
     let (ends, values) =
         (rows.whole.boundaries(c, key), Vec::from_iter(arguments.iter().flat_map(Value::wires)));

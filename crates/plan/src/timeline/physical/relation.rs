@@ -2,10 +2,12 @@
 
 use trefoil_gates::{Shape, Wire};
 use trefoil_operators::{KeyCounts, Number, Table, Value, weighted_percentiles};
-use trefoil_sql::{ColumnId, Constant, Type};
+use trefoil_sql::{ColumnId, Constant, Scalar, Type};
 
 use super::{Emitter, NodeId, Relation, Totals, cases};
 use crate::explain::Purpose;
+use crate::general::{General, LeastCounts};
+use crate::timeline::logical::scalars::or_zero;
 use crate::timeline::{Obstacle, Planned};
 
 impl Emitter<'_, '_> {
@@ -26,7 +28,7 @@ impl Emitter<'_, '_> {
             }
             Relation::Aggregate { input, max_rows, totals } => {
                 let table = self.relation(input)?;
-                self.aggregate(input, table, *max_rows, totals)?
+                self.aggregate(input, table, *max_rows, totals, LeastCounts::new())?
             }
             Relation::AggregateEach { cases, totals } => self.aggregate_each(cases, totals)?,
             Relation::Percentiles { input, keys, weight, calls } => {
@@ -38,7 +40,7 @@ impl Emitter<'_, '_> {
                 groups.ok_or(Obstacle::PercentileOfPairs)?
             }
             Relation::Finish { input, results, dropped, means } => {
-                let mut table = self.relation(input)?;
+                let mut table = self.last_totals(input, results)?;
                 let results = table.project(&mut self.lowering.circuit, &mut self.lowering.faults, results);
                 table.columns.retain(|id, _| !dropped.contains(id));
                 table.columns.extend(results.columns);
@@ -55,6 +57,18 @@ impl Emitter<'_, '_> {
         })
     }
 
+    /// The groups from which the query's aggregates are these `results`. Only here are their counts whole.
+    fn last_totals(&mut self, groups: &Relation, results: &[(ColumnId, Scalar)]) -> Planned<Table> {
+        let Relation::Aggregate { input, max_rows, totals } = groups else { return self.relation(groups) };
+        let total_of = |count: ColumnId| {
+            let is_count = |&sum: &ColumnId| results.contains(&(count, or_zero(sum.into())));
+            totals.sums.iter().copied().find(is_count).unwrap_or(count)
+        };
+        let least = self.lowering.least_counts.iter().map(|(&id, &least)| (total_of(id), least)).collect();
+        let table = self.relation(input)?;
+        self.aggregate(input, table, *max_rows, totals, least)
+    }
+
     fn aggregate_each(&mut self, cases: &[(Relation, usize)], totals: &Totals) -> Planned<Table> {
         let tables = cases.iter().map(|(input, _)| self.relation(input)).collect::<Planned<Vec<_>>>()?;
         let step =
@@ -63,7 +77,7 @@ impl Emitter<'_, '_> {
         let together = cases::totals_together(&mut self.lowering.general(), &tables, totals);
         self.lowering.end(step, together.iter().flatten().flat_map(Table::wires));
         let alone = |((input, max_rows), table): (&(Relation, usize), _)| {
-            self.aggregate(input, table, *max_rows, totals)
+            self.aggregate(input, table, *max_rows, totals, LeastCounts::new())
         };
         let groups: Vec<Table> = match together {
             Some(groups) => groups.into_iter().map(|groups| with_sums_of_nothing(groups, totals)).collect(),
@@ -79,6 +93,7 @@ impl Emitter<'_, '_> {
         table: Table,
         max_rows: usize,
         totals: &Totals,
+        least_counts: LeastCounts,
     ) -> Planned<Table> {
         if let Some(count) = self.count_keys(&table, totals) {
             return Ok(count);
@@ -95,7 +110,7 @@ impl Emitter<'_, '_> {
         let key_counts = (!counts.is_empty()).then_some(KeyCounts { starts, counts: &counts });
         let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
         self.lowering.steps.blame(&step, Obstacle::of_groups(&table, keys, calls));
-        let mut general = self.lowering.general();
+        let mut general = General { least_counts, ..self.lowering.general() };
         let mut table = match key_counts {
             None => general.aggregate_table(table, max_rows, keys, calls),
             Some(key_counts) => general.aggregate_with_key_counts(table, max_rows, keys, calls, key_counts),

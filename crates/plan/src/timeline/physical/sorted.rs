@@ -32,7 +32,7 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
     let obstacle = if ties.is_empty() { Obstacle::WidePartition } else { Obstacle::WindowOrder };
     emitter.sorting(Purpose::Window, obstacle, |emitter| {
         let c = &mut emitter.lowering.circuit;
-        let class: Vec<Wire> = classes.iter().rev().flat_map(|class| class.equality_key(c)).collect();
+        let class: Vec<Wire> = Regrouped::equality_keys(c, &classes).into_iter().rev().flatten().collect();
         if window.function == WindowFunction::RowNumber
             && is_first_or_not(window)
             && ties.is_empty()

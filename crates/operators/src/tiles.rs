@@ -1,0 +1,152 @@
+//! `NTILE` of all a table's rows, which stay where they are.
+//!
+//! The key at each border between tiles is found by a binary search, in which each step counts the rows below the middle.
+//! That takes three gates a row for each bit and border. Rows that have that very key go by their places.
+
+use trefoil_circuits::add::{add, subtract};
+use trefoil_circuits::compact::prefix_sum;
+use trefoil_circuits::compare::less;
+use trefoil_circuits::reduce::count_rows;
+use trefoil_circuits::sort::would_shuffle;
+use trefoil_circuits::word::{self, bits_for};
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_sql::Type;
+
+use crate::segments::Regrouped;
+use crate::{Number, Value};
+
+/// With a wider key, the search takes more rounds than a sort.
+const MAX_SEARCHED_BITS: usize = 80;
+
+/// For each `valid` row, which of so many tiles it is in, from 0, in the order of `key` and then of the rows.
+pub fn tiles(c: &mut Circuit, shape: Shape, valid: Wire, key: &[Wire], count: usize) -> Value {
+    let key = Vec::from_iter(key.iter().copied().filter(|bit| bit.as_constant().is_none()));
+    let is_searched = key.len() <= MAX_SEARCHED_BITS && would_shuffle(c, shape, key.len(), key.len() + 1);
+    if !is_searched && !key.is_empty() {
+        let sorted = Regrouped::new(c, shape, &key, &[valid]);
+        let tile = tiles(c, shape, sorted.wire(valid), &[], count);
+        return sorted.back(c, &tile);
+    }
+    let (width, mut tile) = (bits_for(count as u128 - 1), Vec::new());
+    let sizes = rows_before_borders(c, shape, valid, count);
+    for (is_before, border) in least_rows(c, shape, valid, &key, (&sizes, count - 1)).into_iter().zip(1..) {
+        let change = word::mask(c, !is_before, &word::constant(border ^ (border - 1), width));
+        tile = word::xor(c, &tile, &change);
+    }
+    Value::exact(Type::Integer, Number::new(&tile, 0, count - 1))
+}
+
+/// A row for each border. The first `rows % count` tiles have one row more than the others.
+fn rows_before_borders(c: &mut Circuit, shape: Shape, valid: Wire, count: usize) -> Vec<Wire> {
+    let borders = Shape::single(count - 1);
+    let rows = count_rows(c, shape, &[valid]);
+    let rows = Number::unsigned(&Vec::from_iter(rows.into_iter().map(|bit| c.spread(bit, borders.len))));
+    let tiles =
+        (0..bits_for(count as u128)).map(|bit| c.each_chunk(borders, |row| (row + 1) >> bit & 1 == 1));
+    let tiles = Vec::from_iter(tiles);
+    let large = rows.modulo(c, count).binary(c);
+    let are_all_large = less(c, &tiles, &large);
+    let extra = Number::unsigned(&word::mux(c, are_all_large, &tiles, &large));
+    rows.over(c, count).times(c, &Number::unsigned(&tiles)).plus(c, &extra).binary(c)
+}
+
+/// For each of the `searches` rows of `sizes`, a flag in so many of the `valid` rows with the least keys.
+fn least_rows(
+    c: &mut Circuit,
+    shape: Shape,
+    valid: Wire,
+    key: &[Wire],
+    (sizes, searches): (&[Wire], usize),
+) -> Vec<Wire> {
+    // The rows that are `open` have the border's high bits. They are among those `below` the last middle unless that fitted.
+    let (mut below, mut open, mut fits) = (vec![Wire::ZERO; searches], vec![valid; searches], Wire::ONE);
+    let mut move_open_rows = |c: &mut Circuit, open: &[Wire], fits: Wire, bit: Wire| {
+        for (search, below) in below.iter_mut().enumerate() {
+            let has_fitted = in_every_row(c, shape, &[fits], search)[0];
+            let moves = c.xor(bit, has_fitted);
+            let moving = c.and(open[search], moves);
+            *below = c.xor(*below, moving);
+        }
+        count_rows(c, shape, &below)
+    };
+    for &bit in key.iter().rev() {
+        let counts = move_open_rows(c, &open, fits, bit);
+        fits = !less(c, sizes, &counts);
+        for (search, open) in open.iter_mut().enumerate() {
+            let wanted = in_every_row(c, shape, &[fits], search)[0];
+            let differs = c.xor(bit, wanted);
+            *open = c.and(*open, !differs);
+        }
+    }
+    let counts = move_open_rows(c, &open, fits, Wire::ONE);
+    let missing = subtract(c, sizes, &counts, bits_for(shape.rows() as u128));
+    let with_ties = |(search, (below, open)): (usize, (Wire, Wire))| {
+        let ties = share_out(c, shape, &[open], (&missing, search))[0];
+        c.xor(below, ties)
+    };
+    below.into_iter().zip(open).enumerate().map(with_ties).collect()
+}
+
+/// What each row gets of one row of `supply`, if the rows take what they `want` in turn.
+fn share_out(c: &mut Circuit, shape: Shape, want: &[Wire], supply: (&[Wire], usize)) -> Vec<Wire> {
+    if !shape.len.is_multiple_of(2) {
+        let taken = prefix_sum(c, shape, want, supply.0.len()).before;
+        let supply = in_every_row(c, shape, supply.0, supply.1);
+        let [_, left] = take(c, &supply, &taken);
+        let [own, _] = take(c, &left, want);
+        return own;
+    }
+    let (half, width) = (shape.with_len(shape.len / 2), want.len());
+    let (earlier, later): (Vec<_>, Vec<_>) = want.iter().map(|&bit| c.unzip(bit, 1)).unzip();
+    let both = add(c, &earlier, &later, width + 1);
+    let both = share_out(c, half, &both, supply);
+    let [earlier, later] = take(c, &both, &earlier);
+    (0..width).map(|bit| c.zip(half, earlier[bit], later[bit], 1)).collect()
+}
+
+/// As much of `want` as the `supply` has, and what is then left.
+fn take(c: &mut Circuit, supply: &[Wire], want: &[Wire]) -> [Vec<Wire>; 2] {
+    let mut left = subtract(c, supply, want, supply.len().max(want.len()) + 1);
+    let is_short = left.pop().expect("it has a sign");
+    [word::resize(&word::mux(c, is_short, supply, want), want.len()), word::mask(c, !is_short, &left)]
+}
+
+/// One `row` of a number, in every row of `shape`.
+fn in_every_row(c: &mut Circuit, shape: Shape, number: &[Wire], row: usize) -> Vec<Wire> {
+    let own = Number::unsigned(&Vec::from_iter(number.iter().map(|&bit| c.slice(bit, row, 1))));
+    let everywhere = Value::exact(Type::Integer, own).in_every_row(c, shape).number(c).binary(c);
+    word::resize(&everywhere, number.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use trefoil_gates::plain::Bench;
+    use trefoil_gates::rows::Shuffles;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn tiles_are_those_of_a_stable_sort(
+            (chunks, len, count, keys) in (1..5usize, 1..25usize, 2..12usize, 1..32u128),
+            rows in prop::collection::vec((any::<bool>(), 0..32u128), 100),
+            searches: bool,
+        ) {
+            let shape = Shape::new(chunks, len);
+            let key = Vec::from_iter(rows[..shape.rows()].iter().map(|row| row.1 % keys));
+            let mut order = Vec::from_iter((0..shape.rows()).filter(|&row| rows[row].0));
+            order.sort_by_key(|&row| key[row]);
+            let size = |tile: usize| (order.len() + count - 1 - tile) / count;
+            let expected = Vec::from_iter((0..count).flat_map(|tile| vec![tile as u128; size(tile)]));
+
+            let mut bench = Bench::default();
+            bench.circuit.shuffles = if searches { Shuffles::Always } else { Shuffles::Never };
+            let (valid, key) = (bench.bit(shape, |row| rows[row].0), bench.number(shape, 5, &key));
+            let c = &mut bench.circuit;
+            let bits = tiles(c, shape, valid, &key, count).number(c).binary(c);
+            let found = bench.run(&[(shape, bits)]);
+            prop_assert_eq!(Vec::from_iter(order.iter().map(|&row| found[0][row])), expected);
+        }
+    }
+}
