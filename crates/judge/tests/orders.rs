@@ -47,6 +47,9 @@ const GRAMMAR: [(&str, &[&str]); 16] = [
             "SELECT m.patient_id FROM medications m WHERE EXISTS (SELECT 1 FROM patients p JOIN encounters e USING (patient_id) WHERE <link> AND p.hospital_id = m.hospital_id AND <e>)",
             "SELECT patient_id, COUNT(*) OVER w, MAX(start_date) OVER w, SUM(days_supply) OVER w FROM medications m WHERE <m> WINDOW w AS (PARTITION BY encounter_id)",
             "SELECT admit_date, charge FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY <ordered> ORDER BY admit_date DESC, charge) AS n FROM encounters e WHERE <e>) t WHERE n = 1",
+            "SELECT COUNT(*) FROM (SELECT DISTINCT <keys> FROM encounters e WHERE <e>) t",
+            "SELECT m.drug_id, COUNT(*), COUNT(DISTINCT e.patient_id) FROM medications m <join> encounters e ON <on> WHERE <m> GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
+            "SELECT dx_code, enc_type, COUNT(DISTINCT m.patient_id), COUNT(DISTINCT m.patient_id) FILTER (WHERE <m> AND <e>) FROM encounters e <join> medications m ON <on> GROUP BY 1, 2 ORDER BY 1, 2 LIMIT 3 OFFSET 1",
             "<large>",
             "<large>",
             "SELECT patient_id, <of e> FROM encounters e WHERE <e> GROUP BY 1, <keys>",
@@ -61,6 +64,7 @@ const GRAMMAR: [(&str, &[&str]); 16] = [
             "SELECT dx_code, hospital_id, <of e> FROM encounters e WHERE <e> GROUP BY 1, 2 HAVING <size> > 1",
             "SELECT provider_id, <size>, SUM(charge) FROM encounters e WHERE <e> GROUP BY 1 HAVING <size> >= 8",
             "SELECT dx_code, <size> FROM encounters e JOIN medications m USING (patient_id) GROUP BY 1 HAVING <size> >= 8",
+            "SELECT dx_code, CASE WHEN <size> < 4 THEN 0 ELSE 60 / COUNT(*) END FROM encounters e GROUP BY 1 HAVING <size> >= 4",
             "SELECT dx_code, <distinct>, <size> FROM encounters e WHERE <e> GROUP BY 1 HAVING <size> NOT IN (1, 2, 3, 5)",
             "SELECT <of groups>, <of groups> FROM (SELECT <groups> FROM encounters e WHERE <e> GROUP BY <keys> HAVING <size> >= 4) g WHERE <g>",
             "SELECT LEAST(g.n, 3), <of groups>, <of groups> FROM (SELECT <groups> FROM encounters e WHERE <e> GROUP BY <keys>) g WHERE <g> GROUP BY 1",
@@ -200,8 +204,8 @@ fn a_suppressed_page_is_the_open_page_without_its_small_rows() {
         let disclosure = Some(Disclosure { suppresses: true, ..Disclosure::approved(least) });
         for order in ["p DESC", "n DESC", "c DESC", "p", "n"] {
             let sql = format!(
-                "SELECT dx_code, COUNT(DISTINCT patient_id) AS p, COUNT(*) AS n, COUNT(dx_group) AS c FROM encounters e \
-                 WHERE <e> GROUP BY 1 ORDER BY {order}, 1 LIMIT 5 OFFSET {}",
+                "SELECT dx_code, COUNT(DISTINCT patient_id) AS p, COUNT(*) AS n, COUNT(dx_group) AS c, \
+                 900 / COUNT(*) FROM encounters e WHERE <e> GROUP BY 1 ORDER BY {order}, 1 LIMIT 5 OFFSET {}",
                 seed % 2
             );
             let sql = expanded(&sql, rng);
@@ -234,6 +238,7 @@ fn the_policy_masks_the_same_cells_in_stored_orders_as_without_scans() {
             "SELECT COUNT(DISTINCT patient_id) FROM encounters e WHERE <e> AND NOT EXISTS (SELECT 1 FROM medications m WHERE <link> AND <m>)",
             "SELECT COUNT(*) FROM (SELECT encounter_id FROM encounters e WHERE <e> EXCEPT SELECT encounter_id FROM medications m WHERE <m>) t",
             "SELECT hospital_id, COUNT(*) FROM (SELECT hospital_id FROM encounters e WHERE <e> GROUP BY 1, provider_id HAVING <size> > 1) t GROUP BY 1 ORDER BY 1",
+            "SELECT drug_id, COUNT(*) FROM medications m <join> encounters e ON <link> GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
             "SELECT COUNT(*), SUM(n) FROM (SELECT <size> AS n FROM encounters e WHERE <e> GROUP BY <keys>) t WHERE n <> 2",
         ] {
             let sql = expanded(sql, rng);
@@ -265,6 +270,17 @@ fn the_patients_behind_a_join_are_counted_without_a_sort() {
         let gates = compile(&schema, &sizes, sql, &options).unwrap().graph.cost().gates / 75_000_000;
         assert!(gates < 600, "{gates}: {sql}");
     }
+}
+
+#[test]
+fn the_patients_beyond_a_join_are_counted_for_a_page_without_listing_pairs() {
+    let sizes = Sizes::new(&schema(), vec![6_000_000, 60_000_000, 9_000_000]);
+    let disclosure = Some(Disclosure { suppresses: true, ..Disclosure::approved(11) });
+    let sql = "SELECT drug_id, COUNT(*) FROM medications JOIN encounters USING (hospital_id, encounter_id) \
+               GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10";
+    let query = compile(&schema(), &sizes, sql, &Options { disclosure, ..Options::default() }).unwrap();
+    let gates = query.graph.cost().gates / 75_000_000;
+    assert!(gates < 2500, "{gates}");
 }
 
 #[test]

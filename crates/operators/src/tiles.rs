@@ -19,31 +19,30 @@ use crate::{Number, Value};
 const MAX_SEARCHED_BITS: usize = 80;
 
 /// For each `valid` row, which of so many tiles it is in, from 0, in the order of `key` and then of the rows.
-pub fn tiles(c: &mut Circuit, shape: Shape, valid: Wire, key: &[Wire], count: usize) -> Value {
+/// Only the tiles in `borders` are told from the one before.
+pub fn tiles(c: &mut Circuit, shape: Shape, valid: Wire, key: &[Wire], count: u32, borders: &[u32]) -> Value {
     let key = Vec::from_iter(key.iter().copied().filter(|bit| bit.as_constant().is_none()));
     let is_searched = key.len() <= MAX_SEARCHED_BITS && would_shuffle(c, shape, key.len(), key.len() + 1);
     if !is_searched && !key.is_empty() {
         let sorted = Regrouped::new(c, shape, &key, &[valid]);
-        let tile = tiles(c, shape, sorted.wire(valid), &[], count);
+        let tile = tiles(c, shape, sorted.wire(valid), &[], count, borders);
         return sorted.back(c, &tile);
     }
-    let (width, mut tile) = (bits_for(count as u128 - 1), Vec::new());
-    let sizes = rows_before_borders(c, shape, valid, count);
-    for (is_before, border) in least_rows(c, shape, valid, &key, (&sizes, count - 1)).into_iter().zip(1..) {
-        let change = word::mask(c, !is_before, &word::constant(border ^ (border - 1), width));
-        tile = word::xor(c, &tile, &change);
+    let sizes = rows_before_borders(c, shape, valid, count, borders);
+    let (mut tile, mut last) = (Vec::new(), 0);
+    for (is_before, &border) in least_rows(c, shape, valid, &key, (&sizes, borders.len())).into_iter().zip(borders) {
+        let change = word::mask(c, !is_before, &word::constant((border ^ last).into(), bits_for(border.into())));
+        (tile, last) = (word::xor(c, &tile, &change), border);
     }
-    Value::exact(Type::Integer, Number::new(&tile, 0, count - 1))
+    Value::exact(Type::Integer, Number::new(&tile, 0, last))
 }
 
 /// A row for each border. The first `rows % count` tiles have one row more than the others.
-fn rows_before_borders(c: &mut Circuit, shape: Shape, valid: Wire, count: usize) -> Vec<Wire> {
-    let borders = Shape::single(count - 1);
+fn rows_before_borders(c: &mut Circuit, shape: Shape, valid: Wire, count: u32, borders: &[u32]) -> Vec<Wire> {
     let rows = count_rows(c, shape, &[valid]);
-    let rows = Number::unsigned(&Vec::from_iter(rows.into_iter().map(|bit| c.spread(bit, borders.len))));
-    let tiles =
-        (0..bits_for(count as u128)).map(|bit| c.each_chunk(borders, |row| (row + 1) >> bit & 1 == 1));
-    let tiles = Vec::from_iter(tiles);
+    let rows = Number::unsigned(&Vec::from_iter(rows.into_iter().map(|bit| c.spread(bit, borders.len()))));
+    let bit = |place| c.each_chunk(Shape::single(borders.len()), |row| borders[row] >> place & 1 == 1);
+    let tiles = Vec::from_iter((0..bits_for(count.into())).map(bit));
     let large = rows.modulo(c, count).binary(c);
     let are_all_large = less(c, &tiles, &large);
     let extra = Number::unsigned(&word::mux(c, are_all_large, &tiles, &large));
@@ -144,7 +143,7 @@ mod tests {
             bench.circuit.shuffles = if searches { Shuffles::Always } else { Shuffles::Never };
             let (valid, key) = (bench.bit(shape, |row| rows[row].0), bench.number(shape, 5, &key));
             let c = &mut bench.circuit;
-            let bits = tiles(c, shape, valid, &key, count).number(c).binary(c);
+            let bits = tiles(c, shape, valid, &key, count as u32, &Vec::from_iter(1..count as u32)).number(c).binary(c);
             let found = bench.run(&[(shape, bits)]);
             prop_assert_eq!(Vec::from_iter(order.iter().map(|&row| found[0][row])), expected);
         }

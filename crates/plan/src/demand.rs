@@ -66,7 +66,7 @@ impl Demand {
         };
         let ignores_duplicates = |(id, function): &(ColumnId, WindowFunction)| match function {
             WindowFunction::DenseRank => true,
-            WindowFunction::Tile(_) => false,
+            WindowFunction::Tile { .. } => false,
             WindowFunction::RowNumber | WindowFunction::Rank => takes_first(id),
             WindowFunction::Aggregate(call, frame) => !counts_rows(call) && takes_whole_peers(frame),
             WindowFunction::FirstValue(_, frame) => {

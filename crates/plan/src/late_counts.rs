@@ -10,9 +10,11 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::segments::Segments;
 use trefoil_operators::{Grouping, KeyCount, Number, Page, Table, Value, first_rows};
 use trefoil_policy::Guarded;
+use trefoil_schema::Schema;
 use trefoil_sql::{AggregateFunction, ColumnId, ColumnSet, Comparison, Constant, Rel, Scalar, SortKey, Type};
 
-use crate::lower::Lowering;
+use crate::far_counts::FarCounts;
+use crate::lower::{Lowering, NeedsRewriting};
 
 /// With more rows on the page, it never pays.
 const MAX_PAGE_ROWS: u64 = 64;
@@ -30,6 +32,8 @@ pub struct Postponed {
     keys: Vec<ColumnId>,
     /// The aggregates that only the `columns` read.
     counts: ColumnSet,
+    /// Those of them that the `rows` lack.
+    far: Option<FarCounts>,
     /// Each may read those before it. None can fail.
     columns: Vec<(ColumnId, Scalar)>,
 }
@@ -51,12 +55,12 @@ struct LateCount {
 
 impl Postponed {
     /// `None` unless the `rows` are groups with a count of distinct values that has no say in which are on the `page`.
-    pub fn of(query: &Guarded, rows: &Rel, page: Page<'_>, shown: &ColumnSet) -> Option<Postponed> {
+    pub fn of(query: &Guarded, rows: &Rel, page: Page<'_>, shown: &ColumnSet, schema: &Schema) -> Option<Postponed> {
         page.limit.filter(|&limit| (1..=MAX_PAGE_ROWS).contains(&limit))?;
         let ordering = ColumnSet::from_iter(page.keys.iter().map(|key| key.column));
         // A mask can change a row's place.
         ordering.iter().all(|key| !query.small_cells.contains_key(key)).then_some(())?;
-        let postponed = Postponed::below(rows, ordering.clone())?;
+        let postponed = Postponed::below(rows, ordering.clone(), schema)?;
         // Groups that tie are picked by their keys, so those must be no secret from the researcher.
         let is_known = |key: &ColumnId| {
             shown.contains(key) && !query.small_cells.contains_key(key) || ordering.contains(key)
@@ -65,27 +69,24 @@ impl Postponed {
     }
 
     /// The `urgent` columns are needed in all rows.
-    fn below(rel: &Rel, mut urgent: ColumnSet) -> Option<Postponed> {
+    fn below(rel: &Rel, mut urgent: ColumnSet, schema: &Schema) -> Option<Postponed> {
         match rel {
             Rel::Aggregate { keys, aggregates, .. } if !keys.is_empty() => {
                 let counts = aggregates.iter().filter(|(id, call)| {
                     call.distinct && call.function == AggregateFunction::Count && !urgent.contains(id)
                 });
-                Some(Postponed {
-                    rows: rel.clone(),
-                    keys: keys.clone(),
-                    counts: counts.map(|(id, _)| *id).collect(),
-                    columns: Vec::new(),
-                })
+                let (mut rows, counts) = (rel.clone(), counts.map(|(id, _)| *id).collect());
+                let far = FarCounts::take(&mut rows, &counts, schema);
+                Some(Postponed { rows, keys: keys.clone(), counts, far, columns: Vec::new() })
             }
             Rel::Filter { input, predicate } => {
-                let below = Postponed::below(input, &urgent | &predicate.columns())?;
+                let below = Postponed::below(input, &urgent | &predicate.columns(), schema)?;
                 Some(Postponed { rows: below.rows.filter(predicate.clone()), ..below })
             }
             Rel::Project { input, columns } => {
                 let is_urgent = |(id, value): &&(ColumnId, Scalar)| urgent.contains(id) || value.can_fail();
                 urgent = columns.iter().filter(is_urgent).flat_map(|(_, value)| value.columns()).collect();
-                let mut below = Postponed::below(input, urgent)?;
+                let mut below = Postponed::below(input, urgent, schema)?;
                 let waiting =
                     below.counts.iter().copied().chain(below.columns.iter().map(|(id, _)| *id)).collect();
                 let made = columns.iter().filter(|(id, value)| value.as_column() != Some(*id)).cloned();
@@ -112,9 +113,9 @@ impl Postponed {
         lowering: &mut Lowering<'_>,
         mut table: Table,
         mut page: Page<'k>,
-    ) -> (Table, Page<'k>) {
+    ) -> Result<(Table, Page<'k>), NeedsRewriting> {
         let (c, left) = (&mut lowering.circuit, std::mem::take(&mut lowering.late_counts).left);
-        if !left.is_empty() {
+        if !left.is_empty() || self.far.is_some() {
             let ascending = |&column| SortKey { column, descending: false, nulls_first: false };
             let by_keys = ColumnSet::from_iter(self.keys.iter().copied());
             let keys = Vec::from_iter(page.keys.iter().copied().chain(by_keys.iter().map(ascending)));
@@ -125,10 +126,11 @@ impl Postponed {
         for (id, count) in left {
             table.columns.insert(id, count.of_groups(c, &table));
         }
+        self.far.iter().try_for_each(|far| far.add_to(lowering, &mut table))?;
         for (id, scalar) in &self.columns {
-            table.columns.insert(*id, table.evaluate(c, &mut lowering.faults, scalar));
+            table.columns.insert(*id, table.evaluate(&mut lowering.circuit, &mut lowering.faults, scalar));
         }
-        (table, page)
+        Ok((table, page))
     }
 }
 

@@ -13,7 +13,7 @@ use super::{Gathered, Op, Segments};
 /// Longer blocks save little more.
 const MAX_BLOCK_ROWS: usize = 32;
 
-/// The heads of some runs. Shorter runs than were asked for may have one too.
+/// The heads of some runs. One with fewer valid rows than were asked for may have a head too.
 pub struct Heads {
     /// A row for each block.
     pub shape: Shape,
@@ -21,6 +21,8 @@ pub struct Heads {
     pub valid: Wire,
     runs: Segments,
     block: usize,
+    /// They begin wherever a run has its first valid row.
+    blocks: Segments,
     /// Set in the first valid row of each run.
     starts: Wire,
     /// Set in the rows before a block's first start, and in those from its last on.
@@ -33,11 +35,18 @@ impl Heads {
     pub fn new(c: &mut Circuit, runs: Segments, valid: Wire, least_rows: usize) -> Heads {
         let (rows, starts) = (runs.shape, runs.first_with(c, Direction::Forward, valid));
         let block = 1 << least_rows.clamp(1, MAX_BLOCK_ROWS).ilog2().min(rows.len.trailing_zeros());
-        let (is_after_start, valid) = met_in_block(c, rows, Direction::Forward, starts, block);
+        let (is_after_start, has_start) = met_in_block(c, rows, Direction::Forward, starts, block);
         let (is_before_start, _) = met_in_block(c, rows, Direction::Backward, starts, block);
         let lead = c.and(!starts, !is_after_start);
         let tail = c.and(!lead, !is_before_start);
-        Heads { shape: rows.with_len(rows.len / block), valid, runs, block, starts, lead, tail }
+        let blocks = Segments::new(rows.with_len(rows.len / block), has_start);
+        let mut heads = Heads { shape: blocks.shape, valid: has_start, runs, block, blocks, starts, lead, tail };
+        if block > 1 {
+            let is_in_run = c.or(starts, !runs.first);
+            let is_in_run = heads.at_each_place(c, is_in_run, !runs.first);
+            heads.valid = word::all(c, &[&is_in_run[..], &[has_start]].concat());
+        }
+        heads
     }
 
     /// At each head, the sum or the greatest of its run's numbers, which are zero in rows that are not valid.
@@ -53,7 +62,7 @@ impl Heads {
         });
         let next_leads = Vec::from_iter(leads.into_iter().map(|bit| c.shift_rows(self.shape, bit, -1)));
         let terms = op.combine(c, &tails, &next_leads);
-        Segments::new(self.shape, self.valid).through(c, Direction::Backward, op, &terms)
+        self.blocks.through(c, Direction::Backward, op, &terms)
     }
 
     /// At each head, a wire of its run's first valid row.
@@ -73,9 +82,9 @@ impl Heads {
         latest(c, self.runs.shape, Direction::Forward, self.starts, &wires).through
     }
 
-    /// At the heads of long runs, some `wires` of the timeline that are the same in all `rows` of a run, valid or not.
+    /// At each head, some `wires` of the timeline that are the same in all `rows` of a run, valid or not.
     ///
-    /// Such a run has a row at every place of a block. So each row brings only the wires that belong to its place.
+    /// A run that has a head has a row at every place of a block. So each row brings only the wires that belong to its place.
     pub fn fetch(&self, c: &mut Circuit, rows: &Gathered, wires: &[Wire]) -> Vec<Wire> {
         let shape = self.runs.shape;
         let place = Vec::from_iter((0..self.block.ilog2()).map(|bit| c.row_index_bit(shape, bit)));
@@ -84,12 +93,15 @@ impl Heads {
         let stripe =
             |wires: &[Wire]| c.dot(&Vec::from_iter(is_at.iter().copied().zip(wires.iter().copied())));
         let stripes = Vec::from_iter(wires.chunks(self.block).map(stripe));
-        let places = rows.forward(c, &stripes).into_iter().flat_map(|stripe| {
-            let next = c.shift_rows(shape, stripe, -(self.block as isize));
-            let own = c.mux(self.tail, stripe, next);
-            deal(c, own, self.block)
-        });
-        places.take(wires.len()).collect()
+        let stripes = rows.forward(c, &stripes).into_iter();
+        stripes.flat_map(|stripe| self.at_each_place(c, stripe, stripe)).take(wires.len()).collect()
+    }
+
+    /// For each place of a block, a bit of the first row there from the last start on: `own`, or `next` if that is in the next block.
+    fn at_each_place(&self, c: &mut Circuit, own: Wire, next: Wire) -> Vec<Wire> {
+        let next = c.shift_rows(self.runs.shape, next, -(self.block as isize));
+        let bits = c.mux(self.tail, own, next);
+        deal(c, bits, self.block)
     }
 }
 

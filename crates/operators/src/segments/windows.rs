@@ -46,7 +46,7 @@ impl Partitions {
         let (last, first) = (Op::nearest(direction), Op::nearest(direction.opposite()));
         match function {
             WindowFunction::Adjustment(_) => unreachable!("an adjustment is lowered by itself"),
-            WindowFunction::Tile(_) => unreachable!("tiles are found without a sort"),
+            WindowFunction::Tile { .. } => unreachable!("tiles are found without a sort"),
             WindowFunction::RowNumber => self.place(c, valid, cap, &before),
             WindowFunction::Rank => self.place(c, valid, cap, &before_peers),
             WindowFunction::DenseRank if cap <= Some(2) && cap.is_some() => {

@@ -5,7 +5,9 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use trefoil_operators::segments::{Gathered, Heads, Segments};
+use trefoil_circuits::scan::Direction;
+use trefoil_gates::Wire;
+use trefoil_operators::segments::{Gathered, Heads, Regrouped, Segments};
 use trefoil_operators::{KeyCounts, Table, Value};
 use trefoil_sql::{Aggregate, ColumnId};
 
@@ -58,6 +60,15 @@ impl General<'_> {
         for (id, key) in least_keys {
             self.note_witnesses(&groups, key, &table.columns[&id]);
         }
+        Some(self.tighten(table, input.max_groups(keys)))
+    }
+
+    /// DISTINCT, if the keys have a few bits beside those of the order. Scans tell those apart, and one bit comes back.
+    pub(super) fn distinct_in_order(&mut self, input: &Side<'_>, keys: &[ColumnId]) -> Option<Table> {
+        let mut table = input.table.clone();
+        let values = Vec::from_iter(keys.iter().map(|key| table.columns[key].clone()));
+        let (bits, all) = (Regrouped::equality_keys(self.c, &values).concat(), Segments::new(table.shape, Wire::ZERO));
+        table.valid = all.first_in_stored_order(self.c, Direction::Forward, table.valid, &bits)?;
         Some(self.tighten(table, input.max_groups(keys)))
     }
 

@@ -19,35 +19,42 @@ pub type LeastCounts = BTreeMap<ColumnId, usize>;
 
 /// What the filters at the top of `rel` ask of the groups below them.
 pub fn filtered_out(rel: &Rel, schema: &Schema) -> LeastCounts {
-    groups_below(rel).map(|_| least_counts(rel, schema)).unwrap_or_default()
+    without_errors(rel, least_counts(rel, schema), schema).unwrap_or_default()
 }
 
 /// What a `page` of some `rows` asks of them, if small rows are suppressed. In the order of their size, from the top, the
 /// groups that are too small to be shown come after all others, and so take no other's place.
 pub fn off_the_page(query: &Guarded, rows: &Rel, page: Page<'_>, schema: &Schema) -> Option<LeastCounts> {
-    let key =
-        page.keys.first().filter(|key| key.descending && !query.small_cells.contains_key(&key.column))?;
-    let (aggregates, size) = (groups_below(rows)?, source_of(rows, key.column)?);
-    let is_small = Scalar::Call(Function::Coalesce, vec![query.small_row?.into(), Scalar::FALSE]);
-    let least = least_counts(&rows.clone().filter(!is_small), schema);
-    // No count of a group is greater than that of its rows.
-    let counts_rows = aggregates.contains(&(size, Aggregate::count_rows()));
-    let least =
-        least.into_iter().filter(|&(id, _)| id == size || counts_rows).map(|(_, least)| least).max()?;
-    Some([(size, least)].into())
+    let key = page.keys.first().filter(|key| key.descending && !query.small_cells.contains_key(&key.column))?;
+    let size = source_of(rows, key.column)?;
+    let least = unless(rows, query.small_row?.into(), schema).remove_entry(&size)?;
+    without_errors(rows, [least].into(), schema)
 }
 
-/// The aggregates of the groups of which `rel` takes each by itself, and raises no error for any.
-fn groups_below(rel: &Rel) -> Option<&[(ColumnId, Aggregate)]> {
-    match rel {
-        Rel::Aggregate { aggregates, .. } => Some(aggregates),
-        _ if rel.scalars().into_iter().any(Scalar::can_fail) => None,
-        Rel::Filter { input, .. } | Rel::Project { input, .. } => groups_below(input),
-        _ => None,
+/// What the groups below `rel` have at least, unless a `condition` on its rows is true.
+fn unless(rel: &Rel, condition: Scalar, schema: &Schema) -> LeastCounts {
+    least_counts(&rel.clone().filter(!Scalar::Call(Function::Coalesce, vec![condition, Scalar::FALSE])), schema)
+}
+
+/// No more than `least`, and so little that no smaller group raises an error in `rel`. `None` unless that takes each by itself.
+fn without_errors(rel: &Rel, mut least: LeastCounts, schema: &Schema) -> Option<LeastCounts> {
+    least.retain(|_, least| *least > 1);
+    let input = match rel {
+        Rel::Aggregate { .. } => return Some(least),
+        Rel::Filter { input, .. } | Rel::Project { input, .. } if !least.is_empty() => input,
+        _ => return None,
+    };
+    for value in rel.scalars().into_iter().filter(|value| value.can_fail()) {
+        // That is how the policy keeps a small row from being computed.
+        let Scalar::Case { branches, .. } = value else { return None };
+        let (when, _) = branches.first().filter(|(when, then)| !when.can_fail() && !then.can_fail())?;
+        let computed = unless(input, when.clone(), schema);
+        least.iter_mut().for_each(|(id, least)| *least = computed.get(id).map_or(0, |&own| own.min(*least)));
     }
+    without_errors(input, least, schema)
 }
 
-/// The column of those groups that one of `rel` is a copy of.
+/// The column of the groups below `rel` that one of its own is a copy of.
 fn source_of(rel: &Rel, column: ColumnId) -> Option<ColumnId> {
     match rel {
         Rel::Filter { input, .. } => source_of(input, column),

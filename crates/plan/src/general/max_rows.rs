@@ -101,7 +101,12 @@ pub(super) fn least_counts(rel: &Rel, schema: &Schema) -> BTreeMap<ColumnId, usi
         let is_positive = count.filter == Scalar::TRUE && count.argument.never_null(&not_null);
         (*id, as_rows(least_count(&terms, *id, is_positive)))
     };
-    aggregates.iter().filter(|(_, call)| call.function == AggregateFunction::Count).map(least).collect()
+    let counts = aggregates.iter().filter(|(_, call)| call.function == AggregateFunction::Count);
+    let mut least = BTreeMap::from_iter(counts.map(least));
+    // No count of a group is greater than that of its rows.
+    let of_rows = aggregates.iter().find(|(_, call)| *call == Aggregate::count_rows());
+    least.extend(of_rows.map(|(id, _)| *id).zip(least.values().copied().max()));
+    least
 }
 
 /// Each `c` for which one of the `terms` says `sign * column + c >= 0`.

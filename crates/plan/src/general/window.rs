@@ -17,10 +17,10 @@ impl General<'_> {
         order: &[SortKey],
         functions: &[(ColumnId, WindowFunction)],
     ) -> Table {
-        if let Some(&(id, WindowFunction::Tile(count))) =
-            functions.iter().find(|(_, function)| matches!(function, WindowFunction::Tile(_)))
+        if let Some(&(id, WindowFunction::Tile { tiles, ref borders })) =
+            functions.iter().find(|(_, function)| matches!(function, WindowFunction::Tile { .. }))
         {
-            let table = self.with_tiles(&input, order, id, count as usize);
+            let table = self.with_tiles(&input, order, id, tiles, borders);
             let others = Vec::from_iter(functions.iter().filter(|(other, _)| *other != id).cloned());
             return self.window(Side { table, ..input }, partition, order, &others);
         }
@@ -60,7 +60,7 @@ impl General<'_> {
     }
 
     /// The rows, each with which of so many tiles it is in as the column `id`.
-    fn with_tiles(&mut self, input: &Side<'_>, order: &[SortKey], id: ColumnId, count: usize) -> Table {
+    fn with_tiles(&mut self, input: &Side<'_>, order: &[SortKey], id: ColumnId, count: u32, borders: &[u32]) -> Table {
         let values = Vec::from_iter(order.iter().map(|key| input.table.columns[&key.column].clone()));
         // Rows that tie go by their places, which tell what the last keys would if the rows are in the order of those.
         let is_in_order =
@@ -68,7 +68,7 @@ impl General<'_> {
         let order = &order[..(0..order.len()).find(is_in_order).unwrap_or(order.len())];
         let mut table = self.tighten(input.table.clone(), input.rows);
         let key = Vec::from_iter(self.sort_keys(&mut table.clone(), order).into_iter().rev().flatten());
-        table.columns.insert(id, tiles(self.c, table.shape, table.valid, &key, count));
+        table.columns.insert(id, tiles(self.c, table.shape, table.valid, &key, count, borders));
         table
     }
 

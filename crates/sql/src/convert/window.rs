@@ -172,7 +172,7 @@ impl Over {
 /// Whether the function's value depends on the order among peers, and its frame does not.
 fn tells_peers_apart(function: &WindowFunction) -> bool {
     match function {
-        WindowFunction::RowNumber | WindowFunction::Tile(_) | WindowFunction::Shift { .. } => true,
+        WindowFunction::RowNumber | WindowFunction::Tile { .. } | WindowFunction::Shift { .. } => true,
         WindowFunction::Rank | WindowFunction::DenseRank | WindowFunction::Adjustment(_) => false,
         WindowFunction::FirstValue(_, frame) => {
             frame.unit == FrameUnit::Rows || frame.start == Bound::Unbounded && frame.end == Bound::Offset(0)

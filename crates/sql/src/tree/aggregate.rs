@@ -118,8 +118,11 @@ pub enum WindowFunction {
     RowNumber,
     Rank,
     DenseRank,
-    /// One less than NTILE, of two tiles or more. Only the planner makes it, for a window without partitions.
-    Tile(u32),
+    /// The last of some ascending `borders` that is below NTILE, or 0. Only the planner makes it, and without partitions.
+    Tile {
+        tiles: u32,
+        borders: Vec<u32>,
+    },
     /// The argument `offset` rows on (LEAD) or, if negative, back (LAG). Where the partition has no
     /// such row, `default` evaluated at the current row. The offset is not 0.
     Shift {
@@ -167,7 +170,7 @@ impl Frame {
 }
 
 impl WindowFunction {
-    /// [`WindowFunction::Tile`], given the row's `number` among so many `rows`.
+    /// One less than NTILE, given the row's `number` among so many `rows`.
     pub fn tile_of(number: Scalar, rows: Scalar, tiles: u32) -> Scalar {
         use Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};
         let plus = |value: Scalar, more| value.arithmetic(Add, Scalar::integer(more));
@@ -191,7 +194,7 @@ impl WindowFunction {
             WindowFunction::RowNumber
             | WindowFunction::Rank
             | WindowFunction::DenseRank
-            | WindowFunction::Tile(_) => Type::Integer,
+            | WindowFunction::Tile { .. } => Type::Integer,
             WindowFunction::Shift { argument, .. } => argument.ty(),
             WindowFunction::FirstValue(argument, _) | WindowFunction::LastValue(argument, _) => argument.ty(),
             WindowFunction::Aggregate(aggregate, _) => aggregate.ty(),
@@ -205,7 +208,7 @@ impl WindowFunction {
             WindowFunction::RowNumber
             | WindowFunction::Rank
             | WindowFunction::DenseRank
-            | WindowFunction::Tile(_) => Vec::new(),
+            | WindowFunction::Tile { .. } => Vec::new(),
             WindowFunction::Shift { argument, default, .. } => vec![argument, default],
             WindowFunction::FirstValue(argument, _) | WindowFunction::LastValue(argument, _) => {
                 vec![argument]
@@ -221,7 +224,7 @@ impl WindowFunction {
             WindowFunction::RowNumber
             | WindowFunction::Rank
             | WindowFunction::DenseRank
-            | WindowFunction::Tile(_) => Vec::new(),
+            | WindowFunction::Tile { .. } => Vec::new(),
             WindowFunction::Shift { argument, default, .. } => vec![argument, default],
             WindowFunction::FirstValue(argument, _) | WindowFunction::LastValue(argument, _) => {
                 vec![argument]

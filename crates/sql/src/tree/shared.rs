@@ -33,7 +33,8 @@ pub struct SharedRel {
 }
 
 impl SharedRel {
-    pub(crate) fn new(number: usize, rel: Rel, outputs: ColumnSet) -> Arc<SharedRel> {
+    /// The `number` tells it from the others of its query.
+    pub fn new(number: usize, rel: Rel, outputs: ColumnSet) -> Arc<SharedRel> {
         SharedRel::with(number, rel, outputs, None)
     }
 

@@ -151,7 +151,7 @@ fn function_name(window: &Window) -> &'static str {
         WindowFunction::RowNumber if window.cap == Some(2) => "first row",
         WindowFunction::RowNumber => "row number",
         WindowFunction::Rank | WindowFunction::DenseRank => "rank",
-        WindowFunction::Tile(_) => "tile",
+        WindowFunction::Tile { .. } => "tile",
         WindowFunction::Shift { .. } => "neighbouring row",
         WindowFunction::FirstValue(..) | WindowFunction::LastValue(..) => "end of a frame",
         WindowFunction::Aggregate(..) => "running aggregate",

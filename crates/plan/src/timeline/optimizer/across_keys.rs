@@ -40,7 +40,7 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
         order = &order[..=at];
     }
     // The sort is stable, so rows that tie stay in the order of their keys.
-    if let (WindowFunction::RowNumber | WindowFunction::Tile(_), [others @ .., last]) =
+    if let (WindowFunction::RowNumber | WindowFunction::Tile { .. }, [others @ .., last]) =
         (&window.function, order)
         && o.form.definition_of(&last.value) == Some(&Definition::Key)
         && !last.descending

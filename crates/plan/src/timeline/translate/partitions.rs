@@ -101,7 +101,7 @@ impl Translator<'_, '_> {
             };
             let value = match function {
                 WindowFunction::Adjustment(_) => unreachable!("no scan makes an adjustment"),
-                WindowFunction::Tile(_) => Scalar::integer(0),
+                WindowFunction::Tile { .. } => Scalar::integer(0),
                 WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => {
                     Scalar::integer(1)
                 }
@@ -347,7 +347,7 @@ impl Translator<'_, '_> {
 fn ignores_peers(function: &WindowFunction) -> bool {
     match function {
         WindowFunction::Adjustment(_) => unreachable!("no scan makes an adjustment"),
-        WindowFunction::RowNumber | WindowFunction::Tile(_) | WindowFunction::Shift { .. } => true,
+        WindowFunction::RowNumber | WindowFunction::Tile { .. } | WindowFunction::Shift { .. } => true,
         WindowFunction::Rank | WindowFunction::DenseRank => false,
         WindowFunction::FirstValue(_, frame)
         | WindowFunction::LastValue(_, frame)
