@@ -165,13 +165,25 @@ pub fn unsort(c: &mut Circuit, shape: Shape, origins: &Origins, wires: &[Wire]) 
 /// The moves of a stable sort by `key`, if that is best done by counting. Going back then costs no more than the wires.
 pub fn counting_passes(c: &mut Circuit, shape: Shape, key: &[Wire]) -> Option<Vec<Placement>> {
     let key = Vec::from_iter(key.iter().copied().filter(|bit| bit.as_constant().is_none()));
+    counting_passes_below(c, shape, &key, usize::MAX)
+}
+
+/// The same for a key that is less than `values`.
+pub fn counting_passes_below(
+    c: &mut Circuit,
+    shape: Shape,
+    key: &[Wire],
+    values: usize,
+) -> Option<Vec<Placement>> {
     if key.is_empty() {
         return Some(Vec::new());
     }
     let (sizes, passes) = shuffled_sort(c, shape, key.len(), key.len() + USUAL_PAYLOAD_BITS)?;
-    let passes = passes?;
+    let mut passes = passes?;
+    let top = passes.digits.last_mut()?;
+    top.values = top.values.min(values.div_ceil(1 << (key.len() - top.bits)));
     c.note_sort(shape.rows());
-    Some(counting_sort::placements(c, shape, &key, &passes, &sizes))
+    Some(counting_sort::placements(c, shape, key, &passes, &sizes))
 }
 
 /// The way to each row's place and back, unless a table of this shape is not to be shuffled.

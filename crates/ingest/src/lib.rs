@@ -41,7 +41,7 @@ pub use merge::{
     BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, finishing_graph, merge_graph,
     next_part, part_graph,
 };
-pub use order::stored_orders;
+pub use order::{shared_codes, stored_orders};
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};
 pub use projection::Projection;

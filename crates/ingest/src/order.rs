@@ -1,10 +1,12 @@
 //! The planes of a timeline's stored orders. They lie after the timeline's own, and before its projections.
 
+use std::collections::BTreeMap;
+
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::sort::{Rows, StoredOrder, sort_stably, unsort};
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Layout, OrderLayout, Schema, Sizes};
+use trefoil_schema::{Encoding, Layout, OrderLayout, Schema, Sizes};
 
 /// A party's memory holds the tasks of a sort for about so many rows. More run in waves, each of which waits for all the
 /// rounds, so those count several times. A larger network has more workers.
@@ -28,6 +30,30 @@ pub fn stored_orders(c: &mut Circuit, schema: &Schema, sizes: &Sizes) -> Vec<Sto
         }
     }
     orders
+}
+
+/// The columns that all the tables of a timeline have in the same planes, as they do the hospital, if a quarter or more of
+/// those planes' values are unused. Each comes with the number of its values.
+pub fn shared_codes(c: &mut Circuit, schema: &Schema, sizes: &Sizes) -> BTreeMap<Vec<Wire>, usize> {
+    let mut codes = BTreeMap::new();
+    for (number, (group, extent)) in schema.table_groups.iter().zip(&sizes.table_groups).enumerate() {
+        let members = if sizes.orders_of(number).next().is_some() { &group.layout.tables[..] } else { &[] };
+        for planes in members.iter().take(1).flat_map(|first| &first.columns).map(|field| &field.value) {
+            let most = members.iter().try_fold(0, |most: usize, member| {
+                let column = member.columns.iter().position(|field| field.value == *planes)?;
+                let Encoding::Offset { min, max } = schema.tables[member.table].columns[column].encoding
+                else {
+                    return None;
+                };
+                Some(most.max(usize::from(u8::try_from(max.abs_diff(min)).ok()?) + 1))
+            });
+            if let Some(count) = most.filter(|count| 4 * count <= 3 << planes.len()) {
+                let shape = Shape::new(extent.chunks, extent.len);
+                codes.insert(planes.clone().map(|plane| c.stored(number, plane, shape)).collect(), count);
+            }
+        }
+    }
+    codes
 }
 
 /// How many planes the stored orders of a timeline have.

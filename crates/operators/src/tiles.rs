@@ -30,8 +30,11 @@ pub fn tiles(c: &mut Circuit, shape: Shape, valid: Wire, key: &[Wire], count: u3
     }
     let sizes = rows_before_borders(c, shape, valid, count, borders);
     let (mut tile, mut last) = (Vec::new(), 0);
-    for (is_before, &border) in least_rows(c, shape, valid, &key, (&sizes, borders.len())).into_iter().zip(borders) {
-        let change = word::mask(c, !is_before, &word::constant((border ^ last).into(), bits_for(border.into())));
+    for (is_before, &border) in
+        least_rows(c, shape, valid, &key, (&sizes, borders.len())).into_iter().zip(borders)
+    {
+        let change =
+            word::mask(c, !is_before, &word::constant((border ^ last).into(), bits_for(border.into())));
         (tile, last) = (word::xor(c, &tile, &change), border);
     }
     Value::exact(Type::Integer, Number::new(&tile, 0, last))

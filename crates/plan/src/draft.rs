@@ -175,15 +175,14 @@ fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resu
     let suppresses = lowering.options.disclosure.is_some_and(|disclosure| disclosure.suppresses);
     let least = off_the_page(query, rows, page, lowering.schema).filter(|_| suppresses).unwrap_or_default();
     let shown = fields.iter().map(|field| field.column).collect();
-    let (loose, page) =
-        match Postponed::of(query, rows, page, &shown, lowering.schema) {
-            Some(postponed) => {
-                let needed = postponed.announce(lowering, page, &needed);
-                let table = lowering.asking_for(least, |it| it.lower(&postponed.rows, &needed))?;
-                postponed.complete(lowering, table, page)?
-            }
-            None => (lowering.asking_for(least, |it| it.lower(rows, &needed))?, page),
-        };
+    let (loose, page) = match Postponed::of(query, rows, page, &shown, lowering.schema) {
+        Some(postponed) => {
+            let needed = postponed.announce(lowering, page, &needed);
+            let table = lowering.asking_for(least, |it| it.lower(&postponed.rows, &needed))?;
+            postponed.complete(lowering, table, page)?
+        }
+        None => (lowering.asking_for(least, |it| it.lower(rows, &needed))?, page),
+    };
     let is_picked = page.limit.is_some_and(|limit| limit.saturating_add(page.offset) <= FEW_FIRST_ROWS);
     let table = if is_picked { loose.clone() } else { lowering.general().tightened(rows, loose.clone()) };
     raise_withholding(lowering, query)?;

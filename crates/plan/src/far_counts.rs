@@ -7,7 +7,9 @@
 use trefoil_gates::{Shape, Wire};
 use trefoil_operators::Table;
 use trefoil_schema::Schema;
-use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Comparison, Constant, JoinKind, Rel, Scalar, SharedRel, Type};
+use trefoil_sql::{
+    Aggregate, ColumnId, ColumnSet, Comparison, Constant, JoinKind, Rel, Scalar, SharedRel, Type,
+};
 
 use crate::lower::{Lowering, NeedsRewriting};
 
@@ -28,7 +30,8 @@ impl FarCounts {
         // A second reading might break ties otherwise.
         (!input.has_open_ties() && keys.iter().all(|key| key.ty() != Type::Double)).then_some(())?;
         let is_far = |(id, call): &mut (ColumnId, Aggregate)| {
-            let patient = call.argument.as_column().filter(|_| can_wait.contains(id) && !call.filter.can_fail());
+            let patient =
+                call.argument.as_column().filter(|_| can_wait.contains(id) && !call.filter.can_fail());
             patient.is_some_and(|patient| lies_beyond(input, patient, keys.iter().copied().collect(), schema))
         };
         let counts = Vec::from_iter(aggregates.extract_if(.., is_far));
@@ -42,7 +45,8 @@ impl FarCounts {
         for row in 0..page.shape.len {
             let is_in_group = Scalar::all(self.keys.iter().map(|key| {
                 let own = lowering.ids.fresh(key.ty());
-                keys.columns.insert(own, page.columns[key].map_wires(|wire| lowering.circuit.slice(wire, row, 1)));
+                keys.columns
+                    .insert(own, page.columns[key].map_wires(|wire| lowering.circuit.slice(wire, row, 1)));
                 Scalar::from(*key).compare(Comparison::NotDistinct, own.into())
             }));
             counts.extend(self.counts.iter().map(|(id, count)| {
@@ -59,7 +63,8 @@ impl FarCounts {
         let totals = lowering.lower(&totals, &totals.columns())?;
 
         let of_group = |own: &[(ColumnId, Aggregate)]| {
-            let columns = self.counts.iter().zip(own).map(|((id, _), (own, _))| (*id, totals.columns[own].clone()));
+            let columns =
+                self.counts.iter().zip(own).map(|((id, _), (own, _))| (*id, totals.columns[own].clone()));
             Table { columns: columns.collect(), ..totals }
         };
         let groups = Vec::from_iter(counts.chunks(self.counts.len()).map(of_group));
@@ -73,8 +78,10 @@ fn lies_beyond(rel: &Rel, patient: ColumnId, keys: ColumnSet, schema: &Schema) -
     match rel {
         Rel::Filter { input, .. } => lies_beyond(input, patient, keys, schema),
         Rel::Project { input, columns } => {
-            let read = columns.iter().filter(|(id, _)| keys.contains(id)).flat_map(|(_, value)| value.columns());
-            let source = columns.iter().find(|(id, _)| *id == patient).and_then(|(_, value)| value.as_column());
+            let read =
+                columns.iter().filter(|(id, _)| keys.contains(id)).flat_map(|(_, value)| value.columns());
+            let source =
+                columns.iter().find(|(id, _)| *id == patient).and_then(|(_, value)| value.as_column());
             source.is_some_and(|source| lies_beyond(input, source, read.collect(), schema))
         }
         Rel::Join { left, right, on, .. } => {

@@ -55,7 +55,13 @@ struct LateCount {
 
 impl Postponed {
     /// `None` unless the `rows` are groups with a count of distinct values that has no say in which are on the `page`.
-    pub fn of(query: &Guarded, rows: &Rel, page: Page<'_>, shown: &ColumnSet, schema: &Schema) -> Option<Postponed> {
+    pub fn of(
+        query: &Guarded,
+        rows: &Rel,
+        page: Page<'_>,
+        shown: &ColumnSet,
+        schema: &Schema,
+    ) -> Option<Postponed> {
         page.limit.filter(|&limit| (1..=MAX_PAGE_ROWS).contains(&limit))?;
         let ordering = ColumnSet::from_iter(page.keys.iter().map(|key| key.column));
         // A mask can change a row's place.

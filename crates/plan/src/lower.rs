@@ -82,12 +82,11 @@ impl<'a> Lowering<'a> {
         (circuit.shuffles, circuit.costs) = (options.sort.shuffles, options.costs);
         let orders =
             if options.scans { Orders::stored(&mut circuit, schema, sizes) } else { Orders::default() };
-        let stored_orders = if options.scans {
-            trefoil_ingest::stored_orders(&mut circuit, schema, sizes)
-        } else {
-            Vec::new()
-        };
-        offer_stored_orders(&mut circuit, stored_orders);
+        if options.scans {
+            let stored = trefoil_ingest::stored_orders(&mut circuit, schema, sizes);
+            let codes = trefoil_ingest::shared_codes(&mut circuit, schema, sizes);
+            offer_stored_orders(&mut circuit, stored, codes);
+        }
         Lowering {
             circuit,
             faults,

@@ -40,7 +40,8 @@ impl Heads {
         let lead = c.and(!starts, !is_after_start);
         let tail = c.and(!lead, !is_before_start);
         let blocks = Segments::new(rows.with_len(rows.len / block), has_start);
-        let mut heads = Heads { shape: blocks.shape, valid: has_start, runs, block, blocks, starts, lead, tail };
+        let mut heads =
+            Heads { shape: blocks.shape, valid: has_start, runs, block, blocks, starts, lead, tail };
         if block > 1 {
             let is_in_run = c.or(starts, !runs.first);
             let is_in_run = heads.at_each_place(c, is_in_run, !runs.first);

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::sort::{Origins, Placement, Rows, counting_passes, sort_runs, sort_stably, unsort};
+use trefoil_circuits::sort::{
+    Origins, Placement, Rows, counting_passes, counting_passes_below, sort_runs, sort_stably, unsort,
+};
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
 
@@ -36,8 +38,9 @@ enum Way {
 struct Stored {
     key: Vec<Wire>,
     order: InOrder,
-    /// The key's other bits, in that order.
+    /// The key's other bits, in that order, and the number of their values.
     lacking: Vec<Wire>,
+    kinds: usize,
 }
 
 /// A table of a timeline's rows, in a stored order that brings those together which agree in some bits.
@@ -174,13 +177,13 @@ impl Regrouped {
         is_stable: bool,
     ) -> Option<Regrouped> {
         let (order, lacking) = InOrder::find(c, key, is_stable)?;
-        let (shape, lacking) = (order.runs.shape, order.placement.forward(c, &lacking));
-        let passes = counting_passes(c, shape, &lacking)?;
+        let (shape, (lacking, kinds)) = (order.runs.shape, order.kinds(c, &lacking));
+        let passes = counting_passes_below(c, shape, &lacking, kinds)?;
         Some(Regrouped::placed(
             c,
             shape,
             &[key, payload].concat(),
-            Some(Box::new(Stored { key: key.to_vec(), order, lacking })),
+            Some(Box::new(Stored { key: key.to_vec(), order, lacking, kinds })),
             passes,
         ))
     }
@@ -259,13 +262,13 @@ impl Stored {
         if passes.is_empty() {
             return runs;
         }
-        match runs.boundaries(c, &self.lacking) {
-            Boundaries::Flag(flag) => Segments::new(runs.shape, forward(c, passes, &flag)[0]),
-            Boundaries::Numbers(_, numbers) => {
-                let key = forward(c, passes, &[&numbers[..], &self.lacking].concat());
-                Segments::of_equal(c, runs.shape, &key)
-            }
+        if self.lacking.len() <= MAX_FLAGGED_BITS {
+            let firsts = runs.first_of_few_kinds(c, Direction::Forward, Wire::ONE, &self.lacking, self.kinds);
+            return Segments::new(runs.shape, forward(c, passes, &[firsts])[0]);
         }
+        let numbers = runs.numbers(c);
+        let key = forward(c, passes, &[&numbers[..], &self.lacking].concat());
+        Segments::of_equal(c, runs.shape, &key)
     }
 }
 

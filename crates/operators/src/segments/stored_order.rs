@@ -1,9 +1,10 @@
 //! Finding a stored order that brings equal values together.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::sort::{Placement, StoredOrder, placement};
+use trefoil_circuits::{compare, word};
 use trefoil_gates::{Circuit, Wire};
 
 use super::Segments;
@@ -11,11 +12,14 @@ use super::regroup::MAX_FLAGGED_BITS;
 
 /// The orders that a circuit can use.
 #[derive(Default)]
-struct Offered(Vec<StoredOrder>);
+struct Offered {
+    orders: Vec<StoredOrder>,
+    codes: BTreeMap<Vec<Wire>, usize>,
+}
 
-/// Lets the circuit's operators use these orders.
-pub fn offer_stored_orders(c: &mut Circuit, orders: Vec<StoredOrder>) {
-    c.notes::<Offered>().0 = orders;
+/// Lets the circuit's operators use these orders. Each of the `codes` is below its bound in every row but the padding.
+pub fn offer_stored_orders(c: &mut Circuit, orders: Vec<StoredOrder>, codes: BTreeMap<Vec<Wire>, usize>) {
+    *c.notes() = Offered { orders, codes };
 }
 
 /// The way into a stored order and back, and the runs there.
@@ -32,7 +36,7 @@ impl InOrder {
     /// that is used whole `is_stable`.
     pub fn find(c: &mut Circuit, bits: &[Wire], is_stable: bool) -> Option<(InOrder, Vec<Wire>)> {
         let wanted = BTreeSet::from_iter(bits.iter().copied().filter(|bit| bit.as_constant().is_none()));
-        let prefixes = c.notes::<Offered>().0.iter().flat_map(|order| {
+        let prefixes = c.notes::<Offered>().orders.iter().flat_map(|order| {
             let columns = order.columns.len();
             (if is_stable { columns } else { 1 }..=columns).map(move |depth| (order, depth))
         });
@@ -46,6 +50,16 @@ impl InOrder {
             .then(|| [first_of_key, firsts[depth]].map(|it| Segments::new(shape, it)));
         let runs = Segments::new(shape, firsts[depth - 1]);
         Some((InOrder { placement: placement(c, shape, &ranks)?, runs, keys }, lacking))
+    }
+
+    /// The bits that it is `lacking`, in the order, and a number that they are below in every row.
+    pub fn kinds(&self, c: &mut Circuit, lacking: &[Wire]) -> (Vec<Wire>, usize) {
+        let code = self.placement.forward(c, lacking);
+        let Some(&count) = c.notes::<Offered>().codes.get(lacking) else {
+            return (code, 2_usize.saturating_pow(lacking.len() as u32));
+        };
+        let is_below = compare::less_than_constant(c, &code, count as u128);
+        (word::mask(c, is_below, &code), count)
     }
 
     /// The rows of each run that were in one of the timeline's `segments`. The order must be stable.
@@ -74,11 +88,11 @@ impl Segments {
     ) -> Option<Wire> {
         let (order, lacking) =
             InOrder::find(c, key, true).filter(|(_, lacking)| lacking.len() <= MAX_FLAGGED_BITS)?;
-        let (valid, kind) = (order.placement.forward(c, &[valid])[0], order.placement.forward(c, &lacking));
+        let (valid, (kind, kinds)) = (order.placement.forward(c, &[valid])[0], order.kinds(c, &lacking));
         let runs = order.runs_within(c, self);
-        let firsts = match kind.len() {
-            0 => runs.first_with(c, direction, valid),
-            bits => runs.first_of_few_kinds(c, direction, valid, &kind, 1 << bits),
+        let firsts = match kinds {
+            1 => runs.first_with(c, direction, valid),
+            _ => runs.first_of_few_kinds(c, direction, valid, &kind, kinds),
         };
         Some(order.placement.back(c, &[firsts])[0])
     }

@@ -44,7 +44,8 @@ impl General<'_> {
             return self.aggregate_holistic(input, keys, aggregates);
         }
         if aggregates.is_empty()
-            && let Some(table) = self.distinct_in_place(&input, &order).or_else(|| self.distinct_in_order(&input, keys))
+            && let Some(table) =
+                self.distinct_in_place(&input, &order).or_else(|| self.distinct_in_order(&input, keys))
         {
             return table;
         }

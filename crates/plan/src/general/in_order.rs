@@ -67,7 +67,8 @@ impl General<'_> {
     pub(super) fn distinct_in_order(&mut self, input: &Side<'_>, keys: &[ColumnId]) -> Option<Table> {
         let mut table = input.table.clone();
         let values = Vec::from_iter(keys.iter().map(|key| table.columns[key].clone()));
-        let (bits, all) = (Regrouped::equality_keys(self.c, &values).concat(), Segments::new(table.shape, Wire::ZERO));
+        let (bits, all) =
+            (Regrouped::equality_keys(self.c, &values).concat(), Segments::new(table.shape, Wire::ZERO));
         table.valid = all.first_in_stored_order(self.c, Direction::Forward, table.valid, &bits)?;
         Some(self.tighten(table, input.max_groups(keys)))
     }

@@ -25,7 +25,8 @@ pub fn filtered_out(rel: &Rel, schema: &Schema) -> LeastCounts {
 /// What a `page` of some `rows` asks of them, if small rows are suppressed. In the order of their size, from the top, the
 /// groups that are too small to be shown come after all others, and so take no other's place.
 pub fn off_the_page(query: &Guarded, rows: &Rel, page: Page<'_>, schema: &Schema) -> Option<LeastCounts> {
-    let key = page.keys.first().filter(|key| key.descending && !query.small_cells.contains_key(&key.column))?;
+    let key =
+        page.keys.first().filter(|key| key.descending && !query.small_cells.contains_key(&key.column))?;
     let size = source_of(rows, key.column)?;
     let least = unless(rows, query.small_row?.into(), schema).remove_entry(&size)?;
     without_errors(rows, [least].into(), schema)
@@ -33,7 +34,11 @@ pub fn off_the_page(query: &Guarded, rows: &Rel, page: Page<'_>, schema: &Schema
 
 /// What the groups below `rel` have at least, unless a `condition` on its rows is true.
 fn unless(rel: &Rel, condition: Scalar, schema: &Schema) -> LeastCounts {
-    least_counts(&rel.clone().filter(!Scalar::Call(Function::Coalesce, vec![condition, Scalar::FALSE])), schema)
+    let is_not_true = |term| !Scalar::Call(Function::Coalesce, vec![term, Scalar::FALSE]);
+    least_counts(
+        &rel.clone().filter(Scalar::all(condition.into_disjuncts().into_iter().map(is_not_true))),
+        schema,
+    )
 }
 
 /// No more than `least`, and so little that no smaller group raises an error in `rel`. `None` unless that takes each by itself.

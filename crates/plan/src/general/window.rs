@@ -60,7 +60,14 @@ impl General<'_> {
     }
 
     /// The rows, each with which of so many tiles it is in as the column `id`.
-    fn with_tiles(&mut self, input: &Side<'_>, order: &[SortKey], id: ColumnId, count: u32, borders: &[u32]) -> Table {
+    fn with_tiles(
+        &mut self,
+        input: &Side<'_>,
+        order: &[SortKey],
+        id: ColumnId,
+        count: u32,
+        borders: &[u32],
+    ) -> Table {
         let values = Vec::from_iter(order.iter().map(|key| input.table.columns[&key.column].clone()));
         // Rows that tie go by their places, which tell what the last keys would if the rows are in the order of those.
         let is_in_order =

@@ -22,7 +22,8 @@ pub fn apply(rel: Rel, wanted: &ColumnSet) -> Rel {
 fn numbering(node: &Rel) -> Option<[ColumnId; 2]> {
     let Rel::Window { partition, functions, .. } = node else { return None };
     let column = |wanted| functions.iter().find(|(_, function)| *function == wanted).map(|(id, _)| *id);
-    let ordered = functions.iter().filter(|(_, it)| !matches!(it, WindowFunction::Aggregate(_, Frame::WHOLE)));
+    let ordered =
+        functions.iter().filter(|(_, it)| !matches!(it, WindowFunction::Aggregate(_, Frame::WHOLE)));
     (partition.is_empty() && ordered.count() == 1).then_some([
         column(WindowFunction::RowNumber)?,
         column(WindowFunction::Aggregate(Aggregate::count_rows(), Frame::WHOLE))?,
@@ -34,7 +35,8 @@ fn with_tiles(rel: &Rel, [number, rows]: [ColumnId; 2]) -> Option<Rel> {
     let (readers, mut found) = (readers(rel, number)?, None);
     readers.first()?.walk(&mut |part| {
         if let Scalar::Call(Function::Least, bounds) = part
-            && let Some(tiles) = bounds.last().and_then(|last| u32::try_from(last.as_number()?).ok()?.checked_add(1))
+            && let Some(tiles) =
+                bounds.last().and_then(|last| u32::try_from(last.as_number()?).ok()?.checked_add(1))
             && *part == simplify(WindowFunction::tile_of(number.into(), rows.into(), tiles))
         {
             found = Some((part, tiles));
@@ -44,7 +46,8 @@ fn with_tiles(rel: &Rel, [number, rows]: [ColumnId; 2]) -> Option<Rel> {
     for reader in readers {
         let in_tile = |tile: u32| replaced(reader.clone(), formula, &Scalar::integer(tile.into()));
         let first = in_tile(0);
-        (!first.columns().contains(&number) && size(&first) * tiles as usize <= MAX_NODES_TRIED).then_some(())?;
+        (!first.columns().contains(&number) && size(&first) * tiles as usize <= MAX_NODES_TRIED)
+            .then_some(())?;
         let values = Vec::from_iter((0..tiles).map(|tile| simplify(in_tile(tile))));
         borders.extend((1..tiles).filter(|&tile| values[tile as usize] != values[tile as usize - 1]));
     }
@@ -63,7 +66,9 @@ fn with_tiles(rel: &Rel, [number, rows]: [ColumnId; 2]) -> Option<Rel> {
 fn readers(rel: &Rel, column: ColumnId) -> Option<Vec<&Scalar>> {
     let (mut readers, mut is_key) = (Vec::new(), false);
     rel.walk(&mut |node| match node {
-        Rel::Project { columns, .. } => readers.extend(columns.iter().filter(|it| it.0 != column).map(|it| &it.1)),
+        Rel::Project { columns, .. } => {
+            readers.extend(columns.iter().filter(|it| it.0 != column).map(|it| &it.1))
+        }
         Rel::Aggregate { keys, .. } if keys.contains(&column) => is_key = true,
         Rel::Filter { .. } | Rel::Join { .. } | Rel::Aggregate { .. } => readers.extend(node.scalars()),
         _ => is_key |= node.columns_read().contains(&column),

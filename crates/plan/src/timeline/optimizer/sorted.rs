@@ -36,6 +36,10 @@ pub struct Sorts {
     are_taken: bool,
     /// The sources and targets of the lookups that are being planned by scans alone.
     by_scans: Vec<[Row; 2]>,
+    /// Of the lookups by a stored order and other values: whether any sorts by those others, and whether any does not.
+    beside_orders: [bool; 2],
+    /// Whether they all do.
+    share_their_sorts: bool,
 }
 
 impl Memo<'_> {
@@ -57,11 +61,16 @@ impl Memo<'_> {
         self.table(relation).is_ok() && self.emitted.reads_of_sorts > reads
     }
 
-    /// Forgets all choices since `start`, and takes sorts from now on.
-    pub fn start_over_with_sorts(&mut self, start: Checkpoint) {
+    /// Whether a lookup in a stored order has avoided a counting sort, and another has then taken one.
+    pub fn may_share_a_counting_sort(&self) -> bool {
+        self.sorts.beside_orders == [true; 2] && !self.is_short_of_steps()
+    }
+
+    /// Forgets all choices since `start`, and takes counting sorts from now on, or `all` sorts.
+    pub fn start_over_with_sorts(&mut self, start: Checkpoint, all: bool) {
         self.roll_back(start);
         self.best.clear();
-        self.sorts.are_taken = true;
+        (self.sorts.are_taken, self.sorts.share_their_sorts) = (all, self.sorts.beside_orders[0]);
     }
 }
 
@@ -171,11 +180,19 @@ pub fn by_one_sort(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId
     }
     let scan = matching_scan(o, lookup, &equalities)?;
     let may_move_once = equalities.len() > 1 && equalities.iter().any(|it| o.form.is_ordered(&it.own));
-    let is_forced = o.memo.circuit().shuffles == Shuffles::Always;
-    let ways = if may_move_once && !is_forced { vec![true, false] } else { vec![may_move_once] };
-    o.cheapest(ways, |o, moves_once| {
+    let plan = |o: &mut Optimizer<'_, '_>, moves_once| {
         o.add(Operator::SortedScan(Box::new(MatchingScan { moves_once, ..*scan.clone() })))
-    })
+    };
+    if !may_move_once || o.memo.sorts.share_their_sorts {
+        return plan(o, false);
+    }
+    let ways = if o.memo.circuit().shuffles == Shuffles::Always { vec![true] } else { vec![false, true] };
+    let mut by_counting = None;
+    let best = o.cheapest(ways, |o, moves_once| {
+        plan(o, moves_once).inspect(|&node| by_counting = by_counting.or((!moves_once).then_some(node)))
+    })?;
+    o.memo.sorts.beside_orders[usize::from(by_counting != Some(best))] = true;
+    Ok(best)
 }
 
 /// The number of combinations of the values that the rows must share.

@@ -42,7 +42,9 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowAc
     }
     let (c, inputs) = (&mut emitter.lowering.circuit, Inputs { shape, rows, partition, arguments });
     let value = match window.function {
-        WindowFunction::Tile { tiles: count, ref borders } => Some(tiles(c, shape, rows, &order, count, borders)),
+        WindowFunction::Tile { tiles: count, ref borders } => {
+            Some(tiles(c, shape, rows, &order, count, borders))
+        }
         _ => by_counting(c, &window.function, &inputs).or_else(|| by_sorting(c, window, inputs, order)),
     };
     emitter.lowering.end(step, value.iter().flat_map(Value::wires));

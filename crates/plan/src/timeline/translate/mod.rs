@@ -116,7 +116,9 @@ impl<'l, 'a> Translator<'l, 'a> {
     pub fn plan(mut self, rel: &Rel, needed: &ColumnSet) -> Planned<(Plan, Vec<Value>)> {
         let start = self.memo.checkpoint();
         let mut root = self.relation(rel, needed)?;
-        if self.memo.may_share_a_sort(&root) {
+        let may_share_any = self.memo.may_share_a_sort(&root);
+        if may_share_any || self.memo.may_share_a_counting_sort() {
+            self.memo.start_over_with_sorts(start, may_share_any);
             root = self.with_sorts_if_cheaper(start, root, rel, needed);
         }
         Ok((self.memo.into_plan(root, self.lowering), self.parameters))
@@ -131,7 +133,6 @@ impl<'l, 'a> Translator<'l, 'a> {
         rel: &Rel,
         needed: &ColumnSet,
     ) -> Relation {
-        self.memo.start_over_with_sorts(start);
         let by_sorting = self.relation(rel, needed);
         self.memo.roll_back(start);
         match by_sorting {
