@@ -29,7 +29,12 @@ pub fn prefix_sum(c: &mut Circuit, shape: Shape, number: &[Wire], width: usize) 
 
 /// For each row, the sum of `number` over the rows before it in its chunk, modulo `2^width`.
 pub fn sums_before_in_chunks(c: &mut Circuit, shape: Shape, number: &[Wire], width: usize) -> Vec<Wire> {
-    let len = shape.len.next_power_of_two();
+    let (len, leaves) = (shape.len.next_power_of_two(), 1 << shape.len.trailing_zeros());
+    if (2..shape.len).contains(&leaves) {
+        let roots = shape.with_len(shape.len / leaves);
+        let before_roots = |c: &mut Circuit, sums: &[Wire]| sums_before_in_chunks(c, roots, sums, width);
+        return sums_before_in_trees(c, roots, leaves, number, width, &before_roots);
+    }
     let padded = |&bit: &Wire| c.concat(shape.chunks, &[(bit, shape.len), (Wire::ZERO, len - shape.len)]);
     let padded: Vec<Wire> = number.iter().map(padded).collect();
     let before = sums_before_in_trees(c, shape.with_len(1), len, &padded, width, &|_, _| resize(&[], width));
@@ -59,7 +64,7 @@ pub(crate) fn sums_before_in_trees(
     before.into_iter().zip(middle).map(|(before, middle)| c.zip(half, before, middle, 1)).collect()
 }
 
-/// The network that takes the marked rows of each chunk to its front, and back. Chunks are a power of two long.
+/// The network that takes the marked rows of each chunk to its front, and back.
 pub struct ChunkCompaction {
     shape: Shape,
     keep: Wire,
@@ -69,7 +74,7 @@ pub struct ChunkCompaction {
 }
 
 impl ChunkCompaction {
-    /// `keep` is set in just `kept` rows of each chunk.
+    /// `keep` is set in just `kept` rows of each chunk, whose length the next power of two divides.
     pub fn new(c: &mut Circuit, shape: Shape, keep: Wire, kept: usize) -> ChunkCompaction {
         let layers = kept.next_power_of_two().ilog2() as usize;
         let mut ranks =
@@ -83,11 +88,14 @@ impl ChunkCompaction {
         let masked = c.and(self.keep, wire);
         let mut wire = (0..self.switches.len()).fold(masked, |wire, layer| self.through(c, layer, wire));
         // Each place is now taken in one block at most, and the other rows are zero.
-        for len in (self.switches.len() as u32..self.shape.len.ilog2()).rev().map(|bits| 1 << bits) {
+        let (block, mut len) = (1 << self.switches.len(), self.shape.len);
+        while len.is_multiple_of(2 * block) {
+            len /= 2;
             let (low, high) = (c.slice(wire, 0, len), c.slice(wire, len, len));
             wire = c.xor(low, high);
         }
-        c.slice(wire, 0, self.kept)
+        let blocks = Vec::from_iter((0..len).step_by(block).map(|start| c.slice(wire, start, self.kept)));
+        c.xor_all(&blocks)
     }
 
     /// The inverse of [`ChunkCompaction::narrow`]. The rows that are not marked hold anything.

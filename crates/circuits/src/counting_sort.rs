@@ -103,7 +103,7 @@ pub(crate) fn placements(
     passes.digits.iter().map(pass).collect()
 }
 
-/// A sort within each chunk, which is a power of two long, and the way back.
+/// A sort within each chunk, and the way back.
 ///
 /// Ranks and origins are opened after a shuffle, so they must be permutations whatever the data. No caller supplies them.
 #[derive(Clone, Debug)]
@@ -111,14 +111,15 @@ pub struct ChunkSort {
     shape: Shape,
     /// The place that each row had before the first pass.
     origins: Vec<Wire>,
+    /// The ranks of each pass.
+    passes: Vec<Vec<Wire>>,
 }
 
 impl ChunkSort {
     /// A sort that has had no pass yet.
     pub fn new(c: &mut Circuit, shape: Shape) -> ChunkSort {
-        assert!(shape.len.is_power_of_two());
         c.note_sort(shape.rows());
-        ChunkSort { shape, origins: (0..shape.len.ilog2()).map(|bit| c.row_index_bit(shape, bit)).collect() }
+        ChunkSort { shape, origins: own_places(c, shape), passes: Vec::new() }
     }
 
     /// The `wires` in the stable order of a `digit` below `values`. Each party sends three bits for each wire, and four
@@ -126,26 +127,45 @@ impl ChunkSort {
     pub fn pass(&mut self, c: &mut Circuit, digit: &[Wire], values: usize, wires: &[Wire]) -> Vec<Wire> {
         let flags = flags(c, digit, values);
         let ranks = ranks_of(c, self.shape, &flags, Reach::Chunk, self.origins.len());
-        let mut moved = self.place(c, &ranks, &[wires, &self.origins].concat());
+        let mut moved = placed(c, self.shape, &ranks, &[wires, &self.origins].concat());
+        self.passes.push(ranks);
         self.origins = moved.split_off(wires.len());
         moved
     }
 
     /// Sorted wires, in the order before the first pass.
     pub fn undo(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
-        self.place(c, &self.origins, wires)
+        placed(c, self.shape, &self.origins, wires)
     }
 
-    fn place(&self, c: &mut Circuit, places: &[Wire], wires: &[Wire]) -> Vec<Wire> {
-        let is_moved = |wire: &Wire| wire.as_constant().is_none();
-        let moving = places.iter().copied().chain(wires.iter().copied().filter(is_moved)).collect();
-        let rows = Lanes { shape: self.shape, wires: moving, key_bits: places.len() };
-        let mut placed = sample::place_in_chunks(c, &rows).into_iter();
-        wires
-            .iter()
-            .map(|wire| if is_moved(wire) { placed.next().expect("it was moved") } else { *wire })
-            .collect()
+    /// In the order before the first pass, the place that each row has now.
+    pub(crate) fn ranks(&self, c: &mut Circuit) -> Vec<Wire> {
+        if let [only] = &self.passes[..] {
+            return only.clone();
+        }
+        let places = own_places(c, self.shape);
+        self.undo(c, &places)
     }
+}
+
+/// The `wires`, with each row at its place in its chunk. **Those must be a permutation, whatever the data.**
+pub(crate) fn placed(c: &mut Circuit, shape: Shape, places: &[Wire], wires: &[Wire]) -> Vec<Wire> {
+    sample::unless_constant(wires, |wires| {
+        sample::place_in_chunks(c, &Lanes { shape, wires: [places, wires].concat(), key_bits: places.len() })
+    })
+}
+
+/// Public: each row's place in its chunk.
+fn own_places(c: &mut Circuit, shape: Shape) -> Vec<Wire> {
+    let low = shape.len.trailing_zeros();
+    let bit = |bit: u32| {
+        if bit < low {
+            return c.row_index_bit(shape, bit);
+        }
+        let of_blocks = c.each_chunk(shape.with_len(shape.len >> low), |block| block >> (bit - low) & 1 == 1);
+        c.spread(of_blocks, 1 << low)
+    };
+    (0..bits_for(shape.len as u128 - 1) as u32).map(bit).collect()
 }
 
 /// A flag for each value. Exactly one is set in every row, even if its digit is too great.
@@ -157,7 +177,7 @@ fn flags(c: &mut Circuit, digit: &[Wire], values: usize) -> Vec<Wire> {
 
 /// For each row, the rows with an earlier one of the `flags`, and the earlier rows with its own.
 fn ranks_of(c: &mut Circuit, shape: Shape, flags: &[Wire], reach: Reach, width: usize) -> Vec<Wire> {
-    let levels = LOCAL_LEVELS.min(shape.len.ilog2());
+    let levels = LOCAL_LEVELS.min(shape.len.trailing_zeros());
     let (mut counts, mut terms) = (Vec::from_iter(flags.iter().map(|&flag| vec![flag])), Vec::new());
     // A row in the upper half of a block comes after the rows of its kind in the lower half.
     for half in (0..levels).map(|level| 1 << level) {
@@ -190,12 +210,14 @@ fn starts_of_blocks(
         c.concat(blocks.chunks, &Vec::from_iter(counts.iter().map(|count| (count[place], blocks.len))))
     };
     let packed: Vec<Wire> = (0..counts[0].len()).map(end_to_end).collect();
-    let values = blocks.with_len(counts.len());
+    // Only a sort within chunks can have several trees for each value.
+    let leaves = 1 << blocks.len.trailing_zeros();
+    let values = blocks.with_len(counts.len() * blocks.len / leaves);
     let before_values = |c: &mut Circuit, totals: &[Wire]| match reach {
         Reach::Chunk => sums_before_in_chunks(c, values, totals, width),
         Reach::Table => sums_before_by_value(c, values, totals, width),
     };
-    let starts = sums_before_in_trees(c, values, blocks.len, &packed, width, &before_values);
+    let starts = sums_before_in_trees(c, values, leaves, &packed, width, &before_values);
     let of_value =
         |value: usize| starts.iter().map(|&bit| c.slice(bit, value * blocks.len, blocks.len)).collect();
     (0..counts.len()).map(of_value).collect()

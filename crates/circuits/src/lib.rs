@@ -5,6 +5,8 @@
 
 pub mod add;
 mod butterfly;
+pub mod clustered_index;
+pub mod clustering;
 pub mod compact;
 pub mod compaction_network;
 pub mod compare;

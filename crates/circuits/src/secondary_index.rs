@@ -20,7 +20,7 @@ use crate::word;
 
 /// The blocks in a chunk. They hold an eighth more rows than it does.
 const BLOCKS: usize = 9;
-pub(crate) const RUNS_IN_BLOCK: usize = 64;
+const RUNS_IN_BLOCK: usize = 64;
 /// Each part but one has a run of dummies to draw on. That one then fills whole runs by itself.
 const DUMMY_RUNS: usize = 7;
 
@@ -39,11 +39,33 @@ pub struct SecondaryIndex {
 
 /// A stored wire that is also stored in the new order.
 #[derive(Clone, Debug)]
-struct Copied {
-    original: Wire,
-    moved: Wire,
+pub(crate) struct Copied {
+    pub original: Wire,
+    pub moved: Wire,
     /// How many of its bits are set in each run.
-    ones: Vec<Wire>,
+    pub ones: Vec<Wire>,
+}
+
+/// The rows of an index, in runs that each have one key.
+#[derive(Clone, Copy)]
+pub struct IndexRuns<'a> {
+    pub(crate) shape: Shape,
+    pub(crate) run: usize,
+    pub(crate) copies: &'a [Copied],
+    /// For each run its key, or any function of that.
+    pub key: &'a [Wire],
+}
+
+impl<'a> IndexRuns<'a> {
+    /// The same runs, told apart by another `key`.
+    pub fn by(self, key: &'a [Wire]) -> IndexRuns<'a> {
+        IndexRuns { key, ..self }
+    }
+
+    /// For a stored copy, how many of its bits are set in each run.
+    pub(crate) fn ones_of(self, moved: Wire) -> Option<&'a [Wire]> {
+        self.copies.iter().find(|copy| copy.moved == moved).map(|copy| &copy.ones[..])
+    }
 }
 
 impl SecondaryIndex {
@@ -129,23 +151,18 @@ impl SecondaryIndex {
     }
 
     /// The rows in a run.
-    pub(crate) fn run(&self) -> usize {
+    fn run(&self) -> usize {
         self.block() / RUNS_IN_BLOCK
     }
 
-    /// The key of each run.
-    pub(crate) fn run_key(&self) -> &[Wire] {
-        &self.run_key
+    /// Its runs.
+    pub fn runs(&self) -> IndexRuns<'_> {
+        IndexRuns { shape: self.shape(), run: self.run(), copies: &self.copies, key: &self.run_key }
     }
 
     /// Whether a wire is in the new order without being moved.
     pub fn has_copy(&self, wire: Wire) -> bool {
         self.copies.iter().any(|copy| copy.original == wire.upright())
-    }
-
-    /// For a stored copy, how many of its bits are set in each run.
-    pub(crate) fn ones_of(&self, moved: Wire) -> Option<&[Wire]> {
-        self.copies.iter().find(|copy| copy.moved == moved).map(|copy| &copy.ones[..])
     }
 
     /// `valid` in the new order, where it is clear in the dummy rows.
@@ -262,7 +279,7 @@ impl SecondaryIndex {
 }
 
 /// Wires end to end, to be cut up in other lengths.
-struct PlaneCursor {
+pub(crate) struct PlaneCursor {
     chunks: usize,
     /// The last comes first.
     pieces: Vec<(Wire, usize)>,
@@ -271,12 +288,12 @@ struct PlaneCursor {
 }
 
 impl PlaneCursor {
-    fn new(chunks: usize, mut pieces: Vec<(Wire, usize)>) -> PlaneCursor {
+    pub fn new(chunks: usize, mut pieces: Vec<(Wire, usize)>) -> PlaneCursor {
         pieces.reverse();
         PlaneCursor { chunks, pieces, taken: 0 }
     }
 
-    fn take(&mut self, c: &mut Circuit, mut len: usize) -> Wire {
+    pub fn take(&mut self, c: &mut Circuit, mut len: usize) -> Wire {
         let mut parts = Vec::new();
         while len > 0 {
             let &(wire, whole) = self.pieces.last().expect("a partition fits in its planes");

@@ -107,6 +107,12 @@ impl Upgrades {
         self.known.borrow().tally.certified().is_some()
     }
 
+    /// Tells, whenever it is called, the latest format that may be written.
+    pub fn finalized_format(&self) -> impl Fn() -> u32 + use<> {
+        let known = self.known.subscribe();
+        move || known.borrow().tally.stored()
+    }
+
     pub async fn await_due(&self) -> Release {
         let mut known = self.known.subscribe();
         let due = known.wait_for(|known| known.due().is_some()).await.ok().and_then(|known| known.due());

@@ -4,6 +4,8 @@
 //! function of the digit is an XOR of those, so the builder keeps the truth table of every wire that depends on one
 //! digit alone, and answers gates among them from the table. Like the folding of constants, no caller has to know of it.
 
+use std::collections::BTreeMap;
+
 use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 
@@ -101,6 +103,20 @@ impl Circuit {
             }
         }
         Some(result)
+    }
+
+    /// If a digit decides `wire`, and all its bits have `images`: the same function of those, which have no thermometer.
+    pub(crate) fn of_digits_image(&mut self, wire: Wire, images: &BTreeMap<Wire, Wire>) -> Option<Wire> {
+        let (bits, table) = self.digits.tables_of(wire).find_map(|(digit, table)| {
+            let bits = self.digits.all[digit].bits.iter().map(|bit| images.get(bit).copied());
+            Some((bits.collect::<Option<Vec<Wire>>>()?, table))
+        })?;
+        let mut cases =
+            Vec::from_iter((0..1 << bits.len()).map(|value| Wire::constant(table >> value & 1 == 1)));
+        for bit in bits {
+            cases = cases.as_chunks().0.iter().map(|&[zero, one]| self.mux(bit, one, zero)).collect();
+        }
+        Some(cases[0])
     }
 
     fn function_of_digit(&mut self, digit: usize, table: TruthTable) -> Wire {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use trefoil_budget as budget;
 
 use crate::circuit::{Definition, Op};
-use crate::{Circuit, Wire};
+use crate::{Circuit, Linear, Wire};
 
 impl Circuit {
     /// The planes of a dataset that `wires` depend on.
@@ -48,6 +48,52 @@ impl Circuit {
             self.set_label(outer);
         }
         wires.iter().map(|&wire| copy_of(&copies, wire)).collect()
+    }
+
+    /// For each of `wires` that is, row by row, a function of the wires that have `images`: that function of those images.
+    /// They may have another shape. No key of the map is inverted.
+    pub fn row_by_row(&mut self, wires: &[Wire], images: &BTreeMap<Wire, Wire>) -> Vec<Option<Wire>> {
+        let mut known = BTreeMap::from_iter(images.iter().map(|(&wire, &image)| (wire, Some(image))));
+        known.insert(Wire::ZERO, Some(Wire::ZERO));
+        let image_of = |known: &BTreeMap<Wire, Option<Wire>>, wire: Wire| {
+            known[&wire.upright()].map(|image| image.inverted_if(wire.is_inverted()))
+        };
+        let mut pending = Vec::from_iter(wires.iter().map(|wire| wire.upright()));
+        while let Some(wire) = pending.pop() {
+            if known.contains_key(&wire) {
+                continue;
+            }
+            if let Some(image) = self.of_digits_image(wire, images) {
+                known.insert(wire, Some(image));
+                continue;
+            }
+            let Definition { op, operands, .. } = &self.nodes[wire.node()].definition;
+            budget::spend(1 + operands.len());
+            let is_lost = |operand: &Wire| known.get(&operand.upright()) == Some(&None);
+            if !matches!(op, Op::Dot | Op::Linear(Linear::Xor | Linear::Not)) || operands.iter().any(is_lost)
+            {
+                known.insert(wire, None);
+            } else if let Some(next) = operands.iter().find(|operand| !known.contains_key(&operand.upright()))
+            {
+                pending.extend([wire, next.upright()]);
+            } else {
+                let operands = Vec::from_iter(operands.iter().filter_map(|&it| image_of(&known, it)));
+                let image = match op {
+                    Op::Dot => self.dot_of_pairs(&operands),
+                    Op::Linear(Linear::Not) => !operands[0],
+                    _ => self.xor_all(&operands),
+                };
+                known.insert(wire, Some(image));
+            }
+        }
+        wires.iter().map(|&wire| image_of(&known, wire)).collect()
+    }
+
+    /// Whether each of `wires` is, row by row, a function of the `inputs`.
+    pub fn are_functions_of(&mut self, wires: &[Wire], inputs: &[Wire]) -> bool {
+        // On constants no gate is made.
+        let zeros = inputs.iter().map(|input| (input.upright(), Wire::ZERO)).collect();
+        self.row_by_row(wires, &zeros).iter().all(Option::is_some)
     }
 
     /// The nodes that `wires` depend on, and their own, from the oldest.

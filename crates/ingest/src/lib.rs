@@ -13,6 +13,7 @@
 mod batch;
 mod calendar;
 mod check;
+mod clustered_indexes;
 mod convert;
 mod corrections;
 mod counts;
@@ -32,6 +33,7 @@ mod tally;
 
 pub use batch::{Batch, BatchBuilder, Violation, rows_in};
 pub use check::check_graph;
+pub use clustered_indexes::clustered_indexes;
 pub use convert::Source;
 pub use corrections::{
     Corrections, Stamp, batch_schema, can_correct_timelines, can_leave_timelines, erasure_graph,

@@ -16,7 +16,7 @@ use crate::convert::{Run, Source};
 use crate::corrections::{Corrections, Purge};
 use crate::derived::derive;
 use crate::stored::{Stored, sort_planes};
-use crate::{order, projection, secondary_indexes, set};
+use crate::{clustered_indexes, order, projection, secondary_indexes, set};
 
 /// The most batches that one job merges. Its plan names every plane of each.
 pub const BATCHES_PER_JOB: usize = 128;
@@ -148,7 +148,7 @@ pub fn corrected_graph(
                 Some(_) => merged(&mut c, layout, &runs, extent),
                 None => appended(&mut c, layout, &runs, shape),
             };
-            let is_unfinished = takes_two_jobs(&sizes, number);
+            let is_unfinished = takes_two_jobs(schema, &sizes, number);
             if old.is_none() || is_unfinished {
                 planes.truncate(layout.batch_planes);
             } else {
@@ -186,8 +186,9 @@ pub(crate) fn sizes_after(
 }
 
 /// Whether a table group's rows are stored before anything is derived from them.
-pub(crate) fn takes_two_jobs(sizes: &Sizes, table_group: usize) -> bool {
+pub(crate) fn takes_two_jobs(schema: &Schema, sizes: &Sizes, table_group: usize) -> bool {
     sizes.orders_of(table_group).count() + sizes.sets_of(table_group).count() > 0
+        || clustered_indexes::plane_count(schema, sizes, table_group) > 0
 }
 
 /// Derives all else from the rows that a merge with these `sizes` has stored of its `unfinished` table groups. It takes
@@ -243,6 +244,7 @@ impl Finished {
         if sizes.indexed.contains(&table_group) {
             secondary_indexes::derive(c, layout, shape, &mut timeline);
         }
+        timeline.extend(clustered_indexes::derive(c, schema, sizes, table_group, &timeline));
         timeline.splice(layout.planes..layout.planes, orders);
         Finished { timeline, sets }
     }

@@ -96,12 +96,13 @@ impl Timeline {
         self
     }
 
-    /// Adds the orders and the projections. The switches are the circuit's own affair, so they are the one part that is made by the merge's code.
+    /// Adds the orders, the projections and the clustered indexes. The last two are the circuits' own affair, so they are made by the merge's code.
     fn add_copies(&mut self, schema: &Schema, table_group: usize) {
         let (extent, own) = (self.sizes.table_groups[table_group], self.table_groups[table_group].len());
         let (mut c, shape) = (Circuit::new(), Shape::new(extent.chunks, extent.len));
         let mut wires: Vec<_> = (0..own).map(|plane| c.stored(table_group, plane, shape)).collect();
-        let packed = projection::packed_planes(&mut c, schema, &self.sizes, table_group, &mut wires);
+        let mut packed = projection::packed_planes(&mut c, schema, &self.sizes, table_group, &mut wires);
+        packed.extend(crate::clustered_indexes::derive(&mut c, schema, &self.sizes, table_group, &wires));
         for order in self.sizes.orders_of(table_group) {
             let planes = order_planes(
                 &schema.table_groups[table_group].layout,

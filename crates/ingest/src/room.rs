@@ -3,7 +3,7 @@
 use trefoil_schema::{Extent, OrderLayout, Schema};
 
 use crate::merge::{sizes_after, takes_two_jobs};
-use crate::{Corrections, Source, order, projection};
+use crate::{Corrections, Source, clustered_indexes, order, projection};
 
 /// Lower bounds, in bytes at any party.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,10 +30,12 @@ pub fn room_for_merge(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) 
     let added = sizes_after(schema, None, batches, &Corrections::default());
     for number in (0..schema.table_groups.len()).filter(|&number| added.table_groups[number].rows > 0) {
         let (layout, extent) = (&schema.table_groups[number].layout, sizes.table_groups[number]);
-        let further = order::plane_count(&sizes, number) + projection::plane_count(schema, &sizes, number);
+        let further = order::plane_count(&sizes, number)
+            + projection::plane_count(schema, &sizes, number)
+            + clustered_indexes::plane_count(schema, &sizes, number);
         let sets = sizes.sets_of(number).map(|(_, set)| stored_bytes(set.rows.extent, set.planes.len()));
         room.snapshot_bytes += stored_bytes(extent, layout.planes + further) + sets.sum::<u64>();
-        if takes_two_jobs(&sizes, number) {
+        if takes_two_jobs(schema, &sizes, number) {
             room.rows_bytes += stored_bytes(extent, layout.batch_planes);
         }
         room.sort_bytes =

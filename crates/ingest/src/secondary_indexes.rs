@@ -8,7 +8,7 @@ use trefoil_schema::{Layout, SecondaryIndexLayout};
 
 /// Fills in the planes of the layout's secondary indexes.
 pub(crate) fn derive(c: &mut Circuit, layout: &Layout, shape: Shape, planes: &mut [Wire]) {
-    for stored in &layout.partitions {
+    for stored in layout.partitions.iter().filter(|it| !it.is_clustered()) {
         let copied: Vec<Wire> = stored.copied.iter().map(|&plane| planes[plane]).collect();
         let partition = SecondaryIndex::new(c, shape, &planes[stored.key.clone()], &copied);
         planes[stored.planes.clone()].copy_from_slice(&partition.store(c, stored.planes.len()));

@@ -80,6 +80,18 @@ fn sums_in_a_stored_order_are_right() {
     }
 }
 
+/// Patients run across the ends of chunks, one of them through a whole chunk. A forced shuffle takes every index that fits.
+#[test]
+fn groups_in_a_clustered_index_are_right() {
+    let mut oracle = Oracle::open().unwrap();
+    oracle.load(&Data { chunk_len: 1 << 19, ..Data::hostile(&oracle.schema, 6, 200) }).unwrap();
+    oracle.plain.options.sort.shuffles = Shuffles::Always;
+    for sql in queries(include_str!("scans/clustered.sql")) {
+        let verdict = oracle.judge(sql).unwrap();
+        assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?}:\n{sql}");
+    }
+}
+
 /// Counts, not times: a rule that stops firing shows here.
 #[test]
 fn the_workload_keeps_to_its_gates_and_rounds() {

@@ -69,8 +69,8 @@ impl GroupLookup {
         let secret = Vec::from_iter(wires.iter().copied().filter(|wire| wire.as_constant().is_none()));
         let told = match &*self.0 {
             Way::SideBySide(grouping, shape) => grouping.broadcast(c, *shape, &secret),
-            Way::Clustered(rows) => {
-                rows.broadcast(c, &secret).into_iter().map(|wire| rows.back(c, wire)).collect()
+            Way::Clustered(it) => {
+                it.clusters.broadcast(c, &secret).into_iter().map(|wire| it.rows.back(c, wire)).collect()
             }
         };
         let told = BTreeMap::from_iter(secret.into_iter().zip(told));

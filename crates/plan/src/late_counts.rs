@@ -148,9 +148,12 @@ impl Lowering<'_> {
             table.columns.iter().filter(|(id, _)| !keys.contains(id)).flat_map(|(_, value)| value.wires());
         let is_clustered =
             terms.filter(|wire| wire.as_constant().is_none()).count() > MAX_PLANES_SIDE_BY_SIDE;
+        let in_index =
+            trefoil_operators::gates_to_count_keys_in_index(c, &values, segments.first, table.valid);
         let pays = |groups: usize| {
+            let unindexed = if is_clustered { GATES_IN_CLUSTERS } else { Segments::gates_for_kinds(groups)? };
             let [now, later] = [
-                if is_clustered { GATES_IN_CLUSTERS } else { Segments::gates_for_kinds(groups)? },
+                in_index.map_or(unindexed, |gates| gates.min(unindexed)),
                 *page_rows * (bits_for(groups as u128) + GATES_TO_COUNT),
             ]
             .map(|gates| (gates * table.shape.rows()) as u64);

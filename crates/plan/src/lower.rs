@@ -86,6 +86,8 @@ impl<'a> Lowering<'a> {
             Vec::new()
         };
         offer_stored_orders(&mut circuit, stored_orders);
+        let indexes = trefoil_ingest::clustered_indexes(&mut circuit, schema, sizes);
+        trefoil_operators::offer_clustered_indexes(&mut circuit, indexes);
         Lowering {
             circuit,
             faults,

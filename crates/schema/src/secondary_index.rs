@@ -3,12 +3,16 @@
 //! Each costs a night about 30 gates a row for every plane that it copies, so a table group has at most two,
 //! both for its widest dated table. One is by the low bits of that table's widest code, and makes counts
 //! by the code cheap. The other is by a category, with copies of the amounts, and makes their sums cheap.
+//!
+//! Two more are *clustered*: one by the hospital, and one by the whole of that code. They have copies of the date and of
+//! the narrow columns, so that most queries by those groups move nothing.
 
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Encoding, Field, Table, TableLayout, Type};
+use crate::{Column, Encoding, Field, HOSPITAL_COLUMN, Table, TableLayout, Type};
 
 /// The bits that rows are ordered by.
 const KEY_BITS: usize = 3;
@@ -17,6 +21,12 @@ const CODE_BITS: Range<usize> = 8..14;
 /// A wider whole number is taken for an identifier.
 const MAX_AMOUNT_BITS: usize = 16;
 const MAX_COPIED: usize = 48;
+/// The width of a clustered index's key. Fewer groups are cheap side by side, and with more the runs are too short.
+const CLUSTERED_BITS: Range<usize> = 3..11;
+/// A clustered index has the codes of so many planes at most.
+const MAX_COPIED_CODES: usize = 32;
+/// It also says which of so many columns are NULL.
+const MAX_COPIED_NULLS: usize = 8;
 /// With shorter chunks a timeline is so small that a partition's rounds cost more than it saves.
 const CHUNK_LENS: RangeInclusive<usize> = 1 << 19..=1 << 20;
 
@@ -27,10 +37,16 @@ pub struct SecondaryIndexLayout {
     /// The planes that are also kept in this order.
     pub copied: Vec<usize>,
     /// Where the switches and the copies are. All zero unless [`Sizes::indexed`](crate::Sizes::indexed) says otherwise.
+    /// Empty for a clustered index, which lies after all else in the dataset, and only if that is indexed.
     pub planes: Range<usize>,
 }
 
 impl SecondaryIndexLayout {
+    /// Whether the rows are sorted by counting, with their ranks, and not by switches.
+    pub fn is_clustered(&self) -> bool {
+        self.planes.is_empty()
+    }
+
     /// Whether a merge that writes such chunks fills in the secondary indexes. Readers go by the manifest.
     pub fn is_kept(chunk_len: usize) -> bool {
         CHUNK_LENS.contains(&chunk_len)
@@ -63,6 +79,25 @@ pub(crate) fn for_table_group(
             amounts.extend(field.sort_planes());
         }
     }
+    let mut codes = Vec::new();
+    for (_, field) in columns().filter(|(column, field)| is_code(column) && field.value.len() < CODE_BITS.end)
+    {
+        if codes.len() + field.value.len() <= MAX_COPIED_CODES {
+            codes.extend(field.value.clone());
+        }
+    }
+    let mut narrow =
+        BTreeSet::from_iter(members.iter().map(|member| member.tag).chain(codes).chain(amounts.clone()));
+    narrow.extend(table.order_column.iter().flat_map(|&date| member.columns[date].planes()));
+    narrow.extend(columns().filter_map(|(_, field)| field.null).take(MAX_COPIED_NULLS));
+    let hospital =
+        columns().find(|(column, _)| column.name == HOSPITAL_COLUMN).map(|(_, field)| field.value.clone());
+    let mut keys = Vec::from_iter(hospital.into_iter().chain(widest_code(CODE_BITS)));
+    keys.dedup();
+    let clustered = keys.into_iter().filter(|key| CLUSTERED_BITS.contains(&key.len())).map(|key| {
+        let copied = narrow.iter().copied().filter(|plane| !key.contains(plane)).collect();
+        SecondaryIndexLayout { key, copied, planes: 0..0 }
+    });
     let by_code =
         widest_code(CODE_BITS).map(|code| (code.start..code.start + KEY_BITS, code.skip(KEY_BITS).collect()));
     let by_category = widest_code(KEY_BITS..KEY_BITS + 1).filter(|_| !amounts.is_empty()).zip(Some(amounts));
@@ -73,7 +108,7 @@ pub(crate) fn for_table_group(
         *next += planes;
         SecondaryIndexLayout { key, copied, planes: *next - planes..*next }
     };
-    by_code.into_iter().chain(by_category).map(place).collect()
+    by_code.into_iter().chain(by_category).map(place).chain(clustered).collect()
 }
 
 /// Whether rows are likely to be grouped by the column.

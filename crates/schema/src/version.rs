@@ -112,6 +112,21 @@ impl SchemaVersion {
         Ok(SchemaVersion { number: self.number, definition: self.definition.clone(), schema: schema.into() })
     }
 
+    /// The earliest stored format that has all of its layouts. See `docs/formats.md`.
+    pub fn format(&self) -> u32 {
+        if self.clone().in_format(1) == *self { 1 } else { 2 }
+    }
+
+    /// The same version, without the derived structures that only later stored formats have.
+    pub fn in_format(mut self, format: u32) -> SchemaVersion {
+        if format < 2 {
+            for TableGroup { layout, .. } in &mut Arc::make_mut(&mut self.schema).table_groups {
+                layout.partitions.retain(|index| !index.is_clustered());
+            }
+        }
+        self
+    }
+
     /// What is stored of this version.
     pub fn record(&self) -> SchemaRecord {
         SchemaRecord {

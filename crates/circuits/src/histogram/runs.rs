@@ -1,4 +1,4 @@
-//! Sums by class in the order of a [`SecondaryIndex`], whose key then costs next to nothing.
+//! Sums by class in the order of an index, whose key then costs next to nothing.
 //!
 //! The parities of the rest of the code are counted in each run. Those counts are few, so they can be
 //! masked for each value of the key, and added up.
@@ -10,21 +10,21 @@ use super::{
 };
 use crate::add::{add_all, add_rippled};
 use crate::reduce::PACKED_LEN;
-use crate::secondary_index::{RUNS_IN_BLOCK, SecondaryIndex};
+use crate::secondary_index::IndexRuns;
 use crate::word::{self, bits_for};
 
 /// Like [`sums_by_class`](super::sums_by_class), for wires in the order of `partition`. In the valid
 /// rows its key is below `parts`. The sums for a `code` and a key are in row `code * 2^key bits + key`.
 pub fn sums_by_part_and_class(
     c: &mut Circuit,
-    (partition, parts): (&SecondaryIndex, usize),
+    (partition, parts): (IndexRuns<'_>, usize),
     valid: Wire,
     (code, classes): (&[Wire], usize),
     numbers: &[Vec<Wire>],
 ) -> Vec<Total> {
     let code = with_invalid_class(c, valid, code, classes);
     let planes = counted_planes(&numbers.concat());
-    let (from, run, masks) = (partition.shape(), partition.run(), classes + 1);
+    let (from, run, masks) = (partition.shape, partition.run, classes + 1);
     let mut shape = from;
     while masks * planes.len() * shape.len > MAX_COUNTED_BITS && shape.len.is_multiple_of(3) {
         shape = Shape::new(3 * shape.chunks, shape.len / 3);
@@ -33,7 +33,7 @@ pub fn sums_by_part_and_class(
         let [from, to] = [from, shape].map(|shape| shape.with_len(shape.len / per_row));
         wires.iter().map(|&wire| c.rechunk(from, wire, to)).collect()
     };
-    let (code, cut_planes, key) = (cut(&code, 1), cut(&planes[1..], 1), cut(partition.run_key(), run));
+    let (code, cut_planes, key) = (cut(&code, 1), cut(&planes[1..], 1), cut(partition.key, run));
 
     let runs = Runs { shape, run };
     let stored = |plane: Wire| partition.ones_of(plane).filter(|_| shape == from);
@@ -68,6 +68,11 @@ type Level = [Wire; 2];
 impl Runs {
     fn count(self) -> usize {
         self.shape.len / self.run
+    }
+
+    /// The runs in a block, of which a chunk has an odd number.
+    fn in_block(self) -> usize {
+        1 << self.count().trailing_zeros()
     }
 
     /// The ones of each parity in each run. The lanes are by plane, then mask, then run.
@@ -159,12 +164,13 @@ impl Runs {
         parts: usize,
         (planes, masks): (usize, usize),
     ) -> Vec<Vec<Wire>> {
-        let (chunks, blocks, counters) = (self.shape.chunks, self.count() / RUNS_IN_BLOCK, planes * masks);
-        let (len, flags) = (counters * RUNS_IN_BLOCK, word::one_hot(c, Wire::ONE, key, parts));
+        let in_block = self.in_block();
+        let (chunks, blocks, counters) = (self.shape.chunks, self.count() / in_block, planes * masks);
+        let (len, flags) = (counters * in_block, word::one_hot(c, Wire::ONE, key, parts));
         // From here the lanes are by block, part, counter and run.
         let pairs = || (0..blocks).flat_map(|block| (0..parts).map(move |part| (block, part)));
         let flag = |(block, part): (usize, usize)| {
-            let own = c.slice(flags[part], block * RUNS_IN_BLOCK, RUNS_IN_BLOCK);
+            let own = c.slice(flags[part], block * in_block, in_block);
             (c.tile(own, counters), len)
         };
         let is_in_part: Vec<_> = pairs().map(flag).collect();
@@ -176,13 +182,13 @@ impl Runs {
             c.and(is_in_part, copies)
         };
         let mut ones: Vec<Wire> = ones.iter().map(masked).collect();
-        let is_odd = |lane: usize| ((lane / RUNS_IN_BLOCK % masks) & (masks - 1)).count_ones() % 2 == 1;
-        let is_odd = c.each_chunk(self.shape.with_len(masks * RUNS_IN_BLOCK), is_odd);
+        let is_odd = |lane: usize| ((lane / in_block % masks) & (masks - 1)).count_ones() % 2 == 1;
+        let is_odd = c.each_chunk(self.shape.with_len(masks * in_block), is_odd);
         let is_odd = c.tile(is_odd, blocks * parts * planes);
         let (all_ones, top) = (c.and(is_odd, !is_in_part), ones.len() - 1);
         ones[top] = c.xor(ones[top], all_ones);
 
-        for _ in 0..RUNS_IN_BLOCK.ilog2() {
+        for _ in 0..in_block.ilog2() {
             let (even, odd): (Vec<_>, Vec<_>) = ones.iter().map(|&bit| c.unzip(bit, 1)).unzip();
             ones = add_rippled(c, &even, &odd, Wire::ZERO, ones.len() + 1);
         }
@@ -193,14 +199,13 @@ impl Runs {
 
     /// From lanes by counter, block and run, a wire for each block.
     fn blocks_of(self, c: &mut Circuit, wire: Wire, counters: usize) -> Vec<Wire> {
-        let (runs, room) = (self.count(), self.count().next_power_of_two());
+        let (runs, room, in_block) = (self.count(), self.count().next_power_of_two(), self.in_block());
         let padded =
             |counter: usize| [(c.slice(wire, counter * runs, runs), runs), (Wire::ZERO, room - runs)];
         let padded: Vec<_> = (0..counters).flat_map(padded).collect();
         let mut blocks = vec![c.concat(self.shape.chunks, &padded)];
-        while blocks.len() * RUNS_IN_BLOCK < room {
-            let (even, odd): (Vec<_>, Vec<_>) =
-                blocks.iter().map(|&wire| c.unzip(wire, RUNS_IN_BLOCK)).unzip();
+        while blocks.len() * in_block < room {
+            let (even, odd): (Vec<_>, Vec<_>) = blocks.iter().map(|&wire| c.unzip(wire, in_block)).unzip();
             blocks = [even, odd].concat();
         }
         blocks
@@ -239,6 +244,7 @@ mod tests {
     use trefoil_gates::plain::Bench;
 
     use super::*;
+    use crate::secondary_index::SecondaryIndex;
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(64))]
@@ -272,7 +278,7 @@ mod tests {
             let number = [value[0], value[2], c.and(value[1], !value[3]), !value[1]];
             let (valid, code) = (partition.moved_by_switches(c, valid), partition.moved(c, &code));
             let numbers = [vec![Wire::ONE], partition.moved(c, &number)];
-            let totals = sums_by_part_and_class(c, (&partition, parts), valid, (&code, classes), &numbers);
+            let totals = sums_by_part_and_class(c, (partition.runs(), parts), valid, (&code, classes), &numbers);
 
             let mut expected = vec![vec![0; classes << key_bits]; 2];
             for number in (0..shape.rows()).filter(|&number| is_valid(number)) {

@@ -19,10 +19,12 @@ mod tests;
 
 use std::collections::BTreeMap;
 
+use trefoil_bits::Plane;
 use trefoil_gates::rows::{PLACE_BITS, Steer, list};
 use trefoil_gates::{Circuit, Pattern, Piece, Route, Shape, Wire};
 
 pub use self::placement::Placement;
+pub(crate) use self::placement::unless_constant;
 use self::sizes::{Buckets, Level};
 pub(crate) use self::sizes::{Sifting, Sizes};
 pub(crate) use self::sorting::Sorting;
@@ -72,14 +74,22 @@ fn sorted(
     (sorted, Sorting { table: rows.shape, name, ordered, lanes })
 }
 
-/// The payload, with each row at the place in its chunk that its key names. A chunk is a power of two long. **The keys
+/// The payload, with each row at the place in its chunk that its key names. **The keys
 /// must be the places of their chunk in some order, whatever the data.** They are opened after a shuffle.
 pub(crate) fn place_in_chunks(c: &mut Circuit, rows: &Lanes) -> Vec<Wire> {
     let (shape, (places, payload)) = (rows.shape, rows.wires.split_at(rows.key_bits));
     let shuffled = Lanes { wires: c.shuffle_chunks(shape, places, payload), ..*rows };
-    let mut bits = open_bits(c, &shuffled);
-    bits.extend(tags(c, shape).into_iter().skip(rows.key_bits));
-    let numbers = as_numbers(c, shape, &bits);
+    let bits = open_bits(c, &shuffled);
+    let mut numbers = as_numbers(c, shape, &bits);
+    if shape.chunks > 1 {
+        let chunk_bit = |bit: usize| {
+            let chunks = Plane::from_fn(shape.chunks, |chunk| chunk >> bit & 1 == 1);
+            (c.public(shape, Pattern::PerChunk(chunks)), shape)
+        };
+        let chunk = (0..word::bits_for(shape.chunks as u128 - 1)).map(chunk_bit);
+        let controls = Vec::from_iter([numbers].into_iter().chain(chunk));
+        numbers = c.steer(Steer::Advance { by: shape.len }, &controls);
+    }
     let places = c.steer(Steer::Place { len: shape.len }, &[numbers]);
     c.pick(places, 0, shape, &shuffled.wires[rows.key_bits..])
 }

@@ -102,7 +102,7 @@ pub(super) fn routed(c: &mut Circuit, route: &Route, wires: &[Wire]) -> Vec<Wire
 }
 
 /// A constant is the same in any order.
-pub(super) fn unless_constant(wires: &[Wire], moved: impl FnOnce(&[Wire]) -> Vec<Wire>) -> Vec<Wire> {
+pub(crate) fn unless_constant(wires: &[Wire], moved: impl FnOnce(&[Wire]) -> Vec<Wire>) -> Vec<Wire> {
     let is_secret = |wire: &Wire| wire.as_constant().is_none();
     let mut moved = moved(&Vec::from_iter(wires.iter().copied().filter(is_secret))).into_iter();
     wires

@@ -77,6 +77,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// What a ledger is made from.
 pub struct Parts {
+    /// The latest stored format that all three parties have voted for.
+    pub finalized_format: Box<dyn Fn() -> u32 + Send + Sync>,
     /// The coordinator's identity.
     pub endpoint: Endpoint,
     /// Its time in charge.

@@ -49,6 +49,8 @@ pub struct Schemas {
 #[derive(Clone)]
 pub(super) struct Targets {
     current: SchemaId,
+    /// The stored format that the parties had finalized.
+    finalized: u32,
     /// The same version, in this release's layout.
     pub(super) unchanged: Arc<RecordedSchema>,
     /// The next version, if the network file asks for one.
@@ -58,13 +60,14 @@ pub(super) struct Targets {
 }
 
 impl Targets {
-    fn new(current: Arc<RecordedSchema>, wanted: &Definition) -> Result<Self, SchemaError> {
-        let version = &current.version;
+    fn new(current: Arc<RecordedSchema>, wanted: &Definition, finalized: u32) -> Result<Self, SchemaError> {
+        // A network that began in a later format has no earlier release to go back to.
+        let (version, format) = (&current.version, finalized.max(current.version.format()));
         let changed = (!version.has_definition(wanted))
-            .then(|| version.next(wanted).map(|next| Arc::new(RecordedSchema::new(next))));
-        let anew = version.laid_out_anew()?;
+            .then(|| version.next(wanted).map(|next| Arc::new(RecordedSchema::new(next.in_format(format)))));
+        let anew = version.laid_out_anew()?.in_format(format);
         let unchanged = if anew == *version { current.clone() } else { Arc::new(RecordedSchema::new(anew)) };
-        Ok(Self { current: current.id, unchanged, changed, starts_over: false })
+        Ok(Self { current: current.id, finalized, unchanged, changed, starts_over: false })
     }
 
     /// The next version, if the network file asks for one that the data can follow.
@@ -219,14 +222,15 @@ impl Ledger {
     /// What may follow a snapshot with this manifest, by this party's own network file.
     pub(super) async fn targets_after(self: &Arc<Self>, manifest: &Manifest) -> Result<Targets, Failure> {
         let (known, is_empty) = (self.parts.schemas.targets.lock().clone(), !self.has_had_a_batch());
-        if let Some(targets) =
-            known.filter(|it| it.current == manifest.schema && (is_empty || !it.starts_over))
-        {
+        let finalized = (self.parts.finalized_format)();
+        if let Some(targets) = known.filter(|it| {
+            (it.current, it.finalized) == (manifest.schema, finalized) && (is_empty || !it.starts_over)
+        }) {
             return Ok(targets);
         }
         let (current, first) = (self.schema_of(manifest).await?, self.parts.schemas.first.clone());
         let _turn = self.parts.schemas.parsing.lock().await;
-        let targets = blocking(move || Targets::new(current, &first.version.definition)).await?;
+        let targets = blocking(move || Targets::new(current, &first.version.definition, finalized)).await?;
         let mut targets = targets.map_err(|error| Failure::Refused(error.to_string()))?;
         if is_empty && matches!(targets.changed, Some(Err(_))) {
             (targets.changed, targets.starts_over) = (Some(Ok(self.parts.schemas.first.clone())), true);

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use trefoil_circuits::histogram::{gates_per_row, sums_by_class};
+use trefoil_circuits::histogram::{Total, gates_per_row, sums_by_class};
 use trefoil_circuits::maximum::maxima_by_class;
 use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{Constant, Type};
 
+use super::digit::Digit;
 use super::method::Work;
-use super::partitioned::{self, Digit};
+use super::partitioned;
 use super::{Fold, Part, Partial};
 use crate::Value;
 
@@ -22,7 +23,8 @@ const GATES_TO_MOVE_A_BIT: usize = 10;
 pub struct Grouping {
     code: Vec<Wire>,
     size: usize,
-    digits: Vec<Digit>,
+    /// One for each key.
+    pub(super) digits: Vec<Digit>,
     keys: Vec<(Type, Vec<Constant>)>,
 }
 
@@ -118,43 +120,44 @@ impl Grouping {
         partials: &[Partial],
         partitions: &[SecondaryIndex],
     ) -> (Wire, Vec<Partial>) {
-        let is_counted = |part: &Part| part.fold == Fold::Sum || part.bits.len() == 1;
-        let counted = partials.iter().flat_map(|partial| &partial.parts).filter(|part| is_counted(part));
-        let mut numbers: Vec<Vec<Wire>> = counted.map(|part| part.masked(c, Wire::ONE)).collect();
-        numbers.push(vec![Wire::ONE]);
-        let mut totals = partitions
-            .iter()
-            .find_map(|partition| partitioned::sums(c, partition, valid, &self.digits, &numbers))
-            .unwrap_or_else(|| sums_by_class(c, shape, valid, &self.code, self.size, &numbers))
-            .into_iter();
-        let mut next = || totals.next().expect("each number has a total");
-        let mut total = |part: &Part| match part.fold {
-            Fold::Sum => next().bits,
-            Fold::Max if is_counted(part) => vec![next().is_nonzero],
-            Fold::Max => {
-                let valid = c.and(valid, part.when);
-                maxima_by_class(c, shape, valid, &self.code, self.size, &part.bits)
-            }
+        let sums = |c: &mut Circuit, numbers: &[Vec<Wire>]| {
+            let in_index =
+                partitions.iter().find_map(|it| partitioned::sums(c, it, valid, &self.digits, numbers));
+            in_index.unwrap_or_else(|| sums_by_class(c, shape, valid, &self.code, self.size, numbers))
         };
-        let folded = partials
-            .iter()
-            .map(|partial| partial.with_totals(partial.parts.iter().map(&mut total).collect()));
-        let folded = folded.collect();
-        (next().is_nonzero, folded)
+        fold_by(c, partials, sums, |c, when, number| {
+            let valid = c.and(valid, when);
+            maxima_by_class(c, shape, valid, &self.code, self.size, number)
+        })
     }
 
     /// In each row of `shape`, its own group's row of `number`.
     pub fn broadcast(&self, c: &mut Circuit, shape: Shape, number: &[Wire]) -> Vec<Wire> {
-        let flags = self.one_hot(c, Wire::ONE);
-        let broadcast = |&bit: &Wire| {
-            let copies = c.replicate(bit, shape.with_len(self.size));
-            let term = |(group, &flag): (usize, &Wire)| {
-                let own = c.slice(copies, group, 1);
-                (flag, c.spread(own, shape.len))
-            };
-            let terms: Vec<_> = flags.iter().enumerate().map(term).collect();
-            c.dot(&terms)
-        };
-        number.iter().map(broadcast).collect()
+        Digit { code: self.code.clone(), values: self.size }.broadcast(c, shape, number)
     }
+}
+
+/// The `partials` of each group, and which groups have a row. `sums` adds up some numbers, and `maxima` finds the greatest
+/// of one in the rows that have a flag.
+pub(super) fn fold_by(
+    c: &mut Circuit,
+    partials: &[Partial],
+    sums: impl FnOnce(&mut Circuit, &[Vec<Wire>]) -> Vec<Total>,
+    maxima: impl Fn(&mut Circuit, Wire, &[Wire]) -> Vec<Wire>,
+) -> (Wire, Vec<Partial>) {
+    let is_counted = |part: &Part| part.fold == Fold::Sum || part.bits.len() == 1;
+    let counted = partials.iter().flat_map(|partial| &partial.parts).filter(|part| is_counted(part));
+    let mut numbers: Vec<Vec<Wire>> = counted.map(|part| part.masked(c, Wire::ONE)).collect();
+    numbers.push(vec![Wire::ONE]);
+    let mut totals = sums(c, &numbers).into_iter();
+    let mut next = || totals.next().expect("each number has a total");
+    let mut total = |part: &Part| match part.fold {
+        Fold::Sum => next().bits,
+        Fold::Max if is_counted(part) => vec![next().is_nonzero],
+        Fold::Max => maxima(c, part.when, &part.bits),
+    };
+    let folded =
+        partials.iter().map(|partial| partial.with_totals(partial.parts.iter().map(&mut total).collect()));
+    let folded = folded.collect();
+    (next().is_nonzero, folded)
 }

@@ -1,4 +1,4 @@
-//! Whether groups are counted side by side, are clustered first, or are left to a sort of the whole table.
+//! Whether groups are counted side by side, are clustered first, are read in an index, or are left to a sort of the whole table.
 //!
 //! Building a wide histogram takes long, so these costs are estimates: gates for each row, as the cost model weighs them.
 
@@ -7,8 +7,10 @@ use std::collections::BTreeSet;
 use trefoil_circuits::histogram::gates_per_row;
 use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_circuits::word::bits_for;
+use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Shape, Wire};
 
+use super::in_index::Fit;
 use super::percentile::{Counting, DigitPlan};
 use super::{Fold, Grouping, Partial, Ranked};
 use crate::clustered::{Clustered, PLANES_TO_NUMBER};
@@ -20,11 +22,15 @@ const MAX_COUNTERS: usize = 20_000;
 /// About what it takes, once the rows are sorted, to find each value's place in its group and to pick one.
 const ROUNDS_TO_PLACE: usize = 200;
 
+/// About the rounds by which totals in an index come later than side by side.
+const MORE_ROUNDS_IN_INDEX: u64 = 50;
+
 /// A way to aggregate listed groups.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug)]
 pub(super) enum Method {
     SideBySide,
     Clustered,
+    InIndex(Fit),
 }
 
 /// What has to be found for each group.
@@ -72,6 +78,7 @@ impl Work {
         shape: Shape,
         grouping: &Grouping,
         indexes: &[SecondaryIndex],
+        fits: &[Fit],
     ) -> Option<Method> {
         let groups = grouping.size();
         if groups == 1 {
@@ -82,7 +89,9 @@ impl Work {
             (self.side_by_side(c, shape, groups, &sums), Method::SideBySide),
             (self.clustered(c, shape, groups), Method::Clustered),
         ];
-        let (gates, method) = ways.into_iter().filter_map(|(gates, method)| Some((gates?, method))).min()?;
+        let in_indexes = fits.iter().map(|&fit| (self.in_index(c, fit), Method::InIndex(fit)));
+        let ways = in_indexes.chain(ways).filter_map(|(gates, method)| Some((gates?, method)));
+        let (gates, method) = ways.min_by_key(|&(gates, _)| gates)?;
         (gates <= self.sorting(c, shape, groups)).then_some(method)
     }
 
@@ -112,7 +121,7 @@ impl Work {
             sums(self.summed + self.key_counts)
                 + telling_keys
                 + maxima
-                + self.searching(c, shape, Counting::SideBySide(groups)),
+                + self.searching(c, shape, Counting::SideBySide(groups))?,
         )
     }
 
@@ -121,8 +130,20 @@ impl Work {
         let planes = self.summed + 2 * self.compared + self.ranked() + 2 * (key_bits + self.key_counts);
         Some(
             Clustered::gates_per_row(c, shape, groups, planes)?
-                + self.searching(c, shape, Counting::Clustered),
+                + self.searching(c, shape, Counting::Clustered)?,
         )
+    }
+
+    /// A forced shuffle takes an index wherever it can, so that small tests meet it.
+    fn in_index(&self, c: &Circuit, fit: Fit) -> Option<usize> {
+        let telling_keys = if self.key_counts > 0 { self.key_counts * fit.gates_to_tell_keys()? } else { 0 };
+        let gates = fit.gates_to_move
+            + fit.gates_to_sum(1, self.summed + self.key_counts)?
+            + telling_keys
+            + fit.gates_to_compare(self.compared)?
+            + self.searching(c, fit.spacing.shape, Counting::InIndex(fit))?;
+        let cost = c.costs.weigh((gates * fit.spacing.shape.rows()) as u64, MORE_ROUNDS_IN_INDEX);
+        Some(if c.shuffles == Shuffles::Always { 0 } else { cost as usize / fit.spacing.from.rows() })
     }
 
     /// About what a row pays to be sorted by its group and scanned, a small table's rounds included.
@@ -139,9 +160,9 @@ impl Work {
         self.samples.iter().map(|(width, _)| width).sum()
     }
 
-    fn searching(&self, c: &Circuit, shape: Shape, counting: Counting) -> usize {
+    fn searching(&self, c: &Circuit, shape: Shape, counting: Counting) -> Option<usize> {
         let each = |&(width, searches): &(usize, usize)| {
-            DigitPlan::cheapest(c, shape, counting, width, searches).gates_per_row
+            Some(DigitPlan::cheapest(c, shape, counting, width, searches)?.gates_per_row)
         };
         self.samples.iter().map(each).sum()
     }

@@ -1,16 +1,18 @@
 //! Aggregation with no keys, or with keys whose possibilities can be listed. Every possible group gets a row.
 //!
 //! The groups are counted side by side, at a cost that grows with their number. Where that is more, each chunk's rows
-//! are first [clustered](Clustered) by their groups.
+//! are first [clustered](Clustered) by their groups, or are read in an index that has them so.
 
+mod digit;
 mod grouping;
+mod in_index;
 mod method;
 mod partial;
 mod partitioned;
 mod percentile;
 mod weighted;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::secondary_index::SecondaryIndex;
@@ -22,6 +24,8 @@ use crate::clustered::{Clustered, Unclustered};
 use crate::segments::Segments;
 use crate::{Faults, Number, Table, Value};
 pub use grouping::Grouping;
+use in_index::{Fit, InIndex};
+pub use in_index::{gates_to_count_keys_in_index, offer_clustered_indexes};
 use method::{Method, Work};
 pub use partial::{Fold, Part, Partial};
 pub use partitioned::stored_indexes;
@@ -130,6 +134,13 @@ struct Folded {
 }
 
 impl Folded {
+    /// The `partials` after those that were `asked` for count keys.
+    fn new(present: Wire, mut partials: Vec<Partial>, asked: usize, percentiles: Vec<Value>) -> Folded {
+        let key_counts =
+            partials.split_off(asked).into_iter().map(|mut count| count.parts.remove(0).bits).collect();
+        Folded { present, partials, key_counts, percentiles }
+    }
+
     /// The same, of the first so many groups alone.
     fn first_groups(self, c: &mut Circuit, groups: usize) -> Folded {
         let mut cut = |number: &Vec<Wire>| Vec::from_iter(number.iter().map(|&bit| c.slice(bit, 0, groups)));
@@ -170,12 +181,14 @@ impl Rows<'_> {
             }
             partials.extend(partial);
         }
-        let folded = match Work::new(&partials, &ranked, self.counted_keys.len()).method(
-            c,
-            self.shape,
-            &grouping,
-            self.indexes,
-        )? {
+        let wires = [self.payload(&partials, &ranked), vec![self.valid]].concat();
+        let fits = Fit::all(c, &grouping, self.keys, self.key_starts, &wires);
+        let work = Work::new(&partials, &ranked, self.counted_keys.len());
+        let folded = match work.method(c, self.shape, &grouping, self.indexes, &fits)? {
+            Method::InIndex(fit) => {
+                let groups = InIndex::new(c, &grouping, fit, &wires);
+                self.in_index(c, &groups, partials, ranked)
+            }
             Method::SideBySide => self.side_by_side(c, &grouping, partials, &ranked),
             Method::Clustered => self.clustered(c, &grouping, &partials, &ranked),
         };
@@ -224,11 +237,55 @@ impl Rows<'_> {
                 firsts,
             ));
         }
-        let (present, mut partials) = grouping.fold(c, self.shape, valid, &partials, self.indexes);
-        let key_counts =
-            partials.split_off(asked).into_iter().map(|mut count| count.parts.remove(0).bits).collect();
-        let groups = Groups::SideBySide(grouping, self.shape);
-        Folded { present, partials, key_counts, percentiles: percentiles(c, groups, ranked) }
+        let (present, partials) = grouping.fold(c, self.shape, valid, &partials, self.indexes);
+        Folded::new(
+            present,
+            partials,
+            asked,
+            percentiles(c, Groups::SideBySide(grouping, self.shape), ranked),
+        )
+    }
+
+    /// The wires that are read of each row, besides its group and whether it is valid.
+    fn payload(&self, partials: &[Partial], ranked: &[Ranked]) -> Vec<Wire> {
+        let parts = partials.iter().flat_map(|partial| &partial.parts).map(|part| (&part.bits, part.when));
+        let mut payload: BTreeSet<Wire> = self.counted_keys.iter().copied().chain([Wire::ONE]).collect();
+        for (bits, when) in parts.chain(ranked.iter().map(|ranked| (&ranked.bits, ranked.present))) {
+            payload.extend(bits.iter().copied().chain([when]));
+        }
+        payload.into_iter().collect()
+    }
+
+    fn in_index(
+        &self,
+        c: &mut Circuit,
+        groups: &InIndex,
+        mut partials: Vec<Partial>,
+        mut ranked: Vec<Ranked>,
+    ) -> Folded {
+        let (valid, asked) = (groups.flag(c, self.valid), partials.len());
+        let parts = partials.iter_mut().flat_map(|partial| &mut partial.parts);
+        let wires = parts.flat_map(|part| part.bits.iter_mut().chain([&mut part.when]));
+        wires
+            .chain(ranked.iter_mut().flat_map(|it| &mut it.bits))
+            .for_each(|wire| *wire = groups.wire(*wire));
+        ranked.iter_mut().for_each(|ranked| ranked.present = groups.flag(c, ranked.present));
+        for &flag in self.counted_keys {
+            let rows = c.and(valid, groups.wire(flag));
+            let firsts = groups.first_of_each_key(c, rows);
+            partials.extend(Partial::of_rows(
+                c,
+                AggregateFunction::Count,
+                &Value::boolean(Wire::ONE),
+                firsts,
+            ));
+        }
+        let sums = |c: &mut Circuit, numbers: &[Vec<Wire>]| groups.sums(c, valid, [&[], &[]], numbers);
+        let (present, partials) = grouping::fold_by(c, &partials, sums, |c, when, number| {
+            let valid = c.and(valid, when);
+            groups.maxima(c, valid, number)
+        });
+        Folded::new(present, partials, asked, percentiles(c, Groups::InIndex(groups), &ranked))
     }
 
     fn clustered(
@@ -238,14 +295,10 @@ impl Rows<'_> {
         partials: &[Partial],
         ranked: &[Ranked],
     ) -> Folded {
-        let parts = partials.iter().flat_map(|partial| &partial.parts).map(|part| (&part.bits, part.when));
-        let mut payload: Vec<Wire> = self.counted_keys.iter().copied().chain([Wire::ONE]).collect();
-        for (bits, when) in parts.chain(ranked.iter().map(|ranked| (&ranked.bits, ranked.present))) {
-            payload.extend(bits.iter().copied().chain([when]));
-        }
+        let payload = self.payload(partials, ranked);
         let Rows { shape, key_starts, .. } = *self;
         let (valid, code, groups) = self.with_invalid_rows_apart(c, grouping);
-        let rows = Clustered::new(
+        let Clustered { rows, clusters } = Clustered::new(
             c,
             Unclustered { shape, valid, code: &code, groups, payload: &payload, key_starts },
         );
@@ -254,13 +307,13 @@ impl Rows<'_> {
         let mask = |flag: Wire| if flag == Wire::ONE { flag } else { rows.wire(flag) };
         let valid = mask(valid);
         let mut total = |part: &Part| {
-            let number =
-                Part { bits: rows.wires(&part.bits), when: mask(part.when), ..*part }.masked(c, valid);
+            let part = Part { bits: rows.wires(&part.bits), when: mask(part.when), ..*part };
+            let (number, valid) = (part.masked(c, valid), c.and(valid, part.when));
             match part.fold {
-                Fold::Sum => rows.sums(c, &number),
-                Fold::Max if number.len() > 1 => rows.maxima(c, &number),
+                Fold::Sum => clusters.sums(c, &number),
+                Fold::Max if number.len() > 1 => clusters.maxima(c, valid, &part.bits),
                 Fold::Max => {
-                    let count = rows.sums(c, &number);
+                    let count = clusters.sums(c, &number);
                     vec![word::any(c, &count)]
                 }
             }
@@ -272,7 +325,7 @@ impl Rows<'_> {
         let present = total(&Part { fold: Fold::Max, bits: vec![Wire::ONE], when: Wire::ONE })[0];
         let count = |&flag: &Wire| {
             let flag = c.and(valid, rows.wire(flag));
-            rows.count_keys(c, flag)
+            clusters.count_keys(c, flag)
         };
         let key_counts = self.counted_keys.iter().map(count).collect();
         let moved = |ranked: &Ranked| Ranked {
@@ -282,7 +335,7 @@ impl Rows<'_> {
             ..*ranked
         };
         let ranked: Vec<Ranked> = ranked.iter().map(moved).collect();
-        let percentiles = percentiles(c, Groups::Clustered(&rows), &ranked);
+        let percentiles = percentiles(c, Groups::Clustered(&clusters), &ranked);
         Folded { present, partials, key_counts, percentiles }.first_groups(c, grouping.size())
     }
 

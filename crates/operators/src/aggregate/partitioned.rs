@@ -2,39 +2,25 @@
 
 use trefoil_circuits::histogram::{Total, gates_per_row, sums_by_part_and_class};
 use trefoil_circuits::secondary_index::SecondaryIndex;
-use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
+use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Schema, Sizes};
 
-use crate::number::{Number, Sum};
+use super::digit::{Digit, picked, picking};
 
 /// What a partition must save in each row to be worth its fifty rounds.
 const LEAST_SAVED_GATES: usize = 16;
-
-/// A number below `values`.
-#[derive(Clone, Debug)]
-pub(super) struct Digit {
-    pub code: Vec<Wire>,
-    pub values: usize,
-}
-
-impl Digit {
-    /// The number that has these digits, the most significant first.
-    pub fn joined(c: &mut Circuit, digits: &[Digit]) -> Digit {
-        let (mut code, mut values) = (Sum::default(), 1);
-        for digit in digits.iter().rev() {
-            code = code.plus(&Number::new(&digit.code, 0, digit.values - 1), values);
-            values *= digit.values;
-        }
-        Digit { code: code.finish(c).bits, values }
-    }
-}
 
 /// The partitions of the timelines that have this shape.
 pub fn stored_indexes(c: &mut Circuit, schema: &Schema, sizes: &Sizes, shape: Shape) -> Vec<SecondaryIndex> {
     let mut partitions = Vec::new();
     for (table_group, extent) in sizes.table_groups.iter().enumerate() {
         let is_kept = Shape::new(extent.chunks, extent.len) == shape && sizes.indexed.contains(&table_group);
-        for layout in schema.table_groups[table_group].layout.partitions.iter().filter(|_| is_kept) {
+        for layout in schema.table_groups[table_group]
+            .layout
+            .partitions
+            .iter()
+            .filter(|it| is_kept && !it.is_clustered())
+        {
             let [key, copied, planes] =
                 [layout.key.clone().collect(), layout.copied.clone(), layout.planes.clone().collect()].map(
                     |planes| {
@@ -76,7 +62,7 @@ pub(super) fn sums(
         return None;
     }
 
-    let parts = (partition, values.min(1 << key_bits));
+    let parts = (partition.runs(), values.min(1 << key_bits));
     let totals = sums_by_part_and_class(c, parts, valid, (&class.code, class.values), &moved);
     let below: usize = digits[place + 1..].iter().map(|digit| digit.values).product();
     let lane = |group: usize| {
@@ -85,21 +71,5 @@ pub(super) fn sums(
         (class << key_bits) + own % (1 << key_bits)
     };
     let route = picking(class.values << key_bits, (0..groups).map(lane));
-    let in_groups = |total: Total| Total {
-        bits: total.bits.iter().map(|&bit| c.route(&route, &[bit])).collect(),
-        is_nonzero: c.route(&route, &[total.is_nonzero]),
-    };
-    Some(totals.into_iter().map(in_groups).collect())
-}
-
-/// These rows, in this order, of a table of one chunk.
-fn picking(from_rows: usize, rows: impl Iterator<Item = usize>) -> Route {
-    let mut pieces = Vec::new();
-    for row in rows {
-        match pieces.last_mut() {
-            Some(Piece::Range { start, len, .. }) if *start + *len == row => *len += 1,
-            _ => pieces.push(Piece::Range { source: 0, chunk: 0, start: row, len: 1 }),
-        }
-    }
-    Route::new(vec![Shape::single(from_rows)], vec![pieces])
+    Some(totals.iter().map(|total| picked(c, &route, total)).collect())
 }

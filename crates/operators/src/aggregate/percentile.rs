@@ -11,8 +11,10 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{AggregateFunction, Fraction};
 
 use super::Grouping;
+use super::digit::Digit;
+use super::in_index::{Fit, InIndex};
 use crate::Value;
-use crate::clustered::Clustered;
+use crate::clustered::Clusters;
 use crate::number::{Digits, Number, Ratio};
 
 /// The most pairs of a group and a digit that one pass counts side by side, unless the digit is one bit.
@@ -25,7 +27,8 @@ const MAX_CLUSTERED_BITS: usize = 4;
 #[derive(Clone, Copy)]
 pub(super) enum Groups<'a> {
     SideBySide(&'a Grouping, Shape),
-    Clustered(&'a Clustered),
+    Clustered(&'a Clusters),
+    InIndex(&'a InIndex),
 }
 
 /// What the cost of counting by [`Groups`] depends on.
@@ -34,6 +37,7 @@ pub(super) enum Counting {
     /// With the number of groups.
     SideBySide(usize),
     Clustered,
+    InIndex(Fit),
 }
 
 /// How the bits of a value are dealt to the passes.
@@ -72,12 +76,20 @@ impl Counting {
                 (bits == 1 || groups << bits <= MAX_CLASSES).then(|| gates_per_row(groups << bits, 0))
             }
             Counting::Clustered => (bits <= MAX_CLUSTERED_BITS).then_some(5 << bits),
+            Counting::InIndex(fit) => fit.gates_to_sum(1 << bits, 0),
         }
     }
 
     /// Whether so many searches are counted in one histogram, which has a class for each search, group and digit.
     fn counts_together(self, bits: usize, searches: usize) -> bool {
-        matches!(self, Counting::SideBySide(groups) if searches > 1 && (searches * groups) << bits <= MAX_CLASSES)
+        searches > 1
+            && match self {
+                Counting::SideBySide(groups) => (searches * groups) << bits <= MAX_CLASSES,
+                Counting::Clustered => false,
+                Counting::InIndex(fit) => fit.gates_to_sum(searches << bits, 0).is_some_and(|together| {
+                    self.gates_to_count(bits).is_none_or(|each| together + searches < searches * each)
+                }),
+            }
     }
 
     /// The same for all the searches of a pass after the first.
@@ -86,6 +98,9 @@ impl Counting {
             Counting::SideBySide(groups) if self.counts_together(bits, searches) => Some(
                 gates_per_row((searches * groups) << bits, 0) + searches + word::bits_for(groups as u128),
             ),
+            Counting::InIndex(fit) if self.counts_together(bits, searches) => {
+                Some(fit.gates_to_sum(searches << bits, 0)? + searches)
+            }
             _ => Some(searches * self.gates_to_count(bits)?),
         }
     }
@@ -95,24 +110,29 @@ impl Counting {
         match self {
             Counting::SideBySide(groups) => bits * (3 + groups) / 2,
             Counting::Clustered => 2 * bits,
+            Counting::InIndex(fit) => fit.gates_to_tell(bits),
         }
     }
 
     /// About what one pass takes: to count, to add up, to pick, and to tell the rows.
     fn rounds(self) -> u64 {
-        if matches!(self, Counting::Clustered) { 130 } else { 65 }
+        match self {
+            Counting::SideBySide(_) => 65,
+            Counting::Clustered => 130,
+            Counting::InIndex(_) => 80,
+        }
     }
 }
 
 impl DigitPlan {
-    /// The cheapest for so many `searches` in values of `width` bits.
+    /// The cheapest for so many `searches` in values of `width` bits. `None` if an index cannot count so many classes.
     pub fn cheapest(
         c: &Circuit,
         shape: Shape,
         counting: Counting,
         width: usize,
         searches: usize,
-    ) -> DigitPlan {
+    ) -> Option<DigitPlan> {
         let counts: Vec<Option<usize>> =
             (0..=MAX_DIGIT_BITS).map(|bits| counting.gates_to_count(bits)).collect();
         let later_counts =
@@ -129,7 +149,7 @@ impl DigitPlan {
         };
         let widths = || 1..=width.clamp(1, MAX_DIGIT_BITS);
         let plans = widths().flat_map(|first| widths().map(move |later| (first, later))).filter_map(plan);
-        plans.min_by_key(|plan| plan.gates_per_row).expect("a bit at a time is one way")
+        plans.min_by_key(|plan| plan.gates_per_row)
     }
 
     /// The width of each digit, from the top.
@@ -147,6 +167,9 @@ impl Groups<'_> {
             Groups::SideBySide(grouping, shape) => {
                 let (code, classes) = ([digit, grouping.code()].concat(), grouping.size() << digit.len());
                 sums_by_class(c, shape, rows, &code, classes, &[vec![Wire::ONE]]).remove(0).bits
+            }
+            Groups::InIndex(groups) => {
+                groups.sums(c, rows, [&[], &[Digit::of_bits(digit)]], &[vec![Wire::ONE]]).remove(0).bits
             }
             Groups::Clustered(clustered) => {
                 let flags = word::one_hot(c, rows, digit, 1 << digit.len());
@@ -170,6 +193,7 @@ impl Groups<'_> {
         match self {
             Groups::SideBySide(grouping, shape) => grouping.broadcast(c, shape, number),
             Groups::Clustered(clustered) => clustered.broadcast(c, number),
+            Groups::InIndex(groups) => groups.broadcast(c, number),
         }
     }
 
@@ -178,6 +202,7 @@ impl Groups<'_> {
         match self {
             Groups::SideBySide(grouping, shape) => (shape, Counting::SideBySide(grouping.size())),
             Groups::Clustered(clustered) => (clustered.shape(), Counting::Clustered),
+            Groups::InIndex(groups) => (groups.fit.spacing.shape, Counting::InIndex(groups.fit)),
         }
     }
 
@@ -185,6 +210,7 @@ impl Groups<'_> {
         match self {
             Groups::SideBySide(grouping, _) => grouping.size(),
             Groups::Clustered(clustered) => clustered.groups(),
+            Groups::InIndex(groups) => groups.size(),
         }
     }
 }
@@ -214,15 +240,12 @@ impl Sample<'_> {
         let (shape, counting) = self.groups.counting();
         let begin = |rank: &Number| Search { rank: rank.binary(c), found: Vec::new(), agrees: self.present };
         let (mut searches, mut bits) = (Vec::from_iter(ranks.iter().map(begin)), self.bits.to_vec());
-        for width in DigitPlan::cheapest(c, shape, counting, bits.len(), ranks.len()).digits(bits.len()) {
+        let plan = DigitPlan::cheapest(c, shape, counting, bits.len(), ranks.len());
+        for width in plan.expect("the method was chosen by this plan").digits(bits.len()) {
             let digit = bits.split_off(bits.len() - width);
-            let counts = match self.groups {
-                Groups::SideBySide(grouping, _)
-                    if !searches[0].found.is_empty() && counting.counts_together(width, ranks.len()) =>
-                {
-                    count_together(c, grouping, shape, &searches, &digit)
-                }
-                _ => searches.iter().map(|search| self.groups.count(c, search.agrees, &digit)).collect(),
+            let counts = match !searches[0].found.is_empty() && counting.counts_together(width, ranks.len()) {
+                true => count_together(c, self.groups, &searches, &digit),
+                false => searches.iter().map(|search| self.groups.count(c, search.agrees, &digit)).collect(),
             };
             searches
                 .iter_mut()
@@ -252,24 +275,30 @@ impl Search {
 /// common. So a row is counted for the first search that it agrees with, and the others like it read those counts.
 fn count_together(
     c: &mut Circuit,
-    grouping: &Grouping,
-    shape: Shape,
+    groups: Groups<'_>,
     searches: &[Search],
     digit: &[Wire],
 ) -> Vec<Vec<Wire>> {
-    let (groups, width) = (grouping.size(), word::bits_for((searches.len() * grouping.size()) as u128 - 1));
+    let step = if matches!(groups, Groups::InIndex(_)) { 1 } else { groups.size() };
+    let (width, lanes) = (word::bits_for((searches.len() * step) as u128 - 1), groups.size() << digit.len());
     let (mut is_counted, mut start) = (Wire::ZERO, Vec::new());
     for (number, search) in searches.iter().enumerate() {
         let is_first = c.and(search.agrees, !is_counted);
-        let own = word::mask(c, is_first, &word::constant((number * groups) as u128, width));
+        let own = word::mask(c, is_first, &word::constant((number * step) as u128, width));
         (is_counted, start) = (c.xor(is_counted, is_first), word::xor(c, &start, &own));
     }
-    let (code, lanes) = (
-        [digit, &add_rippled(c, &start, grouping.code(), Wire::ZERO, width)].concat(),
-        groups << digit.len(),
-    );
-    let all =
-        sums_by_class(c, shape, is_counted, &code, searches.len() * lanes, &[vec![Wire::ONE]]).remove(0).bits;
+    let mut all = match groups {
+        Groups::SideBySide(grouping, shape) => {
+            let code = [digit, &add_rippled(c, &start, grouping.code(), Wire::ZERO, width)].concat();
+            sums_by_class(c, shape, is_counted, &code, searches.len() * lanes, &[vec![Wire::ONE]])
+        }
+        Groups::InIndex(groups) => {
+            let search = Digit { code: start, values: searches.len() };
+            groups.sums(c, is_counted, [&[search], &[Digit::of_bits(digit)]], &[vec![Wire::ONE]])
+        }
+        Groups::Clustered(_) => unreachable!("clustered rows are counted for each search"),
+    };
+    let all = all.remove(0).bits;
     let counts_of = |(number, search): (usize, &Search)| {
         (0..=number).fold(Vec::new(), |counts, other| {
             let is_alike = compare::equal(c, &search.found, &searches[other].found);

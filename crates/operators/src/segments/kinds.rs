@@ -48,9 +48,9 @@ impl Segments {
                     payload: &[],
                     key_starts: self.first,
                 };
-                let clustered = Clustered::new(c, rows);
-                let firsts = clustered.first_of_each_key(c, direction, clustered.wire(valid));
-                clustered.back(c, firsts)
+                let Clustered { rows, clusters } = Clustered::new(c, rows);
+                let firsts = clusters.first_of_each_key(c, direction, rows.wire(valid));
+                rows.back(c, firsts)
             }),
         }
     }

@@ -9,10 +9,11 @@ use trefoil_operators::{KeyCount, KeyCounts, Table, Value};
 use trefoil_sql::{Aggregate, ColumnId, Scalar, SortKey, Type};
 
 use super::keys::ascending;
-use super::{General, Side, unsigned};
+use super::{General, Side, is_holistic, unsigned};
 
 impl General<'_> {
-    /// GROUP BY, on a table in the timeline's order with at most `max_rows` valid rows. No aggregate is holistic.
+    /// GROUP BY, on a table in the timeline's order with at most `max_rows` valid rows.
+    /// `None` if some aggregate is holistic, and the groups take a sort.
     pub fn aggregate_with_key_counts(
         &mut self,
         mut table: Table,
@@ -20,9 +21,12 @@ impl General<'_> {
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
         key_counts: KeyCounts<'_>,
-    ) -> Table {
+    ) -> Option<Table> {
         if let Some(groups) = self.count_groups(&table, keys, aggregates, Some(key_counts)) {
-            return groups;
+            return Some(groups);
+        }
+        if aggregates.iter().any(|(_, call)| is_holistic(call)) {
+            return None;
         }
         let KeyCounts { starts, counts } = key_counts;
         let numbers = Segments::new(table.shape, starts).numbers(self.c);
@@ -31,7 +35,7 @@ impl General<'_> {
         table.columns.insert(number, unsigned(&numbers));
         let input = Side { rows: max_rows.clamp(1, table.shape.rows()), ..Side::of(table) };
         if let Some(groups) = self.aggregate_in_order(&input, keys, &aggregates, Some(key_counts)) {
-            return groups;
+            return Some(groups);
         }
         let order: Vec<SortKey> = keys.iter().copied().map(ascending).collect();
         let sorted = self.sort_stably(&input, &order);
@@ -40,7 +44,7 @@ impl General<'_> {
 
         let of_one_key = sorted.runs(self.c, keys.len() + 1);
         aggregates.extend(self.counts_of_firsts(&mut sorted.table, of_one_key, counts));
-        self.fold_runs(sorted, &order, &aggregates, input.rows, input.max_groups(keys))
+        Some(self.fold_runs(sorted, &order, &aggregates, input.rows, input.max_groups(keys)))
     }
 
     /// The `counts` as plain ones, of new columns of `table` that mark one row in each of the `runs` of a key and a group.

@@ -96,14 +96,18 @@ impl Emitter<'_, '_> {
         let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
         self.lowering.steps.blame(&step, Obstacle::of_groups(&table, keys, calls));
         let mut general = self.lowering.general();
-        let mut table = match key_counts {
-            None => general.aggregate_table(table, max_rows, keys, calls),
-            Some(key_counts) => general.aggregate_with_key_counts(table, max_rows, keys, calls, key_counts),
+        let groups = match key_counts {
+            None => Ok(general.aggregate_table(table, max_rows, keys, calls)),
+            Some(key_counts) => general
+                .aggregate_with_key_counts(table, max_rows, keys, calls, key_counts)
+                .ok_or(Obstacle::ManyGroups),
         };
-        table.columns.extend(postponed);
-        let table = with_sums_of_nothing(table, totals);
-        self.lowering.end(step, table.wires());
-        Ok(table)
+        let groups = groups.map(|mut groups| {
+            groups.columns.extend(postponed);
+            with_sums_of_nothing(groups, totals)
+        });
+        self.lowering.end(step, groups.iter().flat_map(Table::wires));
+        groups
     }
 
     /// If the totals only count the keys that have a flagged row, those need not be marked first.

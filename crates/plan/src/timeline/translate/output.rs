@@ -93,7 +93,10 @@ impl Translator<'_, '_> {
         let totals = Totals { key_counts, ..totals_of(keys, &parts) };
         let input = match (&holistic[..], &parts.distinct[..]) {
             ([], _) => self.totals_of_parts(branches, &parts, &totals)?,
-            (_, []) if totals.key_counts.is_empty() => {
+            (_, [])
+                if totals.key_counts.is_empty()
+                    || self.counts_keys_with_percentiles(branches, keys, &holistic) =>
+            {
                 self.totals_of_rows(branches, &parts, totals, &holistic)?
             }
             _ => self.totals_apart(branches, &parts, &totals, &holistic)?,
@@ -242,6 +245,9 @@ impl Translator<'_, '_> {
                 .push((id, self.bring_argument(&mut contributions, &mut columns, branches, aggregate)));
         }
         let layers = self.cheapest_layers(contributions, &columns, parts)?;
+        if layers.len() != 1 && !totals.key_counts.is_empty() {
+            return Err(Obstacle::ManyGroups);
+        }
         self.totals(&layers, &columns, parts, &totals)
     }
 

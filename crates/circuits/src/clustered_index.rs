@@ -1,0 +1,152 @@
+//! Copies of some planes, [clustered](crate::clustering) by a key, which a merge makes and stores.
+//!
+//! Whatever a query computes row by row from those planes, it can compute from the copies, and nothing has to move. Any
+//! other wire follows the rows' stored ranks, which are shuffled and opened (`docs/shuffle.md`).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trefoil_gates::{Circuit, Shape, Wire};
+
+use crate::clustering::{Boundaries, Clustering, Spacing, Unclustered};
+use crate::compact::sums_before_in_chunks;
+use crate::counting_sort::placed;
+use crate::histogram::ones_in_runs;
+use crate::secondary_index::{Copied, IndexRuns, PlaneCursor};
+use crate::word::bits_for;
+
+/// The wires that an index is made of, in their first order.
+#[derive(Clone, Debug)]
+pub struct Originals {
+    pub shape: Shape,
+    /// Every value of these bits is a group, so the index need not know the tables or domains of its rows.
+    pub key: Vec<Wire>,
+    pub copied: Vec<Wire>,
+    /// Set in the first row of each of the timeline's keys.
+    pub key_starts: Wire,
+}
+
+/// An index, as wires.
+pub struct ClusteredIndex {
+    pub boundaries: Boundaries,
+    /// Set in the rows that are no markers.
+    pub is_row: Wire,
+    key: Vec<Wire>,
+    run_key: Vec<Wire>,
+    copies: Vec<Copied>,
+    /// The new place of each marker and each row.
+    ranks: Vec<Wire>,
+}
+
+impl Originals {
+    /// The sizes of the index.
+    pub fn spacing(&self) -> Spacing {
+        Spacing::in_place(self.shape, 1 << self.key.len())
+    }
+
+    /// The planes that the index is stored in.
+    pub fn plane_count(&self) -> usize {
+        self.blank().pieces().iter().map(|piece| piece.1).sum::<usize>().div_ceil(self.shape.len)
+    }
+
+    /// Works out the index, and lays it end to end in planes of the first shape.
+    pub fn derive(&self, c: &mut Circuit) -> Vec<Wire> {
+        let (&Originals { shape, key_starts, .. }, spacing) = (self, self.spacing());
+        let (code, groups, payload) = (&self.key[..], spacing.groups, &self.copied[..]);
+        let rows = Unclustered { shape, valid: Wire::ONE, code, groups, payload, key_starts };
+        let rows = Clustering::new(c, rows, Spacing::in_place);
+        let copy = |&original: &Wire| {
+            let moved = rows.wire(original);
+            Copied { original, moved, ones: ones_in_runs(c, spacing.shape, spacing.run, moved) }
+        };
+        let copies = self.copied.iter().map(copy).collect();
+        // Every group has a run, so the groups that have ended before a run are as many as its key says.
+        let last_runs = c.shift(spacing.runs(), rows.boundaries.first_runs, -1);
+        let mut index = ClusteredIndex {
+            boundaries: rows.boundaries,
+            is_row: rows.wire(Wire::ONE),
+            key: self.key.clone(),
+            run_key: sums_before_in_chunks(c, spacing.runs(), &[last_runs], self.key.len()),
+            copies,
+            ranks: rows.sort.ranks(c),
+        };
+        let pieces = index.pieces().into_iter().map(|(wire, len)| (*wire, len));
+        let mut cursor = PlaneCursor::new(shape.chunks, pieces.chain([(Wire::ZERO, shape.len)]).collect());
+        (0..self.plane_count()).map(|_| cursor.take(c, shape.len)).collect()
+    }
+
+    /// Reads the index. **The `planes` must be what [`Originals::derive`] made**, since its ranks get opened.
+    pub fn load(&self, c: &mut Circuit, planes: &[Wire]) -> ClusteredIndex {
+        let (mut index, planes) = (self.blank(), planes.iter().map(|&plane| (plane, self.shape.len)));
+        let mut cursor = PlaneCursor::new(self.shape.chunks, planes.collect());
+        index.pieces().into_iter().for_each(|(wire, len)| *wire = cursor.take(c, len));
+        index
+    }
+
+    fn blank(&self) -> ClusteredIndex {
+        let (spacing, zeros) = (self.spacing(), |most: usize| vec![Wire::ZERO; bits_for(most as u128)]);
+        let [first_runs, key_starts, in_first_key, in_last_key, has_one_key, is_row, moved] = [Wire::ZERO; 7];
+        let copy = |&original: &Wire| Copied { original, moved, ones: zeros(spacing.run) };
+        ClusteredIndex {
+            boundaries: Boundaries {
+                spacing,
+                first_runs,
+                key_starts,
+                in_first_key,
+                in_last_key,
+                has_one_key,
+            },
+            is_row,
+            key: self.key.clone(),
+            run_key: zeros(spacing.groups - 1),
+            copies: self.copied.iter().map(copy).collect(),
+            ranks: zeros(spacing.shape.len - 1),
+        }
+    }
+}
+
+impl ClusteredIndex {
+    /// Its runs.
+    pub fn runs(&self) -> IndexRuns<'_> {
+        let Spacing { shape, run, .. } = self.boundaries.spacing;
+        IndexRuns { shape, run, copies: &self.copies, key: &self.run_key }
+    }
+
+    /// What `wires` are in the rows of each run, if the key decides that.
+    pub fn of_runs(&self, c: &mut Circuit, wires: &[Wire]) -> Option<Vec<Wire>> {
+        let images = self.key.iter().copied().zip(self.run_key.iter().copied()).collect();
+        c.row_by_row(wires, &images).into_iter().collect()
+    }
+
+    /// Each of `wires` in the new order, with anything in the markers. All calls share one opening of the ranks.
+    pub fn moved(&self, c: &mut Circuit, wires: &[Wire]) -> BTreeMap<Wire, Wire> {
+        let spacing = self.boundaries.spacing;
+        let mut images = BTreeMap::from_iter(self.copies.iter().map(|copy| (copy.original, copy.moved)));
+        images.extend(self.key.iter().zip(&self.run_key).map(|(&bit, &it)| (bit, c.spread(it, spacing.run))));
+        let computed = c.row_by_row(wires, &images);
+        let others =
+            wires.iter().zip(&computed).filter(|(_, it)| it.is_none()).map(|(wire, _)| wire.upright());
+        let others = Vec::from_iter(BTreeSet::from_iter(others));
+        let mut followed = BTreeMap::new();
+        if !others.is_empty() {
+            let spaced = spacing.spaced(c, &others);
+            followed.extend(others.into_iter().zip(placed(c, spacing.shape, &self.ranks, &spaced)));
+        }
+        let moved = |(&wire, computed): (&Wire, Option<Wire>)| {
+            (wire, computed.unwrap_or_else(|| followed[&wire.upright()].inverted_if(wire.is_inverted())))
+        };
+        wires.iter().zip(computed).map(moved).collect()
+    }
+
+    /// All that is stored, in its order, with its length.
+    fn pieces(&mut self) -> Vec<(&mut Wire, usize)> {
+        let Boundaries { spacing, first_runs, key_starts, in_first_key, in_last_key, has_one_key } =
+            &mut self.boundaries;
+        let (moved, ones): (Vec<_>, Vec<_>) =
+            self.copies.iter_mut().map(|it| (&mut it.moved, &mut it.ones)).unzip();
+        let of_rows = [key_starts, in_first_key, in_last_key, &mut self.is_row].into_iter().chain(moved);
+        let of_runs = [first_runs].into_iter().chain(&mut self.run_key).chain(ones.into_iter().flatten());
+        let mut pieces = Vec::from_iter(of_rows.chain(&mut self.ranks).map(|wire| (wire, spacing.shape.len)));
+        pieces.extend(of_runs.map(|wire| (wire, spacing.runs().len)).chain([(has_one_key, 1)]));
+        pieces
+    }
+}
