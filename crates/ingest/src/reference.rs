@@ -7,8 +7,8 @@ use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_schema::{
-    Counts, Datum, DerivedColumn, Extent, Field, Grid, Layout, OrderLayout, ProjectionLayout, Schema, Sizes,
-    StoredSet,
+    Counts, Datum, DerivedColumn, Extent, Field, Grid, Layout, OrderLayout, ProjectionLayout, Schema,
+    SecondaryIndexLayout, Sizes, StoredSet,
 };
 
 use crate::{BatchBuilder, Violation, counts, projection, secondary_indexes};
@@ -94,6 +94,23 @@ impl Timeline {
             self.add_copies(schema, number);
         }
         self
+    }
+
+    /// Fills in the indexes, for which a merge wants longer chunks. These must have at least 2^14 rows.
+    pub fn add_indexes(&mut self, schema: &Schema) {
+        let layout = |number: usize| &schema.table_groups[number].layout;
+        self.sizes.indexed =
+            (0..schema.table_groups.len()).filter(|&it| !layout(it).partitions.is_empty()).collect();
+        for number in self.sizes.indexed.clone() {
+            let planes = &mut self.table_groups[number];
+            planes.truncate(layout(number).planes);
+            secondary_indexes::derive_plain(
+                layout(number),
+                Some(self.sizes.table_groups[number].len),
+                planes,
+            );
+            self.add_copies(schema, number);
+        }
     }
 
     /// Adds the orders, the projections and the clustered indexes. The last two are the circuits' own affair, so they are made by the merge's code.
@@ -255,7 +272,11 @@ fn with_spare_rows(layout: &Layout, mut planes: Vec<Plane>, chunk_len: usize, ro
         planes[plane] = derived_plane(layout, &planes, derived_columns)
             .expect("a family with help has a key and an order");
     }
-    secondary_indexes::derive_plain(layout, chunk_len, &mut planes);
+    secondary_indexes::derive_plain(
+        layout,
+        SecondaryIndexLayout::is_kept(chunk_len).then_some(chunk_len),
+        &mut planes,
+    );
     planes
 }
 

@@ -69,6 +69,11 @@ impl Plain {
         Ok(Plain { schema: schema.clone(), timeline, options })
     }
 
+    /// Stores the indexes that otherwise only large timelines have.
+    pub fn add_indexes(&mut self) {
+        self.timeline.add_indexes(&self.schema);
+    }
+
     /// The same, under a disclosure policy with this least cell, if there is one.
     pub fn guarded(mut self, min_cell: Option<u32>) -> Plain {
         self.options.disclosure = min_cell.map(Disclosure::approved);

@@ -3,7 +3,7 @@
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trefoil_ingest::Timeline;
-use trefoil_judge::{Data, Method, Oracle, SCHEMA, Verdict};
+use trefoil_judge::{Choices, Class, Data, Method, Oracle, SCHEMA, Verdict, query};
 use trefoil_plan::{Options, Purpose, Query, Sets, Shuffles, compile};
 use trefoil_schema::{Datum, Schema, Sizes};
 
@@ -80,16 +80,26 @@ fn sums_in_a_stored_order_are_right() {
     }
 }
 
-/// Patients run across the ends of chunks, one of them through a whole chunk. A forced shuffle takes every index that fits.
+/// One patient runs through a whole chunk. A forced shuffle takes every index that fits.
 #[test]
 fn groups_in_a_clustered_index_are_right() {
-    let mut oracle = Oracle::open().unwrap();
-    oracle.load(&Data { chunk_len: 1 << 19, ..Data::hostile(&oracle.schema, 6, 200) }).unwrap();
-    oracle.plain.options.sort.shuffles = Shuffles::Always;
-    for sql in queries(include_str!("scans/clustered.sql")) {
-        let verdict = oracle.judge(sql).unwrap();
-        assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?}:\n{sql}");
-    }
+    let judge = |seed: u64| {
+        let mut oracle = Oracle::open().unwrap();
+        let mut data = Data { chunk_len: 1 << 14, padding: 5, ..Data::hostile(&oracle.schema, seed, 100) };
+        let visits = data.tables[1].iter().cycle().take(if seed == 0 { 1 << 15 } else { 1 << 14 });
+        let visits = Vec::from_iter(visits.map(|row| [&[Datum::Integer(9001)], &row[1..]].concat()));
+        data.tables[1].extend(visits);
+        oracle.load(&data).unwrap();
+        oracle.plain.add_indexes();
+        oracle.plain.options.sets = Sets::Never;
+        for number in 0..20 {
+            let sql =
+                query(&mut Choices::random(seed * 1000 + number), Class::Shape("groups in an index", false));
+            let verdict = oracle.judge(&sql).unwrap();
+            assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
+        }
+    };
+    std::thread::scope(|scope| (0..4).for_each(|seed| _ = scope.spawn(move || judge(seed))));
 }
 
 /// Counts, not times: a rule that stops firing shows here.

@@ -286,9 +286,9 @@ fn a_switch_needs_all_three_and_stragglers_follow_it_until_finalizing_ends_the_w
 
     // Party 0's vote has taken a number, so the others may have to vote twice.
     eventually(|| {
-        (site.agree(&["finalize", new]), status(1)).1.contains(&format!("In force: {new}, storing format 2"))
+        (site.agree(&["finalize", new]), status(1)).1.contains(&format!("In force: {new}, storing format 3"))
     });
-    site.operate(1, &["activate", old]).fails(2, &["cannot read format 2"]);
+    site.operate(1, &["activate", old]).fails(2, &["cannot read format 3"]);
     assert!(site.all_run(new) && site.count() == 2);
 }
 

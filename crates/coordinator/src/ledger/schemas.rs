@@ -330,3 +330,24 @@ impl Ledger {
         )))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trefoil_schema::SchemaVersion;
+
+    use super::*;
+
+    #[test]
+    fn a_later_format_is_written_only_once_it_is_finalized_or_stored() {
+        let ddl = include_str!("../../../../workload/schema.sql").into();
+        let definition = Definition { ddl, hospitals: 18, capacities: Vec::new() };
+        let wanted = Definition { hospitals: 19, ..definition.clone() };
+        let first = SchemaVersion::first(definition).unwrap();
+        for (stored, finalized, written) in [(1, 1, 1), (1, 2, 2), (2, 1, 2)] {
+            let current = Arc::new(RecordedSchema::new(first.clone().in_format(stored)));
+            let targets = Targets::new(current.clone(), &wanted, finalized).unwrap();
+            assert_eq!(targets.unchanged.id == current.id, stored == written);
+            assert_eq!(targets.next_version().unwrap().version.format(), written);
+        }
+    }
+}
