@@ -87,6 +87,8 @@ impl<'a> Lowering<'a> {
             let codes = trefoil_ingest::shared_codes(&mut circuit, schema, sizes);
             offer_stored_orders(&mut circuit, stored, codes);
         }
+        let indexes = trefoil_ingest::clustered_indexes(&mut circuit, schema, sizes);
+        trefoil_operators::offer_clustered_indexes(&mut circuit, indexes);
         Lowering {
             circuit,
             faults,
