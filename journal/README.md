@@ -63,6 +63,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [sorting-within-keys](sorting-within-keys.md): a patient's rows in another order for a while, and totals of totals.
 - [joins-within-a-key](joins-within-a-key.md): rules beside equalities, a sort of the projection alone, and the first pair of a join.
 - [functions-by-tables](functions-by-tables.md): ages and periods by public tables, and a search that sorts when it is short of steps.
+- [large-groups](large-groups.md): groups by a code or a provider without a second sort, and `NTILE` by binary search.
 - [fewer-cliffs](fewer-cliffs.md): shorter keys for sorts within a patient, lookups of listed groups, narrow bands, and why bands and grouped sums stay dear.
 - [no-listed-pairs](no-listed-pairs.md): duplicates that cannot matter, joins across keys as folds, pairs without a sort, and what the survey showed.
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.

@@ -183,7 +183,12 @@ impl<'a> Memo<'a> {
         self.wires(id).map(|wires| self.tally.include(wires))
     }
 
-    /// The same, and returns what it adds to them.
+    /// Likewise all of a relation, so that the query's later plans can count on its gates.
+    pub fn pay_for(&mut self, relation: &Relation) -> Planned<()> {
+        self.table(relation).map(|table| self.tally.include(table.wires()))
+    }
+
+    /// As [`Memo::include`], and returns what it adds to them.
     pub(super) fn charge(&mut self, id: NodeId) -> Planned<Cost> {
         let wires = self.wires(id)?;
         Ok(self.tally.charge(&self.scratch.circuit, &wires))

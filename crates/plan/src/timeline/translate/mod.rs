@@ -120,6 +120,7 @@ impl<'l, 'a> Translator<'l, 'a> {
         if may_share_any || self.memo.may_share_a_counting_sort() {
             self.memo.start_over_with_sorts(start, may_share_any);
             root = self.with_sorts_if_cheaper(start, root, rel, needed);
+            self.memo.pay_for(&root)?;
         }
         Ok((self.memo.into_plan(root, self.lowering), self.parameters))
     }
