@@ -13,6 +13,7 @@
 mod batch;
 mod calendar;
 mod check;
+mod clustered_indexes;
 mod convert;
 mod corrections;
 mod counts;
@@ -32,6 +33,7 @@ mod tally;
 
 pub use batch::{Batch, BatchBuilder, Violation, rows_in};
 pub use check::check_graph;
+pub use clustered_indexes::clustered_indexes;
 pub use convert::Source;
 pub use corrections::{
     Corrections, Stamp, batch_schema, can_correct_timelines, can_leave_timelines, erasure_graph,
@@ -41,7 +43,7 @@ pub use merge::{
     BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, finishing_graph, merge_graph,
     next_part, part_graph,
 };
-pub use order::stored_orders;
+pub use order::{shared_codes, stored_orders};
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};
 pub use projection::Projection;

@@ -7,8 +7,8 @@ use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_schema::{
-    Counts, Datum, DerivedColumn, Extent, Field, Grid, Layout, OrderLayout, ProjectionLayout, Schema, Sizes,
-    StoredSet,
+    Counts, Datum, DerivedColumn, Extent, Field, Grid, Layout, OrderLayout, ProjectionLayout, Schema,
+    SecondaryIndexLayout, Sizes, StoredSet,
 };
 
 use crate::{BatchBuilder, Violation, counts, projection, secondary_indexes};
@@ -96,12 +96,30 @@ impl Timeline {
         self
     }
 
-    /// Adds the orders and the projections. The switches are the circuit's own affair, so they are the one part that is made by the merge's code.
+    /// Fills in the indexes, for which a merge wants longer chunks. These must have at least 2^14 rows.
+    pub fn add_indexes(&mut self, schema: &Schema) {
+        let layout = |number: usize| &schema.table_groups[number].layout;
+        self.sizes.indexed =
+            (0..schema.table_groups.len()).filter(|&it| !layout(it).partitions.is_empty()).collect();
+        for number in self.sizes.indexed.clone() {
+            let planes = &mut self.table_groups[number];
+            planes.truncate(layout(number).planes);
+            secondary_indexes::derive_plain(
+                layout(number),
+                Some(self.sizes.table_groups[number].len),
+                planes,
+            );
+            self.add_copies(schema, number);
+        }
+    }
+
+    /// Adds the orders, the projections and the clustered indexes. The last two are the circuits' own affair, so they are made by the merge's code.
     fn add_copies(&mut self, schema: &Schema, table_group: usize) {
         let (extent, own) = (self.sizes.table_groups[table_group], self.table_groups[table_group].len());
         let (mut c, shape) = (Circuit::new(), Shape::new(extent.chunks, extent.len));
         let mut wires: Vec<_> = (0..own).map(|plane| c.stored(table_group, plane, shape)).collect();
-        let packed = projection::packed_planes(&mut c, schema, &self.sizes, table_group, &mut wires);
+        let mut packed = projection::packed_planes(&mut c, schema, &self.sizes, table_group, &mut wires);
+        packed.extend(crate::clustered_indexes::derive(&mut c, schema, &self.sizes, table_group, &wires));
         for order in self.sizes.orders_of(table_group) {
             let planes = order_planes(
                 &schema.table_groups[table_group].layout,
@@ -254,7 +272,11 @@ fn with_spare_rows(layout: &Layout, mut planes: Vec<Plane>, chunk_len: usize, ro
         planes[plane] = derived_plane(layout, &planes, derived_columns)
             .expect("a family with help has a key and an order");
     }
-    secondary_indexes::derive_plain(layout, chunk_len, &mut planes);
+    secondary_indexes::derive_plain(
+        layout,
+        SecondaryIndexLayout::is_kept(chunk_len).then_some(chunk_len),
+        &mut planes,
+    );
     planes
 }
 

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::sort::{Origins, Placement, Rows, counting_passes, sort_runs, sort_stably, unsort};
+use trefoil_circuits::sort::{
+    Origins, Placement, Rows, counting_passes, counting_passes_below, sort_runs, sort_stably, unsort,
+};
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
 
@@ -36,8 +38,9 @@ enum Way {
 struct Stored {
     key: Vec<Wire>,
     order: InOrder,
-    /// The key's other bits, in that order.
+    /// The key's other bits, in that order, and the number of their values.
     lacking: Vec<Wire>,
+    kinds: usize,
 }
 
 /// A table of a timeline's rows, in a stored order that brings those together which agree in some bits.
@@ -123,6 +126,30 @@ impl Regrouped {
             .unwrap_or_else(|| Regrouped::new(c, shape, key, payload))
     }
 
+    /// For each of the `values`, bits that are equal just where it is. If one has a stored order, it has that order's bits,
+    /// and the others as few as tell their possibilities apart.
+    pub fn equality_keys(c: &mut Circuit, values: &[Value]) -> Vec<Vec<Wire>> {
+        let has_order = |value: &Value| {
+            let bits = value.with_null(Wire::ZERO).stored_key(c);
+            Regrouped::has_stored_order(c, &bits)
+        };
+        let Some(ordered) = values.iter().position(has_order) else {
+            return values.iter().map(|value| value.equality_key(c)).collect();
+        };
+        let mut keys = Vec::from_iter(values.iter().map(|value| value.stored_key(c)));
+        if Regrouped::has_stored_order(c, &keys.concat()) {
+            return keys;
+        }
+        for (at, value) in values.iter().enumerate().filter(|&(at, _)| at != ordered) {
+            let key = value.equality_key(c);
+            let is_narrower = |size: usize| bits_for(size as u128 - 1) < Regrouped::class(key.clone()).len();
+            let is_listed =
+                value.domain_size().is_some_and(|size| size <= 1 << MAX_FLAGGED_BITS && is_narrower(size));
+            keys[at] = is_listed.then(|| value.listing(c)).flatten().map_or(key, |listing| listing.code);
+        }
+        keys
+    }
+
     /// Whether a stored order is by just these `bits`.
     pub fn has_stored_order(c: &mut Circuit, bits: &[Wire]) -> bool {
         InOrder::find(c, bits, true).is_some_and(|(_, lacking)| lacking.is_empty())
@@ -150,13 +177,13 @@ impl Regrouped {
         is_stable: bool,
     ) -> Option<Regrouped> {
         let (order, lacking) = InOrder::find(c, key, is_stable)?;
-        let (shape, lacking) = (order.runs.shape, order.placement.forward(c, &lacking));
-        let passes = counting_passes(c, shape, &lacking)?;
+        let (shape, (lacking, kinds)) = (order.runs.shape, order.kinds(c, &lacking));
+        let passes = counting_passes_below(c, shape, &lacking, kinds)?;
         Some(Regrouped::placed(
             c,
             shape,
             &[key, payload].concat(),
-            Some(Box::new(Stored { key: key.to_vec(), order, lacking })),
+            Some(Box::new(Stored { key: key.to_vec(), order, lacking, kinds })),
             passes,
         ))
     }
@@ -235,13 +262,13 @@ impl Stored {
         if passes.is_empty() {
             return runs;
         }
-        match runs.boundaries(c, &self.lacking) {
-            Boundaries::Flag(flag) => Segments::new(runs.shape, forward(c, passes, &flag)[0]),
-            Boundaries::Numbers(_, numbers) => {
-                let key = forward(c, passes, &[&numbers[..], &self.lacking].concat());
-                Segments::of_equal(c, runs.shape, &key)
-            }
+        if self.lacking.len() <= MAX_FLAGGED_BITS {
+            let firsts = runs.first_of_few_kinds(c, Direction::Forward, Wire::ONE, &self.lacking, self.kinds);
+            return Segments::new(runs.shape, forward(c, passes, &[firsts])[0]);
         }
+        let numbers = runs.numbers(c);
+        let key = forward(c, passes, &[&numbers[..], &self.lacking].concat());
+        Segments::of_equal(c, runs.shape, &key)
     }
 }
 
@@ -257,6 +284,12 @@ impl Gathered {
             runs_of_keys,
             rows,
         })
+    }
+
+    /// Wires of the timeline, in the gathered rows.
+    pub fn forward(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
+        let Way::Placed { stored, passes } = &self.rows.way else { unreachable!("no sort gathers rows") };
+        forward(c, stored.iter().map(|stored| &stored.order.placement).chain(passes), wires)
     }
 
     /// Wires of the gathered rows, in the timeline.
