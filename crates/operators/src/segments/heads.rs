@@ -87,9 +87,7 @@ impl Heads {
     ///
     /// A run that has a head has a row at every place of a block. So each row brings only the wires that belong to its place.
     pub fn fetch(&self, c: &mut Circuit, rows: &Gathered, wires: &[Wire]) -> Vec<Wire> {
-        let shape = self.runs.shape;
-        let place = Vec::from_iter((0..self.block.ilog2()).map(|bit| c.row_index_bit(shape, bit)));
-        let place = rows.back(c, &place);
+        let place = rows.places(c, self.block.ilog2());
         let is_at = word::one_hot(c, Wire::ONE, &place, self.block);
         let stripe =
             |wires: &[Wire]| c.dot(&Vec::from_iter(is_at.iter().copied().zip(wires.iter().copied())));

@@ -292,6 +292,17 @@ impl Gathered {
         forward(c, stored.iter().map(|stored| &stored.order.placement).chain(passes), wires)
     }
 
+    /// In the timeline, so many low `bits` of each row's place among the gathered. The stored ranks spare that a move.
+    pub(super) fn places(&self, c: &mut Circuit, bits: u32) -> Vec<Wire> {
+        if let Way::Placed { stored: Some(stored), passes } = &self.rows.way
+            && passes.is_empty()
+        {
+            return stored.order.ranks[..bits as usize].to_vec();
+        }
+        let places = Vec::from_iter((0..bits).map(|bit| c.row_index_bit(self.table.shape, bit)));
+        self.back(c, &places)
+    }
+
     /// Wires of the gathered rows, in the timeline.
     pub fn back(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         self.rows.wires_back(c, wires)

@@ -25,6 +25,8 @@ pub fn offer_stored_orders(c: &mut Circuit, orders: Vec<StoredOrder>, codes: BTr
 /// The way into a stored order and back, and the runs there.
 pub(super) struct InOrder {
     pub placement: Placement,
+    /// In the timeline, each row's place in the order.
+    pub ranks: Vec<Wire>,
     /// The rows that agree in the columns that are used.
     pub runs: Segments,
     /// If those are all its columns: the timeline's keys, and the rows of each run that have one key.
@@ -49,7 +51,7 @@ impl InOrder {
         let keys = (depth == columns.len())
             .then(|| [first_of_key, firsts[depth]].map(|it| Segments::new(shape, it)));
         let runs = Segments::new(shape, firsts[depth - 1]);
-        Some((InOrder { placement: placement(c, shape, &ranks)?, runs, keys }, lacking))
+        Some((InOrder { placement: placement(c, shape, &ranks)?, ranks, runs, keys }, lacking))
     }
 
     /// The bits that it is `lacking`, in the order, and a number that they are below in every row.
