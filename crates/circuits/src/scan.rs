@@ -248,7 +248,11 @@ impl<'a> Tree<'a> {
         let all = fold(c, &[&first, &second, &third, &fourth]);
         let before_first = self.sweep(c, quarter, &all, carry_in);
         let before_second = fold(c, &[&before_first, &first]);
-        let before_third = fold(c, &[&before_first, &first, &second]);
+        // This saves a round for one more product a bit, which is half a gate.
+        let before_third = match self.is_worth_flattening(quarter.with_len(quarter.len / 2)) {
+            true => fold(c, &[&before_first, &first, &second]),
+            false => fold(c, &[&before_second, &second]),
+        };
         let before_fourth = match self.is_worth_flattening(quarter) {
             true => fold(c, &[&before_first, &first, &second, &third]),
             false => fold(c, &[&before_third, &third]),
@@ -404,16 +408,28 @@ pub fn xor_so_far(
     boundary: Wire,
     values: &[Wire],
 ) -> Scanned {
-    let fold = |c: &mut Circuit, elements: &[&[Wire]]| {
-        let stops = stops_from(c, elements);
-        let reaches_end = |i: usize| !word::bit(&stops, i + 1);
-        let terms =
-            |place| elements.iter().enumerate().map(|(i, e)| (reaches_end(i), e[place])).collect::<Vec<_>>();
-        [stops[0]].into_iter().chain((1..=values.len()).map(|place| c.dot(&terms(place)))).collect()
-    };
     let element = [&[boundary], values].concat();
-    let Scanned { before, through } = scan_wide(c, shape, direction, &element, &fold).without_first();
+    let Scanned { before, through } = scan_wide(c, shape, direction, &element, &xor_of).without_first();
     Scanned { before: word::mask(c, !boundary, &before), through }
+}
+
+/// [`before_of_each`] for elements that are a boundary and some values, as in [`xor_so_far`].
+pub fn xor_before_of_each(
+    c: &mut Circuit,
+    shape: Shape,
+    direction: Direction,
+    elements: &[Vec<Wire>],
+) -> Vec<Vec<Wire>> {
+    before_in_lanes(c, shape, direction, elements, &xor_of, true)
+}
+
+/// The XOR of the elements from the last one on whose first wire is set.
+fn xor_of(c: &mut Circuit, elements: &[&[Wire]]) -> Vec<Wire> {
+    let stops = stops_from(c, elements);
+    let reaches_end = |i: usize| !word::bit(&stops, i + 1);
+    let terms =
+        |place| elements.iter().enumerate().map(|(i, e)| (reaches_end(i), e[place])).collect::<Vec<_>>();
+    [stops[0]].into_iter().chain((1..elements[0].len()).map(|place| c.dot(&terms(place)))).collect()
 }
 
 /// For each element, whether the first wire of it or of any later one is set. Of four, in two rounds.

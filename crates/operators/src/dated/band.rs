@@ -11,7 +11,7 @@
 //! Dates have too many buckets. But if values and bands lie near their rows' own dates, only a few are in reach of
 //! any row. Buckets are then dealt into so many *classes* that no two of a class are in reach at once.
 
-use trefoil_circuits::add::add;
+use trefoil_circuits::add::{add, add_rippled, subtract};
 use trefoil_circuits::compare::{equal, in_range, less, less_than_constant};
 use trefoil_circuits::greatest::greater;
 use trefoil_circuits::scan::{self, Direction};
@@ -68,24 +68,30 @@ pub enum Bounds {
     NearDate(i128, i128),
 }
 
-/// A number, as its bucket and its place in that.
-#[derive(Clone)]
-struct Place {
-    bucket: Vec<Wire>,
-    within: Vec<Wire>,
-    class: Vec<Wire>,
-}
-
-/// The rows at one place of every block.
+/// The rows at one place of every block. Numbers are counted from [`Buckets::base`].
 struct Lane {
     is_source: Wire,
     value: Place,
     /// The number just before the band.
     low: Place,
-    /// The bucket after that of `low`, and how many of its places the band covers.
-    next_bucket: Vec<Wire>,
-    in_next: Vec<Wire>,
     differs: [Vec<Wire>; 2],
+}
+
+/// A number, with the class of its bucket and its place in that. Those two are right only if it is in reach.
+struct Place {
+    number: Vec<Wire>,
+    class: Vec<Wire>,
+    within: Vec<Wire>,
+}
+
+/// The buckets that a table has where a block begins: one of each class.
+struct Reach {
+    /// The bucket of the date there, and the first class.
+    bucket: Vec<Wire>,
+    class: Vec<Wire>,
+    /// The first bucket, and the next one after it that is of class 0.
+    first: Number,
+    turn: Number,
 }
 
 /// How numbers are cut into buckets.
@@ -148,7 +154,8 @@ impl Timeline {
                 (base, count, count)
             }
             Bounds::NearDate(first, last) => {
-                let classes = (last.abs_diff(first) + slack).div_ceil(width) + 1;
+                // One class stays empty, so that both buckets of a band are in reach if either has a source.
+                let classes = (last.abs_diff(first) + slack).div_ceil(width) + 2;
                 (band.first_date + first, (1 << self.date.len()) / width + classes, classes)
             }
         };
@@ -168,27 +175,39 @@ impl Buckets {
         word::all(c, &[band.sources, !is_early, is_in_time])
     }
 
-    fn place(self, c: &mut Circuit, number: &Number) -> Place {
+    fn counted_from_base(self, c: &mut Circuit, number: &Number) -> Number {
         let last = (self.count * self.width - 1).min(u128::try_from(&number.high - self.base).unwrap_or(0));
-        let number = number.offset(-self.base).within(c, 0, last);
-        let (bucket, within) = number.divided_bitwise(c, self.width);
-        let is_own_class = self.classes as u128 == self.count;
-        let class =
-            if is_own_class { bucket.binary(c) } else { bucket.divided_bitwise(c, self.classes as u128).1 };
-        Place {
-            bucket: word::resize(&bucket.binary(c), bits_for(self.count)),
-            within,
-            class: word::resize(&class, bits_for(self.classes as u128 - 1)),
-        }
+        number.offset(-self.base).within(c, 0, last)
     }
-}
 
-impl Place {
-    fn in_lanes(&self, c: &mut Circuit, lanes: &Lanes) -> Vec<Place> {
-        let [buckets, withins, classes] =
-            [&self.bucket, &self.within, &self.class].map(|word| lanes.of_word(c, word));
-        let each = buckets.into_iter().zip(withins).zip(classes);
-        each.map(|((bucket, within), class)| Place { bucket, within, class }).collect()
+    fn class_bits(self) -> usize {
+        bits_for(self.classes as u128 - 1)
+    }
+
+    /// What is in reach of each block's first row, and of the next block's.
+    fn reach(self, c: &mut Circuit, lanes: &Lanes, date: &[Wire]) -> [Reach; 2] {
+        let bucket = Number::unsigned(&lanes.of_word(c, date)[0]).divided_bitwise(c, self.width).0;
+        let own = [bucket.bits.clone(), bucket.divided_bitwise(c, self.classes as u128).1];
+        let mut shifted = |&wire: &Wire| match wire.as_constant() {
+            Some(_) => wire,
+            None => c.shift_rows(lanes.shape, wire, -lanes.direction.step()),
+        };
+        let next = own.each_ref().map(|word| word.iter().map(&mut shifted).collect());
+        [own, next].map(|[bucket, class]| {
+            let first = Number::unsigned(&bucket).offset(lanes.direction.ordered(0, -1).0);
+            let turn = first.minus(c, &Number::unsigned(&class)).offset(self.classes);
+            Reach { bucket, class, first, turn }
+        })
+    }
+
+    /// For a `number` in reach, of which a bucket has so many `units`: how far it is from the bucket of class 0.
+    fn wrapped(self, c: &mut Circuit, reach: Option<&Reach>, number: &[Wire], units: u128) -> Number {
+        let all = self.classes as u128 * units;
+        let Some(Reach { turn, .. }) = reach else { return Number::unsigned(number) };
+        let (turn, bits) = (turn.scaled(c, units).binary(c), bits_for(all - 1));
+        let past_turn = subtract(c, number, &turn, bits + 1);
+        let round = word::mask(c, past_turn[bits], &word::constant(all, bits));
+        Number::new(&add(c, &past_turn, &round, bits), 0, all - 1)
     }
 }
 
@@ -212,8 +231,10 @@ struct Sweep {
     place_bits: usize,
     buckets: Buckets,
     is_ordered: bool,
-    /// If not all buckets are in reach: the first that is, from each block's first row and from the next block's.
-    reach: Option<[Place; 2]>,
+    /// In so many bits, no other difference of a value and a low end looks like one within the band.
+    difference_bits: usize,
+    /// See [`Buckets::reach`]. Not set if all buckets are in reach.
+    reach: Option<[Reach; 2]>,
 }
 
 impl Sweep {
@@ -224,86 +245,81 @@ impl Sweep {
         buckets: Buckets,
         direction: Direction,
     ) -> Option<Sweep> {
-        let (value, low) = (buckets.place(c, &band.value), buckets.place(c, &band.low.offset(-1)));
-        let Offers { ends, place_bits, inside } = Offers::new(c, timeline, band, buckets, &value);
+        let [value, low] = [&band.value, &band.low.offset(-1)].map(|it| buckets.counted_from_base(c, it));
+        let (bucket, within) = value.divided_bitwise(c, buckets.width);
+        let Offers { ends, place_bits, inside } =
+            Offers::new(c, timeline, band, buckets, [&bucket.bits, &within]);
         let (end_bits, offers) = (ends[0].len(), [ends.concat(), inside].concat());
         let carried =
             buckets.first_classes.checked_mul(offers.len()).filter(|&bits| bits <= MAX_CARRIED_BITS)?;
         let differs = band.differs.clone().unwrap_or_default();
-        let per_pair = (2 * value.bucket.len() + place_bits + differs[0].len() + 3)
-            * if band.is_ordered { 2 } else { 3 };
+        let difference_bits = value.high.clone().max(&low.high + band.width).bits() as usize;
+        let per_pair = (2 * difference_bits + differs[0].len() + 1) * if band.is_ordered { 2 } else { 3 };
         let per_block = carried * if band.is_ordered { 3 } else { 8 };
         let lanes = Lanes::new(c, timeline.keys, direction, MAX_BLOCK_ROWS, |len| {
             (len - 1) * per_pair / 4 + per_block / len
         });
 
-        let next_bucket = add(c, &low.bucket, &[Wire::ONE], low.bucket.len());
-        let (sources, next_buckets) = (lanes.of(c, band.sources), lanes.of_word(c, &next_bucket));
-        let less_slack = word::constant(1_u128.wrapping_sub(buckets.slack), place_bits);
-        let in_next = add(c, &low.within, &less_slack, place_bits);
-        let in_next = lanes.of_word(c, &in_next);
-        let (values, lows) = (value.in_lanes(c, &lanes), low.in_lanes(c, &lanes));
-        let differs = differs.map(|word| lanes.of_word(c, &word));
-        let lane = |at: usize| Lane {
-            is_source: sources[at],
-            value: values[at].clone(),
-            low: lows[at].clone(),
-            next_bucket: next_buckets[at].clone(),
-            in_next: in_next[at].clone(),
-            differs: [differs[0][at].clone(), differs[1][at].clone()],
-        };
-        let reach = match band.bounds {
-            Bounds::Fixed(..) => None,
-            Bounds::NearDate(..) => {
-                let own = lanes.of_word(c, &timeline.date).remove(0);
-                let shifted = |&wire: &Wire| match wire.as_constant() {
-                    Some(_) => wire,
-                    None => c.shift_rows(lanes.shape, wire, -direction.step()),
-                };
-                let next = own.iter().map(shifted).collect();
-                Some([own, next].map(|date| buckets.place(c, &Number::unsigned(&date).offset(buckets.base))))
+        let is_near_date = matches!(band.bounds, Bounds::NearDate(..));
+        let reach = is_near_date.then(|| buckets.reach(c, &lanes, &timeline.date));
+        let [own, next] = [0, 1].map(|block| reach.as_ref().map(|reach| &reach[block]));
+        let sources = lanes.of(c, band.sources);
+        let [values, in_buckets, withins, lows, theirs, owns] =
+            [&value.bits, &bucket.bits, &within, &low.bits, &differs[0], &differs[1]]
+                .map(|it| lanes.of_word(c, it));
+        let lane = |c: &mut Circuit, at: usize| {
+            let place = |number: &[Wire], (class, within): (Number, Vec<Wire>)| Place {
+                number: number.to_vec(),
+                class: word::resize(&class.bits, buckets.class_bits()),
+                within,
+            };
+            Lane {
+                is_source: sources[at],
+                value: place(
+                    &values[at],
+                    (buckets.wrapped(c, next, &in_buckets[at], 1), withins[at].clone()),
+                ),
+                low: place(
+                    &lows[at],
+                    buckets.wrapped(c, own, &lows[at], buckets.width).divided_bitwise(c, buckets.width),
+                ),
+                differs: [theirs[at].clone(), owns[at].clone()],
             }
         };
-        let (rows, offers) = ((0..lanes.count()).map(lane).collect(), lanes.of_word(c, &offers));
-        Some(Sweep { lanes, rows, offers, end_bits, place_bits, buckets, is_ordered: band.is_ordered, reach })
+        let rows = lanes.side_by_side(c, |c| (0..lanes.count()).map(|at| lane(c, at)).collect());
+        let (offers, is_ordered) = (lanes.of_word(c, &offers), band.is_ordered);
+        Some(Sweep { lanes, rows, offers, end_bits, place_bits, buckets, is_ordered, difference_bits, reach })
     }
 
     fn found(&self, c: &mut Circuit) -> Wire {
         let arriving = self.arriving(c);
-        let found = |target: usize| {
+        let found = |c: &mut Circuit, target: usize| {
             let mut found: Vec<Wire> = (0..target).map(|source| self.matches(c, source, target)).collect();
             found.push(self.found_in_table(c, &arriving, target));
             word::any(c, &found)
         };
-        let found = (0..self.rows.len()).map(found).collect();
+        let found = self.lanes.side_by_side(c, |c| (0..self.rows.len()).map(|at| found(c, at)).collect());
         self.lanes.gather(c, found)
     }
 
-    /// Whether one row of a block is a source for a later one.
+    /// Whether one row of a block is a source for a later one. It has all the rounds of the scan for that.
     fn matches(&self, c: &mut Circuit, source: usize, target: usize) -> Wire {
         let (s, t) = (&self.rows[source], &self.rows[target]);
-        let bits = s.value.within.len();
-        // The numbers between the two, modulo the bucket's width if there is slack.
-        let mut between = add(c, &s.value.within, &word::not(&t.low.within), bits + 1);
-        let is_in_next = !between.remove(bits);
-        let Buckets { width, slack, .. } = self.buckets;
-        let is_near = if slack == 0 { Wire::ONE } else { less_than_constant(c, &between, width - slack) };
-        let bucket = word::mux(c, is_in_next, &t.next_bucket, &t.low.bucket);
+        let less_low = word::not(&word::resize(&t.low.number, self.difference_bits));
+        let between = add_rippled(c, &s.value.number, &less_low, Wire::ZERO, self.difference_bits);
+        let is_near = less_than_constant(c, &between, self.buckets.width - self.buckets.slack);
         let differs =
             if s.differs[0].is_empty() { Wire::ONE } else { !equal(c, &s.differs[0], &t.differs[1]) };
-        let tests = [
-            s.is_source,
-            self.lanes.passes(c, source, target),
-            equal(c, &s.value.bucket, &bucket),
-            is_near,
-            differs,
-        ];
+        let tests = [s.is_source, self.lanes.passes(c, source, target), is_near, differs];
         word::all(c, &tests)
     }
 
     /// Whether a source of an earlier block lies in a target's band.
     fn found_in_table(&self, c: &mut Circuit, table: &[Vec<Wire>], target: usize) -> Wire {
-        let (Lane { low, next_bucket, in_next, differs, .. }, half) = (&self.rows[target], self.end_bits);
+        let (Lane { low, differs, .. }, half) = (&self.rows[target], self.end_bits);
+        // How many places of the next bucket the band covers.
+        let less_slack = word::constant(1_u128.wrapping_sub(self.buckets.slack), self.place_bits);
+        let in_next = &add(c, &low.within, &less_slack, self.place_bits);
         let entry = |class: usize| {
             [
                 &table[class][..half],
@@ -319,7 +335,7 @@ impl Sweep {
         let is_inside = word::one_hot(c, Wire::ONE, &low.within, inside.len());
         let has_ends = !c.xor_all(&is_inside);
         let mut found = Vec::new();
-        for (is_end, bucket) in [(false, &low.bucket), (true, next_bucket)] {
+        for is_end in [false, true] {
             let (place, rest) = entry[usize::from(is_end) * half..][..half].split_at(self.place_bits);
             let is_covered = |c: &mut Circuit, place: &[Wire]| match is_end {
                 false => less(c, &low.within, place),
@@ -333,43 +349,41 @@ impl Sweep {
                 is_found = c.or(is_other, has_two);
             }
             let flags = is_inside.iter().copied().zip(inside.iter().copied()).filter(|_| !is_end);
-            let is_found = c.dot(&Vec::from_iter(flags.chain([(has_ends, is_found)])));
-            let is_in_reach = self.is_in_reach(c, bucket, 0);
-            found.push(c.and(is_found, is_in_reach));
+            found.push(c.dot(&Vec::from_iter(flags.chain([(has_ends, is_found)]))));
         }
-        let (found, is_same_key) = (word::any(c, &found), self.lanes.passes(c, 0, target));
-        c.and(found, is_same_key)
+        let tests = [word::any(c, &found), self.lanes.passes(c, 0, target), self.is_in_reach(c, low, 0)];
+        word::all(c, &tests)
     }
 
-    /// Whether a bucket that is in reach of a block's row is so of its first row (0), or of the next block's (1).
-    fn is_in_reach(&self, c: &mut Circuit, bucket: &[Wire], block: usize) -> Wire {
+    /// Whether a number that is in reach of a block's row is so of its first row (0), or of the next block's (1).
+    fn is_in_reach(&self, c: &mut Circuit, place: &Place, block: usize) -> Wire {
         let Some(reach) = &self.reach else { return Wire::ONE };
-        let first = &reach[block].bucket;
-        if (block == 0) == (self.lanes.direction == Direction::Forward) {
-            let end =
-                add(c, first, &word::constant(self.buckets.classes as u128, first.len()), first.len() + 1);
-            less(c, bucket, &end)
-        } else {
-            !less(c, bucket, first)
-        }
+        let is_forward = self.lanes.direction == Direction::Forward;
+        let can_be_late = (block == 0) == is_forward;
+        let buckets = if can_be_late { self.buckets.classes - usize::from(is_forward) } else { 0 };
+        let bound = reach[block].first.offset(buckets);
+        let is_negative = bound.is_below(c, &0.into());
+        let bound = bound.scaled(c, self.buckets.width).binary(c);
+        let is_before = less(c, &place.number, &bound);
+        c.and(is_before, !is_negative).inverted_if(!can_be_late)
     }
 
     /// For each class, what the earlier blocks of its key say of the bucket that is in reach of a block's first row.
     fn arriving(&self, c: &mut Circuit) -> Vec<Vec<Wire>> {
-        let (half, elements) = (self.end_bits, self.resets(c).into_iter().zip(self.leaving(c)));
+        let leaving = self.lanes.side_by_side(c, |c| self.leaving(c));
+        let (half, elements) = (self.end_bits, self.resets(c).into_iter().zip(leaving));
         let elements = Vec::from_iter(elements.map(|(reset, entry)| [vec![reset], entry].concat()));
         let combine = |c: &mut Circuit, met: &[Wire], next: &[Wire]| {
             let mut both = vec![c.or(met[0], next[0])];
-            if self.is_ordered {
-                let kept = word::mask(c, !next[0], &met[1..]);
-                both.extend(word::xor(c, &kept, &next[1..]));
-            } else {
-                let ends = met[1..].chunks(half).zip(next[1..].chunks(half));
-                both.extend(ends.flat_map(|(earlier, later)| greater(c, !next[0], earlier, later)));
-            }
+            let ends = met[1..].chunks(half).zip(next[1..].chunks(half));
+            both.extend(ends.flat_map(|(earlier, later)| greater(c, !next[0], earlier, later)));
             both
         };
-        let before = scan::before_of_each(c, self.lanes.shape, self.lanes.direction, &elements, &combine);
+        let Lanes { shape, direction, .. } = self.lanes;
+        let before = match self.is_ordered {
+            true => scan::xor_before_of_each(c, shape, direction, &elements),
+            false => scan::before_of_each(c, shape, direction, &elements, &combine),
+        };
         before.into_iter().map(|entry| entry[1..].to_vec()).collect()
     }
 
@@ -379,7 +393,7 @@ impl Sweep {
         let Some([own, next]) = &self.reach else { return vec![is_cut; classes] };
         let (earlier, later) =
             if self.lanes.direction == Direction::Forward { (own, next) } else { (next, own) };
-        let distance = trefoil_circuits::add::subtract(c, &later.bucket, &earlier.bucket, later.bucket.len());
+        let distance = subtract(c, &later.bucket, &earlier.bucket, later.bucket.len());
         let is_near = less_than_constant(c, &distance, classes as u128);
         let all_change = c.or(is_cut, !is_near);
         // The classes from the earlier row's up to the later's have gone out of reach.
@@ -396,8 +410,7 @@ impl Sweep {
     fn leaving(&self, c: &mut Circuit) -> Vec<Vec<Wire>> {
         let (count, classes, bits) = (self.rows.len(), self.buckets.classes, self.offers[0].len());
         let passes_on = |(at, row): (usize, &Lane)| {
-            let tests =
-                [row.is_source, self.lanes.passes(c, at, count), self.is_in_reach(c, &row.value.bucket, 1)];
+            let tests = [row.is_source, self.lanes.passes(c, at, count), self.is_in_reach(c, &row.value, 1)];
             word::all(c, &tests)
         };
         let passed: Vec<Wire> = self.rows.iter().enumerate().map(passes_on).collect();
@@ -435,14 +448,20 @@ impl Sweep {
 
 impl Offers {
     /// A greater offer is in more bands. Of ordered sources, only the last and the first of a bucket make one.
-    fn new(c: &mut Circuit, timeline: &Timeline, band: &Band, buckets: Buckets, value: &Place) -> Offers {
+    fn new(
+        c: &mut Circuit,
+        timeline: &Timeline,
+        band: &Band,
+        buckets: Buckets,
+        [bucket, within]: [&[Wire]; 2],
+    ) -> Offers {
         let place_bits = bits_for(band.width);
-        let place = word::resize(&value.within, place_bits);
+        let place = word::resize(within, place_bits);
         let places = [place.clone(), word::not(&place)];
         if !band.is_ordered {
             return Offers { ends: places, place_bits, inside: Vec::new() };
         }
-        let runs = timeline.keys.split_by(c, &value.bucket);
+        let runs = timeline.keys.split_by(c, bucket);
         let mut end = |direction: Direction, place: &[Wire]| {
             let outermost = runs.first_with(c, direction, band.sources);
             let mut offer = word::mask(c, outermost, place);

@@ -136,7 +136,14 @@ impl Timeline {
     }
 
     /// Whether the nearest source that a scan met before the row lies `near..=far` days back.
-    fn nearest_in(&self, c: &mut Circuit, side: Side, source: Wire, near: u128, far: u128) -> Wire {
+    pub(super) fn nearest_in(
+        &self,
+        c: &mut Circuit,
+        side: Side,
+        source: Wire,
+        near: u128,
+        far: u128,
+    ) -> Wire {
         let gap = self.gap_from(c, side.direction, source, bits_for(far), side.is_apart());
         in_range(c, &gap, near, far)
     }

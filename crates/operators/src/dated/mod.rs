@@ -5,6 +5,7 @@
 
 mod band;
 mod gaps;
+mod recent;
 mod reordered;
 mod shifted;
 mod small_table;
@@ -19,6 +20,7 @@ use trefoil_schema::{DerivedColumn, Extent, Layout};
 
 use crate::segments::{Kinds, Op, Segments};
 pub use band::{Band, Bounds};
+pub use recent::MAX_STEPS;
 pub use reordered::{Matching, Reordered};
 pub use small_table::{Interleaved, SmallTable};
 

@@ -37,6 +37,15 @@ impl Lanes {
         self.passes_on.len()
     }
 
+    /// Does `work` on all lanes. They wait for their rounds together, so each should spend fewer gates to save one.
+    pub fn side_by_side<T>(&self, c: &mut Circuit, work: impl FnOnce(&mut Circuit) -> T) -> T {
+        let alone = c.costs;
+        c.costs.delay_us /= self.count() as u64;
+        let done = work(c);
+        c.costs = alone;
+        done
+    }
+
     /// A wire in each lane.
     pub fn of(&self, c: &mut Circuit, wire: Wire) -> Vec<Wire> {
         in_order(self.direction, deal(c, wire, self.count()))

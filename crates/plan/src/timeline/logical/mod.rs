@@ -14,6 +14,7 @@ pub mod intervals;
 pub mod layers;
 pub mod linear;
 pub mod lookup;
+pub mod pairs;
 pub mod parts;
 pub mod scalars;
 mod signature;

@@ -132,6 +132,9 @@ fn without_residual(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeI
     let mut reasons = Vec::new();
     let (picks, others) = rules::FOR_RESIDUALS.split_at(1);
     let found = by_stages(o, picks, lookup, &mut reasons).or_else(|_| {
+        if let Some(node) = any_different(o, lookup) {
+            return Ok(node);
+        }
         // An equality is a band too, but a dearer one unless its values are many.
         let of_kind = (lookup.kind == Kind::Exists).then(|| by_kind(o, lookup)).flatten();
         let equalities = lookup.equalities(o.form).0;
@@ -151,6 +154,19 @@ fn without_residual(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeI
         let between: Vec<String> = between.iter().map(|term| o.names().expression(term)).collect();
         Obstacle::BetweenRows { expression: between.join(", "), reasons }
     })
+}
+
+/// A test for a source that differs from the target in one value, in a window that begins at the target.
+fn any_different(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<NodeId> {
+    let [term] = &lookup.residual[..] else { return None };
+    let [theirs, own] = lookup.inequality(o.form, term)?;
+    if lookup.kind != Kind::Exists || !lookup.days.is_adjacent() || own.ty() == Type::Double {
+        return None;
+    }
+    let present = o.form.conjuncts([not_null(theirs.clone())]);
+    let lookup = Lookup { own: [lookup.own.clone(), present].concat(), argument: theirs, ..lookup.clone() };
+    let (scan, own) = (scan_of(o, &lookup, None).ok()?, o.value_at(lookup.target, &own).ok()?);
+    o.add(Operator::AnyDifferent { scan, own }).ok()
 }
 
 /// A lookup whose rows must only share some values, which are too many to scan for one by one, and few enough not to sort.

@@ -7,8 +7,9 @@ use trefoil_sql::{ColumnId, Scalar};
 use super::{Optimizer, projections};
 use crate::timeline::logical::form::{Definition, Row};
 use crate::timeline::logical::layers::{AccessPath, Layer};
+use crate::timeline::logical::pairs;
 use crate::timeline::logical::parts::Parts;
-use crate::timeline::physical::Relation;
+use crate::timeline::physical::{NodeId, Relation};
 use crate::timeline::{Obstacle, Planned};
 
 /// So many cases are always worth it.
@@ -17,6 +18,8 @@ pub const FEW_CASES: usize = 4;
 const GATES_TO_SORT: u64 = 25_000;
 /// About the gates a row that it takes to bring one bit of the valid rows to the front of a large table.
 const GATES_TO_COMPACT: usize = 12;
+/// Pairs must save so many gates a row, since a plain count of keys has a way of its own.
+const LEAST_GAIN_BY_PAIRS: u64 = 2;
 /// The cost of a layer that tests would rather have in a projection.
 const SHUNNED: u64 = 1 << 50;
 
@@ -33,24 +36,50 @@ impl Optimizer<'_, '_> {
         if self.form.is_of_any_key(layer.row) {
             return Err(Obstacle::JoinOffKey);
         }
+        let start = self.memo.checkpoint();
         let mut o = self.on(layer.path);
         let rows = o.rows(layer.row, &layer.filter)?;
         let ids = columns.iter().copied().chain(parts.parts.iter().map(|part| part.id));
         let columns = ids
             .zip(layer.keys.iter().chain(&layer.terms))
             .map(|(id, scalar)| Ok((id, o.value(&rows, scalar)?)));
-        let (columns, valid) = (columns.collect::<Planned<_>>()?, rows.valid.expect("a filter has a node"));
+        let (columns, valid) =
+            (columns.collect::<Planned<Vec<_>>>()?, rows.valid.expect("a filter has a node"));
         let min_distance =
             if layer.path == AccessPath::Timeline { self.form.range(layer.row).min_distance } else { 1 };
-        Ok(Relation::Rows { columns, valid, min_distance })
+        let rows = |marks| Relation::Rows { columns: columns.clone(), valid, min_distance, marks };
+        let Some(marks) = self.marks(layer).filter(|_| min_distance == 1) else { return Ok(rows(None)) };
+        self.memo.roll_back(start);
+        let keys = Vec::from_iter(columns[..layer.keys.len()].iter().map(|&(id, _)| id));
+        let [of_all, of_pairs] =
+            [None, Some(marks)].map(|it| self.tentatively(|o| o.charge_rows(&rows(it), &keys)));
+        let least_gain = LEAST_GAIN_BY_PAIRS * self.form.range(Row::HEAD).max_rows as u64;
+        let [of_all, of_pairs] = [of_all?, of_pairs?].map(|(of_rows, of_totals)| of_rows + of_totals);
+        let rows = rows((of_pairs + least_gain < of_all).then_some(marks));
+        let wires = needed_wires(&self.memo.table(&rows)?);
+        self.memo.tally.include(wires);
+        Ok(rows)
+    }
+
+    /// The `marks` of [`Relation::Rows`], if no two rows of the layer are neighbours.
+    fn marks(&mut self, layer: &Layer) -> Option<NodeId> {
+        let timeline = self.memo.emitted.whole();
+        if layer.path != AccessPath::Timeline || timeline.keys.shape.len % 2 == 1 || self.keeps_key(layer) {
+            return None;
+        }
+        let marks = pairs::marks(self.form, layer, |a, b| timeline.precedes(a, b))?;
+        self.filter(layer.row, &marks).ok()
+    }
+
+    /// The key would be expensive to move, and rows that keep it are known to be in its order.
+    fn keeps_key(&self, layer: &Layer) -> bool {
+        layer.keys.iter().flat_map(Scalar::columns).any(|id| *self.form.definition(id) == Definition::Key)
     }
 
     /// The projections that hold all the rows of a layer. At the first row of a key, those whose table the key must
     /// have.
     pub fn projections_for(&self, layer: &Layer) -> Vec<AccessPath> {
-        // The key would be expensive to move, and rows that keep it are known to be in its order.
-        let is_key = |id| *self.form.definition(id) == Definition::Key;
-        if layer.keys.iter().flat_map(Scalar::columns).any(is_key) {
+        if self.keeps_key(layer) {
             return Vec::new();
         }
         let holds_all = |&table: &usize| match layer.row {
@@ -111,21 +140,16 @@ impl Optimizer<'_, '_> {
     /// Counts a layer among what is needed, and returns what it adds to the cost, with its totals.
     fn charge_layer(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
         let rows = self.tentatively(|o| o.layer(layer, columns, parts))?;
-        let table = self.memo.table(&rows)?;
-        let wires = table
-            .columns
-            .values()
-            .flat_map(|value| value.without_derived_columns().wires())
-            .chain([table.valid]);
-        let cost = self
-            .memo
-            .scratch
-            .circuit
-            .costs
-            .weigh_counted(self.memo.tally.charge(&self.memo.scratch.circuit, &Vec::from_iter(wires)));
+        let (of_rows, of_totals) = self.charge_rows(&rows, columns)?;
         let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
-        Ok(cost
-            + if is_shunned { SHUNNED } else { gates_to_total(&self.memo.scratch.circuit, &table, columns) })
+        Ok(of_rows + if is_shunned { SHUNNED } else { of_totals })
+    }
+
+    /// Counts some rows among what is needed. Returns what they add to the cost, and what their totals by `keys` would.
+    fn charge_rows(&mut self, rows: &Relation, keys: &[ColumnId]) -> Planned<(u64, u64)> {
+        let table = self.memo.table(rows)?;
+        let cost = self.memo.tally.charge(&self.memo.scratch.circuit, &needed_wires(&table));
+        Ok((self.weigh(cost), gates_to_total(&self.memo.scratch.circuit, &table, keys)))
     }
 
     /// Counts a relation's gates, so that a sample that follows is not charged for what it has in common with it.
@@ -166,6 +190,15 @@ impl Optimizer<'_, '_> {
         }
         Ok(())
     }
+}
+
+fn needed_wires(table: &Table) -> Vec<Wire> {
+    table
+        .columns
+        .values()
+        .flat_map(|value| value.without_derived_columns().wires())
+        .chain([table.valid])
+        .collect()
 }
 
 /// About what it takes to sum a table's other columns by its `keys`. Counting that would take too long.

@@ -7,15 +7,14 @@ use trefoil_operators::Faults;
 
 use trefoil_sql::{AggregateFunction, Arithmetic, ColumnId, Function, Scalar, WindowFunction};
 
-use super::Optimizer;
+use super::{Optimizer, projections};
 use crate::timeline::logical::form::{Definition, Fold, Kind, Row, Window};
-use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::physical::{Bounds, SMALL_KEY_ROWS};
 
 impl Optimizer<'_, '_> {
     /// See [`Expression::in_small_keys`](crate::timeline::physical::Expression). None, unless they save many gates.
     pub(super) fn in_small_keys(&mut self, row: Row, scalar: &Scalar) -> Bounds {
-        if row != Row::HEAD || self.path != AccessPath::Timeline || !is_dear(scalar, &|_| true) {
+        if row != Row::HEAD || !is_dear(scalar, &|_| true) {
             return Bounds::new();
         }
         let known = self.bounded_columns(scalar);
@@ -33,6 +32,8 @@ impl Optimizer<'_, '_> {
             (low.min(0) * SMALL_KEY_ROWS as i128, high.max(0) * SMALL_KEY_ROWS as i128)
         };
         match self.form.definition(column).clone() {
+            // A key may have few rows in a projection, and many in the timeline.
+            _ if projections::is_foreign(self, column) => None,
             Definition::Fold(Fold { select, kind, argument }) => {
                 let row = select.only_row().filter(|&row| !self.form.is_of_any_key(row))?;
                 match kind {

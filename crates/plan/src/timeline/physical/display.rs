@@ -88,6 +88,9 @@ impl Printer<'_> {
             Operator::SortedScan(ref sorted) => {
                 format!("sorted {}{}", self.scan(&sorted.scan), self.matching(&sorted.matching))
             }
+            Operator::AnyDifferent { ref scan, own } => {
+                format!("{} where {} <> {}", self.scan(scan), self.name(scan.argument), self.name(own))
+            }
             Operator::ScanByKind(ref by_kind) => {
                 format!("{}{}", self.scan(&by_kind.scan), self.matching(&by_kind.matching))
             }
@@ -193,10 +196,10 @@ impl Printer<'_> {
 
     fn relation(&mut self, relation: &Relation) -> String {
         match relation {
-            Relation::Rows { valid, columns, .. } => {
+            Relation::Rows { valid, columns, marks, .. } => {
                 let valid = self.name(*valid);
                 let columns: Vec<String> = columns.iter().map(|&(_, node)| self.name(node)).collect();
-                format!("rows {valid} ({})", columns.join(", "))
+                format!("rows {valid} ({}){}", columns.join(", "), marks.map_or("", |_| " by pairs"))
             }
             Relation::Empty(_) => "no rows".to_owned(),
             Relation::Append(inputs) => {

@@ -12,6 +12,7 @@ use trefoil_operators::{Faults, Table, Value};
 use trefoil_schema::{Column, Domain, Encoding};
 use trefoil_sql::{Scalar, Type};
 
+use super::pairs::Choice;
 use super::{Cut, Expression, Node, NodeId, Nodes, Operator, Plan, Runs, SMALL_KEY_ROWS};
 use crate::explain::Purpose;
 use crate::lower::Lowering;
@@ -35,7 +36,9 @@ pub struct Emitted {
     /// The size of the circuit beyond which an operator gives up.
     pub max_operations: usize,
     timelines: BTreeMap<AccessPath, Rc<Timeline>>,
-    values: BTreeMap<NodeId, Value>,
+    /// If set, values are made for these rows alone.
+    pub(super) choice: Option<Choice>,
+    values: BTreeMap<(NodeId, Option<Choice>), Value>,
     /// The nodes that sort or read one that does.
     sorting: BTreeSet<NodeId>,
     /// How often any of them has been read.
@@ -59,6 +62,7 @@ impl Emitted {
             parameters,
             max_operations: usize::MAX,
             timelines,
+            choice: None,
             values,
             sorting: BTreeSet::new(),
             reads_of_sorts: 0,
@@ -103,16 +107,20 @@ pub struct Emitter<'e, 'a> {
 impl Emitter<'_, '_> {
     /// A node's value.
     pub fn value(&mut self, id: NodeId) -> Planned<Value> {
-        if !self.emitted.values.contains_key(&id) {
+        let choice = self.emitted.choice;
+        if !self.emitted.values.contains_key(&(id, choice)) {
             let reads = self.emitted.reads_of_sorts;
-            let value = self.compute(&self.nodes[id])?;
-            self.emitted.values.insert(id, value);
+            let value = match choice {
+                Some(choice) if !self.follows_choice(id) => self.chosen(choice, id)?,
+                _ => self.compute(&self.nodes[id])?,
+            };
+            self.emitted.values.insert((id, choice), value);
             if self.nodes[id].operator.sorts() || self.emitted.reads_of_sorts > reads {
                 self.emitted.sorting.insert(id);
             }
         }
         self.emitted.reads_of_sorts += usize::from(self.emitted.reads_a_sort(id));
-        Ok(self.emitted.values[&id].clone())
+        Ok(self.emitted.values[&(id, choice)].clone())
     }
 
     /// The values of several nodes.
@@ -156,6 +164,7 @@ impl Emitter<'_, '_> {
             Operator::NotNegative(input) => self.value(input)?.not_negative(&mut self.lowering.circuit),
             Operator::NullUnless { value, present } => self.value(value)?.with_null(!self.flag(present)?),
             Operator::Scan(ref scan) => super::scan::scan(self, path, scan)?,
+            Operator::AnyDifferent { ref scan, own } => super::scan::any_different(self, path, scan, own)?,
             Operator::Window(ref window) => super::window::window(self, path, window)?,
             Operator::SortedScan(ref scan) => super::sorted::scan(self, path, scan)?,
             Operator::ScanByKind(ref scan) => super::scan::by_kind(self, path, scan)?,
@@ -195,7 +204,11 @@ impl Emitter<'_, '_> {
         if expression.in_small_keys.is_empty() {
             return Ok(evaluate(&rows, c, faults, &expression.scalar));
         }
-        let block = 1 << SMALL_KEY_ROWS.ilog2().min(rows.shape.len.trailing_zeros());
+        let (heads, block) = match self.emitted.choice {
+            Some(choice) => (choice.of(c, heads), SMALL_KEY_ROWS / 2),
+            None => (heads, SMALL_KEY_ROWS),
+        };
+        let block = 1 << block.ilog2().min(rows.shape.len.trailing_zeros());
         let blocks = Segments::new(rows.shape, c.each_chunk(rows.shape, |place| place % block == 0));
         let is_last = blocks.first_with(c, Direction::Backward, heads);
         let [small, last] = [c.xor(heads, is_last), is_last]
@@ -212,7 +225,7 @@ impl Emitter<'_, '_> {
         let valid = expression.rows.map_or(Ok(Wire::ONE), |rows| self.flag(rows))?;
         let columns = expression.inputs.iter().map(|(&column, &node)| Ok((column, self.value(node)?)));
         let columns = columns.collect::<Planned<_>>()?;
-        let rows = Table { shape: self.timeline(path).keys.shape, valid, columns };
+        let rows = Table { shape: self.shape(path), valid, columns };
         Ok(rows.assuming(&Scalar::all(expression.known.iter().cloned())))
     }
 

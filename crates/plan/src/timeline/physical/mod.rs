@@ -8,6 +8,7 @@ mod cases;
 mod display;
 mod emit;
 mod in_order;
+mod pairs;
 mod relation;
 mod scan;
 mod sorted;
@@ -82,6 +83,11 @@ pub enum Operator {
         present: NodeId,
     },
     Scan(Scan),
+    /// Whether the scan's argument, which is never NULL, differs in any source from the target's `own`.
+    AnyDifferent {
+        scan: Scan,
+        own: NodeId,
+    },
     Window(Box<WindowScan>),
     /// The rows are sorted by the values that must match.
     SortedScan(Box<MatchingScan>),
@@ -333,6 +339,9 @@ pub enum Relation {
         columns: Vec<(ColumnId, NodeId)>,
         /// No two of them are closer than this, so the table can be as much shorter.
         min_distance: usize,
+        /// If set, this is true in all of them, and never in the row after one. Their expressions are then computed for
+        /// only one row of each pair of neighbours.
+        marks: Option<NodeId>,
     },
     /// No rows, of these columns.
     Empty(Vec<ColumnId>),

@@ -1,9 +1,12 @@
 //! The gates of the tables that leave the timeline.
 
 use trefoil_gates::{Shape, Wire};
+use trefoil_operators::segments::Segments;
 use trefoil_operators::{KeyCounts, Number, Table, Value, weighted_percentiles};
 use trefoil_sql::{ColumnId, Constant, Type};
 
+use super::pairs::Choice;
+use super::scan::is_one;
 use super::{Emitter, NodeId, Relation, Totals, cases};
 use crate::explain::Purpose;
 use crate::timeline::{Obstacle, Planned};
@@ -12,11 +15,10 @@ impl Emitter<'_, '_> {
     /// A relation's rows.
     pub fn relation(&mut self, relation: &Relation) -> Planned<Table> {
         Ok(match relation {
-            Relation::Rows { valid, columns, min_distance } => {
-                let shape = self.timeline(self.nodes[*valid].path).keys.shape;
-                let valid = self.flag(*valid)?;
-                let columns = columns.iter().map(|&(id, node)| Ok((id, self.value(node)?)));
-                let table = Table { shape, valid, columns: columns.collect::<Planned<_>>()? };
+            Relation::Rows { valid, columns, min_distance, marks } => {
+                let marks = marks.map(|marks| self.flag(marks)).transpose()?;
+                let choice = marks.map(|marks| Choice::new(&mut self.lowering.circuit, marks));
+                let table = self.choosing(choice, |emitter| emitter.rows(*valid, columns))?;
                 table.with_one_row_of_each_run(&mut self.lowering.circuit, *min_distance)
             }
             Relation::Empty(columns) => Table::literal(&mut self.lowering.circuit, columns, &[]),
@@ -55,6 +57,12 @@ impl Emitter<'_, '_> {
         })
     }
 
+    fn rows(&mut self, valid: NodeId, columns: &[(ColumnId, NodeId)]) -> Planned<Table> {
+        let (shape, valid) = (self.shape(self.nodes[valid].path), self.flag(valid)?);
+        let columns = columns.iter().map(|&(id, node)| Ok((id, self.value(node)?)));
+        Ok(Table { shape, valid, columns: columns.collect::<Planned<_>>()? })
+    }
+
     fn aggregate_each(&mut self, cases: &[(Relation, usize)], totals: &Totals) -> Planned<Table> {
         let tables = cases.iter().map(|(input, _)| self.relation(input)).collect::<Planned<Vec<_>>>()?;
         let step =
@@ -86,8 +94,12 @@ impl Emitter<'_, '_> {
         let (Totals { keys, calls, .. }, mut counts) = (totals, totals.key_counts.clone());
         let (starts, postponed) = match input {
             _ if counts.is_empty() => (Wire::ZERO, Vec::new()),
-            Relation::Rows { valid, .. } => {
-                let segments = self.timeline(self.nodes[*valid].path).keys;
+            Relation::Rows { valid, marks, .. } => {
+                let segments = match marks {
+                    // No key has two such rows.
+                    Some(_) => Segments::new(table.shape, table.valid),
+                    None => self.timeline(self.nodes[*valid].path).keys,
+                };
                 (segments.first, self.lowering.postpone(&table, segments, keys, &mut counts))
             }
             _ => return Err(Obstacle::ManyGroups),
@@ -110,13 +122,8 @@ impl Emitter<'_, '_> {
     fn count_keys(&mut self, table: &Table, totals: &Totals) -> Option<Table> {
         let (keys, flag) = *self.emitted.flagged_keys.get(&table.valid)?;
         let c = &mut self.lowering.circuit;
-        let is_one = |term: &Value| {
-            term.ty() == Type::Integer
-                && term.null == Wire::ZERO
-                && term.number(c).as_constant() == Some(&1.into())
-        };
         let are_sums = totals.keys.is_empty() && totals.sums.len() == totals.calls.len();
-        if !are_sums || !totals.sums.iter().map(|sum| &table.columns[sum]).all(is_one) {
+        if !are_sums || !totals.sums.iter().all(|sum| is_one(c, &table.columns[sum])) {
             return None;
         }
         let step = self.lowering.begin("count the keys".to_owned(), Purpose::Group);

@@ -123,6 +123,12 @@ impl PeriodRuns {
 
 /// The scan along any timeline, given its inputs there.
 pub fn along(c: &mut Circuit, timeline: &Timeline, scan: &Scan, inputs: &Inputs) -> Planned<Value> {
+    if let (Kind::CountTo(cap), None) = (scan.kind, &inputs.periods)
+        && is_one(c, &inputs.argument)
+        && let Some(count) = timeline.count_to(c, scan.window, inputs.sources, cap)
+    {
+        return Ok(Value::exact(Type::Integer, count.zero_if(c, !inputs.has_date)));
+    }
     let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
         let folded = match (&inputs.periods, op, bits) {
             (Some(periods), ..) => periods.fold(c, timeline.keys, op, bits),
@@ -134,6 +140,28 @@ pub fn along(c: &mut Circuit, timeline: &Timeline, scan: &Scan, inputs: &Inputs)
     };
     fold(c, scan.kind, scan.max_rows, &inputs.argument, inputs.sources, &reach)
         .ok_or(Obstacle::SlidingExtreme)
+}
+
+/// Whether a term is 1 in every row, so that its sum is a count.
+pub fn is_one(c: &mut Circuit, term: &Value) -> bool {
+    term.ty() == Type::Integer && term.null == Wire::ZERO && term.number(c).as_constant() == Some(&1.into())
+}
+
+/// See [`Operator::AnyDifferent`](super::Operator::AnyDifferent).
+pub fn any_different(
+    emitter: &mut Emitter<'_, '_>,
+    path: AccessPath,
+    scan: &Scan,
+    own: NodeId,
+) -> Planned<Value> {
+    let (sources, sides) = (emitter.flag(scan.sources)?, emitter.values(&[scan.argument, own])?);
+    let has_date = scan.has_date.map_or(Ok(Wire::ONE), |has_date| emitter.flag(has_date))?;
+    let (timeline, c) = (emitter.timeline(path), &mut emitter.lowering.circuit);
+    let unified = Value::unify(c, &[0, 1].map(|side| sides[side].with_null(Wire::ZERO)));
+    let [theirs, own] = [0, 1].map(|side| unified[side].equality_key(c));
+    let found =
+        timeline.any_different(c, scan.window, sources, [&theirs, &own]).ok_or(Obstacle::SlidingExtreme)?;
+    Ok(Value::boolean(word::all(c, &[found, has_date, !sides[1].null])))
 }
 
 /// A fold of `argument` over the `sources` in reach, of which there are at most `max_rows`.

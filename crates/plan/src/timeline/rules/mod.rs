@@ -20,6 +20,7 @@ mod expand_least;
 mod extreme_within_bound;
 mod first_row_in_window;
 mod function_of_sum;
+mod known_value;
 mod month_lengths;
 mod nearest_in_window;
 mod neighbour_by_number;
@@ -67,8 +68,11 @@ pub enum NotApplicable {
 use NotApplicable::{Because, OtherShape};
 
 /// The rules that leave no lookup, or just one that is plainer, so that a sort need not be weighed against them.
-pub const BEFORE_A_SORT: &[&[&dyn Rule]] =
-    &[&[&neighbour_by_number::NeighbourByNumber], &[&function_of_sum::FunctionOfSum { max_bands: 1 }]];
+pub const BEFORE_A_SORT: &[&[&dyn Rule]] = &[
+    &[&known_value::KnownValue],
+    &[&neighbour_by_number::NeighbourByNumber],
+    &[&function_of_sum::FunctionOfSum { max_bands: 1 }],
+];
 
 /// The rules for a lookup with residual predicates. A stage is tried only if those before it give no plan.
 pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[

@@ -1,5 +1,6 @@
 //! Folds over a window that only the sources nearest to one of its ends can decide.
 
+use trefoil_operators::dated::MAX_STEPS;
 use trefoil_sql::Scalar;
 
 use super::walk::Walk;
@@ -7,9 +8,6 @@ use super::{Context, NotApplicable, OtherShape, Rule};
 use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::{guarded, not_null};
-
-/// Up to here, a count in a window is found by stepping from row to row, and not by a merge.
-const MAX_STEPS: u128 = 24;
 
 /// `Min(s.date: a <= s.date - t.date <= b)` is the date of the first source from day `a` on, if that is by day
 /// `b`. There are `n` sources in the window if the `n`th from day `a` on is by day `b`.
@@ -31,6 +29,8 @@ impl Rule for NearestInWindow {
         let walk = match lookup.kind {
             Kind::Min if lookup.argument == date => Walk::forward(lookup.days),
             Kind::Max if lookup.argument == date => Walk::backward(lookup.days),
+            // The scan itself steps through such a window, with fewer bits.
+            Kind::CountTo(_) if lookup.days.is_adjacent() => return Err(OtherShape),
             Kind::CountTo(..=MAX_STEPS) if is_closed && lookup.argument == Scalar::integer(1) => {
                 Walk::through(lookup.days)
             }

@@ -1,0 +1,72 @@
+//! Layers of which no two rows are neighbours.
+//!
+//! What is said once for each key is computed in every row, since any row may be a whole key. But a key that has a
+//! visit and a fill has two rows. Of each pair of neighbours only one then counts, and half the gates will do.
+
+use trefoil_operators::dated::TagRange;
+use trefoil_sql::{Scalar, Type};
+
+use super::algebra::unguarded_total;
+use super::form::{Definition, Form, Kind, Row};
+use super::layers::{Layer, are_apart};
+use super::linear::Linear;
+
+/// Some rows, by their variable and a filter.
+type Witness<'f> = (Row, &'f [Scalar]);
+
+/// Plain conditions that are true in the layer's rows, and never in the row after one of those.
+/// `precedes` says whether some rows of a key come before others.
+pub fn marks(
+    form: &mut Form,
+    layer: &Layer,
+    precedes: impl Fn(TagRange, TagRange) -> bool,
+) -> Option<Vec<Scalar>> {
+    let needed = Vec::from_iter(layer.filter.iter().flat_map(|term| witnesses(form, term)));
+    if layer.row == Row::HEAD {
+        let has_two = needed.iter().any(|&a| needed.iter().any(|&b| are_apart(form, a, b)));
+        return (has_two || layer.filter.iter().any(|term| needs_two_rows(form, term))).then(Vec::new);
+    }
+    // A pick that is not the first of its key comes after another row of that key, which is no pick.
+    let tags = form.range(layer.row).tags;
+    let is_earlier = |other: TagRange| other.is_apart_from(tags) && precedes(other, tags);
+    let &Definition::Flag(_, first_of_key) = form.definition_of(&form.range(Row::HEAD).member)? else {
+        return None;
+    };
+    (form.is_pick(layer.row) && needed.iter().any(|&(row, _)| is_earlier(form.range(row).tags)))
+        .then(|| vec![!form.define(Definition::Flag(layer.row, first_of_key), Type::Boolean)])
+}
+
+/// Sets of rows, of each of which a key has one if `term` is true.
+fn witnesses<'f>(form: &'f Form, term: &Scalar) -> Vec<Witness<'f>> {
+    let compared = Linear::inequalities(term).into_iter().flatten().flat_map(|sum| sum.terms.into_keys());
+    let mut found = Vec::new();
+    for column in compared.chain(term.as_column().map(Scalar::from)) {
+        // These folds are false or NULL over no rows.
+        if let Some(Definition::Fold(fold)) = form.definition_of(&column)
+            && !matches!(fold.kind, Kind::Total | Kind::CountTo(_))
+            && !fold.select.rows.iter().any(|&row| form.is_of_any_key(row))
+        {
+            for &row in &fold.select.rows {
+                found.push((row, &fold.select.filter[..]));
+                found.extend(form.range(row).candidates.iter().map(|all| (all.row, &all.filter[..])));
+            }
+        }
+    }
+    found
+}
+
+/// Whether `term` says that a count of a key's rows is two or more, or that one of them is of a later day than another.
+fn needs_two_rows(form: &Form, term: &Scalar) -> bool {
+    let is_picked_date = |it| form.as_picked(it).is_some_and(|(pick, own)| form.date_of(own) == Some(pick));
+    let is_count = |total: &Scalar| {
+        matches!(form.definition_of(&unguarded_total(total.clone()).1), Some(Definition::Fold(fold))
+            if fold.kind == Kind::Total
+                && fold.argument == Scalar::integer(1)
+                && fold.select.only_row().is_some_and(|row| !form.is_of_any_key(row)))
+    };
+    let slacks = Linear::inequalities(term).unwrap_or_default();
+    slacks.iter().any(|slack| match slack.as_difference() {
+        Some((a, b)) => slack.constant < 0 && is_picked_date(a) && is_picked_date(b),
+        None => slack.as_shifted().is_some_and(|(total, constant)| constant < -1 && is_count(total)),
+    })
+}
