@@ -47,6 +47,21 @@ mod shape {
     }
 
     #[test]
+    fn adjacent_windows() {
+        check("adjacent windows");
+    }
+
+    #[test]
+    fn pairs_of_rows() {
+        check("pairs of rows");
+    }
+
+    #[test]
+    fn ceilings() {
+        check("ceilings");
+    }
+
+    #[test]
     fn windows_by_kind() {
         check("windows by kind");
     }

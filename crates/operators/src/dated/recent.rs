@@ -166,3 +166,50 @@ fn from_unary(c: &mut Circuit, flags: &[Wire]) -> Vec<Wire> {
         word::xor(c, &number, &change)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use trefoil_gates::Shape;
+    use trefoil_gates::plain::Bench;
+
+    use super::*;
+    use crate::dated::TagRange;
+    use crate::segments::Segments;
+
+    const ROWS: usize = 256;
+
+    proptest! {
+        /// Each day has rows of the tables 1 and 2, in that order.
+        #[test]
+        fn an_adjacent_window_has_just_its_own_sources(
+            (low, high) in prop_oneof![(-20..0_i128, -1..20_i128), (0..2_i128, 2..20_i128), (-20..-1_i128, -1..1_i128)],
+            (cap, source, target) in (1..6_u128, 1..3_usize, 1..3_usize),
+            mut rows in prop::collection::vec((0..4_u8, 0..128_i128, 1..3_usize, any::<bool>(), 0..5_u128), ROWS),
+        ) {
+            prop_assume!(low < high);
+            rows.sort_by_key(|&(key, date, table, ..)| (key, date, table));
+            let (shape, mut bench) = (Shape::new(2, ROWS / 2), Bench::default());
+            let (is_source, value) = (|at: usize| rows[at].2 == source && rows[at].3, |at: usize| rows[at].4 / 4);
+            let keys = Segments::new(shape, bench.bit(shape, |at| at > 0 && rows[at].0 != rows[at - 1].0));
+            let date = bench.number(shape, 7, &Vec::from_iter(rows.iter().map(|row| row.1.unsigned_abs())));
+            let (sources, values) = (bench.bit(shape, is_source), [bench.bit(shape, |at| value(at) == 1)]);
+            let c = &mut bench.circuit;
+            let (days, tables, derived_columns) = (keys.split_by(c, &date), Vec::new(), Vec::new());
+            let timeline = Timeline { keys, days, date, no_date: Wire::ZERO, tables, undated: 0, derived_columns };
+            let [of_sources, of_targets] = [source, target].map(|rank| TagRange { first: rank, last: rank });
+            let days = Interval { low: Some(low), high: Some(high) };
+            let window = Window { source: of_sources, target: of_targets, days };
+            let count = timeline.count_to(c, window, sources, cap).unwrap().binary(c);
+            let differs = timeline.any_different(c, window, sources, [&values; 2]).unwrap();
+            let found = bench.run(&[(shape, count), (shape, vec![differs])]);
+
+            for at in (0..ROWS).filter(|&at| rows[at].2 == target) {
+                let is_near = |it: &usize| rows[*it].0 == rows[at].0 && (low..=high).contains(&(rows[*it].1 - rows[at].1));
+                let near = Vec::from_iter((0..ROWS).filter(|&it| is_source(it)).filter(is_near));
+                prop_assert_eq!(found[0][at].min(cap), cap.min(near.len() as u128));
+                prop_assert_eq!(found[1][at] == 1, near.iter().any(|&it| value(it) != value(at)));
+            }
+        }
+    }
+}

@@ -108,9 +108,12 @@ fn says_no_earlier(condition: &Scalar, a: &Scalar, b: &Scalar) -> bool {
         Scalar::And(terms) => terms.iter().any(|term| says_no_earlier(term, a, b)),
         Scalar::Or(terms) => terms.iter().all(|term| says_no_earlier(term, a, b)),
         Scalar::IsNull(of) => **of == *a || **of == *b,
-        _ => Linear::inequalities(condition)
-            .into_iter()
-            .flatten()
-            .any(|slack| slack.as_difference() == Some((a, b)) && slack.constant <= 0),
+        _ => {
+            let Some(days) = Linear::of(&a.clone().arithmetic(Arithmetic::Subtract, b.clone())) else {
+                return false;
+            };
+            let mut slacks = Linear::inequalities(condition).into_iter().flatten();
+            slacks.any(|slack| slack.terms == days.terms && slack.constant <= days.constant)
+        }
     }
 }

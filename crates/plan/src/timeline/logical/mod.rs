@@ -5,6 +5,7 @@
 pub mod algebra;
 pub mod bands;
 pub mod cases;
+mod ceilings;
 pub mod chronology;
 pub mod display;
 pub mod duplicates;

@@ -26,14 +26,19 @@ pub fn marks(
         let has_two = needed.iter().any(|&a| needed.iter().any(|&b| are_apart(form, a, b)));
         return (has_two || layer.filter.iter().any(|term| needs_two_rows(form, term))).then(Vec::new);
     }
-    // A pick that is not the first of its key comes after another row of that key, which is no pick.
     let tags = form.range(layer.row).tags;
-    let is_earlier = |other: TagRange| other.is_apart_from(tags) && precedes(other, tags);
+    let others =
+        needed.iter().map(|&(row, _)| form.range(row).tags).filter(|other| other.is_apart_from(tags));
+    let others = Vec::from_iter(others.filter(|_| form.is_pick(layer.row)));
+    if others.iter().any(|&other| precedes(tags, other)) {
+        return Some(Vec::new());
+    }
+    // A pick that is not the first of its key comes after another row of that key, which is no pick.
     let &Definition::Flag(_, first_of_key) = form.definition_of(&form.range(Row::HEAD).member)? else {
         return None;
     };
-    (form.is_pick(layer.row) && needed.iter().any(|&(row, _)| is_earlier(form.range(row).tags)))
-        .then(|| vec![!form.define(Definition::Flag(layer.row, first_of_key), Type::Boolean)])
+    let is_later = others.iter().any(|&other| precedes(other, tags));
+    is_later.then(|| vec![!form.define(Definition::Flag(layer.row, first_of_key), Type::Boolean)])
 }
 
 /// Sets of rows, of each of which a key has one if `term` is true.

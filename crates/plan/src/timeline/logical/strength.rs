@@ -10,13 +10,14 @@ use trefoil_sql::{
 };
 
 use super::algebra::UNORDERED;
+use super::ceilings::with_ceilings;
 use super::form::{Definition, Fold, Form, Kind, Ordering, Row, Select, Window};
 use super::linear::{Linear, difference, difference_in};
 use super::lookup::Lookup;
 use super::scalars::{all_in_turn, guarded, is_null, is_true, not_null, replaced, rises_with, zero};
 
 /// Beyond this, a total that stops saves too little.
-const HIGHEST_CAP: i128 = 1 << 24;
+pub(super) const HIGHEST_CAP: i128 = 1 << 24;
 /// Likewise for the days between two rows.
 const LONGEST_GAP: u128 = 1 << 12;
 
@@ -69,6 +70,7 @@ fn reduce_with(form: &mut Form, scalar: Scalar, row: Row, gap_bits: usize) -> Sc
         let (holds, present) = (is_true(Scalar::all(terms)), present.collect());
         return guarded(reduce_terms(form, present, row, gap_bits), holds);
     }
+    let scalar = with_ceilings(form, scalar);
     match scalar {
         Scalar::Compare(how, value, bound) if value.ty().scale().is_some() && bound.as_number().is_some() => {
             let is_included = matches!(how, Comparison::Ge | Comparison::Lt);
