@@ -65,7 +65,8 @@ impl Plain {
         let prefers_projections = rows % 2 == 1;
         // Nor in sets.
         let sets = [Sets::Never, Sets::Working, Sets::Stored, Sets::Never, Sets::Cheapest][rows % 5];
-        let options = Options { sort, prefers_projections, sets, ..Default::default() };
+        let options =
+            Options { sort, prefers_projections, prefers_pairs: rows % 7 < 5, sets, ..Default::default() };
         Ok(Plain { schema: schema.clone(), timeline, options })
     }
 

@@ -25,6 +25,8 @@ use crate::segments::{Decoded, Lanes, Op};
 /// A scan of more bits than this costs about as much as a sort, and takes too long to plan.
 const MAX_CARRIED_BITS: usize = 4800;
 const MAX_BLOCK_ROWS: usize = 32;
+/// About what it takes for each block to find the buckets that are in its reach.
+const GATES_FOR_REACH: usize = 300;
 /// More flags for bands inside a bucket cost more than the division that they save.
 const MAX_INSIDE: u128 = 2;
 
@@ -255,12 +257,13 @@ impl Sweep {
         let differs = band.differs.clone().unwrap_or_default();
         let difference_bits = value.high.clone().max(&low.high + band.width).bits() as usize;
         let per_pair = (2 * difference_bits + differs[0].len() + 1) * if band.is_ordered { 2 } else { 3 };
-        let per_block = carried * if band.is_ordered { 3 } else { 8 };
+        let is_near_date = matches!(band.bounds, Bounds::NearDate(..));
+        let for_reach = if is_near_date { GATES_FOR_REACH + 4 * buckets.classes } else { 0 };
+        let per_block = for_reach + carried * if band.is_ordered { 3 } else { 8 };
         let lanes = Lanes::new(c, timeline.keys, direction, MAX_BLOCK_ROWS, |len| {
             (len - 1) * per_pair / 4 + per_block / len
         });
 
-        let is_near_date = matches!(band.bounds, Bounds::NearDate(..));
         let reach = is_near_date.then(|| buckets.reach(c, &lanes, &timeline.date));
         let [own, next] = [0, 1].map(|block| reach.as_ref().map(|reach| &reach[block]));
         let sources = lanes.of(c, band.sources);

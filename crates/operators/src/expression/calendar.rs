@@ -72,6 +72,11 @@ impl Civil {
     }
 }
 
+/// The first day of a year of our era.
+pub(super) fn new_years_day(year: &BigInt) -> Option<i32> {
+    day_of(year.to_i32().filter(|&year| year >= 1)?, 1, 1)
+}
+
 fn days_before(month: usize, leap: bool) -> usize {
     usize::from(DAYS_BEFORE[month]) + usize::from(leap && month >= 2)
 }

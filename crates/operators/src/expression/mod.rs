@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_sql::{Arithmetic, ColumnId, Comparison, Function, Numeric, Scalar, Type};
+use trefoil_sql::{Arithmetic, ColumnId, Comparison, DatePart, Function, Numeric, Scalar, Type};
 
 pub use self::memo::share_tables;
 pub use self::steps::Steps;
@@ -103,6 +103,17 @@ impl Evaluator<'_> {
             return value;
         }
         if let Some((operand, set)) = sets::test(scalar) {
+            let (operand, set) = match operand {
+                // A date that does not bring its year is sooner compared than divided.
+                Scalar::Call(Function::Extract(DatePart::Year), of)
+                    if matches!(of[0], Scalar::Arithmetic(..))
+                        && of[0].ty() == Type::Date
+                        && let Some(days) = set.renumbered(calendar::new_years_day) =>
+                {
+                    (&of[0], days)
+                }
+                _ => (operand, set),
+            };
             let operand = self.value(operand);
             return Value::boolean(operand.is_in(self.c, &set)).or_null(self.c, operand.null);
         }

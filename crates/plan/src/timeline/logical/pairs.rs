@@ -1,4 +1,4 @@
-//! Layers of which no two rows are neighbours.
+//! Layers that fit in half the timeline's rows.
 //!
 //! What is said once for each key is computed in every row, since any row may be a whole key. But a key that has a
 //! visit and a fill has two rows. Of each pair of neighbours only one then counts, and half the gates will do.
@@ -11,6 +11,11 @@ use super::form::{Definition, Form, Kind, Row};
 use super::layers::{Layer, are_apart};
 use super::linear::Linear;
 
+/// Picks may be defined by picks, to any depth, so the search counts its steps.
+const STEPS_FOR_A_WITNESS: usize = 64;
+/// So many sets of rows are compared with each other.
+const MAX_WITNESSES: usize = 64;
+
 /// Some rows, by their variable and a filter.
 type Witness<'f> = (Row, &'f [Scalar]);
 
@@ -21,7 +26,8 @@ pub fn marks(
     layer: &Layer,
     precedes: impl Fn(TagRange, TagRange) -> bool,
 ) -> Option<Vec<Scalar>> {
-    let needed = Vec::from_iter(layer.filter.iter().flat_map(|term| witnesses(form, term)));
+    let needed =
+        Vec::from_iter(layer.filter.iter().flat_map(|term| witnesses(form, term)).take(MAX_WITNESSES));
     if layer.row == Row::HEAD {
         let has_two = needed.iter().any(|&a| needed.iter().any(|&b| are_apart(form, a, b)));
         return (has_two || layer.filter.iter().any(|term| needs_two_rows(form, term))).then(Vec::new);
@@ -41,10 +47,21 @@ pub fn marks(
     is_later.then(|| vec![!form.define(Definition::Flag(layer.row, first_of_key), Type::Boolean)])
 }
 
+/// Whether any two neighbours in the layer are of one group. They are if the key decides that, and begins with a row
+/// of another table.
+pub fn are_alike(form: &Form, layer: &Layer, precedes: impl Fn(TagRange, TagRange) -> bool) -> bool {
+    let tags = form.range(layer.row).tags;
+    let mut others =
+        layer.filter.iter().flat_map(|term| witnesses(form, term)).map(|(row, _)| form.range(row).tags);
+    form.free_in(&layer.keys).is_empty()
+        && others.any(|other| other.is_apart_from(tags) && precedes(other, tags))
+}
+
 /// Sets of rows, of each of which a key has one if `term` is true.
 fn witnesses<'f>(form: &'f Form, term: &Scalar) -> Vec<Witness<'f>> {
     let compared = Linear::inequalities(term).into_iter().flatten().flat_map(|sum| sum.terms.into_keys());
     let mut found = Vec::new();
+    trefoil_budget::spend(STEPS_FOR_A_WITNESS);
     for column in compared.chain(term.as_column().map(Scalar::from)) {
         // These folds are false or NULL over no rows.
         if let Some(Definition::Fold(fold)) = form.definition_of(&column)
@@ -54,6 +71,9 @@ fn witnesses<'f>(form: &'f Form, term: &Scalar) -> Vec<Witness<'f>> {
             for &row in &fold.select.rows {
                 found.push((row, &fold.select.filter[..]));
                 found.extend(form.range(row).candidates.iter().map(|all| (all.row, &all.filter[..])));
+                if let Some(Definition::Moved { value, .. }) = form.definition_of(&form.range(row).member) {
+                    found.extend(value.conjuncts().iter().flat_map(|term| witnesses(form, term)));
+                }
             }
         }
     }

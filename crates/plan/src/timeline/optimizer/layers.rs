@@ -2,7 +2,7 @@
 
 use trefoil_gates::{Circuit, Mark, Wire};
 use trefoil_operators::{Grouping, Table, Value};
-use trefoil_sql::{ColumnId, Scalar};
+use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::{Optimizer, projections};
 use crate::timeline::logical::form::{Definition, Row};
@@ -51,22 +51,45 @@ impl Optimizer<'_, '_> {
         let Some(marks) = self.marks(layer).filter(|_| min_distance == 1) else { return Ok(rows(None)) };
         self.memo.roll_back(start);
         let keys = Vec::from_iter(columns[..layer.keys.len()].iter().map(|&(id, _)| id));
-        let [of_all, of_pairs] =
-            [None, Some(marks)].map(|it| self.tentatively(|o| o.charge_rows(&rows(it), &keys)));
-        let least_gain = LEAST_GAIN_BY_PAIRS * self.form.range(Row::HEAD).max_rows as u64;
-        let [of_all, of_pairs] = [of_all?, of_pairs?].map(|(of_rows, of_totals)| of_rows + of_totals);
-        let rows = rows((of_pairs + least_gain < of_all).then_some(marks));
+        let rows = self.unless_by_pairs(rows(None), rows(Some(marks)), &keys)?;
         let wires = needed_wires(&self.memo.table(&rows)?);
         self.memo.tally.include(wires);
         Ok(rows)
     }
 
+    /// As [`Optimizer::layer`], for rows of which only the totals of the parts are wanted.
+    pub fn layer_to_total(&mut self, layer: &Layer, keys: &[ColumnId], parts: &Parts) -> Planned<Relation> {
+        let (rows, timeline) = (self.layer(layer, keys, parts)?, self.memo.emitted.whole());
+        if !matches!(rows, Relation::Rows { marks: None, min_distance: 1, .. })
+            || !self.has_pairs(layer)
+            || parts.parts.iter().any(|part| part.id.ty() == Type::Double)
+            || !pairs::are_alike(self.form, layer, |a, b| timeline.precedes(a, b))
+        {
+            return Ok(rows);
+        }
+        let folds = parts.parts.iter().map(|part| (part.id, part.kind)).collect();
+        self.unless_by_pairs(rows.clone(), Relation::FoldPairs { input: Box::new(rows), folds }, keys)
+    }
+
+    /// The one of two relations that costs less to make, and to add up by `keys`.
+    fn unless_by_pairs(&mut self, all: Relation, by_pairs: Relation, keys: &[ColumnId]) -> Planned<Relation> {
+        let [of_all, of_pairs] =
+            [&all, &by_pairs].map(|rows| self.tentatively(|o| o.charge_rows(rows, keys)));
+        let [of_all, of_pairs] = [of_all?, of_pairs?].map(|(of_rows, of_totals)| of_rows + of_totals);
+        let least_gain = LEAST_GAIN_BY_PAIRS * self.form.range(Row::HEAD).max_rows as u64;
+        let is_better = of_pairs + least_gain < of_all || self.memo.scratch.options.prefers_pairs;
+        Ok(if is_better { by_pairs } else { all })
+    }
+
+    /// Whether the layer's rows can be taken two at a time.
+    fn has_pairs(&self, layer: &Layer) -> bool {
+        let is_even = self.memo.emitted.whole().keys.shape.len.is_multiple_of(2);
+        layer.path == AccessPath::Timeline && is_even && !self.keeps_key(layer)
+    }
+
     /// The `marks` of [`Relation::Rows`], if no two rows of the layer are neighbours.
     fn marks(&mut self, layer: &Layer) -> Option<NodeId> {
-        let timeline = self.memo.emitted.whole();
-        if layer.path != AccessPath::Timeline || timeline.keys.shape.len % 2 == 1 || self.keeps_key(layer) {
-            return None;
-        }
+        let timeline = self.has_pairs(layer).then(|| self.memo.emitted.whole())?;
         let marks = pairs::marks(self.form, layer, |a, b| timeline.precedes(a, b))?;
         self.filter(layer.row, &marks).ok()
     }

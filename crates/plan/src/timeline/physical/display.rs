@@ -201,6 +201,7 @@ impl Printer<'_> {
                 let columns: Vec<String> = columns.iter().map(|&(_, node)| self.name(node)).collect();
                 format!("rows {valid} ({}){}", columns.join(", "), marks.map_or("", |_| " by pairs"))
             }
+            Relation::FoldPairs { input, .. } => format!("folded pairs of {}", self.relation(input)),
             Relation::Empty(_) => "no rows".to_owned(),
             Relation::Append(inputs) => {
                 let inputs: Vec<String> = inputs.iter().map(|input| self.relation(input)).collect();

@@ -343,6 +343,11 @@ pub enum Relation {
         /// only one row of each pair of neighbours.
         marks: Option<NodeId>,
     },
+    /// A row for each pair of neighbours in the input, with these folds of the two. They are alike in all other columns.
+    FoldPairs {
+        input: Box<Relation>,
+        folds: BTreeMap<ColumnId, Kind>,
+    },
     /// No rows, of these columns.
     Empty(Vec<ColumnId>),
     Append(Vec<Relation>),

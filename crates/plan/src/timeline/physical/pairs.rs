@@ -1,13 +1,18 @@
-//! Expressions for one row of each pair of neighbours. Scans still see all rows, and one of their two results is chosen.
+//! One row for each pair of neighbours: a choice between the two, or their sum.
+
+use std::collections::BTreeMap;
 
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_operators::Value;
+use trefoil_operators::{Faults, Table, Value};
+use trefoil_sql::{ColumnId, ColumnIds, Scalar};
 
 use super::{Emitter, NodeId, Operator};
 use crate::timeline::Planned;
+use crate::timeline::logical::algebra::combined;
+use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::layers::AccessPath;
 
-/// Which row of each pair is wanted.
+/// Which row of each pair is wanted. Scans still see all rows, and one of their two results is chosen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Choice {
     is_second: Wire,
@@ -63,4 +68,27 @@ impl Emitter<'_, '_> {
             _ => false,
         }
     }
+}
+
+/// See [`Relation::FoldPairs`](super::Relation::FoldPairs).
+pub fn fold_pairs(
+    c: &mut Circuit,
+    faults: &mut Faults,
+    table: &Table,
+    folds: &BTreeMap<ColumnId, Kind>,
+) -> Table {
+    let shape = table.shape.with_len(table.shape.len / 2);
+    let halves = [0, 1].map(|at| table.map_wires(shape, |wire| <[Wire; 2]>::from(c.unzip(wire, 1))[at]));
+    let (choice, valid) = (Choice::new(c, table.valid), c.or(halves[0].valid, halves[1].valid));
+    let column = |(&id, value): (&ColumnId, &Value)| {
+        let Some(&kind) = folds.get(&id).filter(|_| value.null != Wire::ONE) else {
+            return (id, value.map_wires(|wire| choice.of(c, wire)));
+        };
+        let mut ids = ColumnIds::default();
+        let terms = halves.iter().map(|half| (ids.fresh(id.ty()), half.columns[&id].or_null(c, !half.valid)));
+        let pair = Table { shape, valid, columns: terms.collect() };
+        let both = combined(kind, id.ty(), pair.columns.keys().copied().map(Scalar::from).collect());
+        (id, pair.evaluate(c, faults, &both))
+    };
+    Table { shape, valid, columns: table.columns.iter().map(column).collect() }
 }

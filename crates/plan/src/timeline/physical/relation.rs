@@ -5,7 +5,7 @@ use trefoil_operators::segments::Segments;
 use trefoil_operators::{KeyCounts, Number, Table, Value, weighted_percentiles};
 use trefoil_sql::{ColumnId, Constant, Type};
 
-use super::pairs::Choice;
+use super::pairs::{Choice, fold_pairs};
 use super::scan::is_one;
 use super::{Emitter, NodeId, Relation, Totals, cases};
 use crate::explain::Purpose;
@@ -20,6 +20,10 @@ impl Emitter<'_, '_> {
                 let choice = marks.map(|marks| Choice::new(&mut self.lowering.circuit, marks));
                 let table = self.choosing(choice, |emitter| emitter.rows(*valid, columns))?;
                 table.with_one_row_of_each_run(&mut self.lowering.circuit, *min_distance)
+            }
+            Relation::FoldPairs { input, folds } => {
+                let table = self.relation(input)?;
+                fold_pairs(&mut self.lowering.circuit, &mut self.lowering.faults, &table, folds)
             }
             Relation::Empty(columns) => Table::literal(&mut self.lowering.circuit, columns, &[]),
             Relation::Append(inputs) => {

@@ -136,6 +136,14 @@ impl Translator<'_, '_> {
         if layers.len() != 1 && !totals.key_counts.is_empty() {
             return Err(Obstacle::ManyGroups);
         }
+        let case = |translator: &mut Self, layer: &Layer| {
+            let rows = translator.optimizer().layer_to_total(layer, keys, parts)?;
+            Planned::Ok((rows, translator.optimizer().max_rows_where(layer.row, &layer.filter)))
+        };
+        if let ([layer], []) = (&layers[..], &totals.key_counts[..]) {
+            let (rows, max_rows) = case(self, layer)?;
+            return Ok(Relation::Aggregate { input: Box::new(rows), max_rows, totals: totals.clone() });
+        }
         if layers.len() <= 1 {
             return self.totals(&layers, keys, parts, totals);
         }
@@ -149,11 +157,7 @@ impl Translator<'_, '_> {
             let middle = self.totals(&layers[layers.len() / 2..][..1], keys, parts, totals)?;
             self.optimizer().extrapolate(sample, &middle)?;
         }
-        let case = |layer: &Layer| {
-            let rows = self.optimizer().layer(layer, keys, parts)?;
-            Ok((rows, self.optimizer().max_rows_where(layer.row, &layer.filter)))
-        };
-        let cases = layers.iter().map(case).collect::<Planned<_>>()?;
+        let cases = layers.iter().map(|layer| case(self, layer)).collect::<Planned<_>>()?;
         Ok(put_together(Relation::AggregateEach { cases, totals: totals.clone() }, totals, &[]))
     }
 
