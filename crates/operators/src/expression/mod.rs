@@ -386,7 +386,10 @@ impl Evaluator<'_> {
         }
         let (left, right) = operands.split_at(operands.len() / 2);
         let (left, right) = (self.extreme(left, comparison), self.extreme(right, comparison));
-        let wins = left.compare(self.c, comparison, &right).is_true(self.c);
+        // The choice brings two dates to one origin, where they also cost half as much to compare.
+        let sides = [left.clone(), right.clone()];
+        let sides = if left.ty() == Type::Date { Value::unify(self.c, &sides) } else { sides.into() };
+        let wins = sides[0].compare(self.c, comparison, &sides[1]).is_true(self.c);
         let choice = self.c.xor(wins, right.null);
         let chosen = Value::choose(self.c, choice, &left, &right);
         self.capped_by(chosen, comparison, [&left, &right])

@@ -107,10 +107,20 @@ fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
     let rivals = apply(o, rules::BESIDE_A_SCAN, lookup, &mut Vec::new());
     let mut alternatives: Vec<_> = rivals.into_iter().map(Some).collect();
     alternatives.insert(0, apply(o, rules::INSTEAD_OF_A_SCAN, lookup, &mut Vec::new()).into_iter().next());
+    if alternatives[0].is_some() && is_totalled(o, lookup) {
+        alternatives.push(None);
+    }
     o.cheapest(alternatives, |o, alternative| match alternative {
         Some(rewritten) => plan_rewritten(o, lookup.target, rewritten),
         None => sorted::unless_few_sources(o, lookup, |o| scan(o, lookup, None)),
     })
+}
+
+/// Whether a total that may stop early has been planned in full too, so that its sources are at hand.
+fn is_totalled(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> bool {
+    let Fold { select, kind: Kind::CountTo(_), argument } = lookup.to_fold(o.form) else { return false };
+    let total = o.form.define_fold(select, Kind::Total, argument).as_column();
+    total.is_some_and(|total| o.memo.best.contains_key(&(total, lookup.target, o.path)))
 }
 
 /// A lookup by the cheapest rule of the first stage that gives a plan.

@@ -5,7 +5,8 @@ use trefoil_operators::{Grouping, Table, Value};
 use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::{Optimizer, projections};
-use crate::timeline::logical::form::{Definition, Row};
+use crate::timeline::logical::algebra::unguarded_total;
+use crate::timeline::logical::form::{Definition, Kind, Row};
 use crate::timeline::logical::layers::{AccessPath, Layer};
 use crate::timeline::logical::pairs;
 use crate::timeline::logical::parts::Parts;
@@ -39,6 +40,13 @@ impl Optimizer<'_, '_> {
         let start = self.memo.checkpoint();
         let mut o = self.on(layer.path);
         let rows = o.rows(layer.row, &layer.filter)?;
+        // Whole totals come first, since tests of them can then share their work.
+        for total in layer.terms.iter().map(|term| unguarded_total(term.clone()).1) {
+            if matches!(o.form.definition_of(&total), Some(Definition::Fold(fold)) if fold.kind == Kind::Total)
+            {
+                o.value(&rows, &total)?;
+            }
+        }
         let ids = columns.iter().copied().chain(parts.parts.iter().map(|part| part.id));
         let columns = ids
             .zip(layer.keys.iter().chain(&layer.terms))
