@@ -13,7 +13,7 @@ mod small_table;
 use std::collections::BTreeMap;
 
 use trefoil_circuits::add::subtract;
-use trefoil_circuits::scan::{Direction, latest, latest_elsewhere};
+use trefoil_circuits::scan::{Direction, latest_elsewhere};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{DerivedColumn, Extent, Layout};
@@ -23,10 +23,6 @@ pub use band::{Band, Bounds};
 pub use recent::MAX_STEPS;
 pub use reordered::{Matching, Reordered};
 pub use small_table::{Interleaved, SmallTable};
-
-/// About what a scan of one flag takes in a large timeline.
-const GATES_FOR_A_FLAG: usize = 5;
-const ROUNDS_OF_A_SCAN: u64 = 40;
 
 /// The tables in whose rows something can lie, by their ranks in the timeline, counted from 1.
 /// Rank 0 is the first row of a key, whatever its table.
@@ -315,11 +311,6 @@ impl Timeline {
         if source != TagRange::HEAD && self.precedes(source, target) {
             return self.fold_key(c, window, Op::Last, bits);
         }
-        if self.is_worth_a_wait(c, bits) {
-            let at_head = self.keys.through(c, Direction::Backward, Op::First, bits);
-            let has_source = self.keys.whole(c, Op::Max, &bits[..1]);
-            return [has_source, self.keys.spread(c, Direction::Forward, &at_head[1..])].concat();
-        }
         let [earlier, later] = [Direction::Forward, Direction::Backward].map(|direction| {
             let nearest = Op::nearest(direction);
             match source.is_apart_from(target) {
@@ -330,21 +321,9 @@ impl Timeline {
         Op::First.combine(c, &earlier, &later)
     }
 
-    /// Whether one scan should wait for another, if that saves a gate a row for each of the `bits` but a few.
-    fn is_worth_a_wait(&self, c: &Circuit, bits: &[Wire]) -> bool {
-        let saved = bits.len().saturating_sub(GATES_FOR_A_FLAG) * self.keys.shape.rows();
-        saved as u64 > c.costs.weigh(0, ROUNDS_OF_A_SCAN)
-    }
-
     fn fold_key(&self, c: &mut Circuit, window: Window, op: Op, bits: &[Wire]) -> Vec<Wire> {
         let Window { source, target, .. } = window;
         match target {
-            TagRange::HEAD if op == Op::Last && self.is_worth_a_wait(c, bits) => {
-                let last = self.keys.first_with(c, Direction::Backward, bits[0]);
-                let has_source = self.keys.through(c, Direction::Backward, Op::Max, &bits[..1]);
-                [has_source, latest(c, self.keys.shape, Direction::Backward, last, &bits[1..]).through]
-                    .concat()
-            }
             TagRange::HEAD => self.keys.through(c, Direction::Backward, op, bits),
             _ if source == TagRange::HEAD => self.keys.whole(c, op, bits),
             _ if self.precedes(source, target) => met_by_others(c, self.keys, Direction::Forward, op, bits),
