@@ -34,6 +34,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [blocks](blocks.md): patients padded to whole blocks in one timeline; what gains, what loses, and why there are no tiers. They have since been taken out.
 - [fewer-scans](fewer-scans.md): waits between scans that algebra removes, and those that it does not.
 - [cheaper-scans](cheaper-scans.md): thermometers, months, folds by kind, quotients by constants, and counting patients after a `LIMIT`.
+- [within-a-patient](within-a-patient.md): steps through a window, one row of each pair, and why the days after a discharge stay dear.
 - [planning-time](planning-time.md): fewer operations for wide numbers and for many alike scans.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
