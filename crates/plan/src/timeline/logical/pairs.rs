@@ -6,7 +6,6 @@
 use trefoil_operators::dated::TagRange;
 use trefoil_sql::{Scalar, Type};
 
-use super::algebra::unguarded_total;
 use super::form::{Definition, Form, Kind, Row};
 use super::layers::{Layer, are_apart};
 use super::linear::Linear;
@@ -30,7 +29,7 @@ pub fn marks(
         Vec::from_iter(layer.filter.iter().flat_map(|term| witnesses(form, term)).take(MAX_WITNESSES));
     if layer.row == Row::HEAD {
         let has_two = needed.iter().any(|&a| needed.iter().any(|&b| are_apart(form, a, b)));
-        return (has_two || layer.filter.iter().any(|term| needs_two_rows(form, term))).then(Vec::new);
+        return (has_two || layer.filter.iter().any(|term| needs_two_days(form, term))).then(Vec::new);
     }
     let tags = form.range(layer.row).tags;
     let others =
@@ -80,18 +79,12 @@ fn witnesses<'f>(form: &'f Form, term: &Scalar) -> Vec<Witness<'f>> {
     found
 }
 
-/// Whether `term` says that a count of a key's rows is two or more, or that one of them is of a later day than another.
-fn needs_two_rows(form: &Form, term: &Scalar) -> bool {
+/// Whether `term` says that one of a key's rows is of a later day than another.
+fn needs_two_days(form: &Form, term: &Scalar) -> bool {
     let is_picked_date = |it| form.as_picked(it).is_some_and(|(pick, own)| form.date_of(own) == Some(pick));
-    let is_count = |total: &Scalar| {
-        matches!(form.definition_of(&unguarded_total(total.clone()).1), Some(Definition::Fold(fold))
-            if fold.kind == Kind::Total
-                && fold.argument == Scalar::integer(1)
-                && fold.select.only_row().is_some_and(|row| !form.is_of_any_key(row)))
-    };
     let slacks = Linear::inequalities(term).unwrap_or_default();
-    slacks.iter().any(|slack| match slack.as_difference() {
-        Some((a, b)) => slack.constant < 0 && is_picked_date(a) && is_picked_date(b),
-        None => slack.as_shifted().is_some_and(|(total, constant)| constant < -1 && is_count(total)),
+    slacks.iter().any(|slack| {
+        slack.constant < 0
+            && slack.as_difference().is_some_and(|(a, b)| is_picked_date(a) && is_picked_date(b))
     })
 }

@@ -98,7 +98,10 @@ impl Optimizer<'_, '_> {
     /// The `marks` of [`Relation::Rows`], if no two rows of the layer are neighbours.
     fn marks(&mut self, layer: &Layer) -> Option<NodeId> {
         let timeline = self.has_pairs(layer).then(|| self.memo.emitted.whole())?;
-        let marks = pairs::marks(self.form, layer, |a, b| timeline.precedes(a, b))?;
+        let marks = match layer.row {
+            Row::HEAD if self.least_rows_of_key(&layer.filter) > 1 => Vec::new(),
+            _ => pairs::marks(self.form, layer, |a, b| timeline.precedes(a, b))?,
+        };
         self.filter(layer.row, &marks).ok()
     }
 

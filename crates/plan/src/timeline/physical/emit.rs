@@ -204,19 +204,21 @@ impl Emitter<'_, '_> {
         if expression.in_small_keys.is_empty() {
             return Ok(evaluate(&rows, c, faults, &expression.scalar));
         }
-        let (heads, block) = match self.emitted.choice {
-            Some(choice) => (choice.of(c, heads), SMALL_KEY_ROWS / 2),
-            None => (heads, SMALL_KEY_ROWS),
+        let (heads, rows_in_one) = match self.emitted.choice {
+            Some(choice) => (choice.of(c, heads), 2),
+            None => (heads, 1),
         };
-        let block = 1 << block.ilog2().min(rows.shape.len.trailing_zeros());
+        let block = 1 << (SMALL_KEY_ROWS / rows_in_one).ilog2().min(rows.shape.len.trailing_zeros());
         let blocks = Segments::new(rows.shape, c.each_chunk(rows.shape, |place| place % block == 0));
         let is_last = blocks.first_with(c, Direction::Backward, heads);
         let [small, last] = [c.xor(heads, is_last), is_last]
             .map(|flag| Table { valid: c.and(rows.valid, flag), ..rows.clone() });
-        let small = small.narrowed_to(c, &expression.in_small_keys);
+        let run = block.min(1 << (expression.least_rows / rows_in_one).max(1).ilog2());
+        let small = small.narrowed_to(c, &expression.in_small_keys).with_one_row_of_each_run(c, run);
         let last = last.with_one_row_of_each_run(c, block);
         let [narrow, wide] = [small, last].map(|rows| evaluate(&rows, c, faults, &expression.scalar));
-        let wide = wide.map_wires(|wire| c.spread(wire, block));
+        let [narrow, wide] =
+            [(narrow, run), (wide, block)].map(|(value, rows)| value.map_wires(|wire| c.spread(wire, rows)));
         Ok(Value::choose(c, is_last, &wide, &narrow))
     }
 
