@@ -70,3 +70,4 @@ All on paper, but the first.
 | a move to a projection from half the rows | 7.9 gates a bit for 12.6, but 18 for its switches and 55 rounds: 15% off `time_to_treatment` |
 | keys of one row as a layer of their own | it would need no proof of two rows, and take a fifth off a life table, if `date - date` folded through every narrowing |
 | a band of age at the same hospital | its table has 800 bits or more, which costs as much as the sort that it now takes |
+| the same in the copy that is clustered by hospital | about 350 gates for 600 to 1,100, but a key can lie across chunks, and the way back is one more opening |

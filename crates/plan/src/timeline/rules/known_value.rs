@@ -47,7 +47,7 @@ mod tests {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.n = 7 AND s.n <> t.n)";
         insta::assert_snapshot!(before_and_after(&KnownValue, sql), @r"
         Exists(s2: s2.n = 7 AND s2.n <> t1.n)
-        = CASE WHEN (7 <> t1.n AND Exists(s2: s2.n = 7)) THEN true ELSE false END
+        = (7 <> t1.n AND Exists(s2: s2.n = 7))
         ");
     }
 }
