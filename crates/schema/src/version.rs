@@ -112,7 +112,7 @@ impl SchemaVersion {
         Ok(SchemaVersion { number: self.number, definition: self.definition.clone(), schema: schema.into() })
     }
 
-    /// The earliest stored format that has all of its layouts. See `docs/formats.md`.
+    /// The earliest stored format that has all of its layouts. See `crates/wire/README.md`.
     pub fn format(&self) -> u32 {
         if self.clone().in_format(1) == *self { 1 } else { 2 }
     }
