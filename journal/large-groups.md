@@ -38,6 +38,8 @@ Figures are gates for each of 75 million rows, by `costs --guarded`, from 9cad20
 
 **The rule about `HAVING`** had been taken out of the normal form, since self-service then refused a query. After the policy it can change no decision.
 
+**Counts of distinct rows.** With a clustered index, `COUNT(DISTINCT patient)` by hospital cost 28, and `COUNT(*)` of `DISTINCT hospital, patient` still 79. The test of spellings failed for it. The second is now rewritten to the first, also after the policy.
+
 ## What lost, or was not built
 
 | option | why not |

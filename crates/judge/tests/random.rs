@@ -123,6 +123,11 @@ mod shape {
     }
 
     #[test]
+    fn counts_of_distinct_rows() {
+        check("counts of distinct rows");
+    }
+
+    #[test]
     fn groups_with_a_row() {
         check("groups with a row");
     }

@@ -11,6 +11,7 @@ use trefoil_sql::{
     Aggregate, ColumnId, ColumnSet, Comparison, Constant, JoinKind, Rel, Scalar, SharedRel, Type,
 };
 
+use crate::key_numbers::is_key;
 use crate::lower::{Lowering, NeedsRewriting};
 
 /// The number of the relation that holds a page's keys. Those of the query's own are counted from either end.
@@ -89,12 +90,9 @@ fn lies_beyond(rel: &Rel, patient: ColumnId, keys: ColumnSet, schema: &Schema) -
             if keys.is_subset(&side.columns()) {
                 return lies_beyond(side, patient, keys, schema);
             }
-            let mut is_key = false;
-            side.walk(&mut |node| {
-                is_key |= matches!(node, Rel::Scan { table, columns }
-                    if schema.tables[*table].key_column.is_some_and(|key| columns.contains(&(patient, key))));
-            });
-            is_key && keys.is_disjoint(&side.columns()) && !on.columns().contains(&patient)
+            is_key(side, patient, schema)
+                && keys.is_disjoint(&side.columns())
+                && !on.columns().contains(&patient)
         }
         _ => false,
     }

@@ -31,6 +31,16 @@ pub fn with_tokens(
     Some(query)
 }
 
+/// Whether a scan in `rel` reads its table's key as this column.
+pub fn is_key(rel: &Rel, id: ColumnId, schema: &Schema) -> bool {
+    match rel {
+        Rel::Scan { table, columns } => {
+            schema.tables[*table].key_column.is_some_and(|key| columns.contains(&(id, key)))
+        }
+        _ => rel.inputs().into_iter().any(|input| is_key(input, id, schema)),
+    }
+}
+
 /// Whether this column of a table is a key that has a number.
 pub fn is_numbered(schema: &Schema, table: usize, (id, column): (ColumnId, usize)) -> bool {
     schema.tables[table].key_column == Some(column) && id.ty() == Type::Integer
