@@ -57,6 +57,16 @@ mod shape {
     }
 
     #[test]
+    fn groups_of_a_key() {
+        check("groups of a key");
+    }
+
+    #[test]
+    fn listed_codes_and_weeks() {
+        check("listed codes and weeks");
+    }
+
+    #[test]
     fn sparse_codes() {
         check("sparse codes");
     }

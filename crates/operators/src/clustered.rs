@@ -217,7 +217,8 @@ impl Clusters {
     }
 }
 
-fn in_runs(c: &mut Circuit, run: usize, op: Op, number: &[Wire]) -> Vec<Wire> {
+/// The fold of each `run` rows.
+pub(crate) fn in_runs(c: &mut Circuit, run: usize, op: Op, number: &[Wire]) -> Vec<Wire> {
     (0..run.ilog2()).fold(number.to_vec(), |number, _| {
         let (even, odd) = number.iter().map(|&bit| c.unzip(bit, 1)).unzip();
         combine(c, op, even, odd)

@@ -17,6 +17,9 @@ use trefoil_gates::{Circuit, Wire};
 /// Up to this many bits, a table is written as a polynomial: all tables share its few monomials.
 const MAX_POLYNOMIAL_BITS: usize = 4;
 
+/// More codes than these are told apart by nearly all the bits in which they vary.
+const MAX_TOLD_CODES: usize = 256;
+
 /// The ascending places at which a function of a number flips. Below the first it is false.
 pub(crate) type Flips = Vec<BigInt>;
 
@@ -204,6 +207,55 @@ pub(crate) fn table(c: &mut Circuit, bits: &[Wire], table: &[(BigInt, BigInt)], 
         (0..width).filter(|&place| polynomials[place].is_none()).map(|place| flips_of(column(place)));
     let mut others = evaluate(c, bits, others.collect()).into_iter();
     polynomials.iter().filter_map(|wire| wire.or_else(|| others.next())).collect()
+}
+
+/// The place of `bits` among the ascending `codes`. No others occur, so a few of the bits may tell it.
+pub(crate) fn place_among(c: &mut Circuit, bits: &[Wire], codes: &[BigInt]) -> Vec<Wire> {
+    let by = |places: Vec<usize>| {
+        let mut rows =
+            Vec::from_iter(codes.iter().map(|code| picked(code, &places)).zip((0_usize..).map(BigInt::from)));
+        rows.sort();
+        table(
+            c,
+            &Vec::from_iter(places.iter().map(|&place| word::bit(bits, place))),
+            &rows,
+            word::bits_for(rows.len() as u128 - 1),
+        )
+    };
+    let few = (codes.len() <= MAX_TOLD_CODES).then(|| telling_bits(codes));
+    let ways = Vec::from_iter([(0..bits.len()).collect()].into_iter().chain(few).map(by));
+    let mark = c.mark_after(bits);
+    ways.into_iter()
+        .min_by_key(|wires| c.costs.weigh_counted(c.cost_since(mark, wires)))
+        .expect("all the bits do")
+}
+
+/// Some places whose bits tell all the `codes` apart. Each in turn is the one that splits the most pairs.
+fn telling_bits(codes: &[BigInt]) -> Vec<usize> {
+    let width = codes.iter().map(BigInt::bits).max().unwrap_or(0);
+    let (mut places, mut alike) = (BTreeSet::new(), vec![Vec::from_iter(codes)]);
+    loop {
+        let split_pairs = |place: u64| -> usize {
+            let ones =
+                alike.iter().map(|codes| (codes.iter().filter(|code| code.bit(place)).count(), codes.len()));
+            ones.map(|(ones, all)| ones * (all - ones)).sum()
+        };
+        trefoil_budget::spend(width as usize * codes.len());
+        let Some((1.., place)) = (0..width).map(|place| (split_pairs(place), place)).max() else {
+            return places.into_iter().collect();
+        };
+        places.insert(place as usize);
+        let halves =
+            alike.into_iter().map(|codes| codes.into_iter().partition::<Vec<_>, _>(|code| code.bit(place)));
+        alike = halves.flat_map(<[_; 2]>::from).filter(|codes| codes.len() > 1).collect();
+    }
+}
+
+/// The number that the bits of `code` at some `places` spell.
+fn picked(code: &BigInt, places: &[usize]) -> BigInt {
+    let mut number = BigInt::ZERO;
+    places.iter().zip(0..).for_each(|(&place, to)| number.set_bit(to, code.bit(place as u64)));
+    number
 }
 
 /// The `width` bits of `outputs[bits]`.

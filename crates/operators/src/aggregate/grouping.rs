@@ -121,9 +121,21 @@ impl Grouping {
         partitions: &[SecondaryIndex],
     ) -> (Wire, Vec<Partial>) {
         let sums = |c: &mut Circuit, numbers: &[Vec<Wire>]| {
-            let in_index =
-                partitions.iter().find_map(|it| partitioned::sums(c, it, valid, &self.digits, numbers));
-            in_index.unwrap_or_else(|| sums_by_class(c, shape, valid, &self.code, self.size, numbers))
+            let in_index = |c: &mut Circuit, numbers: &[Vec<Wire>]| {
+                partitions.iter().find_map(|it| partitioned::sums(c, it, valid, &self.digits, numbers))
+            };
+            let in_place = |c: &mut Circuit, numbers: &[_]| {
+                sums_by_class(c, shape, valid, &self.code, self.size, numbers)
+            };
+            in_index(c, numbers).unwrap_or_else(|| {
+                // A flag can cost more to move than to count where it lies.
+                let (amounts, flags): (Vec<_>, Vec<_>) = numbers.iter().cloned().partition(|it| it.len() > 1);
+                let Some(amounts) = amounts.first().and_then(|_| in_index(c, &amounts)) else {
+                    return in_place(c, numbers);
+                };
+                let mut totals = [in_place(c, &flags), amounts].map(Vec::into_iter);
+                numbers.iter().filter_map(|it| totals[usize::from(it.len() > 1)].next()).collect()
+            })
         };
         fold_by(c, partials, sums, |c, when, number| {
             let valid = c.and(valid, when);

@@ -43,7 +43,9 @@ pub(super) fn sums(
     numbers: &[Vec<Wire>],
 ) -> Option<Vec<Total>> {
     let place = digits.iter().position(|digit| digit.code.starts_with(partition.key()))?;
-    let (mark, key_bits, values) = (c.mark(), partition.key().len(), digits[place].values);
+    // Moves that an earlier try has built are not free.
+    let mark = c.mark_after(&[&[valid], &numbers.concat()[..]].concat());
+    let (key_bits, values) = (partition.key().len(), digits[place].values);
     let mut inner = digits.to_vec();
     inner[place] =
         Digit { code: inner[place].code.split_off(key_bits), values: values.div_ceil(1 << key_bits) };

@@ -176,6 +176,19 @@ pub(super) fn truncate(c: &mut Circuit, date: &Value, part: DatePart) -> Value {
     dated(month_at(c, &civil.year, &month).0.finish(c), civil.year)
 }
 
+/// The Monday of the date's week, if those are few enough to list, and far from the ends of the calendar.
+pub(super) fn monday(c: &mut Circuit, date: &Value) -> Option<Value> {
+    const MAX_WEEKS: i64 = 1 << 10;
+    // 1970 began on a Thursday.
+    let [first, last] = <[i64; 2]>::from(date.bounds(c)?).map(|day| (day + 3).div_euclid(7));
+    if last - first >= MAX_WEEKS || 7 * first - 3 <= i64::from(FIRST_DAY) {
+        return None;
+    }
+    let weeks = date.number(c).offset(3).within(c, 7 * first, 7 * last + 6).over(c, 7);
+    let entries = (first..=last).map(|week| Constant::Number((7 * week - 3).into())).collect();
+    Some(Value::dictionary(Type::Date, &weeks.within(c, first, last).bits, entries))
+}
+
 /// The first day of the date's month, but in one year for all dates.
 pub(super) fn month_of_some_year(c: &mut Circuit, date: &Value) -> Value {
     let first_days = (1..=12).filter_map(|month| Some(Constant::Number(day_of(2000, month, 1)?.into())));

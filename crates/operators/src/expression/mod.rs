@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_sql::{Arithmetic, ColumnId, Comparison, Function, Numeric, Scalar, Type};
+use trefoil_sql::{Arithmetic, ColumnId, Comparison, DatePart, Function, Numeric, Scalar, Type};
 
 pub use self::memo::share_tables;
 pub use self::steps::Steps;
@@ -114,7 +114,7 @@ impl Evaluator<'_> {
         {
             return value;
         }
-        if let Some(days) = self.length_of_months(scalar) {
+        if let Some(days) = self.length_of_months(scalar).or_else(|| self.week(scalar)) {
             return days;
         }
         match scalar {
@@ -151,6 +151,15 @@ impl Evaluator<'_> {
         let date = (of[0] == **date && !scalar.can_fail()).then(|| self.value(date))?;
         let days = calendar::days_in_months(self.c, &date, *months)?;
         Some(Value::exact(scalar.ty(), days).with_null(date.null))
+    }
+
+    /// A date less its days since Monday. Only one day in seven is then a group.
+    fn week(&mut self, scalar: &Scalar) -> Option<Value> {
+        let Scalar::Arithmetic(Arithmetic::Subtract, date, days) = scalar else { return None };
+        let Scalar::Call(Function::Extract(DatePart::DayOfWeek), of) = &**days else { return None };
+        let is_eve = matches!(&of[0], Scalar::Arithmetic(Arithmetic::Add, day, step) if day == date && step.as_number() == Some(-1));
+        let date = (is_eve && !date.can_fail()).then(|| self.value(date))?;
+        Some(calendar::monday(self.c, &date)?.with_null(date.null))
     }
 
     /// The value of `scalar`; or, if `cut` is given, one that compares alike with all numbers of so many digits.

@@ -239,8 +239,7 @@ impl Value {
         let mut code = if span < BigInt::from(codes.len()) {
             Number::new(&bits, 0, &first + &span).within(c, first.clone(), first + span).bits
         } else {
-            let rows: Vec<_> = codes.into_iter().zip((0_usize..).map(BigInt::from)).collect();
-            lookup::table(c, &bits, &rows, word::bits_for(rows.len() as u128 - 1))
+            lookup::place_among(c, &bits, &codes)
         };
         if self.null != Wire::ZERO {
             let width = word::bits_for(entries.len() as u128);

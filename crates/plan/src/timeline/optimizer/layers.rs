@@ -5,7 +5,7 @@ use trefoil_operators::{Grouping, Table, Value};
 use trefoil_sql::{ColumnId, Scalar};
 
 use super::{Optimizer, projections};
-use crate::timeline::logical::form::{Definition, Row};
+use crate::timeline::logical::form::{Definition, Kind, Row};
 use crate::timeline::logical::layers::{AccessPath, Layer};
 use crate::timeline::logical::parts::Parts;
 use crate::timeline::physical::Relation;
@@ -33,6 +33,9 @@ impl Optimizer<'_, '_> {
         if self.form.is_of_any_key(layer.row) {
             return Err(Obstacle::JoinOffKey);
         }
+        let of_keys = columns.iter().zip(&layer.keys).filter(|(_, value)| self.form.free(value).is_empty());
+        let alike_in_neighbours =
+            of_keys.filter(|_| self.follows_own_key(layer)).map(|(&id, _)| id).collect();
         let mut o = self.on(layer.path);
         let rows = o.rows(layer.row, &layer.filter)?;
         let ids = columns.iter().copied().chain(parts.parts.iter().map(|part| part.id));
@@ -42,7 +45,24 @@ impl Optimizer<'_, '_> {
         let (columns, valid) = (columns.collect::<Planned<_>>()?, rows.valid.expect("a filter has a node"));
         let min_distance =
             if layer.path == AccessPath::Timeline { self.form.range(layer.row).min_distance } else { 1 };
-        Ok(Relation::Rows { columns, valid, min_distance })
+        Ok(Relation::Rows { columns, valid, min_distance, alike_in_neighbours })
+    }
+
+    /// Whether no row of a layer is the first of its key. That is so of dated rows if the key has a row with no date.
+    fn follows_own_key(&self, layer: &Layer) -> bool {
+        let is_of_table = |row: Row, is_dated: bool| {
+            self.memo.layout().tables.iter().any(|member| {
+                self.memo.scratch.schema.tables[member.table].order_column.is_some() == is_dated
+                    && self.form.is_of(row, member.table)
+            })
+        };
+        let requires_undated = |term: &Scalar| {
+            matches!(self.form.definition_of(term), Some(Definition::Fold(fold)) if fold.kind == Kind::Exists
+                && fold.select.rows.iter().any(|&row| !self.form.is_of_any_key(row) && is_of_table(row, false)))
+        };
+        layer.path == AccessPath::Timeline
+            && is_of_table(layer.row, true)
+            && layer.filter.iter().any(requires_undated)
     }
 
     /// The projections that hold all the rows of a layer. At the first row of a key, those whose table the key must

@@ -333,6 +333,8 @@ pub enum Relation {
         columns: Vec<(ColumnId, NodeId)>,
         /// No two of them are closer than this, so the table can be as much shorter.
         min_distance: usize,
+        /// The columns in which any two of them that are neighbours agree.
+        alike_in_neighbours: Vec<ColumnId>,
     },
     /// No rows, of these columns.
     Empty(Vec<ColumnId>),

@@ -1,7 +1,7 @@
 //! The gates of the tables that leave the timeline.
 
 use trefoil_gates::{Shape, Wire};
-use trefoil_operators::{KeyCounts, Number, Table, Value, weighted_percentiles};
+use trefoil_operators::{KeyCounts, Number, Table, Value, weighted_percentiles, with_neighbours_folded};
 use trefoil_sql::{ColumnId, Constant, Type};
 
 use super::{Emitter, NodeId, Relation, Totals, cases};
@@ -12,7 +12,7 @@ impl Emitter<'_, '_> {
     /// A relation's rows.
     pub fn relation(&mut self, relation: &Relation) -> Planned<Table> {
         Ok(match relation {
-            Relation::Rows { valid, columns, min_distance } => {
+            Relation::Rows { valid, columns, min_distance, .. } => {
                 let shape = self.timeline(self.nodes[*valid].path).keys.shape;
                 let valid = self.flag(*valid)?;
                 let columns = columns.iter().map(|&(id, node)| Ok((id, self.value(node)?)));
@@ -95,6 +95,11 @@ impl Emitter<'_, '_> {
         let key_counts = (!counts.is_empty()).then_some(KeyCounts { starts, counts: &counts });
         let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
         self.lowering.steps.blame(&step, Obstacle::of_groups(&table, keys, calls));
+        let shares_groups = matches!(input, Relation::Rows { alike_in_neighbours, min_distance: 1, .. }
+            if !keys.is_empty() && keys.iter().all(|key| alike_in_neighbours.contains(key)));
+        let halved = (shares_groups && totals.key_counts.is_empty())
+            .then(|| with_neighbours_folded(&mut self.lowering.circuit, &table, keys, calls));
+        let table = halved.flatten().map_or(table, |halved| with_sums_of_nothing(halved, totals));
         let mut general = self.lowering.general();
         let groups = match key_counts {
             None => Ok(general.aggregate_table(table, max_rows, keys, calls)),
