@@ -10,7 +10,7 @@ use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
 
 use crate::compact::sums_before_in_chunks;
 use crate::compare::equal;
-use crate::counting_sort::{ChunkSort, Passes, Reach};
+use crate::counting_sort::{ChunkSort, Passes, Reach, placed};
 use crate::word::{self, bits_for};
 
 /// A chunk has so many places for each group, if it can. A sixteenth of them are markers.
@@ -18,6 +18,8 @@ const PLACES_PER_GROUP: usize = 128;
 const MARKED_PART: usize = 16;
 const MAX_CHUNK_LEN: usize = 1 << 20;
 const MAX_RUN: usize = 128;
+/// To take ranks back through a pass costs as much as to move so many planes. Wider rows move once, by those ranks.
+const PLANES_TO_RETRACE: usize = 60;
 
 /// The rows to cluster.
 #[derive(Clone, Copy)]
@@ -154,8 +156,13 @@ impl Clustering {
 
         let (mut sort, planes) =
             (ChunkSort::new(c, shape), moving.iter().filter(|&&wire| wire != Wire::ZERO).count());
-        for digit in spacing.passes(c, planes - width).digits {
+        let (digits, unsorted) = (spacing.passes(c, planes - width).digits, moving[width..].to_vec());
+        for digit in &digits {
             moving = sort.pass(c, &moving[..digit.bits], digit.values, &moving[digit.bits..]);
+        }
+        if planes - width > PLANES_TO_RETRACE {
+            let ranks = sort.ranks(c);
+            moving = placed(c, shape, &ranks, &unsorted);
         }
         let is_marker = moving.pop().expect("it was moved last");
         let boundaries = Boundaries::new(c, spacing, is_marker, &moving.split_off(payload.len()), &last_key);
@@ -172,13 +179,14 @@ impl Clustering {
         wires.iter().map(|&wire| self.wire(wire)).collect()
     }
 
-    /// A wire of the new order, in the first.
-    pub fn back(&self, c: &mut Circuit, wire: Wire) -> Wire {
+    /// Wires of the new order, in the first.
+    pub fn back(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         let spacing @ Spacing { from, shape, .. } = self.boundaries.spacing;
-        let spaced = self.sort.undo(c, &[wire]);
+        let spaced = self.sort.undo(c, wires);
         let (start, len) = (spacing.markers(), shape.len - spacing.markers());
         let rows = (0..shape.chunks).map(|chunk| Piece::Range { source: 0, chunk, start, len });
-        c.route(&Route::packed(vec![shape], rows, from), &spaced)
+        let route = Route::packed(vec![shape], rows, from);
+        spaced.into_iter().map(|wire| c.route(&route, &[wire])).collect()
     }
 }
 

@@ -105,12 +105,10 @@ pub(crate) fn placements(
 
 /// A sort within each chunk, and the way back.
 ///
-/// Ranks and origins are opened after a shuffle, so they must be permutations whatever the data. No caller supplies them.
+/// Ranks are opened after a shuffle, so they must be permutations whatever the data. No caller supplies them.
 #[derive(Clone, Debug)]
 pub struct ChunkSort {
     shape: Shape,
-    /// The place that each row had before the first pass.
-    origins: Vec<Wire>,
     /// The ranks of each pass.
     passes: Vec<Vec<Wire>>,
 }
@@ -119,32 +117,34 @@ impl ChunkSort {
     /// A sort that has had no pass yet.
     pub fn new(c: &mut Circuit, shape: Shape) -> ChunkSort {
         c.note_sort(shape.rows());
-        ChunkSort { shape, origins: own_places(c, shape), passes: Vec::new() }
+        ChunkSort { shape, passes: Vec::new() }
     }
 
     /// The `wires` in the stable order of a `digit` below `values`. Each party sends three bits for each wire, and four
     /// for each bit of a rank.
     pub fn pass(&mut self, c: &mut Circuit, digit: &[Wire], values: usize, wires: &[Wire]) -> Vec<Wire> {
         let flags = flags(c, digit, values);
-        let ranks = ranks_of(c, self.shape, &flags, Reach::Chunk, self.origins.len());
-        let mut moved = placed(c, self.shape, &ranks, &[wires, &self.origins].concat());
+        let ranks = ranks_of(c, self.shape, &flags, Reach::Chunk, bits_for(self.shape.len as u128 - 1));
+        let moved = placed(c, self.shape, &ranks, wires);
         self.passes.push(ranks);
-        self.origins = moved.split_off(wires.len());
         moved
     }
 
-    /// Sorted wires, in the order before the first pass.
+    /// Sorted wires, in the order before the first pass. They retrace the passes, so nothing more is opened.
     pub fn undo(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
-        placed(c, self.shape, &self.origins, wires)
+        self.passes.iter().rfold(wires.to_vec(), |wires, ranks| {
+            sample::unless_constant(&wires, |wires| {
+                let rows = Lanes { shape: self.shape, wires: [ranks, wires].concat(), key_bits: ranks.len() };
+                sample::take_back_in_chunks(c, &rows)
+            })
+        })
     }
 
     /// In the order before the first pass, the place that each row has now.
     pub(crate) fn ranks(&self, c: &mut Circuit) -> Vec<Wire> {
-        if let [only] = &self.passes[..] {
-            return only.clone();
-        }
-        let places = own_places(c, self.shape);
-        self.undo(c, &places)
+        let mut earlier = self.clone();
+        let last = earlier.passes.pop().expect("the rows have been sorted");
+        earlier.undo(c, &last)
     }
 }
 
@@ -153,19 +153,6 @@ pub(crate) fn placed(c: &mut Circuit, shape: Shape, places: &[Wire], wires: &[Wi
     sample::unless_constant(wires, |wires| {
         sample::place_in_chunks(c, &Lanes { shape, wires: [places, wires].concat(), key_bits: places.len() })
     })
-}
-
-/// Public: each row's place in its chunk.
-fn own_places(c: &mut Circuit, shape: Shape) -> Vec<Wire> {
-    let low = shape.len.trailing_zeros();
-    let bit = |bit: u32| {
-        if bit < low {
-            return c.row_index_bit(shape, bit);
-        }
-        let of_blocks = c.each_chunk(shape.with_len(shape.len >> low), |block| block >> (bit - low) & 1 == 1);
-        c.spread(of_blocks, 1 << low)
-    };
-    (0..bits_for(shape.len as u128 - 1) as u32).map(bit).collect()
 }
 
 /// A flag for each value. Exactly one is set in every row, even if its digit is too great.

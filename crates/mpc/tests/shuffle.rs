@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use trefoil_bits::{Isa, Plane, Prg};
+use trefoil_circuits::clustered_index::Originals;
 use trefoil_circuits::sort::{Rows, placement, sort};
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Plain, Shape, Wire, plain};
@@ -171,6 +172,50 @@ fn a_pass_that_serves_several_moves_repeats_no_mask_and_lets_no_false_message_th
     let mut seen = HashSet::from([[0; 8]]);
     for (target, bytes) in log.lock().unwrap().clone().into_iter().filter(|(at, _)| at.index >= 2) {
         assert!(bytes.as_chunks().0.iter().all(|&word| seen.insert(word)), "{target:?}");
+        let outcomes = attempt(&World::with_hook(move |at, bytes| bytes[0] ^= u8::from(at == target)));
+        assert!(others(target.from, &outcomes).any(is_tampering), "{target:?}");
+    }
+}
+
+/// A merge clusters some planes by two passes. A query then moves one more there, by the stored ranks.
+fn through_an_index(shape: Shape) -> Graph {
+    let mut c = Circuit::new();
+    let wires = Vec::from_iter((0..70).map(|plane| c.stored(0, plane, shape)));
+    let index =
+        Originals { shape, key: wires[..7].to_vec(), copied: wires[9..].to_vec(), key_starts: wires[7] };
+    let planes = index.derive(&mut c);
+    let moved = index.load(&mut c, &planes).moved(&mut c, &wires[8..10]);
+    c.finish(&[(index.spacing().shape, moved.into_values().collect())])
+}
+
+#[test]
+fn a_clustered_index_is_made_and_read_with_the_same_messages_whatever_the_data() {
+    let shape = Shape::new(2, 1024);
+    let graph = through_an_index(shape);
+    let sizes = |stored: &dyn Fn(usize, usize, usize) -> Plane| {
+        let (world, log) = recording(|_, _| {});
+        assert_eq!(world.evaluate(&graph, stored), Ok(plain::evaluate(&graph, stored)));
+        let mut sizes = Vec::from_iter(log.lock().unwrap().iter().map(|(at, bytes)| (*at, bytes.len())));
+        sizes.sort();
+        sizes
+    };
+    assert!(
+        sizes(&|_, plane, chunk| secret(plane, chunk, shape.len))
+            == sizes(&|_, _, _| Plane::zeros(shape.len))
+    );
+}
+
+#[test]
+fn no_false_message_gets_through_a_clustered_index() {
+    let graph = through_an_index(Shape::single(1024));
+    let input = |_, plane| Shared::public(secret(plane, 0, 1024));
+    let attempt = |world: &World| world.attempt(&graph.stages[0].program, 0, input);
+    let (world, log) = recording(|_, _| {});
+    assert!(graph.stages.len() == 1 && attempt(&world).iter().all(Result::is_ok));
+    let mut targets =
+        Vec::from_iter(log.lock().unwrap().iter().map(|(at, _)| *at).filter(|at| at.index >= 2));
+    targets.sort();
+    for target in targets.into_iter().step_by(5) {
         let outcomes = attempt(&World::with_hook(move |at, bytes| bytes[0] ^= u8::from(at == target)));
         assert!(others(target.from, &outcomes).any(is_tampering), "{target:?}");
     }

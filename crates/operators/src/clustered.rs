@@ -264,9 +264,9 @@ mod tests {
             let number = word::mask(c, flag, &clustered.wires(&number));
             let totals = [clusters.sums(c, &number), clusters.maxima(c, flag, &number), clusters.count_keys(c, flag)];
             let (firsts, told) = (clusters.first_of_each_key(c, direction, flag), clusters.broadcast(c, &totals[1]));
-            let told = word::mask(c, flag, &told).into_iter().map(|bit| clustered.back(c, bit)).collect();
+            let told = word::mask(c, flag, &told);
             let mut outputs = Vec::from(totals.map(|total| (Shape::single(groups), total)));
-            outputs.extend([(shape, vec![clustered.back(c, firsts)]), (shape, told)]);
+            outputs.extend([(shape, clustered.back(c, &[firsts])), (shape, clustered.back(c, &told))]);
 
             let mut expected = [groups, groups, groups, shape.rows(), shape.rows()].map(|len| vec![0; len]);
             let (mut met, mut order) = (BTreeSet::new(), Vec::from_iter((0..shape.rows()).filter(|&row| is_valid(row))));

@@ -70,7 +70,8 @@ impl GroupLookup {
         let told = match &*self.0 {
             Way::SideBySide(grouping, shape) => grouping.broadcast(c, *shape, &secret),
             Way::Clustered(it) => {
-                it.clusters.broadcast(c, &secret).into_iter().map(|wire| it.rows.back(c, wire)).collect()
+                let told = it.clusters.broadcast(c, &secret);
+                it.rows.back(c, &told)
             }
         };
         let told = BTreeMap::from_iter(secret.into_iter().zip(told));

@@ -1,11 +1,8 @@
 //! The further orders that each merge stores. Which there are follows from the schema alone.
 //!
-//! Each costs a night about 30 gates a row for every plane that it copies, so a table group has at most two,
-//! both for its widest dated table. One is by the low bits of that table's widest code, and makes counts
-//! by the code cheap. The other is by a category, with copies of the amounts, and makes their sums cheap.
-//!
-//! Two more are *clustered*: one by the hospital, and one by the whole of that code. They have copies of the date and of
-//! the narrow columns, so that most queries by those groups move nothing.
+//! All are for the widest dated table. One is by a category, with switches and with copies of the amounts, and makes their
+//! sums cheap. Two are *clustered*: by the hospital, and by the widest code. They have copies of the date and of the narrow
+//! columns, so that most queries by those groups move nothing.
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -98,8 +95,6 @@ pub(crate) fn for_table_group(
         let copied = narrow.iter().copied().filter(|plane| !key.contains(plane)).collect();
         SecondaryIndexLayout { key, copied, planes: 0..0 }
     });
-    let by_code =
-        widest_code(CODE_BITS).map(|code| (code.start..code.start + KEY_BITS, code.skip(KEY_BITS).collect()));
     let by_category = widest_code(KEY_BITS..KEY_BITS + 1).filter(|_| !amounts.is_empty()).zip(Some(amounts));
     let place = |(key, copied): (Range<usize>, Vec<usize>)| {
         // Nine blocks of an eighth of a chunk, half a plane for each layer, and a plane for the runs.
@@ -108,7 +103,7 @@ pub(crate) fn for_table_group(
         *next += planes;
         SecondaryIndexLayout { key, copied, planes: *next - planes..*next }
     };
-    by_code.into_iter().chain(by_category).map(place).chain(clustered).collect()
+    by_category.into_iter().map(place).chain(clustered).collect()
 }
 
 /// Whether rows are likely to be grouped by the column.

@@ -94,6 +94,16 @@ pub(crate) fn place_in_chunks(c: &mut Circuit, rows: &Lanes) -> Vec<Wire> {
     c.pick(places, 0, shape, &shuffled.wires[rows.key_bits..])
 }
 
+/// The inverse of [`place_in_chunks`] with the same keys. It opens nothing else.
+pub(crate) fn take_back_in_chunks(c: &mut Circuit, rows: &Lanes) -> Vec<Wire> {
+    let (shape, (places, payload)) = (rows.shape, rows.wires.split_at(rows.key_bits));
+    let shuffled = Lanes { wires: c.shuffle_chunks(shape, places, &[]), ..*rows };
+    let bits = open_bits(c, &shuffled);
+    let offsets = as_numbers(c, shape, &bits);
+    let picked = c.pick(offsets, 0, shape, payload);
+    c.unshuffle_chunks(shape, places, &picked)
+}
+
 /// The keys in the clear. They must be the shuffled numbers of a [`Placement`] or [`place_in_chunks`], and nothing else.
 fn open_bits(c: &mut Circuit, rows: &Lanes) -> Vec<Wire> {
     rows.key().iter().map(|&bit| c.open(rows.shape, bit)).collect()

@@ -70,9 +70,19 @@ impl Circuit {
     /// As [`Circuit::shuffle`], but each row stays in its chunk, at half the cost and in one stage.
     /// **Only rows of one chunk may then be compared.**
     pub fn shuffle_chunks(&mut self, shape: Shape, key: &[Wire], payload: &[Wire]) -> Vec<Wire> {
+        self.passes_in_chunks(shape, key, [key, payload].concat(), false)
+    }
+
+    /// As [`Circuit::unshuffle`], for [`Circuit::shuffle_chunks`].
+    pub fn unshuffle_chunks(&mut self, shape: Shape, key: &[Wire], wires: &[Wire]) -> Vec<Wire> {
+        self.passes_in_chunks(shape, key, wires.to_vec(), true)
+    }
+
+    fn passes_in_chunks(&mut self, shape: Shape, key: &[Wire], wires: Vec<Wire>, undoes: bool) -> Vec<Wire> {
         let (name, each) = (digest(&("each chunk alone", shape, key)), Shape::single(shape.len));
-        (0..3).fold([key, payload].concat(), |wires, share| {
-            let pass = Pass { share, name, shape: each, slot: shape.len, deals: false, undoes: false };
+        let shares = if undoes { [2, 1, 0] } else { [0, 1, 2] };
+        shares.into_iter().fold(wires, |wires, share| {
+            let pass = Pass { share, name, shape: each, slot: shape.len, deals: false, undoes };
             self.on_rows(RowOp::Permute(pass), &[], shape, &wires)
         })
     }

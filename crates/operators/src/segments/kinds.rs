@@ -50,7 +50,7 @@ impl Segments {
                 };
                 let Clustered { rows, clusters } = Clustered::new(c, rows);
                 let firsts = clusters.first_of_each_key(c, direction, rows.wire(valid));
-                rows.back(c, firsts)
+                rows.back(c, &[firsts])[0]
             }),
         }
     }
