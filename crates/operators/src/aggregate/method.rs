@@ -114,8 +114,12 @@ impl Work {
         if groups * (1 + self.summed + self.compared + self.ranked()) > MAX_COUNTERS {
             return None;
         }
-        let telling_keys =
-            if self.key_counts > 0 { self.key_counts * Segments::gates_for_kinds(groups)? } else { 0 };
+        let for_products = 5 * bits_for(groups as u128);
+        let telling_keys = if self.key_counts > 0 {
+            self.key_counts * (Segments::gates_for_kinds(groups)? + for_products)
+        } else {
+            0
+        };
         let maxima = (4 + groups * 3 / 2) * self.compared;
         Some(
             sums(self.summed + self.key_counts)
