@@ -110,6 +110,23 @@ mod shape {
     fn sorts_within_runs() {
         check("sorts within runs");
     }
+
+    #[test]
+    fn tiles() {
+        check("tiles");
+        check_under(None, Class::Shape("tiles", false), 40, 4);
+    }
+
+    #[test]
+    fn groups_with_a_row() {
+        check("groups with a row");
+    }
+
+    #[test]
+    fn large_groups() {
+        check("large groups");
+        check_under(None, Class::Shape("large groups", false), 60, 8);
+    }
 }
 
 #[test]
