@@ -35,14 +35,10 @@ Every value of the key's planes is a group, 32 and not 18, so that an index know
 | | baseline_conditions_before_1330, which moves a flag | 518, 1,095 | 154, 164 |
 | patients are counted along with percentiles | median_stay | 352, 444 | 249, 252 |
 | | stay_length_by_site (698, 973 with no index) | 268, 303 | 142, 144 |
-| neighbours are added first | end_of_life_care | 917, 937 | 694, 714 |
 | a listed code is told by a few of its bits | exact_code_list | 178, 217 | 128, 160 |
 | only Mondays are weeks | weekly_ed_j_codes_moving_mean | 621, 623 | 207, 209 |
 | only amounts go through the switches, and flags stay | cohort_use_and_charges | 234, 256 | 152, 173 |
 | a chunk's sort is undone by retracing it | polypharmacy | 224, 317 | 201, 294 |
-
-**Neighbours.** Rows with no date come first in their key. So if a patient must have such a row, none of their visits is the key's first, and two visits side by side are of one patient.
-If the group is the patient's, they are added before they are split by group. Four rows can have two patients, so it works only once.
 
 ## What it costs
 
@@ -65,3 +61,4 @@ A clustered index in place of the switches by `enc_type` would save 1,000 gates 
 - Retracing costs three gates a plane for each pass, so a wide lookup pays more: observed_to_expected_bed_days went from 1,867 to 2,148. It began at 3,098.
 - A wide sum by a computed group stays at 0.6 gates for each group and bit. Sorting short blocks at query time gave 14 for 18.7 on paper, and prefix sums moved to the projection gave nothing.
 - One or two counts of patients by hospital within a cohort stay side by side, since a move costs more than they do.
+- Adding neighbouring rows of one patient before a sum was built twice. ba2b0c86 has the version that was dropped for `Relation::FoldPairs`; both took end_of_life_care from 917 to 694.

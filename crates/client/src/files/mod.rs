@@ -96,6 +96,11 @@ impl Export {
         if self.actions().contains(&&Action::Withdraw) { BatchKind::Patients } else { BatchKind::Rows }
     }
 
+    /// Whether any of its sources is for this table.
+    pub(crate) fn names(&self, table: &Table) -> bool {
+        self.actions().iter().any(|action| action.table().eq_ignore_ascii_case(&table.name))
+    }
+
     /// Whether it adds rows to this table that replace no others.
     pub(crate) fn inserts_into(&self, table: &Table) -> bool {
         let is_it = |action: &Action| matches!(action, Action::Insert(name) if name.eq_ignore_ascii_case(&table.name));

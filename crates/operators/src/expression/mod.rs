@@ -103,6 +103,17 @@ impl Evaluator<'_> {
             return value;
         }
         if let Some((operand, set)) = sets::test(scalar) {
+            let (operand, set) = match operand {
+                // A date that does not bring its year is sooner compared than divided.
+                Scalar::Call(Function::Extract(DatePart::Year), of)
+                    if matches!(of[0], Scalar::Arithmetic(..))
+                        && of[0].ty() == Type::Date
+                        && let Some(days) = set.renumbered(calendar::new_years_day) =>
+                {
+                    (&of[0], days)
+                }
+                _ => (operand, set),
+            };
             let operand = self.value(operand);
             return Value::boolean(operand.is_in(self.c, &set)).or_null(self.c, operand.null);
         }
@@ -384,7 +395,10 @@ impl Evaluator<'_> {
         }
         let (left, right) = operands.split_at(operands.len() / 2);
         let (left, right) = (self.extreme(left, comparison), self.extreme(right, comparison));
-        let wins = left.compare(self.c, comparison, &right).is_true(self.c);
+        // The choice brings two dates to one origin, where they also cost half as much to compare.
+        let sides = [left.clone(), right.clone()];
+        let sides = if left.ty() == Type::Date { Value::unify(self.c, &sides) } else { sides.into() };
+        let wins = sides[0].compare(self.c, comparison, &sides[1]).is_true(self.c);
         let choice = self.c.xor(wins, right.null);
         let chosen = Value::choose(self.c, choice, &left, &right);
         self.capped_by(chosen, comparison, [&left, &right])

@@ -2,13 +2,15 @@
 
 use trefoil_gates::{Circuit, Mark, Wire};
 use trefoil_operators::{Grouping, Table, Value};
-use trefoil_sql::{ColumnId, Scalar};
+use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::{Optimizer, projections};
+use crate::timeline::logical::algebra::unguarded_total;
 use crate::timeline::logical::form::{Definition, Kind, Row};
 use crate::timeline::logical::layers::{AccessPath, Layer};
+use crate::timeline::logical::pairs;
 use crate::timeline::logical::parts::Parts;
-use crate::timeline::physical::Relation;
+use crate::timeline::physical::{NodeId, Relation};
 use crate::timeline::{Obstacle, Planned};
 
 /// So many cases are always worth it.
@@ -17,6 +19,8 @@ pub const FEW_CASES: usize = 4;
 const GATES_TO_SORT: u64 = 25_000;
 /// About the gates a row that it takes to bring one bit of the valid rows to the front of a large table.
 const GATES_TO_COMPACT: usize = 12;
+/// Pairs must save so many gates a row, since a plain count of keys has a way of its own.
+const LEAST_GAIN_BY_PAIRS: u64 = 2;
 /// The cost of a layer that tests would rather have in a projection.
 const SHUNNED: u64 = 1 << 50;
 
@@ -33,44 +37,83 @@ impl Optimizer<'_, '_> {
         if self.form.is_of_any_key(layer.row) {
             return Err(Obstacle::JoinOffKey);
         }
-        let of_keys = columns.iter().zip(&layer.keys).filter(|(_, value)| self.form.free(value).is_empty());
-        let alike_in_neighbours =
-            of_keys.filter(|_| self.follows_own_key(layer)).map(|(&id, _)| id).collect();
+        let start = self.memo.checkpoint();
         let mut o = self.on(layer.path);
         let rows = o.rows(layer.row, &layer.filter)?;
+        // Whole totals come first, since tests of them can then share their work.
+        for total in layer.terms.iter().map(|term| unguarded_total(term.clone()).1) {
+            if matches!(o.form.definition_of(&total), Some(Definition::Fold(fold)) if fold.kind == Kind::Total)
+            {
+                o.value(&rows, &total)?;
+            }
+        }
         let ids = columns.iter().copied().chain(parts.parts.iter().map(|part| part.id));
         let columns = ids
             .zip(layer.keys.iter().chain(&layer.terms))
             .map(|(id, scalar)| Ok((id, o.value(&rows, scalar)?)));
-        let (columns, valid) = (columns.collect::<Planned<_>>()?, rows.valid.expect("a filter has a node"));
+        let (columns, valid) =
+            (columns.collect::<Planned<Vec<_>>>()?, rows.valid.expect("a filter has a node"));
         let min_distance =
             if layer.path == AccessPath::Timeline { self.form.range(layer.row).min_distance } else { 1 };
-        Ok(Relation::Rows { columns, valid, min_distance, alike_in_neighbours })
+        let rows = |marks| Relation::Rows { columns: columns.clone(), valid, min_distance, marks };
+        let Some(marks) = self.marks(layer).filter(|_| min_distance == 1) else { return Ok(rows(None)) };
+        self.memo.roll_back(start);
+        let keys = Vec::from_iter(columns[..layer.keys.len()].iter().map(|&(id, _)| id));
+        let rows = self.unless_by_pairs(rows(None), rows(Some(marks)), &keys)?;
+        let wires = needed_wires(&self.memo.table(&rows)?);
+        self.memo.tally.include(wires);
+        Ok(rows)
     }
 
-    /// Whether no row of a layer is the first of its key. That is so of dated rows if the key has a row with no date.
-    fn follows_own_key(&self, layer: &Layer) -> bool {
-        let is_of_table = |row: Row, is_dated: bool| {
-            self.memo.layout().tables.iter().any(|member| {
-                self.memo.scratch.schema.tables[member.table].order_column.is_some() == is_dated
-                    && self.form.is_of(row, member.table)
-            })
+    /// As [`Optimizer::layer`], for rows of which only the totals of the parts are wanted.
+    pub fn layer_to_total(&mut self, layer: &Layer, keys: &[ColumnId], parts: &Parts) -> Planned<Relation> {
+        let (rows, timeline) = (self.layer(layer, keys, parts)?, self.memo.emitted.whole());
+        if !matches!(rows, Relation::Rows { marks: None, min_distance: 1, .. })
+            || !self.has_pairs(layer)
+            || parts.parts.iter().any(|part| part.id.ty() == Type::Double)
+            || !pairs::are_alike(self.form, layer, |a, b| timeline.precedes(a, b))
+        {
+            return Ok(rows);
+        }
+        let folds = parts.parts.iter().map(|part| (part.id, part.kind)).collect();
+        self.unless_by_pairs(rows.clone(), Relation::FoldPairs { input: Box::new(rows), folds }, keys)
+    }
+
+    /// The one of two relations that costs less to make, and to add up by `keys`.
+    fn unless_by_pairs(&mut self, all: Relation, by_pairs: Relation, keys: &[ColumnId]) -> Planned<Relation> {
+        let [of_all, of_pairs] =
+            [&all, &by_pairs].map(|rows| self.tentatively(|o| o.charge_rows(rows, keys)));
+        let [of_all, of_pairs] = [of_all?, of_pairs?].map(|(of_rows, of_totals)| of_rows + of_totals);
+        let least_gain = LEAST_GAIN_BY_PAIRS * self.form.range(Row::HEAD).max_rows as u64;
+        let is_better = of_pairs + least_gain < of_all || self.memo.scratch.options.prefers_pairs;
+        Ok(if is_better { by_pairs } else { all })
+    }
+
+    /// Whether the layer's rows can be taken two at a time.
+    fn has_pairs(&self, layer: &Layer) -> bool {
+        let is_even = self.memo.emitted.whole().keys.shape.len.is_multiple_of(2);
+        layer.path == AccessPath::Timeline && is_even && !self.keeps_key(layer)
+    }
+
+    /// The `marks` of [`Relation::Rows`], if no two rows of the layer are neighbours.
+    fn marks(&mut self, layer: &Layer) -> Option<NodeId> {
+        let timeline = self.has_pairs(layer).then(|| self.memo.emitted.whole())?;
+        let marks = match layer.row {
+            Row::HEAD if self.least_rows_of_key(&layer.filter) > 1 => Vec::new(),
+            _ => pairs::marks(self.form, layer, |a, b| timeline.precedes(a, b))?,
         };
-        let requires_undated = |term: &Scalar| {
-            matches!(self.form.definition_of(term), Some(Definition::Fold(fold)) if fold.kind == Kind::Exists
-                && fold.select.rows.iter().any(|&row| !self.form.is_of_any_key(row) && is_of_table(row, false)))
-        };
-        layer.path == AccessPath::Timeline
-            && is_of_table(layer.row, true)
-            && layer.filter.iter().any(requires_undated)
+        self.filter(layer.row, &marks).ok()
+    }
+
+    /// The key would be expensive to move, and rows that keep it are known to be in its order.
+    fn keeps_key(&self, layer: &Layer) -> bool {
+        layer.keys.iter().flat_map(Scalar::columns).any(|id| *self.form.definition(id) == Definition::Key)
     }
 
     /// The projections that hold all the rows of a layer. At the first row of a key, those whose table the key must
     /// have.
     pub fn projections_for(&self, layer: &Layer) -> Vec<AccessPath> {
-        // The key would be expensive to move, and rows that keep it are known to be in its order.
-        let is_key = |id| *self.form.definition(id) == Definition::Key;
-        if layer.keys.iter().flat_map(Scalar::columns).any(is_key) {
+        if self.keeps_key(layer) {
             return Vec::new();
         }
         let holds_all = |&table: &usize| match layer.row {
@@ -131,21 +174,16 @@ impl Optimizer<'_, '_> {
     /// Counts a layer among what is needed, and returns what it adds to the cost, with its totals.
     fn charge_layer(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
         let rows = self.tentatively(|o| o.layer(layer, columns, parts))?;
-        let table = self.memo.table(&rows)?;
-        let wires = table
-            .columns
-            .values()
-            .flat_map(|value| value.without_derived_columns().wires())
-            .chain([table.valid]);
-        let cost = self
-            .memo
-            .scratch
-            .circuit
-            .costs
-            .weigh_counted(self.memo.tally.charge(&self.memo.scratch.circuit, &Vec::from_iter(wires)));
+        let (of_rows, of_totals) = self.charge_rows(&rows, columns)?;
         let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
-        Ok(cost
-            + if is_shunned { SHUNNED } else { gates_to_total(&self.memo.scratch.circuit, &table, columns) })
+        Ok(of_rows + if is_shunned { SHUNNED } else { of_totals })
+    }
+
+    /// Counts some rows among what is needed. Returns what they add to the cost, and what their totals by `keys` would.
+    fn charge_rows(&mut self, rows: &Relation, keys: &[ColumnId]) -> Planned<(u64, u64)> {
+        let table = self.memo.table(rows)?;
+        let cost = self.memo.tally.charge(&self.memo.scratch.circuit, &needed_wires(&table));
+        Ok((self.weigh(cost), gates_to_total(&self.memo.scratch.circuit, &table, keys)))
     }
 
     /// Counts a relation's gates, so that a sample that follows is not charged for what it has in common with it.
@@ -186,6 +224,15 @@ impl Optimizer<'_, '_> {
         }
         Ok(())
     }
+}
+
+fn needed_wires(table: &Table) -> Vec<Wire> {
+    table
+        .columns
+        .values()
+        .flat_map(|value| value.without_derived_columns().wires())
+        .chain([table.valid])
+        .collect()
 }
 
 /// About what it takes to sum a table's other columns by its `keys`. Counting that would take too long.

@@ -9,7 +9,7 @@ use trefoil_sql::{
     AggregateFunction, Arithmetic, ColumnId, Comparison, Function, Scalar, Type, WindowFunction,
 };
 
-use super::Optimizer;
+use super::{Optimizer, projections};
 use crate::timeline::logical::algebra::unguarded_total;
 use crate::timeline::logical::form::{Definition, Fold, Kind, Row, Window};
 use crate::timeline::logical::layers::AccessPath;
@@ -18,7 +18,7 @@ use crate::timeline::physical::{Bounds, SMALL_KEY_ROWS};
 impl Optimizer<'_, '_> {
     /// See [`Expression::in_small_keys`](crate::timeline::physical::Expression). None, unless they save many gates.
     pub(super) fn in_small_keys(&mut self, row: Row, scalar: &Scalar) -> Bounds {
-        if row != Row::HEAD || self.path != AccessPath::Timeline || !is_dear(scalar, &|_| true) {
+        if row != Row::HEAD || !is_dear(scalar, &|_| true) {
             return Bounds::new();
         }
         let known = self.bounded_columns(scalar);
@@ -44,7 +44,13 @@ impl Optimizer<'_, '_> {
         let Some(Definition::Fold(Fold { select, kind: Kind::Total, argument })) = definition(total) else {
             return false;
         };
-        let Some(row) = select.only_row().filter(|&row| !self.form.is_of_any_key(row)) else { return false };
+        // A key may have many rows in the timeline, and just one in a projection.
+        let is_here = |&row: &Row| match self.path {
+            _ if self.form.is_of_any_key(row) => false,
+            AccessPath::Timeline => true,
+            AccessPath::Projection(table) => self.form.is_of(row, table),
+        };
+        let Some(row) = select.only_row().filter(is_here) else { return false };
         let Some(Definition::Window(
             count @ Window { function: WindowFunction::Aggregate(call, _), cap: None, .. },
         )) = definition(argument)
@@ -71,6 +77,7 @@ impl Optimizer<'_, '_> {
             (low.min(0) * SMALL_KEY_ROWS as i128, high.max(0) * SMALL_KEY_ROWS as i128)
         };
         match self.form.definition(column).clone() {
+            _ if projections::is_foreign(self, column) => None,
             Definition::Fold(Fold { select, kind, argument }) => {
                 let row = select.only_row().filter(|&row| !self.form.is_of_any_key(row))?;
                 match kind {
