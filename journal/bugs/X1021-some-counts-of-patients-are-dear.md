@@ -6,4 +6,7 @@
 
 **What was mended.** Under a short `LIMIT` only the page's groups are counted, and no count makes a window sort. [cheaper-scans](../cheaper-scans.md#the-policy) has the figures, and why the rest stays.
 
+[Clustered indexes](../clustered-indexes.md) and other rules took ten queries off the list, and **put two on it that had met the bound**. Both group by hospital and code, and became cheaper under either policy.
+But their open cost fell to about 100, and telling a patient's hospitals apart within each code still takes 300.
+
 **Test.** `known_issue_some_counts_of_patients_cost_more_than_their_query` in `judge/tests/policy/costs.rs`. The others in that file hold every other query of `workload/` to the bound.

@@ -8,19 +8,11 @@ use super::*;
 
 /// See journal/bugs/X1021.
 const STILL_DEAR: &[&str] = &[
-    "admissions_by_age_sex",
     "codes_listed_twice",
-    "comorbidity",
     "cost_by_exposure",
-    "encounters_by_site_and_type",
-    "long_stays",
-    "observed_expected_stay",
-    "prescribing_by_visit",
-    "readmission_by_diagnosis",
     "seasonality_of_acute_visits",
-    "standardised_inpatient_mortality",
-    "telehealth_monthly_share",
-    "top_inpatient_groups",
+    "top_admission_reasons_by_site",
+    "top_three_a_hospital",
     "years_counting_star",
 ];
 
