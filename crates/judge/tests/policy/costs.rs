@@ -21,27 +21,31 @@ fn queries_in(folder: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { queries_in(&path) } else { vec![path] }).collect()
 }
 
-fn assert_little_is_added(sets: &[&str], is_dear: bool) {
+/// Gates for each row, at full size.
+fn gates(path: &Path, disclosure: Option<Disclosure>) -> Result<f64, String> {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workload");
-    for path in sets.iter().flat_map(|set| queries_in(&root.join(set))) {
+    let sql = format!("{SUPPRESS} {}", std::fs::read_to_string(path).unwrap());
+    let plan = trefoil_plan::compile(&schema, &sizes, &sql, &Options { disclosure, ..Options::default() });
+    plan.map(|plan| plan.graph.cost().gates as f64 / 75e6).map_err(|error| error.message)
+}
+
+fn workload() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workload")
+}
+
+fn assert_little_is_added(sets: &[&str], is_dear: bool) {
+    for path in sets.iter().flat_map(|set| queries_in(&workload().join(set))) {
         if path.extension().is_none_or(|it| it != "sql")
             || STILL_DEAR.iter().any(|name| path.file_stem().unwrap() == *name) != is_dear
         {
             continue;
         }
-        let sql = format!("{SUPPRESS} {}", std::fs::read_to_string(&path).unwrap());
-        let gates = |disclosure| {
-            let plan =
-                trefoil_plan::compile(&schema, &sizes, &sql, &Options { disclosure, ..Options::default() });
-            plan.map(|plan| plan.graph.cost().gates as f64 / 75e6)
-        };
-        let guarded = match gates(Some(Disclosure::approved(11))) {
-            Err(error) if error.message.contains("this query returns rows") => continue,
+        let guarded = match gates(&path, Some(Disclosure::approved(11))) {
+            Err(error) if error.contains("this query returns rows") => continue,
             planned => planned.unwrap(),
         };
-        let open = if guarded > 100.0 { gates(None).unwrap() } else { 0.0 };
+        let open = if guarded > 100.0 { gates(&path, None).unwrap() } else { 0.0 };
         assert!(
             guarded <= 1.3 * open + 100.0,
             "the policy is dear: {}: {guarded:.0} for {open:.0}",
@@ -63,6 +67,15 @@ fn nor_much_to_those_of_first_sight() {
 #[test]
 fn nor_much_to_any_other() {
     assert_little_is_added(&["more"], false);
+}
+
+/// These two miss the bound only because they cost so little under the open policy.
+#[test]
+fn groups_by_hospital_and_code_have_a_bound_of_their_own() {
+    for name in ["more/top_three_a_hospital.sql", "first-sight/2/top_admission_reasons_by_site.sql"] {
+        let guarded = gates(&workload().join(name), Some(Disclosure::approved(11))).unwrap();
+        assert!(guarded <= 450.0, "{name}: {guarded:.0}");
+    }
 }
 
 #[test]
