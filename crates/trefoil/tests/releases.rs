@@ -1,12 +1,16 @@
 //! What a release stored opens, whole, in this one. `releases/make` wrote each archive with that release's program.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::time::UNIX_EPOCH;
 
-use crate::support::Ended;
 use crate::support::aged::{await_status, shell, start_all};
 use crate::support::site::Site;
+use crate::support::{Ended, eventually};
 use serde_json::Value;
+use trefoil_schema::SchemaRecord;
+use trefoil_store::decode;
+use trefoil_wire::Release;
 
 const POLICY: &str = "--steward sam.application --day-bits 1000 --query-bits 1000";
 const WARDS: &str = "query --format csv --file wards.sql --profile";
@@ -25,7 +29,31 @@ fn a_network_of_e31de846_opens_whole() {
     opens_whole("e31de846");
 }
 
-fn opens_whole(release: &str) {
+/// Its schema has a code, by which format 2 has a clustered index. Each layout has a record of its own.
+#[test]
+fn a_network_of_9cad2026_opens_whole_and_keeps_its_format_until_the_next_is_finalized() {
+    let mut site = opens_whole("9cad2026");
+    let formats = |site: &Site| {
+        let records = site.folder.path().join("store-0/schemas").read_dir().unwrap();
+        let records = records.map(|it| std::fs::read(it.unwrap().path().join("content")).unwrap());
+        BTreeSet::from_iter(
+            records.map(|it| decode::<SchemaRecord>(&it).unwrap().into_version().unwrap().format()),
+        )
+    };
+    assert_eq!(formats(&site), [1].into());
+
+    site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
+    site.ok("upgrade install");
+    start_all(&mut site);
+    let finalize = |p| site.run(&format!("upgrade finalize {} --config coordinator-{p}", Release::own())).1;
+    eventually(|| [0, 1, 2].map(finalize).iter().all(|said| said.contains("In force")));
+    site.write("late.csv", "person,day,ward,cost,code\n999,2024-03-01,a,1,530\n");
+    site.ok("upload --profile 2 --work-dir work-2 --batch late visits=late.csv");
+    assert_eq!(formats(&site), [1, 2].into());
+    site.expect(&format!("{WARDS} running"), 0, "a,40,1600.00\nicu,39,1638.00\n");
+}
+
+fn opens_whole(release: &str) -> Site {
     let mut site = unpack(release);
     // The second start reads what the first has migrated.
     for _ in 0..2 {
@@ -41,6 +69,7 @@ fn opens_whole(release: &str) {
     takes_more(&site);
     lets_patients_withdraw(&site);
     site.ok("audit --profile eve --heads heads");
+    site
 }
 
 /// The release's network, at addresses of its own. Its clocks go on from when it stopped, so nothing has expired.
