@@ -51,6 +51,14 @@ Every value of the key's planes is a group, 32 and not 18, so that an index know
 **So a night still has 9% more gates**, many of them shuffled bits, which take more time than others. It was not timed at full size.
 A clustered index in place of the switches by `enc_type` would save 1,000 gates a row of the 1,370. But a sum by setting within a cohort would go from 90 to 145 (paper).
 
+## The stored format
+
+An index is one more entry of a layout, so no type changed, and clients need no upgrade. But an earlier release would misread it, so it is format 2, which waits for `upgrade finalize`.
+A network that begins with this release has it from the start. Its `upgrade status` still says format 1, and nothing stops a vote for an earlier release.
+
+On a network that 9cad2026 had loaded, the first merge after finalizing failed: the proposer had chosen its layout before it began to wait. It now starts over when the format changes.
+The fixture's test had passed, since its commands were tried again.
+
 ## Wrong guesses, and what is left
 
 - We expected a group that is constant in a run to make percentiles as cheap as ungrouped ones, and those to be cheap. The first holds. But three continuous quartiles are six searches, at 33 gates each.

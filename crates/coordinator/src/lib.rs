@@ -174,7 +174,7 @@ async fn stand_and_serve(
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
-            finalized_format: Box::new(upgrades.finalized_format()),
+            finalized_format: upgrades.finalized_format(),
             endpoint: endpoint.clone(),
             term: term.clone(),
             shares: shares.clone(),

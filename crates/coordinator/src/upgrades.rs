@@ -66,6 +66,23 @@ struct Known {
     running: BTreeMap<Party, Release>,
 }
 
+/// The latest stored format that all three parties have voted for.
+pub struct FinalizedFormat(watch::Receiver<Known>);
+
+impl FinalizedFormat {
+    pub fn now(&self) -> u32 {
+        self.0.borrow().tally.stored()
+    }
+
+    /// Returns once it is later than `format`.
+    pub async fn await_after(&self, format: u32) {
+        let is_over = self.0.clone().wait_for(|known| known.tally.stored() > format).await.is_err();
+        if is_over {
+            std::future::pending().await
+        }
+    }
+}
+
 impl Known {
     fn due(&self) -> Option<Release> {
         Some(self.tally.certified()?.release.clone()).filter(|release| !release.works_like(&Release::own()))
@@ -107,10 +124,8 @@ impl Upgrades {
         self.known.borrow().tally.certified().is_some()
     }
 
-    /// Tells, whenever it is called, the latest format that may be written.
-    pub fn finalized_format(&self) -> impl Fn() -> u32 + use<> {
-        let known = self.known.subscribe();
-        move || known.borrow().tally.stored()
+    pub fn finalized_format(&self) -> FinalizedFormat {
+        FinalizedFormat(self.known.subscribe())
     }
 
     pub async fn await_due(&self) -> Release {

@@ -48,7 +48,9 @@ fn a_network_of_9cad2026_opens_whole_and_keeps_its_format_until_the_next_is_fina
     let finalize = |p| site.run(&format!("upgrade finalize {} --config coordinator-{p}", Release::own())).1;
     eventually(|| [0, 1, 2].map(finalize).iter().all(|said| said.contains("In force")));
     site.write("late.csv", "person,day,ward,cost,code\n999,2024-03-01,a,1,530\n");
-    site.ok("upload --profile 2 --work-dir work-2 --batch late visits=late.csv");
+    // It must succeed at the first try.
+    Ended::of(&mut site.command("upload --profile 2 --work-dir work-2 --batch late visits=late.csv"))
+        .succeeds();
     assert_eq!(formats(&site), [1, 2].into());
     site.expect(&format!("{WARDS} running"), 0, "a,40,1600.00\nicu,39,1638.00\n");
 }

@@ -77,8 +77,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// What a ledger is made from.
 pub struct Parts {
-    /// The latest stored format that all three parties have voted for.
-    pub finalized_format: Box<dyn Fn() -> u32 + Send + Sync>,
+    pub finalized_format: crate::upgrades::FinalizedFormat,
     /// The coordinator's identity.
     pub endpoint: Endpoint,
     /// Its time in charge.

@@ -68,7 +68,10 @@ impl Commit {
             }
             let order = match interrupted.take() {
                 Some(order) => order,
-                None => self.next_order(schema_failed_at, head_since.1, &called_off).await,
+                None => match self.next_order(schema_failed_at, head_since.1, &called_off).await {
+                    Some(order) => order,
+                    None => continue,
+                },
             };
             let (began, is_empty) = (Instant::now(), order.is_empty(&self.ledger.newest_known().manifest));
             self.pacing.lock().note_begun(order.pending_changes.clone());
@@ -165,13 +168,13 @@ impl Commit {
     }
 
     /// Waits for the next merge to be due. A change of the schema gets a merge of its own, so that no upload fails
-    /// with it.
+    /// with it. `None` if a later format is finalized meanwhile, which changes the layouts.
     async fn next_order(
         self: &Arc<Self>,
         schema_failed_at: Option<Instant>,
         head_since: Instant,
         called_off: &CalledOff,
-    ) -> MergeCommand {
+    ) -> Option<MergeCommand> {
         let (parent, stored_schema, targets) = loop {
             let (position, Pinned { manifest, .. }) = (self.ledger.head(), self.ledger.newest_known());
             match self.ledger.targets_after(&manifest).await {
@@ -191,12 +194,13 @@ impl Commit {
         let do_hospitals_wait = || !admitted(&self.ledger.intake.subscribe().borrow()).is_empty();
         let (pending_changes, schema, anew) = tokio::select! {
             biased;
+            () = self.ledger.parts.finalized_format.await_after(targets.finalized) => return None,
             () = self.ledger.empty_entries.await_due(parent.number + 1) => (Vec::new(), stored_schema, false),
             () = self.remerges.await_request() => (Vec::new(), targets.unchanged.id, true),
             schema = self.await_agreement_on(next_version, schema_failed_at, head_since) => (Vec::new(), schema, false),
             erasure = self.await_erasure(do_hospitals_wait) => {
                 let (pending_changes, schema, erasure) = (Vec::new(), stored_schema, Some(erasure));
-                return MergeCommand { parent, pending_changes, schema, anew: false, nonce: random_number(), after: None, erasure };
+                return Some(MergeCommand { parent, pending_changes, schema, anew: false, nonce: random_number(), after: None, erasure });
             }
             pending_changes = gathered => {
                 let is_resent = |it| matches!(self.ledger.intake.look_up(it), Some((PendingChange::Resend { .. }, _)));
@@ -209,7 +213,7 @@ impl Commit {
         let withdraws = |it| self.ledger.intake.look_up(it).is_some_and(|(it, _)| it.withdrawn().is_some());
         let anew =
             anew || pending_changes.iter().any(withdraws) && self.is_lost_anywhere(parent.number).await;
-        MergeCommand {
+        Some(MergeCommand {
             parent,
             pending_changes,
             schema,
@@ -217,7 +221,7 @@ impl Commit {
             nonce: random_number(),
             after: None,
             erasure: None,
-        }
+        })
     }
 
     /// The uploads and withdrawals that go with a merge anew, so that no number of those can keep them waiting.

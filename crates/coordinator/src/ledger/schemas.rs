@@ -50,7 +50,7 @@ pub struct Schemas {
 pub(super) struct Targets {
     current: SchemaId,
     /// The stored format that the parties had finalized.
-    finalized: u32,
+    pub(super) finalized: u32,
     /// The same version, in this release's layout.
     pub(super) unchanged: Arc<RecordedSchema>,
     /// The next version, if the network file asks for one.
@@ -222,7 +222,7 @@ impl Ledger {
     /// What may follow a snapshot with this manifest, by this party's own network file.
     pub(super) async fn targets_after(self: &Arc<Self>, manifest: &Manifest) -> Result<Targets, Failure> {
         let (known, is_empty) = (self.parts.schemas.targets.lock().clone(), !self.has_had_a_batch());
-        let finalized = (self.parts.finalized_format)();
+        let finalized = self.parts.finalized_format.now();
         if let Some(targets) = known.filter(|it| {
             (it.current, it.finalized) == (manifest.schema, finalized) && (is_empty || !it.starts_over)
         }) {
