@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::fleet::{Fleet, LONG_SHARE};
+use crate::fleet::{Fleet, WORKING_BYTES_PER_CORE};
 use crate::job::{Job, Size};
 
 /// The bounds of [`time_at_risk`].
@@ -18,8 +18,6 @@ const SMALL_MERGE_BYTES: u64 = 32 << 20;
 /// The shares of the workers' memory for the outputs of short jobs, and of long ones, that do not checkpoint.
 const SHORT_OUTPUTS_SHARE: f64 = 0.5;
 const LONG_OUTPUTS_SHARE: f64 = 0.2;
-/// With this much memory, the tasks of long queries keep a core busy. Their outputs may have the rest of [`LONG_SHARE`].
-const WORKING_BYTES_PER_CORE: u64 = 224 << 20;
 
 /// The share of the smallest worker's memory for the plans of short queries, and again for those of long ones.
 const PLANS_SHARE: f64 = 0.125;
@@ -67,7 +65,7 @@ fn room_for_outputs(job: &Job, fleet: &Fleet) -> u64 {
         (true, _) => share(LONG_OUTPUTS_SHARE),
         (false, true) => {
             let working_bytes = WORKING_BYTES_PER_CORE.saturating_mul(fleet.cores());
-            share(LONG_OUTPUTS_SHARE).max(share(LONG_SHARE).saturating_sub(working_bytes))
+            share(LONG_OUTPUTS_SHARE).max(fleet.long_jobs_bytes().saturating_sub(working_bytes))
         }
         (false, false) => share(SHORT_OUTPUTS_SHARE),
     }

@@ -6,7 +6,7 @@
 use trefoil_protocol::summary::GraphSummary;
 
 use crate::admission::Storage;
-use crate::fleet::{Fleet, LONG_SHARE};
+use crate::fleet::Fleet;
 use crate::job::Job;
 
 /// A stage's outputs are *scattered* if they are read in more pieces than this.
@@ -57,7 +57,7 @@ impl CacheRoom {
         });
         let awaited: u64 =
             in_s3.map(|job| job.pieces.scattered_bytes.saturating_sub(job.cached_scattered_bytes())).sum();
-        let most = if fleet.has_remote_store() { room.max(long_jobs_bytes(fleet)) } else { room };
+        let most = if fleet.has_remote_store() { room.max(fleet.long_jobs_bytes()) } else { room };
         Self {
             usual_bytes: room.min(most.saturating_sub(awaited)).saturating_sub(taken),
             scattered_bytes: most.saturating_sub(taken),
@@ -75,16 +75,12 @@ impl CacheRoom {
     }
 }
 
-fn long_jobs_bytes(fleet: &Fleet) -> u64 {
-    (LONG_SHARE * fleet.memory_bytes() as f64) as u64
-}
-
 /// How much of all checkpoints may stay in memory too, for `job` to add to them.
 ///
 /// That saves little if the stores are folders, and the room is better used to work in. A read from S3 is slow, so
 /// there it gets most of the room, unless it could hold only a small part of the job's checkpoints.
 fn cache_bytes(job: &Job, fleet: &Fleet) -> u64 {
-    let spare = long_jobs_bytes(fleet).saturating_sub(job.size.peak_working_bytes);
+    let spare = fleet.long_jobs_bytes().saturating_sub(job.size.peak_working_bytes);
     match job.storage {
         Some(Storage::Checkpoints) if job.size.peak_output_bytes > fleet.memory_bytes() => 0,
         Some(Storage::Checkpoints) if fleet.has_remote_store() => spare.max(fleet.memory_bytes() / 12 * 5),

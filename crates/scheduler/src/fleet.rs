@@ -14,9 +14,12 @@ use crate::{STAGES_AHEAD, Time};
 
 /// The most attempts of short jobs, and of long ones, for each core. Each is a thread, with up to three for its proofs.
 const MAX_ATTEMPTS_PER_CORE: [u32; 2] = [64, 16];
-/// The share of a worker's memory that long jobs may take, outputs included. The rest is ready for short ones.
-pub const LONG_SHARE: f64 = 0.6;
-/// The share of its memory and threads up to which attempts of long jobs are placed, or any before their inputs exist.
+/// With this much memory, the tasks of queries keep a core busy.
+pub const WORKING_BYTES_PER_CORE: u64 = 224 << 20;
+/// The bounds of [`long_share`].
+const MIN_LONG_SHARE: f64 = 0.6;
+const MAX_LONG_SHARE: f64 = 0.8;
+/// The share of a worker's memory and threads up to which attempts are placed before their inputs exist.
 const EARLY_SHARE: f64 = 0.8;
 /// The time of a flight is the least of those that were seen lately: it rises by this part of the way to a longer one.
 const FLIGHT_RISE: f64 = 0.01;
@@ -32,6 +35,12 @@ const MAX_SLOWNESS: f64 = 64.0;
 /// How soon a worker's slowness is forgotten, if nothing confirms it.
 const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(30);
 const MAX_HOMES: usize = 1 << 20;
+
+/// The share of the memory that long jobs may take, outputs included. The rest lets short ones fill the cores at once.
+fn long_share(cores: u64, memory_bytes: u64) -> f64 {
+    let for_short_jobs = WORKING_BYTES_PER_CORE.saturating_mul(cores) as f64 / memory_bytes.max(1) as f64;
+    (1.0 - for_short_jobs).clamp(MIN_LONG_SHARE, MAX_LONG_SHARE)
+}
 
 /// What an attempt takes of each of its workers while it runs, or waits for its inputs.
 #[derive(Clone, Copy)]
@@ -155,7 +164,11 @@ impl Worker {
         let has_threads =
             f64::from(load.attempts[kind]) < max_attempts * if is_early { EARLY_SHARE } else { 1.0 };
         let has_memory = match claim.is_long {
-            true => within(load.bytes, EARLY_SHARE) && within(load.long_bytes, LONG_SHARE - reserved_share),
+            true => {
+                let share = long_share(capacity.cores.into(), capacity.memory_bytes);
+                // Half of the rest stays free for short jobs that are yet to come.
+                within(load.bytes, share.midpoint(1.0)) && within(load.long_bytes, share - reserved_share)
+            }
             false => within(load.bytes, if is_early && extra_bytes > 0 { EARLY_SHARE } else { 1.0 }),
         };
         has_threads && has_memory
@@ -315,6 +328,11 @@ impl Fleet {
 
     pub fn memory_bytes(&self) -> u64 {
         self.memory_bytes
+    }
+
+    /// The part of that which long jobs may take.
+    pub fn long_jobs_bytes(&self) -> u64 {
+        (long_share(self.cores, self.memory_bytes) * self.memory_bytes as f64) as u64
     }
 
     pub fn smallest_worker_bytes(&self) -> u64 {
