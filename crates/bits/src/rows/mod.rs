@@ -6,7 +6,7 @@
 mod moves;
 mod vector;
 
-pub use self::moves::{advance, gather, scatter};
+pub use self::moves::{advance, gather, scatter, swap_in_turn};
 pub use self::vector::{RowVector, fold_pieces};
 use crate::Plane;
 use crate::simd::{Line, Vector, each_of_eight, prefetch, transpose_eight};

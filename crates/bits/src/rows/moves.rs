@@ -66,6 +66,19 @@ pub fn scatter(planes: &[&Plane], destinations: &[u32], len: usize) -> Vec<Plane
     scattered
 }
 
+/// Swaps item `first + i` with item `places[i]`, for each `i` in turn.
+#[inline]
+pub fn swap_in_turn<T>(items: &mut [T], first: usize, places: &[usize]) {
+    let start = items.as_ptr();
+    let fetch = |&place: &usize| prefetch(start.wrapping_add(place).cast());
+    let mut ahead = places.iter();
+    ahead.by_ref().take(AHEAD_WORDS).for_each(fetch);
+    for (item, &place) in (first..).zip(places) {
+        ahead.next().into_iter().for_each(fetch);
+        items.swap(item, place);
+    }
+}
+
 /// A list of 32-bit places, with `by` times a number added to each. The number's `bits` are given from the lowest up.
 pub fn advance(list: &Plane, bits: &[&Plane], by: u32) -> Plane {
     assert!(bits.len() <= 32 && bits.iter().all(|bits| list.len() == 32 * bits.len()));

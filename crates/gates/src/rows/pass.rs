@@ -4,7 +4,7 @@
 //! chunk then takes its rows out of them in a random order. Both moves follow from the pair's seed alone.
 
 use serde::{Deserialize, Serialize};
-use trefoil_bits::{Line, Prg, lines};
+use trefoil_bits::{Line, Prg, lines, swap_in_turn};
 
 use super::{Overflow, RowOp, surely_at_most};
 use crate::digest::digest;
@@ -190,14 +190,10 @@ impl<'a> Dice<'a> {
         self.words(1)[0]
     }
 
-    /// Lemire's method (TOMACS 2019).
-    #[inline]
     fn below(&mut self, bound: usize) -> usize {
-        let bound = bound as u64;
         loop {
-            let product = u128::from(self.word()) * u128::from(bound);
-            if product as u64 >= bound || product as u64 >= bound.wrapping_neg() % bound {
-                return (product >> 64) as usize;
+            if let Some(number) = scaled_below(self.word(), bound) {
+                return number;
             }
         }
     }
@@ -212,11 +208,33 @@ impl<'a> Dice<'a> {
         heads
     }
 
-    /// Fisher and Yates's method.
+    /// Fisher and Yates's method. Many places are drawn before their swaps, so that the waits for memory overlap.
     fn shuffled<T>(&mut self, mut items: Vec<T>) -> Vec<T> {
-        (1..items.len()).for_each(|last| items.swap(last, self.below(last + 1)));
+        let (mut first, mut places) = (1, [0; 8 * Dice::LINES]);
+        while first < items.len() {
+            let mut drawn = 0;
+            for &word in self.words(items.len() - first) {
+                if let Some(place) = scaled_below(word, first + drawn + 1) {
+                    places[drawn] = place;
+                    drawn += 1;
+                }
+            }
+            swap_in_turn(&mut items, first, &places[..drawn]);
+            first += drawn;
+        }
         items
     }
+}
+
+/// Lemire's method (TOMACS 2019). It refuses the few words that would make some numbers likelier than others.
+#[inline]
+fn scaled_below(word: u64, bound: usize) -> Option<usize> {
+    let bound = bound as u64;
+    let product = u128::from(word) * u128::from(bound);
+    if (product as u64) < bound && (product as u64) < bound.wrapping_neg() % bound {
+        return None;
+    }
+    Some((product >> 64) as usize)
 }
 
 #[cfg(test)]
@@ -252,6 +270,18 @@ mod tests {
             let (orders, expected) = (orders as f64, 40.0 * 720.0 / orders as f64);
             let chi_square: f64 = seen.values().map(|count| (count - expected).powi(2) / expected).sum();
             assert!(chi_square < orders + 5.0 * (2.0 * orders).sqrt(), "{chi_square} for {shape:?}");
+        }
+    }
+
+    #[test]
+    fn drawing_many_places_at_once_gives_the_same_order_as_one_by_one() {
+        let prg = Prg::new(&[5; 16]);
+        for len in [0, 1, 2, 512, 513, 5000] {
+            let (mut dice, mut expected) = ([(); 2].map(|()| Dice::new(&prg, 1)), Vec::from_iter(0..len));
+            assert_eq!(dice[0].word(), dice[1].word());
+            (1..len).for_each(|last| expected.swap(last, dice[0].below(last + 1)));
+            assert_eq!(dice[1].shuffled(Vec::from_iter(0..len)), expected);
+            assert_eq!(dice[0].word(), dice[1].word());
         }
     }
 
