@@ -47,6 +47,21 @@ mod shape {
     }
 
     #[test]
+    fn adjacent_windows() {
+        check("adjacent windows");
+    }
+
+    #[test]
+    fn pairs_of_rows() {
+        check("pairs of rows");
+    }
+
+    #[test]
+    fn ceilings() {
+        check("ceilings");
+    }
+
+    #[test]
     fn windows_by_kind() {
         check("windows by kind");
     }
@@ -54,6 +69,16 @@ mod shape {
     #[test]
     fn few_picked_values() {
         check("few picked values");
+    }
+
+    #[test]
+    fn groups_of_a_key() {
+        check("groups of a key");
+    }
+
+    #[test]
+    fn listed_codes_and_weeks() {
+        check("listed codes and weeks");
     }
 
     #[test]
@@ -105,6 +130,11 @@ mod shape {
     fn tiles() {
         check("tiles");
         check_under(None, Class::Shape("tiles", false), 40, 4);
+    }
+
+    #[test]
+    fn counts_of_distinct_rows() {
+        check("counts of distinct rows");
     }
 
     #[test]
