@@ -1,0 +1,9 @@
+-- weight: 5
+-- How many patients had one, two, three, four, or five or more emergency visits in 2024?
+SELECT CASE WHEN N_ED >= 5 THEN 5 ELSE N_ED END AS ED_CAT, COUNT(*) AS NPTS
+  FROM (SELECT PATIENT_ID, COUNT(DISTINCT ENCOUNTER_ID) AS N_ED
+          FROM ENCOUNTERS
+         WHERE ENC_TYPE = 'ED' AND ADMIT_DATE BETWEEN DATE '2024-01-01' AND DATE '2024-12-31'
+         GROUP BY PATIENT_ID) AS T
+ GROUP BY 1
+ ORDER BY 1;
