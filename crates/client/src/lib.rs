@@ -6,6 +6,7 @@ pub mod explain;
 mod explanation;
 pub mod export;
 pub mod files;
+pub mod fit;
 pub mod notes;
 mod persist;
 pub mod query;

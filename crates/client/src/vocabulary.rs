@@ -16,7 +16,7 @@ use trefoil_wire::{Endpoint, PARTIES, Profile};
 use crate::query::{Answer, QueryError};
 
 /// Where this machine has the vocabulary, once it has.
-pub(crate) async fn fetched(profile: &Profile, id: VocabularyId) -> Result<PathBuf, Failure> {
+pub async fn fetched(profile: &Profile, id: VocabularyId) -> Result<PathBuf, Failure> {
     let library = Arc::new(Library::of_user());
     match library.untouched(id) {
         Some(path) => Ok(path),

@@ -1,14 +1,17 @@
-// Puts the three tabs together.
+// Puts the tabs together.
 
 import * as api from "./api.js";
+import { atlasTab } from "./atlas.js";
 import { cohortTab } from "./cohort.js";
+import { survey } from "./criteria.js";
 import { h, problemBox, show } from "./dom.js";
-import { createEditor } from "./editor.js";
 import { plural } from "./format.js";
 import { showHistory } from "./history.js";
 import { answerCards } from "./results.js";
 import { createRunner } from "./runner.js";
 import { schemaBrowser } from "./schema.js";
+import { createEditor } from "./sql.js";
+import { studyTab } from "./study.js";
 
 const byId = (id) => document.getElementById(id);
 const tabs = [...document.querySelectorAll("[role=tab]")];
@@ -32,16 +35,17 @@ function firstQuery({ tables }) {
   return `SET small_cells = 'suppress';\nSELECT ${group.sql}, ${total}\nFROM ${table.sql}\nGROUP BY 1\nORDER BY 1`;
 }
 
-function sqlTab(network, snapshot) {
-  const runner = createRunner({ snapshot, cards: answerCards, mark: (span) => editor.mark(span) });
-  const relations = [...network.tables, ...network.views];
+function sqlTab(app) {
+  const runner = createRunner(app, { cards: answerCards, mark: (span) => editor.mark(span) });
+  const relations = () => [...app.network.tables, ...app.network.views];
   const editor = createEditor(relations, runner.run, (sql) => {
     sessionStorage.setItem("sql", sql);
     runner.prepare(sql.trim() ? { sql } : null);
   });
-  editor.set(sessionStorage.getItem("sql") ?? firstQuery(network));
+  editor.set(sessionStorage.getItem("sql") || firstQuery(app.network));
   const work = h("div.work", {}, h("section.card.flush", {}, editor.element, runner.bar), runner.output);
-  return { elements: [schemaBrowser(relations, editor.insert), work], load: editor.set };
+  const browser = schemaBrowser(relations, editor.insert);
+  return { elements: [browser.element, work], load: editor.set, update: browser.update };
 }
 
 async function listSnapshots() {
@@ -57,17 +61,29 @@ async function listSnapshots() {
 }
 
 async function start() {
-  const network = await api.get("network");
-  const policy = network.minCell ? `least cell ${network.minCell}` : "no disclosure policy";
-  show(byId("who"), [network.researcher, plural(network.hospitals, "hospital"), policy].join(" · "));
+  const [network, pages] = [await api.get("network"), {}];
+  const policy = network.minCell ? [`least cell ${network.minCell}`, network.study ? `study ${network.study}` : "self-service"] : ["no disclosure policy"];
+  show(byId("who"), [network.researcher, plural(network.hospitals, "hospital"), ...policy].join(" · "));
 
-  const snapshot = () => (byId("snapshot").value ? Number(byId("snapshot").value) : null);
-  const pages = { sql: sqlTab(network, snapshot) };
-  const open = (id, content) => {
-    pages[id].load(content);
-    openTab(id);
+  const app = {
+    network,
+    schema: survey(network),
+    cohorts: () => app.network.views.filter((view) => view.isCohort),
+    snapshot: () => (byId("snapshot").value ? Number(byId("snapshot").value) : null),
+    open(id, ...content) {
+      pages[id].load(...content);
+      openTab(id);
+    },
+    /** Takes in the tables and snapshots that any client has saved since. If the network is down, the cost line says so. */
+    async refresh() {
+      listSnapshots().catch(() => {});
+      const now = await api.get("network").catch(() => app.network);
+      const hasChanged = JSON.stringify(now) !== JSON.stringify(app.network);
+      app.network = now;
+      if (hasChanged) for (const page of Object.values(pages)) page.update?.();
+    },
   };
-  pages.cohort = cohortTab(network, snapshot, (sql) => open("sql", sql));
+  Object.assign(pages, { cohort: cohortTab(app), atlas: atlasTab(app), study: studyTab(app), sql: sqlTab(app) });
   for (const [id, page] of Object.entries(pages)) show(byId(id), page.elements);
 
   const visit = (id) => {
@@ -77,10 +93,8 @@ async function start() {
   for (const tab of tabs) tab.addEventListener("click", () => visit(tab.getAttribute("aria-controls")));
   visit(sessionStorage.getItem("tab") ?? "cohort");
 
-  // If the network is down, the cost line says so.
-  const refresh = () => listSnapshots().catch(() => {});
-  addEventListener("focus", refresh);
-  refresh();
+  addEventListener("focus", app.refresh);
+  app.refresh();
 }
 
 start().catch((problem) => show(document.querySelector("main"), h("div.alone", {}, problemBox(problem))));

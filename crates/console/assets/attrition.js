@@ -1,40 +1,33 @@
 // A cohort's answer: how many patients each step leaves, and the strata of those who remain.
 
-import { canvas, COLOURS, saveChart, WIDTH } from "./chart.js";
-import { button, card, h, svg } from "./dom.js";
-import { count, shorten } from "./format.js";
+import { card, h } from "./dom.js";
+import { count, percent, shorten } from "./format.js";
+import { COLOURS, figure, plot, saveButton } from "./plots.js";
 import { chartCard, tableCard } from "./results.js";
-
-const ROW = 52;
-const BAR = { left: 32, width: WIDTH - 32 - 150, top: 21, height: 19 };
-
-const percent = (part, whole) => `${((100 * part) / whole).toFixed(1)}%`;
+import * as Plot from "./vendor/plot.js";
 
 /** A masked count is `null`, and so is that of a row that was left out. It may be large, if few patients are outside it. */
 const countIn = (row) => (row?.at(-1) == null ? null : Number(row.at(-1)));
 
-function stepRow({ label, patients }, index, steps, minCell) {
-  const [before, entered] = [steps[index - 1]?.patients, steps[0].patients];
-  const widest = Math.max(1, ...steps.map((step) => step.patients ?? 0));
-  const bar = (number, fill, opacity) =>
-    svg("rect", { x: BAR.left, y: BAR.top, height: BAR.height, rx: 4, fill, opacity, width: (BAR.width * number) / widest });
-  const figure = (x, y, words, style) => svg("text", { x, y, "text-anchor": "end", ...style }, words);
-  const colour = COLOURS[index === steps.length - 1 ? 0 : 1];
-  const isKnown = patients !== null;
-  return svg(
-    "g",
-    { transform: `translate(0 ${index * ROW})` },
-    svg("circle", { cx: 11, cy: BAR.top + 9.5, r: 10.5, fill: colour, opacity: 0.15 }),
-    svg("text", { x: 11, y: BAR.top + 13.5, "text-anchor": "middle", "font-weight": 600 }, `${index}`),
-    svg("text", { x: BAR.left, y: 14, "font-size": 12.5 }, shorten(label, 96), svg("title", {}, label)),
-    bar(widest, "currentColor", 0.05),
-    before > 0 && bar(before, colour, 0.2),
-    isKnown && bar(patients, colour, 1),
-    isKnown && figure(WIDTH - 62, 35, count(patients), { "font-size": 15, "font-weight": 600 }),
-    isKnown && entered > 0 && figure(WIDTH, 35, percent(patients, entered), { opacity: 0.6 }),
-    isKnown && before - patients >= (minCell ?? 1) && figure(WIDTH - 62, 14, `−${count(before - patients)}`, { opacity: 0.6 }),
-    !isKnown && figure(WIDTH, 35, "masked", { opacity: 0.6 }),
-  );
+function drawSteps(steps, minCell, width) {
+  const rows = steps.map((step, index) => ({ ...step, index, before: steps[index - 1]?.patients ?? null }));
+  const [known, entered] = [rows.filter((it) => it.patients !== null), steps[0].patients];
+  const widest = Math.max(1, ...known.map((it) => it.patients));
+  const bar = { y: "index", insetTop: 22, insetBottom: 9, rx: 4, fill: (it) => COLOURS[it.index === steps.length - 1 ? 0 : 1] };
+  const [left, right] = [{ y: "index", frameAnchor: "left" }, { y: "index", frameAnchor: "right", dx: 78, dy: 7 }];
+  const drops = known.filter((it) => it.before - it.patients >= (minCell ?? 1));
+  const marks = [
+    Plot.barX(rows, { ...bar, x: () => widest, fill: "currentColor", opacity: 0.05 }),
+    Plot.barX(rows, { ...bar, x: "before", opacity: 0.2 }),
+    Plot.barX(known, { ...bar, x: "patients" }),
+    Plot.text(rows, { ...left, text: "index", dx: -20, dy: 7, fontWeight: 600 }),
+    Plot.text(rows, { ...left, text: (it) => shorten(it.label, Math.floor((width - 130) / 6.2)), title: "label", dy: -13 }),
+    Plot.text(rows, { ...right, text: (it) => (it.patients === null ? "masked" : count(it.patients)), fontSize: 14, fontWeight: 600, className: "counts" }),
+    Plot.text(entered > 0 ? known : [], { ...right, text: (it) => percent(it.patients, entered), dx: 130, opacity: 0.6, className: "shares" }),
+    Plot.text(drops, { ...right, text: (it) => `−${count(it.before - it.patients)}`, dy: -13, opacity: 0.6 }),
+  ];
+  const scales = { x: { domain: [0, widest], axis: null }, y: { type: "band", padding: 0, axis: null } };
+  return plot("Attrition", { width, height: 50 * steps.length, margin: 0, marginLeft: 22, marginRight: 132, ...scales, marks });
 }
 
 /** Small groups that the answer does not list, but that a reader could work out from it. */
@@ -50,17 +43,22 @@ function cautions(steps, strata, minCell) {
   ].filter(Boolean);
 }
 
+/** The builder's query has a row for each step and stratum. That of an ATLAS definition has one, with a column for each step. */
+const rowsOf = ({ columns, rows }, step) =>
+  columns[0].name === "step" ? rows.filter((row) => row[0] !== null && Number(row[0]) === step) : rows.map((row) => [row[step]]);
+
+export function attritionCard(title, answer, labels, minCell, strata = []) {
+  const steps = labels.map((label, step) => ({ label, patients: countIn(rowsOf(answer, step)[0]) }));
+  const [chart, notes] = [figure((width) => drawSteps(steps, minCell, width)), cautions(steps, strata, minCell)];
+  return card(title, saveButton("attrition.svg", chart), chart, notes.length > 0 && h("div.footer", {}, notes.join(" ")));
+}
+
 export function cohortCards(answer, labels, minCell, definitions) {
-  const rowsOf = (step) => answer.rows.filter((row) => row[0] !== null && Number(row[0]) === step);
-  const steps = labels.map((label, step) => ({ label, patients: countIn(rowsOf(step)[0]) }));
   // A band's label begins with its number only so that the rows sort.
   const label = (value, at) => (value && definitions[at]?.cuts?.length > 0 ? value.replace(/^\d: /, "") : value);
-  const strata = rowsOf(labels.length).map((row) => row.slice(2).map(label));
-  const rows = steps.map((step, index) => stepRow(step, index, steps, minCell));
-  const figure = h("figure", {}, canvas("Attrition", steps.length * ROW - 8, rows));
-  const notes = cautions(steps, strata, minCell);
+  const strata = definitions.length > 0 ? rowsOf(answer, labels.length).map((row) => row.slice(2).map(label)) : [];
   return [
-    card("Attrition", button("SVG", () => saveChart("attrition.svg", figure)), figure, notes.length > 0 && h("div.footer", {}, notes.join(" "))),
+    attritionCard("Attrition", answer, labels, minCell, strata),
     chartCard("Strata", { columns: answer.columns.slice(2), rows: strata, suppression: answer.suppression }),
     tableCard(answer),
   ];

@@ -22,10 +22,6 @@ export function h(selector, attributes = {}, ...children) {
   return element;
 }
 
-export function svg(tag, attributes = {}, ...children) {
-  return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
-}
-
 /** A drop-down list. Each option is a value, or a value and its label. */
 export function select(label, options, chosen, choose) {
   const pairs = options.map((option) => (Array.isArray(option) ? option : [option, option]));
@@ -51,6 +47,11 @@ export function card(title, tools, ...body) {
 
 export function problemBox({ title, message, help }) {
   return h("div.problem", { role: "alert" }, title && h("b", {}, title), h("p", {}, message), help && h("p.help", {}, help));
+}
+
+/** Each row is a list of cells. */
+export function table(head, rows) {
+  return h("table", {}, h("thead", {}, h("tr", {}, head)), h("tbody", {}, rows.map((cells) => h("tr", {}, cells))));
 }
 
 export function download(name, blob) {

@@ -1,12 +1,14 @@
 // The cohort builder's fields. Each changes its part of the definition in place, and then tells `form`:
 // `form.changed()` if only a value changed, and `form.redraw()` if the fields did.
 
+import { codeFinder } from "./codes.js";
 import { button, h, iconButton, select } from "./dom.js";
 import { domain } from "./schema.js";
 
 const TESTS = {
   is: "is",
   is_not: "is not",
+  is_under: "is or is under",
   at_least: "is at least",
   at_most: "is at most",
   starts_with: "starts with",
@@ -16,6 +18,9 @@ const TESTS = {
 /** A longer list of allowed values is typed, not picked. */
 const MOST_CHIPS = 12;
 
+export const names = (items) => items.map((item) => item.name);
+export const line = (lead, ...fields) => h("div.line", {}, h("span.lead", {}, lead), fields);
+export const words = (text) => h("span.words", {}, text);
 export const usable = (table) => table.columns.filter((column) => !column.isIdentifier);
 
 /** A list whose choice changes the fields that follow it. */
@@ -41,14 +46,30 @@ export function remover(form, label, list, item) {
   });
 }
 
-/** A whole number at `owner[field]`. An empty field is `null`. */
-export function numberField(form, label, owner, field, { min = -32767, max = 32767, placeholder = "any" } = {}) {
+/** A number at `owner[field]`. An empty field is `null`. */
+export function numberField(form, label, owner, field, attributes = {}) {
   const oninput = ({ target }) => {
     // A browser gives no value for "3-" either, and that must be refused rather than mean "any".
     owner[field] = target.validity.badInput ? "no number" : target.value === "" ? null : Number(target.value);
     form.changed();
   };
-  return h("input.short", { type: "number", "aria-label": label, value: owner[field], min, max, placeholder, oninput });
+  return h("input.short", { type: "number", "aria-label": label, value: owner[field], min: -32767, max: 32767, placeholder: "any", oninput, ...attributes });
+}
+
+export function textField(form, label, owner, field, attributes = {}) {
+  const oninput = ({ target }) => {
+    owner[field] = target.validity.badInput ? "unfinished" : target.value;
+    form.changed();
+  };
+  return h("input.wide", { "aria-label": label, value: owner[field], oninput, onblur: (event) => event.target.validity.badInput && oninput(event), ...attributes });
+}
+
+export function checkbox(form, label, owner, field) {
+  const onchange = ({ target }) => {
+    owner[field] = target.checked;
+    form.changed();
+  };
+  return h("label.check", {}, h("input", { type: "checkbox", checked: owner[field], onchange }), label);
 }
 
 /** Values with commas between them, at `owner[field]`. */
@@ -60,20 +81,20 @@ export function listField(form, label, owner, field, placeholder, parse = String
   return h("input.wide", { "aria-label": label, value: owner[field].join(", "), placeholder, title: placeholder, oninput });
 }
 
-function testsFor({ kind, values, isNullable }) {
+function testsFor({ kind, values, isNullable, hasHierarchy }) {
   const order = kind === "boolean" || (kind === "text" && values) ? [] : ["at_least", "at_most"];
   const prefix = kind === "text" && !values ? ["starts_with"] : [];
   const nulls = isNullable ? ["is_missing", "is_known"] : [];
   const isTime = kind === "date" || kind === "timestamp";
-  return isTime ? [...order, "is", ...nulls] : ["is", "is_not", ...prefix, ...order, ...nulls];
+  return isTime ? [...order, "is", ...nulls] : [...(hasHierarchy && !values ? ["is_under"] : []), "is", "is_not", ...prefix, ...order, ...nulls];
 }
 
-const filterOn = (column) => ({ column: column.name, test: testsFor(column)[0], values: [] });
+const filterOn = (column) => ({ column: column.name, test: testsFor(column)[0], values: [], names: {} });
 
 function valueField(form, filter, column) {
   if (["is_missing", "is_known"].includes(filter.test)) return null;
   const values = column.kind === "boolean" ? ["true", "false"] : column.values;
-  if (!values || values.length > MOST_CHIPS || !["is", "is_not"].includes(filter.test)) {
+  if (!values || column.hasNames || values.length > MOST_CHIPS || !["is", "is_not"].includes(filter.test)) {
     return listField(form, "Values", filter, "values", domain(column) || "values, with commas");
   }
   const chip = (value) => {
@@ -91,18 +112,20 @@ function valueField(form, filter, column) {
 export function filterLines(form, events, table) {
   const columns = usable(table);
   const named = (name) => columns.find((column) => column.name === name);
-  const line = (filter, index) => {
-    const tests = testsFor(named(filter.column)).map((test) => [test, TESTS[test]]);
-    return h(
-      "div.line.filter",
-      {},
-      h("span.lead", {}, index === 0 ? "where" : "and"),
-      picker(form, "Column", columns.map((it) => it.name), filter.column, (name) => Object.assign(filter, filterOn(named(name)))),
+  const filterLine = (filter, index) => {
+    const column = named(filter.column);
+    const tests = testsFor(column).map((test) => [test, TESTS[test]]);
+    const field = valueField(form, filter, column);
+    const fields = line(
+      index === 0 ? "where" : "and",
+      picker(form, "Column", names(columns), filter.column, (name) => Object.assign(filter, filterOn(named(name)))),
       picker(form, "Test", tests, filter.test, (test) => (filter.test = test)),
-      valueField(form, filter, named(filter.column)),
+      field,
       remover(form, "Remove this condition", events.filters, filter),
     );
+    const takesCodes = column.hasNames && ["is", "is_not", "is_under"].includes(filter.test);
+    return [fields, takesCodes && line(null, codeFinder(form, table.name, filter, field))];
   };
-  const more = columns.length > 0 && h("div.line", {}, h("span.lead"), adder(form, "condition", events.filters, () => filterOn(columns[0])));
-  return { lines: events.filters.map(line), more };
+  const first = columns.find((column) => column.hasNames) ?? columns[0];
+  return { lines: events.filters.map(filterLine), more: first && adder(form, "condition", events.filters, () => filterOn(first)) };
 }

@@ -4,6 +4,8 @@ export const count = (number) => Number(number).toLocaleString("en");
 
 export const compact = (number) => number.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
 
+export const percent = (part, whole) => `${((100 * part) / whole).toFixed(1)}%`;
+
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
 export function bytes(number) {

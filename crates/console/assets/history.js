@@ -6,7 +6,7 @@ import { duration, shorten } from "./format.js";
 import { highlight } from "./sql.js";
 
 function entryBox({ time_s, sql, cohort, seconds, snapshot, problem }, open) {
-  const ending = problem ? h("span.tag.warning", { title: problem }, shorten(problem, 70)) : h("span.tag.good", {}, `snapshot ${snapshot}`);
+  const ending = problem ? h("span.tag.warning", { title: problem }, shorten(problem, 70)) : h("span.tag.good", {}, snapshot === null ? "done" : `snapshot ${snapshot}`);
   const when = new Date(time_s * 1000).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
   const tools = [cohort && button("Open the cohort", () => open("cohort", cohort)), button("Open the SQL", () => open("sql", sql))];
   const head = h("div.line", {}, h("b", {}, when), h("span.words", {}, duration(seconds)), ending, h("span.tools", {}, tools));

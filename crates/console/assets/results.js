@@ -1,15 +1,15 @@
 // An answer as a table and a chart, and its export.
 
 import * as api from "./api.js";
-import { drawChart, saveChart } from "./chart.js";
-import { button, card, download, h, problemBox, select, show } from "./dom.js";
+import { button, card, download, h, problemBox, select, show, table } from "./dom.js";
 import { bytes, count, duration, plural } from "./format.js";
+import { figure, saveButton } from "./plots.js";
+import { drawChart } from "./series.js";
 
 export function tableCard(answer) {
   const { number, columns, rows, stats, seconds } = answer;
-  const cell = (value, at) => (value === null ? h("td.null", {}, "NULL") : h(`td.${columns[at].kind}`, {}, value));
-  const head = h("tr", {}, columns.map(({ name, kind }) => h(`th.${kind}`, {}, name)));
-  const table = h("table", {}, h("thead", {}, head), h("tbody", {}, rows.map((row) => h("tr", {}, row.map(cell)))));
+  const cell = (value, at) => (value === null ? h("td.null", {}, answer.suppression ? "masked or NULL" : "NULL") : h(`td.${columns[at].kind}`, {}, value));
+  const cells = table(columns.map(({ name, kind }) => h(`th.${kind}`, {}, name)), rows.map((row) => row.map(cell)));
 
   const facts = [
     answer.count > rows.length ? `the first ${count(rows.length)} of ${count(answer.count)} rows` : plural(rows.length, "row"),
@@ -26,7 +26,7 @@ export function tableCard(answer) {
       (problem) => show(footer, problemBox(problem)),
     );
   const exports = ["CSV", "JSON", "Parquet"].map((name) => button(name, save(name.toLowerCase())));
-  return card("Answer", exports, h("div.scroll.answer", {}, table), footer);
+  return card("Answer", exports, h("div.scroll.answer", {}, cells), footer);
 }
 
 /** A chart of one numeric column by another column, and perhaps by a third. `null` if there is none to draw. */
@@ -40,8 +40,8 @@ export function chartCard(title, { columns, rows, suppression, count: allRows = 
   const repeats = distinct([others[0]]) < rows.length;
   const axes = { y, x: others[0], series: repeats && others.length > 1 ? others[1] : -1 };
 
-  const figure = h("figure");
-  const draw = () => show(figure, drawChart(columns, rows, axes, Boolean(suppression)));
+  const chart = h("div");
+  const draw = () => show(chart, figure((width) => drawChart(columns, rows, axes, Boolean(suppression), width)));
   const choice = (axis, label, among) => {
     const choose = (at) => {
       axes[axis] = at;
@@ -53,7 +53,8 @@ export function chartCard(title, { columns, rows, suppression, count: allRows = 
   const all = columns.map((_, at) => at);
   const tools = columns.length > 2 && [choice("y", "show", numeric), choice("x", "by", all), choice("series", "and", [-1, ...all])];
   draw();
-  return card(title, [tools, button("SVG", () => saveChart("chart.svg", figure))], figure);
+  return card(title, [tools, saveButton("chart.svg", chart)], chart);
 }
 
-export const answerCards = (answer) => h("div.pair", {}, tableCard(answer), chartCard("Chart", answer));
+export const answerCards = (answer) =>
+  answer.columns ? h("div.pair", {}, tableCard(answer), chartCard("Chart", answer)) : h("p.empty", {}, `Done, in ${duration(answer.seconds)}.`);

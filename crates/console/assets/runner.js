@@ -1,20 +1,17 @@
 // The life of a query on the page: its cost before it runs, its progress, and its ending.
 
 import * as api from "./api.js";
-import { button, h, problemBox, show } from "./dom.js";
+import { button, h, problemBox, show, table } from "./dom.js";
 import { bytes, count, duration } from "./format.js";
 
 function planTable({ operators, stored_rows }) {
-  const row = ({ depth, description, gates, round }) =>
-    h(
-      "tr",
-      {},
-      h("td.step", {}, "  ".repeat(depth) + description),
-      h("td.number", {}, (gates / Math.max(1, stored_rows)).toFixed(1)),
-      h("td.number", {}, count(round)),
-    );
-  const head = h("tr", {}, h("th", {}, "Operator"), h("th.number", {}, "Gates a row"), h("th.number", {}, "Round"));
-  return h("div.scroll", {}, h("table", {}, h("thead", {}, head), h("tbody", {}, operators.map(row))));
+  const row = ({ depth, description, gates, round }) => [
+    h("td.step", {}, "  ".repeat(depth) + description),
+    h("td.number", {}, (gates / Math.max(1, stored_rows)).toFixed(1)),
+    h("td.number", {}, count(round)),
+  ];
+  const head = [h("th", {}, "Operator"), h("th.number", {}, "Gates a row"), h("th.number", {}, "Round")];
+  return h("div.scroll", {}, table(head, operators.map(row)));
 }
 
 function costLine({ seconds, plan }, togglePlan) {
@@ -28,23 +25,25 @@ function costLine({ seconds, plan }, togglePlan) {
   ];
 }
 
-function progressLine({ done, total }, seconds) {
+function progressLine({ done, total, step }, seconds) {
   const left = done > 0 && seconds > 1 ? `, about ${duration((seconds * (total - done)) / done)} left` : "";
   const words = total > 0 ? `${count(done)} of ${count(total)} tasks verified${left}` : "Planning";
-  return [h("progress", total > 0 ? { max: total, value: done } : {}), h("span", {}, words)];
+  return [h("progress", total > 0 ? { max: total, value: done } : {}), step && h("b", {}, step), h("span", {}, words)];
 }
 
 /**
- * `snapshot()` is the kept snapshot to read, if any. `cards(answer, order)` shows an answer, and `mark(span)` the
- * place of an error. An order is `{sql}`, and whatever else `cards` needs.
+ * An order is `{sql}`, perhaps with its own `snapshot`, and whatever else `cards(answer, order)` needs to show its answer.
+ * An order of several steps is run by `conduct(order, ask, display, signal)` instead. `mark(span)` shows the place of an error.
  */
-export function createRunner({ snapshot, cards, mark = () => {}, placeholder }) {
+export function createRunner(app, { cards, conduct, mark = () => {}, placeholder, costOf }) {
+  conduct ??= async (order, ask, display) => display(cards(await ask(order), order));
   const go = button("Run", () => (running ? running.abort() : run()), "primary");
   const [cost, progress] = [h("div.facts.cost"), h("div.facts", { role: "status", hidden: true })];
   const [fault, plan] = [h("div"), h("div.plan", { hidden: true })];
   const bar = h("div", {}, h("div.bar", {}, go, cost, progress), fault, plan);
   const output = h("div.output", {}, placeholder);
-  let [order, running] = [null, null];
+  let [order, running, shown] = [null, null, null];
+  const dimIfStale = () => output.classList.toggle("stale", shown !== null && shown !== JSON.stringify(order));
   go.title = "Ctrl+Enter";
 
   function complain(problem) {
@@ -57,9 +56,9 @@ export function createRunner({ snapshot, cards, mark = () => {}, placeholder }) 
   const estimate = api.latest(350, async (signal) => {
     if (!order) return;
     try {
-      const forecast = await api.post("plan", { sql: order.sql }, signal);
-      show(cost, costLine(forecast, () => (plan.hidden = !plan.hidden)));
-      show(plan, planTable(forecast.plan));
+      const forecast = await api.post("plan", { sql: order.sql, snapshot: order.snapshot ?? app.snapshot() }, signal);
+      show(cost, forecast && [costOf, costLine(forecast, () => (plan.hidden = !plan.hidden))]);
+      show(plan, forecast && planTable(forecast.plan));
       show(fault);
     } catch (problem) {
       if (!signal.aborted) complain(problem);
@@ -72,13 +71,14 @@ export function createRunner({ snapshot, cards, mark = () => {}, placeholder }) 
     order = null;
     go.disabled = !running;
     cost.classList.add("stale");
-    output.classList.toggle("stale", output.querySelector(".card") !== null);
+    dimIfStale();
   }
 
   /** Sets what Run would run. If that is nothing, `problem` may say why. */
   function prepare(next, problem) {
     suspend();
     order = next;
+    dimIfStale();
     go.disabled = !order && !running;
     if (!order) [cost, plan, fault].forEach((element) => show(element));
     if (problem) complain(problem);
@@ -90,22 +90,31 @@ export function createRunner({ snapshot, cards, mark = () => {}, placeholder }) 
     [cost.hidden, progress.hidden, go.disabled] = [!!running, !running, !order && !running];
     go.textContent = running ? "Cancel" : "Run";
     go.className = running ? "plain" : "primary";
+    return controller;
   }
 
   async function run() {
     if (running || !order) return;
-    const [asked, started] = [order, performance.now()];
-    const report = (now) => show(progress, progressLine(now, (performance.now() - started) / 1000));
-    setRunning(new AbortController());
-    report({});
+    const [asked, { signal }] = [order, setRunning(new AbortController())];
+    const ask = (query, step) => {
+      const started = performance.now();
+      const report = (now) => show(progress, progressLine({ ...now, step }, (performance.now() - started) / 1000));
+      report({});
+      return api.run({ snapshot: app.snapshot(), ...query }, signal, report);
+    };
+    const display = (content) => {
+      shown = JSON.stringify(asked);
+      show(output, content);
+      dimIfStale();
+    };
+    output.classList.add("stale");
     try {
-      const answer = await api.run({ ...asked, snapshot: snapshot() }, running.signal, report);
-      show(output, cards(answer, asked));
+      await conduct(asked, ask, display, signal);
     } catch (problem) {
-      show(output, running.signal.aborted ? h("p.empty", {}, "The query was cancelled.") : problemBox(problem));
+      display(signal.aborted ? h("p.empty", {}, "The query was cancelled.") : problemBox(problem));
     }
-    output.classList.toggle("stale", asked !== order);
     setRunning(null);
+    app.refresh();
   }
 
   return { bar, output, suspend, prepare, run };

@@ -22,17 +22,17 @@ function columnItem(table, column, insert) {
 
 export function schemaBrowser(tables, insert) {
   const list = h("div");
-  const draw = (search) => {
+  const update = () => {
+    const search = field.value.trim().toLowerCase();
     const item = (table, index) => {
       const columns = table.columns.filter((column) => `${table.name}.${column.name}`.includes(search));
-      const title = h("summary", {}, table.name, (table.isView || table.isPublic) && h("span.tag", {}, table.isView ? "view" : "public"));
+      const title = h("summary", {}, table.name, table.kind && h("span.tag", {}, table.kind));
       const open = search !== "" || index < 2;
       return columns.length > 0 && h("details", { open }, title, columns.map((it) => columnItem(table, it, insert)));
     };
-    show(list, tables.map(item));
+    show(list, tables().map(item));
   };
-  draw("");
-  const oninput = (event) => draw(event.target.value.trim().toLowerCase());
-  const search = h("input", { type: "search", placeholder: "Find a table or column", "aria-label": "Find", oninput });
-  return h("aside.schema", {}, search, list);
+  const field = h("input", { type: "search", placeholder: "Find a table or column", "aria-label": "Find", oninput: update });
+  update();
+  return { element: h("aside.schema", {}, field, list), update };
 }

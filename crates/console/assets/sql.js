@@ -1,59 +1,71 @@
-// Enough of SQL's spelling to colour it and to complete words. The real parser is in the `trefoil` process.
+// SQL on the page, by CodeMirror. Its errors come from the real parser, in the `trefoil` process.
 
 import { h } from "./dom.js";
+import * as cm from "./vendor/codemirror.js";
 
-const KEYWORDS = `SELECT FROM WHERE GROUP BY ORDER HAVING LIMIT OFFSET WITH AS DISTINCT JOIN LEFT RIGHT FULL INNER CROSS ON
-  USING AND OR NOT IN EXISTS BETWEEN LIKE IS NULL TRUE FALSE CASE WHEN THEN ELSE END UNION ALL INTERSECT EXCEPT OVER
-  PARTITION FILTER WITHIN ROLLUP ASC DESC DATE INTERVAL YEAR MONTH DAY SET VALUES`.split(/\s+/);
-const FUNCTIONS = `COUNT SUM AVG MIN MAX BOOL_OR BOOL_AND STDDEV VARIANCE PERCENTILE_CONT PERCENTILE_DISC ROW_NUMBER RANK
-  LAG LEAD EXTRACT DATE_TRUNC CAST COALESCE NULLIF LEAST GREATEST ROUND ABS SUBSTRING`.split(/\s+/);
-
-const TOKEN = /(?<comment>--.*|\/\*[^]*?(?:\*\/|$))|(?<string>'[^']*'?)|(?<number>\b\d[\d.]*)|(?<word>"[^"]*"?|\w+)|\s+|[^]/g;
-
-function tokens(text) {
-  return [...text.matchAll(TOKEN)].map((match) => {
-    const upper = match[0].toUpperCase();
-    const group = Object.keys(match.groups).find((name) => match.groups[name]) ?? "other";
-    const kind = KEYWORDS.includes(upper) ? "keyword" : FUNCTIONS.includes(upper) ? "function" : group;
-    return { kind, text: match[0], start: match.index, end: match.index + match[0].length };
-  });
+/** The text as coloured elements. */
+export function highlight(text) {
+  const parts = [];
+  const add = (part, classes) => parts.push(classes ? h("span", { class: classes }, part) : part);
+  cm.highlightCode(text, cm.PostgreSQL.language.parser.parse(text), cm.classHighlighter, add, () => add("\n"));
+  return parts;
 }
 
-/** The text as coloured elements. The tokens that touch `span` are marked as wrong. */
-export function highlight(text, span) {
-  // An error at the very end, such as a missing word, marks the last token.
-  const from = span && Math.min(span[0], text.trimEnd().length - 1);
-  return tokens(text).map(({ kind, text, start, end }) => {
-    const isWrong = span && end > from && start < Math.max(span[1], from + 1);
-    return h(`span.${kind}${isWrong ? ".wrong" : ""}`, {}, text);
-  });
+function completions(tables) {
+  const columnsOf = (table) => table.columns.map((it) => ({ label: it.name, apply: it.sql, detail: it.type }));
+  const ofSchema = (context) => {
+    const schema = Object.fromEntries(tables().map((table) => [table.name, columnsOf(table)]));
+    return cm.schemaCompletionSource({ schema, dialect: cm.PostgreSQL })(context);
+  };
+  const keywords = cm.keywordCompletionSource(cm.PostgreSQL, true);
+  // Wherever a keyword could stand, so could a column of any table that the text names.
+  const bare = (context) => {
+    const [found, text] = [keywords(context), context.state.doc.toString().toLowerCase()];
+    const columns = tables().filter((table) => text.includes(table.sql.toLowerCase())).flatMap(columnsOf);
+    return found && { ...found, options: [...columns, ...found.options] };
+  };
+  return cm.autocompletion({ override: [ofSchema, bare], icons: false, interactionDelay: 0 });
 }
 
-/** The table that `name` stands for in the text: its own name, or an alias. */
-function tableCalled(name, text, tables) {
-  const words = tokens(text.toLowerCase()).filter((token) => token.kind === "word").map((token) => token.text);
-  const isAliased = (table) => words.some((word, at) => word === table.sql && words[at + 1] === name);
-  return tables.find((table) => table.sql === name) ?? tables.find(isAliased);
-}
+/** `tables()` gives the names to complete. */
+export function createEditor(tables, onRun, onChange) {
+  // In a shadow root CodeMirror needs no <style> element, which the content policy forbids.
+  const element = h("div.editor");
+  const root = element.attachShadow({ mode: "open" });
+  root.append(h("link", { rel: "stylesheet", href: "sql.css" }));
+  const faults = new cm.Compartment();
+  const run = () => {
+    onRun();
+    return true;
+  };
+  const extensions = [
+    cm.keymap.of([{ key: "Mod-Enter", run }, { key: "Tab", run: cm.acceptCompletion }, ...cm.defaultKeymap, ...cm.historyKeymap]),
+    cm.history(),
+    cm.lineNumbers(),
+    cm.PostgreSQL,
+    cm.syntaxHighlighting(cm.classHighlighter),
+    completions(tables),
+    faults.of([]),
+    cm.EditorState.transactionExtender.of((change) => (change.docChanged ? { effects: faults.reconfigure([]) } : null)),
+    cm.EditorView.lineWrapping,
+    cm.EditorView.contentAttributes.of({ "aria-label": "SQL" }),
+    cm.EditorView.updateListener.of((update) => update.docChanged && onChange(update.state.doc.toString())),
+  ];
+  const view = new cm.EditorView({ root, parent: root, extensions });
 
-/** What could stand at the caret: `start` is where the word that it replaces begins. */
-export function completions(text, caret, tables) {
-  const before = text.slice(0, caret);
-  const [, qualifier, typed] = before.match(/(?:(\w+)\.)?(\w*)$/);
-  const start = caret - typed.length;
-  if (["comment", "string", "number"].includes(tokens(before).at(-1)?.kind)) return { start, options: [] };
+  function mark(span) {
+    // An error at the very end, such as a missing word, marks the last character.
+    const end = view.state.doc.toString().trimEnd().length;
+    if (!span || end === 0) return;
+    const from = Math.min(span[0], end - 1);
+    const wrong = cm.Decoration.mark({ class: "wrong" }).range(from, Math.min(end, Math.max(span[1], from + 1)));
+    view.dispatch({ effects: faults.reconfigure(cm.EditorView.decorations.of(cm.Decoration.set(wrong))) });
+  }
 
-  const columnsOf = (table) => table.columns.map((column) => ({ text: column.sql, note: column.type }));
-  const tableNames = tables.map((table) => ({ text: table.sql, note: "table" }));
-  const named = tables.filter((table) => text.toLowerCase().includes(table.sql));
-  const owner = qualifier && tableCalled(qualifier.toLowerCase(), text, tables);
-  const columns = (owner ? [owner] : named.length ? named : tables).flatMap(columnsOf);
-  const words = [...KEYWORDS.map((text) => ({ text, note: "" })), ...FUNCTIONS.map((text) => ({ text, note: "function" }))];
-  const wantsTable = /\b(from|join)\s+$/i.test(before.slice(0, start));
-  const all = qualifier ? columns : wantsTable ? tableNames : [...columns, ...tableNames, ...words];
-
-  const fitting = all.filter((option) => option.text.toLowerCase().startsWith(typed.toLowerCase()));
-  const isWhole = fitting.some((option) => option.text.toLowerCase() === typed.toLowerCase());
-  const distinct = [...new Map(fitting.map((option) => [option.text, option])).values()];
-  return { start, options: isWhole ? [] : distinct.slice(0, 10) };
+  function insert(text) {
+    view.dispatch(view.state.replaceSelection(text));
+    view.focus();
+  }
+  const set = (text) => view.dispatch({ changes: { from: 0, to: view.state.doc.length, insert: text } });
+  return { element, set, insert, mark };
 }

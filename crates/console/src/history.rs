@@ -26,9 +26,14 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub fn new(sql: String, cohort: Option<Value>, seconds: f64, ending: &Result<Answer, Problem>) -> Entry {
+    pub fn new(
+        sql: String,
+        cohort: Option<Value>,
+        seconds: f64,
+        ending: &Result<Option<Answer>, Problem>,
+    ) -> Entry {
         let time_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
-        let snapshot = ending.as_ref().ok().map(|answer| answer.stats.snapshot);
+        let snapshot = ending.as_ref().ok().and_then(Option::as_ref).map(|answer| answer.stats.snapshot);
         let problem = ending.as_ref().err().map(|problem| problem.message.clone());
         Entry { time_s, sql, cohort, seconds, snapshot, problem }
     }

@@ -1,16 +1,19 @@
 //! A web page for researchers, served on their own machine.
 //!
 //! Results exist in the clear only where the client puts them together, so this listens on loopback alone, and
-//! `guard` keeps other users and other web pages out. The page is the files of `assets/`, as they were written:
-//! there is no build step, and it loads nothing from anywhere else.
+//! `guard` keeps other users and other web pages out. The page is the files of `assets/`, as they were written,
+//! and the two libraries of `vendor/`. It loads nothing from anywhere else.
 
 mod api;
 mod assets;
+mod codes;
 mod cohort;
 mod guard;
 mod history;
 mod problem;
 mod run;
+mod saved;
+mod script;
 mod tables;
 
 use std::convert::Infallible;
@@ -23,9 +26,7 @@ use hyper::server::conn::Http;
 use hyper::service::service_fn;
 use hyper::{Body, Request, Response};
 use tokio::net::TcpListener;
-use trefoil_client::notes::Notes;
-use trefoil_schema::Schema;
-use trefoil_wire::Profile;
+use trefoil_proxy::Network;
 
 use api::Api;
 use guard::Guard;
@@ -38,11 +39,11 @@ pub struct Console {
 }
 
 impl Console {
-    /// Listens on `port` of 127.0.0.1, or on a free one if that is 0. The history is kept in `notes`.
-    pub async fn bind(profile: Profile, schema: Schema, notes: Notes, port: u16) -> io::Result<Console> {
+    /// Listens on `port` of 127.0.0.1, or on a free one if that is 0.
+    pub async fn bind(network: Network, port: u16) -> io::Result<Console> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
         let guard = Arc::new(Guard::new(listener.local_addr()?.port()));
-        Ok(Console { listener, guard, api: Arc::new(Api::new(profile, schema, notes)) })
+        Ok(Console { listener, guard, api: Arc::new(Api::new(network)) })
     }
 
     /// The address to open. Whoever has it can ask queries in the researcher's name, until the console stops.

@@ -27,9 +27,10 @@ impl Problem {
         Problem::new(StatusCode::BAD_REQUEST, message)
     }
 
-    /// The failure of the query `sql`.
-    pub fn of_query(error: QueryError, sql: &str) -> Problem {
-        let units = |bytes: usize| sql.get(..bytes).map(|before| before.encode_utf16().count());
+    /// The failure of a `statement`, which is a slice of the text `sql`.
+    pub fn of_query(error: QueryError, statement: &str, sql: &str) -> Problem {
+        let start = statement.as_ptr().addr().checked_sub(sql.as_ptr().addr());
+        let units = |bytes: usize| Some(sql.get(..start?.checked_add(bytes)?)?.encode_utf16().count());
         match error {
             QueryError::Sql { message, span, help } => {
                 let span = span.and_then(|span| Some([units(span.start)?, units(span.end)?]));

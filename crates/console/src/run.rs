@@ -9,14 +9,17 @@ use hyper::{Body, Response, StatusCode};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use trefoil_client::export;
 use trefoil_client::query::{self, Answer, Progress};
+use trefoil_client::{export, fit};
+use trefoil_models::Request;
 use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_schema::Datum;
 
 use crate::api::Api;
 use crate::history::Entry;
 use crate::problem::Problem;
+use crate::saved::Made;
+use crate::script::Effect;
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
 /// The page gets so many rows. An export has all.
@@ -29,20 +32,21 @@ pub struct Order {
     snapshot: Option<u64>,
     /// What the cohort builder held, if the query is its work. It is only stored in the history.
     cohort: Option<Value>,
+    /// The table that the text makes, if it is the work of a form.
+    makes: Option<Made>,
 }
 
 impl Api {
     /// Sends a line of JSON for each bit of progress, and one for the ending. If the page hangs up, the query is
     /// dropped, and so cancelled on the cluster.
-    pub fn run(self: Arc<Self>, Order { sql, snapshot, cohort }: Order) -> Response<Body> {
+    pub fn run(self: Arc<Self>, Order { sql, snapshot, cohort, makes }: Order) -> Response<Body> {
         let (mut page, body) = Body::channel();
         tokio::spawn(async move {
             let (started, progress) = (Instant::now(), Mutex::new(Progress::default()));
             let ask = async {
-                let whole = self.with_views(&sql, snapshot).await?;
-                let ending =
-                    query::run(&self.profile, &whole.sql, whole.snapshot, |now| *progress.lock() = now).await;
-                ending.map_err(|error| Problem::of_query(whole.locate(error), &sql))
+                let answer = self.ask(&sql, snapshot, &progress).await?;
+                makes.map_or(Ok(()), |made| made.remember(&self.network.notes))?;
+                Ok(answer)
             };
             let ending = tokio::select! {
                 ending = ask => ending,
@@ -53,12 +57,32 @@ impl Api {
                 eprintln!("The history cannot be saved: {error}");
             }
             let line = match ending {
-                Ok(answer) => json!({"answer": self.answers.show(answer, seconds)}),
+                Ok(Some(answer)) => json!({"answer": self.answers.show(answer, seconds)}),
+                Ok(None) => json!({"answer": {"seconds": seconds}}),
                 Err(problem) => json!({"problem": problem}),
             };
             send(&mut page, &line).await;
         });
         crate::response("application/x-ndjson", body)
+    }
+
+    /// A script has an answer only if it ends with a query.
+    async fn ask(
+        &self,
+        sql: &str,
+        pinned: Option<u64>,
+        progress: &Mutex<Progress>,
+    ) -> Result<Option<Answer>, Problem> {
+        let report = |now| *progress.lock() = now;
+        let Some(last) = self.up_to_last_query(sql, pinned, Effect::Lasting, report).await? else {
+            return Ok(None);
+        };
+        let answer = query::run(&self.network.profile, &last.whole.sql, last.whole.snapshot, report).await;
+        let mut answer = answer.map_err(|error| last.problem(error))?;
+        if let Ok(Some((model, _))) = Request::take(sql) {
+            fit::add_tests(&mut answer.rows, model.family);
+        }
+        Ok(Some(answer))
     }
 }
 

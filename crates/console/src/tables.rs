@@ -1,30 +1,59 @@
 //! The schema, as the page browses it and builds cohorts from it.
 
+use std::io;
+
 use serde_json::{Value, json};
-use trefoil_proxy::View;
+use trefoil_protocol::approval::Basis;
+use trefoil_proxy::{Network, View};
+use trefoil_sandbox::permit::basis_of;
 use trefoil_schema::{Column, Domain, Schema, Table, Type};
 use trefoil_wire::{Profile, Role};
 
-use crate::cohort::{MAX_GROUPS, holds_years, is_about_patients, quoted};
+use crate::codes::Names;
+use crate::cohort::{MAX_GROUPS, Named, holds_years, is_about_patients, quoted};
 use crate::run::kind_name;
+use crate::saved::Forms;
 
-pub fn describe(profile: &Profile, schema: &Schema, views: &[View]) -> Value {
+pub fn describe(Network { profile, schema, notes }: &Network) -> io::Result<Value> {
     let researcher = if let Role::Researcher(name) = &profile.role { Some(name) } else { None };
     let min_cell = profile.network.policy.rules().map(|rules| rules.min_cell);
-    json!({
+    let forms = Forms::read(notes)?;
+    Ok(json!({
         "researcher": researcher,
         "hospitals": profile.network.hospitals.len(),
         "minCell": min_cell,
+        "study": study_of(profile),
+        "mayFit": may_fit(profile),
+        "version": env!("CARGO_PKG_VERSION"),
         "tables": schema.all_tables().map(|it| table(it, schema)).collect::<Value>(),
-        "views": views.iter().map(view).collect::<Value>(),
-    })
+        "views": View::lasting(notes)?.iter().map(|it| view(it, &forms)).collect::<Value>(),
+    }))
 }
 
-fn view(View { name, columns, .. }: &View) -> Value {
-    let columns = columns
+/// The study under which the client asks what no template fits.
+fn study_of(profile: &Profile) -> Option<String> {
+    if let Basis::Approval(approval) = basis_of(profile, "") { Some(approval.terms.study) } else { None }
+}
+
+/// Whether it is worth asking for a model, or for a table in shares. The parties decide.
+pub fn may_fit(profile: &Profile) -> bool {
+    profile.network.policy.rules().is_none() || study_of(profile).is_some()
+}
+
+fn view(view: &View, forms: &Forms) -> Value {
+    let columns = view
+        .columns
         .iter()
         .map(|it| json!({"name": it.name, "sql": quoted(&it.name), "type": kind_name(it.kind)}));
-    json!({"name": name, "sql": quoted(name), "isView": true, "columns": columns.collect::<Value>()})
+    json!({
+        "name": view.name,
+        "sql": quoted(&view.name),
+        "kind": if view.table.is_some() { "saved" } else { "view" },
+        "isCohort": Named::of(view).is_some(),
+        "snapshot": view.snapshot(),
+        "form": forms.of(view),
+        "columns": columns.collect::<Value>(),
+    })
 }
 
 fn table(table: &Table, schema: &Schema) -> Value {
@@ -32,15 +61,16 @@ fn table(table: &Table, schema: &Schema) -> Value {
     json!({
         "name": table.name,
         "sql": quoted(&table.name),
-        "isPublic": schema.reference(&table.name).is_some(),
+        "kind": schema.reference(&table.name).map(|_| "public"),
         "isAboutPatients": is_about_patients(table),
         "key": name_of(table.key_column),
         "order": name_of(table.order_column),
-        "columns": table.columns.iter().map(column).collect::<Value>(),
+        "columns": table.columns.iter().map(|it| column(it, schema)).collect::<Value>(),
     })
 }
 
-fn column(column: &Column) -> Value {
+fn column(column: &Column, schema: &Schema) -> Value {
+    let names = Names::of(schema, column);
     let show = |ordinal: &i128| column.ty.datum(*ordinal).map(|datum| datum.to_string());
     let (range, values) = match &column.domain {
         &Domain::Range { min, max } if column.ty.ordinals() == Some((min, max)) => (None, None),
@@ -57,17 +87,19 @@ fn column(column: &Column) -> Value {
         Type::SmallInt | Type::Integer | Type::BigInt | Type::Decimal { .. } => "number",
     };
     json!({
-        "name": column.name,
-        "sql": quoted(&column.name),
-        "type": column.ty.to_string().replace("VARCHAR", if column.is_padded { "CHAR" } else { "VARCHAR" }).to_lowercase(),
-        "kind": kind,
-        "isNullable": column.nullable,
-        "isIdentifier": column.likely_identifies(),
-        "holdsYears": holds_years(column),
-        "hasFewValues": crate::cohort::values_of(column) <= MAX_GROUPS,
-        "range": range,
-        "values": values,
-    })
+           "name": column.name,
+           "sql": quoted(&column.name),
+           "type": column.ty.to_string().replace("VARCHAR", if column.is_padded { "CHAR" } else { "VARCHAR" }).to_lowercase(),
+           "kind": kind,
+           "isNullable": column.nullable,
+           "isIdentifier": column.likely_identifies(),
+           "holdsYears": holds_years(column),
+           "hasFewValues": crate::cohort::values_of(column) <= MAX_GROUPS,
+           "hasNames": names.is_some(),
+    "hasHierarchy": names.is_some_and(|it| it.hierarchy(schema).is_some()),
+           "range": range,
+           "values": values,
+       })
 }
 
 #[cfg(test)]
@@ -78,7 +110,7 @@ mod tests {
     fn a_char_is_not_listed_as_a_varchar() {
         let schema = Schema::parse("CREATE TABLE t (a CHAR(3), b VARCHAR(3))", 1).unwrap();
         let types: Vec<Value> =
-            schema.tables[0].columns.iter().map(|it| column(it)["type"].clone()).collect();
+            schema.tables[0].columns.iter().map(|it| column(it, &schema)["type"].clone()).collect();
         assert_eq!(types, ["char(3)", "varchar(3)"]);
     }
 }

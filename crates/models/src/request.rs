@@ -81,7 +81,7 @@ impl Request {
     }
 
     /// The request with which `text` begins, if it does, and the query that follows.
-    pub(crate) fn take(text: &str) -> Result<Option<(Request, &str)>, SqlError> {
+    pub fn take(text: &str) -> Result<Option<(Request, &str)>, SqlError> {
         let mut words = Words(text);
         if !words.takes("fit") {
             return Ok(None);

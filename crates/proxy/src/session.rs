@@ -141,6 +141,18 @@ impl Session {
         Ok(Session { views: Views::rehearsal(&network.notes)?, ..Session::new(network) })
     }
 
+    pub(crate) fn is_rehearsal(&self) -> bool {
+        self.views.is_rehearsal()
+    }
+
+    /// The same session, on the retained snapshot `pinned` if there is one.
+    pub async fn on(self, pinned: Option<u64>) -> Result<Session, Error> {
+        if let Some(number) = pinned {
+            self.execute(&format!("SET snapshot = {number}"), drop).await?;
+        }
+        Ok(self)
+    }
+
     /// A query as the parties would be sent it now.
     pub async fn with_views(&self, query: &str) -> Result<WithViews, QueryError> {
         let settings = self.settings.lock().clone();
@@ -331,6 +343,12 @@ impl Session {
     /// A statement has failed. An implicit transaction is undone at once, and another can only be rolled back.
     pub(crate) fn fail(&self) -> Result<(), Error> {
         let start = self.transaction.lock().fail();
+        start.map_or(Ok(()), |start| self.go_back(start))
+    }
+
+    /// Undoes a transaction that has not ended, if there is one.
+    pub fn roll_back(&self) -> Result<(), Error> {
+        let start = self.transaction.lock().end();
         start.map_or(Ok(()), |start| self.go_back(start))
     }
 

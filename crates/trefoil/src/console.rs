@@ -21,11 +21,11 @@ pub async fn run(Arguments { profile, port }: Arguments) -> Result<(), Failure> 
 }
 
 /// Prints the link, and serves the page until the future is dropped.
-pub async fn serve(Network { profile, schema, notes }: Network, port: u16) -> Result<(), Failure> {
-    if !matches!(profile.role, Role::Researcher(_)) {
+pub async fn serve(network: Network, port: u16) -> Result<(), Failure> {
+    if !matches!(network.profile.role, Role::Researcher(_)) {
         return Err(Failure::bad_input("the console needs a researcher's profile"));
     }
-    let console = Console::bind(profile, schema, notes, port).await.or_bad_input(format!("port {port}"))?;
+    let console = Console::bind(network, port).await.or_bad_input(format!("port {port}"))?;
     // No browser is started for it: other users of the machine could read the token in that command line.
     eprintln!(
         "Open this link in a browser on this machine, and keep it to yourself. Ctrl-C stops the console."

@@ -1,20 +1,13 @@
 //! `trefoil fit`.
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use statrs::distribution::{ContinuousCDF, StudentsT};
+use trefoil_client::fit::add_tests;
 use trefoil_models::{Family, Model, Request, USUAL_ITERATIONS};
-use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_proxy::WithViews;
-use trefoil_schema::Datum;
 
 use crate::failure::Failure;
 use crate::files::ProfileOption;
 use crate::query::{Destination, ask, explain_failure};
-
-/// A standard error is printed with so many digits, and its estimate to the same place.
-const DIGITS: i32 = 5;
-/// A smaller one is printed as 0.
-const LEAST_P_VALUE: f64 = 1e-12;
 
 #[derive(clap::Args)]
 #[command(
@@ -74,61 +67,4 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
         Ok(answer)
     };
     arguments.destination.write(answer).await
-}
-
-/// Rounds the estimates, and adds what follows from them: Wald's test, and the 95% confidence interval.
-fn add_tests(table: &mut Rows, family: Family) {
-    let names = ["estimate", "std_error", "statistic", "p_value", "conf_low", "conf_high"];
-    table.columns.splice(1..3, names.map(|name| Heading { name: name.to_owned(), kind: Kind::Double }));
-    let number = |datum: &Datum| datum.to_string().parse::<f64>().unwrap_or(f64::NAN);
-    let rank = table.rows.iter().filter(|row| row[1] != Datum::Null).count();
-    for row in &mut table.rows {
-        let [estimate, error, rows] = [1, 2, 3].map(|at| number(&row[at]));
-        let freedom = if family == Family::Linear { rows - rank as f64 } else { f64::INFINITY };
-        let (statistic, places) = (estimate / error, places_for(error, DIGITS));
-        let (p_value, margin) = match StudentsT::new(0.0, 1.0, freedom) {
-            Ok(t) if statistic.is_finite() => (2.0 * t.sf(statistic.abs()), quantile(&t) * error),
-            _ => (f64::NAN, f64::NAN),
-        };
-        let [low, high] = [-margin, margin].map(|margin| match family {
-            Family::KaplanMeier => (estimate * (margin / estimate).exp()).clamp(0.0, 1.0),
-            _ => estimate + margin,
-        });
-        let cells = [
-            rounded(estimate, places),
-            rounded(error, places),
-            rounded(statistic, 3),
-            rounded(p_value, if p_value < LEAST_P_VALUE { 0 } else { places_for(p_value, 3) }),
-            rounded(low, places),
-            rounded(high, places),
-        ];
-        row.splice(1..3, cells);
-    }
-    if family == Family::KaplanMeier {
-        // A point has no test, and its time takes that place.
-        table.columns.drain(3..5);
-        table.columns[3..].rotate_right(1);
-        for row in &mut table.rows {
-            row.drain(3..5);
-            row[3..].rotate_right(1);
-        }
-    }
-}
-
-/// The standard errors on each side of a 95% interval.
-fn quantile(t: &StudentsT) -> f64 {
-    if t.freedom() > 1e6 { 1.959_964 } else { t.inverse_cdf(0.975) }
-}
-
-/// The places after the point that show so many `digits` of a number.
-fn places_for(number: f64, digits: i32) -> i32 {
-    if number > 0.0 { digits - 1 - number.log10().floor() as i32 } else { 0 }
-}
-
-fn rounded(number: f64, places: i32) -> Datum {
-    let scale = places.max(0);
-    match number.is_finite() {
-        true => Datum::Decimal { units: (number * 10_f64.powi(scale)).round() as i128, scale: scale as u8 },
-        false => Datum::Null,
-    }
 }

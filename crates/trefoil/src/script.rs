@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use trefoil_proxy::{Outcome, Session, Text, WithViews};
+use trefoil_proxy::{Outcome, Script as Statements, Session, WithViews};
 
 use crate::failure::{Exit, Failure};
 use crate::files::ProfileOption;
@@ -23,55 +23,32 @@ impl Script<'_> {
     /// Runs `sql` until its first error, as psql runs a file. If it ends with a query, that is left to the caller, who gets
     /// its text as it was written and as it is to be sent.
     pub async fn up_to_last_query<'t>(&self, sql: &'t str) -> Result<Option<(&'t str, WithViews)>, Failure> {
-        let mut statements = Text::new(sql).map_or(Vec::new(), |text| text.statements().collect());
-        if !statements.iter().any(|statement| needs_session(statement)) {
+        if !Statements::needs_session(sql) {
             let whole =
                 WithViews::new(&self.profile.load()?, &self.profile.notes(), sql, self.snapshot).await;
             return Ok(Some((sql, whole.map_err(|error| explain_failure(error, sql))?)));
         }
-        let (session, last) = (self.session().await?, statements.pop_if(|last| is_query(last)));
-        let before = Vec::from_iter(session.views()?.into_iter().map(|view| view.definition));
-        for statement in statements.into_iter().filter(|it| self.format.is_some() || !is_query(it)) {
-            if self.format == Some(Format::Parquet) && is_query(statement) {
+        let session = self.session().await?;
+        let script = Statements::new(&session, sql)?;
+        for statement in &script.statements {
+            if self.format == Some(Format::Parquet) && Statements::is_query(statement) {
                 return Err(Failure::bad_input(
                     "Parquet holds one answer, which must be that of the last statement",
                 ));
             }
             execute(&session, statement, self.format.unwrap_or(Format::Table)).await?;
         }
-        let Some(last) = last else {
-            // A rehearsal has left the storing of its last table undone.
-            let table = session
-                .views()?
-                .pop()
-                .filter(|view| self.format.is_none() && !before.contains(&view.definition));
-            return Ok(table.and_then(|table| WithViews::storing(&table)).map(|whole| ("", whole)));
-        };
-        Ok(Some((last, session.with_views(last).await.map_err(|error| explain_failure(error, last))?)))
+        let last = script.last_query.unwrap_or_default();
+        let whole = script.ending().await.map_err(|error| explain_failure(error, last))?;
+        Ok(whole.map(|whole| (last, whole)))
     }
 
     pub async fn session(&self) -> Result<Session, Failure> {
         let network = Arc::new(self.profile.network().await?);
         let session =
             if self.format.is_some() { Session::new(network) } else { Session::rehearsal(network)? };
-        if let Some(number) = self.snapshot {
-            session.execute(&format!("SET snapshot = {number}"), drop).await?;
-        }
-        Ok(session)
+        Ok(session.on(self.snapshot).await?)
     }
-}
-
-fn is_query(statement: &str) -> bool {
-    Text::new(statement).is_ok_and(|text| text.is_query())
-}
-
-/// Any other text goes to the parties as it was written, since a steward may have approved it so.
-fn needs_session(statement: &str) -> bool {
-    Text::new(statement).is_ok_and(|text| match text.word(0).as_str() {
-        "create" | "drop" | "insert" | "truncate" | "refresh" | "analyze" | "begin" => true,
-        "set" => text.word(1) == "snapshot",
-        _ => false,
-    })
 }
 
 /// Runs one statement with a progress line, and writes its answer.

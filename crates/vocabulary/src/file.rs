@@ -55,6 +55,29 @@ pub enum RowTest {
     Contains(usize, String),
 }
 
+impl Access {
+    /// Whether it would find this whole row, if that were in a file.
+    pub fn finds(&self, row: &[Datum]) -> bool {
+        match self {
+            Access::Keys { column, keys } => keys.contains(&row[*column]),
+            Access::Scan(test) => test.passes(row),
+        }
+    }
+}
+
+impl RowTest {
+    fn passes(&self, row: &[Datum]) -> bool {
+        match self {
+            RowTest::All(tests) => tests.iter().all(|test| test.passes(row)),
+            RowTest::Any(tests) => tests.iter().any(|test| test.passes(row)),
+            RowTest::Equals(column, value) => row[*column] == *value,
+            RowTest::Contains(column, part) => {
+                matches!(&row[*column], Datum::Text(text) if text.to_ascii_lowercase().contains(&part.to_ascii_lowercase()))
+            }
+        }
+    }
+}
+
 fn unreadable(error: impl std::fmt::Display) -> VocabularyError {
     VocabularyError::Unreadable(error.to_string())
 }

@@ -1,9 +1,12 @@
 //! Which rows of a table count as events. Nothing that the researcher typed reaches the SQL but as a literal.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
-use trefoil_schema::{Column, Datum, Type};
+use trefoil_schema::{Column, Datum, Schema, Type};
 
 use super::{Result, Source};
+use crate::codes::Names;
 
 #[derive(Deserialize)]
 pub struct Events {
@@ -17,6 +20,9 @@ struct Filter {
     column: String,
     test: Test,
     values: Vec<String>,
+    /// Of those values that are codes. They only go into labels.
+    #[serde(default)]
+    names: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -24,6 +30,8 @@ struct Filter {
 enum Test {
     Is,
     IsNot,
+    /// It is one of the codes, or a descendant of one.
+    IsUnder,
     AtLeast,
     AtMost,
     StartsWith,
@@ -33,7 +41,10 @@ enum Test {
 
 impl Events {
     pub(super) fn conditions(&self, source: &Source) -> Result<Vec<String>> {
-        self.filters.iter().map(|filter| filter.condition(source.column(&filter.column)?)).collect()
+        self.filters
+            .iter()
+            .map(|filter| filter.condition(source.column(&filter.column)?, source.schema))
+            .collect()
     }
 
     pub fn label(&self) -> String {
@@ -44,7 +55,7 @@ impl Events {
 }
 
 impl Filter {
-    fn condition(&self, column: &Column) -> Result<String> {
+    fn condition(&self, column: &Column, schema: &Schema) -> Result<String> {
         let name = format!("t.{}", quoted(&column.name));
         let literals = || self.values.iter().map(|value| literal(column, value)).collect::<Result<Vec<_>>>();
         Ok(match (self.test, &self.values[..]) {
@@ -55,6 +66,15 @@ impl Filter {
             (Test::IsNot, [value]) => format!("{name} <> {}", literal(column, value)?),
             (Test::Is, _) => format!("{name} IN ({})", literals()?.join(", ")),
             (Test::IsNot, _) => format!("{name} NOT IN ({})", literals()?.join(", ")),
+            (Test::IsUnder, _) => {
+                let hierarchy = Names::of(schema, column).and_then(|names| names.hierarchy(schema));
+                let hierarchy =
+                    hierarchy.ok_or_else(|| format!("the codes of {} have no hierarchy", column.name))?;
+                let ([table, ancestor, descendant], codes) = (hierarchy.map(quoted), literals()?.join(", "));
+                format!(
+                    "({name} IN ({codes}) OR {name} IN (SELECT {descendant} FROM {table} WHERE {ancestor} IN ({codes})))"
+                )
+            }
             (Test::AtLeast, [value]) => format!("{name} >= {}", literal(column, value)?),
             (Test::AtMost, [value]) => format!("{name} <= {}", literal(column, value)?),
             (Test::AtLeast | Test::AtMost, _) => return Err(format!("give one bound for {}", column.name)),
@@ -68,10 +88,13 @@ impl Filter {
     }
 
     fn label(&self) -> String {
-        let (column, values) = (&self.column, self.values.join(", "));
+        let named =
+            |code: &String| self.names.get(code).map_or(code.clone(), |name| format!("{name} ({code})"));
+        let (column, values) = (&self.column, Vec::from_iter(self.values.iter().map(named)).join(", "));
         match self.test {
             Test::Is => format!("{column} {values}"),
             Test::IsNot => format!("{column} not {values}"),
+            Test::IsUnder => format!("{column} under {values}"),
             Test::AtLeast => format!("{column} from {values}"),
             Test::AtMost => format!("{column} up to {values}"),
             Test::StartsWith => format!("{column} starting {values}"),

@@ -1,25 +1,37 @@
-//! A cohort's definition, and the one query that counts it step by step.
+//! A cohort's definition, and the one query that counts it step by step. All SQL that the page's forms stand for is
+//! written in this module.
 //!
 //! It follows from the schema alone. Every join is on the patient and every window is around the index date, so
 //! the planner answers by scans. Every row of the answer is a count of distinct patients, so the disclosure policy
 //! has only to compare it with the least cell.
 
+mod atlas;
 mod filter;
+mod named;
+#[cfg(test)]
+mod random;
 mod rule;
 mod strata;
+mod study;
 #[cfg(test)]
 mod tests;
 
 use serde::{Deserialize, Serialize};
 use trefoil_schema::{Column, Domain, Schema, Table, Type};
 
+pub use atlas::Atlas;
 use filter::Events;
 pub use filter::quoted;
+pub use named::{Named, Saving};
 use rule::Rule;
 use strata::Stratum;
 pub use strata::{MAX_GROUPS, values_of};
+pub use study::Study;
 
 const MAX_RULES: usize = 20;
+const MAX_ALTERNATIVES: usize = 10;
+/// One small count should not withhold the others.
+const SUPPRESS: &str = "SET small_cells = 'suppress';\n";
 /// A label is a value of the answer, and a text there has a bounded width.
 const LABEL_BYTES: usize = 120;
 
@@ -30,29 +42,34 @@ type Result<T> = std::result::Result<T, String>;
 pub struct Cohort {
     /// A patient enters on the day of their first such event: the index date.
     entry: Events,
+    /// Or of one of these, if that comes earlier.
+    #[serde(default)]
+    or: Vec<Events>,
     /// Applied in order.
     rules: Vec<Rule>,
     /// What the patients who remain are counted by.
     strata: Vec<Stratum>,
 }
 
-/// The answer has the columns `step`, `criterion`, one for each stratum, and `patients`. Step 0 is the entry, step n
-/// is what rule n leaves, and the step after the last has the strata.
 #[derive(Debug, Serialize)]
 pub struct Query {
+    /// It counts the patients of each step.
     sql: String,
     /// Each step in words. The answer lacks the steps that leave too few patients.
     steps: Vec<String>,
+    /// A query of those who remain, which can be saved as a [`Named`] cohort.
+    members: String,
 }
 
 impl Cohort {
+    /// The answer has the columns `step`, `criterion`, one for each stratum, and `patients`. Step 0 is the entry, step n
+    /// is what rule n leaves, and the step after the last has the strata.
     pub fn query(&self, schema: &Schema) -> Result<Query> {
         if self.rules.len() > MAX_RULES {
             return Err(format!("a cohort has at most {MAX_RULES} rules"));
         }
-        let source = Source::of(schema, &self.entry.table)?;
-        let key = source.key();
-        let (mut views, mut steps) = (vec![self.entry_view(&source)?], vec![self.entry_label()]);
+        let key = Source::of(schema, &self.entry.table)?.key();
+        let (mut views, mut steps) = (vec![self.entry_view(schema, &key)?], vec![self.entry_label()]);
         for (before, rule) in self.rules.iter().enumerate() {
             let condition = rule.condition(schema).map_err(|why| format!("rule {}: {why}", before + 1))?;
             views.push(format!(
@@ -61,8 +78,10 @@ impl Cohort {
             ));
             steps.push(rule.label());
         }
+        let members =
+            format!("WITH {}\nSELECT {key}, index_date FROM step_{}", views.join(", "), self.rules.len());
 
-        let strata = strata::columns(&self.strata, &self.entry, schema)?;
+        let strata = strata::columns(&self.strata, &self.entries(), schema)?;
         let blanks: String = strata.iter().map(|it| format!("NULL AS {}, ", it.name)).collect();
         let count = format!("COUNT(DISTINCT {key}) AS patients");
         let step = |(number, label): (usize, &String)| {
@@ -88,28 +107,48 @@ impl Cohort {
         }
         let (views, counts) = (views.join(", "), counts.join("\nUNION ALL "));
         let order = places([1].into_iter().chain(3..3 + strata.len()));
-        Ok(Query {
-            sql: format!("SET small_cells = 'suppress';\nWITH {views}\n{counts}\nORDER BY {order}"),
-            steps,
-        })
+        Ok(Query { sql: format!("{SUPPRESS}WITH {views}\n{counts}\nORDER BY {order}"), steps, members })
     }
 
-    fn entry_view(&self, source: &Source) -> Result<String> {
-        let date = source.date().ok_or_else(|| format!("{} is not kept by date", self.entry.table))?;
-        let (key, table, date) = (source.key(), quoted(&self.entry.table), quoted(&date.name));
-        let mut terms = self.entry.conditions(source).map_err(|why| format!("entry event: {why}"))?;
-        // An event without a date is no entry.
-        terms.extend(source.date().filter(|date| date.nullable).map(|_| format!("t.{date} IS NOT NULL")));
-        let filter =
-            if terms.is_empty() { String::new() } else { format!("\n  WHERE {}", terms.join(" AND ")) };
-        Ok(format!(
-            "step_0 AS (\n  SELECT {key}, MIN({date}) AS index_date FROM {table} t{filter}\n  GROUP BY {key}\n)"
-        ))
+    fn entries(&self) -> Vec<&Events> {
+        [&self.entry].into_iter().chain(&self.or).collect()
+    }
+
+    fn entry_view(&self, schema: &Schema, key: &str) -> Result<String> {
+        if self.or.len() >= MAX_ALTERNATIVES {
+            return Err(format!("the entry event can have {MAX_ALTERNATIVES} alternatives at most"));
+        }
+        let rows = self.entries().into_iter().map(|entry| entry_rows(schema, entry));
+        let (date, rows) =
+            match &rows.collect::<Result<Vec<_>>>().map_err(|why| format!("entry event: {why}"))?[..] {
+                [only] => only.clone(),
+                several => {
+                    let selects = several
+                        .iter()
+                        .map(|(date, rows)| format!("SELECT {key}, {date} AS entry_date FROM {rows}"));
+                    (
+                        "entry_date".to_owned(),
+                        format!("(\n  {}\n  ) events", Vec::from_iter(selects).join("\n  UNION ALL ")),
+                    )
+                }
+            };
+        Ok(format!("step_0 AS (\n  SELECT {key}, MIN({date}) AS index_date FROM {rows}\n  GROUP BY {key}\n)"))
     }
 
     fn entry_label(&self) -> String {
-        format!("First in {}", self.entry.label())
+        format!("First in {}", Vec::from_iter(self.entries().into_iter().map(Events::label)).join("; or in "))
     }
+}
+
+/// The date of such events, and what follows `FROM` in a query of them.
+fn entry_rows(schema: &Schema, entry: &Events) -> Result<(String, String)> {
+    let source = Source::of(schema, &entry.table)?;
+    let date = source.date().ok_or_else(|| format!("{} is not kept by date", entry.table))?;
+    let mut terms = entry.conditions(&source)?;
+    // An event without a date is no entry.
+    terms.extend(date.nullable.then(|| format!("t.{} IS NOT NULL", quoted(&date.name))));
+    let filter = if terms.is_empty() { String::new() } else { format!("\n  WHERE {}", terms.join(" AND ")) };
+    Ok((quoted(&date.name), format!("{} t{filter}", quoted(&entry.table))))
 }
 
 /// Columns of the answer, by their numbers.
@@ -119,13 +158,14 @@ fn places(numbers: impl Iterator<Item = usize>) -> String {
 
 /// A table whose rows belong to patients. In the SQL its row is `t`, and the cohort's row is `c`.
 struct Source<'a> {
+    schema: &'a Schema,
     table: &'a Table,
 }
 
 impl<'a> Source<'a> {
     fn of(schema: &'a Schema, name: &str) -> Result<Source<'a>> {
         let table = schema.tables.iter().find(|table| table.name == name && is_about_patients(table));
-        Ok(Source { table: table.ok_or_else(|| format!("{name} is no table of patients' rows"))? })
+        Ok(Source { schema, table: table.ok_or_else(|| format!("{name} is no table of patients' rows"))? })
     }
 
     fn key(&self) -> String {

@@ -5,7 +5,7 @@ use std::num::NonZeroU8;
 use serde::Deserialize;
 use trefoil_schema::{Schema, Type};
 
-use super::{Events, Result, Source, quoted};
+use super::{Events, MAX_ALTERNATIVES, Result, Source, quoted};
 
 #[derive(Deserialize)]
 pub struct Rule {
@@ -13,11 +13,14 @@ pub struct Rule {
     excludes: bool,
     #[serde(flatten)]
     criterion: Criterion,
+    /// To meet any of these is to meet the rule too.
+    #[serde(default)]
+    or: Vec<Criterion>,
 }
 
 #[derive(Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
-enum Criterion {
+pub enum Criterion {
     /// The patient has so many such events.
     Events { events: Events, at_least: NonZeroU8, window: Option<Window> },
     /// The year of the index date, less a column that holds a year, is in a range.
@@ -26,14 +29,14 @@ enum Criterion {
 
 /// Days from the index date to the date in a column. Those before it are negative.
 #[derive(Deserialize)]
-struct Window {
+pub struct Window {
     column: String,
     days: Range,
 }
 
 /// Both ends are included, and either may be open.
 #[derive(Clone, Copy, Deserialize)]
-struct Range {
+pub struct Range {
     from: Option<i16>,
     to: Option<i16>,
 }
@@ -41,30 +44,51 @@ struct Range {
 impl Rule {
     /// What a patient must meet to stay.
     pub fn condition(&self, schema: &Schema) -> Result<String> {
-        let (events, at_least, window) = match &self.criterion {
+        if self.or.len() >= MAX_ALTERNATIVES {
+            return Err(format!("it can have {MAX_ALTERNATIVES} alternatives at most"));
+        }
+        let terms =
+            self.criteria().map(|it| it.condition(schema, self.excludes)).collect::<Result<Vec<_>>>()?;
+        Ok(terms.join(if self.excludes { "\n    AND " } else { "\n    OR " }))
+    }
+
+    pub fn label(&self) -> String {
+        let mut label = self.criterion.label(self.excludes);
+        for mut other in self.or.iter().map(|it| it.label(self.excludes)) {
+            other[..1].make_ascii_lowercase();
+            label += &format!("; {} {other}", if self.excludes { "and" } else { "or" });
+        }
+        label
+    }
+
+    fn criteria(&self) -> impl Iterator<Item = &Criterion> {
+        [&self.criterion].into_iter().chain(&self.or)
+    }
+}
+
+impl Criterion {
+    /// That the patient meets it, or if it `excludes`, does not.
+    pub fn condition(&self, schema: &Schema, excludes: bool) -> Result<String> {
+        // A patient of whom a test is not known is not included by it, and not excluded by it either.
+        let if_known = |test: String| if excludes { format!("({test}) IS NOT TRUE") } else { test };
+        let (events, at_least, window) = match self {
             Criterion::Events { events, at_least, window } => (events, at_least.get(), window),
             Criterion::Age { table, column, years } => {
                 let age = Source::of(schema, table)?.age(column)?;
-                return Ok(self.if_known(years.test(&age, |years| years.to_string())?));
+                return Ok(if_known(years.test(&age, |years| years.to_string())?));
             }
         };
         let source = Source::of(schema, &events.table)?;
         let mut terms = events.conditions(&source)?;
-        if let Some(Window { column, days }) = window {
-            let date = source.column(column)?;
-            if source.date() == Some(date) {
-                terms.push(days.test(&format!("t.{}", quoted(column)), day)?);
-            } else if source.table.order_column.is_none() && date.ty == Type::Date && at_least == 1 {
+        if let Some(window) = window {
+            let date = source.column(&window.column)?;
+            if source.table.order_column.is_none() && date.ty == Type::Date && at_least == 1 {
                 // Such a date, of death for one, is a fact about the person. It is cheap once there is only one.
-                return Ok(self.if_known(days.test(&source.least(date, &terms), day)?));
-            } else {
-                return Err(format!(
-                    "events are counted in a window only of the date that orders {}",
-                    events.table
-                ));
+                return Ok(if_known(window.days.test(&source.least(date, &terms), day)?));
             }
+            terms.push(window.term(&source)?);
         }
-        Ok(match (at_least, self.excludes) {
+        Ok(match (at_least, excludes) {
             (1, false) => format!("EXISTS ({})", source.select("1", &terms)),
             (1, true) => format!("NOT EXISTS ({})", source.select("1", &terms)),
             (_, false) => format!("({}) >= {at_least}", source.select("COUNT(*)", &terms)),
@@ -72,27 +96,42 @@ impl Rule {
         })
     }
 
-    /// A patient of whom `test` is not known is not included by it, and not excluded by it either.
-    fn if_known(&self, test: String) -> String {
-        if self.excludes { format!("({test}) IS NOT TRUE") } else { test }
-    }
-
-    pub fn label(&self) -> String {
-        match &self.criterion {
+    pub fn label(&self, excludes: bool) -> String {
+        match self {
             Criterion::Events { events, at_least, window } => {
-                let how_many = match (at_least.get(), self.excludes) {
+                let how_many = match (at_least.get(), excludes) {
                     (1, false) => "Any".to_owned(),
                     (1, true) => "None".to_owned(),
                     (count, false) => format!("At least {count}"),
                     (count, true) => format!("Fewer than {count}"),
                 };
-                let when = |Window { column, days }: &Window| format!(", {column} on day {}", days.label());
-                format!("{how_many} in {}{}", events.label(), window.as_ref().map(when).unwrap_or_default())
+                format!(
+                    "{how_many} in {}{}",
+                    events.label(),
+                    window.as_ref().map(Window::label).unwrap_or_default()
+                )
             }
             Criterion::Age { years, .. } => {
-                format!("{} {} at entry", if self.excludes { "Not aged" } else { "Aged" }, years.label())
+                format!("{} {} at entry", if excludes { "Not aged" } else { "Aged" }, years.label())
             }
         }
+    }
+}
+
+impl Window {
+    /// That an event lies in it.
+    pub(super) fn term(&self, source: &Source) -> Result<String> {
+        if source.date() != Some(source.column(&self.column)?) {
+            return Err(format!(
+                "events are counted in a window only of the date that orders {}",
+                source.table.name
+            ));
+        }
+        self.days.test(&format!("t.{}", quoted(&self.column)), day)
+    }
+
+    pub fn label(&self) -> String {
+        format!(", {} on day {}", self.column, self.days.label())
     }
 }
 

@@ -33,13 +33,13 @@ pub struct Expression {
 }
 
 /// Each stratum, under a name of its own.
-pub fn columns(strata: &[Stratum], entry: &Events, schema: &Schema) -> Result<Vec<Expression>> {
+pub fn columns(strata: &[Stratum], entries: &[&Events], schema: &Schema) -> Result<Vec<Expression>> {
     if strata.len() > MAX_STRATA {
         return Err(format!("a cohort has at most {MAX_STRATA} strata"));
     }
     let (mut columns, mut all_groups) = (Vec::<Expression>::new(), 1_u128);
     for stratum in strata {
-        let expression = stratum.expression(entry, schema)?;
+        let expression = stratum.expression(entries, schema)?;
         let mut name = expression.name.clone();
         all_groups = all_groups.saturating_mul(expression.groups);
         if all_groups > MAX_GROUPS {
@@ -58,10 +58,10 @@ pub fn columns(strata: &[Stratum], entry: &Events, schema: &Schema) -> Result<Ve
 }
 
 impl Stratum {
-    fn expression(&self, entry: &Events, schema: &Schema) -> Result<Expression> {
+    fn expression(&self, entries: &[&Events], schema: &Schema) -> Result<Expression> {
         let (table, name, cuts) = match self {
             Stratum::Year => {
-                let days = Source::of(schema, &entry.table)?.date().map_or(0, values_of);
+                let days = Source::of(schema, &entries[0].table)?.date().map_or(0, values_of);
                 return Ok(Expression::plain(
                     "entry_year",
                     "EXTRACT(YEAR FROM c.index_date)".into(),
@@ -75,10 +75,14 @@ impl Stratum {
         };
         let source = Source::of(schema, table)?;
         let column = source.column(name)?;
-        let value = match source.date() {
-            Some(date) if *table == entry.table => source.first(column, date, &entry.conditions(&source)?),
-            Some(_) => return Err(format!("{table} is neither the entry's table nor one without dates")),
-            None => source.least(column, &[]),
+        let value = match (source.date(), entries) {
+            (Some(date), [entry]) if *table == entry.table => {
+                source.first(column, date, &entry.conditions(&source)?)
+            }
+            (Some(_), _) => {
+                return Err(format!("{table} is neither the only entry's table nor one without dates"));
+            }
+            (None, _) => source.least(column, &[]),
         };
         match (&cuts[..], column.ty.scale()) {
             ([], _) => Ok(Expression::plain(name, value, values_of(column))),

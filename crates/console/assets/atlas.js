@@ -1,0 +1,31 @@
+// A cohort definition as ATLAS exports it: Circe's JSON.
+
+import { definitionTab } from "./definition.js";
+import { card, h } from "./dom.js";
+import { checkbox } from "./filters.js";
+
+function fields(form, atlas) {
+  const take = (json) => {
+    atlas.json = json;
+    form.changed();
+  };
+  const attributes = { "aria-label": "Circe's JSON", placeholder: "or paste its JSON here", spellcheck: "false" };
+  const text = h("textarea", { ...attributes, oninput: () => take(text.value) }, atlas.json);
+  const onchange = async ({ target }) => target.files[0] && take((text.value = await target.files[0].text()));
+  return card(
+    "A definition from ATLAS",
+    h("small", {}, "It needs OMOP's tables"),
+    h("input", { type: "file", accept: ".json,.txt", "aria-label": "Definition file", onchange }),
+    text,
+    checkbox(form, "No person's observation periods overlap", atlas, "disjoint_periods"),
+    h("div.footer", {}, "That asks a cheaper query. If some do overlap, its counts may differ from Circe's."),
+  );
+}
+
+export const atlasTab = (app) =>
+  definitionTab(app, "atlas", {
+    blank: { json: "", disjoint_periods: false },
+    isBlank: ({ json }) => json.trim() === "",
+    draw: fields,
+    advice: "Choose a definition, and run it to see how many people each inclusion rule leaves.",
+  });

@@ -1,0 +1,67 @@
+// The tab of a cohort's definition, the builder's or ATLAS's: it is run for its attrition, or saved under a name.
+
+import * as api from "./api.js";
+import { cohortCards } from "./attrition.js";
+import { button, card, h, iconButton, problemBox, show } from "./dom.js";
+import { createForm } from "./form.js";
+import { createRunner } from "./runner.js";
+import { highlight } from "./sql.js";
+
+/** With no `query`, the table is dropped. */
+async function save(app, name, query, form) {
+  const sql = await api.post("saving", { name, query });
+  await api.run({ sql, snapshot: app.snapshot(), makes: form && { name, form } }, undefined, () => {});
+  await app.refresh();
+}
+
+/** A list of saved tables, to open again or to drop. */
+export function savedCard(app, title, tables, tools) {
+  const fault = h("div");
+  const item = ({ name, snapshot, form }) => {
+    const drop = () => confirm(`Drop the table ${name}?`) && save(app, name).catch((problem) => show(fault, problemBox(problem)));
+    const open = form?.definition && button("Open", () => app.open(form.tab, form.definition, name), "link");
+    const actions = h("span.tools", {}, open, iconButton(`Drop ${name}`, "×", drop));
+    return h("div.line", { role: "group", "aria-label": name }, h("b", {}, name), h("span.tag", {}, `snapshot ${snapshot}`), actions);
+  };
+  return tables.length > 0 && card(title, tools, tables.map(item), fault);
+}
+
+export function definitionTab(app, tab, { draw, advice, ...options }) {
+  const cards = (answer, { steps, definition }) => cohortCards(answer, steps, app.network.minCell, definition.strata ?? []);
+  const runner = createRunner(app, { cards, placeholder: h("p.empty", {}, advice) });
+  const [name, outcome, sql] = [h("input", { "aria-label": "Cohort's name", placeholder: "Name this cohort" }), h("span.words"), h("pre.code")];
+  const sqlCard = card("Its SQL", button("Open in the editor", () => app.open("sql", sql.textContent)), sql);
+
+  const keep = button("Save", async () => {
+    const [chosen, order] = [name.value.trim(), await form.settled().catch(() => null)];
+    if (!order) return show(outcome, "Finish the definition first.");
+    if (app.network.views.some((view) => view.name === chosen) && !confirm(`Replace ${chosen}?`)) return;
+    keep.disabled = true;
+    try {
+      await save(app, chosen, order.members, { tab, definition: order.definition, sql: order.sql, steps: order.steps });
+      show(outcome, `Saved as ${chosen}. Compare it, or name it in any query.`);
+    } catch (problem) {
+      show(outcome, problemBox(problem));
+    }
+    keep.disabled = false;
+  });
+  const load = (definition, saved = "") => {
+    name.value = saved;
+    form.load(definition);
+  };
+  const form = createForm(app, tab, runner, {
+    ...options,
+    draw: (...given) => [draw(...given), savedCard(app, "Saved cohorts", app.cohorts(), button("New", () => load(options.blank), "link"))],
+    prepare(query, definition) {
+      sqlCard.hidden = !query;
+      show(sql, query && highlight(query.sql));
+      if (query?.members !== lastMembers) show(outcome);
+      lastMembers = query?.members;
+      return query && { ...query, definition, cohort: tab === "cohort" ? definition : null };
+    },
+  });
+  let lastMembers;
+  form.redraw();
+  const top = h("section.card.flush", {}, runner.bar, h("div.bar.saving", {}, name, keep, outcome));
+  return { elements: [form.element, h("div.work", {}, top, runner.output, sqlCard)], load, update: form.redraw };
+}

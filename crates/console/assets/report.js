@@ -1,0 +1,142 @@
+// Runs a comparison step by step, and shows its report, which can be saved as one file.
+
+import { attritionCard } from "./attrition.js";
+import { balanceCard, baselineCard } from "./baseline.js";
+import { footer } from "./cells.js";
+import { button, card, download, h, problemBox } from "./dom.js";
+import { bytes, duration, plural } from "./format.js";
+import { curvesCard, incidenceCard, ratiosCard } from "./outcomes.js";
+import { highlight } from "./sql.js";
+
+export const ADJUSTMENTS = {
+  terms: "the covariates as terms",
+  fifths: "strata by fifths of a propensity score",
+  weights: "inverse probability weights",
+  matching: "1:1 matching on a propensity score",
+};
+const TITLES = {
+  patients: "The table of the patients",
+  baseline: "Table 1",
+  incidence: "Incidence",
+  curves: "Kaplan-Meier curves",
+  logRank: "Log-rank test",
+  crude: "Unadjusted model",
+  scores: "Propensity scores",
+  balance: "Balance after adjustment",
+  adjusted: "Adjusted model",
+};
+
+export function studyNotice() {
+  const how = [" Ask a steward for one, add it with ", h("code", {}, "trefoil approvals add FILE"), ", and start the console again."];
+  return h("p.notice", {}, h("b", {}, "Survival curves and hazard ratios need a study."), " By yourself you get attrition, Table 1 and incidence.", how);
+}
+
+/** The file has no script, and may load nothing. */
+async function saveReport(report, name) {
+  const copy = report.cloneNode(true);
+  for (const control of copy.querySelectorAll("button")) control.remove();
+  for (const details of copy.querySelectorAll("details")) details.open = true;
+  const styles = await Promise.all(["style.css", "sql.css"].map(async (file) => (await fetch(file)).text()));
+  const head = [
+    h("meta", { charset: "utf-8" }),
+    h("meta", { "http-equiv": "content-security-policy", content: "default-src 'none'; style-src 'unsafe-inline'" }),
+    document.querySelector("meta[name=viewport]"),
+    h("title", {}, copy.querySelector("h1").textContent),
+  ];
+  const parts = ['<!doctype html>\n<html lang="en">', ...head.map((it) => it.outerHTML), `<style>${styles.join("")}</style>`, h("body.paper", {}, copy).outerHTML];
+  download(name, new Blob(parts, { type: "text/html" }));
+}
+
+function designCard(network, { definition, outcome, ends, variables, snapshot }, tools) {
+  const { target, comparator, adjustment } = definition;
+  const cohort = (name) => [h("b", {}, name), network.views.find((view) => view.name === name)?.form?.steps?.map((step) => `. ${step}`)];
+  const detail = { matching: `, within ${adjustment.caliper}, and strata by pair`, weights: " and robust errors" }[adjustment.by] ?? "";
+  const today = new Date().toISOString().slice(0, 10);
+  const facts = {
+    Target: cohort(target),
+    Comparator: cohort(comparator),
+    Outcome: `The first ${outcome}`,
+    "At risk": `From day 1 until the first of: the outcome; ${ends.join("; ")}`,
+    Patients: "Each counts in the cohort entered first. Those who entered both on one day, or have no day at risk, are left out",
+    Model: network.mayFit && `Cox's, with Efron's ties${variables.length > 0 ? `; adjusted with ${ADJUSTMENTS[adjustment.by]}${detail}` : ""}`,
+    Data: [h("b", {}, `Snapshot ${snapshot}`), ` of a network of ${plural(network.hospitals, "hospital")}`],
+    Asked: `By ${network.researcher}${network.study ? `, under the study ${network.study}` : ""}, on ${today}, with Trefoil ${network.version}`,
+  };
+  const list = Object.entries(facts).map(([term, text]) => text && [h("dt", {}, term), h("dd", {}, text)]);
+  const caution = `A cell is masked if it rests on fewer than ${network.minCell} patients. A difference of two counts can still be smaller: check before you publish.`;
+  const title = h("div.title", {}, h("h1", {}, `${target} against ${comparator}`), tools);
+  return h("section.card", {}, title, h("dl", {}, list), network.minCell && footer(caution));
+}
+
+function methodsCard({ cohorts, snapshot }, steps) {
+  const item = (title, note, sql) => h("details", {}, h("summary", {}, title, h("small", {}, note)), h("pre.code", {}, highlight(sql)));
+  const note = ({ answer, problem, isKept }) => {
+    if (!answer) return isKept ? "saved earlier" : problem ? "no answer" : "not asked";
+    return [duration(answer.seconds), answer.stats && `${bytes(answer.stats.bytes_sent[0])} from each party`].filter(Boolean).join(" · ");
+  };
+  const items = [cohorts.map(([name, sql]) => item(`The cohort ${name}`, "", sql)), steps.map((step) => item(step.title, note(step), step.sql))];
+  return card("SQL", h("small", {}, "Each step can be given to ", h("code", {}, `trefoil query --snapshot ${snapshot}`)), items);
+}
+
+/** The cards of the steps that have ended. */
+function findings(network, { definition, variables }, steps) {
+  const names = [definition.target, definition.comparator];
+  const answers = Object.fromEntries(steps.map(({ id, answer }) => [id, answer]));
+  const models = [["Unadjusted", answers.crude], ["Adjusted", answers.adjusted]].filter(([, answer]) => answer);
+  const ratios = ({ answer }) => answer === models.at(-1)[1] && ratiosCard("Hazard ratios", models, variables, names);
+  const cards = {
+    attrition: ({ title, answer, labels }) => attritionCard(title, answer, labels, network.minCell),
+    baseline: ({ title, answer }) => baselineCard(title, answer, variables, names),
+    incidence: ({ title, answer }) => incidenceCard(title, answer, names),
+    curves: ({ title, answer }) => curvesCard(title, answer, answers.logRank, names, network.minCell),
+    balance: ({ title, answer }) => answers.baseline && balanceCard(title, answer, answers.baseline, variables, names),
+    crude: ratios,
+    adjusted: ratios,
+  };
+  return steps.map((step) => (step.problem ? card(step.title, null, problemBox(step.problem)) : step.answer && cards[step.id]?.(step)));
+}
+
+/** A cohort that was saved from a form has its attrition asked too. */
+function stepsOf(views, { definition, steps }) {
+  const attrition = (name) => {
+    const form = views.find((view) => view.name === name)?.form;
+    return form?.steps ? { id: "attrition", title: `Attrition of ${name}`, sql: form.sql, labels: form.steps } : [];
+  };
+  const own = (step) => {
+    const [name, digest] = step.table ?? [];
+    const earlier = views.find((view) => view.name === name);
+    const makes = step.table && { name, form: { tab: "study", digest, definition } };
+    return { ...step, title: TITLES[step.id], makes, isKept: earlier && earlier.form?.digest === digest, isAnothers: earlier && earlier.form?.tab !== "study" };
+  };
+  return [...[definition.target, definition.comparator].flatMap(attrition), ...steps.map(own)];
+}
+
+/** No answer decides what is asked next, or the parties would learn from that which was withheld. */
+export async function conductStudy(app, protocol, ask, display, signal) {
+  await app.refresh();
+  const { network } = app;
+  const [snapshot, steps] = [protocol.snapshot, stepsOf(network.views, protocol)];
+  if (![null, snapshot].includes(app.snapshot())) {
+    throw { message: `The cohorts are of snapshot ${snapshot}, and snapshot ${app.snapshot()} is chosen. Save them again to compare them on that.` };
+  }
+  if (steps.some((step) => step.isAnothers && !confirm(`Replace the table ${step.makes.name}?`))) return;
+
+  const draw = (isWhole) => {
+    const save = isWhole && button("Save the report", () => saveReport(report, `${protocol.definition.name}-snapshot-${snapshot}.html`));
+    const parts = [designCard(network, protocol, save), findings(network, protocol, steps), !network.mayFit && studyNotice()];
+    const report = h("div.report", {}, parts, isWhole && methodsCard(protocol, steps));
+    display(report);
+  };
+  const due = steps.filter((step) => !step.isKept && (network.mayFit || !step.needsStudy));
+  for (const [index, step] of due.entries()) {
+    draw(false);
+    try {
+      step.answer = await ask({ sql: step.sql, snapshot, makes: step.makes }, `${index + 1} of ${due.length}: ${step.title}`);
+    } catch (problem) {
+      step.problem = signal.aborted ? { message: "Cancelled." } : problem;
+      // Whether a table can be saved does not depend on its rows.
+      if (signal.aborted || step.makes) break;
+    }
+  }
+  draw(true);
+}

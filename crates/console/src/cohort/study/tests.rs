@@ -1,0 +1,108 @@
+//! Random comparisons: each table must be made by scans, and rightly, and self-service must be able to describe it.
+
+use serde_json::{Value, json};
+use trefoil_judge::{Data, Oracle, SCHEMA, Verdict};
+use trefoil_operators::{Heading, Kind};
+use trefoil_plan::{Disclosure, Options};
+use trefoil_schema::{Sizes, Type};
+
+use super::*;
+use crate::cohort::Cohort;
+use crate::cohort::random::{Builder, OMOP};
+
+/// As the proxy would save it. Some have a date of exit, as ATLAS's do.
+fn saved(builder: &mut Builder, schema: &Schema, name: &str) -> View {
+    let mut cohort =
+        if builder.choices.chance(30) { builder.cohort_with_alternatives() } else { builder.cohort() };
+    cohort["strata"] = json!([]);
+    cohort["rules"].as_array_mut().unwrap().truncate(1);
+    let mut query = serde_json::from_value::<Cohort>(cohort).unwrap().query(schema).unwrap().members;
+    let mut columns = vec![("who", Kind::Integer), ("since", Kind::Date)];
+    if builder.choices.chance(30) {
+        query = format!("SELECT *, index_date + 100 FROM ({query}) members");
+        columns.push(("till", Kind::Date));
+    }
+    let definition =
+        format!("{name}({}) AS TABLE ({query})", Vec::from_iter(columns.iter().map(|it| it.0)).join(", "));
+    let columns = Vec::from_iter(columns.into_iter().map(|(name, kind)| Heading { name: name.into(), kind }));
+    let table = json!({"snapshot": 1, "columns": [], "is_declared": false, "parts": []});
+    serde_json::from_value(
+        json!({"name": name, "definition": definition, "columns": columns, "table": table}),
+    )
+    .unwrap()
+}
+
+fn occurrence(builder: &mut Builder) -> Value {
+    let source = builder.table(|source| source.table.columns.iter().any(|it| it.ty == Type::Date));
+    match builder.column(&source, |it| it.ty == Type::Date).filter(|_| builder.choices.chance(80)) {
+        Some(date) => json!({"kind": "events", "events": builder.events(&source), "column": date.name}),
+        None => json!({"kind": "cohort", "name": "third"}),
+    }
+}
+
+fn covariate(builder: &mut Builder) -> Value {
+    let mut covariate = builder.rule();
+    let other = if covariate["kind"] == "age" {
+        "age"
+    } else if covariate["at_least"] == 1 {
+        "flag"
+    } else {
+        "count"
+    };
+    covariate["measure"] = json!(builder.choices.pick(&["flag", "year", other, other]));
+    covariate["label"] = json!(builder.choices.pick(&["", "'; é\" ~ +"]));
+    covariate
+}
+
+/// The steps that need no study, each with the tables that it reads spelled out.
+fn descriptions(schema: &Schema, seed: u64) -> Vec<String> {
+    let builder = &mut Builder::new(schema, seed);
+    let views = ["first", "second", "third"].map(|name| saved(builder, schema, name));
+    let mut some = |least, draw: fn(&mut Builder) -> Value| {
+        Value::from_iter((0..least + builder.choices.below(3)).map(|_| draw(builder)))
+    };
+    let study = json!({
+        "name": "analytic", "target": "first", "comparator": "second", "outcomes": some(1, occurrence), "days": 365,
+        "last_day": "2060-01-01", "ends_at_exit": true, "censors": some(0, occurrence), "covariates": some(1, covariate),
+        "adjustment": {"by": "terms"}, "points": 4, "max_rows": 1024,
+    });
+    let steps =
+        serde_json::from_value::<Study>(study).unwrap().protocol(schema, &views, false).unwrap().steps;
+    let table = steps[0].sql.split_once(" AS\n").unwrap().1.strip_suffix(";\nCOMMIT").unwrap();
+    let with =
+        format!("WITH {}, analytic AS TABLE ({table})\n", views.map(|view| view.definition).join(", "));
+    let open = steps[1..].iter().filter(|step| !step.needs_study);
+    open.map(|step| step.sql.replace(SUPPRESS, &with)).collect()
+}
+
+fn passes_the_policy_and_sorts_nothing(ddl: &str) {
+    let schema = Schema::parse(ddl, 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![1 << 20; schema.tables.len()]);
+    let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
+    for sql in (0..12).flat_map(|seed| descriptions(&schema, seed)) {
+        let plan = trefoil_plan::compile(&schema, &sizes, &format!("{SUPPRESS}{sql}"), &options);
+        let plan = plan.unwrap_or_else(|error| panic!("{error}\n{sql}"));
+        assert!(plan.sorts().all(|sort| !sort.is_large), "it sorts:\n{sql}");
+    }
+}
+
+#[test]
+fn tidewater_comparisons_are_cheap_and_allowed() {
+    passes_the_policy_and_sorts_nothing(SCHEMA);
+}
+
+#[test]
+fn omop_comparisons_are_cheap_and_allowed() {
+    passes_the_policy_and_sorts_nothing(OMOP);
+}
+
+#[test]
+fn the_answers_equal_postgresqls() {
+    let mut oracle = Oracle::open().unwrap();
+    let schema = oracle.schema.clone();
+    oracle.load(&Data::hostile(&schema, 1, 2)).unwrap();
+    for sql in (100..112).flat_map(|seed| descriptions(&schema, seed)) {
+        let verdict = oracle.judge(&sql.replace(" AS TABLE ", " AS ")).unwrap();
+        assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?}\n{sql}");
+    }
+}

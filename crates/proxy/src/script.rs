@@ -1,0 +1,51 @@
+//! Statements that a client runs one after another, up to the first error, as psql runs a file.
+
+use trefoil_client::query::QueryError;
+
+use crate::{Error, Session, Text, WithViews};
+
+/// The client executes the `statements`, and then asks the [`Script::ending`] as it asks any query.
+pub struct Script<'s, 'a> {
+    session: &'s Session,
+    /// All but a last query. A rehearsal has no queries here.
+    pub statements: Vec<&'a str>,
+    /// The last statement, if it is a query.
+    pub last_query: Option<&'a str>,
+    /// The definitions of the views that were there at the start.
+    before: Vec<String>,
+}
+
+impl<'s, 'a> Script<'s, 'a> {
+    /// Any other text goes to the parties as it was written, since a steward may have approved it so.
+    pub fn needs_session(sql: &str) -> bool {
+        let needs_one = |text: Text<'_>| match text.word(0).as_str() {
+            "create" | "drop" | "insert" | "truncate" | "refresh" | "analyze" | "begin" => true,
+            "set" => text.word(1) == "snapshot",
+            _ => false,
+        };
+        Text::new(sql).is_ok_and(|text| text.statements().any(|it| Text::new(it).is_ok_and(needs_one)))
+    }
+
+    /// Nothing is run yet.
+    pub fn new(session: &'s Session, sql: &'a str) -> Result<Self, Error> {
+        let mut statements = Vec::from_iter(Text::new(sql)?.statements());
+        let last_query = statements.pop_if(|last| Script::is_query(last));
+        statements.retain(|it| !session.is_rehearsal() || !Script::is_query(it));
+        let before = session.views()?.into_iter().map(|view| view.definition).collect();
+        Ok(Script { session, statements, last_query, before })
+    }
+
+    /// Whether a statement gives rows of the network's.
+    pub fn is_query(statement: &str) -> bool {
+        Text::new(statement).is_ok_and(|text| text.is_query())
+    }
+
+    /// What is still to be sent: the last query, or else the storing of a last table, which a rehearsal leaves undone.
+    pub async fn ending(&self) -> Result<Option<WithViews>, QueryError> {
+        if let Some(query) = self.last_query {
+            return self.session.with_views(query).await.map(Some);
+        }
+        let table = self.session.views()?.pop().filter(|view| !self.before.contains(&view.definition));
+        Ok(table.filter(|_| self.session.is_rehearsal()).and_then(|table| WithViews::storing(&table)))
+    }
+}
