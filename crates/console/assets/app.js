@@ -88,7 +88,7 @@ async function start() {
 
   const visit = (id) => {
     openTab(id);
-    if (id === "history") showHistory(byId(id), open);
+    if (id === "history") showHistory(byId(id), app.open);
   };
   for (const tab of tabs) tab.addEventListener("click", () => visit(tab.getAttribute("aria-controls")));
   visit(sessionStorage.getItem("tab") ?? "cohort");

@@ -18,7 +18,7 @@ function drawSteps(steps, minCell, width) {
   const drops = known.filter((it) => it.before - it.patients >= (minCell ?? 1));
   const marks = [
     Plot.barX(rows, { ...bar, x: () => widest, fill: "currentColor", opacity: 0.05 }),
-    Plot.barX(rows, { ...bar, x: "before", opacity: 0.2 }),
+    Plot.barX(known, { ...bar, x: "before", opacity: 0.2 }),
     Plot.barX(known, { ...bar, x: "patients" }),
     Plot.text(rows, { ...left, text: "index", dx: -20, dy: 7, fontWeight: 600 }),
     Plot.text(rows, { ...left, text: (it) => shorten(it.label, Math.floor((width - 130) / 6.2)), title: "label", dy: -13 }),

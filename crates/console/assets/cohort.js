@@ -2,7 +2,7 @@
 
 import { ageCriterion, criterionFields, eventsCriterion } from "./criteria.js";
 import { card, h, iconButton } from "./dom.js";
-import { adder, filterLines, line, listField, names, picker, remover, words } from "./filters.js";
+import { adder, filterLines, line, listField, names, picker, remover, usable, words } from "./filters.js";
 import { definitionTab } from "./definition.js";
 
 function entryCard(form, cohort) {

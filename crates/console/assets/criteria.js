@@ -44,7 +44,7 @@ function eventsFields(form, rule) {
   const howMany = numberField(form, "At least", rule, "at_least", { min: 1, max: 255, placeholder: "" });
   const { lines, more } = filterLines(form, rule.events, table);
   return {
-    head: [rule.measure === "count" ? words("rows in") : table.order ? [words("if at least"), howMany, words("in")] : words("if in"), picker(form, "Table", names(form.schema.tables), table.name, choose)],
+    head: [rule.measure === "count" ? [words("at most"), numberField(form, "Cap", rule, "most", { min: 1, placeholder: "all" }), words("rows in")] : table.order ? [words("if at least"), howMany, words("in")] : words("if in"), picker(form, "Table", names(form.schema.tables), table.name, choose)],
     body: [windowLine(form, rule, table), lines],
     more,
   };

@@ -77,7 +77,7 @@ function drawRatios(rows, width) {
     height: 30 * rows.length + 50,
     marginLeft: 84,
     marginBottom: 40,
-    x: { type: "log", base: 2, domain: [1 / reach, reach], tickFormat: (it) => `${+it.toPrecision(2)}`, label: "Hazard ratio", labelAnchor: "center", labelArrow: false },
+    x: { type: "log", base: 2, domain: [1 / reach, reach], ticks: [-1, -0.5, 0, 0.5, 1].map((power) => reach ** power), tickFormat: (it) => `${+it.toPrecision(2)}`, label: "Hazard ratio", labelAnchor: "center", labelArrow: false },
     y: { type: "point", domain: rows.map((it) => it.label), label: null, tickSize: 0 },
     marks: [
       Plot.ruleX([1], { strokeDasharray: "3 3", opacity: 0.5 }),

@@ -63,7 +63,8 @@ function designCard(network, { definition, outcome, ends, variables, snapshot },
     Asked: `By ${network.researcher}${network.study ? `, under the study ${network.study}` : ""}, on ${today}, with Trefoil ${network.version}`,
   };
   const list = Object.entries(facts).map(([term, text]) => text && [h("dt", {}, term), h("dd", {}, text)]);
-  const caution = `A cell is masked if it rests on fewer than ${network.minCell} patients. A difference of two counts can still be smaller: check before you publish.`;
+  const outside = network.study ? "" : ", or leaves out so few, such as those with a zero or no value";
+  const caution = `A cell is masked if it rests on fewer than ${network.minCell} patients${outside}. A difference of two counts can still be smaller: check before you publish.`;
   const title = h("div.title", {}, h("h1", {}, `${target} against ${comparator}`), tools);
   return h("section.card", {}, title, h("dl", {}, list), network.minCell && footer(caution));
 }
@@ -111,6 +112,21 @@ function stepsOf(views, { definition, steps }) {
   return [...[definition.target, definition.comparator].flatMap(attrition), ...steps.map(own)];
 }
 
+/** The steps of the last report. */
+let lastSteps = [];
+
+/** Takes over what the last report has of the same queries on the same tables, unless that leaves nothing to ask. */
+function carryOver(due, steps) {
+  let digest = steps.find((step) => step.table).table[1];
+  for (const step of steps) step.key = `${(digest = step.table?.[1] ?? digest)} ${step.sql}`;
+  // A withheld answer is taken over like any other.
+  const endingOf = (step) => lastSteps.find((it) => it.key === step.key && !it.table && (it.answer || it.problem?.title === "No answer"));
+  const rest = due.filter((step) => !endingOf(step));
+  if (rest.length > 0) for (const step of due) Object.assign(step, { answer: endingOf(step)?.answer, problem: endingOf(step)?.problem });
+  lastSteps = steps;
+  return rest.length > 0 ? rest : due;
+}
+
 /** No answer decides what is asked next, or the parties would learn from that which was withheld. */
 export async function conductStudy(app, protocol, ask, display, signal) {
   await app.refresh();
@@ -127,7 +143,7 @@ export async function conductStudy(app, protocol, ask, display, signal) {
     const report = h("div.report", {}, parts, isWhole && methodsCard(protocol, steps));
     display(report);
   };
-  const due = steps.filter((step) => !step.isKept && (network.mayFit || !step.needsStudy));
+  const due = carryOver(steps.filter((step) => !step.isKept && (network.mayFit || !step.needsStudy)), steps);
   for (const [index, step] of due.entries()) {
     draw(false);
     try {

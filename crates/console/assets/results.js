@@ -8,7 +8,7 @@ import { drawChart } from "./series.js";
 
 export function tableCard(answer) {
   const { number, columns, rows, stats, seconds } = answer;
-  const cell = (value, at) => (value === null ? h("td.null", {}, answer.suppression ? "masked or NULL" : "NULL") : h(`td.${columns[at].kind}`, {}, value));
+  const cell = (value, at) => (value === null ? h(`td.null.${columns[at].kind}`, {}, answer.hasMasked ? "masked or NULL" : "NULL") : h(`td.${columns[at].kind}`, {}, value));
   const cells = table(columns.map(({ name, kind }) => h(`th.${kind}`, {}, name)), rows.map((row) => row.map(cell)));
 
   const facts = [

@@ -71,7 +71,7 @@ function covariatesCard(form, { covariates }) {
     const kind = words({ age: "age at entry", year: "year of entry", flag: "yes or no", count: "a count" }[measure]);
     const first = h("div.line", {}, h("span.badge", {}, `${index + 1}`), label, kind, remover(form, "Remove this covariate", covariates, covariate));
     const attributes = { role: "group", "aria-label": `Covariate ${index + 1}` };
-    return h("div.rule.covariate", attributes, first, head && line(measure === "flag" ? "yes" : "of", head), body, more && line(null, more));
+    return h("div.rule.covariate", attributes, first, head && line(measure === "flag" ? "yes" : "count", head), body, more && line(null, more));
   };
   const person = tables.find((table) => !table.order);
   const add = (name, make) => adder(form, name, covariates, () => ({ label: "", ...make() }));
@@ -79,7 +79,7 @@ function covariatesCard(form, { covariates }) {
     years.length > 0 && add("age", () => ({ label: "Age", measure: "age", ...years[0] })),
     person && add("trait", () => ({ measure: "flag", ...eventsCriterion(person) })),
     add("history", () => ({ measure: "flag", ...eventsCriterion(dated[0], YEAR_BEFORE) })),
-    add("count", () => ({ measure: "count", ...eventsCriterion(dated[0], YEAR_BEFORE) })),
+    add("count", () => ({ measure: "count", most: 10, ...eventsCriterion(dated[0], YEAR_BEFORE) })),
     add("year", () => ({ label: "Year of entry", measure: "year" })),
   ];
   return card("Covariates", adders, covariates.length > 0 ? covariates.map(box) : h("p.hint", {}, "They make Table 1, and the estimate is adjusted for them."));
@@ -109,8 +109,10 @@ export function studyTab(app) {
   const runner = createRunner(app, {
     conduct: (...given) => conductStudy(app, ...given),
     placeholder: [!app.network.mayFit && studyNotice(), advice],
-    costOf: "The table of the patients:",
+    costOf: app.network.mayFit ? "The table of the patients:" : "Table 1:",
   });
+  // A table that is not kept in shares costs nothing until it is read.
+  const upToFirstCost = ([table, baseline]) => (app.network.mayFit ? table.sql : `${table.sql};\n${baseline.sql}`);
   const follow = { days: 365, last_day: "", ends_at_exit: true, censors: [], points: 6 };
   const analysis = { covariates: [], adjustment: { by: "terms", caliper: 0.01 }, name: "analytic", max_rows: 4096 };
   const form = createForm(app, "study", runner, {
@@ -122,7 +124,7 @@ export function studyTab(app) {
       [adjustmentCard, tableCard].map((part) => part(app, form, study)),
       savedCard(app, "Saved comparisons", app.network.views.filter((view) => view.form?.tab === "study")),
     ],
-    prepare: (protocol, definition) => protocol && { ...protocol, sql: protocol.steps[0].sql, definition },
+    prepare: (protocol, definition) => protocol && { ...protocol, sql: upToFirstCost(protocol.steps), definition },
   });
   form.redraw();
   return { elements: [form.element, h("div.work", {}, h("section.card.flush", {}, runner.bar), runner.output)], load: form.load, update: form.redraw };

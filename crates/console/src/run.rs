@@ -125,6 +125,7 @@ impl Answers {
             "rows": shown.collect::<Value>(),
             "count": rows.rows.len(),
             "suppression": rows.suppression.map(|suppression| suppression.to_string()),
+            "hasMasked": rows.suppression.is_some_and(|it| it.masked_cells > 0),
             "stats": stats,
             "seconds": seconds,
         });

@@ -1,10 +1,88 @@
 //! `trefoil console`, in a real Chromium. `scripts/test` installs it.
 
 use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 
 use crate::support::{Ended, Network, trefoil};
 use rustix::process::{Pid, Signal, kill_process};
+
+const ROOT: &str = env!("CARGO_MANIFEST_DIR");
+
+fn browser(script: &str) -> Command {
+    let mut python = Command::new("python3");
+    python.arg(format!("{ROOT}/tests/clients/{script}"));
+    python
+}
+
+struct Console {
+    process: Child,
+    link: String,
+}
+
+impl Console {
+    fn start(network: &Network, profile: &str) -> Console {
+        let mut command = network.client("console", profile);
+        command.env("TREFOIL_VOCABULARIES", network.path().join("fetched"));
+        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+        let link = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        Console { process, link }
+    }
+}
+
+impl Drop for Console {
+    fn drop(&mut self) {
+        _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+/// One synthetic hospital under the default policy. `names` is the source of the vocabulary, in the network's folder.
+fn start_synthetic(network: &Network, ddl: &str, population: &str, names: &str) {
+    let call =
+        |words: &str| Ended::of(trefoil().current_dir(network.path()).args(words.split(' '))).succeeds();
+    network.write("schema.sql", ddl);
+    call(&format!("synth --dir files --hospitals 1 --csv {population}"));
+    call(&format!("vocabulary build --schema schema.sql --out names {names}"));
+    call("dev up --dir . --hospitals 1 --workers 1 --schema schema.sql --vocabulary names");
+    let files = std::fs::read_dir(network.path().join("files/hospital-1/night-0")).unwrap();
+    let table = |file: &Path| format!("{}={}", file.file_stem().unwrap().display(), file.display());
+    Ended::of(
+        network.client("upload --batch all", "hospital-1").args(files.map(|it| table(&it.unwrap().path()))),
+    )
+    .succeeds();
+}
+
+#[test]
+fn a_comparison_gives_the_numbers_of_r() {
+    let network = Network::stopped();
+    let drugs = "CREATE TABLE drugs (drug_id SMALLINT NOT NULL, name VARCHAR(60) NOT NULL);
+        COMMENT ON TABLE drugs IS 'trefoil: vocabulary'; CREATE INDEX ON drugs (drug_id);";
+    network.write(
+        "drugs.csv",
+        "drug_id,name\n7,Lisinopril\n14,Amlodipine\n21,Lisinopril <i>and</i> a diuretic\n",
+    );
+    let ddl = include_str!("../../../workload/schema.sql").to_owned() + drugs;
+    start_synthetic(&network, &ddl, "--encounters 70000", "drugs.csv");
+    let consoles = ["approved", "researcher"].map(|profile| Console::start(&network, profile));
+    Ended::of(
+        browser("comparison.py").args(consoles.iter().map(|it| &it.link)).arg(network.path().join("files")),
+    )
+    .succeeds();
+}
+
+#[test]
+fn a_definition_from_atlas_gives_its_attrition_and_a_saved_cohort() {
+    let network = Network::stopped();
+    let ddl = trefoil_client::synth::omop::SCHEMA.to_owned() + include_str!("../../../presets/omop/lean.sql");
+    start_synthetic(&network, &ddl, "--omop 600 --rows-each 40", "files/vocabulary");
+    let definition = format!("{ROOT}/../../presets/omop/cohorts/new_users.json");
+    let attrition = Ended::of(network.client("cohort --format csv", "approved").arg(&definition)).succeeds();
+    let console = Console::start(&network, "approved");
+    Ended::of(
+        browser("atlas.py").args([&console.link, &definition, &attrition]).arg(network.path().join("files")),
+    )
+    .succeeds();
+}
 
 #[test]
 fn a_researcher_builds_a_cohort_and_writes_sql() {
@@ -12,10 +90,8 @@ fn a_researcher_builds_a_cohort_and_writes_sql() {
     demo.args(["demo", "--console", "--encounters", "30000"]).stdout(Stdio::piped());
     let mut demo = demo.spawn().unwrap();
     let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines().map_while(Result::ok);
-    let session = lines.find(|line| line.starts_with("http://")).map(|link| {
-        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/browser.py");
-        Ended::of(Command::new("python3").args([script, &link]))
-    });
+    let session =
+        lines.find(|line| line.starts_with("http://")).map(|link| Ended::of(browser("browser.py").arg(link)));
     _ = kill_process(Pid::from_child(&demo), Signal::INT);
     assert!(demo.wait().unwrap().success());
     session.expect("the demo prints a link").succeeds();
@@ -45,10 +121,5 @@ fn a_masked_count_is_drawn_as_masked_and_an_age_is_the_least() {
     network.upload_files(1, "all", &files).succeeds();
     let view = "CREATE VIEW early AS SELECT * FROM doses WHERE week < 2";
     Ended::of(network.client("query", "researcher").arg(view)).succeeds();
-    let mut console = network.client("console", "researcher").stdout(Stdio::piped()).spawn().unwrap();
-    let link = BufReader::new(console.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/masked.py");
-    let session = Ended::of(Command::new("python3").args([script, &link]).args(std::env::var("SCREENSHOT")));
-    _ = console.kill().and_then(|()| console.wait());
-    session.succeeds();
+    Ended::of(browser("masked.py").arg(&Console::start(&network, "researcher").link)).succeeds();
 }

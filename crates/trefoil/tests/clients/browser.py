@@ -1,21 +1,19 @@
 """A researcher's session in the console, in Chromium. The network holds the synthetic hospitals.
 
-    browser.py LINK [FOLDER FOR SCREENSHOTS]
+    browser.py LINK
 """
 
 import csv
-import shutil
 import sys
 import urllib.error
 import urllib.request
 from pathlib import Path
 
-from playwright.sync_api import expect, sync_playwright
+from chromium import choose, click, console, run, shoot
+from playwright.sync_api import expect
 
-LINK, SHOTS = sys.argv[1], sys.argv[2:]
+LINK = sys.argv[1]
 ORIGIN, TOKEN = LINK.split("/#token=")
-PATIENCE_MS = 120_000
-FLAGS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 
 # The cohort that `build_a_cohort` clicks together, in other words.
 BY_HAND = """WITH entered AS (SELECT patient_id, MIN(admit_date) AS day FROM encounters WHERE dx_group IN (2, 3) GROUP BY 1),
@@ -23,24 +21,12 @@ BY_HAND = """WITH entered AS (SELECT patient_id, MIN(admit_date) AS day FROM enc
 SELECT COUNT(DISTINCT patient_id) AS n FROM entered JOIN person USING (patient_id) JOIN medications USING (patient_id)
 WHERE EXTRACT(YEAR FROM day) - born >= 18 AND start_date - day BETWEEN 0 AND 90 AND patient_id NOT IN (
   SELECT patient_id FROM entered JOIN encounters USING (patient_id)
-  WHERE enc_type IN ('ED', 'IP') AND day - admit_date BETWEEN 1 AND 365)"""
-
-
-def shoot(page, name):
-    for folder in SHOTS:
-        page.screenshot(path=Path(folder, f"{name}.png"))
-
-
-def run(tab):
-    tab.get_by_role("button", name="Run", exact=True).click()
-    expect(tab.locator(".output:not(.stale) .answer")).to_be_visible()
-    return [row.split("\t") for row in tab.locator(".answer tbody tr").all_inner_texts()]
+  WHERE enc_type IN ('ED', 'IP') AND day - admit_date BETWEEN 1 AND 365) AND patient_id NOT IN (
+  SELECT patient_id FROM entered JOIN medications USING (patient_id) WHERE days_supply = 30 AND day - start_date BETWEEN 1 AND 365)"""
 
 
 def build_a_cohort(page):
     tab = page.locator("#cohort")
-    click = lambda within, name: within.get_by_role("button", name=name, exact=True).click()
-    choose = lambda within, label, text: within.get_by_label(label, exact=True).last.select_option(label=text)
     shoot(page, "empty")
 
     click(tab, "+ condition")
@@ -61,6 +47,10 @@ def build_a_cohort(page):
     choose(admitted, "Column", "enc_type")
     for kind in ["ED", "IP"]:
         click(admitted, kind)
+    click(admitted, "+ or")
+    click(admitted, "+ condition")
+    choose(admitted, "Column", "days_supply")
+    admitted.get_by_label("Values").fill("30")
     for stratum in ["age, by birth_year", "patients.sex"]:
         click(tab, "+ stratum")
         choose(tab, "Stratum", stratum)
@@ -70,8 +60,8 @@ def build_a_cohort(page):
     rows = run(tab)
     steps = [int(row[-1]) for row in rows[:4]]
     assert [row[0] for row in rows[:5]] == list("01234") and steps == sorted(set(steps), reverse=True), rows
-    expect(tab.get_by_role("img", name="Attrition")).to_contain_text(f"{steps[-1]:,}")
-    expect(tab.get_by_role("img", name="patients by age")).to_be_visible()
+    expect(tab.get_by_label("Attrition")).to_contain_text(f"{steps[-1]:,}")
+    expect(tab.get_by_label("patients by age")).to_be_visible()
     shoot(page, "cohort")
     return steps[-1]
 
@@ -82,13 +72,14 @@ def write_sql(page, remaining):
     editor = tab.get_by_label("SQL")
     editor.fill("")
     editor.press_sequentially("SELECT 'é', COUNT(*) FROM enc")
+    expect(tab.get_by_role("option").first).to_have_text("encounters")
     editor.press("Tab")
     editor.press_sequentially(" e WHERE e.len")
     expect(tab.get_by_role("option")).to_have_text(["length_of_staysmallint"])
     shoot(page, "completion")
     editor.press("Enter")
     editor.press_sequentially(" > wrong")
-    expect(editor).to_have_value("SELECT 'é', COUNT(*) FROM encounters e WHERE e.length_of_stay > wrong")
+    expect(editor).to_have_text("SELECT 'é', COUNT(*) FROM encounters e WHERE e.length_of_stay > wrong")
     expect(tab.locator(".wrong")).to_have_text("wrong")
     shoot(page, "error")
     editor.fill("SELECT patient_id FROM patients")
@@ -102,7 +93,7 @@ def write_sql(page, remaining):
         "       COUNT(DISTINCT patient_id) AS patients\nFROM encounters\nGROUP BY 1, 2\nORDER BY 1, 2"
     )
     rows = run(tab)
-    expect(tab.get_by_role("img", name="patients by year")).to_be_visible()
+    expect(tab.get_by_label("patients by year")).to_be_visible()
     with page.expect_download() as download:
         tab.get_by_role("button", name="CSV").click()
     assert list(csv.reader(Path(download.value.path()).open())) == [["year", "<b>", "patients"], *rows]
@@ -120,7 +111,7 @@ def cancel_and_look_back(page):
     expect(tab).to_contain_text("The query was cancelled")
 
     page.reload()
-    expect(tab.get_by_label("SQL")).to_have_value(slow)
+    expect(tab.get_by_label("SQL")).to_have_text(slow)
     # The console notes a cancelled query a moment after the page has hung up.
     for _ in range(200):
         page.get_by_role("tab", name="History").click()
@@ -130,7 +121,7 @@ def cancel_and_look_back(page):
     expect(page.locator("article").first).to_contain_text("cancelled")
     shoot(page, "history")
     page.get_by_role("button", name="Open the cohort").click()
-    expect(page.get_by_role("group", name="Rule 3").get_by_label("From day")).to_have_value("-365")
+    expect(page.get_by_role("group", name="Rule 3").get_by_label("From day").last).to_have_value("-365")
 
 
 def strangers_are_refused(browser):
@@ -150,20 +141,9 @@ def strangers_are_refused(browser):
     expect(page.get_by_role("alert")).to_contain_text("Open the link")
 
 
-with sync_playwright() as playwright:
-    expect.set_options(timeout=PATIENCE_MS)
-    browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=FLAGS)
-    page = browser.new_page(viewport={"width": 1440, "height": 860}, device_scale_factor=1.5 if SHOTS else 1)
-    page.set_default_timeout(PATIENCE_MS)
-    faults, addresses = [], []
-    page.on("pageerror", faults.append)
-    page.on("console", lambda message: "Content Security Policy" in message.text and faults.append(message.text))
-    page.on("request", lambda request: addresses.append(request.url))
-
-    page.goto(LINK)
+with console(LINK) as page:
     expect(page.locator("#cohort .cost")).to_contain_text("from each party")
     assert TOKEN not in page.url
     write_sql(page, build_a_cohort(page))
     cancel_and_look_back(page)
-    assert not faults and all(address.startswith(ORIGIN) for address in addresses), (faults, addresses)
-    strangers_are_refused(browser)
+    strangers_are_refused(page.context.browser)

@@ -1,15 +1,13 @@
 """What the console draws of masked counts, in Chromium. The network is that of `console.rs`.
 
-    masked.py LINK [SCREENSHOT]
+    masked.py LINK
 """
 
 import json
-import shutil
 import sys
 
-from playwright.sync_api import expect, sync_playwright
-
-FLAGS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
+from chromium import console, shoot
+from playwright.sync_api import expect
 
 
 def events(table, *filters):
@@ -27,25 +25,22 @@ def figures(page, entry, rules=(), strata=()):
     page.evaluate("it => sessionStorage.setItem('cohort', it)", json.dumps({"entry": entry, "rules": rules, "strata": strata}))
     page.reload()
     page.locator("#cohort").get_by_role("button", name="Run", exact=True).click()
-    expect(page.locator("#cohort .output:not(.stale) .answer")).to_be_visible(timeout=120_000)
-    return page.locator("svg[aria-label=Attrition] text[text-anchor=end]").all_text_contents()
+    expect(page.locator("#cohort .output:not(.stale) .answer")).to_be_visible()
+    return page.locator("svg[aria-label=Attrition] :is(.counts, .shares) text").all_text_contents()
 
 
-with sync_playwright() as playwright:
-    page = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=FLAGS).new_page(timezone_id="America/New_York")
-    page.set_default_timeout(120_000)
-    page.goto(sys.argv[1])
+with console(sys.argv[1], timezone_id="America/New_York") as page:
     page.wait_for_selector("#cohort .builder")
 
     # Half of the patients are 15 by one hospital and 70 by another.
     shown = figures(page, events("visits"), [aged(18)])
-    assert shown[:3] == ["200", "100.0%", "100"], shown
+    assert shown == ["200", "100", "100.0%", "50.0%"], shown
     for cohort in [[events("visits", ("stay", "at_most", "30"))], [events("visits"), [NOT_OLD], [{"kind": "year"}]], [events("visits"), [aged(90)]]]:
         shown = figures(page, *cohort)
         assert "masked" in shown and "0" not in shown and not any("fewer" in it for it in shown), shown
     hint = page.evaluate("""async () => {
         const columns = [{ name: "ward", kind: "text" }, { name: "rate", kind: "number" }];
-        const chart = (await import("./chart.js")).drawChart(columns, [["icu", "0.0004"]], { x: 0, y: 1, series: -1 });
+        const chart = (await import("./series.js")).drawChart(columns, [["icu", "0.0004"]], { x: 0, y: 1, series: -1 });
         return chart.querySelector("rect title").textContent;
     }""")
     assert hint == "icu: 0.0004", hint
@@ -59,17 +54,17 @@ with sync_playwright() as playwright:
     strokes = page.evaluate("""async () => {
         const columns = [{ name: "month", kind: "number" }, { name: "n", kind: "number" }];
         const rows = Array.from({ length: 20 }, (_, month) => [`${month}`, month === 7 ? null : "500"]);
-        const chart = (await import("./chart.js")).drawChart(columns, rows, { x: 0, y: 1, series: -1 });
-        return chart.querySelector("path")?.getAttribute("d").replace(/[^ML]/g, "");
+        const chart = (await import("./series.js")).drawChart(columns, rows, { x: 0, y: 1, series: -1 });
+        return chart.querySelector("[aria-label=line] path")?.getAttribute("d").replace(/[^ML]/g, "");
     }""")
     assert strokes == "M" + "L" * 6 + "M" + "L" * 11, strokes
     # The browser's clocks skip from 02:00 to 03:00 on that day. And a float cannot tell the large keys apart.
     hours, large = page.evaluate("""async () => {
-        const { drawChart } = await import("./chart.js");
+        const { drawChart } = await import("./series.js");
         const draw = (kind, key) => {
             const rows = Array.from({ length: 20 }, (_, at) => [key(`${at}`.padStart(2, "0")), at === 2 ? null : "500"]);
             const chart = drawChart([{ name: "at", kind }, { name: "n", kind: "number" }], rows, { x: 0, y: 1, series: -1 });
-            return chart.querySelector("path")?.getAttribute("d").replace(/[^ML]/g, "") ?? "bars";
+            return chart.querySelector("[aria-label=line] path")?.getAttribute("d").replace(/[^ML]/g, "") ?? "bars";
         };
         return [draw("date", (hour) => `2020-03-08 ${hour}:00:00`), draw("number", (last) => `9000000000000000${last}`)];
     }""")
@@ -92,22 +87,20 @@ with sync_playwright() as playwright:
     figures(page, events("visits"), [aged(18)])
     page.get_by_label("To age").press_sequentially("65-")
     expect(page.locator("#cohort .problem")).to_be_visible()
-    for path in sys.argv[2:]:
-        page.screenshot(path=path, full_page=True)
+    shoot(page, "masked")
 
     # A small group has no row at all, so nothing marks its place.
     page.get_by_role("tab", name="SQL").click()
     tab = page.locator("#sql")
     tab.get_by_label("SQL").fill("SET small_cells = 'suppress'; SELECT week, COUNT(*) FROM doses GROUP BY 1")
     tab.get_by_role("button", name="Run", exact=True).click()
-    expect(tab.locator("figure circle")).to_have_count(19, timeout=120_000)
-    path = tab.locator("figure path").get_attribute("d")
-    assert "L" not in path, path
+    expect(tab.locator("figure circle")).to_have_count(19)
+    expect(tab.locator("figure [aria-label=line]")).to_have_count(0)
     expect(tab.locator("figure")).to_contain_text("small groups may be left out")
 
     expect(tab.locator("summary").last).to_have_text("earlyview")
     tab.get_by_label("SQL").fill("SELECT COUNT(weak) FROM early")
-    expect(tab.locator(".wrong")).to_have_text("weak", timeout=120_000)
+    expect(tab.locator(".wrong")).to_have_text("weak")
     tab.get_by_label("SQL").fill("SELECT COUNT(week) FROM early")
     tab.get_by_role("button", name="Run", exact=True).click()
-    expect(tab.locator(".answer td")).to_have_text(["200"], timeout=120_000)
+    expect(tab.locator(".answer td")).to_have_text(["200"])

@@ -62,7 +62,7 @@ fn read_header<'d>(
     let columns = sink.match_header(&names, str::is_empty)?;
     // A first column with no name has the row numbers of R or pandas.
     let unnamed =
-        (1..names.len()).filter(|&place| columns[place].is_none() && !dialect.ignores_extra_columns);
+        (1..names.len()).filter(|&place| names[place].trim().is_empty() && !dialect.ignores_extra_columns);
     let (unnamed, quotes_texts) = (unnamed.collect(), header.is_all_quoted());
 
     let in_file = || columns.iter().flatten().map(|&column| &sink.table.columns[column]);

@@ -201,7 +201,9 @@ impl Study {
             ),
         };
         let score = format!("PROPENSITY(treated{}) OVER () AS score", names(", "));
-        let query = format!("SELECT *, {column}\nFROM (SELECT *, {score} FROM {table}) scored");
+        let query = format!(
+            "SELECT *, {column}\nFROM (SELECT *, {score} FROM {table}) scored\nWHERE score IS NOT NULL"
+        );
         steps.save(
             "scores",
             Saving { name: self.scored_name(), query: Some(query), max_rows: Some(self.max_rows) },

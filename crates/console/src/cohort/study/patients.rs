@@ -1,5 +1,7 @@
 //! A study's table, with a row for each patient: the arm, the outcome, the days at risk and the covariates.
 
+use std::num::NonZeroU16;
+
 use serde::{Deserialize, Serialize};
 use trefoil_proxy::View;
 use trefoil_schema::{Schema, Type};
@@ -36,9 +38,11 @@ enum Measure {
     Year,
     /// 1 if the patient meets it, and otherwise 0.
     Flag(Criterion),
+    /// It stops at `most`, since a model is withheld if a few extreme values would decide it.
     Count {
         events: Events,
         window: Option<Window>,
+        most: Option<NonZeroU16>,
     },
 }
 
@@ -97,15 +101,20 @@ impl Covariate {
                 format!("CASE WHEN {} THEN 1 ELSE 0 END", criterion.condition(schema, false)?),
                 criterion.label(false),
             ),
-            Measure::Count { events, window } => {
+            Measure::Count { events, window, most } => {
                 let source = Source::of(schema, &events.table)?;
                 let mut terms = events.conditions(&source)?;
                 terms.extend(window.as_ref().map(|window| window.term(&source)).transpose()?);
-                let when = window.as_ref().map(Window::label).unwrap_or_default();
-                (
-                    format!("({})", source.select("COUNT(*)", &terms)),
-                    format!("Number in {}{when}", events.label()),
-                )
+                let count = format!("({})", source.select("COUNT(*)", &terms));
+                let what = format!(
+                    "Number in {}{}",
+                    events.label(),
+                    window.as_ref().map(Window::label).unwrap_or_default()
+                );
+                match most {
+                    Some(most) => (format!("LEAST({count}, {most})"), format!("{what}, capped at {most}")),
+                    None => (count, what),
+                }
             }
         };
         let label = Some(self.label.trim()).filter(|it| !it.is_empty()).unwrap_or(&meaning).to_owned();

@@ -50,6 +50,7 @@ fn covariate(builder: &mut Builder) -> Value {
         "count"
     };
     covariate["measure"] = json!(builder.choices.pick(&["flag", "year", other, other]));
+    covariate["most"] = json!(builder.choices.pick(&[None, Some(10)]));
     covariate["label"] = json!(builder.choices.pick(&["", "'; é\" ~ +"]));
     covariate
 }
@@ -70,7 +71,7 @@ fn descriptions(schema: &Schema, seed: u64) -> Vec<String> {
         serde_json::from_value::<Study>(study).unwrap().protocol(schema, &views, false).unwrap().steps;
     let table = steps[0].sql.split_once(" AS\n").unwrap().1.strip_suffix(";\nCOMMIT").unwrap();
     let with =
-        format!("WITH {}, analytic AS TABLE ({table})\n", views.map(|view| view.definition).join(", "));
+        format!("WITH analytic AS TABLE (WITH {} ({table}))\n", views.map(|view| view.definition).join(", "));
     let open = steps[1..].iter().filter(|step| !step.needs_study);
     open.map(|step| step.sql.replace(SUPPRESS, &with)).collect()
 }
@@ -79,6 +80,7 @@ fn passes_the_policy_and_sorts_nothing(ddl: &str) {
     let schema = Schema::parse(ddl, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![1 << 20; schema.tables.len()]);
     let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
+    for (i, sql) in (0..40).flat_map(|seed| descriptions(&schema, seed)).enumerate() { std::fs::write(format!("/tmp/console/q/{}_{i:02}.sql", schema.tables.len()), format!("{SUPPRESS}{sql}")).unwrap(); } // TEMP
     for sql in (0..12).flat_map(|seed| descriptions(&schema, seed)) {
         let plan = trefoil_plan::compile(&schema, &sizes, &format!("{SUPPRESS}{sql}"), &options);
         let plan = plan.unwrap_or_else(|error| panic!("{error}\n{sql}"));
