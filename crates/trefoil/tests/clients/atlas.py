@@ -7,7 +7,7 @@ import csv
 import sys
 from pathlib import Path
 
-from chromium import choose, click, console, fill, run, save_cohort, shoot, visit
+from chromium import choose, click, console, fill, run, save_cohort, shoot, visit, write
 from playwright.sync_api import expect
 
 LINK, DEFINITION, ATTRITION, FILES = sys.argv[1:]
@@ -39,7 +39,7 @@ with console(LINK) as page:
     [[*_, remaining]] = run(tab)
     save_cohort(tab, "incident")
     tab = visit(page, "SQL")
-    fill(tab, "SQL", "SELECT COUNT(DISTINCT subject_id) FROM incident")
+    write(tab, "SELECT COUNT(DISTINCT subject_id) FROM incident")
     assert run(tab) == [[remaining]] and int(remaining) > 0
 
     tab = visit(page, "Cohort")

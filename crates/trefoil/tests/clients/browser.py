@@ -9,7 +9,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from chromium import choose, click, console, run, shoot
+from chromium import choose, click, console, run, shoot, write
 from playwright.sync_api import expect
 
 LINK = sys.argv[1]
@@ -70,7 +70,7 @@ def write_sql(page, remaining):
     page.get_by_role("tab", name="SQL").click()
     tab = page.locator("#sql")
     editor = tab.get_by_label("SQL")
-    editor.fill("")
+    editor.press("Control+a")
     editor.press_sequentially("SELECT 'é', COUNT(*) FROM enc")
     expect(tab.get_by_role("option").first).to_have_text("encounters")
     editor.press("Tab")
@@ -82,13 +82,14 @@ def write_sql(page, remaining):
     expect(editor).to_have_text("SELECT 'é', COUNT(*) FROM encounters e WHERE e.length_of_stay > wrong")
     expect(tab.locator(".wrong")).to_have_text("wrong")
     shoot(page, "error")
-    editor.fill("SELECT patient_id FROM patients")
+    write(tab, "SELECT patient_id FROM patients")
     expect(tab.get_by_role("alert")).to_contain_text("policy")
 
-    editor.fill(BY_HAND)
+    write(tab, BY_HAND)
     assert run(tab) == [[str(remaining)]]
 
-    editor.fill(
+    write(
+        tab,
         "SET small_cells = 'suppress';\nSELECT EXTRACT(YEAR FROM admit_date) AS year, enc_type AS \"<b>\",\n"
         "       COUNT(DISTINCT patient_id) AS patients\nFROM encounters\nGROUP BY 1, 2\nORDER BY 1, 2"
     )
@@ -103,7 +104,7 @@ def write_sql(page, remaining):
 def cancel_and_look_back(page):
     tab = page.locator("#sql")
     slow = "SELECT COUNT(*) FROM encounters a JOIN encounters b USING (charge, dx_code, admit_date)"
-    tab.get_by_label("SQL").fill(slow)
+    write(tab, slow)
     tab.get_by_role("button", name="Run").click()
     expect(tab.get_by_role("status")).to_contain_text("tasks verified")
     shoot(page, "progress")

@@ -59,6 +59,11 @@ def fill(within, label, text):
     within.get_by_label(label, exact=True).last.fill(text)
 
 
+def write(tab, sql):
+    tab.get_by_label("SQL").press("Control+a")
+    tab.page.keyboard.insert_text(sql)
+
+
 def rows_of(within):
     return [[cell.strip() for cell in row.split("\t")] for row in within.locator("tbody tr:visible").all_inner_texts()]
 

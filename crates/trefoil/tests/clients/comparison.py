@@ -8,7 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from chromium import choose, click, console, fill, rows_of, run, save_cohort, shoot, visit
+from chromium import choose, click, console, fill, rows_of, run, save_cohort, shoot, visit, write
 from playwright.sync_api import expect
 
 APPROVED, SELF_SERVICE, FILES = sys.argv[1:]
@@ -133,10 +133,10 @@ with console(SELF_SERVICE) as page:
 
     # A table outlasts a failure to replace it.
     tab = visit(page, "SQL")
-    fill(tab, "SQL", 'BEGIN; DROP TABLE "Others"; CREATE TABLE "Others" WITH (max_rows = 9) AS SELECT sex FROM patients; COMMIT')
+    write(tab, 'BEGIN; DROP TABLE "Others"; CREATE TABLE "Others" WITH (max_rows = 9) AS SELECT sex FROM patients; COMMIT')
     click(tab, "Run")
     expect(tab.locator(".output .problem")).to_contain_text("study")
-    fill(tab, "SQL", 'CREATE TEMP TABLE copy AS SELECT * FROM "Others"; SELECT COUNT(*) FROM copy')
+    write(tab, 'CREATE TEMP TABLE copy AS SELECT * FROM "Others"; SELECT COUNT(*) FROM copy')
     assert int(run(tab)[0][0]) >= WANTED["patients"][1]
 
     tab = visit(page, "Cohort")

@@ -6,7 +6,7 @@
 import json
 import sys
 
-from chromium import console, shoot
+from chromium import console, shoot, write
 from playwright.sync_api import expect
 
 
@@ -92,15 +92,15 @@ with console(sys.argv[1], timezone_id="America/New_York") as page:
     # A small group has no row at all, so nothing marks its place.
     page.get_by_role("tab", name="SQL").click()
     tab = page.locator("#sql")
-    tab.get_by_label("SQL").fill("SET small_cells = 'suppress'; SELECT week, COUNT(*) FROM doses GROUP BY 1")
+    write(tab, "SET small_cells = 'suppress'; SELECT week, COUNT(*) FROM doses GROUP BY 1")
     tab.get_by_role("button", name="Run", exact=True).click()
     expect(tab.locator("figure circle")).to_have_count(19)
     expect(tab.locator("figure [aria-label=line]")).to_have_count(0)
     expect(tab.locator("figure")).to_contain_text("small groups may be left out")
 
     expect(tab.locator("summary").last).to_have_text("earlyview")
-    tab.get_by_label("SQL").fill("SELECT COUNT(weak) FROM early")
+    write(tab, "SELECT COUNT(weak) FROM early")
     expect(tab.locator(".wrong")).to_have_text("weak")
-    tab.get_by_label("SQL").fill("SELECT COUNT(week) FROM early")
+    write(tab, "SELECT COUNT(week) FROM early")
     tab.get_by_role("button", name="Run", exact=True).click()
     expect(tab.locator(".answer td")).to_have_text(["200"])

@@ -16,6 +16,12 @@ fn saved(builder: &mut Builder, schema: &Schema, name: &str) -> View {
         if builder.choices.chance(30) { builder.cohort_with_alternatives() } else { builder.cohort() };
     cohort["strata"] = json!([]);
     cohort["rules"].as_array_mut().unwrap().truncate(1);
+    // Self-service adds up no days since an entry that is chosen among dates of different ranges.
+    for path in ["/entry/filters", "/or/0/filters"] {
+        if let Some(Value::Array(filters)) = cohort.pointer_mut(path) {
+            filters.retain(|filter| !filter["column"].as_str().unwrap().ends_with("_date"));
+        }
+    }
     let mut query = serde_json::from_value::<Cohort>(cohort).unwrap().query(schema).unwrap().members;
     let mut columns = vec![("who", Kind::Integer), ("since", Kind::Date)];
     if builder.choices.chance(30) {
@@ -80,7 +86,6 @@ fn passes_the_policy_and_sorts_nothing(ddl: &str) {
     let schema = Schema::parse(ddl, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![1 << 20; schema.tables.len()]);
     let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
-    for (i, sql) in (0..40).flat_map(|seed| descriptions(&schema, seed)).enumerate() { std::fs::write(format!("/tmp/console/q/{}_{i:02}.sql", schema.tables.len()), format!("{SUPPRESS}{sql}")).unwrap(); } // TEMP
     for sql in (0..12).flat_map(|seed| descriptions(&schema, seed)) {
         let plan = trefoil_plan::compile(&schema, &sizes, &format!("{SUPPRESS}{sql}"), &options);
         let plan = plan.unwrap_or_else(|error| panic!("{error}\n{sql}"));
