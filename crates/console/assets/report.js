@@ -1,5 +1,6 @@
 // Runs a comparison step by step, and shows its report, which can be saved as one file.
 
+import * as api from "./api.js";
 import { attritionCard } from "./attrition.js";
 import { balanceCard, baselineCard } from "./baseline.js";
 import { footer } from "./cells.js";
@@ -47,6 +48,18 @@ async function saveReport(report, name) {
   download(name, new Blob(parts, { type: "text/html" }));
 }
 
+/** The mistakes of design that the forms make easy. */
+function biases({ tables, views }, { target, comparator, covariates, last_day }) {
+  const isDated = (events) => tables.some((table) => table.name === events?.table && table.order);
+  const looksAhead = (it) => (it.window ? (it.window.days.to ?? 1) > 0 : isDated(it.events));
+  const rules = views.filter((view) => [target, comparator].includes(view.name)).flatMap((view) => view.form?.definition.rules ?? []);
+  return [
+    last_day === "" && "The follow-up has no last day, so patients may count as at risk after the data end.",
+    rules.flatMap((rule) => [rule, ...(rule.or ?? [])]).some(looksAhead) && "A cohort's rule looks past day 0, which can give immortal time.",
+    covariates.some(looksAhead) && "A covariate looks past day 0, so the treatment may have changed it.",
+  ].filter(Boolean);
+}
+
 function designCard(network, { definition, outcome, ends, variables, snapshot }, tools) {
   const { target, comparator, adjustment } = definition;
   const cohort = (name) => [h("b", {}, name), network.views.find((view) => view.name === name)?.form?.steps?.map((step) => `. ${step}`)];
@@ -66,7 +79,8 @@ function designCard(network, { definition, outcome, ends, variables, snapshot },
   const outside = network.study ? "" : ", or leaves out so few, such as those with a zero or no value";
   const caution = `A cell is masked if it rests on fewer than ${network.minCell} patients${outside}. A difference of two counts can still be smaller: check before you publish.`;
   const title = h("div.title", {}, h("h1", {}, `${target} against ${comparator}`), tools);
-  return h("section.card", {}, title, h("dl", {}, list), network.minCell && footer(caution));
+  const warnings = biases(network, definition).map((text) => h("p.notice", {}, text));
+  return [h("section.card", {}, title, h("dl", {}, list), network.minCell && footer(caution)), warnings];
 }
 
 function methodsCard({ cohorts, snapshot }, steps) {
@@ -128,8 +142,10 @@ function carryOver(due, steps) {
 }
 
 /** No answer decides what is asked next, or the parties would learn from that which was withheld. */
-export async function conductStudy(app, protocol, ask, display, signal) {
+export async function conductStudy(app, { definition }, ask, display, signal) {
+  // Another client may have replaced a cohort since the form was filled in.
   await app.refresh();
+  const protocol = { ...(await api.post("study", definition, signal)), definition };
   const { network } = app;
   const [snapshot, steps] = [protocol.snapshot, stepsOf(network.views, protocol)];
   if (![null, snapshot].includes(app.snapshot())) {
@@ -138,7 +154,7 @@ export async function conductStudy(app, protocol, ask, display, signal) {
   if (steps.some((step) => step.isAnothers && !confirm(`Replace the table ${step.makes.name}?`))) return;
 
   const draw = (isWhole) => {
-    const save = isWhole && button("Save the report", () => saveReport(report, `${protocol.definition.name}-snapshot-${snapshot}.html`));
+    const save = isWhole && button("Save the report", () => saveReport(report, `${definition.name}-snapshot-${snapshot}.html`));
     const parts = [designCard(network, protocol, save), findings(network, protocol, steps), !network.mayFit && studyNotice()];
     const report = h("div.report", {}, parts, isWhole && methodsCard(protocol, steps));
     display(report);

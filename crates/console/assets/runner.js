@@ -113,6 +113,7 @@ export function createRunner(app, { cards, conduct, mark = () => {}, placeholder
     } catch (problem) {
       display(signal.aborted ? h("p.empty", {}, "The query was cancelled.") : problemBox(problem));
     }
+    dimIfStale();
     setRunning(null);
     app.refresh();
   }

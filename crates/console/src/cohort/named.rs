@@ -49,6 +49,12 @@ pub struct Saving {
 }
 
 impl Saving {
+    /// The same table, for one who lacks it.
+    pub fn again(View { name, definition, .. }: &View) -> Saving {
+        let query = format!("WITH {definition}\nSELECT * FROM {}", quoted(name));
+        Saving { name: name.clone(), query: Some(query), max_rows: None }
+    }
+
     /// If it fails, an earlier table of that name stays.
     pub fn script(&self) -> Result<String> {
         if self.name.trim().is_empty() || self.name.len() > MAX_NAME_BYTES {

@@ -58,7 +58,7 @@ enum Adjustment {
 pub struct Protocol {
     /// That of the target cohort.
     snapshot: Option<u64>,
-    /// The name and the SQL of each that is read.
+    /// The name of each that is read, and the SQL that would save it again.
     cohorts: Vec<(String, String)>,
     outcome: String,
     /// What ends the follow-up, in words.
@@ -110,7 +110,7 @@ impl Study {
         ends.extend(self.censors.iter().map(Occurrence::label));
         Ok(Protocol {
             snapshot: read[0].snapshot(),
-            cohorts: read.iter().map(|view| (view.name.clone(), view.definition.clone())).collect(),
+            cohorts: read.iter().map(|view| Ok((view.name.clone(), Saving::again(view).script()?))).collect::<Result<_>>()?,
             outcome: Vec::from_iter(self.outcomes.iter().map(Occurrence::label)).join("; or "),
             ends,
             variables,
