@@ -5,10 +5,16 @@ read it, and the binary has to build without Node.
 
 ## The page
 
-We weighed CodeMirror and a chart library, vendored. Both come as bundles that nobody can review, and CodeMirror adds styles
-at run time, which the content security policy would have to allow. So the page is 14 hand-written modules, served as they are.
-The editor is a transparent textarea over a coloured copy: the browser brings selection, undo and input methods. Errors and costs
-come from the real planner, 350 ms after the last key.
+The first editor and charts were hand-written, 11 KB in all (9cad2026 has them). We thought that a library would need a weaker content security policy. That was a wrong guess:
+
+| library | bundle | what the policy forbids | what we do |
+| --- | --- | --- | --- |
+| CodeMirror 6 | 382 KB | its `<style>` element | mount it in a shadow root, where it adopts a style sheet |
+| Observable Plot | 282 KB | a `<style>` in each chart | remove that before the chart is attached |
+
+Plot was chosen on paper, since it gives SVG, which a report and a journal can take; a canvas does not. The price is 664 KB that a reviewer cannot read. They can make it again from the lock file, byte for byte, and the policy
+still lets no script connect elsewhere. One violation came from no script at all: Chromium gives an inline style to what is typed over a selection. The editor now takes that input itself.
+Errors and costs come from the real planner, 350 ms after the last key.
 
 The token is in the link's fragment, and then in a header. A cookie was the first thought, but cookies go to every port of
 127.0.0.1, so any other local server would get it. No browser is started, since the link would show in its command line.
@@ -42,6 +48,27 @@ The last two need a join of their own for each stratum, and the SQL is there to 
 schema gave no sort; the suite runs 40.
 
 The policy does not check differences, and an attrition chart is made of them. The page warns when one is below the least cell.
+
+## A comparison
+
+A named cohort is a saved table and nothing more, so ATLAS's, the builder's and one written in SQL are alike. The form that made it is kept under a hash of its SQL, and so is forgotten when another client changes the table.
+Replacing one is a transaction. The proxy leaves an unfinished transaction's changes in place, which would have lost the old table at each Cancel; the console rolls back.
+
+The page could get round the policy in three ways, and takes none.
+
+- **A column for both arms**, less one arm, is the other's masked cell. There is none.
+- **Numbers at risk** under a curve would, without censoring, give the events between a masked point and the last. There are none.
+- **Asking again for what was withheld** would tell the parties what was. The steps follow from the form alone, and a second run takes a withheld answer over like any other.
+
+A masked value is NaN in the page, so a rate or a standardised difference of it is masked with no code of its own.
+
+What trying it showed:
+
+- With visits in the year before as a covariate, the adjusted model was withheld for a few extreme values. Counts are now capped at 10 unless the researcher says otherwise.
+- One of 1,119 patients had no row in `patients`, and so no score. `NTILE` would have put that patient in the top fifth, so rows without a score are dropped first.
+- Self-service masks a mean to which 1 to 10 patients add nothing, which hit two of three covariates. It also refused the person-years in 4 of 40 random designs: those whose entry is a choice among events
+  with different bounds on their dates. Clamping the days did not help, and cost 3 to 16% more gates. We looked no further for a spelling that passes, and the page shows the refusal.
+- Two of three ATLAS presets list pairs for their own rows if periods may overlap: 68,000 and 145,000 bytes a row on 25,000 rows, against 308 for the third. A comparison of them sends 10 GB there. The cost line says so beforehand.
 
 ## The shell
 

@@ -110,7 +110,10 @@ impl Study {
         ends.extend(self.censors.iter().map(Occurrence::label));
         Ok(Protocol {
             snapshot: read[0].snapshot(),
-            cohorts: read.iter().map(|view| Ok((view.name.clone(), Saving::again(view).script()?))).collect::<Result<_>>()?,
+            cohorts: read
+                .iter()
+                .map(|view| Ok((view.name.clone(), Saving::again(view).script()?)))
+                .collect::<Result<_>>()?,
             outcome: Vec::from_iter(self.outcomes.iter().map(Occurrence::label)).join("; or "),
             ends,
             variables,
