@@ -46,7 +46,7 @@ function drawBalance(rows, width) {
     marginTop: top.marginTop,
     marginBottom: 40,
     marginLeft: 7 * letters,
-    x: { domain: [-reach, reach], label: "Standardised difference", labelAnchor: "center", labelArrow: false, ticks: 5 },
+    x: { domain: [-reach, reach], label: "Standardised difference", labelAnchor: "center", labelArrow: false, ticks: width / 150 },
     y: { type: "point", label: null, grid: true, tickFormat: (index) => shorten(rows[index].label, letters) },
     marks: [Plot.ruleX([0], { opacity: 0.5 }), Plot.ruleX([-BALANCED, BALANCED], { strokeDasharray: "3 3", opacity: 0.4 }), dots, top.marks],
   });

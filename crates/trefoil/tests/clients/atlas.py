@@ -35,11 +35,11 @@ with console(LINK) as page:
     expect(tab.locator(".counts text")).to_have_text(wanted)
     shoot(page, "atlas")
 
-    fill(tab, "Circe's JSON", Path(DEFINITION).with_name("incident_events.json").read_text())
+    fill(tab, "Circe's JSON", Path(DEFINITION).with_name("first_diagnosis.json").read_text())
     [[*_, remaining]] = run(tab)
-    save_cohort(tab, "incident")
+    save_cohort(tab, "diagnosed")
     tab = visit(page, "SQL")
-    write(tab, "SELECT COUNT(DISTINCT subject_id) FROM incident")
+    write(tab, "SELECT COUNT(DISTINCT subject_id) FROM diagnosed")
     assert run(tab) == [[remaining]] and int(remaining) > 0
 
     tab = visit(page, "Cohort")

@@ -76,8 +76,10 @@ fn descriptions(schema: &Schema, seed: u64) -> Vec<String> {
     let steps =
         serde_json::from_value::<Study>(study).unwrap().protocol(schema, &views, false).unwrap().steps;
     let table = steps[0].sql.split_once(" AS\n").unwrap().1.strip_suffix(";\nCOMMIT").unwrap();
-    let with =
-        format!("WITH analytic AS TABLE (WITH {} ({table}))\n", views.map(|view| view.definition).join(", "));
+    let with = format!(
+        "WITH analytic AS TABLE (WITH {} SELECT * FROM ({table}) made)\n",
+        views.map(|view| view.definition).join(", ")
+    );
     let open = steps[1..].iter().filter(|step| !step.needs_study);
     open.map(|step| step.sql.replace(SUPPRESS, &with)).collect()
 }
