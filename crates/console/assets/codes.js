@@ -42,7 +42,7 @@ export function codeFinder(form, table, filter, field) {
     show(matches, h("small", {}, "Searching. The first search fetches the vocabulary."));
     ask(matches, { words: search.value }, signal, (found) => {
       const rest = found.matches - found.codes.length;
-      const note = found.matches === 0 ? "No name has these words." : rest > 0 && `And ${count(rest)} more. Add a word.`;
+      const note = found.matches === 0 ? "No name has these words." : rest > 0 && `And at least ${count(rest)} more. Add a word.`;
       show(matches, found.codes.map(option), note && h("small", {}, note));
       drawChosen();
     });

@@ -13,6 +13,8 @@ use crate::api::Api;
 use crate::problem::Problem;
 
 const SHOWN_MATCHES: usize = 30;
+/// A first letter matches millions of rows, and the search for the whole word would wait for them all.
+const MAX_MATCHES: usize = 50_000;
 
 /// The public table that names a column's codes.
 #[derive(Clone, Copy)]
@@ -110,15 +112,19 @@ impl<'a> Names<'a> {
             }
         };
         let mut found = Found::default();
-        let mut add = |row: Vec<Datum>| found.add(&row, most);
-        match vocabulary {
-            Some(path) => VocabularyFile::open(path)?.read(table, &columns, &access, &mut |row| {
-                add(row);
+        let mut add = |row: Vec<Datum>| {
+            found.add(&row, most);
+            if found.matches < most.max(MAX_MATCHES) {
                 ControlFlow::Continue(())
-            })?,
+            } else {
+                ControlFlow::Break(())
+            }
+        };
+        match vocabulary {
+            Some(path) => VocabularyFile::open(path)?.read(table, &columns, &access, &mut add)?,
             None => {
-                let rows = rows.iter().filter(|row| access.finds(row));
-                rows.for_each(|row| add(columns.iter().map(|&at| row[at].clone()).collect()));
+                let mut rows = rows.iter().filter(|row| access.finds(row));
+                _ = rows.try_for_each(|row| add(columns.iter().map(|&at| row[at].clone()).collect()));
             }
         }
         Ok(found)
