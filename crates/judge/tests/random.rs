@@ -47,6 +47,21 @@ mod shape {
     }
 
     #[test]
+    fn adjacent_windows() {
+        check("adjacent windows");
+    }
+
+    #[test]
+    fn pairs_of_rows() {
+        check("pairs of rows");
+    }
+
+    #[test]
+    fn ceilings() {
+        check("ceilings");
+    }
+
+    #[test]
     fn windows_by_kind() {
         check("windows by kind");
     }
@@ -99,6 +114,28 @@ mod shape {
     #[test]
     fn sorts_within_runs() {
         check("sorts within runs");
+    }
+
+    #[test]
+    fn tiles() {
+        check("tiles");
+        check_under(None, Class::Shape("tiles", false), 40, 4);
+    }
+
+    #[test]
+    fn counts_of_distinct_rows() {
+        check("counts of distinct rows");
+    }
+
+    #[test]
+    fn groups_with_a_row() {
+        check("groups with a row");
+    }
+
+    #[test]
+    fn large_groups() {
+        check("large groups");
+        check_under(None, Class::Shape("large groups", false), 60, 8);
     }
 }
 

@@ -107,10 +107,20 @@ fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
     let rivals = apply(o, rules::BESIDE_A_SCAN, lookup, &mut Vec::new());
     let mut alternatives: Vec<_> = rivals.into_iter().map(Some).collect();
     alternatives.insert(0, apply(o, rules::INSTEAD_OF_A_SCAN, lookup, &mut Vec::new()).into_iter().next());
+    if alternatives[0].is_some() && is_totalled(o, lookup) {
+        alternatives.push(None);
+    }
     o.cheapest(alternatives, |o, alternative| match alternative {
         Some(rewritten) => plan_rewritten(o, lookup.target, rewritten),
         None => sorted::unless_few_sources(o, lookup, |o| scan(o, lookup, None)),
     })
+}
+
+/// Whether a total that may stop early has been planned in full too, so that its sources are at hand.
+fn is_totalled(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> bool {
+    let Fold { select, kind: Kind::CountTo(_), argument } = lookup.to_fold(o.form) else { return false };
+    let total = o.form.define_fold(select, Kind::Total, argument).as_column();
+    total.is_some_and(|total| o.memo.best.contains_key(&(total, lookup.target, o.path)))
 }
 
 /// A lookup by the cheapest rule of the first stage that gives a plan.
@@ -132,6 +142,9 @@ fn without_residual(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeI
     let mut reasons = Vec::new();
     let (picks, others) = rules::FOR_RESIDUALS.split_at(1);
     let found = by_stages(o, picks, lookup, &mut reasons).or_else(|_| {
+        if let Some(node) = any_different(o, lookup) {
+            return Ok(node);
+        }
         // An equality is a band too, but a dearer one unless its values are many.
         let of_kind = (lookup.kind == Kind::Exists).then(|| by_kind(o, lookup)).flatten();
         let equalities = lookup.equalities(o.form).0;
@@ -151,6 +164,19 @@ fn without_residual(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeI
         let between: Vec<String> = between.iter().map(|term| o.names().expression(term)).collect();
         Obstacle::BetweenRows { expression: between.join(", "), reasons }
     })
+}
+
+/// A test for a source that differs from the target in one value, in a window that begins at the target.
+fn any_different(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<NodeId> {
+    let [term] = &lookup.residual[..] else { return None };
+    let [theirs, own] = lookup.inequality(o.form, term)?;
+    if lookup.kind != Kind::Exists || !lookup.days.is_adjacent() || own.ty() == Type::Double {
+        return None;
+    }
+    let present = o.form.conjuncts([not_null(theirs.clone())]);
+    let lookup = Lookup { own: [lookup.own.clone(), present].concat(), argument: theirs, ..lookup.clone() };
+    let (scan, own) = (scan_of(o, &lookup, None).ok()?, o.value_at(lookup.target, &own).ok()?);
+    o.add(Operator::AnyDifferent { scan, own }).ok()
 }
 
 /// A lookup whose rows must only share some values, which are too many to scan for one by one, and few enough not to sort.

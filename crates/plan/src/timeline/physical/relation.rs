@@ -1,23 +1,31 @@
 //! The gates of the tables that leave the timeline.
 
 use trefoil_gates::{Shape, Wire};
+use trefoil_operators::segments::Segments;
 use trefoil_operators::{KeyCounts, Number, Table, Value, weighted_percentiles};
-use trefoil_sql::{ColumnId, Constant, Type};
+use trefoil_sql::{ColumnId, Constant, Scalar, Type};
 
+use super::pairs::{Choice, fold_pairs};
+use super::scan::is_one;
 use super::{Emitter, NodeId, Relation, Totals, cases};
 use crate::explain::Purpose;
+use crate::general::{General, LeastCounts};
+use crate::timeline::logical::scalars::or_zero;
 use crate::timeline::{Obstacle, Planned};
 
 impl Emitter<'_, '_> {
     /// A relation's rows.
     pub fn relation(&mut self, relation: &Relation) -> Planned<Table> {
         Ok(match relation {
-            Relation::Rows { valid, columns, min_distance } => {
-                let shape = self.timeline(self.nodes[*valid].path).keys.shape;
-                let valid = self.flag(*valid)?;
-                let columns = columns.iter().map(|&(id, node)| Ok((id, self.value(node)?)));
-                let table = Table { shape, valid, columns: columns.collect::<Planned<_>>()? };
+            Relation::Rows { valid, columns, min_distance, marks } => {
+                let marks = marks.map(|marks| self.flag(marks)).transpose()?;
+                let choice = marks.map(|marks| Choice::new(&mut self.lowering.circuit, marks));
+                let table = self.choosing(choice, |emitter| emitter.rows(*valid, columns))?;
                 table.with_one_row_of_each_run(&mut self.lowering.circuit, *min_distance)
+            }
+            Relation::FoldPairs { input, folds } => {
+                let table = self.relation(input)?;
+                fold_pairs(&mut self.lowering.circuit, &mut self.lowering.faults, &table, folds)
             }
             Relation::Empty(columns) => Table::literal(&mut self.lowering.circuit, columns, &[]),
             Relation::Append(inputs) => {
@@ -26,7 +34,7 @@ impl Emitter<'_, '_> {
             }
             Relation::Aggregate { input, max_rows, totals } => {
                 let table = self.relation(input)?;
-                self.aggregate(input, table, *max_rows, totals)?
+                self.aggregate(input, table, *max_rows, totals, LeastCounts::new())?
             }
             Relation::AggregateEach { cases, totals } => self.aggregate_each(cases, totals)?,
             Relation::Percentiles { input, keys, weight, calls } => {
@@ -38,7 +46,7 @@ impl Emitter<'_, '_> {
                 groups.ok_or(Obstacle::PercentileOfPairs)?
             }
             Relation::Finish { input, results, dropped, means } => {
-                let mut table = self.relation(input)?;
+                let mut table = self.last_totals(input, results)?;
                 let results = table.project(&mut self.lowering.circuit, &mut self.lowering.faults, results);
                 table.columns.retain(|id, _| !dropped.contains(id));
                 table.columns.extend(results.columns);
@@ -55,6 +63,24 @@ impl Emitter<'_, '_> {
         })
     }
 
+    fn rows(&mut self, valid: NodeId, columns: &[(ColumnId, NodeId)]) -> Planned<Table> {
+        let (shape, valid) = (self.shape(self.nodes[valid].path), self.flag(valid)?);
+        let columns = columns.iter().map(|&(id, node)| Ok((id, self.value(node)?)));
+        Ok(Table { shape, valid, columns: columns.collect::<Planned<_>>()? })
+    }
+
+    /// The groups from which the query's aggregates are these `results`. Only here are their counts whole.
+    fn last_totals(&mut self, groups: &Relation, results: &[(ColumnId, Scalar)]) -> Planned<Table> {
+        let Relation::Aggregate { input, max_rows, totals } = groups else { return self.relation(groups) };
+        let total_of = |count: ColumnId| {
+            let is_count = |&sum: &ColumnId| results.contains(&(count, or_zero(sum.into())));
+            totals.sums.iter().copied().find(is_count).unwrap_or(count)
+        };
+        let least = self.lowering.least_counts.iter().map(|(&id, &least)| (total_of(id), least)).collect();
+        let table = self.relation(input)?;
+        self.aggregate(input, table, *max_rows, totals, least)
+    }
+
     fn aggregate_each(&mut self, cases: &[(Relation, usize)], totals: &Totals) -> Planned<Table> {
         let tables = cases.iter().map(|(input, _)| self.relation(input)).collect::<Planned<Vec<_>>>()?;
         let step =
@@ -63,7 +89,7 @@ impl Emitter<'_, '_> {
         let together = cases::totals_together(&mut self.lowering.general(), &tables, totals);
         self.lowering.end(step, together.iter().flatten().flat_map(Table::wires));
         let alone = |((input, max_rows), table): (&(Relation, usize), _)| {
-            self.aggregate(input, table, *max_rows, totals)
+            self.aggregate(input, table, *max_rows, totals, LeastCounts::new())
         };
         let groups: Vec<Table> = match together {
             Some(groups) => groups.into_iter().map(|groups| with_sums_of_nothing(groups, totals)).collect(),
@@ -79,6 +105,7 @@ impl Emitter<'_, '_> {
         table: Table,
         max_rows: usize,
         totals: &Totals,
+        least_counts: LeastCounts,
     ) -> Planned<Table> {
         if let Some(count) = self.count_keys(&table, totals) {
             return Ok(count);
@@ -86,8 +113,12 @@ impl Emitter<'_, '_> {
         let (Totals { keys, calls, .. }, mut counts) = (totals, totals.key_counts.clone());
         let (starts, postponed) = match input {
             _ if counts.is_empty() => (Wire::ZERO, Vec::new()),
-            Relation::Rows { valid, .. } => {
-                let segments = self.timeline(self.nodes[*valid].path).keys;
+            Relation::Rows { valid, marks, .. } => {
+                let segments = match marks {
+                    // No key has two such rows.
+                    Some(_) => Segments::new(table.shape, table.valid),
+                    None => self.timeline(self.nodes[*valid].path).keys,
+                };
                 (segments.first, self.lowering.postpone(&table, segments, keys, &mut counts))
             }
             _ => return Err(Obstacle::ManyGroups),
@@ -95,7 +126,7 @@ impl Emitter<'_, '_> {
         let key_counts = (!counts.is_empty()).then_some(KeyCounts { starts, counts: &counts });
         let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
         self.lowering.steps.blame(&step, Obstacle::of_groups(&table, keys, calls));
-        let mut general = self.lowering.general();
+        let mut general = General { least_counts, ..self.lowering.general() };
         let groups = match key_counts {
             None => Ok(general.aggregate_table(table, max_rows, keys, calls)),
             Some(key_counts) => general
@@ -114,13 +145,8 @@ impl Emitter<'_, '_> {
     fn count_keys(&mut self, table: &Table, totals: &Totals) -> Option<Table> {
         let (keys, flag) = *self.emitted.flagged_keys.get(&table.valid)?;
         let c = &mut self.lowering.circuit;
-        let is_one = |term: &Value| {
-            term.ty() == Type::Integer
-                && term.null == Wire::ZERO
-                && term.number(c).as_constant() == Some(&1.into())
-        };
         let are_sums = totals.keys.is_empty() && totals.sums.len() == totals.calls.len();
-        if !are_sums || !totals.sums.iter().map(|sum| &table.columns[sum]).all(is_one) {
+        if !are_sums || !totals.sums.iter().all(|sum| is_one(c, &table.columns[sum])) {
             return None;
         }
         let step = self.lowering.begin("count the keys".to_owned(), Purpose::Group);
