@@ -69,6 +69,24 @@ What trying it showed:
 - Self-service masks a mean to which 1 to 10 patients add nothing, which hit two of three covariates. It also refused the person-years in 4 of 40 random designs: those whose entry is a choice among events
   with different bounds on their dates. Clamping the days did not help, and cost 3 to 16% more gates. We looked no further for a spelling that passes, and the page shows the refusal.
 - Two of three ATLAS presets list pairs for their own rows if periods may overlap: 68,000 and 145,000 bytes a row on 25,000 rows, against 308 for the third. A comparison of them sends 10 GB there. The cost line says so beforehand.
+  With disjoint periods it scans, and sends 26 MB.
+- In 300,000 concepts a search took 30 to 50 ms, but the letter "a" 850 ms, for its 281,000 matches. A search now stops at 50,000. Six million were not tried.
+
+The steps of the guide's study, with death as censoring and three covariates. The seconds are the least of two runs in Chromium on 100,000 encounters with room for 2,048, and 5 ms each way.
+They are of the `quick` build at a load of 100 to 350 on 32 cores, so they are loose upper bounds. The gates are counted by `costs --guarded` for 75 million rows and room for 262,144.
+
+| step | seconds | MB from each party | gates a stored row at full size; rounds |
+| --- | --- | --- | --- |
+| saving a cohort | 0.4 | 0 | |
+| its attrition | 1.3 | 0.4 | |
+| the table of the patients | 6.6 | | 2,120, of which storing is 1,018; 407 |
+| Table 1 | 3.1 | 12 | 2.7; 546 |
+| incidence | 0.4 | 0.04 | 0.2; 47 |
+| curves | 2.1 | 6 | 47; 576 |
+| log-rank test | 2.6 | 7.6 | |
+| a Cox model of one term | 78 | 83 | 933; 6,991 |
+
+Left: the two cohorts' dates are carried along the timeline six times, for 230 gates a row, and the first death after entry takes 211. Fifths were compared with R once, and agreed; matched pairs were only looked at.
 
 ## The shell
 

@@ -22,11 +22,11 @@ fn query(schema: &Schema, definition: Value) -> Result<Query> {
     serde_json::from_value::<Cohort>(definition).unwrap().query(schema)
 }
 
-fn passes_the_policy_and_sorts_nothing(ddl: &str) {
+pub fn passes_the_policy_and_sorts_nothing(ddl: &str, queries: fn(&Schema) -> Vec<String>) {
     let schema = Schema::parse(ddl, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![1 << 20; schema.tables.len()]);
     let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
-    for sql in random_queries(&schema, 0..40) {
+    for sql in queries(&schema) {
         let plan = trefoil_plan::compile(&schema, &sizes, &sql, &options);
         let plan = plan.unwrap_or_else(|error| panic!("{error}\n{sql}"));
         assert!(plan.sorts().all(|sort| !sort.is_large), "it sorts:\n{sql}");
@@ -35,12 +35,12 @@ fn passes_the_policy_and_sorts_nothing(ddl: &str) {
 
 #[test]
 fn tidewater_cohorts_are_cheap_and_allowed() {
-    passes_the_policy_and_sorts_nothing(SCHEMA);
+    passes_the_policy_and_sorts_nothing(SCHEMA, |schema| random_queries(schema, 0..40).collect());
 }
 
 #[test]
 fn omop_cohorts_are_cheap_and_allowed() {
-    passes_the_policy_and_sorts_nothing(OMOP);
+    passes_the_policy_and_sorts_nothing(OMOP, |schema| random_queries(schema, 0..40).collect());
 }
 
 #[test]

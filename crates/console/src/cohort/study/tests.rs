@@ -3,12 +3,12 @@
 use serde_json::{Value, json};
 use trefoil_judge::{Data, Oracle, SCHEMA, Verdict};
 use trefoil_operators::{Heading, Kind};
-use trefoil_plan::{Disclosure, Options};
-use trefoil_schema::{Sizes, Type};
+use trefoil_schema::Type;
 
 use super::*;
 use crate::cohort::Cohort;
 use crate::cohort::random::{Builder, OMOP};
+use crate::cohort::tests::passes_the_policy_and_sorts_nothing;
 
 /// As the proxy would save it. Some have a date of exit, as ATLAS's do.
 fn saved(builder: &mut Builder, schema: &Schema, name: &str) -> View {
@@ -84,25 +84,18 @@ fn descriptions(schema: &Schema, seed: u64) -> Vec<String> {
     open.map(|step| step.sql.replace(SUPPRESS, &with)).collect()
 }
 
-fn passes_the_policy_and_sorts_nothing(ddl: &str) {
-    let schema = Schema::parse(ddl, 18).unwrap();
-    let sizes = Sizes::new(&schema, vec![1 << 20; schema.tables.len()]);
-    let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
-    for sql in (0..12).flat_map(|seed| descriptions(&schema, seed)) {
-        let plan = trefoil_plan::compile(&schema, &sizes, &format!("{SUPPRESS}{sql}"), &options);
-        let plan = plan.unwrap_or_else(|error| panic!("{error}\n{sql}"));
-        assert!(plan.sorts().all(|sort| !sort.is_large), "it sorts:\n{sql}");
-    }
+fn a_dozen(schema: &Schema) -> Vec<String> {
+    (0..12).flat_map(|seed| descriptions(schema, seed)).collect()
 }
 
 #[test]
 fn tidewater_comparisons_are_cheap_and_allowed() {
-    passes_the_policy_and_sorts_nothing(SCHEMA);
+    passes_the_policy_and_sorts_nothing(SCHEMA, a_dozen);
 }
 
 #[test]
 fn omop_comparisons_are_cheap_and_allowed() {
-    passes_the_policy_and_sorts_nothing(OMOP);
+    passes_the_policy_and_sorts_nothing(OMOP, a_dozen);
 }
 
 #[test]
