@@ -2,6 +2,7 @@
 
 mod analysts;
 mod behaviour;
+mod float_text;
 mod groups;
 mod models;
 mod numbers;

@@ -56,6 +56,29 @@ fn the_client_looks_up_the_names_of_a_large_vocabulary() {
     assert!(omop.judge(top).unwrap().to_string().contains("concept has no concept_id 77"));
 }
 
+/// Circe's scripts join one list of all their concept sets wherever they read a table.
+#[test]
+fn a_saved_code_list_may_be_used_many_times() {
+    let preset = Preset::new(1000, "").unwrap();
+    let records = preset.records(12, 150, 1);
+    let mut omop = Omop::new(preset, records).unwrap();
+    let all = |of: &dyn Fn(usize) -> String| Vec::from_iter((0..20).map(of)).join(" UNION ALL ");
+    let codes = all(&|set| {
+        format!(
+            "SELECT DISTINCT {set} AS list, descendant_concept_id AS code FROM concept
+            JOIN concept_ancestor ON ancestor_concept_id = concept_id WHERE concept_name LIKE 'Drug {set},%'"
+        )
+    });
+    let uses = all(&|set| {
+        format!("SELECT list, person_id FROM drug_era JOIN codes ON code = drug_concept_id AND list = {set}")
+    });
+    let sql = format!(
+        "WITH found AS TABLE (WITH codes AS TABLE ({codes}) {uses}) SELECT list, COUNT(*) FROM found GROUP BY 1"
+    );
+    let outcome = omop.compare(&sql, &sql.replace("AS TABLE", "AS")).unwrap();
+    assert!(matches!(outcome, Outcome::Right { rows: 2.. }), "{outcome}");
+}
+
 #[test]
 fn a_lean_network_stores_a_fraction_of_the_planes() {
     let planes = |ddl: &str| Schema::parse(ddl, 18).unwrap().table_groups[0].layout.planes;

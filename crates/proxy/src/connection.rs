@@ -3,6 +3,7 @@
 //! As in PostgreSQL, SQL and the extended protocol share their names: `DEALLOCATE` frees what a Parse has made, and a
 //! cursor is a portal.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -87,6 +88,7 @@ impl Connection {
         };
         self.session.check_usable(sql)?;
         let query = query_in(sql)?;
+        let query = Text::new(&query)?;
         let prepared = Prepared::new(&self.session, sql, &query, declared).await;
         let prepared = prepared.map_err(|error| error.within(query.text, text.text))?;
         let columns = self.describe_unbound(&prepared).await.map_err(|error| error.within(sql, text.text))?;
@@ -199,7 +201,7 @@ impl Connection {
         let text = Text::new(sql)?;
         match text.word(0).as_str() {
             "declare" => {
-                let query = query_in(sql)?.text;
+                let query = &*query_in(sql)?;
                 self.session.describe(query).await.map(|_| None).map_err(|error| error.within(query, sql))
             }
             "fetch" => Ok(text.words().last().and_then(|name| self.portals.get(name)?.columns.clone())),
@@ -319,7 +321,7 @@ impl Connection {
 
     /// `DECLARE name [options] CURSOR [WITH HOLD] FOR query`. The query runs at once.
     async fn declare(&mut self, text: &Text<'_>, report: Report<'_>) -> Result<(), Error> {
-        let (name, query) = (text.word(1), query_in(text.text)?.text);
+        let (name, query) = (text.word(1), &*query_in(text.text)?);
         let has = |option: &str| {
             text.words().iter().skip(2).take_while(|word| *word != "for").any(|word| word == option)
         };
@@ -394,10 +396,10 @@ fn check_free<T>(
 }
 
 /// The query that a command runs or explains. It is empty if there is none.
-fn query_in(sql: &str) -> Result<Text<'_>, Error> {
+fn query_in(sql: &str) -> Result<Cow<'_, str>, Error> {
     let text = Text::new(sql)?;
     if crate::tables::Statement::begins(&text) {
-        return Text::new(crate::tables::Statement::parse(&text)?.query().unwrap_or_default());
+        return Ok(crate::tables::Statement::parse(&text)?.query().unwrap_or_default());
     }
     let start = match text.word(0).as_str() {
         "explain" => Some(1),
@@ -406,7 +408,7 @@ fn query_in(sql: &str) -> Result<Text<'_>, Error> {
     };
     let query =
         Text::new(start.map(|start| text.from(start)).or(text.statements().last()).unwrap_or_default())?;
-    if query.is_query() { Ok(query) } else { Text::new("") }
+    Ok(if query.is_query() { query.text } else { "" }.into())
 }
 
 /// Of `FETCH [NEXT | [FORWARD] [count | ALL]] [FROM | IN] name`.

@@ -75,9 +75,14 @@ impl Error {
         };
         let own =
             |span: Range<usize>| Some(span.start.checked_sub(prefix_len)?..span.end.checked_sub(prefix_len)?);
-        let span = span.and_then(own).filter(|span| text.get(span.clone()).is_some());
+        Error { hint: help, ..Error::new(code, message) }.at(span.and_then(own), text)
+    }
+
+    /// The same error at another place, if `text` has it.
+    pub(crate) fn at(self, span: Option<Range<usize>>, text: &str) -> Error {
+        let span = span.filter(|span| text.get(span.clone()).is_some());
         let position = span.as_ref().map(|span| text[..span.start].chars().count() + 1);
-        Error { code, message, hint: help, span, position }
+        Error { span, position, ..self }
     }
 
     /// The same error of a `part`, with its place in the `whole` text that the part was sliced from.

@@ -27,6 +27,7 @@ use crate::parameter::Parameter;
 use crate::settings::{Settings, check_transaction};
 use crate::tables::{self, Leases, Statement, Tables};
 use crate::text::Text;
+use crate::today::Dates;
 use crate::transaction::{Status, Transaction};
 use crate::types;
 use crate::views::{self, View, Views};
@@ -93,7 +94,9 @@ impl Command {
             ("discard", "plans") => Command::Needless("DISCARD PLANS"),
             ("unlisten", _) => Command::Needless("UNLISTEN"),
             ("update" | "delete" | "alter" | "drop", _) => {
-                return Err(read_only().with_hint("a saved table takes INSERT, TRUNCATE and DROP TABLE"));
+                return Err(
+                    read_only().with_hint("a saved table takes INSERT, DELETE, TRUNCATE and DROP TABLE")
+                );
             }
             (other, _) if sqlparser::keywords::ALL_KEYWORDS.contains(&&*other.to_uppercase()) => {
                 return Err(Error::new(NOT_SUPPORTED, format!("{} is not supported", other.to_uppercase())));
@@ -169,9 +172,10 @@ impl Session {
             Command::Explain => one_column("QUERY PLAN", []).columns,
             Command::Query => match self.ask_catalog(&text, false).await? {
                 None => {
-                    self.describe_query(&text, marks)
+                    let (dated, dates) = self.dated(&text);
+                    self.describe_query(&Text::new(&dated)?, marks)
                         .await
-                        .map_err(|error| error.within(text.text, statement))?
+                        .map_err(|error| dates.locate(error, text.text).within(text.text, statement))?
                         .0
                 }
                 answer => return Ok(answer),
@@ -196,11 +200,14 @@ impl Session {
                 .map(|number| Parameter::cast(types.remove(&number).unwrap_or(Type::TEXT)))
                 .collect());
         }
-        let (sql, prefix_len) = views::spelled_out(&self.views()?, query, "");
+        let (dated, dates) = self.dated(query);
+        let (sql, prefix_len) = views::spelled_out(&self.views()?, &Text::new(&dated)?, "");
         let names = known.into_iter().map(|(number, ty)| (number, ty.name().to_owned())).collect();
         let found =
             sandbox::run(&TypeParameters { schema: self.schema().await?, sql, declared: names }).await;
-        let found = found.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))?;
+        let found = found.map_err(|refusal| {
+            dates.locate(Error::of_query(refusal.into(), prefix_len, &dated), query.text)
+        })?;
         let parameter = |(number, declared): (usize, &Option<Type>)| match (declared, found.get(&number)) {
             (Some(ty), _) => Ok(Parameter::cast(ty.clone())),
             (None, Some(found)) if found.ty.is_some() || found.has_one_use => {
@@ -277,7 +284,7 @@ impl Session {
                 let (query, settings) = (change.query().unwrap_or_default(), self.settings.lock().clone());
                 let tables = Tables { network: &self.network, views: &self.views, settings, schema };
                 let tag = self.in_time(tables.run(change, progress)).await;
-                Outcome::Done(tag.map_err(|error| error.within(query, statement))?)
+                Outcome::Done(tag.map_err(|error| error.within(&query, statement))?)
             }
             Command::DiscardAll if self.status() != Status::Implicit => {
                 return Err(Error::new(
@@ -444,6 +451,15 @@ impl Session {
         if let Some(rows) = self.ask_catalog(text, true).await? {
             return Ok(rows);
         }
+        let (dated, dates) = self.dated(text);
+        self.ask_parties(&Text::new(&dated)?, progress).await.map_err(|error| dates.locate(error, text.text))
+    }
+
+    fn dated(&self, text: &Text<'_>) -> (String, Dates) {
+        Dates::in_session(&self.settings.lock(), text.text)
+    }
+
+    async fn ask_parties(&self, text: &Text<'_>, progress: impl FnMut(Progress)) -> Result<Answer, Error> {
         let ((sql, prefix_len), pinned) = self.spelled_out(text).await?;
         let zone_use = self.zone_use(text).await?;
         let answer = query::run(&self.network.profile, &sql, pinned, progress).await;
@@ -454,7 +470,7 @@ impl Session {
     }
 
     async fn explain(&self, text: &Text<'_>) -> Result<Rows, Error> {
-        let ((sql, _), pinned) = self.spelled_out(text).await?;
+        let ((sql, _), pinned) = self.spelled_out(&Text::new(&self.dated(text).0)?).await?;
         let forecast = explain::run_on(&self.network.profile, &sql, pinned).await;
         let description = forecast
             .map_err(|error| Error::of_query(error, usize::MAX, ""))?

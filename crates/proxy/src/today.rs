@@ -1,11 +1,16 @@
 //! `CURRENT_DATE`. The three parties' clocks might disagree, so a client writes its own date into a query before it signs.
 
 use std::ops::Range;
-use std::time::UNIX_EPOCH;
+use std::time::SystemTime;
 
+use chrono::{DateTime, Utc};
+use chrono_tz::{TZ_VARIANTS, Tz};
 use trefoil_schema::Datum;
 
+use crate::error::Error;
+use crate::settings::Settings;
 use crate::text::Text;
+use crate::zone::Zone;
 
 /// What `DATE '2024-02-29'` is longer by.
 const ADDED_BYTES: usize = 5;
@@ -16,7 +21,23 @@ pub(crate) struct Dates(Vec<usize>);
 impl Dates {
     /// The text with today's date in UTC, by this machine's clock.
     pub fn today(text: &str) -> (String, Dates) {
-        Dates::on((UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 86_400) as i32, text)
+        Dates::on(day_in(Tz::UTC, SystemTime::now().into()), text)
+    }
+
+    /// The same in a session's time zone. Unless that is given by its name, the text stays, and the planner refuses it.
+    pub fn in_session(settings: &Settings, text: &str) -> (String, Dates) {
+        let name = settings.show("timezone").unwrap_or_default();
+        match TZ_VARIANTS.iter().find(|zone| zone.name().eq_ignore_ascii_case(&name)) {
+            Some(&zone) => Dates::on(day_in(zone, SystemTime::now().into()), text),
+            None if settings.zone() == Zone::Utc => Dates::today(text),
+            None => (text.to_owned(), Dates(Vec::new())),
+        }
+    }
+
+    /// An error in the dated text, with its place in the text that was `written`.
+    pub fn locate(&self, error: Error, written: &str) -> Error {
+        let place = error.span.clone().map(|place| self.written(place));
+        error.at(place, written)
     }
 
     /// A text that cannot be read stays as it is. The planner will say what is wrong with it.
@@ -37,9 +58,21 @@ impl Dates {
     }
 }
 
+/// In days since 1970.
+fn day_in(zone: Tz, time: DateTime<Utc>) -> i32 {
+    time.with_timezone(&zone).date_naive().to_epoch_days()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_day_is_that_of_the_zone() {
+        let time = DateTime::from_timestamp(20_000 * 86_400 + 10 * 3600, 0).unwrap();
+        let days = [Tz::Pacific__Niue, Tz::UTC, Tz::Pacific__Kiritimati].map(|zone| day_in(zone, time));
+        assert_eq!(days, [19_999, 20_000, 20_001]);
+    }
 
     #[test]
     fn only_the_keyword_is_replaced_and_places_are_kept() {

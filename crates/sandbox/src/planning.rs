@@ -169,6 +169,22 @@ impl Work for Survey {
     }
 }
 
+/// Finds whether a query's text shows that it has no rows.
+#[derive(Serialize, Deserialize)]
+pub struct HasNoRows {
+    pub schema: Arc<Schema>,
+    pub sql: String,
+}
+
+impl Work for HasNoRows {
+    const NAME: &str = "has-no-rows";
+    type Output = bool;
+
+    fn run(self) -> Result<bool, Refusal> {
+        trefoil_plan::has_no_rows(&self.schema, &self.sql).map_err(refusal)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -100,7 +100,12 @@ pub enum DeclaredType {
 /// Reads one query, and brings it to normal form (see [`normalize()`]), within the caller's budget.
 pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
     on_large_stack(|| {
-        normalized(Reader::new(schema, text, true).typed(tokens::read(text)?, convert::convert)?, schema)
+        let typed = Reader::new(schema, text, true).typed(tokens::read(text)?, convert::convert)?;
+        // `describe` must say the same without the vocabulary.
+        let reads_vocabulary = typed.sources.has_code_list || normalize::reads_vocabulary(&typed.rel, schema);
+        let as_described = reads_vocabulary.then(|| reads_shares(&typed.rel, schema));
+        let statement = normalized(typed, schema)?;
+        Ok(Statement { reads_shares: as_described.unwrap_or(statement.reads_shares), ..statement })
     })
 }
 
@@ -109,7 +114,7 @@ pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
 pub fn describe(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
     on_large_stack(|| {
         match Reader::new(schema, text, false).typed(tokens::read(text)?, convert::convert)? {
-            typed if normalize::reads_vocabulary(&typed.rel, schema) => {
+            typed if typed.sources.has_code_list || normalize::reads_vocabulary(&typed.rel, schema) => {
                 Ok(Statement { reads_shares: reads_shares(&typed.rel, schema), ..typed })
             }
             typed => normalized(typed, schema),
@@ -122,6 +127,14 @@ pub fn survey(schema: &Schema, text: &str) -> Result<(Vec<TableColumn>, Sources)
     on_large_stack(|| {
         let relation = Reader::new(schema, text, false).typed(tokens::read(text)?, convert::relation)?;
         Ok((relation.table_columns(schema), relation.sources))
+    })
+}
+
+/// Whether a query's text shows that it has no rows, whatever the tables and the vocabulary hold.
+pub fn has_no_rows(schema: &Schema, text: &str) -> Result<bool, SqlError> {
+    on_large_stack(|| {
+        let mut query = Reader::new(schema, text, false).typed(tokens::read(text)?, convert::relation)?;
+        Ok(normalize(query.rel, &ColumnSet::new(), schema, &mut query.ids).has_no_rows())
     })
 }
 
@@ -160,8 +173,6 @@ fn normalized(typed: Statement, schema: &Schema) -> Result<Statement, SqlError> 
     let Statement { rel, fields, implied_order, mut ids, zone_use, places, sources, .. } = typed;
     let wanted = |fields: &[Field]| fields.iter().map(|field| field.column).collect();
     let written = failing_constants::list(&rel);
-    // `describe` must say the same without the vocabulary.
-    let as_described = normalize::reads_vocabulary(&rel, schema).then(|| reads_shares(&rel, schema));
     let rel = break_ties(rel, &wanted(&fields), Ties::OfCopies, &mut ids);
     let (rel, fields, names) = normalize::resolve(rel, fields, schema, &mut ids)?;
     let rel = rel.map_shared(&mut |shared, outputs| normalize(shared, outputs, schema, &mut ids));
@@ -171,7 +182,7 @@ fn normalized(typed: Statement, schema: &Schema) -> Result<Statement, SqlError> 
     if let Some(error) = constants.iter().find_map(failing_constants::error) {
         return Err(SqlError::new(error));
     }
-    let reads_shares = as_described.unwrap_or_else(|| reads_shares(&rel, schema));
+    let reads_shares = reads_shares(&rel, schema);
     Ok(Statement {
         rel,
         fields,

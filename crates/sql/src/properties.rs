@@ -146,6 +146,21 @@ impl Scalar {
 }
 
 impl Rel {
+    /// Whether it plainly has no rows, whatever the tables hold.
+    pub(crate) fn has_no_rows(&self) -> bool {
+        self.fold(&|node, inputs| match node {
+            Rel::Scan { .. } => false,
+            Rel::Values { rows, .. } => rows.is_empty(),
+            Rel::Filter { predicate, .. } => inputs[0] || *predicate == Scalar::FALSE,
+            Rel::Aggregate { keys, .. } => inputs[0] && !keys.is_empty(),
+            Rel::Join { kind: JoinKind::Inner | JoinKind::Semi, on, .. } => {
+                inputs.contains(&true) || *on == Scalar::FALSE
+            }
+            Rel::Join { kind: JoinKind::Full, .. } | Rel::UnionAll { .. } => !inputs.contains(&false),
+            _ => inputs[0],
+        })
+    }
+
     /// The output columns that are never NULL.
     pub fn not_null(&self, schema: &Schema) -> ColumnSet {
         let mut known: ColumnSet = match self {

@@ -16,6 +16,8 @@ use crate::*;
 pub const MAX_ROWS: std::ops::RangeInclusive<usize> = 1 << 10..=1 << 24;
 /// Of the network's tables in a definition, or in a query of stored tables, counted once for each use.
 pub const MAX_TABLES: usize = 500;
+/// The same with those of the vocabulary and lists of constants. A code list may name dozens at each use.
+const MAX_LEAVES: usize = 16 * MAX_TABLES;
 const MAX_NESTING: usize = 32;
 
 /// What marks a [`SharedRel`] as a table that is stored in shares. No rewrite looks into it, and its ids are its own.
@@ -48,6 +50,8 @@ pub struct Sources {
     pub stored: Vec<Arc<SharedRel>>,
     /// Whether it names a table of the schema outside any saved table.
     pub has_schema_table: bool,
+    /// Whether a saved table in it is a list of codes from the vocabulary, which a planned tree may hold as constants.
+    pub has_code_list: bool,
 }
 
 impl Statement {
@@ -70,6 +74,8 @@ pub(crate) struct Reader<'a> {
     /// The saved tables that have been begun, and those that have not been ended.
     begun: usize,
     open: usize,
+    /// What its code lists have read of the vocabulary.
+    spent: normalize::Spent,
 }
 
 /// The name by which the planners know a definition. No schema has it.
@@ -92,7 +98,7 @@ pub(crate) fn with_stand_ins(schema: &Schema, definitions: &[Definition]) -> Sch
 
 impl<'a> Reader<'a> {
     pub fn new(schema: &'a Schema, text: &'a str, is_planned: bool) -> Self {
-        Reader { schema, text, is_planned, begun: 0, open: 0 }
+        Reader { schema, text, is_planned, begun: 0, open: 0, spent: Default::default() }
     }
 
     /// Reads the saved tables among `tokens`, and puts a query of a stand-in in the place of each.
@@ -142,7 +148,11 @@ impl<'a> Reader<'a> {
         }
         let mut relation = self.typed(body, convert::relation)?;
         self.open -= 1;
-        if relation.rel.copied_size() > MAX_TABLES {
+        let secret_tables = relation.rel.fold(&|node, inputs: &[usize]| match node {
+            Rel::Scan { table, .. } => usize::from(*table < self.schema.tables.len()),
+            _ => inputs.iter().copied().fold(0, usize::saturating_add),
+        });
+        if secret_tables > MAX_TABLES || relation.rel.copied_size() > MAX_LEAVES {
             let why =
                 format!("with all that it is made from written out, {name} reads over {MAX_TABLES} tables");
             return Err(SqlError::new(why));
@@ -152,6 +162,13 @@ impl<'a> Reader<'a> {
         // A LIMIT at the root would be left to go by an answer's columns.
         let rows = rel.take().with_copies(ids).project(columns.iter().map(|&id| (id, id.into())).collect());
         *rel = break_ties(rows, &outputs, Ties::All, ids);
+        let has_only_codes = secret_tables == 0 && columns.iter().all(|id| id.ty() == Type::Integer);
+        if has_only_codes && normalize::reads_vocabulary(rel, self.schema) {
+            sources.has_code_list = true;
+            if self.is_planned {
+                *rel = normalize::resolve_if_short(rel.take(), &outputs, self.schema, &mut self.spent, ids)?;
+            }
+        }
         if let Some(max_rows) = room.max_rows.filter(|_| self.is_planned) {
             let rows = normalize::resolve_rows(rel.take(), &outputs, self.schema, ids)?;
             let stored = Stored {

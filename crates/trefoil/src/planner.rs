@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use trefoil_client::explain::Explain;
 use trefoil_coordinator::Compile;
-use trefoil_sandbox::planning::{Describe, Survey, TypeParameters};
+use trefoil_sandbox::planning::{Describe, HasNoRows, Survey, TypeParameters};
 use trefoil_sandbox::{self as sandbox, COMMAND, Work, serve};
 
 /// Has all planning done in copies of this program.
@@ -24,6 +24,7 @@ pub fn serve_if_child() -> Option<ExitCode> {
         Compile::NAME => serve::<Compile>(),
         Explain::NAME => serve::<Explain>(),
         Describe::NAME => serve::<Describe>(),
+        HasNoRows::NAME => serve::<HasNoRows>(),
         Survey::NAME => serve::<Survey>(),
         TypeParameters::NAME => serve::<TypeParameters>(),
         _ => return None,

@@ -68,7 +68,7 @@ fn is_query(statement: &str) -> bool {
 /// Any other text goes to the parties as it was written, since a steward may have approved it so.
 fn needs_session(statement: &str) -> bool {
     Text::new(statement).is_ok_and(|text| match text.word(0).as_str() {
-        "create" | "drop" | "insert" | "truncate" | "refresh" | "analyze" | "begin" => true,
+        "create" | "drop" | "insert" | "delete" | "truncate" | "refresh" | "analyze" | "begin" => true,
         "set" => text.word(1) == "snapshot",
         _ => false,
     })

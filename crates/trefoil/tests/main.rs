@@ -28,6 +28,7 @@ mod records;
 mod releases;
 mod restores;
 mod saved_tables;
+mod scripts;
 mod services;
 mod stewards;
 mod stolen_keys;

@@ -2,6 +2,7 @@
 
 mod arithmetic;
 mod calendar;
+mod float_text;
 mod like;
 mod memo;
 mod numeric;
@@ -221,6 +222,7 @@ impl Evaluator<'_> {
             Function::Numeric(operation) => self.numeric(operation, operands, None),
             Function::Scale(operation) => self.scale(operation, operands),
             Function::QuotientText => self.quotient_text(operands),
+            Function::FloatText => float_text::float_text(c, first),
             Function::Short => self.short(first),
             Function::HasMinus => self.has_minus(first),
             Function::WithScale | Function::WithDays => first.clone(),

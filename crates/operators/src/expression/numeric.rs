@@ -403,6 +403,6 @@ pub(super) fn tag(c: &mut Circuit, tagged: &Value) -> Value {
     Value::exact(Type::Integer, units.modulo(c, 1 << TAG_BITS).within(c, 0, TAGGED_DIGITS))
 }
 
-fn ten_to(exponent: i32) -> BigInt {
+pub(super) fn ten_to(exponent: i32) -> BigInt {
     BigInt::from(10).pow(exponent.try_into().expect("the exponent is not negative"))
 }

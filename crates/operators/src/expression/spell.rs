@@ -88,6 +88,10 @@ fn decimal(c: &mut Circuit, units: &Number, scale: usize) -> Text {
         bytes.insert(whole, ascii(b'.'));
     }
     let unsigned = Text(bytes).without_leading(c, b'0', whole - 1);
+    with_sign(c, negative, unsigned)
+}
+
+pub(super) fn with_sign(c: &mut Circuit, negative: Wire, unsigned: Text) -> Text {
     if negative == Wire::ZERO {
         return unsigned;
     }
@@ -95,7 +99,7 @@ fn decimal(c: &mut Circuit, units: &Number, scale: usize) -> Text {
 }
 
 /// At least `fewest` decimal digits of a number that is not negative, the highest first.
-fn digits(c: &mut Circuit, number: &Number, fewest: usize) -> Vec<Byte> {
+pub(super) fn digits(c: &mut Circuit, number: &Number, fewest: usize) -> Vec<Byte> {
     let (mut rest, mut digits) = (number.clone(), Vec::new());
     while digits.len() < fewest || rest.high > 0.into() {
         let tens = rest.over(c, 10);
@@ -106,6 +110,6 @@ fn digits(c: &mut Circuit, number: &Number, fewest: usize) -> Vec<Byte> {
     digits
 }
 
-fn ascii(character: u8) -> Byte {
+pub(super) fn ascii(character: u8) -> Byte {
     word::constant(character.into(), 8)
 }

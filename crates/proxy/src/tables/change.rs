@@ -43,17 +43,15 @@ impl Tables<'_> {
             Statement::Insert { name, columns, query } => {
                 self.insert(&name, &columns, query).await.map(|()| "INSERT")
             }
+            Statement::Delete { name, condition: None } => self.truncate(&name).await.map(|()| "DELETE"),
+            Statement::Delete { name, condition: Some(condition) } => {
+                self.delete(&name, condition).await.map(|()| "DELETE")
+            }
             Statement::Refresh(names) => self.refresh(&names).await.map(|()| "REFRESH TABLE"),
             Statement::Index(name) => self.own(&name).map(|_| "CREATE INDEX"),
             Statement::Truncate(names) => {
                 for name in names {
-                    let (old, table) = self.own(&name)?;
-                    let empty = Table { parts: Vec::new(), snapshot: None, ..table };
-                    self.views.replace_table(
-                        &old,
-                        View { columns: old.columns.clone(), ..self.view_of(&name, empty).await? },
-                    )?;
-                    self.delete_shares(&old).await;
+                    self.truncate(&name).await?;
                 }
                 Ok("TRUNCATE TABLE")
             }
@@ -73,7 +71,19 @@ impl Tables<'_> {
         }
     }
 
-    fn own(&self, name: &str) -> Result<(View, Table), Error> {
+    pub(super) async fn truncate(&self, name: &str) -> Result<(), Error> {
+        let (old, table) = self.own(name)?;
+        let empty = self.view_of(name, Table { parts: Vec::new(), snapshot: None, ..table }).await?;
+        self.replace(&old, View { columns: old.columns.clone(), ..empty }).await
+    }
+
+    pub(super) async fn replace(&self, old: &View, new: View) -> Result<(), Error> {
+        self.views.replace_table(old, new)?;
+        self.delete_shares(old).await;
+        Ok(())
+    }
+
+    pub(super) fn own(&self, name: &str) -> Result<(View, Table), Error> {
         match self.views.all()?.into_iter().find(|view| view.name == name) {
             Some(view) => match view.table.clone() {
                 Some(table) => Ok((view, table)),
@@ -138,8 +148,7 @@ impl Tables<'_> {
                     );
                     return Err(Error::new(NOT_SUPPORTED, why));
                 }
-                self.views.replace_table(&old, new)?;
-                self.delete_shares(&old).await;
+                self.replace(&old, new).await?;
             }
         }
         Ok(())
@@ -189,16 +198,14 @@ impl Tables<'_> {
             true => View { definition: table.definition(name), table: Some(table), ..old.clone() },
             false => self.view_of(name, table).await?,
         };
-        self.views.replace_table(&old, new)?;
-        self.delete_shares(&old).await;
-        Ok(())
+        self.replace(&old, new).await
     }
 
     /// A table has the date of the day on which it was filled.
-    async fn read(&self, query: &str) -> Result<Reading, Error> {
+    pub(super) async fn read(&self, query: &str) -> Result<Reading, Error> {
         // A list of constants needs no word from the parties.
         let known = cells(query).map(|_| &self.schema);
-        let (views, dated) = (self.views.all()?, Dates::today(query).0);
+        let (views, dated) = (self.views.all()?, Dates::in_session(&self.settings, query).0);
         let reading = Reading::of(
             &self.network.profile,
             &views,
@@ -216,7 +223,7 @@ impl Tables<'_> {
     }
 
     /// Adds a query's rows, and has their snapshot kept.
-    async fn add(
+    pub(super) async fn add(
         &self,
         table: &mut Table,
         reading: Reading,
@@ -249,7 +256,7 @@ impl Tables<'_> {
         Ok(())
     }
 
-    async fn view_of(&self, name: &str, table: Table) -> Result<View, Error> {
+    pub(super) async fn view_of(&self, name: &str, table: Table) -> Result<View, Error> {
         let schema = schema_of(&self.network.profile, table.snapshot).await?;
         let view = View::of_table(name, table.definition(name), table, &schema)?;
         let select = format!("SELECT * FROM {}", quoted(name));

@@ -1,6 +1,7 @@
 //! Saved tables. Each is a view that names no other, and that is read on the snapshot on which it was made.
 
 mod change;
+mod delete;
 mod leases;
 mod statement;
 

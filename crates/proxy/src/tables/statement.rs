@@ -1,8 +1,11 @@
 //! The statements that make, fill and drop saved tables.
 
+use std::borrow::Cow;
+
 use trefoil_sandbox::planning::TableColumn;
 use trefoil_sql::MAX_ROWS;
 
+use super::delete::rows_left;
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED};
 use crate::text::Text;
 
@@ -12,6 +15,10 @@ pub enum Statement<'a> {
         name: String,
         columns: Vec<String>,
         query: &'a str,
+    },
+    Delete {
+        name: String,
+        condition: Option<&'a str>,
     },
     Truncate(Vec<String>),
     Refresh(Vec<String>),
@@ -45,6 +52,7 @@ impl<'a> Statement<'a> {
             }
             false => {
                 words.take(&["insert"])
+                    || words.take(&["delete", "from"])
                     || words.take(&["truncate"])
                     || words.take(&["drop", "table"])
                     || words.take(&["refresh", "table"])
@@ -60,6 +68,13 @@ impl<'a> Statement<'a> {
             let columns = if has_columns { words.list().unwrap_or_default() } else { Vec::new() };
             let columns = columns.into_iter().map(plain_name).collect::<Result<_, _>>()?;
             return Ok(Statement::Insert { name, columns, query: query(text.from(words.at))? });
+        } else if words.take(&["delete", "from"]) {
+            let name = words.name()?;
+            let condition = match words.take(&["where"]) {
+                true => Some(enclosed(words.rest())?),
+                false => words.end().map(|()| None)?,
+            };
+            return Ok(Statement::Delete { name, condition });
         } else if words.take(&["truncate", "table"]) || words.take(&["truncate"]) {
             return words.names().map(Statement::Truncate);
         } else if words.take(&["refresh", "table"]) {
@@ -76,11 +91,12 @@ impl<'a> Statement<'a> {
         words.create().map(Statement::Create)
     }
 
-    /// The query whose rows it adds.
-    pub fn query(&self) -> Option<&'a str> {
+    /// The query whose rows it adds or keeps.
+    pub fn query(&self) -> Option<Cow<'a, str>> {
         match self {
-            Statement::Create(create) => create.query,
-            Statement::Insert { query, .. } => Some(query),
+            Statement::Create(create) => create.query.map(Cow::from),
+            Statement::Insert { query, .. } => Some(Cow::from(*query)),
+            Statement::Delete { name, condition } => condition.map(|it| rows_left(name, it).into()),
             _ => None,
         }
     }
@@ -186,7 +202,11 @@ fn query(sql: &str) -> Result<&str, Error> {
     if !text.is_query() {
         return Err(Error::new(BAD_QUERY, "a table's rows must come from SELECT or VALUES"));
     }
-    // It is put in parentheses, and must stay there.
+    enclosed(sql)
+}
+
+/// A text that is put in parentheses must stay there.
+fn enclosed(sql: &str) -> Result<&str, Error> {
     let closed = format!("({sql}\n)");
     let closed = Text::new(&closed)?;
     let is_balanced = closed.list(0).is_some_and(|(_, end)| closed.from(end).is_empty());
@@ -291,6 +311,9 @@ mod tests {
             "CREATE INDEX i",
             "INSERT t SELECT 1",
             "INSERT INTO t DEFAULT VALUES",
+            "DELETE FROM t USING u WHERE t.a = u.a",
+            "DELETE FROM t RETURNING a",
+            "DELETE FROM t WHERE a = 1) OR (a = 2",
             "DROP TABLE t,",
             "TRUNCATE t RESTART IDENTITY",
         ] {

@@ -62,6 +62,7 @@ impl Converter<'_> {
         if !self.sources.saved.contains(name) {
             self.sources.saved.push(name.clone());
         }
+        self.sources.has_code_list |= relation.sources.has_code_list;
         for source in &relation.sources.stored {
             if !self.sources.stored.contains(source) {
                 self.sources.stored.push(source.clone());

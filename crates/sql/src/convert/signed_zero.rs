@@ -1,4 +1,4 @@
-//! The text of a whole float. PostgreSQL writes `-0` for some zeros, and the tree keeps no such sign.
+//! The text of a float. PostgreSQL writes `-0` for some zeros, and the tree keeps no such sign.
 //!
 //! So the sign is worked out from the expression that made the float, by the rules of IEEE 754.
 
@@ -14,9 +14,7 @@ impl Converter<'_> {
             return Err(SqlError::new("|| needs a text on one side").help("cast one side to TEXT"));
         }
         for (value, expr) in values.iter_mut().zip(arguments) {
-            if value.kind == Kind::Number(NumberType::FloatWithSignedZero)
-                && value.scalar.ty() == Type::Integer
-            {
+            if value.kind == Kind::Number(NumberType::FloatWithSignedZero) {
                 let has_minus = self.has_minus(expr, value.clone(), input)?;
                 let unsigned = to_text(Typed { kind: Kind::Number(NumberType::Float), ..value.clone() })?;
                 let zero = has_minus.choose(text_literal("-0"), text_literal("0"));

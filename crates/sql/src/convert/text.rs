@@ -247,6 +247,7 @@ pub(super) fn to_text(value: Typed) -> Result<Scalar> {
         (Kind::Number(NumberType::Float), scalar) if scalar.ty().scale() == Some(0) => {
             Ok(Scalar::Call(Function::Short, vec![scalar]).cast(Type::Text))
         }
+        (Kind::Number(NumberType::Float), scalar) => Ok(Scalar::Call(Function::FloatText, vec![scalar])),
         (Kind::Number(ty), scalar) if ty <= NumberType::Numeric && scalar.ty() != Type::Double => {
             Ok(scalar.cast(Type::Text))
         }

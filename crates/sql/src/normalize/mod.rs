@@ -24,7 +24,7 @@ pub(crate) use prune::prune;
 pub use simplify::simplify;
 pub(crate) use simplify::step;
 pub use vocabulary::Name;
-pub(crate) use vocabulary::{reads_vocabulary, resolve, resolve_rows};
+pub(crate) use vocabulary::{Spent, reads_vocabulary, resolve, resolve_if_short, resolve_rows};
 
 use trefoil_schema::Schema;
 

@@ -140,6 +140,8 @@ pub enum Function {
     Scale(Numeric),
     /// The text of a [`Numeric::Quotient`], with all its digits.
     QuotientText,
+    /// The text of a float. Zero has no sign.
+    FloatText,
     /// The first argument, whose scale is the second. Simplifying takes it away.
     WithScale,
     /// The first argument, which is the length of an interval. The second is how many days PostgreSQL keeps apart from its
@@ -373,7 +375,7 @@ impl Scalar {
                 Type::Double
             }
             Scalar::Call(Function::Ln | Function::Exp | Function::Power, _) => Type::Double,
-            Scalar::Call(Function::QuotientText | Function::Digits(_), _) => Type::Text,
+            Scalar::Call(Function::QuotientText | Function::FloatText | Function::Digits(_), _) => Type::Text,
             Scalar::Call(Function::MakeDate, _) => Type::Date,
             Scalar::Call(Function::HasMinus | Function::Matches { .. }, _) => Type::Boolean,
             Scalar::Call(_, arguments) => arguments[0].ty(),

@@ -25,3 +25,16 @@ with psycopg.connect() as connection:
     assert connection.execute("SELECT * FROM dear ORDER BY 1").fetchall() == [(1, "icu"), (2, None), (3, None)]
     connection.rollback()
     assert connection.execute("SELECT COUNT(*) FROM dear JOIN paid USING (person)").fetchall() == [(2,)]
+    connection.execute("DELETE FROM dear WHERE ward = %s", ["icu"])
+    assert connection.execute("SELECT * FROM dear").fetchall() == []
+    connection.rollback()
+    assert connection.execute("SELECT * FROM dear").fetchall() == [(1, "icu")]
+
+    # These zones are 24 hours apart, and one of them is always on another day than UTC.
+    for zone, hours in [("Pacific/Kiritimati", 14), ("Pacific/Honolulu", -10)]:
+        clock = datetime.timezone(datetime.timedelta(hours=hours))
+        first = datetime.datetime.now(clock).date()
+        connection.execute(f"SET TIME ZONE '{zone}'; CREATE TEMP TABLE made AS SELECT CURRENT_DATE AS day")
+        [days] = connection.execute("SELECT day, CURRENT_DATE + %s FROM made", [0])
+        assert all(first <= day <= datetime.datetime.now(clock).date() for day in days), days
+        connection.rollback()

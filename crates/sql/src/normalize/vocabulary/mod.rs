@@ -10,6 +10,7 @@ mod restriction;
 mod scan;
 
 pub use names::Name;
+pub(crate) use scan::Spent;
 use trefoil_schema::Schema;
 use trefoil_vocabulary::{VocabularyError, VocabularyFile};
 
@@ -18,6 +19,9 @@ use super::push_down::push_down;
 use crate::{ColumnIds, ColumnSet, Field, JoinKind, Rel, Scalar, SqlError};
 
 type Result<T> = std::result::Result<T, SqlError>;
+
+/// The longest list that is read once and copied to each of its uses.
+const MAX_COPIED_ROWS: usize = 1 << 14;
 
 /// Whether a tree, or a relation that it shares, scans a table of the vocabulary.
 pub(crate) fn reads_vocabulary(rel: &Rel, schema: &Schema) -> bool {
@@ -61,6 +65,28 @@ pub(crate) fn resolve_rows(
     let file = &open(schema)?;
     Resolver { schema, file, spent: scan::Spent::default(), reads_large_tables: true }
         .resolve(rel, wanted, ids)
+}
+
+/// The same, so that copies of `rel` need not each be read. If that would read too much, it stays as it is, since each
+/// use may need less of it.
+pub(crate) fn resolve_if_short(
+    rel: Rel,
+    wanted: &ColumnSet,
+    schema: &Schema,
+    spent: &mut Spent,
+    ids: &mut ColumnIds,
+) -> Result<Rel> {
+    let file = &open(schema)?;
+    let mut resolver = Resolver { schema, file, spent: spent.clone(), reads_large_tables: false };
+    let rows = resolver.resolve(rel.clone(), wanted, ids);
+    *spent = resolver.spent;
+    match rows {
+        Ok(Rel::Values { columns, rows }) if rows.len() <= MAX_COPIED_ROWS => {
+            Ok(Rel::Values { columns, rows })
+        }
+        Err(error) if error.lacks_vocabulary() => Err(error),
+        _ => Ok(rel),
+    }
 }
 
 fn open(schema: &Schema) -> Result<VocabularyFile> {

@@ -30,7 +30,7 @@ const KEY_COST: u64 = 8;
 
 /// What a query has used of its bounds.
 #[derive(Clone, Default)]
-pub(super) struct Spent {
+pub(crate) struct Spent {
     scanned: u64,
     examined: u64,
     kept_bytes: u64,
