@@ -21,7 +21,7 @@ fn pairs() -> Vec<[i64; 2]> {
 #[test]
 fn floats_of_all_sizes_are_written_with_the_fewest_digits() {
     let schema = Schema::parse(DDL, 1).unwrap();
-    let rows = pairs().into_iter().map(|pair| pair.map(|it| Datum::Integer(it.into())).into());
+    let rows = pairs().into_iter().map(|pair| pair.map(Datum::Integer).into());
     let data =
         Data { tables: vec![rows.chain([vec![Datum::Null; 2]]).collect()], padding: 1, chunk_len: 1 << 12 };
     let mut postgres = Postgres::start().unwrap();
