@@ -35,8 +35,10 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [blocks](blocks.md): patients padded to whole blocks in one timeline; what gains, what loses, and why there are no tiers. They have since been taken out.
 - [fewer-scans](fewer-scans.md): waits between scans that algebra removes, and those that it does not.
 - [cheaper-scans](cheaper-scans.md): thermometers, months, folds by kind, quotients by constants, and counting patients after a `LIMIT`.
+- [within-a-patient](within-a-patient.md): steps through a window, one row of each pair, and why the days after a discharge stay dear.
 - [planning-time](planning-time.md): fewer operations for wide numbers and for many alike scans.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
+- [clustered-indexes](clustered-indexes.md): stored copies in the order of the hospital and of the widest code.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
 - [saved-cohorts](saved-cohorts.md): a saved table's shares are a cache of its SQL, as the policy has left it.
@@ -63,6 +65,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [sorting-within-keys](sorting-within-keys.md): a patient's rows in another order for a while, and totals of totals.
 - [joins-within-a-key](joins-within-a-key.md): rules beside equalities, a sort of the projection alone, and the first pair of a join.
 - [functions-by-tables](functions-by-tables.md): ages and periods by public tables, and a search that sorts when it is short of steps.
+- [large-groups](large-groups.md): groups by a code or a provider without a second sort, and `NTILE` by binary search.
 - [fewer-cliffs](fewer-cliffs.md): shorter keys for sorts within a patient, lookups of listed groups, narrow bands, and why bands and grouped sums stay dear.
 - [no-listed-pairs](no-listed-pairs.md): duplicates that cannot matter, joins across keys as folds, pairs without a sort, and what the survey showed.
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
@@ -79,6 +82,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [batch-check](batch-check.md): what a hospital sends, and what the parties check.
 - [exports](exports.md): which spellings have one reading, how padding is told from prose, and keys in bounded memory.
 - [large-uploads](large-uploads.md): sorting on the hospital's disk, and resuming without using a mask twice.
+- [a-hospital-s-totals](a-hospital-s-totals.md): one fixed query for each table, and what a hospital's key can now learn.
 - [corrections](corrections.md): updates, deletions and withdrawn patients, and the new number of a kept snapshot.
 - [merging](merging.md): Batcher's odd-even network, in two passes over the data.
 - [share-objects](share-objects.md): objects that are checked plane by plane, of which two in three are seeds.

@@ -3,7 +3,7 @@
 use trefoil_schema::{Extent, OrderLayout, Schema};
 
 use crate::merge::{sizes_after, takes_two_jobs};
-use crate::{Corrections, Source, order, projection};
+use crate::{Corrections, Source, clustered_indexes, order, projection};
 
 /// Lower bounds, in bytes at any party.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,10 +30,12 @@ pub fn room_for_merge(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) 
     let added = sizes_after(schema, None, batches, &Corrections::default());
     for number in (0..schema.table_groups.len()).filter(|&number| added.table_groups[number].rows > 0) {
         let (layout, extent) = (&schema.table_groups[number].layout, sizes.table_groups[number]);
-        let further = order::plane_count(&sizes, number) + projection::plane_count(schema, &sizes, number);
+        let further = order::plane_count(&sizes, number)
+            + projection::plane_count(schema, &sizes, number)
+            + clustered_indexes::plane_count(schema, &sizes, number);
         let sets = sizes.sets_of(number).map(|(_, set)| stored_bytes(set.rows.extent, set.planes.len()));
         room.snapshot_bytes += stored_bytes(extent, layout.planes + further) + sets.sum::<u64>();
-        if takes_two_jobs(&sizes, number) {
+        if takes_two_jobs(schema, &sizes, number) {
             room.rows_bytes += stored_bytes(extent, layout.batch_planes);
         }
         room.sort_bytes =
@@ -51,4 +53,33 @@ fn stored_bytes(extent: Extent, planes: usize) -> u64 {
 fn sort_bytes(extent: Extent, order: &OrderLayout) -> u64 {
     let columns: usize = order.columns.iter().map(ExactSizeIterator::len).sum();
     (4 * (columns + 2 * OrderLayout::rank_planes(extent)) * extent.rows / 8) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_schema::Sizes;
+
+    use super::*;
+
+    #[test]
+    fn the_bound_is_a_little_below_what_a_party_stores_of_a_merge_with_its_sets_and_orders() {
+        let ddl =
+            "CREATE TABLE visits (person INT, code SMALLINT); CREATE TABLE people (person INT, age SMALLINT);
+            CREATE INDEX ON visits (person); CREATE INDEX ON people (person); CREATE INDEX ON visits (code);";
+        let schema = Schema::parse(ddl, 1).unwrap();
+        let (empty, batch) =
+            (Sizes::empty(&schema), crate::batch_sizes(&schema, &[16 << 20, 4 << 20]).unwrap());
+        let [old, new] = [&empty, &batch].map(|sizes| Source { schema: &schema, sizes });
+        let merge = crate::merge_graph(&schema, old, &[new]);
+        let last = merge.into_graphs(&schema).pop().unwrap();
+        assert!(last.outputs.len() > 1, "there is no stored set");
+        let bits = last.outputs.iter().flat_map(|output| {
+            let stage = &last.stages[output.stage];
+            output.indices.iter().map(|&plane| stage.chunks * stage.program.output_lens()[plane])
+        });
+        // Each party holds the written share of two chunks in three.
+        let (written, bound) =
+            (bits.sum::<usize>() as u64 / 12, room_for_merge(&schema, old, &[new]).snapshot_bytes);
+        assert!((written / 20 * 19..=written).contains(&bound), "{bound} of {written}");
+    }
 }

@@ -65,8 +65,14 @@ impl Plain {
         let prefers_projections = rows % 2 == 1;
         // Nor in sets.
         let sets = [Sets::Never, Sets::Working, Sets::Stored, Sets::Never, Sets::Cheapest][rows % 5];
-        let options = Options { sort, prefers_projections, sets, ..Default::default() };
+        let options =
+            Options { sort, prefers_projections, prefers_pairs: rows % 7 < 5, sets, ..Default::default() };
         Ok(Plain { schema: schema.clone(), timeline, options })
+    }
+
+    /// Stores the indexes that otherwise only large timelines have.
+    pub fn add_indexes(&mut self) {
+        self.timeline.add_indexes(&self.schema);
     }
 
     /// The same, under a disclosure policy with this least cell, if there is one.

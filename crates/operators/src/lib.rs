@@ -18,11 +18,12 @@ mod ordered;
 mod result;
 pub mod segments;
 mod table;
+mod tiles;
 mod value;
 
 pub use aggregate::{
-    Fold, Grouping, KeyCount, KeyCounts, Part, Partial, aggregate_listed_groups, stored_indexes,
-    weighted_percentiles,
+    Fold, Grouping, KeyCount, KeyCounts, Part, Partial, aggregate_listed_groups,
+    gates_to_count_keys_in_index, offer_clustered_indexes, stored_indexes, weighted_percentiles,
 };
 pub use expression::{Steps, error_of_constant, restrictions, share_tables};
 pub use faults::Faults;
@@ -35,4 +36,5 @@ pub use result::{
     finish, first_rows, mark_headings,
 };
 pub use table::Table;
+pub use tiles::tiles;
 pub use value::{Listing, Set as Possible, Value};

@@ -5,6 +5,7 @@
 pub mod algebra;
 pub mod bands;
 pub mod cases;
+mod ceilings;
 pub mod chronology;
 pub mod display;
 pub mod duplicates;
@@ -14,6 +15,7 @@ pub mod intervals;
 pub mod layers;
 pub mod linear;
 pub mod lookup;
+pub mod pairs;
 pub mod parts;
 pub mod scalars;
 mod signature;

@@ -8,6 +8,7 @@ mod cases;
 mod display;
 mod emit;
 mod in_order;
+mod pairs;
 mod relation;
 mod scan;
 mod sorted;
@@ -82,6 +83,11 @@ pub enum Operator {
         present: NodeId,
     },
     Scan(Scan),
+    /// Whether the scan's argument, which is never NULL, differs in any source from the target's `own`.
+    AnyDifferent {
+        scan: Scan,
+        own: NodeId,
+    },
     Window(Box<WindowScan>),
     /// The rows are sorted by the values that must match.
     SortedScan(Box<MatchingScan>),
@@ -143,6 +149,8 @@ pub struct Expression {
     pub known: Vec<Scalar>,
     /// The bounds of some inputs in keys of at most [`SMALL_KEY_ROWS`] rows. If there are any, only the first row of each key counts.
     pub in_small_keys: Bounds,
+    /// Beside such bounds, the fewest rows of a key that counts.
+    pub least_rows: usize,
 }
 
 /// For each row, a fold of `argument` over those `sources` of its key that lie in a window.
@@ -215,6 +223,8 @@ pub struct MatchingScan {
     pub matching: Matching,
     /// Whether a NULL can match. If not, no source has one.
     pub matches_nulls: bool,
+    /// Whether the rows move only into a stored order, if a fold by kind can tell the other values apart there.
+    pub moves_once: bool,
     pub scan: Scan,
 }
 
@@ -333,6 +343,14 @@ pub enum Relation {
         columns: Vec<(ColumnId, NodeId)>,
         /// No two of them are closer than this, so the table can be as much shorter.
         min_distance: usize,
+        /// If set, this is true in all of them, and never in the row after one. Their expressions are then computed for
+        /// only one row of each pair of neighbours.
+        marks: Option<NodeId>,
+    },
+    /// A row for each pair of neighbours in the input, with these folds of the two. They are alike in all other columns.
+    FoldPairs {
+        input: Box<Relation>,
+        folds: BTreeMap<ColumnId, Kind>,
     },
     /// No rows, of these columns.
     Empty(Vec<ColumnId>),

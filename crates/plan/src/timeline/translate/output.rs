@@ -93,7 +93,10 @@ impl Translator<'_, '_> {
         let totals = Totals { key_counts, ..totals_of(keys, &parts) };
         let input = match (&holistic[..], &parts.distinct[..]) {
             ([], _) => self.totals_of_parts(branches, &parts, &totals)?,
-            (_, []) if totals.key_counts.is_empty() => {
+            (_, [])
+                if totals.key_counts.is_empty()
+                    || self.counts_keys_with_percentiles(branches, keys, &holistic) =>
+            {
                 self.totals_of_rows(branches, &parts, totals, &holistic)?
             }
             _ => self.totals_apart(branches, &parts, &totals, &holistic)?,
@@ -136,6 +139,14 @@ impl Translator<'_, '_> {
         if layers.len() != 1 && !totals.key_counts.is_empty() {
             return Err(Obstacle::ManyGroups);
         }
+        let case = |translator: &mut Self, layer: &Layer| {
+            let rows = translator.optimizer().layer_to_total(layer, keys, parts)?;
+            Planned::Ok((rows, translator.optimizer().max_rows_where(layer.row, &layer.filter)))
+        };
+        if let ([layer], []) = (&layers[..], &totals.key_counts[..]) {
+            let (rows, max_rows) = case(self, layer)?;
+            return Ok(Relation::Aggregate { input: Box::new(rows), max_rows, totals: totals.clone() });
+        }
         if layers.len() <= 1 {
             return self.totals(&layers, keys, parts, totals);
         }
@@ -149,11 +160,7 @@ impl Translator<'_, '_> {
             let middle = self.totals(&layers[layers.len() / 2..][..1], keys, parts, totals)?;
             self.optimizer().extrapolate(sample, &middle)?;
         }
-        let case = |layer: &Layer| {
-            let rows = self.optimizer().layer(layer, keys, parts)?;
-            Ok((rows, self.optimizer().max_rows_where(layer.row, &layer.filter)))
-        };
-        let cases = layers.iter().map(case).collect::<Planned<_>>()?;
+        let cases = layers.iter().map(|layer| case(self, layer)).collect::<Planned<_>>()?;
         Ok(put_together(Relation::AggregateEach { cases, totals: totals.clone() }, totals, &[]))
     }
 
@@ -242,6 +249,9 @@ impl Translator<'_, '_> {
                 .push((id, self.bring_argument(&mut contributions, &mut columns, branches, aggregate)));
         }
         let layers = self.cheapest_layers(contributions, &columns, parts)?;
+        if layers.len() != 1 && !totals.key_counts.is_empty() {
+            return Err(Obstacle::ManyGroups);
+        }
         self.totals(&layers, &columns, parts, &totals)
     }
 
