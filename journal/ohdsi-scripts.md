@@ -8,16 +8,16 @@ The machine was overloaded, so only about half were tried. Slow shapes, such as 
 
 | of the 166 tried first | first count | after |
 | --- | --- | --- |
-| right | 140 | 151 |
+| right | 140 | 154 |
 | wrong | 0 | 0 |
 | `CURRENT_DATE` in the proxy | 7 | 0 |
 | the text of a float (23 of all Achilles' scripts have one) | 5 | 0 |
 | withheld by the policy, which stays | 3 | 3 |
-| no turn to be planned, or no answer in four minutes | 11 | 12 |
+| no turn to be planned, or no answer in four minutes | 11 | 9 |
 
-Only the refused ones were run again. Of 63 more, tried only afterwards, 54 were right and 9 met parties that did not answer.
+Only refused ones were run again, and three of those that had run out of time passed on the fewer patients. Of 60 more, tried only afterwards, 51 were right and 9 met parties that did not answer.
 
-Circe's scripts all stopped at their `DELETE`. One of 13 also passed the limit of 500 tables, since each use of `Codesets` counted all its scans of the vocabulary.
+Each of Circe's scripts has a `DELETE`, at which the three that were tried stopped. One of 13 also passed the limit of 500 tables, since each use of `Codesets` counted all its scans of the vocabulary.
 Afterwards eight were run: one gave PostgreSQL's cohort of 20, three its empty one, two were masked as small, and two got no turn to be planned. All but the first had `SET join_rows = 4096`: with the default room of 2^20 pairs, one had run out of time.
 
 ## Choices
