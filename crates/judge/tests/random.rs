@@ -132,6 +132,12 @@ mod shape {
         check_under(None, Class::Shape("tiles", false), 40, 4);
     }
 
+    /// A random schema may not list the column's values, so only this test draws the shape.
+    #[test]
+    fn joined_texts_of_a_listed_column() {
+        check("joined texts of a listed column");
+    }
+
     #[test]
     fn counts_of_distinct_rows() {
         check("counts of distinct rows");

@@ -147,6 +147,7 @@ fn what_a_counting_sort_opens_is_equally_likely_whatever_the_data() {
     let key = lanes(&mut c, shape, 2).wires;
     let mut sort = ChunkSort::new(&mut c, shape);
     let sorted = sort.pass(&mut c, &key, 3, &key);
+    let sorted = sort.pass(&mut c, &sorted[..1], 2, &sorted);
     let back = sort.undo(&mut c, &sorted);
     assert_opens_alike(&c.finish(&[(shape, back)]), &others);
 }

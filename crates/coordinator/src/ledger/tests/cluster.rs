@@ -258,8 +258,13 @@ impl Cluster {
         let file = tempfile::NamedTempFile::new().unwrap();
         let rows: String = people.iter().map(|person| format!("{person},{hospital}\n")).collect();
         fs::write(&file, format!("person,hospital_id\n{rows}")).unwrap();
+        // A replacement must name each table of the old batch.
+        let no_notes = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&no_notes, "note\n").unwrap();
+        let mut files = vec![(action, file.path().into())];
+        files.extend(replaces.map(|_| (Action::Insert("notes".into()), no_notes.path().into())));
         let export = Export {
-            sources: Sources::Files(vec![(action, file.path().into())]),
+            sources: Sources::Files(files),
             dialect: Dialect { ignores_extra_columns: true, ..Dialect::default() },
             replaces: replaces.map(Into::into),
         };

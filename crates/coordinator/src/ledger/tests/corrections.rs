@@ -54,7 +54,7 @@ async fn more_updates_than_a_job_takes_count_no_row_twice_at_night_or_anew() {
 #[tokio::test]
 async fn of_two_replacements_of_one_batch_only_one_is_made() {
     let cluster = keyed();
-    cluster.upload_tables(1, "old", [&[1], &[]]).await.unwrap();
+    cluster.upload(1, "old", &[1]).await.unwrap();
     let replace = async |name, person| cluster.correct(1, name, update(), &[person], Some("old")).await;
     match tokio::join!(replace("a", 2), replace("b", 3)) {
         (Ok(_), Err(Failure::Refused(_))) => assert_eq!(visits(&cluster).await, [2]),
