@@ -56,6 +56,11 @@ We expected a quarter off the operator, and got 15% of its gates and 6% of its p
 
 A stay may last 1,023 days, and a patient may have a hundred such stays, so each row must be able to read any bucket.
 
+## Checks
+
+1,960 further queries of seven shapes, with new seeds, gave no wrong answer. Nor did 750 that mix pairs with large groups, tiles, late counts and clustered indexes, on data with many patients of one row.
+Ten of the workload's queries had DuckDB's answer on running nodes, at 250,000 encounters.
+
 ## Not built
 
 All on paper, but the first.
