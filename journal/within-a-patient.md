@@ -58,7 +58,7 @@ A stay may last 1,023 days, and a patient may have a hundred such stays, so each
 
 ## Checks
 
-1,960 further queries of seven shapes, with new seeds, gave no wrong answer. Nor did 750 that mix pairs with large groups, tiles, late counts and clustered indexes, on data with many patients of one row.
+1,960 further queries of seven shapes, with new seeds, gave no wrong answer, though the policy or PostgreSQL declined about 250. Nor did 774 that mix pairs with large groups, tiles, late counts and clustered indexes, on data with many patients of one row.
 Ten of the workload's queries had DuckDB's answer on running nodes, at 250,000 encounters.
 
 ## Not built
