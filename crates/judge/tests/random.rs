@@ -72,6 +72,11 @@ mod shape {
     }
 
     #[test]
+    fn groups_of_two_rows() {
+        check("groups of two rows");
+    }
+
+    #[test]
     fn groups_of_a_key() {
         check("groups of a key");
     }

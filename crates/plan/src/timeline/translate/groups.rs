@@ -115,21 +115,36 @@ impl Translator<'_, '_> {
                 continue;
             }
             let pieces = contributions.into_iter().map(|contribution| self.split_keys(contribution));
-            let mut layers = Vec::new();
-            for pieces in apart(pieces.collect::<Planned<Vec<_>>>()?.concat(), |piece| &piece.keys) {
-                if is_one_group(&self.form, &pieces) {
-                    grouped.push(self.one_group(&pieces, keys, parts));
-                    continue;
-                }
-                for piece in &pieces {
-                    let root = self.root_among_others(piece);
-                    layers.push(layers::layer(&mut self.form, piece, root, parts));
-                }
+            let pieces = pieces.collect::<Planned<Vec<_>>>()?.concat();
+            grouped.extend(self.groups_of_pieces(pieces.clone(), keys, parts).or_else(|obstacle| {
+                let pieces = self.with_like_constants(&pieces).ok_or(obstacle)?;
+                self.groups_of_pieces(pieces, keys, parts)
+            })?);
+        }
+        Ok(grouped)
+    }
+
+    /// The groups of contributions whose keys read at most one row each.
+    fn groups_of_pieces(
+        &mut self,
+        pieces: Vec<Contribution>,
+        keys: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Vec<Branch>> {
+        let (mut grouped, mut layers) = (Vec::new(), Vec::new());
+        for pieces in apart(pieces, |piece| &piece.keys) {
+            if is_one_group(&self.form, &pieces) {
+                grouped.push(self.one_group(&pieces, keys, parts));
+                continue;
             }
-            for layers in apart(layers, |layer| &layer.keys) {
-                let layer = layers::merge(&mut self.form, layers, parts).ok_or(Obstacle::ListsPairs)?;
-                grouped.push(self.many_groups(layer, keys, parts)?);
+            for piece in &pieces {
+                let root = self.root_among_others(piece);
+                layers.push(layers::layer(&mut self.form, piece, root, parts));
             }
+        }
+        for layers in apart(layers, |layer| &layer.keys) {
+            let layer = layers::merge(&mut self.form, layers, parts).ok_or(Obstacle::ListsPairs)?;
+            grouped.push(self.many_groups(layer, keys, parts)?);
         }
         Ok(grouped)
     }

@@ -1,11 +1,14 @@
 //! Splitting a contribution whose group depends on two rows, or has too many values.
 
+use std::collections::BTreeSet;
+
 use trefoil_sql::{Comparison, Function, Scalar, Type, simplify};
 
 use super::{MAX_BRANCHES, Translator};
 use crate::timeline::logical::algebra::unguarded_total;
 use crate::timeline::logical::bands::bands;
 use crate::timeline::logical::cases::Case;
+use crate::timeline::logical::duplicates::apart;
 use crate::timeline::logical::form::{Definition, Form, Kind, Row, Select};
 use crate::timeline::logical::layers::Contribution;
 use crate::timeline::logical::scalars::{guarded, is_true, not_null, replaced};
@@ -27,19 +30,11 @@ impl Translator<'_, '_> {
         if read.len() <= 1 && !read.iter().any(|&row| self.form.is_of_any_key(row)) {
             return Ok(vec![contribution]);
         }
-        let pieces = match self
+        let pieces = self
             .by_equal_keys(&contribution)
             .or_else(|| self.by_branches(&contribution))
-            .or_else(|| self.by_bands(&contribution))
-        {
-            Some(pieces) => pieces,
-            None => self
-                .optimizer()
-                .cases(&contribution.keys, &contribution.select.filter)?
-                .iter()
-                .map(|case| in_case(&contribution, case, &self.form))
-                .collect(),
-        };
+            .or_else(|| self.by_bands_or_values(&contribution))
+            .ok_or(Obstacle::ListsPairs)?;
         let mut contributions = Vec::new();
         for piece in pieces {
             contributions.extend(self.split_keys(piece)?);
@@ -48,6 +43,41 @@ impl Translator<'_, '_> {
             }
         }
         Ok(contributions)
+    }
+
+    /// Finer pieces, so that a key that is a constant in some is one in all. A row that goes to several groups is then
+    /// in a different lot for each.
+    pub(super) fn with_like_constants(&mut self, pieces: &[Contribution]) -> Option<Vec<Contribution>> {
+        let has_constants = |&place: &usize| {
+            let keys = pieces.iter().map(|piece| &piece.keys[place]);
+            BTreeSet::from_iter(keys.filter(|key| matches!(key, Scalar::Literal(..)))).len() > 1
+        };
+        let places = Vec::from_iter((0..pieces.first().map_or(0, |it| it.keys.len())).filter(has_constants));
+        let split = |piece: &Contribution| {
+            let mut keys = Vec::from_iter(places.iter().map(|&place| piece.keys[place].clone()));
+            keys.retain(|key| !matches!(key, Scalar::Literal(..)));
+            if keys.is_empty() {
+                return Some(vec![piece.clone()]);
+            }
+            self.by_values(piece, &keys).filter(|it| it.len() <= FEW_VALUES)
+        };
+        let finer = pieces.iter().map(split).collect::<Option<Vec<_>>>()?.concat();
+        (pieces.len() < finer.len() && finer.len() <= MAX_BRANCHES).then_some(finer)
+    }
+
+    /// Bands come first, unless one row's values are fewer and have no group in common, as some years beside an age do.
+    fn by_bands_or_values(&mut self, whole: &Contribution) -> Option<Vec<Contribution>> {
+        let (bands, values) = (self.by_bands(whole), self.by_values(whole, &whole.keys));
+        let Some(bands) = bands else { return values };
+        let are_apart =
+            |it: &[Contribution]| apart(Vec::from_iter(it), |piece| &piece.keys).len() == it.len();
+        values.filter(|values| values.len() < bands.len() && are_apart(values)).or(Some(bands))
+    }
+
+    /// A contribution for each value of one row's part in some of its `keys`.
+    fn by_values(&mut self, whole: &Contribution, keys: &[Scalar]) -> Option<Vec<Contribution>> {
+        let cases = self.optimizer().cases(keys, &whole.select.filter).ok()?;
+        Some(cases.iter().map(|case| in_case(whole, case, &self.form)).collect())
     }
 
     /// If the groups are few, and an enclosing query's row decides which rows are in them: a contribution for each. To
@@ -59,8 +89,7 @@ impl Translator<'_, '_> {
         let decides =
             |term: &Scalar| !form.free(term).is_subset(&select.rows) && !form.follows_from(term, row, &known);
         (select.rows.contains(&row) && select.filter.iter().any(decides)).then_some(())?;
-        let cases = self.optimizer().cases(keys, &select.filter).ok().filter(|it| it.len() <= FEW_VALUES)?;
-        Some(cases.iter().map(|case| in_case(whole, case, &self.form)).collect())
+        self.by_values(whole, keys).filter(|it| it.len() <= FEW_VALUES)
     }
 
     /// If keys are grouped by their number of rows, the keys with few and those with many. The former
@@ -146,7 +175,7 @@ impl Translator<'_, '_> {
             key if key.ty() == Type::Boolean && self.form.is_never_null(&key) => {
                 (vec![(key, Scalar::TRUE)], Scalar::FALSE)
             }
-            _ => return None,
+            key => as_choice(&self.form, &key)?,
         };
         let (key, mut earlier, mut pieces) = (&contribution.keys[place], Vec::new(), Vec::new());
         for (when, then) in branches.into_iter().chain([(Scalar::TRUE, otherwise)]) {
@@ -166,6 +195,25 @@ impl Translator<'_, '_> {
         }
         Some(pieces)
     }
+}
+
+/// `f(GREATEST(x, y))` as the branches of a CASE, if `f(x)` and `f(y)` read one row each. Likewise for LEAST.
+fn as_choice(form: &Form, key: &Scalar) -> Option<(Vec<(Scalar, Scalar)>, Scalar)> {
+    let mut choice = key;
+    while let Some(child) = choice.children().into_iter().find(|child| form.free(child).len() > 1) {
+        choice = child;
+    }
+    let (how, operands) = match choice {
+        Scalar::Call(Function::Greatest, operands) => (Comparison::Ge, operands),
+        Scalar::Call(Function::Least, operands) => (Comparison::Le, operands),
+        _ => return None,
+    };
+    let [x, y] = &operands[..] else { return None };
+    let is_plain = |it: &Scalar| it.ty() == Type::Date && form.is_never_null(it);
+    let [of_x, of_y] = [x, y].map(|it| replaced(key.clone(), choice, it));
+    let are_apart = [&of_x, &of_y].iter().all(|it| form.free(it).len() <= 1);
+    (is_plain(x) && is_plain(y) && are_apart && !key.can_fail())
+        .then(|| (vec![(x.clone().compare(how, y.clone()), of_x)], of_y))
 }
 
 /// What is left of a contribution in one case.
