@@ -156,13 +156,9 @@ impl Translator<'_, '_> {
                 let early = self.totals(early, keys, parts, totals)?;
                 self.optimizer().estimate(&early)?;
             }
-            let mut sample = |place: usize| {
-                let sample = self.optimizer().begin_sample(layers.len());
-                let case = self.totals(&layers[place..][..1], keys, parts, totals)?;
-                self.optimizer().extrapolate(sample, &case)
-            };
-            // The middle one may be the first to pay for a sort that the later ones share.
-            sample(layers.len() / 2).or_else(|_| sample(layers.len() * 3 / 4))?;
+            let sample = self.optimizer().begin_sample(layers.len());
+            let middle = self.totals(&layers[layers.len() / 2..][..1], keys, parts, totals)?;
+            self.optimizer().extrapolate(sample, &middle)?;
         }
         let cases = layers.iter().map(|layer| case(self, layer)).collect::<Planned<_>>()?;
         Ok(put_together(Relation::AggregateEach { cases, totals: totals.clone() }, totals, &[]))
