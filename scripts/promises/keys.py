@@ -50,7 +50,7 @@ class Operators:
 
     def make_settings(self, node, *words):
         own = ["--cores", 4, "--memory-mib", 512, "--host", "127.0.0.1"] if node.role == "worker" else \
-            ["--name", node.name, "--listen", self.address(node), "--catalog", node.home / "catalog", "--queries-per-day", 1_000_000]
+            ["--registrar", "--name", node.name, "--listen", self.address(node), "--catalog", node.home / "catalog", "--queries-per-day", 1_000_000]
         self.run("party", node.role, "--keys", f"keys-{node.party}", "--network", "network", "--revoked", self.folder / "revoked",
                  "--store", node.home / "store", "--out", node.config, *own, *words)
 

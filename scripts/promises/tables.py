@@ -6,6 +6,8 @@ import math
 import shutil
 from typing import Any
 
+import models
+
 Event = dict[str, Any]
 # With 4,000 encounters, some of these fit their room and some do not.
 DEFINITIONS = [
@@ -45,6 +47,9 @@ def study(recorder: Any) -> None:
             # A model takes too long for a release to wait for it.
             if dice.random() < 0.12:
                 call("fit", ["fit", "--model", "linear", "--table", "saved", "--format", "csv", "y ~ x"])
+            elif dice.random() < 0.08:
+                model = dice.choice(sorted(models.FORMULAS))
+                call("fit", ["fit", "--model", model, "--table", "saved", "--format", "csv", models.FORMULAS[model][0]], model=model)
             with recorder.tabling:
                 if number not in recorder.holds:
                     read(is_released=True)
@@ -61,11 +66,14 @@ def is_overflow(call: Event) -> bool:
     return "room" in call and call.get("code") == 2 and f"has more than {call['room']} rows" in call["err"].replace("│ ", "")
 
 
-def is_right_model(out: str, moments: list[float]) -> bool:
-    """Within a thousandth of a standard error of least squares."""
+def least_squares(moments: list[float]) -> dict[str, tuple[float, float]]:
     n, intercept, slope, mean, sxx, sxy, syy = moments
     variance = (syy - sxy * slope) / (n - 2)
-    expected = {"(Intercept)": (intercept, math.sqrt(variance * (1 / n + mean**2 / sxx))), "x": (slope, math.sqrt(variance / sxx))}
+    return {"(Intercept)": (intercept, math.sqrt(variance * (1 / n + mean**2 / sxx))), "x": (slope, math.sqrt(variance / sxx))}
+
+
+def is_right_model(out: str, n: int, expected: dict[str, tuple[float, float]]) -> bool:
+    """Within a thousandth of a standard error."""
     got = {row["term"]: row for row in csv.DictReader(io.StringIO(out))}
     return got.keys() == expected.keys() and all(
         int(got[term]["n"]) == n and max(abs(float(got[term]["estimate"]) - estimate), abs(float(got[term]["std_error"]) - error)) < error / 1000
@@ -87,9 +95,13 @@ def check(judge: Any) -> None:
         if call["kind"] != "table" and (call["code"] == 0 or is_overflow(call)):
             [(rows,)] = judge.plaintext.answer(call["prefix"] + "SELECT COUNT(*) FROM saved", contents)
             judge.require(171, (rows > call["room"]) == is_overflow(call), call, f"exit {call['code']}, with {rows} rows in a room of {call['room']}")
-        if call["kind"] == "fit" and call["code"] == 0:
+        if "model" in call and call["code"] == 0:
+            used = tuple(judge.plaintext.answer(call["prefix"] + models.ROWS, contents))
+            expected = models.by_r(call["model"], used)
+            judge.require(173, is_right_model(call["out"], len(used), expected), call, f"got {call['out']!r} for {expected}")
+        elif call["kind"] == "fit" and call["code"] == 0:
             [moments] = judge.plaintext.answer(call["prefix"] + MOMENTS, contents)
-            judge.require(173, is_right_model(call["out"], moments), call, f"got {call['out']!r} for {moments}")
+            judge.require(173, is_right_model(call["out"], moments[0], least_squares(moments)), call, f"got {call['out']!r} for {moments}")
     for disks in judge.of("disks") if calls else []:
         gone = {batch for batch, fate in judge.fates.items() if fate["withdrawn"] != math.inf}
         newest_list = max((it["side"]["receipt"]["fate"]["added"]["number"] for it in judge.done("upload") if it.get("patients")), default=0)

@@ -118,6 +118,39 @@ def switch(network: Any, party: int, is_calm: bool) -> None:
         event["behind"], recorder.in_force = behind, program
 
 
+def finalize(network: Any) -> None:
+    """The later release is finalized, with a fault between the votes. Then a party goes back to before them, and each operator tries a rollback."""
+    recorder, dice = network.recorder, network.dice
+    later, earlier = sorted(network.releases, key=stored_format, reverse=True)
+    if network.releases[0] != later:
+        switch(network, dice.choice(PARTIES), is_calm=False)
+
+    def ask(party: int, *words: str, **about: Any) -> bool:
+        end = recorder.until_decided(lambda: operate(recorder, party, "upgrade", list(words), **about))
+        return f"In force: {later}, storing format {stored_format(later)}" in end["out"]
+
+    network.await_whole()
+    network.back_up()
+    *others, last = dice.sample(PARTIES, 3)
+    is_early = any(ask(party, "finalize", later) for party in others)
+    network.single[dice.choice(sorted(network.single))](dice.choice(PARTIES))
+    network.await_whole()
+    is_early |= ask(last, "status")
+    deadline = time.time() + LIMIT_S
+    while not (is_final := all(ask(party, "status") for party in PARTIES)) and time.time() < deadline:
+        any(ask(party, "finalize", later) for party in (last, *others))
+        time.sleep(2)
+    network.put_back([dice.choice(PARTIES)], *((["catalog"], "empty") if recorder.options.servers else (["catalog", "store"], "recent")))
+    network.await_whole()
+    for party in PARTIES:
+        ask(party, "activate", earlier, is_too_late=True)
+    recorder.write(kind="finalized", began=time.time(), is_early=is_early, is_final=is_final and all(ask(party, "status") for party in PARTIES))
+
+
+def stored_format(release: str) -> int:
+    return int(release.rsplit("-s", 1)[1])
+
+
 def same_program(pid: int | None, program: Path) -> bool:
     return subprocess.run(["cmp", "--silent", f"/proc/{pid}/exe", program], check=False).returncode == 0
 
@@ -139,6 +172,11 @@ def check(judge: Any) -> None:
         if "behind" in fault:
             judge.require(160, not fault["early"], fault, f"{fault['early']} nodes switched on two votes")
             judge.require(160, not fault["behind"], fault, f"these have not switched: {fault['behind']}")
+    for event in judge.of("finalized"):
+        judge.require(160, not event["is_early"], event, "a release was finalized on two votes")
+        judge.require(160, event["is_final"], event, "a release was not finalized on three votes, or did not stay so")
+    for call in (it for it in judge.of("upgrade") if it.get("is_too_late")):
+        judge.require(160, call.get("code") != 0, call, "a party voted for a rollback past a finalized release")
     restores = judge.of("restore")
     for place, call in enumerate(restores):
         # One that is killed may have ended its work.
