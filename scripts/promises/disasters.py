@@ -6,13 +6,11 @@ so that comes after all else, in calls of kinds of their own.
 
 import csv
 import io
-import json
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import files
 import upkeep
 from upkeep import PARTIES
 
@@ -30,7 +28,7 @@ def reopen(network: Any, event: dict[str, Any], parties: list[int]) -> None:
     recorder, began = network.recorder, time.time()
     for party in parties:
         time.sleep(CLOSED_S / len(parties))
-        recorder.call("late census", recorder.asker, ["query", files.CENSUS])
+        recorder.late_census()
         event["closed"] = [began, time.time()]
         recorder.until_decided(lambda party=party: upkeep.operate(recorder, party, "reopen", ["--accept-loss", "--forgive-budgets"]))
 
@@ -72,22 +70,12 @@ def take_old_backups(network: Any) -> list[int]:
 def go_back(network: Any, snapshots: list[int]) -> None:
     """All three lose all, and have only those backups."""
     recorder, middle = network.recorder, sorted(snapshots)[1]
-
-    def fates(out: str) -> dict[str, Any]:
-        return {it["receipt"]["name"]["name"]: it["receipt"]["fate"] for it in json.loads(out or "[]")}
-
     with network.fault("all three go back to their backups", back_to=middle) as event:
         with network.down(network.nodes):
             for party in PARTIES:
                 restore(network, event, party, ["--from", recorder.work / f"backups/old-{party}", "--up-to", middle])
         reopen(network, event, list(PARTIES))
-        # It reads every raw share, and takes along any change that was pending in a backup.
-        recorder.until_decided(lambda: recorder.call("late remerge", "auditor", ["remerge"]))
-        for hospital in range(1, files.HOSPITALS + 1):
-            is_slow = hospital == files.HOSPITALS and recorder.has_slow_links
-            recorder.until_decided(lambda hospital=hospital, is_slow=is_slow: recorder.call(
-                "late batches", f"hospital-{hospital}", ["batches", "--json"], {"hospital": hospital}, digest=fates, is_slow=is_slow))
-        recorder.until_decided(lambda: recorder.call("late census", recorder.asker, ["query", "--format", "csv", files.CENSUS]))
+        recorder.close_again()
 
 
 def check(judge: Any) -> None:
@@ -101,13 +89,13 @@ def check(judge: Any) -> None:
         listings = [it for it in judge.of("late batches") if it.get("code") != 3]
         listed = {(it["hospital"], name): fate for it in listings for name, fate in it["out"].items()}
         for call in listings:
-            def lacks(step: str, batch: tuple[int, str], hospital: int = call["hospital"]) -> bool:
-                return batch[0] == hospital and not listed.get(batch, {}).get(step)
-
-            lost = [(batch, step) for batch, fate in judge.fates.items() for step in fate if fate[step] <= number and lacks(step, batch)]
-            judge.require(174, not lost, call, f"the backups of snapshot {number} lack {lost}")
-            undone = [batch for kind, batch in judge.acknowledged if lacks("added" if kind == "upload" else "withdrawn", batch)]
+            lost = {(batch, step): at for batch, fate in judge.fates.items() for step, at in fate.items()
+                    if batch[0] == call["hospital"] and not listed.get(batch, {}).get(step)}
+            due = [it for it, at in lost.items() if at <= number]
+            judge.require(174, not due, call, f"the backups of snapshot {number} lack {due}")
+            undone = [batch for batch, step in lost if ("upload" if step == "added" else "withdraw", batch) in judge.acknowledged]
             judge.require(11, call["code"] == 4 or call["code"] == 0 and not undone, call, f"exit {call['code']}, after the loss of {undone}")
         contents = [judge.contents[batch] for batch, fate in listed.items() if not fate["withdrawn"]]
-        census, expected = judge.of("late census")[-1], [list(map(str, row)) for row in judge.plaintext.answer(files.CENSUS, contents)]
+        census = judge.of("late census")[-1]
+        expected = [list(map(str, row)) for row in judge.plaintext.answer(census["sql"], contents)]
         judge.require(175, list(csv.reader(io.StringIO(census["out"])))[1:] == expected, census, f"got {census['out']!r} {census['err']}, expected {expected}")

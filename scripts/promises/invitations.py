@@ -4,8 +4,6 @@ import collections
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import files
-
 PARTIES = range(3)
 KINDS = ("invite", "accept", "member's query", "member's renewal", "member's audit")
 
@@ -38,7 +36,7 @@ def enrol(recorder: Any) -> None:
             is_in, *_ = pool.map(accept, [name, name], [name, f"rival-of-{name}"][:1 + (dice.random() < 0.3)])
         if is_in:
             recorder.call("member's renewal", name, ["enrol", "renew"], {"invitation": name})
-            recorder.call("member's query", name, ["query", files.VERSION], {"invitation": name})
+            recorder.call("member's query", name, ["query", "SELECT COUNT(*) FROM patients"], {"invitation": name})
             recorder.call("member's audit", name, ["audit"], {"invitation": name}, digest=len)
 
 
