@@ -86,15 +86,16 @@ def check(judge: Any) -> None:
     for call in judge.of("reopen", "old backup"):
         judge.require(175, call.get("code") != 2, call, f"{call['kind']} was refused: {call.get('err')}")
     for number in (it["back_to"] for it in judge.faults if "back_to" in it):
-        listings = [it for it in judge.of("late batches") if it.get("code") != 3]
-        listed = {(it["hospital"], name): fate for it in listings for name, fate in it["out"].items()}
-        for call in listings:
+        listed = {(it["hospital"], name): fate for it in judge.done("late listing") for name, fate in it["out"].items()}
+        for call in (it for it in judge.of("late batches") if it.get("code") != 3):
             lost = {(batch, step): at for batch, fate in judge.fates.items() for step, at in fate.items()
                     if batch[0] == call["hospital"] and not listed.get(batch, {}).get(step)}
             due = [it for it, at in lost.items() if at <= number]
             judge.require(174, not due, call, f"the backups of snapshot {number} lack {due}")
             undone = [batch for batch, step in lost if ("upload" if step == "added" else "withdraw", batch) in judge.acknowledged]
             judge.require(11, call["code"] == 4 or call["code"] == 0 and not undone, call, f"exit {call['code']}, after the loss of {undone}")
+            unnamed = [name for _, name in undone if f'"{name}"' not in call["err"].replace("│", "").replace(" ", "")]
+            judge.require(11, not unnamed, call, f"the loss of {unnamed} is not named: {call['err']}")
         contents = [judge.contents[batch] for batch, fate in listed.items() if not fate["withdrawn"]]
         census = judge.of("late census")[-1]
         expected = [list(map(str, row)) for row in judge.plaintext.answer(census["sql"], contents)]
