@@ -15,22 +15,11 @@ import upkeep
 from upkeep import PARTIES
 
 KINDS = ("reopen", "old backup", "late census", "late batches")
-CLOSED_S = 12
 
 
 def restore(network: Any, event: dict[str, Any], party: int, words: list[Any]) -> None:
     network.replace(event, party, "catalog", "empty")
     network.replace(event, party, "store", "empty", lambda: upkeep.operate(network.recorder, party, "restore", words), spares=False)
-
-
-def reopen(network: Any, event: dict[str, Any], parties: list[int]) -> None:
-    """One party after another. No query may be answered until the last has."""
-    recorder, began = network.recorder, time.time()
-    for party in parties:
-        time.sleep(CLOSED_S / len(parties))
-        recorder.late_census()
-        event["closed"] = [began, time.time()]
-        recorder.until_decided(lambda party=party: upkeep.operate(recorder, party, "reopen", ["--accept-loss", "--forgive-budgets"]))
 
 
 def restore_several(network: Any, first: int) -> None:
@@ -49,7 +38,7 @@ def restore_several(network: Any, first: int) -> None:
                 for party in parties * has_backups:
                     restore(network, event, party, ["--from", upkeep.location(recorder, party)])
                 event["outage"] = [began, time.time()]
-            reopen(network, event, parties * has_backups)
+            upkeep.reopen(network, event, parties * has_backups)
             network.whole_since = time.time()
             event["is_back"] = network.await_whole()
 
@@ -74,7 +63,7 @@ def go_back(network: Any, snapshots: list[int]) -> None:
         with network.down(network.nodes):
             for party in PARTIES:
                 restore(network, event, party, ["--from", recorder.work / f"backups/old-{party}", "--up-to", middle])
-        reopen(network, event, list(PARTIES))
+        upkeep.reopen(network, event, list(PARTIES))
         recorder.close_again()
 
 
@@ -96,7 +85,7 @@ def check(judge: Any) -> None:
             judge.require(11, call["code"] == 4 or call["code"] == 0 and not undone, call, f"exit {call['code']}, after the loss of {undone}")
             unnamed = [name for _, name in undone if f'"{name}"' not in call["err"].replace("│", "").replace(" ", "")]
             judge.require(11, not unnamed, call, f"the loss of {unnamed} is not named: {call['err']}")
-        contents = [judge.contents[batch] for batch, fate in listed.items() if not fate["withdrawn"]]
+        contents = [judge.contents[batch] for batch, fate in listed.items() if not fate["withdrawn"] and batch in judge.contents]
         census = judge.of("late census")[-1]
         expected = [list(map(str, row)) for row in judge.plaintext.answer(census["sql"], contents)]
         judge.require(175, list(csv.reader(io.StringIO(census["out"])))[1:] == expected, census, f"got {census['out']!r} {census['err']}, expected {expected}")

@@ -12,6 +12,7 @@ from typing import Any
 PARTIES = range(3)
 # A party notes the others' lineages every ten seconds.
 LINEAGES_S = 15
+CLOSED_S = 12
 # The longest pause of a switch, and the longest of any other call.
 PAUSE_S, LIMIT_S = 30, 120
 
@@ -39,8 +40,21 @@ def take_backups(recorder: Any) -> None:
             back_up(recorder, dice.choice(PARTIES), dice.uniform(0.02, 0.5) if dice.random() < 0.3 else None)
 
 
-def restore(network: Any, party: int) -> None:
-    """A party loses all just after an acknowledgment, and comes back from a backup before it. It must need no `reopen`."""
+def reopen(network: Any, event: dict[str, Any], parties: list[int]) -> None:
+    """One party after another. No query may be answered until the last has."""
+    recorder, began = network.recorder, time.time()
+    for party in parties:
+        time.sleep(CLOSED_S / len(parties))
+        recorder.late_census()
+        event["closed"] = [began, time.time()]
+        recorder.until_decided(lambda party=party: upkeep.operate(recorder, party, "reopen", ["--accept-loss", "--forgive-budgets"]))
+
+
+def restore(network: Any, party: int, with_restart: bool) -> None:
+    """A party loses all just after an acknowledgment, and comes back from a backup before it.
+
+    It must need `reopen` if another party's coordinators restart meanwhile, and must not otherwise.
+    """
     recorder, dice = network.recorder, network.dice
 
     def fill() -> None:
@@ -50,19 +64,25 @@ def restore(network: Any, party: int) -> None:
 
     if not network.await_whole():
         return
-    time.sleep(LINEAGES_S)
-    with recorder.backing_up:
+    with contextlib.ExitStack() as locks:
+        if not with_restart:
+            locks.enter_context(recorder.altering)
+        time.sleep(LINEAGES_S)
+        locks.enter_context(recorder.backing_up)
         if back_up(recorder, party)["code"] != 0:
             return
         network.await_acknowledgment("upload")
         back_up(recorder, party, dice.uniform(0.02, 0.2))
         network.await_acknowledgment(dice.choice(["withdraw", "discard", "release", *["end study"] * recorder.is_guarded]), 15)
-        with network.fault(f"restored from a backup at party {party}") as event:
+        with network.fault(f"restored from a backup{', with a restart,' * with_restart} at party {party}") as event:
             with network.down(network.of(party)):
                 began = time.time()
                 network.replace(event, party, "catalog", "empty")
                 network.replace(event, party, "store", "empty", fill)
+                with network.down(network.of((party + 1) % 3, "coordinator") * with_restart):
+                    pass
                 event["outage"] = [began, time.time()]
+            reopen(network, event, [party] * with_restart)
             network.whole_since = time.time()
             event["is_back"] = network.await_whole()
 
