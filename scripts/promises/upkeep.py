@@ -47,7 +47,7 @@ def reopen(network: Any, event: dict[str, Any], parties: list[int]) -> None:
         time.sleep(CLOSED_S / len(parties))
         recorder.late_census()
         event["closed"] = [began, time.time()]
-        recorder.until_decided(lambda party=party: upkeep.operate(recorder, party, "reopen", ["--accept-loss", "--forgive-budgets"]))
+        recorder.until_decided(lambda party=party: operate(recorder, party, "reopen", ["--accept-loss", "--forgive-budgets"]))
 
 
 def restore(network: Any, party: int, with_restart: bool) -> None:
