@@ -72,6 +72,16 @@ mod shape {
     }
 
     #[test]
+    fn groups_of_a_key() {
+        check("groups of a key");
+    }
+
+    #[test]
+    fn listed_codes_and_weeks() {
+        check("listed codes and weeks");
+    }
+
+    #[test]
     fn sparse_codes() {
         check("sparse codes");
     }
@@ -120,6 +130,17 @@ mod shape {
     fn tiles() {
         check("tiles");
         check_under(None, Class::Shape("tiles", false), 40, 4);
+    }
+
+    /// A random schema may not list the column's values, so only this test draws the shape.
+    #[test]
+    fn joined_texts_of_a_listed_column() {
+        check("joined texts of a listed column");
+    }
+
+    #[test]
+    fn counts_of_distinct_rows() {
+        check("counts of distinct rows");
     }
 
     #[test]
