@@ -184,3 +184,49 @@ These were read, and nothing was found to break them: `bits/src/region.rs` and `
 | one seed for two tables | a job's id covers the commitments of all that it reads, so a part that is made again gives other seeds |
 | the room for 65,536 groups | under a policy its flag is merged with every other failure. It counts hidden rows too, so it is one more way in which [a failure tells a bit](../docs/policy.md#what-it-does-not-stop) |
 | `with_values_counted` | it gives an equal query, which the policy then judges as if it had been written so |
+
+## Invitations, restores of several parties, finalizing, and models without a closed form
+
+A model that wrote none of the product added these, and `totals`. Every run had eight cores of the 32. The load is the whole machine's mean, and "idle" is of those eight.
+Runs had 8 minutes of load, and the first two had 3. `9cad2026` was a release build, and the others were `quick` builds, whose coordinator is not optimised.
+
+| seed | commit | options | load | idle | faults | answers | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 184010 | `9cad2026` | `--tables --backups --upgrades --faults 'disks from'` | 88 | 41% | 17 | 1,104 | P11 ([K1840](bugs/K1840-batches-names-only-the-first-loss.md)); the check had expected a list, so it could not judge the last restore |
+| 184011 | | `--keys --catalogs 0` | 89 | 26% | 22 | 707 | none |
+| 184012 | | `--servers --tables` | 170 | 14% | 46 | 868 | P35 ([X1841](bugs/X1841-a-cox-model-outlasts-the-limit-under-faults.md)) |
+| 184013 | | `--policy guarded --power-cuts --corrections --tables --short-timers` | 166 | 17% | 41 | 2,436 | none |
+| 184014 | | `--backups --full-disks --corrections --short-timers`, mostly with their faults | 172 | 21% | 29 | 1,856 | P11 (K1840) |
+| 184015 | | `--servers --policy guarded`, with restarts of S3, parties and everybody | 278 | 10% | 43 | 617 | none |
+| 184016 | | `--keys --short-timers --bad-disks` | 336 | 2% | 34 | 1,140 | none |
+| 184017 | | `--skew --no-standby --corrections --tables --short-timers` | 334 | 1% | 30 | 663 | none |
+| 184018 | `18d551fa` | as the next | 333 | 0% | | | not judged: a slip in the check stopped it |
+| 184019 | | `--upgrades --backups --policy guarded --corrections --faults 'switch\|backup\|results'` | 287 | 4% | 27 | 2,183 | P11 (K1840) |
+| 184020 | | `--upgrades --power-cuts --backups --short-timers` | 292 | 4% | 34 | 1,366 | P11 (K1840) |
+| 184021 | `bee67028` | `--upgrades --backups --policy guarded --corrections --tables --full-disks` | 436 | 0% | 24 | 866 | P35, P75 ([X1842](bugs/X1842-merges-starve-beside-other-programs.md)) |
+| 184022 | | `--upgrades --servers --corrections --backups` | 403 | 3% | 24 | 384 | P35, P37, P75, P160 (X1842) |
+
+- No answer was wrong, and nothing was lost.
+- P175 now asks for `reopen` if a witness has restarted ([K1820](bugs/K1820-an-image-of-a-disk-vouched-for-a-restore.md)). So changes of schema, which restart coordinators, wait during the restore that must need none. A further restore has such a restart, and must stay closed.
+- The stall of 168003 did not come again in the 36 restarts of 184015, where no `discard` took over 18 s. It stays unexplained. A discard still lists and deletes results under the lock that a first `fetch` needs, so a slow S3 holds both up.
+
+**`accept`** passed at `9cad2026`, with 100,000 encounters, at a load of 70 to 100: `history` (seed 184001; 132 s, 42 faults), `shape` (184002), `damage` (184003) and `stall` (184004; 1.9 and 1.7 times the usual wait).
+
+**Why `history` is slow at 300,000** (seed 184005, stopped after 5 minutes: 45 to 60 s a batch, for 4 s at 100,000). The guesses were that merges back off, or begin again. The logs show neither: successors went on from 60 checkpoints.
+But each batch, however small, has a second job after its merge of 105 MB and 125 rounds, taken to be that of the stored orders: 336 tasks, 855 MB and 1,550 rounds. A snapshot took 24 s with no fault.
+A worker died about every 7 s, and the work that was lost with them doubled the job: 909 MB were wasted in one.
+
+**The simulator** passed the 200 seeds from 1840000 at `9cad2026`.
+
+**`judge random`** gave no wrong answer in 10,800 queries: 1,000 `shapes` at `18d551fa`, and the rest at `bee67028`.
+
+| class | first seed | queries | errors where PostgreSQL answers | PostgreSQL had no answer |
+| --- | --- | --- | --- | --- |
+| `shapes` | 18400000, 18410000 | 3,000 | | |
+| `cohort` | 18420000 | 2,000 | | |
+| `general` | 18430000 | 1,500 | | |
+| `shapes --scale 10 --padding 400000` | 18440000 | 300 | | |
+| `ties` | 18450000 | 1,000 | | |
+| `failing` | 18460000 | 1,000 | 6 divisions by zero, such as in a row that a join or `NOT IN` drops. The five that were shrunk fail at `9cad2026` too | 210 |
+| `schemas` | 18470000 | 1,000 | 4 refusals by name: `CHAR(n)`, and `STRING_AGG` with no bound | 39 |
+| `shapes --min-cell 2 --scale 2` | 18480000 | 1,000, of which the policy declined 620 | | |

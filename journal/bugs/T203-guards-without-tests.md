@@ -46,3 +46,18 @@ Without some of the policy's, a small cell showed in a window's masks or in an e
 | the front end and the proxy | 25, mostly on time zones and on parameters with no type | a needless refusal, or an answer where PostgreSQL has an error |
 
 Three more, in `keeps_firsts` and on `ranks`, lost their test to W400's fix, after which those queries are errors either way. The twelve earlier ones stay too. The conditions that were added after `8675dc67` have not been taken out.
+
+**What became of the 89,** as of `9cad2026`. They were never listed by name, only counted as above, so none can be looked up. No later commit's title, and no page of the journal, says that they were given tests.
+As a stand-in, each line with an `if` that was added between `4e350edd` and `8675dc67` in those places was looked for in all of today's Rust code. That takes in the tested conditions too.
+
+| where | of the 89 | such lines | unchanged | at least 80% alike | gone |
+| --- | --- | --- | --- | --- | --- |
+| `audit` | 9 | 35 | 26 | 1 | 8 |
+| `proposer.rs` and its row | 10 | 16 | 11 | 5 | 0 |
+| `clock.rs` and its row | 9 | 11 | 10 | 1 | 0 |
+| `retained.rs` and its row | 10 | 27 | 3 | 2 | 22 |
+| `files/parquet.rs` | 3 | 1 | 1 | 0 | 0 |
+| the policy | 23 | 49 | 9 | 9 | 31 |
+| the front end and the proxy | 25 | 127 | 62 | 8 | 57 |
+
+At those rates about 36 went with rewrites, such as that of `retained.rs` in `548e0979`, and **about 53 remain**. None was switched off again, so it is not known which of them a later test reaches.
