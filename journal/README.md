@@ -100,6 +100,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [overload](overload.md): telling slow nodes from dead ones, even shares, and merges that wait for each other.
 - [busiest-hour](busiest-hour.md): who gets the processors, links and memory when queries overlap.
 - [the-hour-at-full-size](the-hour-at-full-size.md): fewer checkpoints, no deferrals, and six trials of the runtime.
+- [long-jobs-memory](long-jobs-memory.md): the hour with and without faults, more memory for long jobs, and no fewer turns.
 - [long-jobs](long-jobs.md): checkpoints by time, long stages in pieces, and waiting for an absent party.
 - [scale](scale.md): 300 workers and a billion rows, and the five things that broke.
 - [billion-rows](billion-rows.md): the same again with partitions, the policy and a night.

@@ -1,7 +1,7 @@
 # The busiest hour, measured: checkpoints, order, and what a bit still costs
 
 **Problem.** The rules in [busiest-hour.md](busiest-hour.md) had only been simulated. The goal is a p95 of 10 s. **It is missed, and the changes below have not been timed at full size**:
-that run's set-up outlasted its limit, during the load.
+that run's set-up outlasted its limit, during the load. [The next entry](long-jobs-memory.md) has those runs.
 
 ## Before
 

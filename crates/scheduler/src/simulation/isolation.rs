@@ -152,3 +152,25 @@ fn a_new_scheduler_leaves_chunks_where_they_are_cached() {
         |job| world.jobs[&job].placements[..72].iter().map(|placed| placed.workers).collect::<Vec<_>>();
     assert_eq!(homes(before), homes(after));
 }
+
+#[test]
+fn with_ample_memory_a_long_query_has_all_that_short_ones_do_not_need() {
+    let mut world = World::new([1; PARTIES]);
+    let capacity = Capacity { memory_bytes: 8 << 30, ..CAPACITY };
+    for party in 0..PARTIES {
+        let id = worker(&world, party, 0);
+        world.report(party, Report::Member(Member { id, capacity, suspected: false, draining: false }));
+    }
+    let cheap = scan_keeping(72, 40, [8, 0]);
+    let (_, usual) = ask(&mut world, &cheap);
+    // Its outputs take two thirds of the memory.
+    let long = world.submit(&scan_keeping(270, 100, [20, 0]), researcher("bo"));
+    while world.peak_bytes < capacity.memory_bytes / 5 * 3 {
+        assert!(world.jobs[&long].took.is_none(), "it never had that much");
+        world.step();
+    }
+    let (_, took) = ask(&mut world, &cheap);
+    assert!(took < usual.mul_f64(1.5), "{took:?} against {usual:?}");
+    world.finish(long);
+    assert!(world.peak_stored_bytes == 0 && world.peak_bytes <= capacity.memory_bytes);
+}
