@@ -6,7 +6,8 @@ use trefoil_coordinator::upgrades::Votes;
 use trefoil_node::{Config, CoordinatorConfig};
 use trefoil_protocol::upgrade::{Inquiry, Line, Report};
 use trefoil_records::{Motion, Step, Tally};
-use trefoil_store::{catalog, decode, encode};
+use trefoil_schema::SchemaRecord;
+use trefoil_store::{Files, StoreError, catalog, decode, encode};
 use trefoil_wire::{Endpoint, PARTIES, Release};
 
 use crate::failure::{Blame, Exit, Failure};
@@ -48,7 +49,7 @@ pub struct Settings {
 }
 
 pub async fn run(command: Command) -> Result<(), Failure> {
-    let tally = match command {
+    let (tally, operator) = match command {
         Command::Install(releases) => {
             let program = releases.install_own().or_bad_input(releases.folder.display())?;
             eprintln!("Installed {}.", program.display());
@@ -61,51 +62,74 @@ pub async fn run(command: Command) -> Result<(), Failure> {
                 bytes => decode(&bytes.or_bad_input(file.display())?),
             };
             let shown = shown.ok_or("it is not a file of votes").or_bad_input(file.display())?;
-            let tally = Operator::new(settings)?.vote(Motion::Activate(release), shown).await?;
+            let operator = Operator::new(settings).await?;
+            let tally = operator.vote(Motion::Activate(release), shown).await?;
             std::fs::write(&file, encode(&tally)).or_bad_input(file.display())?;
-            tally
+            (tally, operator)
         }
         Command::Activate { release, settings, offline: None } => {
-            Operator::new(settings)?.check_and_vote(Motion::Activate(release)).await?
+            let operator = Operator::new(settings).await?;
+            (operator.check_and_vote(Motion::Activate(release)).await?, operator)
         }
         Command::Finalize { release, settings } => {
-            Operator::new(settings)?.check_and_vote(Motion::Finalize(release)).await?
+            let operator = Operator::new(settings).await?;
+            (operator.check_and_vote(Motion::Finalize(release)).await?, operator)
         }
         Command::Status(settings) => {
-            let Report { tally, nodes, .. } = Operator::new(settings)?.report().await?;
+            let operator = Operator::new(settings).await?;
+            let Report { tally, nodes, .. } = operator.report().await?;
             let rows = nodes.into_iter().map(|(name, (running, installed))| {
                 vec![name, running.into(), Vec::from_iter(installed.into_iter().map(String::from)).join(" ")]
             });
             println!("{}", grid(["node", "runs", "has installed"], rows).trim_fmt());
-            tally
+            (tally, operator)
         }
     };
-    print_votes(&tally);
+    print_votes(&tally, operator.written_format);
     Ok(())
 }
 
-fn print_votes(tally: &Tally) {
+fn print_votes(tally: &Tally, written_format: u32) {
     let words = |Step { stored, sequence, release }: &Step| {
-        format!("{release}, storing format {stored} (step {sequence})")
+        format!("{release}, storing format {} (step {sequence})", written_format.max(*stored))
     };
     match tally.certified() {
         Some(step) => println!("In force: {}.", words(step)),
-        None => println!("No release has been activated. Format {} is stored.", tally.stored()),
+        None => println!(
+            "No release has been activated. Format {} is stored.",
+            written_format.max(tally.stored())
+        ),
     }
     for party in (0..PARTIES).filter(|&party| tally.vote_of(party) > tally.certified()) {
         tally.vote_of(party).inspect(|step| println!("Party {party} votes for {}.", words(step)));
     }
 }
 
+/// The latest format of any layout that the party has signed for. A network that began in it has no certificate to say so.
+async fn written_format(store: &str) -> Result<u32, StoreError> {
+    let (records, mut format) = (Files::schemas(store)?, 1);
+    for name in records.list().await? {
+        let record = records.get(&name).await?.and_then(|bytes| decode::<SchemaRecord>(&bytes));
+        format = record.and_then(|it| it.into_version().ok()).map_or(format, |it| it.format().max(format));
+    }
+    Ok(format)
+}
+
 struct Operator {
     endpoint: Endpoint,
     own: CoordinatorConfig,
+    written_format: u32,
 }
 
 impl Operator {
-    fn new(Settings { config }: Settings) -> Result<Self, Failure> {
+    async fn new(Settings { config }: Settings) -> Result<Self, Failure> {
         let config: Config = files::read_toml(&config)?;
-        Ok(Self { own: files::coordinator_of(&config)?.clone(), endpoint: config.endpoint()? })
+        let (own, endpoint) = (files::coordinator_of(&config)?.clone(), config.endpoint()?);
+        Ok(Self {
+            own,
+            endpoint,
+            written_format: written_format(&config.store).await.or_unavailable("the store")?,
+        })
     }
 
     async fn report(&self) -> Result<Report, Failure> {
@@ -155,6 +179,12 @@ impl Operator {
             return Err(Failure::bad_input(
                 "these settings have an earlier key; finish the change of keys first",
             ));
+        }
+        let (Motion::Activate(release) | Motion::Finalize(release), format) = (&motion, self.written_format);
+        if release.stored < format {
+            return Err(Failure::bad_input(format!(
+                "{release} cannot read format {format}, which this party stores"
+            )));
         }
         let catalog = catalog::open(&self.own.catalog).await.or_unavailable("the catalog")?;
         let mut votes = Votes::read(&*catalog, network).await.or_unavailable("the catalog")?;

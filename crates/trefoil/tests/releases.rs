@@ -41,6 +41,7 @@ fn a_network_of_9cad2026_opens_whole_and_keeps_its_format_until_the_next_is_fina
         )
     };
     assert_eq!(formats(&site), [1].into());
+    site.ok("upgrade activate 0.1.0-e28-s1 --offline votes --config coordinator-0");
 
     site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
     site.ok("upgrade install");
