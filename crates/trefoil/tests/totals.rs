@@ -78,6 +78,11 @@ fn a_hospital_gets_exact_totals_of_its_own_rows_and_can_ask_nothing_else() {
     run(&network, "approved", "query", &["SET small_cells = 'mark'; SELECT COUNT(*) FROM notes"]).succeeds();
     let audit = run(&network, "hospital-2", "audit", &[]).succeeds();
     assert!(["approved", "FROM notes", "hospital 1"].iter().all(|it| audit.contains(it)), "{audit}");
+
+    // See journal/bugs/K1843.
+    network.kill(|_| true);
+    let ended = run(&network, "hospital-1", "totals", &[]);
+    assert!(ended.code == Some(3) && !ended.stderr.contains("schema in the profile"), "{}", ended.stderr);
 }
 
 /// Totals rest on every stored `hospital_id` having been checked under that name.

@@ -312,10 +312,10 @@ fn a_release_that_does_not_start_is_rolled_back_with_no_coordinator_running() {
 #[test]
 fn a_network_that_began_in_a_later_format_says_so_and_votes_for_no_release_that_cannot_read_it() {
     let ddl =
-        "CREATE TABLE visits (person INT NOT NULL, code SMALLINT NOT NULL CHECK (code BETWEEN 1 AND 530));
-        CREATE INDEX ON visits (person);";
+        "CREATE TABLE visits (person INT, day DATE, code SMALLINT NOT NULL CHECK (code BETWEEN 1 AND 530));
+        CREATE INDEX ON visits (person, day);";
     let network = Network::with_schema(ddl, &["--hospitals", "2"]);
-    network.write("visits.csv", "person,code\n1,530\n");
+    network.write("visits.csv", "person,day,code\n1,2024-02-29,530\n");
     crate::records::run(&network, "hospital-1", "upload", &["--batch", "a", "visits=visits.csv"]).succeeds();
     let operate = |line: &str| crate::backup::operate(&network, 1, &format!("upgrade {line}"));
     assert!(operate("status").succeeds().contains("Format 2 is stored"));

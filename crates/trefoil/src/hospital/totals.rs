@@ -1,12 +1,13 @@
 //! `trefoil totals`: what the network holds of one hospital, to compare with its own database.
 
 use serde::Serialize;
+use trefoil_client::schema::SchemaClient;
 use trefoil_protocol::totals::{has_range, query};
 use trefoil_schema::{Datum, HOSPITAL_COLUMN, Table, TablePrivacy};
-use trefoil_wire::Role;
+use trefoil_wire::{Endpoint, Profile, Role};
 
 use crate::failure::Failure;
-use crate::files::{ProfileOption, schema_of};
+use crate::files::ProfileOption;
 use crate::output::{grid, print_bytes};
 use crate::progress::Line;
 
@@ -40,11 +41,30 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let Role::Hospital(hospital) = profile.role else {
         return Err(Failure::bad_input("this is not a hospital's profile"));
     };
+    // The parties allow only the texts of the schema in force, which may change meanwhile.
+    let schemas =
+        SchemaClient::new(&Endpoint::client(&profile).map_err(trefoil_store::upload::Failure::from)?);
+    let mut schema = schemas.newest().await?.1;
+    let all = loop {
+        let all = count(&profile, hospital, &schema.version.schema.tables).await;
+        let counted = std::mem::replace(&mut schema, schemas.newest().await?.1);
+        if counted.version.number >= schema.version.number {
+            break all?;
+        }
+    };
+    let text = match arguments.json {
+        true => super::json(&all),
+        false => Vec::from_iter(all.iter().map(Totals::describe)).join("\n\n"),
+    };
+    print_bytes((text + "\n").as_bytes())
+}
+
+async fn count(profile: &Profile, hospital: u32, tables: &[Table]) -> Result<Vec<Totals>, Failure> {
     let mut all = Vec::new();
-    for table in &schema_of(&profile).await?.tables {
+    for table in tables {
         if let Some(sql) = query(table, hospital) {
             let _line = Line::new(&format!("The parties are counting {}", table.name));
-            let answer = trefoil_client::query::run(&profile, &sql, None, drop).await;
+            let answer = trefoil_client::query::run(profile, &sql, None, drop).await;
             let answer = answer.map_err(|error| crate::query::explain_failure(error, &sql))?;
             all.push(Totals::of(table, answer.stats.snapshot, &answer.rows.rows[0]));
         } else if table.privacy != TablePrivacy::Public {
@@ -54,11 +74,7 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
             ));
         }
     }
-    let text = match arguments.json {
-        true => super::json(&all),
-        false => Vec::from_iter(all.iter().map(Totals::describe)).join("\n\n"),
-    };
-    print_bytes((text + "\n").as_bytes())
+    Ok(all)
 }
 
 impl Totals {
