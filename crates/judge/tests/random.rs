@@ -144,6 +144,12 @@ mod shape {
     }
 
     #[test]
+    fn bounded_branches() {
+        check("bounded branches");
+        check_under(None, Class::Shape("bounded branches", false), 160, 4);
+    }
+
+    #[test]
     fn groups_with_a_row() {
         check("groups with a row");
     }

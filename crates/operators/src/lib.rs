@@ -25,7 +25,7 @@ pub use aggregate::{
     Fold, Grouping, KeyCount, KeyCounts, Part, Partial, aggregate_listed_groups,
     gates_to_count_keys_in_index, offer_clustered_indexes, stored_indexes, weighted_percentiles,
 };
-pub use expression::{Steps, error_of_constant, restrictions, share_tables};
+pub use expression::{Steps, error_of_constant, membership_test, restrictions, share_tables};
 pub use faults::Faults;
 pub use group_lookup::GroupLookup;
 pub use moves::Copies;

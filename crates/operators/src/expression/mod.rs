@@ -27,7 +27,7 @@ pub use self::steps::Steps;
 use crate::GroupLookup;
 use crate::Value;
 use crate::number::Ratio;
-pub use sets::restrictions;
+pub use sets::{restrictions, test as membership_test};
 use text::Text;
 
 /// Messages of faults, each with the rows that raise it.

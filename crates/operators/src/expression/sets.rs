@@ -9,7 +9,7 @@ use trefoil_sql::{ColumnId, Constant, DatePart, Function, Pattern, Scalar, Type,
 use crate::value::Set;
 
 /// The operand and the set, if `scalar` is NULL with the operand, and otherwise says whether it is in the set.
-pub(super) fn test(scalar: &Scalar) -> Option<(&Scalar, Set)> {
+pub fn test(scalar: &Scalar) -> Option<(&Scalar, Set)> {
     let (mut operand, mut set) = written_test(scalar)?;
     while let Some(inner) = preimage(operand, &set) {
         (operand, set) = inner;

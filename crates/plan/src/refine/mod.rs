@@ -1,5 +1,6 @@
 //! Identities that are used only once the policy has guarded a query, so that they cannot change what it allows or masks.
 
+mod bounded_branches;
 mod count_of_distinct;
 mod group_has_a_row;
 mod tiles;
@@ -17,6 +18,8 @@ pub fn refine(mut query: Guarded, fields: &[Field], schema: &Schema, ids: &mut C
     };
     let rel = apply(query.rel.take(), &mut |node| group_has_a_row::apply(node, schema));
     let rel = apply(rel, &mut |node| count_of_distinct::apply(&node, schema).unwrap_or(node));
+    let keys = bounded_branches::keys_of(&rel);
+    let rel = apply(rel, &mut |node| bounded_branches::apply(node, &keys));
     query.rel = tiles::apply(rel, &wanted);
     query
 }
