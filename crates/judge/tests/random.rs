@@ -146,7 +146,13 @@ mod shape {
     #[test]
     fn bounded_branches() {
         check("bounded branches");
-        check_under(None, Class::Shape("bounded branches", false), 160, 4);
+        check_under(None, Class::Shape("bounded branches", false), 60, 4);
+    }
+
+    #[test]
+    fn percentiles_of_sorted_groups() {
+        check("percentiles of sorted groups");
+        check_under(None, Class::Shape("percentiles of sorted groups", false), 40, 8);
     }
 
     #[test]
