@@ -171,3 +171,32 @@ Bytes a row by `costs --guarded`: the weighted mean, the weighted p95, and the w
 
 **The rules did not carry over.** They took over a third off the mean of `held-out-3`, which was in view, and under 1% off that of `held-out-4`, which has no such cliff. All of that set's gain is the indexes'.
 The last two sets were asked for in nearly the same words, and share some questions, so the fourth is less new than its name says. Self-service refuses 2% of it by weight.
+
+## `held-out-5`
+
+Gates a row by `costs --guarded`. Self-service refuses 9.5% of the set by weight.
+
+| | weighted mean | weighted p95 | worst |
+| --- | --- | --- | --- |
+| e31de846 | 1,893 | 10,103 | 76,101 |
+| 9cad2026 | 725 | 3,220 | 35,061 |
+| **e63ef87b, for which it was new** | 636 | 2,479 | 35,061 |
+| **the same, with `partitioned.sql`** | 258 | 1,009 | 4,350 |
+| with the changes below, which had it in view; no partitions | 593 | 2,194 | 35,061 |
+
+| change | query | before | after |
+| --- | --- | --- | --- |
+| in a group's key, an integer in a `CASE`'s branch is clamped to what the conditions leave of it | `sas_ed_visit_counts` | 2,479 | 191 |
+| | patients by `'5+'` or else their visits as text; `LEAST(n, 5)` costs 33.5 | 3,076 | 33.5 |
+| sorted rows compare their places as integers, and only groups work out floats | the median stay by a code's first letter | 4,350 | 4,162 |
+| | the same, for the 90th percentile | 5,257 | 4,516 |
+| that, and a value's percentiles share their places | `dbplyr_stay_quartiles` | 6,999 | 5,702 |
+| the sort for `DISTINCT` comes first, so no sort moves the places | `dbplyr_stay_quartiles` | 5,702 | 4,795 |
+
+The other 528 queries of the held-out sets and of `workload/analysts` cost what they did.
+
+**Groups by `SUBSTR(dx_code, 1, 1)` still sort**, for 2,000 gates, and twice beside a percentile. So `sas_standardised_mortality` stays at 20,787 and `code_chapters_in_young_adults` at 2,359. Three ideas were set aside unbuilt:
+
+- *The stored order by code* has each letter's rows together, but not each patient's within a letter. The policy's count of patients needs that.
+- *One sort for both.* For the same reason, the count wants a letter's rows by patient, and the percentile wants them by value.
+- *A key of 21 bits in place of 32* is right only for valid UTF-8, and would save an estimated fifth of one sort.
