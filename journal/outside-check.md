@@ -187,8 +187,8 @@ These were read, and nothing was found to break them: `bits/src/region.rs` and `
 
 ## Invitations, restores of several parties, finalizing, and models without a closed form
 
-A model that wrote none of the product added these, and `totals`. Every run had eight cores of the 32. The load is the whole machine's mean, and "idle" is of those eight.
-Runs had 8 minutes of load, and the first two had 3. `9cad2026` was a release build, and the others were `quick` builds, whose coordinator is not optimised.
+A model that wrote none of the product added these, and `totals`. Two or three runs shared eight cores of the 32, and the last four shared twelve. The load is the whole machine's mean, and "idle" is of those cores.
+Runs had 8 minutes of load, and the first two had 3. `9cad2026` and `49d1fa9e` were release builds, and the others were `quick` builds, whose coordinator is not optimised.
 
 | seed | commit | options | load | idle | faults | answers | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -205,6 +205,12 @@ Runs had 8 minutes of load, and the first two had 3. `9cad2026` was a release bu
 | 184020 | | `--upgrades --power-cuts --backups --short-timers` | 292 | 4% | 34 | 1,366 | P11 (K1840) |
 | 184021 | `bee67028` | `--upgrades --backups --policy guarded --corrections --tables --full-disks` | 436 | 0% | 24 | 866 | P35, P75 ([X1842](bugs/X1842-merges-starve-beside-other-programs.md)) |
 | 184022 | | `--upgrades --servers --corrections --backups` | 403 | 3% | 24 | 384 | P35, P37, P75, P160 (X1842) |
+| 184023 | | as 184021 | 145 | 3% | | | not judged: the check could not move an unreadable object |
+| 184024 | | as 184022 | 167 | 10% | 37 | 461 | P36 ([K1843](bugs/K1843-totals-took-an-outage-for-a-refusal.md)); P35, P37, P75, mostly as a party took 47 s to come back on an empty etcd |
+| 184025 | `49d1fa9e` | as 184021 | 180 | 9% | 34 | 2,262 | none |
+| 184026 | | as 184022 | 180 | 9% | 36 | 1,043 | P36 (K1843); P35: five uploads took 144 s |
+| 184027 | | `--power-cuts --tables --backups --short-timers` | 193 | 6% | 32 | 1,314 | P36 (K1843) |
+| 184028 | | `--upgrades --tables`, with 11 switches from and to the real `9cad2026`, and its clients | 173 | 10% | 37 | 1,937 | P57, P62 (K1680, whose fix needs the new client); P91 ([K1845](bugs/K1845-a-rollback-cannot-restore-a-newer-ticket.md)) |
 
 - No answer was wrong, and nothing was lost.
 - P175 now asks for `reopen` if a witness has restarted ([K1820](bugs/K1820-an-image-of-a-disk-vouched-for-a-restore.md)). So changes of schema, which restart coordinators, wait during the restore that must need none. A further restore has such a restart, and must stay closed.
@@ -216,7 +222,7 @@ Runs had 8 minutes of load, and the first two had 3. `9cad2026` was a release bu
 But each batch, however small, has a second job after its merge of 105 MB and 125 rounds, taken to be that of the stored orders: 336 tasks, 855 MB and 1,550 rounds. A snapshot took 24 s with no fault.
 A worker died about every 7 s, and the work that was lost with them doubled the job: 909 MB were wasted in one.
 
-**The simulator** passed the 200 seeds from 1840000 at `9cad2026`.
+**The simulator** passed the 200 seeds from 1840000 at `9cad2026`. Of the 150 from 1841000 at `bee67028`, one failed ([K1844](bugs/K1844-slow-clocks-refuse-a-table.md)).
 
 **`judge random`** gave no wrong answer in 10,800 queries: 1,000 `shapes` at `18d551fa`, and the rest at `bee67028`.
 
