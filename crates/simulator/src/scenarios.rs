@@ -33,6 +33,8 @@ pub enum Scenario {
     ChargedOnce,
     /// An old catalog lacks a query that was logged while all clocks were two days behind
     AuditUnderSlowClocks,
+    /// A second table is stored while two parties' clocks are two days behind
+    TableUnderSlowClocks,
 }
 
 impl Scenario {
@@ -43,6 +45,7 @@ impl Scenario {
             Self::ResultStoredByTwo => result_stored_by_two(folder),
             Self::ChargedOnce => charged_once(folder),
             Self::AuditUnderSlowClocks => audit_under_slow_clocks(folder),
+            Self::TableUnderSlowClocks => table_under_slow_clocks(folder),
         }
     }
 }
@@ -187,4 +190,19 @@ fn audit_under_slow_clocks(folder: &Path) -> Result<()> {
     cluster.repair();
     sleep(Duration::from_secs(10));
     session.audit().map(drop)
+}
+
+fn table_under_slow_clocks(folder: &Path) -> Result<()> {
+    let session = loaded(SMALL, folder, |_| ())?;
+    let store = |code: u32| {
+        let table = format!("TABLE WITH (max_rows = 1024) (SELECT * FROM visits WHERE code = {code})");
+        let sql = format!("WITH t{code} AS {table} SELECT COUNT(*) FROM t{code}");
+        session.run("researcher", &["query", "--snapshot=1", &sql])?.succeeds()
+    };
+    session.run("researcher", &["snapshots", "keep", "1"])?.succeeds()?;
+    store(1)?;
+    let slow = session.cluster.nodes.iter().filter(|node| node.party < 2);
+    slow.for_each(|node| system::set_clock_error(node.host, -2 * 24 * 3600));
+    sleep(Duration::from_secs(30));
+    store(2).map(drop)
 }
