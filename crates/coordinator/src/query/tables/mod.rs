@@ -174,9 +174,10 @@ impl Queries {
         let (query, terms) = self.maker(researcher, Ticket(ticket))?;
         let chunks = TableShares::decode(shares).map_or(Vec::new(), |it| it.dataset.chunks);
         let outcome = query.view().and_then(|view| view.ended.clone()?.ok());
+        let (offered_s, _) = self.table_terms(researcher, Ticket(ticket))?;
         let is_own = outcome.is_some_and(|it| has_stored(self.ledger.endpoint().party(), &it, &chunks))
             && terms.record(Ticket(ticket), time_s, chunks) == *record
-            && time_s <= self.ledger.records().latest_time_s().saturating_add(DAY_S);
+            && time_s <= self.ledger.records().latest_time_s().saturating_add(DAY_S).max(offered_s);
         is_own
             .then_some(())
             .ok_or_else(|| Failure::Refused("that is not the table which it has stored".into()))
