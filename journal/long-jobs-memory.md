@@ -1,7 +1,7 @@
 # More memory for long jobs, and no fewer turns
 
 **Problem.** The goal for the busiest hour is a p95 of 10 s. [The last entry](the-hour-at-full-size.md) left it at 19, with idle cores, an untried number of turns, and a wait of 173 s that nobody had explained.
-**It is still missed: 13.6 s**, and we think that most of that gain is from cheaper plans, which landed at the same time.
+**It is still missed: 10.1 s on the analysts' queries, and 251 s on a new set**, and we think that most of that gain is from cheaper plans, which landed at the same time.
 
 All runs: 60 million encounters, the default policy, seed 4242, 32 virtual cores of EPYC without AVX-512, about 24 GiB a party, 5 ms each way, and every answer checked against DuckDB.
 
@@ -16,8 +16,13 @@ One run each, of 100 queries in 360 s, on a network that had just been started.
 | 8b64f0b3 | `workload/held-out-4`, sampled by weight | 2.0 | 27.5 | 173 | |
 | 2d96c3d2 | the analysts' | 2.1 | **13.6** | 31 | 6,000 core-seconds; 0.15 GB written, where it was 58 |
 | 2d96c3d2 | the same arrivals, with a worker paused for 60 s, one killed, and party 0's coordinator killed | 2.2 | 15.4 | 34 | 6,200 core-seconds |
+| e63ef87b | `workload/held-out-5`, sampled by weight | | | | stopped at 780 s; at least five had no answer ([K1870](bugs/K1870-queries-fail-beside-large-sorts.md)) |
+| e63ef87b | the analysts' | 2.4 | **10.1** | 25 | 4,850 core-seconds, with [cheaper folds](within-a-patient.md). The load took 567 s, a night 329, and the disk 46 GB |
+| e63ef87b | `workload/held-out-5`, another sample | 2.9 | **251** | | stopped at 780 s, with one query running; two were refused for 10 and 27 GiB of room; 17,400 core-seconds |
 
-So faults cost **1.14 times** the p95, where 1.5 is allowed. For 2d96c3d2 each hospital sent the load and the first night as one batch, which took 541 s.
+**The new set is past the machine's capacity.** Its mean query has four times the gates of the analysts', so its waits are a queue's.
+
+Faults cost **1.14 times** the p95, where 1.5 is allowed. For 2d96c3d2 each hospital sent the load and the first night as one batch, which took 541 s.
 
 ## Slices of the hour
 
