@@ -97,7 +97,8 @@ def revision_in(call: Event) -> int | None:
 
 def turns(judge: Any) -> dict[str, tuple[int, bool, str]]:
     """By content: a list reaches its hospital's batches with a lower one. A replacement has that of the batch that it replaces."""
-    calls = {(it["hospital"], it["batch"]): it for it in judge.of("upload")}
+    # The first call says what a batch is: a replacement may later be repeated as a plain upload.
+    calls = {(it["hospital"], it["batch"]): it for it in reversed(judge.of("upload"))}
 
     def turn(batch: Batch) -> tuple[int, bool, str]:
         old = batch[0], calls[batch].get("replaces")

@@ -82,8 +82,14 @@ def check(judge: Any) -> None:
             due = [it for it, at in lost.items() if at <= number]
             judge.require(174, not due, call, f"the backups of snapshot {number} lack {due}")
             undone = [batch for batch, step in lost if ("upload" if step == "added" else "withdraw", batch) in judge.acknowledged]
-            judge.require(11, call["code"] == 4 or call["code"] == 0 and not undone, call, f"exit {call['code']}, after the loss of {undone}")
-            unnamed = [name for _, name in undone if f'"{name}"' not in call["err"].replace("│", "").replace(" ", "")]
+            # One hospital has two profiles, each with its own receipts.
+            own = [it for it in judge.of("late batches") if it["hospital"] == call["hospital"]]
+            said = "".join(it["err"] for it in own if it["code"] == 4).replace("│", "").replace(" ", "")
+            judge.require(11, call["code"] in (0, 4) and (said or not undone), call, f"exit {call['code']}, after the loss of {undone}")
+            # A lost replacement is repeated under its own name, which withdraws the old batch again.
+            successors = {(it["hospital"], it["replaces"]): it["batch"] for it in judge.done("upload") if it.get("replaces")}
+            names = [successors.get(batch, batch[1]) if batch in listed else batch[1] for batch in undone]
+            unnamed = [name for name in names if f'"{name}"' not in said]
             judge.require(11, not unnamed, call, f"the loss of {unnamed} is not named: {call['err']}")
         contents = [judge.contents[batch] for batch, fate in listed.items() if not fate["withdrawn"] and batch in judge.contents]
         census = judge.of("late census")[-1]
