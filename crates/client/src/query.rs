@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::{BoxStream, SelectAll, select_all};
 use serde::Serialize;
 use trefoil_bits::Plane;
@@ -26,6 +27,7 @@ use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Sender, Service, WireError
 
 use crate::retention::{RetentionClient, TIMEOUT};
 use crate::switch::{Confirmed, Switches};
+use crate::vocabulary::{fetched, look_up};
 
 /// How often a query is sent afresh because a snapshot had reached some parties and not others, or a clock is off.
 const MAX_SUBMISSIONS: usize = 20;
@@ -128,20 +130,15 @@ pub async fn run(
 ) -> Result<Answer, QueryError> {
     let (nonce, switches) = (Digest(random_bytes()), Switches::default());
     loop {
-        let answer = match submit(
-            profile,
-            request(nonce, sql, pinned),
-            basis_of(profile, sql),
-            &switches,
-            &mut progress,
-        )
-        .await
-        {
-            Ok(admitted) => await_answer(profile, admitted, &mut progress).await,
-            Err(error) => Err(error),
+        let delivery = async {
+            let (request, basis) = (request(nonce, sql, pinned), basis_of(profile, sql));
+            let admitted = submit(profile, request, basis, &switches, &mut progress).await?;
+            await_shares(profile, admitted, &mut progress).await
         };
-        if answer.is_ok() || !switches.await_next_try().await {
-            return answer;
+        match delivery.await {
+            Ok(sealed) => return sealed.open(profile).await,
+            Err(error) if !switches.await_next_try().await => return Err(error),
+            Err(_) => {}
         }
     }
 }
@@ -159,20 +156,18 @@ pub fn storing(place: usize, sql: &str) -> String {
     format!("SET store_table = {place}; {sql}")
 }
 
-async fn await_answer(
+async fn await_shares(
     profile: &Profile,
     (mut submission, admission): (Submission, Admission),
     progress: &mut impl FnMut(Progress),
-) -> Result<Answer, QueryError> {
+) -> Result<SealedAnswer, QueryError> {
     let ticket = submission.question.request.ticket();
     loop {
         if let Some(outcomes) = submission.outcomes() {
-            if admission.layout != ResultLayout::NONE {
-                return Answer::of(&admission, outcomes)?.named(&admission.layout, profile).await;
+            if admission.layout == ResultLayout::NONE {
+                RetentionClient::new(profile)?.certify_table(ticket, outcomes).await?;
             }
-            RetentionClient::new(profile)?.certify_table(ticket, outcomes).await?;
-            let rows = Rows { columns: Vec::new(), rows: Vec::new(), suppression: None };
-            return Ok(Answer { rows, stats: Stats::of(&admission, outcomes) });
+            return Ok(SealedAnswer { admission, outcomes: outcomes.map(Outcome::clone) });
         }
         submission.hear(progress).await?;
     }
@@ -286,7 +281,7 @@ async fn submit(
             Err(QueryError::Sql { message, help, .. }) if !pending.is_empty() => {
                 return Err(QueryError::Sql { message, span: None, help });
             }
-            Ok(storing) if pending.pop().is_some() => match await_answer(profile, storing, progress).await {
+            Ok(storing) if pending.pop().is_some() => match await_shares(profile, storing, progress).await {
                 // A coordinator that has taken over before its vote knows nothing of the table, and will say that it is missing.
                 Ok(_) | Err(QueryError::Failed(Failure::Unavailable(_))) => {}
                 Err(error) => return Err(error),
@@ -631,13 +626,32 @@ impl Stats {
     }
 }
 
-impl Answer {
-    /// Puts together three outcomes of one lineage.
-    pub(crate) fn of(admission: &Admission, outcomes: [&Outcome; PARTIES]) -> Result<Answer, QueryError> {
-        Ok(Answer {
-            rows: admission.layout.decode(&reconstruct(outcomes)?)?,
-            stats: Stats::of(admission, outcomes),
-        })
+/// Three outcomes of one lineage, which nobody has put together yet.
+pub(crate) struct SealedAnswer {
+    pub admission: Admission,
+    pub outcomes: [Outcome; PARTIES],
+}
+
+impl SealedAnswer {
+    /// The caller must have left the parties, or they could time the decoding. Whatever else is asked of them follows from the
+    /// public layout, and comes before any share is put together.
+    pub async fn open(self, profile: &Profile) -> Result<Answer, QueryError> {
+        let stats = Stats::of(&self.admission, self.outcomes.each_ref());
+        let (layout, outcomes) = (self.admission.layout, self.outcomes);
+        if layout == ResultLayout::NONE {
+            return Ok(Answer {
+                rows: Rows { columns: Vec::new(), rows: Vec::new(), suppression: None },
+                stats,
+            });
+        }
+        let vocabulary = layout.lookups().next().map(|(_, lookup, _)| lookup.vocabulary);
+        let names = OptionFuture::from(vocabulary.map(|id| fetched(profile, id))).await.transpose()?;
+        let decoded = tokio::task::spawn_blocking(move || {
+            let mut rows = layout.decode(&reconstruct(outcomes.each_ref())?)?;
+            names.map_or(Ok(()), |path| look_up(&mut rows, &layout, &path))?;
+            Ok(Answer { rows, stats })
+        });
+        decoded.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 }
 

@@ -13,7 +13,7 @@ use trefoil_store::upload::Failure;
 use trefoil_vocabulary::{Library, VocabularyError, VocabularyFile};
 use trefoil_wire::{Endpoint, PARTIES, Profile};
 
-use crate::query::{Answer, QueryError};
+use crate::query::QueryError;
 
 /// Where this machine has the vocabulary, once it has.
 pub async fn fetched(profile: &Profile, id: VocabularyId) -> Result<PathBuf, Failure> {
@@ -21,21 +21,6 @@ pub async fn fetched(profile: &Profile, id: VocabularyId) -> Result<PathBuf, Fai
     match library.untouched(id) {
         Some(path) => Ok(path),
         None => obtain(&Endpoint::client(profile)?, 0..PARTIES, &library, id).await,
-    }
-}
-
-impl Answer {
-    /// The answer as its query asked for it, if it was decoded by this `layout`.
-    pub(crate) async fn named(
-        mut self,
-        layout: &ResultLayout,
-        profile: &Profile,
-    ) -> Result<Answer, QueryError> {
-        let Some((_, lookup, _)) = layout.lookups().next() else { return Ok(self) };
-        let (path, layout) = (fetched(profile, lookup.vocabulary).await?, layout.clone());
-        let named =
-            tokio::task::spawn_blocking(move || look_up(&mut self.rows, &layout, &path).map(|()| self));
-        named.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 }
 

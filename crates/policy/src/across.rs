@@ -26,8 +26,8 @@ const MAX_COUNTS: usize = 4;
 impl Guard<'_> {
     /// A `GROUP BY`, or an aggregate without keys.
     pub(crate) fn grouped(&mut self, node: Rel, rows: Supports, place: Place) -> (Rel, Supports) {
-        let Rel::Aggregate { input, keys, .. } = &node else { unreachable!("it is an aggregate") };
-        let (input, keys) = (Rc::new((**input).clone()), keys.clone());
+        let Rel::Aggregate { input, keys, aggregates } = &node else { unreachable!("it is an aggregate") };
+        let (input, keys, aggregates) = (Rc::new((**input).clone()), keys.clone(), aggregates.clone());
         let names_somebody = |key: &ColumnId| {
             rows.copies.contains_key(key) || self.identifier_in(&(*key).into()).is_some_and(is_declared)
         };
@@ -57,6 +57,8 @@ impl Guard<'_> {
         if !keys.is_empty() {
             groups.own = self.each_combined(&mut across, &mut made, &rows.own, &Scalar::TRUE);
             groups.chosen_by = self.each_combined(&mut across, &mut made, &rows.chosen_by, &Scalar::TRUE);
+            groups.padded = self.each_combined(&mut across, &mut made, &rows.padded, &Scalar::TRUE);
+            groups.counted_by = groups.padded.clone();
         }
         if self.is_self_service() && !rows.is_personal && !keys.is_empty() {
             self.findings.hides_no_rows |= !rows.own.is_empty();
@@ -102,7 +104,13 @@ impl Guard<'_> {
             groups.members.extend(members.filter(|_| !is_additive).map(|it| (new, it)));
         }
         let mut node = match self.is_self_service() && is_cut {
-            true => self.with_outsiders(across, &mut groups),
+            true => {
+                let mut node = self.with_outsiders(across, &mut groups);
+                let asked = Asked { input: &input, rows: &rows, keys: &keys, aggregates: &aggregates };
+                self.with_sides(&mut node, &mut groups, &asked);
+                self.with_steps(&mut node, &mut groups, &asked);
+                node
+            }
             false => across.finish(),
         };
         for (bound, members) in
@@ -390,6 +398,14 @@ impl Guard<'_> {
     pub(crate) fn identifier_in(&self, value: &Scalar) -> Option<&Column> {
         self.known.lineage.of(value).copy_of.filter(|column| column.likely_identifies())
     }
+}
+
+/// An aggregate as the query has it, for the checks that take a second pass over its rows.
+pub(crate) struct Asked<'a> {
+    pub input: &'a Rel,
+    pub rows: &'a Supports,
+    pub keys: &'a [ColumnId],
+    pub aggregates: &'a [(ColumnId, Aggregate)],
 }
 
 /// How one node's supports come from those of its rows.

@@ -37,7 +37,7 @@ impl Guard<'_> {
                         .map(|it| self.unless_nobody(it)),
                 );
             }
-            // A percentile needs enough patients on each side.
+            // Enough patients' share on each side. If a patient can have several rows, `percentiles` counts the sides too.
             if let PercentileDisc { fraction, .. } | PercentileCont { fraction } = of.function {
                 let share = fraction.numerator.min(fraction.denominator - fraction.numerator);
                 let count = self.count(across, patient, contributes.clone());
@@ -246,7 +246,7 @@ impl Guard<'_> {
 }
 
 /// The columns that say whom some `rows` are about.
-fn patients_of(rows: &Supports) -> Vec<ColumnId> {
+pub(crate) fn patients_of(rows: &Supports) -> Vec<ColumnId> {
     rows.own.iter().filter_map(|it| it.witness()).collect()
 }
 

@@ -251,12 +251,25 @@ impl Guard<'_> {
         other: &Rel,
         column: ColumnId,
     ) -> ColumnId {
-        let ((copy, names), id) = (self.copy(other), self.ids.fresh(column.ty()));
+        self.look_up_all(rel, keys, other, &[column])[0]
+    }
+
+    /// The same for several `columns`.
+    pub(crate) fn look_up_all(
+        &mut self,
+        rel: &mut Rel,
+        keys: &[ColumnId],
+        other: &Rel,
+        columns: &[ColumnId],
+    ) -> Vec<ColumnId> {
+        let (copy, names) = self.copy(other);
+        let ids = Vec::from_iter(columns.iter().map(|column| self.ids.fresh(column.ty())));
         let on =
             keys.iter().map(|key| Scalar::from(*key).compare(Comparison::NotDistinct, names[key].into()));
-        let only = Aggregate::new(AggregateFunction::Max, names[&column].into());
-        *rel = rel.take().join(JoinKind::Group(vec![(id, only)]), copy, Scalar::all(on));
-        id
+        let only = columns.iter().map(|column| Aggregate::new(AggregateFunction::Max, names[column].into()));
+        *rel =
+            rel.take().join(JoinKind::Group(ids.iter().copied().zip(only).collect()), copy, Scalar::all(on));
+        ids
     }
 
     /// One support in place of several, which is small if any is.

@@ -95,7 +95,7 @@ impl Guard<'_> {
         }
     }
 
-    fn withhold_if_any(&mut self, rows: &Rel, condition: Scalar) {
+    pub(crate) fn withhold_if_any(&mut self, rows: &Rel, condition: Scalar) {
         let (found, any) = (self.ids.fresh(Type::Boolean), Aggregate::new(AggregateFunction::Max, condition));
         let (copy, names) = self.copy(&rows.clone().aggregate(Vec::new(), vec![(found, any)]));
         self.findings.withholding.push((copy, names[&found]));

@@ -86,6 +86,8 @@ pub(crate) struct Known<'a> {
     pub contributors: Set,
     /// The aggregates that are zero just if nobody is behind them.
     pub tallies: ColumnSet,
+    /// The columns that are made only of a list which has repeated patients' rows.
+    pub listed: ColumnSet,
     /// The row numbers that stand for patients, each with its table.
     pub numbered: BTreeMap<ColumnId, usize>,
 }
@@ -139,6 +141,7 @@ impl Guard<'_> {
         let stand_ins = self.follow_constants(&mut node);
         if self.is_self_service() && inputs.iter().any(|it| it.is_personal) {
             self.follow_terms(&mut node);
+            self.follow_lists(&node, &inputs);
         }
         // Any other step can help to pick the count that spells one patient's value.
         if !matches!(node, Rel::Project { .. }) {

@@ -55,6 +55,10 @@ impl Guard<'_> {
         if !kind.keeps_right_columns() {
             return self.group_join(kind, sides, on, place);
         }
+        let owners =
+            if is_cells && kind == JoinKind::Inner { self.looked_up(&sides, &on, place) } else { None };
+        let is_padded = kind == JoinKind::Full && sides[0].1.is_personal != sides[1].1.is_personal;
+        let padded = sides.iter().find(|side| is_padded && side.1.is_personal).map(|side| side.1.own.clone());
         let mut is_thinned = [false; 2];
         for at in (0..2).filter(|&at| is_optional[at] && repeats[at]) {
             is_thinned[at] = self.without_small_matches(&mut sides[at], place);
@@ -82,6 +86,7 @@ impl Guard<'_> {
             joined.additive.append(&mut rows.additive);
             if !is_optional[at] || repeats[at] || kind == JoinKind::Full {
                 joined.counted_by.append(&mut rows.counted_by);
+                joined.padded.append(&mut rows.padded);
             }
             if !is_optional[at] || kind == JoinKind::Full {
                 joined.chosen_by.extend(&rows.chosen_by);
@@ -117,6 +122,12 @@ impl Guard<'_> {
                 joined.columns.insert(id, supports.collect());
             }
             node = node.extend(zeros);
+        }
+        if let Some(patients) = padded {
+            self.note_padding(&node, &mut joined, patients);
+        }
+        if let Some(owners) = owners {
+            self.owned_by_any(&mut node, &mut joined, owners, place);
         }
         if (0..2).any(|at| is_optional[at] && repeats[at]) {
             self.check(&mut node, &mut joined, place);

@@ -7,8 +7,8 @@
 //!
 //! Each row and each value has *supports*: counts of the patients behind it (`support`). One pass adds them (`guard`), by the
 //! four rules. They are counted where rows are summed up (`across`, `counting`), among the rows that contribute (`constants`),
-//! and in self-service among the others too (`complements`, `scales`). They follow the values through `joins` and `unions`.
-//! A small one masks a value (`answer`), and never takes a large row away (`deciding`).
+//! and in self-service among the others too (`complements`, `scales`, `percentiles`, `lists`). They follow the values through `joins` and `unions`.
+//! A small one masks a value (`answer`), and never takes a large row away (`deciding`, `lookups`).
 
 mod across;
 mod answer;
@@ -22,7 +22,10 @@ mod errors;
 mod guard;
 mod joins;
 mod lineage;
+mod lists;
+mod lookups;
 mod models;
+mod percentiles;
 mod scales;
 mod self_service;
 mod stored;

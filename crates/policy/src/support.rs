@@ -96,6 +96,8 @@ pub(crate) struct Supports {
     pub chosen_by: Set,
     /// Those who decide how many rows there are. Whatever counts or numbers the rows rests on them.
     pub counted_by: Set,
+    /// Those among them whose rows are mixed with rows that pass for large. Groups of the rows are still counted by them.
+    pub padded: Set,
     /// What each column rests on, besides `own` and `chosen_by`.
     pub columns: BTreeMap<ColumnId, Set>,
     /// The supports that have no patient in two rows.
@@ -129,15 +131,19 @@ impl Supports {
     }
 
     pub fn all(&self) -> Set {
-        let sets = self.columns.values().chain([&self.own, &self.chosen_by, &self.counted_by]);
+        let sets = self.columns.values().chain([&self.own, &self.chosen_by, &self.counted_by, &self.padded]);
         sets.flatten().copied().collect()
     }
 
     /// Replaces each support by what `change` makes of it.
     pub fn replace(&mut self, mut change: impl FnMut(Support) -> Support) {
         let changed = BTreeMap::from_iter(self.all().into_iter().map(|it| (it, change(it))));
-        for set in self.columns.values_mut().chain([&mut self.own, &mut self.chosen_by, &mut self.counted_by])
-        {
+        for set in self.columns.values_mut().chain([
+            &mut self.own,
+            &mut self.chosen_by,
+            &mut self.counted_by,
+            &mut self.padded,
+        ]) {
             *set = set.iter().map(|it| changed[it]).collect();
         }
     }

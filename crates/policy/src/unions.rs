@@ -60,6 +60,12 @@ impl Guard<'_> {
         rows.chosen_by = own.chain(self.in_union(&mut union, each(|it| &it.chosen_by))).collect();
         rows.counted_by.extend(self.in_union(&mut union, each(|it| &it.counted_by)));
         rows.own_but_constants.extend(self.in_union(&mut union, each(|it| &it.own)));
+        if rows.is_personal && inputs.iter().any(|it| !it.is_personal) {
+            let personal = inputs.iter().map(|it| if it.is_personal { it.own.clone() } else { Set::new() });
+            let mut patients = Set::from_iter(self.in_union(&mut union, personal.collect()));
+            patients.extend(&rows.own_but_constants - &rows.own);
+            self.note_padding(&union.node, &mut rows, patients);
+        }
         for (id, sources) in &columns {
             let of_input = |(input, id): (&Supports, &ColumnId)| match input.of(&[*id].into()) {
                 supports if rows.is_personal && supports.iter().all(|it| it.is_total()) => {
@@ -81,6 +87,14 @@ impl Guard<'_> {
             rows.copies.extend(union.made.get(&as_key(patients)).and_then(|it| Some((*id, it.witness()?))));
         }
         (union.node, rows)
+    }
+
+    /// Notes that the rows of some `patients` are now mixed with constants or cells. Those must not make a count of the
+    /// rows large, nor have a rank that tells it.
+    pub(crate) fn note_padding(&mut self, rel: &Rel, rows: &mut Supports, mut patients: Set) {
+        patients.extend(self.totals(rel, rows, &patients, false));
+        rows.counted_by.extend(&patients);
+        rows.padded.extend(patients);
     }
 
     /// The union's supports for some of `each` input. The first of all inputs are counted together, and any other by itself.

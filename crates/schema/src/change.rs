@@ -92,10 +92,13 @@ impl Comparison {
             self.allow(&new.name, format!("goes from {before} to {now} for the disclosure policy"));
         }
         for column in &new.columns {
-            let earlier = old.and_then(|old| old.column(&column.name)).map(|it| it.privacy);
-            let is_news = earlier.map_or(column.privacy == Privacy::Ordinary, |it| it != column.privacy);
+            let earlier = old.and_then(|old| old.column(&column.name)).map(Column::declaration);
+            let is_news = earlier
+                .as_ref()
+                .map_or(column.privacy == Privacy::Ordinary, |it| *it != column.declaration());
             if is_news {
-                let (before, now) = (earlier.unwrap_or(Privacy::Undeclared).name(), column.privacy.name());
+                let (before, now) =
+                    (earlier.as_deref().unwrap_or(Privacy::Undeclared.name()), column.declaration());
                 let subject = format!("{}.{}", new.name, column.name);
                 self.allow(&subject, format!("goes from {before} to {now} for the disclosure policy"));
             }

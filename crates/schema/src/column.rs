@@ -25,6 +25,8 @@ pub struct Column {
     pub encoding: Encoding,
     /// What the disclosure policy takes it for.
     pub privacy: Privacy,
+    /// Whether no query may read it without a steward's approval. That is in addition to its `privacy`.
+    pub is_sensitive: bool,
     /// Only a saved table can hold a computed fraction.
     #[serde(skip)]
     pub fraction: Option<Box<Fraction>>,

@@ -111,6 +111,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     privacy::complete(&mut tables).map_err(SchemaError)?;
     unheeded.extend(references.iter().filter_map(|reference| reference.unknown.clone()));
     unheeded.extend(privacy::declare_tables(&statements, &mut tables, &references));
+    unheeded.extend(partition::restricted(&tables));
     let sets = statements.iter().filter_map(set::declaration).map(str::to_owned).collect();
     Ok(Tables { secret: tables, references, vocabulary: declared.vocabulary, unheeded, misread, sets })
 }
@@ -291,6 +292,7 @@ fn column(definition: &ColumnDef) -> Result<Column, String> {
         encoding: domain.encoding(),
         domain,
         privacy: Privacy::Undeclared,
+        is_sensitive: false,
     })
 }
 

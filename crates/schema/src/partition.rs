@@ -176,15 +176,29 @@ pub(crate) fn declare(name: &ObjectName, tables: &mut [Table]) -> Result<(), Str
     }
 }
 
+/// Why each partition that would publish the counts of a restricted column may not be in a new schema.
+pub(crate) fn restricted(tables: &[Table]) -> impl Iterator<Item = String> {
+    tables.iter().flat_map(|table| {
+        let Partitioning { listed, date } = table.partitioning;
+        let is_restricted = |column: &&Column| {
+            table.privacy == TablePrivacy::Sensitive
+                || column.is_sensitive
+                || matches!(column.privacy, Privacy::Patient | Privacy::Identifier)
+        };
+        let why = "its counts become public, so it must be neither sensitive nor an identifier";
+        let columns = listed.into_iter().chain(date).map(|column| &table.columns[column]);
+        columns
+            .filter(is_restricted)
+            .map(move |it| format!("{}.{} cannot be a partition: {why}", table.name, it.name))
+    })
+}
+
 /// What can be said of the declarations only once the tables are laid out.
 pub(crate) fn check(schema: &Schema) -> Result<(), String> {
     for (number, table) in schema.tables.iter().enumerate() {
         let Partitioning { listed, date } = table.partitioning;
         for column in listed.into_iter().chain(date) {
-            let is_open = matches!(table.columns[column].privacy, Privacy::Ordinary | Privacy::Undeclared);
-            let why = if !is_open || table.privacy == TablePrivacy::Sensitive {
-                "its counts become public, so it must be neither sensitive nor an identifier"
-            } else if Some(column) == date && schema.table_layout(number).columns[column].year.is_none() {
+            let why = if Some(column) == date && schema.table_layout(number).columns[column].year.is_none() {
                 "give it, and the dates that it is indexed with, a CHECK of at most 256 years"
             } else if Some(column) == listed && [table.key_column, table.order_column].contains(&listed) {
                 "the table's first index is on it"

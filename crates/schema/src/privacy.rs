@@ -1,11 +1,14 @@
 //! What the schema declares for the disclosure policy, as in `COMMENT ON COLUMN person.mrn IS 'trefoil: identifier'`.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use sqlparser::ast::{CommentObject, ObjectName, Statement};
 
 use crate::{Column, Domain, Reference, Schema, SchemaError, Table, Type, ddl, set};
 
-const PREFIX: &str = "trefoil:";
+pub(crate) const PREFIX: &str = "trefoil:";
+pub(crate) const SENSITIVE: &str = "sensitive";
 /// An integer with more values than a `SMALLINT` could tell patients apart.
 const MAX_PLAIN_VALUES: u128 = 1 << 16;
 /// An integer with more values than an `INTEGER` is hardly an amount.
@@ -20,9 +23,7 @@ pub enum Privacy {
     Patient,
     /// It names a person, a visit or a record.
     Identifier,
-    /// No query may read it without a steward's approval.
-    Sensitive,
-    /// It is declared to be none of those.
+    /// It is declared to be neither.
     Ordinary,
     /// Nothing is declared, so it is judged by its domain.
     Undeclared,
@@ -34,7 +35,6 @@ impl Privacy {
         match self {
             Privacy::Patient => "patient",
             Privacy::Identifier => "identifier",
-            Privacy::Sensitive => "sensitive",
             Privacy::Ordinary => "ordinary",
             Privacy::Undeclared => "undeclared",
         }
@@ -81,12 +81,13 @@ impl Schema {
             let Some(later) = later.table(&table.name) else { continue };
             table.privacy = table.privacy.max(later.privacy);
             for column in &mut table.columns {
-                let Some(declared) = later.column(&column.name).map(|it| it.privacy) else { continue };
-                column.privacy = match (column.privacy, declared) {
+                let Some(declared) = later.column(&column.name) else { continue };
+                column.is_sensitive |= declared.is_sensitive;
+                column.privacy = match (column.privacy, declared.privacy) {
                     (Privacy::Patient, Privacy::Ordinary | Privacy::Undeclared) => Privacy::Identifier,
                     (own, Privacy::Ordinary) => own,
                     (own, Privacy::Undeclared) if own != Privacy::Ordinary => own,
-                    _ => declared,
+                    _ => declared.privacy,
                 };
             }
         }
@@ -95,6 +96,15 @@ impl Schema {
 }
 
 impl Column {
+    /// All that the policy takes it for, in the words that declare it.
+    pub(crate) fn declaration(&self) -> String {
+        match (self.is_sensitive, self.privacy) {
+            (false, privacy) => privacy.name().to_owned(),
+            (true, Privacy::Undeclared) => SENSITIVE.to_owned(),
+            (true, privacy) => format!("{SENSITIVE} and {}", privacy.name()),
+        }
+    }
+
     /// Whether it is an identifier, or is undeclared and wide enough to be one.
     pub fn may_identify(&self) -> bool {
         self.identifies_beyond(MAX_PLAIN_VALUES)
@@ -146,7 +156,7 @@ fn prefixes(text: &str) -> usize {
 /// The one word that a comment declares, if it has the form of a declaration and hides no second one.
 pub(crate) fn declared_word(comment: &str) -> Result<String, String> {
     let words = declaration(comment).ok_or(format!("a declaration begins with `{PREFIX}`"))?;
-    if prefixes(comment) > 1 || words.iter().skip(1).any(|word| word == Privacy::Sensitive.name()) {
+    if prefixes(comment) > 1 || words.iter().skip(1).any(|word| word == SENSITIVE) {
         return Err("a comment can declare only one thing".to_owned());
     }
     Ok(words.into_iter().next().unwrap_or_default())
@@ -202,7 +212,7 @@ fn table_of(object: &CommentObject, name: &ObjectName) -> Option<String> {
 
 /// Sees that a declared `word` has its effect. The `table` is the one that it is about, if hospitals fill that.
 fn heed(object: &CommentObject, table: Option<&mut Table>, word: &str) -> Result<(), String> {
-    let is_personal = |column: &Column| matches!(column.privacy, Privacy::Patient | Privacy::Sensitive);
+    let is_personal = |column: &Column| column.privacy == Privacy::Patient || column.is_sensitive;
     match (object, table, word) {
         (CommentObject::Column, Some(_), _) | (CommentObject::Column, None, "ordinary") => {}
         (_, None, _) => {
@@ -224,16 +234,30 @@ fn heed(object: &CommentObject, table: Option<&mut Table>, word: &str) -> Result
 pub(crate) fn declare(name: &ObjectName, comment: &str, tables: &mut [Table]) -> Result<(), String> {
     let Some(words) = declaration(comment) else { return Ok(()) };
     let word = words.first().map(String::as_str);
-    let choices = [Privacy::Patient, Privacy::Identifier, Privacy::Sensitive, Privacy::Ordinary];
+    let (table, number) = commented_column(name, tables)?;
+    let column = &mut table.columns[number];
+    if word == Some(SENSITIVE) {
+        column.is_sensitive = true;
+        return Ok(());
+    }
+    let choices = [Privacy::Patient, Privacy::Identifier, Privacy::Ordinary];
     let privacy = choices.into_iter().find(|privacy| Some(privacy.name()) == word);
     let privacy = privacy
         .ok_or(format!("after `{PREFIX}` write patient, identifier, sensitive, ordinary or partition"))?;
-    let (table, number) = commented_column(name, tables)?;
-    if table.columns[number].privacy != Privacy::Undeclared {
-        return Err("the column is declared twice".to_owned());
+    match (column.privacy, privacy) {
+        (Privacy::Undeclared, _) => column.privacy = privacy,
+        (Privacy::Patient, Privacy::Identifier) | (Privacy::Identifier, Privacy::Patient) => {
+            restrict_patient(column)
+        }
+        _ => return Err("the column is declared twice".to_owned()),
     }
-    table.columns[number].privacy = privacy;
     Ok(())
+}
+
+/// The stricter reading of a patient's column that is declared something else too: patients are counted by it, and its table
+/// needs a study, as one without a patient does.
+fn restrict_patient(column: &mut Column) {
+    (column.privacy, column.is_sensitive) = (Privacy::Patient, true);
 }
 
 /// The table and the number of the column that a comment is on.
@@ -259,11 +283,30 @@ pub(crate) fn complete(tables: &mut [Table]) -> Result<(), String> {
         let commonest = keys.iter().rev().max_by_key(|&key| keys.iter().filter(|&it| it == key).count());
         restrictions.extend(commonest.map(|&name| (name.clone(), Privacy::Patient)));
     }
+    let sensitive = tables.iter().flat_map(|table| &table.columns).filter(|column| column.is_sensitive);
+    let sensitive = BTreeSet::from_iter(sensitive.map(|column| column.name.clone()));
     for table in tables {
-        for column in table.columns.iter_mut().filter(|column| column.privacy == Privacy::Undeclared) {
-            if let Some((_, privacy)) = restrictions.iter().find(|(name, _)| *name == column.name) {
-                column.privacy = *privacy;
+        for column in table
+            .columns
+            .iter_mut()
+            .filter(|it| matches!(it.privacy, Privacy::Undeclared | Privacy::Identifier))
+        {
+            column.is_sensitive |= sensitive.contains(&column.name);
+            if column.privacy == Privacy::Undeclared
+                && let Some(&(_, privacy)) = restrictions.iter().find(|(name, _)| *name == column.name)
+            {
+                column.privacy = if column.is_sensitive { Privacy::Identifier } else { privacy };
             }
+        }
+        // No restriction takes a table's patient away.
+        let names_patients = |column: &&mut Column| {
+            column.privacy == Privacy::Identifier
+                && restrictions.contains(&(column.name.clone(), Privacy::Patient))
+        };
+        if table.patient_column().is_none()
+            && let Some(column) = table.columns.iter_mut().find(names_patients)
+        {
+            restrict_patient(column);
         }
         if table.columns.iter().filter(|column| column.privacy == Privacy::Patient).count() > 1 {
             return Err(format!("table {} has two patient columns; declare one an identifier", table.name));

@@ -151,7 +151,8 @@ fn comments_declare_what_the_policy_takes_a_column_for() {
          COMMENT ON COLUMN public.a.hiv IS 'trefoil: sensitive'; COMMENT ON COLUMN a.note IS 'trefoil: ordinary';",
     );
     let declared = declared.unwrap();
-    assert_eq!(of(&declared, 1), [Identifier, Patient, Sensitive, Ordinary]);
+    assert_eq!(of(&declared, 1), [Identifier, Patient, Undeclared, Ordinary]);
+    assert!(declared.tables[1].columns.iter().map(|it| it.is_sensitive).eq([false, false, true, false]));
     assert_eq!(of(&declared, 2), [Identifier, Patient, Undeclared]);
     for wrong in
         ["a.hiv IS 'trefoil: secret'", "a.hlv IS 'trefoil: sensitive'", "hiv IS 'trefoil: sensitive'"]

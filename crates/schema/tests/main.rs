@@ -2,4 +2,5 @@
 
 mod changes;
 mod ddl;
+mod restrictions;
 mod sets;

@@ -17,7 +17,7 @@ use trefoil_store::upload::Failure;
 use trefoil_wire::message::{self, Message};
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
 
-use crate::query::{Answer, QueryError, alike};
+use crate::query::{Answer, QueryError, SealedAnswer, alike};
 
 /// How long a party may be silent: enough for its coordinator to restart, or a standby to take over.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
@@ -61,6 +61,16 @@ impl RetentionClient {
     /// Waits for a detached query, and puts its result together. The parties keep their shares until they expire.
     /// If one has lost them, all three compute the result again.
     pub async fn fetch(&self, ticket: Ticket, progress: impl Fn(Progress)) -> Result<Answer, QueryError> {
+        // Connections of its own, which close before the answer is opened.
+        let sealed = RetentionClient::new(&self.profile)?.fetch_sealed(ticket, progress).await?;
+        sealed.open(&self.profile).await
+    }
+
+    async fn fetch_sealed(
+        &self,
+        ticket: Ticket,
+        progress: impl Fn(Progress),
+    ) -> Result<SealedAnswer, QueryError> {
         let mut recoveries = 0..MAX_RECOVERIES;
         loop {
             let refusal = match self.fetch_stored(ticket, &progress).await {
@@ -79,7 +89,7 @@ impl RetentionClient {
         &self,
         ticket: Ticket,
         progress: impl Fn(Progress),
-    ) -> Result<Result<Answer, QueryError>, Failure> {
+    ) -> Result<Result<SealedAnswer, QueryError>, Failure> {
         loop {
             let stages = self.all::<Stage>(&RetentionRequest::Look(ticket)).await?;
             match stages.into_iter().enumerate().min_by_key(|(_, stage)| readiness(stage)) {
@@ -103,8 +113,8 @@ impl RetentionClient {
             let why = "the parties kept the results of different attempts; ask the query again";
             return Err(Failure::Refused(why.into()));
         }
-        let admission = alike(shares.each_ref().map(|(admission, _)| admission))?;
-        Ok(async { Answer::of(admission, outcomes)?.named(&admission.layout, &self.profile).await }.await)
+        let admission = alike(shares.each_ref().map(|(admission, _)| admission))?.clone();
+        Ok(Ok(SealedAnswer { admission, outcomes: shares.map(|(_, outcome)| outcome) }))
     }
 
     /// Cancels a detached query, or deletes its result.

@@ -2,7 +2,6 @@
 
 use serde_json::{Value, json};
 use trefoil_judge::Choices;
-use trefoil_schema::Privacy;
 
 use super::*;
 
@@ -49,11 +48,8 @@ impl<'a> Builder<'a> {
         source: &Source<'a>,
         fits: impl Fn(&Column) -> bool,
     ) -> Option<&'a Column> {
-        let columns = source
-            .table
-            .columns
-            .iter()
-            .filter(|it| !it.may_identify() && it.privacy != Privacy::Sensitive && fits(it));
+        let columns =
+            source.table.columns.iter().filter(|it| !it.may_identify() && !it.is_sensitive && fits(it));
         let columns: Vec<_> = columns.collect();
         (!columns.is_empty()).then(|| self.choices.pick(&columns))
     }

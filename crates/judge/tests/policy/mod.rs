@@ -11,6 +11,7 @@ mod generated;
 mod guards;
 mod large_rows;
 mod late_counts;
+mod mixed_rows;
 mod oracle;
 mod outer_joins;
 mod padded;

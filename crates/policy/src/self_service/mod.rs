@@ -11,7 +11,7 @@ mod repeats;
 
 use std::fmt::Display;
 
-use trefoil_schema::{Privacy, Schema, TablePrivacy};
+use trefoil_schema::{Schema, TablePrivacy};
 use trefoil_sql::{
     Aggregate, AggregateFunction, ColumnId, Comparison, JoinKind, Places, Rel, Scalar, SqlError, Type,
     simplify,
@@ -165,7 +165,10 @@ impl AllowList<'_> {
 
     fn scan(&self, table: usize, columns: &[(ColumnId, usize)]) -> Result<()> {
         let table = &self.schema.tables[table];
-        if table.privacy == TablePrivacy::Sensitive {
+        // The checks read the patient, whether or not the query does.
+        if table.privacy == TablePrivacy::Sensitive
+            || table.patient_column().is_some_and(|it| table.columns[it].is_sensitive)
+        {
             return Err(needs_steward(format!("the sensitive table {}", table.name), "leave it out"));
         }
         if table.patient_column().is_none() {
@@ -175,7 +178,7 @@ impl AllowList<'_> {
                 instead,
             ));
         }
-        match columns.iter().find(|(_, place)| table.columns[*place].privacy == Privacy::Sensitive) {
+        match columns.iter().find(|(_, place)| table.columns[*place].is_sensitive) {
             Some(&(id, place)) => Err(needs_steward(
                 format!("the sensitive column {}", table.columns[place].name),
                 "leave it out",
@@ -232,7 +235,7 @@ fn of_cells(node: &Rel, suppresses: bool) -> Result<Kind> {
 }
 
 /// Whether `on` matches one of some `cells` at most, given the keys that their own filters have fixed.
-fn matches_once(cells: &Rel, on: &Scalar) -> bool {
+pub(crate) fn matches_once(cells: &Rel, on: &Scalar) -> bool {
     let columns = cells.columns();
     let fixed = columns.iter().filter(|&&id| is_fixed(cells, &id.into()));
     let equalities = fixed.map(|&id| Scalar::null(id.ty()).compare(Comparison::Eq, id.into()));

@@ -1,18 +1,47 @@
 //! Comments on a pattern of columns. Each becomes a plain comment on every column that it fits, and is checked as one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use sqlparser::ast::{CommentObject, Ident, ObjectName, Statement};
 
 use super::{is_pattern, matches, tables_named};
 use crate::ddl::{last_name, name};
 use crate::partition;
-use crate::privacy::{Privacy, declared_word};
+use crate::privacy::{PREFIX, Privacy, SENSITIVE, declared_word};
 
-/// For each table and column, the last comment whose pattern fits it. One that declares a partition says nothing of
-/// privacy, and is kept apart.
+/// The declarations that no statement spells out.
 #[derive(Default)]
-pub(super) struct Patterns(BTreeMap<(String, String, bool), Option<String>>);
+pub(super) struct Patterns {
+    /// Those of patterns, unless a later one has overridden them.
+    fitted: BTreeSet<Declared>,
+    /// The restrictions that renamed columns had under an earlier name.
+    carried: BTreeSet<Declared>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Declared {
+    table: String,
+    column: String,
+    word: String,
+}
+
+impl Declared {
+    fn by(statement: &Statement) -> Option<Declared> {
+        let (table, column, comment) = parts(statement)?;
+        Some(Declared { table, column, word: declared_word(comment.as_deref()?).ok()? })
+    }
+
+    fn is_on(&self, table: &str, column: &str) -> bool {
+        self.table == table && self.column == column
+    }
+
+    /// Whether this word takes the place of the `other`'s. `sensitive` and `identifier` add to any restriction.
+    fn overrides(&self, other: &Declared) -> bool {
+        let settles = [Privacy::Ordinary.name(), Privacy::Patient.name()].contains(&&*self.word);
+        let are_on_privacy = self.word != partition::WORD && other.word != partition::WORD;
+        self.word == other.word || are_on_privacy && (settles || other.word == Privacy::Ordinary.name())
+    }
+}
 
 /// The table and the column that a statement comments on, and the comment.
 fn parts(statement: &Statement) -> Option<(String, String, &Option<String>)> {
@@ -37,11 +66,13 @@ impl Patterns {
     ) -> Result<(), String> {
         let (tables, columns, comment) = parts(statement).expect("it has a pattern");
         // A later one could otherwise take the place of a declaration, and declare nothing.
-        let is_partition = declared_word(comment.as_deref().unwrap_or_default())? == partition::WORD;
+        let word = declared_word(comment.as_deref().unwrap_or_default())?;
         let mut fits = false;
         for table in tables_named(&tables, earlier, vocabulary) {
             for column in table.columns.iter().map(|it| name(&it.name)).filter(|it| matches(&columns, it)) {
-                self.0.insert((last_name(&table.name), column, is_partition), comment.clone());
+                let new = Declared { table: last_name(&table.name), column, word: word.clone() };
+                self.fitted.retain(|old| !(old.is_on(&new.table, &new.column) && new.overrides(old)));
+                self.fitted.insert(new);
                 fits = true;
             }
         }
@@ -50,22 +81,42 @@ impl Patterns {
 
     /// A comment goes with its column, as a constraint does.
     pub fn forget(&mut self, table: &str, column: &str, statements: &mut Vec<Statement>) {
-        self.0.retain(|fitted, _| (&*fitted.0, &*fitted.1) != (table, column));
+        self.fitted.retain(|it| !it.is_on(table, column));
+        self.carried.retain(|it| !it.is_on(table, column));
         statements.retain(|statement| parts(statement).is_none_or(|it| (&*it.0, &*it.1) != (table, column)));
     }
 
-    /// A declaration without a pattern comes first, and so does its restriction of the same name in other tables.
-    pub fn spell_out(mut self, statements: &mut Vec<Statement>) {
-        for (table, column, comment) in statements.iter().filter_map(parts) {
-            let Ok(word) = declared_word(comment.as_deref().unwrap_or_default()) else { continue };
-            let is_partition = word == partition::WORD;
-            let restricts = !is_partition && word != Privacy::Ordinary.name();
-            self.0.retain(|it, _| it.1 != column || it.2 != is_partition || it.0 != table && !restricts);
+    /// A restriction goes with its column, and still holds for a new column of the old name.
+    pub fn rename(&mut self, table: &str, column: &str, now: &str, statements: &[Statement]) {
+        let mut all = Vec::from_iter(self.carried.extract_if(.., |it| it.is_on(table, column)));
+        all.extend(statements.iter().filter_map(Declared::by).chain(self.fitted.iter().cloned()));
+        for declared in all.into_iter().filter(|it| it.is_on(table, column)) {
+            let names_somebody =
+                [Privacy::Patient.name(), Privacy::Identifier.name()].contains(&&*declared.word);
+            let word = if names_somebody { Privacy::Identifier.name() } else { SENSITIVE };
+            if names_somebody || declared.word == SENSITIVE {
+                self.carried.insert(Declared { column: now.to_owned(), word: word.to_owned(), ..declared });
+            }
         }
-        statements.extend(self.0.into_iter().map(|((table, column, _), comment)| Statement::Comment {
+    }
+
+    /// A declaration without a pattern comes first, and so does its restriction of the same name in other tables.
+    pub fn spell_out(self, statements: &mut Vec<Statement>) {
+        let mut all = self.fitted;
+        all.retain(|old| {
+            !self.carried.iter().any(|new| old.is_on(&new.table, &new.column) && new.overrides(old))
+        });
+        all.extend(self.carried);
+        for plain in statements.iter().filter_map(Declared::by) {
+            let restricts = ![partition::WORD, Privacy::Ordinary.name()].contains(&&*plain.word);
+            all.retain(|it| {
+                !(it.column == plain.column && (restricts || it.table == plain.table) && plain.overrides(it))
+            });
+        }
+        statements.extend(all.into_iter().map(|Declared { table, column, word }| Statement::Comment {
             object_type: CommentObject::Column,
             object_name: ObjectName::from([table, column].map(|it| Ident::with_quote('"', it)).to_vec()),
-            comment,
+            comment: Some(format!("{PREFIX} {word}")),
             if_exists: false,
         }));
     }

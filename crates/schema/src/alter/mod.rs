@@ -77,8 +77,12 @@ pub(crate) fn apply(
             Statement::AlterTable(alter) => {
                 let known = alterations.0.len();
                 alter_tables(alter, &mut kept, vocabulary, &mut alterations).map(|()| {
-                    for dropped in alterations.0[known..].iter().filter(|it| it.fate == Fate::Dropped) {
-                        comments.forget(&dropped.table, &dropped.column, &mut kept);
+                    for Alteration { table, column, fate } in &alterations.0[known..] {
+                        match fate {
+                            Fate::Dropped => comments.forget(table, column, &mut kept),
+                            Fate::Renamed(now) => comments.rename(table, column, now, &kept),
+                            Fate::Added => {}
+                        }
                     }
                 })
             }

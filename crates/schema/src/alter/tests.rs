@@ -1,4 +1,4 @@
-use crate::{Domain, Privacy, Schema, Type};
+use crate::{Domain, Schema, Type};
 
 const MODEL: &str = r#"
     CREATE TABLE visit (id integer NOT NULL, kind_code integer, fee NUMERIC, kind_text TEXT);
@@ -27,14 +27,17 @@ fn declarations_change_the_tables_before_them() {
 fn no_pattern_loosens_a_plain_declaration() {
     let declared = |comments: &str| {
         let schema = parse(&format!(r#"COMMENT ON COLUMN "*"."*_code" IS 'trefoil: ordinary'; {comments}"#))?;
-        Ok::<_, String>([1, 2].map(|column| schema.tables[1].columns[column].privacy))
+        Ok::<_, String>([1, 2].map(|column| schema.tables[1].columns[column].declaration()))
     };
-    use Privacy::{Ordinary, Sensitive};
+    let words = |words: [&str; 2]| Ok(words.map(str::to_owned));
     assert_eq!(
         declared("COMMENT ON COLUMN visit.kind_code IS 'trefoil: sensitive'"),
-        Ok([Ordinary, Sensitive])
+        words(["ordinary", "sensitive"])
     );
-    assert_eq!(declared(r#"COMMENT ON COLUMN test."t*" IS 'trefoil: sensitive'"#), Ok([Sensitive, Ordinary]));
+    assert_eq!(
+        declared(r#"COMMENT ON COLUMN test."t*" IS 'trefoil: sensitive'"#),
+        words(["sensitive", "ordinary"])
+    );
     for slip in ["'trefoil sensitive'", "'trefoil: sensitiv'", "'trefoil: ordinary, sensitive'", "NULL"] {
         assert!(declared(&format!(r#"COMMENT ON COLUMN test."t*" IS {slip}"#)).is_err(), "{slip}");
     }

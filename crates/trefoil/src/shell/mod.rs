@@ -12,7 +12,7 @@ use rustyline::error::ReadlineError;
 use rustyline::history::FileHistory;
 use rustyline::{CompletionType, Config, Editor};
 use trefoil_proxy::{Network, Session, Text};
-use trefoil_schema::{Column, Domain, Privacy};
+use trefoil_schema::{Column, Domain};
 
 use crate::failure::{Blame, Failure};
 use crate::files::ProfileOption;
@@ -135,8 +135,8 @@ impl Shell {
 
 fn describe(column: &Column) -> Vec<String> {
     let values = match column.domain {
+        _ if column.is_sensitive => "sensitive".to_owned(),
         _ if column.likely_identifies() => "an identifier".to_owned(),
-        _ if column.privacy == Privacy::Sensitive => "sensitive".to_owned(),
         Domain::Range { min, max } if column.ty.ordinals() == Some((min, max)) => String::new(),
         Domain::Text { .. } => String::new(),
         _ => excerpt(column.rule().trim_start_matches("must be ")),

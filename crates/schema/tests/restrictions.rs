@@ -1,0 +1,68 @@
+//! A further `sensitive` or `identifier` takes no restriction away, whatever else the schema declares.
+
+use trefoil_schema::Schema;
+
+const TABLES: &str = "CREATE TABLE a (who INT, code SMALLINT, note VARCHAR(40)); CREATE INDEX ON a (who);
+    CREATE TABLE b (who INT, code SMALLINT, note VARCHAR(40)); CREATE INDEX ON b (who);
+    CREATE TABLE c (who INT, code SMALLINT, note VARCHAR(40)); CREATE INDEX ON c (who);";
+
+fn comments(column: &str, words: &[&str]) -> Vec<String> {
+    let subjects =
+        [format!("a.{column}"), format!("b.{column}"), format!(r#""*".{column}"#), r#"b."*""#.to_owned()];
+    let on = |subject: &String| {
+        Vec::from_iter(words.iter().map(|word| format!("COMMENT ON COLUMN {subject} IS 'trefoil: {word}';")))
+    };
+    subjects.iter().flat_map(on).chain([String::new()]).collect()
+}
+
+fn parse(comments: &str) -> Option<Schema> {
+    Schema::parse(&format!("{TABLES} {comments}"), 1).ok()
+}
+
+fn is_as_strict(new: &Schema, old: &Schema) -> bool {
+    new.tables.iter().zip(&old.tables).all(|(new, old)| {
+        old.patient_column().is_none_or(|it| new.patient_column() == Some(it))
+            && new.columns.iter().zip(&old.columns).all(|(new, old)| {
+                new.is_sensitive >= old.is_sensitive
+                    && new.may_identify() >= old.may_identify()
+                    && new.likely_identifies() >= old.likely_identifies()
+            })
+    })
+}
+
+#[test]
+fn a_stricter_declaration_never_shows_more() {
+    let mut compared = 0;
+    for column in ["who", "code", "note"] {
+        let any = comments(column, &["patient", "identifier", "sensitive", "ordinary"]);
+        for (first, second) in any.iter().flat_map(|first| any.iter().map(move |second| (first, second))) {
+            let Some(old) = parse(&format!("{first}{second}")) else { continue };
+            for more in comments(column, &["identifier", "sensitive"]) {
+                for all in [format!("{more}{first}{second}"), format!("{first}{second}{more}")] {
+                    let Some(new) = parse(&all) else { continue };
+                    assert!(is_as_strict(&new, &old), "{more} loosens {all}");
+                    compared += 1;
+                }
+            }
+        }
+    }
+    assert!(compared > 10_000, "{compared}");
+}
+
+#[test]
+fn a_restriction_goes_with_a_renamed_column() {
+    let renamed =
+        "ALTER TABLE b RENAME code TO x; ALTER TABLE b RENAME x TO old; ALTER TABLE b ADD code INT;";
+    for subject in ["b.code", r#"b."c*""#] {
+        let old = |word| {
+            let schema =
+                parse(&format!("COMMENT ON COLUMN {subject} IS 'trefoil: {word}'; {renamed}")).unwrap();
+            schema.tables[1].column("old").unwrap().clone()
+        };
+        assert!(
+            old("sensitive").is_sensitive
+                && old("identifier").may_identify()
+                && old("patient").may_identify()
+        );
+    }
+}
