@@ -115,14 +115,16 @@ fn to_researcher(reply: Reply) {
 fn from_hospital((_, request): (u64, upload::Request)) {
     static SCHEMA: LazyLock<Schema> =
         LazyLock::new(|| Schema::parse("CREATE TABLE t (a INT); CREATE TABLE u (b DATE)", 1).expect("DDL"));
-    if let upload::Request::Submit(batch) = request {
+    if let upload::Request::Submit(batch) | upload::Request::SubmitAt(batch, _) = request {
         _ = (upload::check_name(&batch.name.name), hospital::check_manifest(&SCHEMA, &batch));
     }
 }
 
 fn to_hospital((_, reply): (u64, Result<upload::Reply, Failure>)) {
     match reply {
-        Ok(upload::Reply::Done(receipt)) => _ = receipt.is_signed_by(&signing_keys()),
+        Ok(upload::Reply::Done(receipt) | upload::Reply::Added(receipt, _)) => {
+            _ = receipt.is_signed_by(&signing_keys())
+        }
         other => drop(other.map_err(|failure| failure.at(0))),
     }
 }

@@ -25,6 +25,11 @@ pub struct BatchName {
 }
 
 impl BatchName {
+    /// The same for every try at withdrawing this batch.
+    pub fn intent_to_withdraw(&self) -> Digest {
+        Digest::of("trefoil intent to withdraw", self)
+    }
+
     /// The folder of one try at uploading this batch. No other hospital can name the same one.
     pub fn folder(&self, nonce: &Digest) -> Folder {
         Folder::Upload(Digest::of("trefoil upload folder", &(self, nonce)))
@@ -77,6 +82,11 @@ impl Batch {
     /// The batch that it [replaces](Batch::replaces).
     pub fn replaced(&self) -> Option<BatchName> {
         Some(BatchName { hospital: self.name.hospital, name: self.replaces.clone()? })
+    }
+
+    /// The same for every try that would have the same effect.
+    pub fn intent(&self) -> Digest {
+        Digest::of("trefoil intent to add", &(&self.name, self.content, &self.replaces))
     }
 
     /// Where its raw shares lie.

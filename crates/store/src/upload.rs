@@ -68,9 +68,57 @@ pub enum Request {
     /// Asks what a new batch could undo, which replaces the one with this name, if any.
     #[n(8)]
     AtStake(#[n(0)] Option<String>),
+    /// Asks what the hospital's next [`Stamp`] is made from.
+    #[n(9)]
+    Places,
+    /// As [`Request::Submit`], at this place among the hospital's changes.
+    #[n(10)]
+    SubmitAt(#[n(0)] Batch, #[n(1)] Stamp),
+    /// As [`Request::Withdraw`], at this place among the hospital's changes.
+    #[n(11)]
+    WithdrawAt(#[n(0)] String, #[n(1)] Stamp),
+    /// As [`Request::List`], but no share is read, and nothing is signed.
+    #[n(12)]
+    Logged(#[n(0)] Option<String>),
 }
 
 trefoil_wire::message!(from_client Request);
+
+/// Orders a hospital's changes. It tells all three parties the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Stamp {
+    /// Changes take effect in the order of these. It is the `sent` of the change's first try that still waits.
+    #[n(0)]
+    pub place: u64,
+    /// Higher than that of each earlier try, at any change.
+    #[n(1)]
+    pub sent: u64,
+}
+
+/// What one party knows of a hospital's stamps.
+#[derive(Debug, Default, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Places {
+    /// The highest number in any, or the party's time in microseconds if that is higher.
+    #[n(0)]
+    pub last: u64,
+    /// The place of each change that waits, by its [intent](Batch::intent).
+    #[n(1)]
+    pub waiting: BTreeMap<Digest, u64>,
+}
+
+/// What the log says of a batch, and its receipt does not.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Effect {
+    /// How many batches come before it in the entry that added it.
+    #[n(0)]
+    pub index: u32,
+    /// The batch whose place it has taken.
+    #[n(1)]
+    pub replaced: Option<String>,
+}
 
 /// Each batch's nonce and [`Batch::table_macs`], by its name.
 pub type TableMacs = BTreeMap<String, (Digest, Vec<Digest>)>;
@@ -137,6 +185,15 @@ pub enum Reply {
     /// The answer to [`Request::AtStake`].
     #[n(8)]
     AtStake(#[n(0)] AtStake),
+    /// The answer to [`Request::Places`].
+    #[n(9)]
+    Places(#[n(0)] Places),
+    /// As [`Reply::Done`], in answer to [`Request::SubmitAt`].
+    #[n(10)]
+    Added(#[n(0)] Box<SignedReceipt>, #[n(1)] Effect),
+    /// The answer to [`Request::Logged`].
+    #[n(11)]
+    Logged(#[n(0)] Vec<Receipt>),
 }
 
 trefoil_wire::message!(to_client Reply);

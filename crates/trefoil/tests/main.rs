@@ -14,6 +14,7 @@ mod faults_in_turn;
 mod keeping;
 mod links;
 mod log;
+mod lost_changes;
 mod models;
 mod network_file;
 mod omop;

@@ -9,10 +9,10 @@ use crate::support::{Ended, eventually};
 
 const NODES: [&str; 6] =
     ["coordinator-0", "coordinator-1", "coordinator-2", "worker-0", "worker-1", "worker-2"];
-const DISKS: &str = "store-? catalog-?";
+pub const DISKS: &str = "store-? catalog-?";
 
 /// A network whose log has pages of `page_entries`, if given, and to which hospital 1 has sent the batch "one".
-fn founded(page_entries: Option<u16>) -> Site {
+pub fn founded(page_entries: Option<u16>) -> Site {
     let mut site = Site::new();
     site.agree("--min-cell 0");
     for party in 0..3 {
@@ -46,12 +46,12 @@ fn path(site: &Site, name: &str) -> PathBuf {
     site.folder.path().join(name)
 }
 
-fn shell(site: &Site, script: &str) -> String {
+pub fn shell(site: &Site, script: &str) -> String {
     Ended::of(Command::new("sh").args(["-ec", script]).current_dir(&site.folder)).succeeds()
 }
 
 /// Runs a script while all nodes are down.
-fn offline(site: &mut Site, script: &str) {
+pub fn offline(site: &mut Site, script: &str) {
     site.nodes.values_mut().for_each(stop);
     shell(site, script);
     NODES.iter().for_each(|name| site.spawn(name));
@@ -138,7 +138,11 @@ fn batches_that_are_uploaded_again_end_the_hospitals_alarm() {
     offline(&mut site, &format!("mkdir old; cp -a {DISKS} old"));
     upload(&site, "two");
     offline(&mut site, &format!("rm -r {DISKS}; mv old/* ."));
+    site.expect("upload --profile 1 --work-dir work --batch three visits=visits.csv", 2, "lost changes");
+    // From a machine without the receipts.
+    shell(&site, "mv 1.notes aside");
     upload(&site, "three");
+    shell(&site, "mv aside/* 1.notes");
     site.expect("batches --profile 1", 4, "no longer has snapshot 2");
     upload(&site, "two");
     site.ok("batches --profile 1");

@@ -1,6 +1,8 @@
 //! What a hospital does: upload a batch, list its batches, withdraw one.
 
 mod party;
+mod receipts;
+mod recovery;
 mod resume_token;
 mod sharing;
 mod sorting;
@@ -16,18 +18,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
-use party::{Conversation, Outcome};
+use party::{Conversation, Offer, Outcome};
+use receipts::{Options, Saved};
+pub use recovery::give_up;
 use serde::{Deserialize, Serialize};
 use sharing::{Input, SharedBatch};
 
 use crate::files::Export;
+use crate::notes::Notes;
 use crate::schema::SchemaClient;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt, Wait};
-use trefoil_store::upload::{LostSharing, SignedReceipt, Statement, check_name};
-use trefoil_store::{BatchName, Folder, SchemaId};
+use trefoil_store::upload::{LostSharing, SignedReceipt, Stamp, Statement, check_name};
+use trefoil_store::{BatchName, Digest, SchemaId};
 use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature};
 
 /// How long the parties' lists may differ on a batch. They store a snapshot in turn.
@@ -115,6 +120,23 @@ impl Acknowledgment {
     }
 }
 
+/// A change that all three parties have acknowledged.
+pub struct Done {
+    /// Their word.
+    pub acknowledgment: Acknowledgment,
+    /// The batch whose place the new one has taken, if only at an earlier try.
+    pub replaced: Option<String>,
+    /// Why the receipt could not be saved.
+    pub unsaved: Option<std::io::Error>,
+}
+
+impl Done {
+    fn new(file: Saved, replaced: Option<String>, receipts: Option<&Notes>) -> Self {
+        let acknowledgment = file.acknowledgment.clone();
+        Self { acknowledgment, replaced, unsaved: receipts.and_then(|notes| file.save(notes).err()) }
+    }
+}
+
 /// Uploads the rows of `export` as one batch. It is safe to repeat, and after an interruption
 /// sends only what the parties lack.
 pub async fn upload(
@@ -125,19 +147,35 @@ pub async fn upload(
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Acknowledgment, Failure> {
-    try_upload(profile, name, export.into(), duplicates, workspace, progress)
+    let done = try_upload(profile, None, name, export.into(), duplicates, workspace, progress).await;
+    done.map(|done| done.acknowledgment).map_err(verdict::undecided)
+}
+
+/// As [`upload`], and saves the receipt. While the parties lack what the saved `receipts` say, it refuses all but the
+/// next of those changes.
+pub async fn upload_after(
+    profile: &Profile,
+    receipts: &Notes,
+    name: &str,
+    export: Export,
+    duplicates: Duplicates,
+    workspace: &Workspace,
+    progress: impl Fn(Progress) + Sync,
+) -> Result<Done, Failure> {
+    try_upload(profile, Some(receipts), name, export, duplicates, workspace, progress)
         .await
         .map_err(verdict::undecided)
 }
 
 async fn try_upload(
     profile: &Profile,
+    saved: Option<&Notes>,
     name: &str,
     export: Export,
     duplicates: Duplicates,
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
-) -> Result<Acknowledgment, Failure> {
+) -> Result<Done, Failure> {
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(name)?;
     if let Some(old) = &export.replaces
@@ -177,12 +215,30 @@ async fn try_upload(
         both = try_join(prepared, hospital.earlier(&input)) => both?,
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
-    check_new(&input, &shared, duplicates, &earlier)?;
-    // Another batch may have come in meanwhile.
-    check_new(&input, &shared, duplicates, &hospital.earlier(&input).await?)?;
+    let (shared, mut options) = (Arc::new(shared), Options::of(&input.export));
+    let losses = hospital.losses(saved).await?;
+    let admitted = async {
+        let admitted = losses.admit_batch(&name.name, &options);
+        let again = hospital.unless_in_the_way(admitted, options.replaces.as_deref()).await?;
+        match again.and_then(|lost| lost.awaited_rows()) {
+            Some(receipt) => hospital.check_same_rows(receipt, &shared, &input).await?,
+            None => {
+                check_new(&input, &shared, duplicates, &earlier)?;
+                // Another batch may have come in meanwhile.
+                check_new(&input, &shared, duplicates, &hospital.earlier(&input).await?)?;
+            }
+        }
+        Ok(again)
+    };
+    let admitted = admitted.await;
+    if matches!(admitted, Err(Failure::Refused(_))) {
+        shared.resume_token.spend();
+    }
+    let (again, stamp) = (admitted?, hospital.stamp(shared.batch.intent()).await?);
 
-    let shared = Arc::new(shared);
-    let receipts = match hospital.submit(&shared, None, &progress).await {
+    let outcomes = hospital.submit(&shared, Offer::At(stamp), &progress).await;
+    let effect = outcomes.as_deref().ok().and_then(verdict::effect);
+    let receipts = match outcomes {
         Ok(outcomes) => match verdict::lost_sharing(&outcomes) {
             Some(lost) => hospital.send_again(shared.clone(), lost, input.clone(), &progress).await,
             None => verdict::receipts(outcomes),
@@ -201,7 +257,9 @@ async fn try_upload(
     if !hospital.is_repeat(&acknowledgment.receipt, shared, input).await? {
         return Err(other_rows(&name));
     }
-    Ok(acknowledgment)
+    let (index, replaced) = effect.map_or((0, options.replaces), |it| (it.index, it.replaced));
+    options.replaces = replaced.clone();
+    Ok(Done::new(losses.file_for(acknowledgment, again, Some((index, options))), replaced, saved))
 }
 
 /// Refuses repeated keys, stale rows and forgotten tables, unless the batch is in. Then it adds nothing, and may have to be sent again.
@@ -231,13 +289,24 @@ fn other_rows(name: &BatchName) -> Failure {
 
 /// Takes a batch out of all later snapshots, and has its shares erased. It is safe to repeat.
 pub async fn withdraw(profile: &Profile, name: &str) -> Result<Acknowledgment, Failure> {
+    try_withdraw(profile, None, name).await.map(|done| done.acknowledgment)
+}
+
+/// As [`withdraw`], with the saved `receipts` as in [`upload_after`].
+pub async fn withdraw_after(profile: &Profile, receipts: &Notes, name: &str) -> Result<Done, Failure> {
+    try_withdraw(profile, Some(receipts), name).await
+}
+
+async fn try_withdraw(profile: &Profile, saved: Option<&Notes>, name: &str) -> Result<Done, Failure> {
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(name)?;
-    hospital.knock().await?;
-    let receipts = verdict::of(|party| hospital.parties[party].withdraw(&name.name)).await?;
+    let losses = hospital.losses(saved).await?;
+    let again = hospital.unless_in_the_way(losses.admit_withdrawal(&name.name), Some(&name.name)).await?;
+    let stamp = hospital.stamp(name.intent_to_withdraw()).await?;
+    let receipts = verdict::of(|party| hospital.parties[party].withdraw(&name.name, stamp)).await?;
     let acknowledgment = agree_on(&name, receipts)?;
     match acknowledgment.receipt.fate.withdrawn {
-        Some(_) => Ok(acknowledgment),
+        Some(_) => Ok(Done::new(losses.file_for(acknowledgment, again, None), None, saved)),
         None => Err(Failure::Tampered(format!("the receipts do not say that {name} was withdrawn"))),
     }
 }
@@ -282,12 +351,23 @@ pub async fn list_batches(profile: &Profile) -> Result<Vec<Acknowledgment>, Fail
 /// As [`list_batches`], but it lists the lost ones too, and fails if a party has gone back on one of these `earlier`
 /// acknowledgments.
 pub async fn list_batches_against(profile: &Profile, earlier: &[Acknowledgment]) -> Result<Listing, Failure> {
+    let own = earlier.iter().filter(|it| Role::Hospital(it.receipt.name.hospital) == profile.role);
+    list_against(profile, |_| Ok(own.cloned().map(Saved::from).collect())).await
+}
+
+/// As [`list_batches_against`] the saved `receipts`.
+pub async fn list_batches_after(profile: &Profile, receipts: &Notes) -> Result<Listing, Failure> {
+    list_against(profile, |hospital| receipts::read(receipts, hospital)).await
+}
+
+async fn list_against(
+    profile: &Profile,
+    saved: impl FnOnce(u32) -> Result<Vec<Saved>, Failure>,
+) -> Result<Listing, Failure> {
     let hospital = Hospital::new(profile)?;
     let (deadline, mut agreed) = (Instant::now() + AGREEMENT_TIMEOUT, BTreeMap::new());
-    let is_own = |it: &&Acknowledgment| it.receipt.name.hospital == hospital.number;
-    let earlier: Vec<_> =
-        earlier.iter().filter(is_own).filter(|it| it.is_signed_in(&profile.network)).collect();
-    let mut listed = hospital.list(&earlier).await?;
+    let earlier = saved(hospital.number)?;
+    let mut listed = hospital.list(&earlier, &profile.network).await?;
     // Batches that come later need not be shown, so a stream of uploads holds nothing up.
     let mut open: Vec<BatchName> = listed.keys().cloned().collect();
     loop {
@@ -311,7 +391,7 @@ pub async fn list_batches_against(profile: &Profile, earlier: &[Acknowledgment])
             return Err(verdict::disagreement(&open, &listed));
         }
         sleep(AGREEMENT_PAUSE).await;
-        listed = hospital.list(&earlier).await?;
+        listed = hospital.list(&earlier, &profile.network).await?;
     }
 }
 
@@ -353,9 +433,30 @@ impl Hospital {
     }
 
     /// Hears from all three parties before any is asked for a change. A refusal here has changed nothing, whoever gives it.
-    async fn knock(&self) -> Result<(), Failure> {
-        let knocked = try_join_all(self.parties.iter().map(Conversation::knock)).await;
-        knocked.map(drop).map_err(verdict::turned_away)
+    async fn stamp(&self, intent: Digest) -> Result<Stamp, Failure> {
+        let places = try_join_all(self.parties.iter().map(Conversation::places)).await;
+        Ok(verdict::stamp(&places.map_err(verdict::turned_away)?, intent))
+    }
+
+    /// Fails unless these are the rows of the `lost` batch.
+    async fn check_same_rows(
+        &self,
+        lost: &Receipt,
+        rows: &Arc<SharedBatch>,
+        input: &Input,
+    ) -> Result<(), Failure> {
+        let way_out = "To send these in its place, first run `trefoil batches --give-up` with its name";
+        match self.is_repeat(lost, rows.clone(), input.clone()).await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Failure::Refused(format!(
+                "{} was lost, and had other rows or options, or a key that this profile lacks. {way_out}",
+                lost.name
+            ))),
+            Err(failure) => Err(Failure::Unavailable(format!(
+                "{} was lost, and these rows cannot be compared with it under its schema: {failure}. {way_out}",
+                lost.name
+            ))),
+        }
     }
 
     async fn earlier(&self, Input { name, export, .. }: &Input) -> Result<stale::Earlier, Failure> {
@@ -366,9 +467,9 @@ impl Hospital {
     }
 
     /// Fails if a party has gone back on an `earlier` acknowledgment.
-    async fn list(&self, earlier: &[&Acknowledgment]) -> Result<Listed, Failure> {
+    async fn list(&self, earlier: &[Saved], network: &Network) -> Result<Listed, Failure> {
         let lists = try_join_all(self.parties.iter().map(Conversation::list)).await?;
-        verdict::check_upheld(earlier, &lists)?;
+        self.check_upheld(earlier, &lists, network).await?;
         let mut listed = Listed::new();
         for (party, receipts) in lists.into_iter().enumerate() {
             for statement in receipts {
@@ -418,7 +519,8 @@ impl Hospital {
         let shared =
             shared.map_err(|error| Failure::Unavailable(format!("cannot share the rows again: {error}")))?;
         let shared = Arc::new(shared.ok_or_else(|| other_rows(&name))?);
-        let receipts = self.submit(&shared, Some(lost.folder), progress).await.and_then(verdict::receipts);
+        let receipts =
+            self.submit(&shared, Offer::Instead(lost.folder), progress).await.and_then(verdict::receipts);
         if !matches!(receipts, Err(Failure::Unavailable(_))) {
             shared.resume_token.spend();
         }
@@ -428,7 +530,7 @@ impl Hospital {
     async fn submit(
         &self,
         shared: &Arc<SharedBatch>,
-        lost: Option<Folder>,
+        offer: Offer,
         progress: &(impl Fn(Progress) + Sync),
     ) -> Result<Vec<Outcome>, Failure> {
         let needed: [u64; PARTIES] = std::array::from_fn(|party| shared.bytes_for(party));
@@ -445,7 +547,7 @@ impl Hospital {
                     }
                 });
             };
-            conversation.submit(shared, lost, &on_left, &|now| _ = wait.send_replace(now)).await
+            conversation.submit(shared, offer, &on_left, &|now| _ = wait.send_replace(now)).await
         };
         verdict::of(|party| submit(&self.parties[party])).await
     }

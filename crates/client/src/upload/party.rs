@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
 use trefoil_store::upload::{
-    AtStake, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Reply, Request, SignedReceipt,
-    Statement, TableMacs, Wait,
+    AtStake, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Places, Receipt, Reply,
+    Request, SignedReceipt, Stamp, Statement, TableMacs, Wait,
 };
 use trefoil_store::{Folder, ObjectId, encode};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
@@ -28,8 +28,16 @@ const MAX_LIST_BYTES: usize = 256 << 20;
 /// What a party says in the end of a batch that was offered to it.
 #[derive(Clone)]
 pub(super) enum Outcome {
-    Held(Box<SignedReceipt>),
+    Held(Box<SignedReceipt>, Option<Effect>),
     Lost(LostSharing),
+}
+
+/// How a batch is offered.
+#[derive(Clone, Copy)]
+pub(super) enum Offer {
+    At(Stamp),
+    /// As a new sharing, in the place of the lost one in this folder.
+    Instead(Folder),
 }
 
 pub(super) struct Conversation {
@@ -52,10 +60,21 @@ impl Conversation {
         }
     }
 
-    /// Waits until the party lets this hospital in, by asking for the empty end of its list.
-    pub(super) async fn knock(&self) -> Result<(), Failure> {
-        let request = Request::List(Some(char::MAX.to_string()));
-        persist(|| async { self.call(&request, CALL_TIMEOUT).await.map(|_| Some(())) }).await
+    pub(super) async fn places(&self) -> Result<Places, Failure> {
+        let ask = || async {
+            match self.call(&Request::Places, CALL_TIMEOUT).await? {
+                Reply::Places(places) => Ok(Some(places)),
+                _ => Ok(Some(Places::default())),
+            }
+        };
+        persist(ask).await
+    }
+
+    /// What the party's log says of each of the hospital's batches.
+    pub(super) async fn logged(&self) -> Result<Vec<Receipt>, Failure> {
+        let request = |last: Option<&Receipt>| Request::Logged(last.map(|it| it.name.name.clone()));
+        self.pages(request, |reply| Ok(Some(if let Reply::Logged(page) = reply { page } else { Vec::new() })))
+            .await
     }
 
     /// The earlier batches with which the rows of the batch `name` are to be compared.
@@ -82,18 +101,18 @@ impl Conversation {
     }
 
     /// Offers the batch, sends what the party lacks, and waits for its receipt. `on_left` hears how many bytes
-    /// the party still lacks. A batch that is sent again names the `lost` folder.
+    /// the party still lacks.
     pub(super) async fn submit(
         &self,
         shared: &Arc<SharedBatch>,
-        lost: Option<Folder>,
+        offer: Offer,
         on_left: &(impl Fn(u64) + Sync),
         on_wait: &(impl Fn(Wait) + Sync),
     ) -> Result<Outcome, Failure> {
         let (batch, least_lacked) = (shared.batch.clone(), AtomicU64::new(u64::MAX));
-        let request = match lost {
-            Some(lost) => Request::Resend { batch, lost },
-            None => Request::Submit(batch),
+        let request = match offer {
+            Offer::Instead(lost) => Request::Resend { batch, lost },
+            Offer::At(stamp) => Request::SubmitAt(batch, stamp),
         };
         let step = || async {
             let missing = match self.call(&request, CALL_TIMEOUT).await? {
@@ -104,7 +123,9 @@ impl Conversation {
                         on_wait(wait);
                     }
                     on_left(0);
-                    return Ok(self.receipt_in(reply)?.map(|receipt| Outcome::Held(receipt.into())));
+                    let effect =
+                        if let Reply::Added(_, effect) = &reply { Some(effect.clone()) } else { None };
+                    return Ok(self.receipt_in(reply)?.map(|receipt| Outcome::Held(receipt.into(), effect)));
                 }
             };
             let lacked = missing.iter().map(|id| shared.bytes_of(&id.commitment)).sum();
@@ -123,8 +144,8 @@ impl Conversation {
     }
 
     /// Asks for a batch to be withdrawn, and waits for the receipt.
-    pub(super) async fn withdraw(&self, name: &str) -> Result<SignedReceipt, Failure> {
-        let request = Request::Withdraw(name.to_owned());
+    pub(super) async fn withdraw(&self, name: &str, stamp: Stamp) -> Result<SignedReceipt, Failure> {
+        let request = Request::WithdrawAt(name.to_owned(), stamp);
         persist(|| async { self.receipt_in(self.call(&request, CALL_TIMEOUT).await?) }).await
     }
 
@@ -141,17 +162,25 @@ impl Conversation {
     pub(super) async fn list(&self) -> Result<Vec<Statement>, Failure> {
         let is_forged =
             |it: &Statement| matches!(it, Statement::Signed(signed) if !signed.is_signed_by(&self.keys));
-        let (mut all, mut bytes) = (Vec::<Statement>::new(), 0);
+        let request = |last: Option<&Statement>| Request::List(last.map(|it| it.receipt().name.name.clone()));
+        let read = |reply| match reply {
+            Reply::Noted => Ok(None),
+            Reply::Receipts(page) if !page.iter().any(is_forged) => Ok(Some(page)),
+            _ => Err(self.cheated("sent a list that it had not signed")),
+        };
+        self.pages(request, read).await
+    }
+
+    /// Makes the `request` for what follows the last item, until a page is empty.
+    async fn pages<T: serde::Serialize>(
+        &self,
+        request: impl Fn(Option<&T>) -> Request,
+        read: impl Fn(Reply) -> Result<Option<Vec<T>>, Failure>,
+    ) -> Result<Vec<T>, Failure> {
+        let (mut all, mut bytes) = (Vec::new(), 0);
         for _ in 0..MAX_LIST_PAGES {
-            let request = Request::List(all.last().map(|last| last.receipt().name.name.clone()));
-            let page = persist(|| async {
-                match self.call(&request, CALL_TIMEOUT).await? {
-                    Reply::Noted => Ok(None),
-                    Reply::Receipts(page) if !page.iter().any(is_forged) => Ok(Some(page)),
-                    _ => Err(self.cheated("sent a list that it had not signed")),
-                }
-            });
-            let page = page.await?;
+            let request = request(all.last());
+            let page = persist(|| async { read(self.call(&request, CALL_TIMEOUT).await?) }).await?;
             if page.is_empty() {
                 return Ok(all);
             }
@@ -197,14 +226,20 @@ impl Conversation {
     fn receipt_in(&self, reply: Reply) -> Result<Option<SignedReceipt>, Failure> {
         match reply {
             Reply::Noted | Reply::Waiting(_) => Ok(None),
-            Reply::Done(receipt) if receipt.is_signed_by(&self.keys) => Ok(Some(*receipt)),
+            Reply::Done(receipt) | Reply::Added(receipt, _) if receipt.is_signed_by(&self.keys) => {
+                Ok(Some(*receipt))
+            }
             _ => Err(self.cheated("sent something other than a signed receipt")),
         }
     }
 
     async fn call(&self, request: &Request, timeout: Duration) -> Result<Reply, Failure> {
         let reply = self.client.call(request, timeout).await.map_err(|error| match request {
-            Request::Announce | Request::List(_) | Request::TableMacs(_) => Failure::from(error),
+            Request::Announce
+            | Request::Places
+            | Request::Logged(_)
+            | Request::List(_)
+            | Request::TableMacs(_) => Failure::from(error),
             // Anybody on the link can refuse a connection, and an earlier one may have carried the change.
             _ => Failure::Unavailable(error.to_string()),
         });

@@ -9,12 +9,12 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
-use trefoil_store::BatchName;
-use trefoil_store::upload::{Failure, LostSharing, Receipt, SignedReceipt, Statement};
+use trefoil_store::upload::{Effect, Failure, LostSharing, Places, SignedReceipt, Stamp, Statement};
+use trefoil_store::{BatchName, Digest};
 use trefoil_wire::{PARTIES, Party};
 
+use super::Listed;
 use super::party::Outcome;
-use super::{Acknowledgment, Listed};
 
 /// How long after one party's refusal a second is waited for. Honest parties refuse for the same reason.
 const SECOND_REFUSAL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -83,15 +83,13 @@ async fn seconded(why: String, mut others: impl futures::Stream<Item = Option<Fa
 
 /// The sharing that two parties call lost, as both holders of a lost share do.
 pub(super) fn lost_sharing(outcomes: &[Outcome]) -> Option<LostSharing> {
-    let lost =
-        || outcomes.iter().filter_map(|it| if let Outcome::Lost(lost) = it { Some(*lost) } else { None });
-    lost().find(|one| lost().filter(|other| other == one).count() > 1)
+    said_twice(outcomes.iter().filter_map(|it| if let Outcome::Lost(lost) = it { Some(lost) } else { None }))
 }
 
 /// Fails unless every party has given a receipt.
 pub(super) fn receipts(outcomes: Vec<Outcome>) -> Result<Vec<SignedReceipt>, Failure> {
     let receipt = |(party, outcome)| match outcome {
-        Outcome::Held(receipt) => Ok(*receipt),
+        Outcome::Held(receipt, _) => Ok(*receipt),
         Outcome::Lost(_) => Err(Failure::Unavailable("it has lost shares of the batch".into()).at(party)),
     };
     outcomes.into_iter().enumerate().map(receipt).collect()
@@ -137,24 +135,25 @@ pub(super) fn disagreement(names: &[BatchName], listed: &Listed) -> Failure {
     ))
 }
 
-/// Fails if any party's list lacks what an `earlier` acknowledgment says, and names each such change in its order.
-pub(super) fn check_upheld(earlier: &[&Acknowledgment], lists: &[Vec<Statement>]) -> Result<(), Failure> {
-    let lacking =
-        |it: &Receipt| lists.iter().position(|list| !list.iter().any(|now| now.receipt().upholds(it)));
-    let mut lost = Vec::from_iter(earlier.iter().filter_map(|it| Some((&it.receipt, lacking(&it.receipt)?))));
-    lost.sort_by_key(|(receipt, _)| (receipt.fate.latest().number, receipt.fate.withdrawn.is_some()));
-    let Some((first, party)) = lost.first() else { return Ok(()) };
-    let line = |&(Receipt { name, fate, .. }, _): &(&Receipt, _)| {
-        let what =
-            if fate.withdrawn.is_some() { "the withdrawal of" } else { "the batch or list of patients" };
-        format!("\n{what} {:?}", name.name)
-    };
-    Err(Failure::Tampered(format!(
-        "party {party} no longer has snapshot {}, in which it acknowledged {}. After a restore, repeat these in this order:{}",
-        first.fate.latest().number,
-        first.name,
-        String::from_iter(lost.iter().map(line))
-    )))
+/// The stamp for a try with this `intent`. One party alone can neither raise it nor lower it.
+pub(super) fn stamp(places: &[Places], intent: Digest) -> Stamp {
+    let mut last = Vec::from_iter(places.iter().map(|it| it.last));
+    last.sort_unstable();
+    let sent = last[PARTIES / 2].saturating_add(1);
+    Stamp { place: said_twice(places.iter().filter_map(|it| it.waiting.get(&intent))).unwrap_or(sent), sent }
+}
+
+/// What two parties say that a batch has done.
+pub(super) fn effect(outcomes: &[Outcome]) -> Option<Effect> {
+    said_twice(
+        outcomes
+            .iter()
+            .filter_map(|it| if let Outcome::Held(_, effect) = it { effect.as_ref() } else { None }),
+    )
+}
+
+fn said_twice<'a, T: Clone + PartialEq + 'a>(said: impl Iterator<Item = &'a T> + Clone) -> Option<T> {
+    said.clone().find(|one| said.clone().filter(|other| other == one).count() > 1).cloned()
 }
 
 #[cfg(test)]
@@ -172,6 +171,21 @@ mod tests {
             Ok(party)
         };
         assert_eq!(tokio::time::timeout(30 * ASK_AGAIN_AFTER, of(ask)).await, Ok(Ok(vec![0, 1, 2])));
+    }
+
+    #[test]
+    fn one_party_cannot_move_a_change() {
+        let intent = Digest::default();
+        let told = |last, place: Option<u64>| Places {
+            last,
+            waiting: place.map(|it| (intent, it)).into_iter().collect(),
+        };
+        for (lie, sent) in [(0, 11), (u64::MAX, 13)] {
+            let new = [told(10, None), told(lie, Some(1)), told(12, None)];
+            assert_eq!(stamp(&new, intent), Stamp { place: sent, sent });
+            let waiting = [told(10, Some(5)), told(lie, None), told(12, Some(5))];
+            assert_eq!(stamp(&waiting, intent), Stamp { place: 5, sent });
+        }
     }
 
     #[test]

@@ -13,8 +13,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use trefoil_schema::{Schema, WITHDRAWN_PATIENTS};
 use trefoil_store::upload::{
-    AtStake, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply, Request,
-    SignedReceipt, Statement, TableMacs, check_name,
+    AtStake, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply, Request,
+    SignedReceipt, Stamp, Statement, TableMacs, check_name,
 };
 use trefoil_store::{
     Batch, BatchKind, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Manifest, Object,
@@ -25,6 +25,7 @@ use trefoil_wire::Sender;
 use super::intake::{PendingChange, Stage};
 use super::room::OBSTACLE_AFTER;
 use super::running::Running;
+use super::sequence::{Rank, Reach, must_stay};
 use super::uploads::Uploads;
 use super::{Ledger, POLL, blocking};
 
@@ -87,6 +88,12 @@ impl UploadSession {
     pub(super) async fn keep_giving_way(&self) -> Infallible {
         loop {
             tokio::time::sleep(POLL).await;
+            // On a slow link one part takes longer than later changes wait for a silent upload.
+            let sending =
+                self.transfer.lock().as_ref().filter(|it| !it.wanted.is_empty()).map(|it| it.pending);
+            if let Some(pending) = sending.filter(|_| self.sender.last_heard().elapsed() < POLL) {
+                self.ledger.intake.touch(&pending);
+            }
             if self.sender.last_heard().elapsed() > MAX_SILENCE && self.sender.turn().now_or_never().is_none()
             {
                 self.transfer.lock().iter_mut().for_each(|transfer| transfer.begun.clear());
@@ -101,12 +108,24 @@ impl UploadSession {
                 self.ledger.intake.announce(self.connection, self.transfer.lock().is_none());
                 Ok(Reply::Noted)
             }
-            Request::Submit(batch) => self.submit(PendingChange::Add(batch.into())).await,
+            Request::Submit(batch) => self.submit(PendingChange::Add(batch.into()), None).await,
+            Request::SubmitAt(batch, stamp) => {
+                match self.submit(PendingChange::Add(batch.into()), Some(stamp)).await? {
+                    Reply::Done(signed) => {
+                        let effect = effect_of(&self.ledger.log.history(), &signed.receipt);
+                        Ok(effect.map_or(Reply::Noted, |effect| Reply::Added(signed, effect)))
+                    }
+                    reply => Ok(reply),
+                }
+            }
             Request::Resend { batch, lost } => {
-                self.submit(PendingChange::Resend { batch: batch.into(), lost }).await
+                self.submit(PendingChange::Resend { batch: batch.into(), lost }, None).await
             }
             Request::Put(part) => self.put(part).await.map(|()| Reply::Noted),
-            Request::Withdraw(name) => self.withdraw(BatchName { hospital: self.hospital, name }).await,
+            Request::Withdraw(name) => self.withdraw(name, None).await,
+            Request::WithdrawAt(name, stamp) => self.withdraw(name, Some(stamp)).await,
+            Request::Places => Ok(Reply::Places(self.ledger.queue_of(self.hospital).places())),
+            Request::Logged(after) => self.logged(after).await.map(Reply::Logged),
             Request::List(after) => self.list(after).await,
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
             Request::AtStake(replaced) => self.at_stake(replaced).await.map(Reply::AtStake),
@@ -114,14 +133,17 @@ impl UploadSession {
         }
     }
 
-    async fn submit(&self, pending: PendingChange) -> Result<Reply, Failure> {
+    async fn submit(&self, pending: PendingChange, stamp: Option<Stamp>) -> Result<Reply, Failure> {
         let (ledger, batch) = (&self.ledger, pending.batch().expect("only a withdrawal has no shares"));
         if batch.name.hospital != self.hospital {
             return Err(Failure::Refused(format!("hospital {} can upload only as itself", self.hospital)));
         }
         batch.replaces.iter().chain([&batch.name.name]).try_for_each(|name| check_name(name))?;
         ledger.await_caught_up().await?;
-        ledger.schema_of_batch(batch).await?;
+        let tables = ledger.schema_of_batch(batch).await?.version.schema.tables.len();
+        let has_lists = batch.manifest.sizes.table_rows.iter().skip(tables).any(|&rows| rows > 0);
+        let corrects = has_lists || withdraws_list(&ledger.log.history(), &pending);
+        let rank = Rank::new(stamp, if corrects { Reach::Corrects } else { Reach::Adds })?;
         let is_settled = pending.is_settled_in(&ledger.log.history());
         if !is_settled && ledger.intake.look_up(&pending.digest()).is_none() {
             if matches!(pending, PendingChange::Resend { .. }) && !self.may_replace(batch).await? {
@@ -132,8 +154,9 @@ impl UploadSession {
         }
         let is_arriving = !is_settled && {
             let _claimed = ledger.claim(batch.folder()).await?;
-            ledger.intake.enter(pending.clone(), Stage::Arriving)? == Stage::Arriving
+            ledger.intake.enter_at(pending.clone(), Stage::Arriving, rank)? == Stage::Arriving
         };
+        ledger.end_obstructed(&ledger.queue_of(self.hospital)).await?;
         ledger.intake.announce(self.connection, false);
         if is_arriving {
             let missing = self.lacking(batch).await?;
@@ -171,6 +194,7 @@ impl UploadSession {
                 new.name
             )));
         };
+        check_lists_stand(&self.ledger.log.history(), &old)?;
         if is_used {
             return Err(Failure::Refused(format!("{} must be shared afresh", new.name)));
         }
@@ -268,16 +292,25 @@ impl UploadSession {
         Ok(None)
     }
 
-    async fn withdraw(&self, name: BatchName) -> Result<Reply, Failure> {
-        let ledger = &self.ledger;
+    async fn withdraw(&self, name: String, stamp: Option<Stamp>) -> Result<Reply, Failure> {
+        let (ledger, name) = (&self.ledger, BatchName { hospital: self.hospital, name });
         ledger.await_caught_up().await?;
+        let waits = ledger.intake.arrived().iter().any(|(it, _)| *it.name() == name);
         if ledger.log.history().batch(&name).is_none() {
-            return Err(Failure::Refused(format!("there is no {name}")));
+            return Err(Failure::Refused(match waits {
+                true => {
+                    format!("{name} still waits, and may go in; withdraw it once `trefoil batches` lists it")
+                }
+                false => format!("there is no {name}"),
+            }));
         }
         let pending = PendingChange::Withdraw(name);
         if !pending.is_settled_in(&ledger.log.history()) {
             check_erased(&ledger.log.history(), &pending)?;
-            ledger.intake.enter(pending.clone(), Stage::Passed)?;
+            let ends_list = withdraws_list(&ledger.log.history(), &pending);
+            let rank = Rank::new(stamp, if ends_list { Reach::EndsList } else { Reach::Unordered })?;
+            ledger.intake.enter_at(pending.clone(), Stage::Passed, rank)?;
+            ledger.end_obstructed(&ledger.queue_of(self.hospital)).await?;
         }
         self.await_outcome(&pending).await
     }
@@ -311,12 +344,17 @@ impl UploadSession {
         // Or a call whose connections keep breaking would never have waited long. A new one still has a grace.
         let since = since.min(self.ledger.intake.note_awaited(&digest, since) + OBSTACLE_AFTER);
         let check_writable = || self.uploads.check_writable(since.elapsed());
-        let reads_raw_batches = self.ledger.reads_raw_batches(pending).await;
+        let queue = self.ledger.queue_of(self.hospital);
+        let mut reads_raw_batches = self.ledger.reads_raw_batches(pending).await;
+        for ahead in Vec::from_iter(queue.ahead_of(&digest)) {
+            reads_raw_batches = reads_raw_batches || self.ledger.reads_raw_batches(&ahead.pending).await;
+        }
         let settled = async { history.wait_for(|history| pending.is_settled_in(history)).await.map(drop) };
         tokio::select! {
             biased;
             _ = settled => self.receipt(pending).await,
-            failure = self.ledger.intake.await_failure(&digest) => Err(failure),
+            // A try that a newer one has ended learns which of them has got the name.
+            failure = self.ledger.intake.await_failure(&digest), if !queue.has_successor(&digest) => Err(failure),
             () = tokio::time::sleep(POLL) => match self.ledger.parts.jobs.status().ready {
                 true if reads_raw_batches => {
                     check_writable().and(self.uploads.repair.check_withdrawable()).map(|()| Reply::Noted)
@@ -403,15 +441,29 @@ impl UploadSession {
         live.into_iter().rev().map(|(batch, _)| batch).collect()
     }
 
+    /// This hospital's next few batches, by name.
+    fn page<'a>(
+        &self,
+        history: &'a History,
+        after: Option<String>,
+    ) -> impl Iterator<Item = (&'a Batch, Fate)> {
+        let wanted =
+            move |name: &BatchName| name.hospital == self.hospital && Some(&name.name) > after.as_ref();
+        history.batches().filter(move |(batch, _)| wanted(&batch.name)).take(RECEIPTS_PER_PAGE)
+    }
+
+    async fn logged(&self, after: Option<String>) -> Result<Vec<Receipt>, Failure> {
+        self.ledger.await_caught_up().await?;
+        let history = self.ledger.log.history();
+        Ok(self.page(&history, after).map(|(batch, fate)| receipt_for(&history, batch, fate)).collect())
+    }
+
     async fn list(&self, after: Option<String>) -> Result<Reply, Failure> {
         self.uploads.repair.await_restored().await?;
         let (mut receipts, mut raw, mut newest) = (Vec::new(), Vec::new(), 0);
         {
             let history = self.ledger.log.history();
-            let wanted =
-                |name: &BatchName| name.hospital == self.hospital && Some(&name.name) > after.as_ref();
-            let page = history.batches().filter(|(batch, _)| wanted(&batch.name)).take(RECEIPTS_PER_PAGE);
-            for (batch, fate) in page {
+            for (batch, fate) in self.page(&history, after) {
                 receipts.push((receipt_for(&history, batch, fate), batch.folder()));
                 raw.extend(batch.manifest.datasets.iter().filter(|_| fate.withdrawn.is_none()).cloned());
                 newest = newest.max(history.last_change_of(&batch.name));
@@ -430,11 +482,41 @@ impl UploadSession {
 /// Fails if the change would withdraw a list of patients who could then come back.
 fn check_erased(history: &History, pending: &PendingChange) -> Result<(), Failure> {
     match pending.withdrawn().filter(|name| history.is_being_erased(name)) {
-        Some(list) => {
-            Err(Failure::Refused(format!("{list} names patients who are not yet erased, so it must stay")))
-        }
+        Some(list) => Err(must_stay(list)),
         None => Ok(()),
     }
+}
+
+fn withdraws_list(history: &History, pending: &PendingChange) -> bool {
+    pending
+        .withdrawn()
+        .and_then(|name| history.batch(&name))
+        .is_some_and(|(it, _)| it.kind == BatchKind::Patients)
+}
+
+/// Fails if the first rows of the `lost` batch would bring back patients who were erased from it.
+fn check_lists_stand(history: &History, lost: &Batch) -> Result<(), Failure> {
+    let BatchKind::Rewritten { through, .. } = lost.kind else { return Ok(()) };
+    let added = history.batch(&lost.name).map(|(_, fate)| fate.added);
+    let was_applied = |(list, fate): &(&Batch, Fate)| {
+        (list.name.hospital, list.kind) == (lost.name.hospital, BatchKind::Patients)
+            && fate.withdrawn > added
+            && history.turn_of(list, 0) <= through
+    };
+    match history.batches().find(was_applied) {
+        Some((list, _)) => Err(Failure::Refused(format!(
+            "the patients of {:?} were erased from {}, and that list is withdrawn, so these rows would bring them back. \
+             Leave those patients out, and upload the rest under a new name with --replaces",
+            list.name.name, lost.name
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn effect_of(history: &History, receipt: &Receipt) -> Option<Effect> {
+    let mut added = history.snapshot(receipt.fate.added.number)?.change.added.iter().zip(0..);
+    let (batch, index) = added.find(|(batch, _)| batch.name == receipt.name)?;
+    Some(Effect { index, replaced: batch.replaces.clone() })
 }
 
 /// Fails if a change that is settled was to replace a batch, and has not done so.
@@ -463,7 +545,7 @@ fn store_refuses() -> Failure {
 /// times as large as it was on its way.
 fn check_size(request: &Request) -> Result<(), Failure> {
     let fits = match request {
-        Request::Submit(batch) | Request::Resend { batch, .. } => {
+        Request::Submit(batch) | Request::SubmitAt(batch, _) | Request::Resend { batch, .. } => {
             let Manifest { sizes, datasets, .. } = &batch.manifest;
             datasets.len() == sizes.table_groups.len()
                 && batch.table_macs.len() <= sizes.table_rows.len()
@@ -472,13 +554,19 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         }
         Request::Put(part) => part.bytes.len() <= PART_BYTES,
         Request::Withdraw(name)
+        | Request::WithdrawAt(name, _)
+        | Request::Logged(Some(name))
         | Request::List(Some(name))
         | Request::TableMacs(name)
         | Request::AtStake(Some(name))
         | Request::Erase(name) => {
             return check_name(name);
         }
-        Request::Announce | Request::List(None) | Request::AtStake(None) => true,
+        Request::Announce
+        | Request::Places
+        | Request::Logged(None)
+        | Request::List(None)
+        | Request::AtStake(None) => true,
     };
     if fits { Ok(()) } else { Err(Failure::Refused("that request does not fit any upload".into())) }
 }

@@ -11,13 +11,17 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use trefoil_store::catalog::Term;
-use trefoil_store::upload::Failure;
-use trefoil_store::{Batch, BatchName, Dataset, Digest, Folder, History, StoreError, decode, encode};
+use trefoil_store::upload::{Failure, Stamp};
+use trefoil_store::{Batch, BatchName, Dataset, Digest, Folder, History, Log, StoreError, decode, encode};
 
 use super::POLL;
+use super::sequence::{LastPlaces, Queued, Rank, note_done};
 use crate::clock::Clock;
 
 const PREFIX: &str = "passed/";
+const LAST_PLACES_PREFIX: &str = "last-places/";
+/// Later changes wait this long for one whose hospital is silent, and whose shares some party lacks.
+const PATIENCE: Duration = Duration::from_secs(20);
 /// Withdrawals do not count: each names a batch in the log, and those of lost batches must all wait together.
 const BATCHES_PER_HOSPITAL: usize = 64;
 /// How long a try that came to nothing stands. It outlasts the patience of the client that waited.
@@ -75,6 +79,19 @@ impl PendingChange {
         if let Self::Add(batch) = self { batch.manifest.rows() } else { 0 }
     }
 
+    /// The same for every try that would have the same effect.
+    pub(super) fn intent(&self) -> Digest {
+        self.batch().map_or_else(|| self.name().intent_to_withdraw(), |batch| batch.intent())
+    }
+
+    /// Whether the log has what it asks for.
+    pub(super) fn is_done_in(&self, history: &History) -> bool {
+        history.batch(self.name()).is_some_and(|(logged, fate)| match self.batch() {
+            Some(batch) => batch.content == logged.content,
+            None => fate.withdrawn.is_some(),
+        })
+    }
+
     /// Whether there is nothing left to do: it has been done, the name has gone to another batch, or what it was to
     /// replace is gone.
     pub(super) fn is_settled_in(&self, history: &History) -> bool {
@@ -108,6 +125,11 @@ pub(super) enum Stage {
 pub(super) struct Waiting {
     pub(super) pending: PendingChange,
     pub(super) stage: Stage,
+    rank: Rank,
+    /// Whether it has failed for as long as its hospital does not send it anew.
+    is_ended: bool,
+    /// When the proposer last saw that all three parties have its shares.
+    seen_whole: Instant,
     /// When its hospital last asked about it, or when it failed.
     pub(super) touched: Instant,
     /// When this coordinator first heard of it.
@@ -120,7 +142,18 @@ pub(super) struct Waiting {
 
 impl Waiting {
     fn new(pending: PendingChange, stage: Stage) -> Self {
-        Self { pending, stage, touched: Instant::now(), since: Instant::now(), awaited: None, recorded: None }
+        let (now, rank) = (Instant::now(), Rank::default());
+        Self {
+            pending,
+            stage,
+            rank,
+            is_ended: false,
+            seen_whole: now,
+            touched: now,
+            since: now,
+            awaited: None,
+            recorded: None,
+        }
     }
 
     /// For what had passed under an earlier coordinator, and was last known to be asked for `age_s` ago.
@@ -142,9 +175,11 @@ impl Waiting {
         }
     }
 
-    /// Its shares, unless they have been refused.
+    /// Its shares, unless they have been refused, or the try is ended.
     fn batch(&self) -> Option<&Arc<Batch>> {
-        self.pending.batch().filter(|_| !matches!(self.stage, Stage::Failed(Failure::Refused(_))))
+        self.pending
+            .batch()
+            .filter(|_| !self.is_ended && !matches!(self.stage, Stage::Failed(Failure::Refused(_))))
     }
 }
 
@@ -153,6 +188,8 @@ pub(super) struct PendingChanges {
     pub(super) waiting: BTreeMap<Digest, Waiting>,
     /// The connections whose hospitals are preparing a batch, and when they last said so.
     pub(super) announced: BTreeMap<u64, Instant>,
+    /// By hospital.
+    last_places: BTreeMap<u32, LastPlaces>,
 }
 
 pub(super) struct Intake {
@@ -162,6 +199,8 @@ pub(super) struct Intake {
     /// signed. Until then its upload can be resumed. Nothing that the proposer says counts towards that.
     abandon_after: Duration,
     pending_changes: watch::Sender<PendingChanges>,
+    /// Held while a change is recorded or ended, so that the catalog keeps none that is ended.
+    recording: tokio::sync::RwLock<()>,
 }
 
 impl Intake {
@@ -173,16 +212,22 @@ impl Intake {
         let cells = term.catalog().list(PREFIX).await?;
         // The key holds the pending change's digest, so damage cannot turn one batch into another.
         let sound = |(key, bytes): &(String, Vec<u8>)| {
-            decode(bytes).filter(|(it, _): &(PendingChange, u64)| *key == key_of(&it.digest()))
+            let unranked = || decode(bytes).map(|(pending, time_s)| (pending, time_s, Rank::default()));
+            decode(bytes)
+                .or_else(unranked)
+                .filter(|(it, ..): &(PendingChange, u64, Rank)| *key == key_of(&it.digest()))
         };
-        let passed = |(pending, time_s): (PendingChange, u64)| {
-            (pending.digest(), Waiting::resume(pending, clock.now_s().saturating_sub(time_s), abandon_after))
+        let passed = |(pending, time_s, rank): (PendingChange, u64, Rank)| {
+            let age_s = clock.now_s().saturating_sub(time_s);
+            (pending.digest(), Waiting { rank, ..Waiting::resume(pending, age_s, abandon_after) })
         };
-        let pending_changes = PendingChanges {
+        let last_places = term.catalog().list(LAST_PLACES_PREFIX).await?;
+        let pending_changes = watch::Sender::new(PendingChanges {
             waiting: cells.iter().filter_map(sound).map(passed).collect(),
+            last_places: last_places.iter().filter_map(|(_, bytes)| decode(bytes)).collect(),
             ..PendingChanges::default()
-        };
-        Ok(Self { term, clock, abandon_after, pending_changes: watch::Sender::new(pending_changes) })
+        });
+        Ok(Self { term, clock, abandon_after, pending_changes, recording: Default::default() })
     }
 
     fn is_abandoned(&self, waiting: &Waiting) -> bool {
@@ -194,13 +239,34 @@ impl Intake {
         self.pending_changes.subscribe()
     }
 
-    /// Takes in a pending change at `stage`, unless it is known. Returns the stage that it is at.
+    #[cfg(test)]
     pub(super) fn enter(&self, pending: PendingChange, stage: Stage) -> Result<Stage, Failure> {
+        self.enter_at(pending, stage, Rank::default())
+    }
+
+    /// Takes in a pending change at `stage`, unless it is known. Returns the stage that it is at. Its newest try gives its rank.
+    pub(super) fn enter_at(
+        &self,
+        pending: PendingChange,
+        stage: Stage,
+        mut rank: Rank,
+    ) -> Result<Stage, Failure> {
         let (digest, hospital) = (pending.digest(), pending.name().hospital);
         self.pending_changes.send_if_modified(|pending_changes| {
+            let mut is_newer_try = false;
+            if let Some(known) = pending_changes.waiting.get_mut(&digest) {
+                is_newer_try = rank.stamp.sent > known.rank.stamp.sent;
+                if is_newer_try {
+                    (known.rank, known.recorded) = (rank, None);
+                }
+                rank = known.rank;
+            }
             let batches = pending_changes.waiting.values().filter_map(|other| other.pending.batch());
             let theirs = batches.filter(|batch| batch.name.hospital == hospital);
             let is_new = match pending_changes.waiting.get(&digest) {
+                Some(known) if known.is_ended && rank.stamp != Stamp::default() => {
+                    is_newer_try || self.is_abandoned(known)
+                }
                 Some(known) if known.has_failed_for_now() => {
                     known.touched.elapsed() > FAILURE_STANDS.min(self.abandon_after)
                 }
@@ -210,7 +276,7 @@ impl Intake {
                 None => pending.batch().is_none() || theirs.count() < BATCHES_PER_HOSPITAL,
             };
             if is_new {
-                pending_changes.waiting.insert(digest, Waiting::new(pending, stage));
+                pending_changes.waiting.insert(digest, Waiting { rank, ..Waiting::new(pending, stage) });
             }
             is_new
         });
@@ -276,8 +342,10 @@ impl Intake {
     }
 
     async fn record(&self, pending: &PendingChange) -> Result<(), StoreError> {
-        let digest = pending.digest();
-        self.term.write(&[(&key_of(&digest), Some(&encode(&(pending, self.clock.now_s()))))]).await?;
+        let (digest, _recording) = (pending.digest(), self.recording.read().await);
+        let known = self.pending_changes.borrow().waiting.get(&digest).map(|it| (it.rank, it.is_ended));
+        let Some((rank, false)) = known else { return Ok(()) };
+        self.term.write(&[(&key_of(&digest), Some(&encode(&(pending, self.clock.now_s(), rank))))]).await?;
         self.pending_changes.send_if_modified(|pending_changes| {
             pending_changes.waiting.entry(digest).and_modify(|it| it.recorded = Some(Instant::now()));
             false
@@ -295,6 +363,43 @@ impl Intake {
     pub(super) fn fail(&self, digest: &Digest, failure: Failure) {
         self.touch(digest);
         self.advance(digest, |stage| !matches!(stage, Stage::Failed(_)), Stage::Failed(failure));
+    }
+
+    /// Ends the try with this `stamp` for good.
+    pub(super) async fn end(&self, digest: &Digest, stamp: Stamp, why: Failure) -> Result<(), StoreError> {
+        let _recording = self.recording.write().await;
+        self.term.write(&[(&key_of(digest), None)]).await?;
+        self.pending_changes.send_modify(|pending_changes| {
+            let Some(waiting) = pending_changes.waiting.get_mut(digest) else { return };
+            waiting.recorded = None;
+            if waiting.rank.stamp == stamp {
+                (waiting.stage, waiting.is_ended) = (Stage::Failed(why), true);
+            }
+        });
+        Ok(())
+    }
+
+    /// Notes that all three parties have the shares of a pending change.
+    pub(super) fn note_whole(&self, digest: &Digest) {
+        self.pending_changes.send_if_modified(|pending_changes| {
+            pending_changes.waiting.entry(*digest).and_modify(|it| it.seen_whole = Instant::now());
+            false
+        });
+    }
+
+    /// All that is known of one hospital's changes.
+    pub(super) fn changes_of(&self, hospital: u32) -> (Vec<Queued>, LastPlaces) {
+        let pending_changes = self.pending_changes.borrow();
+        let own = pending_changes.waiting.iter().filter(|(_, it)| it.pending.name().hospital == hospital);
+        let queued = own.map(|(&digest, it)| Queued {
+            digest,
+            pending: it.pending.clone(),
+            rank: it.rank,
+            stage: it.stage.clone(),
+            is_advancing: matches!(it.stage, Stage::Admitted(_))
+                || it.touched.max(it.seen_whole).elapsed() < PATIENCE,
+        });
+        (queued.collect(), pending_changes.last_places.get(&hospital).cloned().unwrap_or_default())
     }
 
     /// Both copies of some object in `folder` are gone. If that is a waiting batch, its hospital is asked
@@ -389,21 +494,29 @@ impl Intake {
         waiting.filter_map(|it| it.pending.withdrawn()).collect()
     }
 
-    /// Drops the pending changes that are settled, or abandoned.
-    pub(super) async fn forget(&self, is_settled: impl Fn(&PendingChange) -> bool) -> Result<(), StoreError> {
+    /// Drops the pending changes that are settled, or abandoned. The places of those that are done are kept.
+    pub(super) async fn forget(&self, log: &Log) -> Result<(), StoreError> {
         let all: Vec<_> = self
             .pending_changes
             .borrow()
             .waiting
             .iter()
-            .map(|(digest, it)| (*digest, it.pending.clone()))
+            .map(|(digest, it)| (*digest, it.pending.clone(), it.rank))
             .collect();
-        for (digest, pending) in all {
-            let is_settled = is_settled(&pending);
+        for (digest, pending, rank) in all {
+            let is_settled = pending.is_settled_in(&log.history());
             if is_settled || self.look_up(&digest).is_none() {
-                self.term.write(&[(&key_of(&digest), None)]).await?;
+                let (hospital, _recording) = (pending.name().hospital, self.recording.write().await);
+                let mut last =
+                    self.pending_changes.borrow().last_places.get(&hospital).cloned().unwrap_or_default();
+                if pending.is_done_in(&log.history()) {
+                    note_done(&mut last, rank);
+                }
+                let (key, bytes) = (format!("{LAST_PLACES_PREFIX}{hospital}"), encode(&(hospital, &last)));
+                self.term.write(&[(&key_of(&digest), None), (&key, Some(&bytes))]).await?;
                 // Its hospital may have come back meanwhile.
-                self.pending_changes.send_if_modified(|PendingChanges { waiting, .. }| {
+                self.pending_changes.send_if_modified(|PendingChanges { waiting, last_places, .. }| {
+                    last_places.insert(hospital, last);
                     let is_over = waiting.get(&digest).is_some_and(|it| is_settled || self.is_abandoned(it));
                     is_over && waiting.remove(&digest).is_some()
                 });

@@ -5,7 +5,7 @@
 //!
 //! A batch passes through the files in this order:
 //!
-//! 1. `hospital` takes its shares, and `intake` keeps it while it waits;
+//! 1. `hospital` takes its shares, and `intake` keeps it while it waits, in the order that `sequence` gives;
 //! 2. `check` has the three parties test it, and open the one bit of their verdict;
 //! 3. `merge` makes the new timelines, and signs the snapshot that lists them;
 //! 4. `sync` brings the complete entry to the other parties, and `hospital` gives the receipt.
@@ -37,6 +37,7 @@ pub mod resolve;
 mod room;
 mod running;
 mod schemas;
+mod sequence;
 mod sources;
 mod storage;
 pub(crate) mod sync;

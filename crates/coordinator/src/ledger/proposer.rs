@@ -234,7 +234,20 @@ impl Commit {
         ready.retain(|(.., pending)| {
             !matches!(pending, PendingChange::Resend { .. }) && !gives_way(pending, called_off)
         });
-        for_one_entry(self.mergeable(ready).await).into_iter().map(|(_, digest)| digest).collect()
+        self.next_entry(&self.mergeable(ready).await)
+    }
+
+    /// As many of the `mergeable` changes as one entry takes. Hospitals are served as their changes were admitted, and
+    /// each one's changes as it sent them.
+    fn next_entry(&self, mergeable: &[(Instant, Digest, PendingChange)]) -> Vec<Digest> {
+        let by_digest = BTreeMap::from_iter(mergeable.iter().map(|(_, digest, pending)| (*digest, pending)));
+        let mut due = self.ledger.due_among(by_digest.keys().copied());
+        let in_turn = mergeable.iter().filter_map(|(.., admitted)| {
+            let next = due.iter().position(|it| by_digest[it].name().hospital == admitted.name().hospital)?;
+            let digest = due.remove(next);
+            Some((digest, by_digest[&digest]))
+        });
+        self.ledger.due_among(for_one_entry(in_turn))
     }
 
     /// Whether hospitals wait, and the newest entry has done nothing for any.
@@ -286,7 +299,7 @@ impl Commit {
                 (admitted(&pending_changes), is_more_to_come(&pending_changes))
             };
             let admitted = self.mergeable_first(admitted, called_off).await;
-            let (chosen, network) = (for_one_entry(admitted.clone()), self.ledger.endpoint().network());
+            let (chosen, network) = (self.next_entry(&admitted), self.ledger.endpoint().network());
             let changes = || admitted.iter().map(|(.., pending)| pending);
             // Of two contents under one name an entry takes one, and is no fuller for the other.
             let has_room = chosen.len() == BTreeSet::from_iter(changes().map(PendingChange::name)).len();
@@ -311,7 +324,7 @@ impl Commit {
                     pacing.delay(&ready, Instant::now())
                 }
             };
-            let Some(delay) = delay else { break chosen.into_iter().map(|(_, digest)| digest).collect() };
+            let Some(delay) = delay else { break chosen };
             let _ = timeout(delay.min(POLL), pending_changes.changed()).await;
         }
     }
@@ -345,7 +358,11 @@ impl Commit {
         self: &Arc<Self>,
         mut admitted: Vec<(Instant, Digest, PendingChange)>,
     ) -> Vec<(Instant, Digest, PendingChange)> {
-        admitted.retain(|(.., pending)| !pending.is_settled_in(&self.ledger.log.history()));
+        let retain_due = |admitted: &mut Vec<(Instant, Digest, PendingChange)>| {
+            let due = BTreeSet::from_iter(self.ledger.due_among(admitted.iter().map(|it| it.1)));
+            admitted.retain(|(_, digest, _)| due.contains(digest));
+        };
+        retain_due(&mut admitted);
         let is_resent =
             |(.., pending): &(_, _, PendingChange)| matches!(pending, PendingChange::Resend { .. });
         if admitted.iter().any(is_resent) {
@@ -354,6 +371,7 @@ impl Commit {
         } else {
             let blocked = self.blocked(&Vec::from_iter(admitted.iter().map(|it| it.2.clone()))).await;
             admitted.retain(|(_, digest, _)| !blocked.contains(digest));
+            retain_due(&mut admitted);
         }
         admitted
     }
@@ -496,15 +514,15 @@ fn admitted(pending_changes: &PendingChanges) -> Vec<(Instant, Digest, PendingCh
 }
 
 /// As many of them as one entry takes, and one for each name.
-fn for_one_entry(admitted: Vec<(Instant, Digest, PendingChange)>) -> Vec<(Instant, Digest)> {
+fn for_one_entry<'a>(admitted: impl Iterator<Item = (Digest, &'a PendingChange)>) -> Vec<Digest> {
     let (mut by_name, mut names, mut bytes) = (BTreeMap::new(), BTreeSet::new(), 0);
-    for (since, digest, pending) in admitted {
+    for (digest, pending) in admitted {
         let most = if pending.batch().is_some() { PENDING_CHANGES_PER_MERGE } else { WITHDRAWALS_PER_MERGE };
         if by_name.len() < most && (pending.batch().is_none() || bytes < BATCH_BYTES_PER_MERGE) {
             bytes += encode(&pending).len();
             if names.is_disjoint(&pending.names()) {
                 names.extend(pending.names());
-                by_name.insert(pending.name().clone(), (since, digest));
+                by_name.insert(pending.name().clone(), digest);
             }
         }
     }
@@ -600,7 +618,7 @@ mod tests {
         let uploads = [1, 1, 2, 3, 4].into_iter().enumerate();
         let mut ends =
             join_all(uploads.map(|(after, hospital)| upload_after(&cluster, after, hospital))).await;
-        assert!(matches!(ends.remove(1), Err(Failure::Refused(_))), "the name is taken");
+        assert!(matches!(ends.remove(0), Err(Failure::Refused(_))), "the newer try has taken the name");
         assert_eq!(ends, [Ok(1), Ok(1), Ok(1), Ok(1)]);
     }
 

@@ -17,7 +17,7 @@ use super::merge::Commit;
 use super::parties::Request;
 use super::proposer::random_number;
 use super::running::Running;
-use super::{Ledger, Repair};
+use super::{Ledger, POLL, Repair};
 
 pub(crate) struct Uploads {
     pub(super) ledger: Arc<Ledger>,
@@ -69,13 +69,27 @@ impl Uploads {
             }
             Ok(())
         });
-        match admitted.await {
+        let admitted = tokio::select! {
+            admitted = admitted => admitted,
+            never = self.keep_noting_whole(order.pending) => match never {},
+        };
+        match admitted {
             Ok(()) => self.ledger.intake.advance(
                 &order.pending,
                 |it| *it == Stage::Passed,
                 Stage::Admitted(Instant::now()),
             ),
             Err(failure) => self.ledger.intake.fail(&order.pending, failure),
+        }
+    }
+
+    /// So that later changes wait for the check of this one, even if its hospital has gone.
+    async fn keep_noting_whole(&self, pending: Digest) -> Infallible {
+        loop {
+            tokio::time::sleep(3 * POLL).await;
+            if self.ledger.poll_all::<()>(&Request::Leases(pending)).await.is_ok() {
+                self.ledger.intake.note_whole(&pending);
+            }
         }
     }
 

@@ -8,18 +8,14 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use trefoil_client::files::{Action, Export, check_export};
-use trefoil_client::notes::Notes;
-use trefoil_client::upload::{self, Acknowledgment, Duplicates, Progress, Receipt, Wait, Workspace};
+use trefoil_client::upload::{self, Acknowledgment, Done, Duplicates, Progress, Receipt, Wait, Workspace};
 use trefoil_schema::{Table, TablePrivacy};
 use trefoil_wire::{Profile, Role, random_bytes};
 
-use crate::failure::{Blame, Failure};
+use crate::failure::Failure;
 use crate::files::{Output, ProfileOption, schema_of};
 use crate::output::{grid, moment};
 use crate::progress::Line;
-
-/// How the names of receipts begin, in the folder of notes beside the profile.
-const RECEIPT: &str = "receipt-";
 
 #[derive(clap::Args)]
 pub struct Upload {
@@ -72,6 +68,9 @@ pub struct Batches {
     /// As JSON, with the parties' signatures
     #[arg(long)]
     json: bool,
+    /// Accept that the change to this batch, which the parties have lost, will not be made again. May be repeated
+    #[arg(long, value_name = "NAME", conflicts_with = "json")]
+    give_up: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -114,10 +113,12 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
         return check(&profile, &export, &arguments.sending.workspace()).await;
     };
     let duplicates = if arguments.allow_duplicates { Duplicates::Allow } else { Duplicates::Refuse };
-    let acknowledgment = arguments.sending.send(&arguments.profile, &name, export, duplicates).await?;
+    let done = arguments.sending.send(&arguments.profile, &name, export, duplicates).await?;
+    let number = done.acknowledgment.receipt.fate.added.number;
+    let replaced = done.replaced.map(|old| format!(" It has replaced {old}, which is withdrawn."));
     confirm(&format!(
-        "All three parties hold {name}, since snapshot {}.",
-        acknowledgment.receipt.fate.added.number
+        "All three parties hold {name}, since snapshot {number}.{}",
+        replaced.unwrap_or_default()
     ));
     Ok(())
 }
@@ -137,7 +138,7 @@ impl Sending {
         name: &str,
         export: Export,
         duplicates: Duplicates,
-    ) -> Result<Acknowledgment, Failure> {
+    ) -> Result<Done, Failure> {
         let receipt_file = self.receipt.as_deref().map(Output::json::<Acknowledgment>).transpose()?;
         let line = Line::new("Starting");
         let show = |progress| match progress {
@@ -156,16 +157,19 @@ impl Sending {
                 "Waiting for every hospital, or for the end of the window {window} UTC"
             )),
         };
-        let acknowledgment =
-            upload::upload(&profile.load()?, name, export, duplicates, &self.workspace(), show).await?;
+        let (receipts, workspace) = (profile.notes(), self.workspace());
+        let done =
+            upload::upload_after(&profile.load()?, &receipts, name, export, duplicates, &workspace, show)
+                .await?;
         drop(line);
-        save_receipt(&profile.notes(), &acknowledgment);
-        if let Some(Err(failure)) = receipt_file.map(|file| file.write(&(json(&acknowledgment) + "\n"))) {
+        warn_if_unsaved(&done);
+        if let Some(Err(failure)) = receipt_file.map(|file| file.write(&(json(&done.acknowledgment) + "\n")))
+        {
             warn(&format!(
                 "The receipt could not be written, and `trefoil batches --json` has it: {failure}"
             ));
         }
-        Ok(acknowledgment)
+        Ok(done)
     }
 }
 
@@ -199,8 +203,14 @@ async fn check(profile: &Profile, export: &Export, workspace: &Workspace) -> Res
 }
 
 pub async fn batches(arguments: Batches) -> Result<(), Failure> {
-    let saved = saved_receipts(&arguments.profile.notes()).or_bad_input("the saved receipts")?;
-    let listing = upload::list_batches_against(&arguments.profile.load()?, &saved).await?;
+    let (profile, receipts) = (arguments.profile.load()?, arguments.profile.notes());
+    if !arguments.give_up.is_empty() {
+        for name in &arguments.give_up {
+            confirm(&format!("You have given up {}", upload::give_up(&profile, &receipts, name).await?));
+        }
+        return Ok(());
+    }
+    let listing = upload::list_batches_after(&profile, &receipts).await?;
     let (batches, headings) =
         (&listing.acknowledged, ["batch", "time (UTC)", "padded rows", "added in", "withdrawn in"]);
     let rows = batches.iter().map(|batch| row(&batch.receipt));
@@ -222,9 +232,9 @@ pub async fn withdraw(arguments: Withdraw) -> Result<(), Failure> {
     let profile = arguments.profile.load()?;
     let Some(batch) = &arguments.batch else { return withdraw_patients(&profile, arguments).await };
     let line = Line::new("The parties are rebuilding the timeline");
-    let acknowledgment = upload::withdraw(&profile, batch).await?;
+    let done = upload::withdraw_after(&profile, &arguments.profile.notes(), batch).await?;
     drop(line);
-    save_receipt(&arguments.profile.notes(), &acknowledgment);
+    warn_if_unsaved(&done);
     confirm(&format!("{batch} is withdrawn."));
     Ok(())
 }
@@ -239,7 +249,8 @@ async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(),
         arguments.name.unwrap_or_else(|| format!("patients-{:016x}", u64::from_le_bytes(random_bytes())));
     let export =
         arguments.options.export(Vec::from_iter(arguments.patients.map(|file| (Action::Withdraw, file))))?;
-    let acknowledgment = arguments.sending.send(&arguments.profile, &name, export, Duplicates::Allow).await?;
+    let Done { acknowledgment, .. } =
+        arguments.sending.send(&arguments.profile, &name, export, Duplicates::Allow).await?;
     let number = acknowledgment.receipt.fate.added.number;
     for table in unreached {
         warn(&format!(
@@ -259,17 +270,11 @@ async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(),
     Ok(())
 }
 
-/// Receipts settle which side of a forked log is right. The batch is acknowledged even if this fails.
-fn save_receipt(notes: &Notes, acknowledgment: &Acknowledgment) {
-    let receipt = &acknowledgment.receipt;
-    let name = format!("{RECEIPT}{:08}-{:?}.json", receipt.fate.latest().number, receipt.content);
-    if let Err(error) = notes.change(&name, |saved| *saved = Some(acknowledgment.clone())) {
+/// The change is acknowledged all the same.
+fn warn_if_unsaved(done: &Done) {
+    if let Some(error) = &done.unsaved {
         warn(&format!("The receipt could not be saved: {error}"));
     }
-}
-
-fn saved_receipts(notes: &Notes) -> std::io::Result<Vec<Acknowledgment>> {
-    notes.names(RECEIPT)?.iter().filter_map(|name| notes.read::<Option<_>>(name).transpose()).collect()
 }
 
 fn json(value: &impl serde::Serialize) -> String {

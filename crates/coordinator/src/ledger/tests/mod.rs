@@ -12,6 +12,7 @@ mod one_partys_word;
 mod preconditions;
 mod results;
 mod schemas;
+mod sequence;
 
 use std::fs;
 use std::path::Path;

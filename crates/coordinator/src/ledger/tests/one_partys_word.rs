@@ -76,7 +76,7 @@ async fn eavesdropper(cluster: &mut Cluster, party: Party, cut: CancellationToke
 async fn a_refused_connection_never_says_that_nothing_has_changed() {
     let mut cluster = Cluster::start();
     let hide_receipt = |answer| match answer {
-        Ok(Reply::Done(_)) => Ok(Reply::Noted),
+        Ok(Reply::Done(_) | Reply::Added(..)) => Ok(Reply::Noted),
         other => other,
     };
     let (cut, mut relays) = (CancellationToken::new(), Vec::new());
@@ -140,7 +140,7 @@ async fn one_partys_list_cannot_go_on_for_ever() {
 async fn one_partys_refusal_never_says_that_nothing_has_changed() {
     let mut cluster = Cluster::start();
     let refuse = |answer| match answer {
-        Ok(Reply::Done(_)) => Err(Failure::Refused("choose another name".into())),
+        Ok(Reply::Done(_) | Reply::Added(..)) => Err(Failure::Refused("choose another name".into())),
         other => other,
     };
     let _liar = liar(&mut cluster, 2, refuse).await;
@@ -158,7 +158,9 @@ async fn one_partys_refusal_never_says_that_nothing_has_changed() {
 async fn one_partys_advice_is_never_the_last_word() {
     let mut cluster = Cluster::start();
     let mislead = |answer| match answer {
-        Ok(Reply::Done(_)) => Err(Failure::Tampered("nothing was stored; choose another name".into())),
+        Ok(Reply::Done(_) | Reply::Added(..)) => {
+            Err(Failure::Tampered("nothing was stored; choose another name".into()))
+        }
         other => other,
     };
     let _liar = liar(&mut cluster, 2, mislead).await;

@@ -1,0 +1,105 @@
+//! Compares the parties' logs with the saved receipts, before each change and in each listing.
+
+use futures::future::try_join_all;
+use trefoil_store::upload::{Failure, Receipt, Statement};
+use trefoil_wire::{Network, Profile};
+
+use super::party::Conversation;
+use super::receipts::{self, Logged, Losses, Missing, Saved};
+use super::{Hospital, verdict};
+use crate::notes::Notes;
+
+/// Accepts the loss of the first missing change to the batch with this name, and returns a description of that change.
+pub async fn give_up(profile: &Profile, receipts: &Notes, name: &str) -> Result<String, Failure> {
+    let losses = Hospital::new(profile)?.losses(Some(receipts)).await?;
+    let lost = losses.missing().find(|it| it.name() == name);
+    let lost = lost.ok_or_else(|| Failure::Refused(format!("no change to {name:?} is missing")))?;
+    lost.saved.give_up(receipts).map_err(|error| Failure::Refused(error.to_string()))?;
+    Ok(lost.describe())
+}
+
+impl Hospital {
+    /// What two parties lack, so that none alone can hide a loss or have a change refused.
+    pub(super) async fn losses(&self, receipts: Option<&Notes>) -> Result<Losses, Failure> {
+        // Read first, so that the logs are newer than every receipt.
+        let saved = receipts.map(|it| receipts::read(it, self.number)).transpose()?.unwrap_or_default();
+        if saved.is_empty() {
+            return Ok(Losses::default());
+        }
+        let logs = try_join_all(self.parties.iter().map(Conversation::logged)).await;
+        let logs = Vec::from_iter(logs.map_err(verdict::turned_away)?.iter().map(by_name));
+        let is_seconded = |it: &&Receipt| {
+            let says_as_much = |log: &&Logged| {
+                log.get(&it.name.name).is_some_and(|now| {
+                    let withdrawn = it.fate.withdrawn.and(now.fate.withdrawn);
+                    (now.content, now.fate.added, withdrawn) == (it.content, it.fate.added, it.fate.withdrawn)
+                })
+            };
+            logs.iter().filter(says_as_much).count() > 1
+        };
+        let mut seconded = Vec::from_iter(logs.iter().flat_map(Logged::values).filter(is_seconded));
+        seconded.sort_by_key(|it| it.fate.withdrawn);
+        let schema = self.schemas.newest().await.map_err(verdict::turned_away)?.1;
+        Ok(Losses::new(&saved, by_name(seconded), &schema.version.schema))
+    }
+
+    /// Lifts a refusal if the change takes out a batch whose shares are lost, since no other may be possible before it.
+    pub(super) async fn unless_in_the_way<'a>(
+        &self,
+        admitted: Result<Option<&'a Missing>, Failure>,
+        withdrawn: Option<&str>,
+    ) -> Result<Option<&'a Missing>, Failure> {
+        let (Err(_), Some(name)) = (&admitted, withdrawn) else { return admitted };
+        let lists = try_join_all(self.parties.iter().map(Conversation::list)).await?;
+        if without_shares(&lists).contains_key(name) { Ok(None) } else { admitted }
+    }
+
+    /// Fails if any party's list lacks what a `saved` receipt says, and names each such change in its order.
+    pub(super) async fn check_upheld(
+        &self,
+        saved: &[Saved],
+        lists: &[Vec<Statement>],
+        network: &Network,
+    ) -> Result<(), Failure> {
+        if saved.is_empty() {
+            return Ok(());
+        }
+        let schema = self.schemas.newest().await?.1.version.schema;
+        let losses = lists
+            .iter()
+            .map(|list| Losses::new(saved, by_name(list.iter().map(Statement::receipt)), &schema));
+        let worst = losses.enumerate().rev().max_by_key(|(_, it)| it.missing().count());
+        let (party, losses) = worst.expect("there are three parties");
+        let Some(first) = losses.missing().next().map(|it| it.saved.receipt()) else { return Ok(()) };
+        let mut why = format!(
+            "party {party} no longer has snapshot {}, in which it acknowledged {}. ",
+            first.fate.latest().number,
+            first.name
+        );
+        if losses.missing().any(|it| !it.saved.acknowledgment.is_signed_in(network)) {
+            why.push_str(
+                "Some of these receipts are signed with a key that is retired, or is another network's. ",
+            );
+        }
+        for name in without_shares(lists).keys() {
+            why.push_str(&format!(
+                "The shares of {name:?} are lost, so first upload it again, or withdraw it. "
+            ));
+        }
+        Err(Failure::Tampered(why + &losses.instructions()))
+    }
+}
+
+fn by_name<'a>(receipts: impl IntoIterator<Item = &'a Receipt>) -> Logged {
+    receipts.into_iter().map(|it| (it.name.name.clone(), it.clone())).collect()
+}
+
+/// The batches that two parties call lost.
+fn without_shares(lists: &[Vec<Statement>]) -> Logged {
+    let lost = |list: &Vec<Statement>| {
+        by_name(list.iter().filter(|it| matches!(it, Statement::Lost(_))).map(Statement::receipt))
+    };
+    let lost = Vec::from_iter(lists.iter().map(lost));
+    let is_seconded = |it: &&Receipt| lost.iter().filter(|list| list.contains_key(&it.name.name)).count() > 1;
+    by_name(lost.iter().flat_map(Logged::values).filter(is_seconded))
+}

@@ -1,0 +1,262 @@
+//! A hospital's changes take effect in the order in which it sent them. `crates/store/README.md` has the argument.
+//!
+//! The hospital gives each change a [`Stamp`], the same at all three parties. Every party sorts an entry by those, and
+//! merges nothing that a later change has overtaken. The proposer holds later changes back, so that overtaking is rare.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::UNIX_EPOCH;
+
+use serde::{Deserialize, Serialize};
+use trefoil_store::upload::{Failure, Places, Stamp};
+use trefoil_store::{BatchKind, Digest, History, StoreError};
+
+use super::Ledger;
+use super::intake::{PendingChange, Stage};
+
+/// Two centuries. No clock is that wrong, and no stamp can use up the numbers.
+const MAX_LEAD_US: u64 = 200 * 365 * 86_400 * 1_000_000;
+
+/// What a change does to the other changes of its hospital.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Reach {
+    /// It has the same effect at any place, as the withdrawal of rows and a new sharing do. Or it came without a stamp.
+    #[default]
+    Unordered,
+    /// It only adds rows.
+    Adds,
+    /// It has updates, deletions or a list of patients.
+    Corrects,
+    /// It withdraws a list of patients.
+    EndsList,
+}
+
+impl Reach {
+    fn commutes_with(self, other: Self) -> bool {
+        self == Self::Unordered || other == Self::Unordered || (self == other && self != Self::Corrects)
+    }
+}
+
+/// Where a change stands among those of its hospital.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Rank {
+    pub(super) stamp: Stamp,
+    pub(super) reach: Reach,
+}
+
+impl Rank {
+    pub(super) fn new(stamp: Option<Stamp>, reach: Reach) -> Result<Self, Failure> {
+        match stamp {
+            Some(stamp) if stamp.place > stamp.sent || stamp.sent > now_us() + MAX_LEAD_US => {
+                Err(Failure::Refused("no party has given out that stamp".into()))
+            }
+            Some(stamp) => Ok(Self { stamp, reach }),
+            None => Ok(Self::default()),
+        }
+    }
+}
+
+/// For each reach, the last place of one hospital's changes that are in the log and have left the intake.
+pub(super) type LastPlaces = BTreeMap<Reach, u64>;
+
+/// A change in the intake.
+pub(super) struct Queued {
+    pub(super) digest: Digest,
+    pub(super) pending: PendingChange,
+    pub(super) rank: Rank,
+    pub(super) stage: Stage,
+    /// Whether its shares are still coming, or all three parties have them.
+    pub(super) is_advancing: bool,
+}
+
+impl Queued {
+    fn place(&self) -> u64 {
+        self.rank.stamp.place
+    }
+
+    fn must_precede(&self, other: &Self) -> bool {
+        let withdrawn = self.pending.withdrawn();
+        self.place() < other.place()
+            && !self.is_try_beside(other)
+            && (!self.rank.reach.commutes_with(other.rank.reach)
+                || (withdrawn.is_some() && withdrawn == other.pending.withdrawn()))
+    }
+
+    /// Whether both would add a batch of one name.
+    fn is_try_beside(&self, other: &Self) -> bool {
+        matches!((&self.pending, &other.pending), (PendingChange::Add(a), PendingChange::Add(b)) if a.name == b.name)
+    }
+
+    fn supersedes(&self, other: &Self) -> bool {
+        self.rank.stamp.sent > other.rank.stamp.sent
+            && self.is_try_beside(other)
+            && self.pending.intent() != other.pending.intent()
+    }
+}
+
+/// One hospital's changes, as this party knows them at one moment.
+pub(super) struct Queue {
+    /// By place.
+    unsettled: Vec<Queued>,
+    /// Of all that are in the log.
+    last_places: LastPlaces,
+    /// The withdrawals of lists whose patients some batch may still have.
+    premature: BTreeSet<Digest>,
+}
+
+impl Queue {
+    fn new(mut changes: Vec<Queued>, mut last_places: LastPlaces, history: &History) -> Self {
+        for done in changes.iter().filter(|it| it.pending.is_done_in(history)) {
+            note_done(&mut last_places, done.rank);
+        }
+        changes.retain(|it| !it.pending.is_settled_in(history));
+        changes.sort_by_key(Queued::place);
+        let is_premature =
+            |it: &&Queued| it.pending.withdrawn().is_some_and(|it| history.is_being_erased(&it));
+        let premature = changes.iter().filter(is_premature).map(|it| it.digest).collect();
+        Self { unsettled: changes, last_places, premature }
+    }
+
+    fn live(&self) -> impl Iterator<Item = &Queued> {
+        self.unsettled.iter().filter(|it| !matches!(it.stage, Stage::Failed(_)))
+    }
+
+    fn find(&self, digest: &Digest) -> Option<&Queued> {
+        self.unsettled.iter().find(|it| it.digest == *digest)
+    }
+
+    /// Why a change must never be merged, unless its hospital sends it anew.
+    fn obstacle_to(&self, change: &Queued) -> Option<Failure> {
+        let (name, reach) = (change.pending.name(), change.rank.reach);
+        let has_passed = |it: &&Queued| matches!(it.stage, Stage::Passed | Stage::Admitted(_));
+        let brings_rows = |it: &&Queued| it.pending.batch().is_some() && it.must_precede(change);
+        if self.unsettled.iter().any(|newer| newer.supersedes(change)) {
+            // No refusal, since this party may have signed it already.
+            Some(Failure::Unavailable(format!("a newer upload of {name} has ended this one")))
+        } else if self
+            .last_places
+            .iter()
+            .any(|(it, &place)| place > change.place() && !it.commutes_with(reach))
+        {
+            Some(Failure::Refused(format!(
+                "the change to {name} was held up, and one that you sent later has gone in first, so it is not made. \
+                 If you send it again, it takes effect after that one"
+            )))
+        } else if self.premature.contains(&change.digest) {
+            Some(must_stay(change.pending.withdrawn()?))
+        } else if reach == Reach::EndsList {
+            let earlier = self.live().filter(has_passed).find(brings_rows)?.pending.name();
+            let list = change.pending.withdrawn()?;
+            Some(Failure::Refused(format!("{list} applies to {earlier}, which still waits, so it must stay")))
+        } else {
+            None
+        }
+    }
+
+    /// The changes that this one waits for.
+    pub(super) fn ahead_of(&self, digest: &Digest) -> impl Iterator<Item = &Queued> {
+        let change = self.find(digest);
+        self.live().filter(move |it| it.is_advancing && change.is_some_and(|change| it.must_precede(change)))
+    }
+
+    /// Whether a newer try under its name has ended this one, and may yet go in.
+    pub(super) fn has_successor(&self, digest: &Digest) -> bool {
+        self.find(digest).is_some_and(|old| self.live().any(|it| it.is_advancing && it.supersedes(old)))
+    }
+
+    /// Those of `offered` that can share the next entry, and overtake nothing.
+    fn due(&self, offered: &BTreeSet<Digest>) -> Vec<Digest> {
+        let mut due = Vec::<&Queued>::new();
+        for change in self.live().filter(|it| offered.contains(&it.digest) && self.obstacle_to(it).is_none())
+        {
+            let is_due =
+                |ahead: &Queued| due.iter().any(|it| it.digest == ahead.digest || it.is_try_beside(ahead));
+            if self.ahead_of(&change.digest).all(is_due) {
+                due.push(change);
+            }
+        }
+        due.into_iter().map(|it| it.digest).collect()
+    }
+
+    /// What the hospital makes its next stamp from.
+    pub(super) fn places(&self) -> Places {
+        let given =
+            self.unsettled.iter().map(|it| it.rank.stamp.sent).chain(self.last_places.values().copied());
+        let waiting = self.unsettled.iter().filter(|it| it.place() > 0 && self.obstacle_to(it).is_none());
+        Places {
+            last: given.fold(now_us(), u64::max),
+            waiting: waiting.rev().map(|it| (it.pending.intent(), it.place())).collect(),
+        }
+    }
+}
+
+pub(super) fn note_done(last_places: &mut LastPlaces, rank: Rank) {
+    let last = last_places.entry(rank.reach).or_default();
+    *last = rank.stamp.place.max(*last);
+}
+
+pub(super) fn must_stay(list: trefoil_store::BatchName) -> Failure {
+    Failure::Refused(format!("{list} names patients who are not yet erased, so it must stay"))
+}
+
+fn now_us() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}
+
+impl Ledger {
+    pub(super) fn queue_of(&self, hospital: u32) -> Queue {
+        let (changes, last_places) = self.intake.changes_of(hospital);
+        Queue::new(changes, last_places, &self.log.history())
+    }
+
+    fn queues(&self) -> Vec<Queue> {
+        let hospitals = BTreeSet::from_iter(self.intake.hospitals().into_values());
+        hospitals.into_iter().map(|hospital| self.queue_of(hospital)).collect()
+    }
+
+    /// Ends the changes in `queue` that must never be merged.
+    pub(super) async fn end_obstructed(&self, queue: &Queue) -> Result<(), StoreError> {
+        let obstructed = Vec::from_iter(queue.live().filter_map(|it| Some((it, queue.obstacle_to(it)?))));
+        for (change, why) in obstructed {
+            self.intake.end(&change.digest, change.rank.stamp, why).await?;
+        }
+        Ok(())
+    }
+
+    /// Drops the changes that are settled or abandoned, and ends those that must never be merged.
+    pub(super) async fn tidy_intake(&self) -> Result<(), StoreError> {
+        for queue in self.queues() {
+            self.end_obstructed(&queue).await?;
+        }
+        self.intake.forget(&self.log).await
+    }
+
+    /// For the proposer: those of `offered` that can share the next entry, and overtake nothing, in their order.
+    pub(super) fn due_among(&self, offered: impl IntoIterator<Item = Digest>) -> Vec<Digest> {
+        let offered = offered.into_iter().collect();
+        self.queues().iter().flat_map(|queue| queue.due(&offered)).collect()
+    }
+
+    /// The `proposed` changes as their entry lists them. That decides which rows a correction reaches, so it is not the
+    /// proposer's to choose. Those that do not wait here come first.
+    pub(super) fn in_order_of_sending(&self, proposed: &[Digest]) -> Result<Vec<Digest>, Failure> {
+        let mut keys = BTreeMap::new();
+        for queue in self.queues() {
+            let own = Vec::from_iter(proposed.iter().filter_map(|digest| queue.find(digest)));
+            if !own.is_sorted_by_key(|it| it.place()) || own.iter().any(|it| queue.obstacle_to(it).is_some())
+            {
+                let why = "a merge was proposed against the order in which a hospital sent its changes";
+                return Err(Failure::Unavailable(why.into()));
+            }
+            for change @ Queued { digest, pending, .. } in own {
+                let is_list = pending.batch().is_some_and(|batch| batch.kind == BatchKind::Patients);
+                keys.insert(
+                    *digest,
+                    (pending.name().hospital, change.place(), is_list, pending.name().clone()),
+                );
+            }
+        }
+        let mut sorted = proposed.to_vec();
+        sorted.sort_by_key(|digest| keys.get(digest));
+        Ok(sorted)
+    }
+}
