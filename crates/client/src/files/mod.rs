@@ -78,7 +78,7 @@ impl Action {
 }
 
 impl Export {
-    fn actions(&self) -> Vec<&Action> {
+    pub(crate) fn actions(&self) -> Vec<&Action> {
         match &self.sources {
             Sources::Files(files) => files.iter().map(|(action, _)| action).collect(),
             Sources::Queries(_, queries) => queries.iter().map(|(action, _)| action).collect(),

@@ -14,8 +14,8 @@ use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
 use trefoil_schema::Extent;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
-    Batch, BatchKind, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position,
-    RecordedSchema, Revision, SchemaId, Snapshot, shares_of,
+    Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position, RecordedSchema,
+    Revision, SchemaId, Snapshot, shares_of,
 };
 use trefoil_wire::{Party, Signature};
 
@@ -374,8 +374,9 @@ impl Commit {
     fn change_for(&self, order: &MergeCommand, parent: &Pinned) -> Result<(Change, bool), Failure> {
         let stale = |why: &str| Err(Failure::Unavailable(format!("a merge was proposed {why}")));
         let (mut change, mut names, mut resent) = (Change::default(), BTreeSet::new(), 0);
+        let sorted = self.ledger.in_order_of_sending(&order.pending_changes)?;
         let pending_changes: Vec<_> =
-            order.pending_changes.iter().map(|digest| self.ledger.intake.look_up(digest)).collect();
+            sorted.iter().map(|digest| self.ledger.intake.look_up(digest)).collect();
         let history = self.ledger.log.history();
         if history.head() != order.parent {
             return stale("on another snapshot than the newest");
@@ -399,8 +400,6 @@ impl Commit {
                 PendingChange::Withdraw(name) => change.withdrawn.push(name),
             }
         }
-        // Their order decides which rows their lists reach, so it is not the proposer's to choose.
-        change.added.sort_by_key(|batch| (batch.kind == BatchKind::Patients, batch.name.clone()));
         if let Some(erasure) = &order.erasure {
             if !names.is_empty() || order.anew || order.schema != parent.manifest.schema {
                 return stale("that would erase and change rows too");

@@ -8,7 +8,7 @@ use trefoil_store::{Batch, Digest, Snapshot};
 
 use super::*;
 use crate::ledger::Storage;
-use crate::ledger::intake::Stage;
+use crate::ledger::intake::{PendingChange, Stage};
 use crate::ledger::merge::MergeCommand;
 use crate::ledger::tests::cluster::Cluster;
 use crate::testing::eventually;
