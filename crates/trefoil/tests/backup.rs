@@ -128,6 +128,22 @@ fn three_wiped_parties_come_back_from_backups_taken_under_load() {
 }
 
 #[test]
+#[should_panic(expected = "it reopens before the hospital has repeated its list")]
+fn known_issue_reopen_takes_the_operator_s_word_for_the_hospitals() {
+    let network = guarded();
+    (0..3).for_each(|party| _ = back_up(&network, party));
+    network.write("list.csv", "person\n7\n");
+    run(&network, "hospital-1", "withdraw", &["--patients", "list.csv"]).succeeds();
+    wipe(&network, &[0, 1, 2]);
+    (0..3).for_each(|party| _ = restore(&network, party).succeeds());
+    assert_ne!(
+        operate(&network, 0, REOPEN).code,
+        Some(0),
+        "it reopens before the hospital has repeated its list"
+    );
+}
+
+#[test]
 fn nothing_comes_back_unasked_when_all_three_go_back() {
     let network = guarded();
     let ticket = detach(&network, &["--detach", COUNT]);

@@ -634,7 +634,7 @@ fn a_party_shows_a_forked_log() {
 #[test]
 fn a_backup_is_copied_over_a_store_that_had_gone_on() {
     let (mut site, _) = aged();
-    offline(&mut site, &format!("mkdir long; mv {DISKS} long; cp -a early/* ."));
+    offline(&mut site, &format!("mkdir long; mv {DISKS} 1.notes long; cp -a early/* ."));
     upload(&site, "rival");
     offline(&mut site, "for p in 0 1 2; do cp -a long/store-$p/. store-$p; done; mv 1.notes aside");
     await_status(&site, Some(4), "two different snapshots with the number 2");

@@ -67,7 +67,7 @@ fn a_lost_batch_can_be_given_up_and_no_receipt_is_passed_over_for_its_signatures
         saved["signatures"][1] = saved["signatures"][0].clone();
         site.write(file, &saved.to_string());
     }
-    site.expect("batches --profile 1 --give-up one", 2, "no change");
+    site.expect("batches --profile 1 --give-up new", 2, "no change");
     site.ok("batches --profile 1 --give-up faulty");
     repeat(&site, &["upload --batch corrected visits=FILE", LIST, WITHDRAWAL], "1");
 }

@@ -152,7 +152,7 @@ fn batches_that_are_uploaded_again_end_the_hospitals_alarm() {
 fn a_backup_that_is_copied_over_a_newer_store_is_a_fork_that_operators_decide() {
     let mut site = founded(None);
     let restored = upload(&site, "two");
-    offline(&mut site, &format!("mkdir backup; mv {DISKS} backup"));
+    offline(&mut site, &format!("mkdir backup; mv {DISKS} 1.notes backup"));
     let night = upload(&site, "night");
     offline(&mut site, "for p in 0 1 2; do cp -a backup/store-$p/. store-$p; done");
     await_stop(&site, 4, "two different snapshots with the number 1");
@@ -171,6 +171,7 @@ fn a_rival_in_one_store_is_dropped_beside_a_coordinator_of_another_name() {
     offline(&mut site, &format!("mkdir old rival; cp -a {DISKS} old"));
     upload(&site, "rival");
     offline(&mut site, &format!("mv {DISKS} rival; mv old/* ."));
+    site.ok("batches --profile 1 --give-up rival");
     let receipt = upload(&site, "two");
     site.write("standby", &site.read("coordinator-1").replace("name = \"a\"", "name = \"b\""));
     offline(&mut site, "cp -a rival/store-1/log store-1");

@@ -273,7 +273,7 @@ impl Losses {
         }
         let lost = self.admit(|it| it.name() == name && matches!(it.step, Step::Send { .. }))?;
         let step = Step::Send { replaces: options.replaces.clone() };
-        if lost.is_some_and(|it| !it.saved.is_given_up && it.step != step) {
+        if lost.is_some_and(|it| !it.saved.is_given_up && it.saved.options.is_some() && it.step != step) {
             return Err(
                 self.refusal(&format!("{name:?} was lost, and must replace just what it had replaced"))
             );
@@ -348,6 +348,8 @@ mod tests {
                 .unwrap()
         });
         assert!(losses(&bare, &[]).missing().map(Missing::name).eq(["fix", "night", "a-list"]));
+        let replacing = Options { replaces: Some("old".into()), ..Options::default() };
+        assert!(losses(&bare, &[]).admit_batch("fix", &replacing).is_ok(), "its options are not known");
     }
 
     #[test]

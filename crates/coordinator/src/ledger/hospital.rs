@@ -152,13 +152,13 @@ impl UploadSession {
             check_erased(&ledger.log.history(), &pending)?;
             self.uploads.check_room(batch).await?;
         }
-        let is_arriving = !is_settled && {
+        if !is_settled {
             let _claimed = ledger.claim(batch.folder()).await?;
-            ledger.intake.enter_at(pending.clone(), Stage::Arriving, rank)? == Stage::Arriving
-        };
+            ledger.intake.enter_at(pending.clone(), Stage::Arriving, rank)?;
+        }
         ledger.end_obstructed(&ledger.queue_of(self.hospital)).await?;
         ledger.intake.announce(self.connection, false);
-        if is_arriving {
+        if !is_settled && matches!(ledger.intake.look_up(&pending.digest()), Some((_, Stage::Arriving))) {
             let missing = self.lacking(batch).await?;
             let wanted = missing.iter().copied().collect();
             *self.transfer.lock() = Some(Transfer {

@@ -360,8 +360,11 @@ impl Commit {
     ) -> Vec<(Instant, Digest, PendingChange)> {
         let retain_due = |admitted: &mut Vec<(Instant, Digest, PendingChange)>| {
             let due = BTreeSet::from_iter(self.ledger.due_among(admitted.iter().map(|it| it.1)));
-            admitted.retain(|(_, digest, _)| due.contains(digest));
+            admitted.retain(|(_, digest, _)| {
+                due.contains(digest) || self.ledger.intake.look_up(digest).is_none()
+            });
         };
+        admitted.retain(|(.., pending)| !pending.is_settled_in(&self.ledger.log.history()));
         retain_due(&mut admitted);
         let is_resent =
             |(.., pending): &(_, _, PendingChange)| matches!(pending, PendingChange::Resend { .. });
@@ -589,14 +592,17 @@ mod tests {
         cluster.started()
     }
 
-    /// Uploads one person under the name "night", once `after` others wait for the window. Returns the snapshot's number.
+    /// Uploads one person under the name "night", once `after` others wait or have ended. Returns the snapshot's number.
     async fn upload_after(cluster: &Cluster, after: usize, hospital: u32) -> Result<u64, Failure> {
         let ledger = cluster.ledger(0);
         let waiting = || {
             let changes = Vec::from_iter(ledger.intake.subscribe().borrow().waiting.keys().copied());
             changes
                 .iter()
-                .filter(|it| matches!(ledger.commit.report_wait(it), Reply::Waiting(Wait::Window(_))))
+                .filter(|it| {
+                    matches!(ledger.commit.report_wait(it), Reply::Waiting(Wait::Window(_)))
+                        || matches!(ledger.intake.look_up(it), Some((_, Stage::Failed(_))))
+                })
                 .count()
         };
         crate::testing::eventually(async || waiting() >= after).await;

@@ -249,8 +249,9 @@ async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(),
         arguments.name.unwrap_or_else(|| format!("patients-{:016x}", u64::from_le_bytes(random_bytes())));
     let export =
         arguments.options.export(Vec::from_iter(arguments.patients.map(|file| (Action::Withdraw, file))))?;
+    let sent = arguments.sending.send(&arguments.profile, &name, export, Duplicates::Allow).await;
     let Done { acknowledgment, .. } =
-        arguments.sending.send(&arguments.profile, &name, export, Duplicates::Allow).await?;
+        sent.inspect_err(|_| warn(&format!("To repeat this list, give --name {name}.")))?;
     let number = acknowledgment.receipt.fate.added.number;
     for table in unreached {
         warn(&format!(

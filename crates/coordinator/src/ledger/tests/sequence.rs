@@ -175,3 +175,21 @@ async fn a_lost_batch_does_not_bring_back_the_patients_of_a_withdrawn_list() {
     cluster.correct(1, "rest", insert(), &[1], Some("first")).await.unwrap();
     assert_eq!(visits(&cluster).await, [1]);
 }
+
+#[tokio::test]
+async fn a_list_whose_merge_was_given_up_does_not_come_back_after_later_rows() {
+    let cluster = cluster();
+    cluster.correct(1, "monday", insert(), &[1], None).await.unwrap();
+    let give_up = async {
+        drop(until_waiting(&cluster, cluster.correct(1, "list", Action::Withdraw, &[7], None)).await);
+        let intake = &cluster.ledger(0).intake;
+        intake.hospitals().keys().for_each(|it| intake.fail(it, Failure::Unavailable("given up".into())));
+    };
+    without_merges(&cluster, give_up).await;
+    cluster.correct(1, "tuesday", insert(), &[7], None).await.unwrap();
+    cluster.kill_party(0);
+    cluster.start_party(0);
+    cluster.await_ready();
+    cluster.correct(1, "wednesday", insert(), &[8], None).await.unwrap();
+    assert_eq!(visits(&cluster).await, [1, 7, 8]);
+}
