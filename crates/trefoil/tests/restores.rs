@@ -9,10 +9,10 @@ use crate::support::{Ended, eventually};
 
 const NODES: [&str; 6] =
     ["coordinator-0", "coordinator-1", "coordinator-2", "worker-0", "worker-1", "worker-2"];
-const DISKS: &str = "store-? catalog-?";
+pub const DISKS: &str = "store-? catalog-?";
 
 /// A network whose log has pages of `page_entries`, if given, and to which hospital 1 has sent the batch "one".
-fn founded(page_entries: Option<u16>) -> Site {
+pub fn founded(page_entries: Option<u16>) -> Site {
     let mut site = Site::new();
     site.agree("--min-cell 0");
     for party in 0..3 {
@@ -46,12 +46,12 @@ fn path(site: &Site, name: &str) -> PathBuf {
     site.folder.path().join(name)
 }
 
-fn shell(site: &Site, script: &str) -> String {
+pub fn shell(site: &Site, script: &str) -> String {
     Ended::of(Command::new("sh").args(["-ec", script]).current_dir(&site.folder)).succeeds()
 }
 
 /// Runs a script while all nodes are down.
-fn offline(site: &mut Site, script: &str) {
+pub fn offline(site: &mut Site, script: &str) {
     site.nodes.values_mut().for_each(stop);
     shell(site, script);
     NODES.iter().for_each(|name| site.spawn(name));
@@ -138,7 +138,11 @@ fn batches_that_are_uploaded_again_end_the_hospitals_alarm() {
     offline(&mut site, &format!("mkdir old; cp -a {DISKS} old"));
     upload(&site, "two");
     offline(&mut site, &format!("rm -r {DISKS}; mv old/* ."));
+    site.expect("upload --profile 1 --work-dir work --batch three visits=visits.csv", 2, "lost changes");
+    // From a machine without the receipts.
+    shell(&site, "mv 1.notes aside");
     upload(&site, "three");
+    shell(&site, "mv aside/* 1.notes");
     site.expect("batches --profile 1", 4, "no longer has snapshot 2");
     upload(&site, "two");
     site.ok("batches --profile 1");
@@ -148,7 +152,7 @@ fn batches_that_are_uploaded_again_end_the_hospitals_alarm() {
 fn a_backup_that_is_copied_over_a_newer_store_is_a_fork_that_operators_decide() {
     let mut site = founded(None);
     let restored = upload(&site, "two");
-    offline(&mut site, &format!("mkdir backup; mv {DISKS} backup"));
+    offline(&mut site, &format!("mkdir backup; mv {DISKS} 1.notes backup"));
     let night = upload(&site, "night");
     offline(&mut site, "for p in 0 1 2; do cp -a backup/store-$p/. store-$p; done");
     await_stop(&site, 4, "two different snapshots with the number 1");
@@ -167,6 +171,7 @@ fn a_rival_in_one_store_is_dropped_beside_a_coordinator_of_another_name() {
     offline(&mut site, &format!("mkdir old rival; cp -a {DISKS} old"));
     upload(&site, "rival");
     offline(&mut site, &format!("mv {DISKS} rival; mv old/* ."));
+    site.ok("batches --profile 1 --give-up rival");
     let receipt = upload(&site, "two");
     site.write("standby", &site.read("coordinator-1").replace("name = \"a\"", "name = \"b\""));
     offline(&mut site, "cp -a rival/store-1/log store-1");
