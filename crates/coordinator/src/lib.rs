@@ -136,7 +136,7 @@ async fn stand_and_serve(
     catalog: Arc<dyn Catalog>,
     prober: &Arc<Prober>,
 ) -> Result<(), NodeError> {
-    let schema = RecordedSchema::new(SchemaVersion::first(definition_of(&config.network))?);
+    let schema = RecordedSchema::first(SchemaVersion::first(definition_of(&config.network))?);
     let vocabularies = Vocabularies::new(own.vocabularies.clone(), endpoint.clone(), &schema.version.schema);
     let schemas = Schemas::open(&config.store, schema)?;
     let shares = Shares::open(&config.store)?;

@@ -5,6 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trefoil_schema::{SchemaError, SchemaRecord, SchemaVersion, Sizes};
+use trefoil_wire::Release;
 
 use crate::{Dataset, Digest, decode, encode};
 
@@ -78,8 +79,10 @@ pub struct RecordedSchema {
     pub id: SchemaId,
     /// What the record says.
     pub version: SchemaVersion,
-    /// The encoding of its [`SchemaRecord`].
+    /// The encoding of its [`SchemaRecord`], and then that of `first_format`, which a reader may skip.
     pub record: Bytes,
+    /// The stored format in which the network began. Formats 1 and 2 do not record it.
+    first_format: Option<u32>,
 }
 
 /// Why a schema's record cannot be used.
@@ -99,12 +102,29 @@ pub enum RecordError {
 impl RecordedSchema {
     /// Records a version.
     pub fn new(version: SchemaVersion) -> Self {
-        let record = Bytes::from(encode(&version.record()));
-        Self {
-            id: SchemaId { version: version.number, digest: SchemaId::digest_of(&record) },
-            version,
-            record,
-        }
+        Self::with_first_format(version, None)
+    }
+
+    /// Records the version with which a network begins under this release.
+    pub fn first(version: SchemaVersion) -> Self {
+        Self::with_first_format(version, Some(Release::own().stored))
+    }
+
+    /// Records another version or layout of the same network.
+    pub fn followed_by(&self, version: SchemaVersion) -> Self {
+        Self::with_first_format(version, self.first_format)
+    }
+
+    fn with_first_format(version: SchemaVersion, first_format: Option<u32>) -> Self {
+        let mut record = encode(&version.record());
+        record.extend(first_format.iter().flat_map(encode));
+        let id = SchemaId { version: version.number, digest: SchemaId::digest_of(&record) };
+        Self { id, version, record: record.into(), first_format }
+    }
+
+    /// The earliest stored format that a network with this record can have.
+    pub fn format(&self) -> u32 {
+        self.version.format().max(self.first_format.unwrap_or_default())
     }
 
     /// Reads the record that `id` names, wherever the bytes came from.
@@ -112,8 +132,15 @@ impl RecordedSchema {
         if !id.matches(&record) {
             return Err(RecordError::WrongDigest(id));
         }
-        let version =
-            decode::<SchemaRecord>(&record).ok_or(RecordError::UnknownFormat(id))?.into_version()?;
-        Ok(Self { id, version, record })
+        let (version, rest) =
+            postcard::take_from_bytes::<SchemaRecord>(&record).or(Err(RecordError::UnknownFormat(id)))?;
+        Ok(Self { id, version: version.into_version()?, first_format: decode(rest), record })
+    }
+
+    /// Reads a record whose name is not known. `None` if the bytes are no record.
+    pub fn read_unnamed(record: Bytes) -> Option<Self> {
+        // A record begins with the version's number.
+        let id = SchemaId { version: decode(&record)?, digest: SchemaId::digest_of(&record) };
+        Self::read(id, record).ok()
     }
 }

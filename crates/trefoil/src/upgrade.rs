@@ -6,8 +6,7 @@ use trefoil_coordinator::upgrades::Votes;
 use trefoil_node::{Config, CoordinatorConfig};
 use trefoil_protocol::upgrade::{Inquiry, Line, Report};
 use trefoil_records::{Motion, Step, Tally};
-use trefoil_schema::SchemaRecord;
-use trefoil_store::{Files, StoreError, catalog, decode, encode};
+use trefoil_store::{Files, RecordedSchema, StoreError, catalog, decode, encode};
 use trefoil_wire::{Endpoint, PARTIES, Release};
 
 use crate::failure::{Blame, Exit, Failure};
@@ -106,13 +105,14 @@ fn print_votes(tally: &Tally, written_format: u32) {
 }
 
 /// The latest format of any layout that the party has signed for. A network that began in it has no certificate to say so.
+/// A network without a snapshot begins in this release's.
 async fn written_format(store: &str) -> Result<u32, StoreError> {
-    let (records, mut format) = (Files::schemas(store)?, 1);
+    let (records, mut format) = (Files::schemas(store)?, None);
     for name in records.list().await? {
-        let record = records.get(&name).await?.and_then(|bytes| decode::<SchemaRecord>(&bytes));
-        format = record.and_then(|it| it.into_version().ok()).map_or(format, |it| it.format().max(format));
+        let record = records.get(&name).await?.and_then(|bytes| RecordedSchema::read_unnamed(bytes.into()));
+        format = format.max(Some(record.map_or(1, |it| it.format())));
     }
-    Ok(format)
+    Ok(format.unwrap_or(Release::own().stored))
 }
 
 struct Operator {

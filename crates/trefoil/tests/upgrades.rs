@@ -281,9 +281,9 @@ fn a_switch_needs_all_three_and_stragglers_follow_it_until_finalizing_ends_the_w
 
     // Party 0's vote has taken a number, so the others may have to vote twice.
     eventually(|| {
-        (site.agree(&["finalize", new]), status(1)).1.contains(&format!("In force: {new}, storing format 3"))
+        (site.agree(&["finalize", new]), status(1)).1.contains(&format!("In force: {new}, storing format 4"))
     });
-    site.operate(1, &["activate", old]).fails(2, &["cannot read format 3"]);
+    site.operate(1, &["activate", old]).fails(2, &["cannot read format 4"]);
     assert!(site.all_run(new) && site.count() == 2);
 }
 
@@ -318,9 +318,9 @@ fn a_network_that_began_in_a_later_format_says_so_and_votes_for_no_release_that_
     network.write("visits.csv", "person,day,code\n1,2024-02-29,530\n");
     crate::records::run(&network, "hospital-1", "upload", &["--batch", "a", "visits=visits.csv"]).succeeds();
     let operate = |line: &str| crate::backup::operate(&network, 1, &format!("upgrade {line}"));
-    assert!(operate("status").succeeds().contains("Format 2 is stored"));
-    operate("activate 0.1.0-e28-s1 --offline votes").fails(2, &["cannot read format 2"]);
+    assert!(operate("status").succeeds().contains("Format 3 is stored"));
+    operate("activate 0.1.0-e30-s2 --offline votes").fails(2, &["cannot read format 3"]);
     assert!(
-        operate("activate 9.0.0-e99-s2 --offline votes").succeeds().contains("storing format 2 (step 1)")
+        operate("activate 9.0.0-e99-s3 --offline votes").succeeds().contains("storing format 3 (step 1)")
     );
 }

@@ -51,6 +51,8 @@ pub(super) struct Targets {
     current: SchemaId,
     /// The stored format that the parties had finalized.
     pub(super) finalized: u32,
+    /// The stored format in force.
+    format: u32,
     /// The same version, in this release's layout.
     pub(super) unchanged: Arc<RecordedSchema>,
     /// The next version, if the network file asks for one.
@@ -62,12 +64,12 @@ pub(super) struct Targets {
 impl Targets {
     fn new(current: Arc<RecordedSchema>, wanted: &Definition, finalized: u32) -> Result<Self, SchemaError> {
         // A network that began in a later format has no earlier release to go back to.
-        let (version, format) = (&current.version, finalized.max(current.version.format()));
+        let (version, format) = (&current.version, finalized.max(current.format()));
         let changed = (!version.has_definition(wanted))
-            .then(|| version.next(wanted).map(|next| Arc::new(RecordedSchema::new(next.in_format(format)))));
+            .then(|| version.next(wanted).map(|next| Arc::new(current.followed_by(next.in_format(format)))));
         let anew = version.laid_out_anew()?.in_format(format);
-        let unchanged = if anew == *version { current.clone() } else { Arc::new(RecordedSchema::new(anew)) };
-        Ok(Self { current: current.id, finalized, unchanged, changed, starts_over: false })
+        let unchanged = if anew == *version { current.clone() } else { Arc::new(current.followed_by(anew)) };
+        Ok(Self { current: current.id, finalized, format, unchanged, changed, starts_over: false })
     }
 
     /// The next version, if the network file asks for one that the data can follow.
@@ -194,6 +196,14 @@ impl Ledger {
         Ok(schema)
     }
 
+    /// The stored format in force: the one that was last finalized, or else the one in which the network began.
+    ///
+    /// It never falls, and waits until this party has caught up. Another party may hear of a rise a moment later.
+    pub async fn stored_format(self: &Arc<Self>) -> Result<u32, Failure> {
+        let manifest = self.pin_newest().await?.manifest;
+        Ok(self.targets_after(&manifest).await?.format)
+    }
+
     /// The version that this party's own network file asks for, if the snapshot with `manifest` has yet to change to it.
     pub(crate) async fn pending_schema(
         self: &Arc<Self>,
@@ -230,10 +240,12 @@ impl Ledger {
         }
         let (current, first) = (self.schema_of(manifest).await?, self.parts.schemas.first.clone());
         let _turn = self.parts.schemas.parsing.lock().await;
-        let targets = blocking(move || Targets::new(current, &first.version.definition, finalized)).await?;
+        let (from, wanted) = (current.clone(), first.clone());
+        let targets = blocking(move || Targets::new(from, &wanted.version.definition, finalized)).await?;
         let mut targets = targets.map_err(|error| Failure::Refused(error.to_string()))?;
         if is_empty && matches!(targets.changed, Some(Err(_))) {
-            (targets.changed, targets.starts_over) = (Some(Ok(self.parts.schemas.first.clone())), true);
+            let first = current.followed_by(first.version.clone().in_format(targets.format));
+            (targets.changed, targets.starts_over) = (Some(Ok(first.into())), true);
         }
         if let Some(Err(error)) = &targets.changed {
             tracing::error!(%error, "the network file's schema is not applied, and {} stays", targets.current);
@@ -348,6 +360,24 @@ mod tests {
             let targets = Targets::new(current.clone(), &wanted, finalized).unwrap();
             assert_eq!(targets.unchanged.id == current.id, stored == written);
             assert_eq!(targets.next_version().unwrap().version.format(), written);
+            assert_eq!(targets.format, written);
+        }
+    }
+
+    #[test]
+    fn a_network_keeps_the_format_in_which_it_began_through_every_version() {
+        let ddl = "CREATE TABLE t (a INT)".into();
+        let definition = Definition { ddl, hospitals: 2, capacities: Vec::new() };
+        let wanted = Definition { hospitals: 3, ..definition.clone() };
+        let (first, own) = (SchemaVersion::first(definition).unwrap(), trefoil_wire::Release::own().stored);
+        for (began, format) in [(RecordedSchema::new(first.clone()), 1), (RecordedSchema::first(first), own)]
+        {
+            let targets = Targets::new(began.into(), &wanted, 1).unwrap();
+            assert_eq!((targets.format, targets.unchanged.id), (format, targets.current));
+            let next = targets.next_version().unwrap();
+            let next = Arc::new(RecordedSchema::read(next.id, next.record.clone()).unwrap());
+            assert_eq!(Targets::new(next.clone(), &wanted, 1).unwrap().format, format);
+            assert_eq!(Targets::new(next, &wanted, own).unwrap().format, own);
         }
     }
 }

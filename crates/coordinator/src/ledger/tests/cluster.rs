@@ -127,7 +127,7 @@ impl Cluster {
         let hospitals = (1..=HOSPITALS).map(|k| (k, keys.profile(Role::Hospital(k)).unwrap())).collect();
         let (schema, folder) = (Schema::parse(ddl, HOSPITALS).unwrap(), TempDir::new().unwrap());
         let first_schema =
-            RecordedSchema::new(SchemaVersion::first(definition_of(&keys.network)).unwrap()).id;
+            RecordedSchema::first(SchemaVersion::first(definition_of(&keys.network)).unwrap()).id;
         Self {
             nodes: Default::default(),
             network: keys.network.clone(),
