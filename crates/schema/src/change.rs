@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use crate::{Column, Domain, HOSPITAL_COLUMN, Privacy, Schema, SchemaError, Table, TablePrivacy};
+use crate::{Column, Domain, HOSPITAL_COLUMN, Privacy, Schema, SchemaError, Table, TablePrivacy, Type};
 
 /// One difference between two schemas, for the operators who are to sign it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -141,8 +141,15 @@ impl Comparison {
         let Some(factor) = old.ty.factor_to(new.ty) else {
             return self.refuse(subject, format!("cannot go from {} to {} without loss", old.ty, new.ty));
         };
-        if old.ty != new.ty {
-            self.allow(subject, format!("goes from {} to {}", old.ty, new.ty));
+        let [before, now] = [old, new].map(|column| match column.ty {
+            Type::Text { bytes } if column.is_padded => format!("CHAR({bytes})"),
+            ty => ty.to_string(),
+        });
+        if !old.is_padded && new.is_padded && old.may_end_in_a_space() {
+            let why = "stored texts may differ only in the spaces at their end";
+            self.refuse(subject, format!("cannot go from {before} to {now} without loss, since {why}"));
+        } else if before != now {
+            self.allow(subject, format!("goes from {before} to {now}"));
         }
         if let Some(value) = lost_value(old, new, factor) {
             self.refuse(subject, format!("{}, but stored rows may hold {value}", new.rule()));
@@ -215,7 +222,8 @@ fn lost_value(old: &Column, new: &Column, factor: i128) -> Option<String> {
         (&Domain::Range { min, max }, _) => (min..=max).find(is_lost),
         (Domain::Ordinals(list), _) => list.iter().copied().find(is_lost),
         (Domain::Strings(strings), _) => {
-            return strings.iter().find(|text| !new.domain.has_text(text)).map(|text| format!("'{text}'"));
+            let mut texts = strings.iter().map(|text| if new.is_padded { text } else { old.compared(text) });
+            return texts.find(|text| !new.domain.has_text(text)).map(|text| format!("'{text}'"));
         }
         (Domain::Text { bytes }, Domain::Text { bytes: room }) if bytes <= room => None,
         (Domain::Text { bytes }, _) => return Some(format!("any text of up to {bytes} bytes")),

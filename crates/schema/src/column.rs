@@ -137,6 +137,15 @@ impl Column {
         if self.is_padded { text.trim_end_matches(' ') } else { text }
     }
 
+    /// Whether some of its values may be stored with spaces that count in no comparison.
+    pub fn may_have_padding(&self) -> bool {
+        self.is_padded && self.may_end_in_a_space()
+    }
+
+    pub(crate) fn may_end_in_a_space(&self) -> bool {
+        !matches!(&self.domain, Domain::Strings(all) if all.iter().all(|text| !text.ends_with(' ')))
+    }
+
     pub(crate) fn show(&self, ordinal: i128) -> String {
         self.ty.datum(ordinal).unwrap_or(Datum::Null).to_string()
     }

@@ -80,17 +80,6 @@ impl Schema {
         self.lists().iter().filter(|list| self.table(&list.name).is_some()).count()
     }
 
-    /// A list alone, as if it were the table of one of its targets, with only those columns.
-    pub fn of_list(&self, list: &List, target: usize) -> Schema {
-        let (mut schema, (first, encoded), (table, columns)) =
-            (Schema::of_nothing(), &list.targets[0], &list.targets[target]);
-        schema.add_list(self.tables[*table].name.clone(), &self.tables[*first], encoded);
-        for (own, &column) in schema.tables[0].columns.iter_mut().zip(columns) {
-            own.name.clone_from(&self.tables[*table].columns[column].name);
-        }
-        schema
-    }
-
     fn of_nothing() -> Schema {
         let (tables, table_groups, references, unheeded, misread, sets) = Default::default();
         Schema { tables, table_groups, references, vocabulary: None, unheeded, misread, sets }

@@ -1,7 +1,6 @@
 //! The log as it lies in memory, with an index of its batches.
 
-use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -162,6 +161,8 @@ pub struct History {
     turns: BTreeMap<BatchName, usize>,
     /// The lists of patients that are not withdrawn, by hospital and turn.
     patient_lists: BTreeMap<(u32, usize), BatchName>,
+    /// The lists of patients that apply to later batches too, until they are withdrawn.
+    standing: BTreeSet<BatchName>,
     /// By hospital.
     first_snapshots: BTreeMap<u32, u64>,
     /// For each snapshot that has been revised, the number of its latest revision.
@@ -258,30 +259,36 @@ impl History {
         self.first_snapshots.get(&hospital).copied().unwrap_or(u64::MAX)
     }
 
+    /// Whether this is a list of patients that applies to its hospital's later batches too.
+    pub fn stands(&self, list: &BatchName) -> bool {
+        self.standing.contains(list)
+    }
+
+    /// The lists of patients that apply to whatever this hospital sends next.
+    pub fn standing_lists(&self, hospital: u32) -> impl Iterator<Item = &BatchName> {
+        let lists = self.patient_lists.range((hospital, 0)..(hospital, usize::MAX));
+        lists.map(|(_, name)| name).filter(|name| self.stands(name))
+    }
+
     /// The lists of patients that apply to this batch of the log, and whose patients its shares may still have.
     pub fn lists_to_erase_from(&self, batch: &Batch) -> impl Iterator<Item = &Batch> + use<'_> {
-        let through = match batch.kind {
-            BatchKind::Rows if batch.manifest.rows() > 0 => self.turn_of(batch, 0),
-            BatchKind::Rewritten { through, .. } => through,
+        let first = match batch.kind {
+            BatchKind::Rows if batch.manifest.rows() > 0 => 0,
+            BatchKind::Rewritten { through, .. } => through.saturating_add(1),
             BatchKind::Rows | BatchKind::Patients => usize::MAX,
         };
-        let [after, end] = [through, usize::MAX].map(|turn| (batch.name.hospital, turn));
-        let lists = self.patient_lists.range((Bound::Excluded(after), Bound::Included(end)));
-        lists.filter_map(|(_, name)| Some(self.batch(name)?.0))
+        let (hospital, own_turn) = (batch.name.hospital, self.turn_of(batch, 0));
+        self.patient_lists
+            .range((hospital, first)..(hospital, usize::MAX))
+            .filter(move |((_, turn), name)| *turn > own_turn || self.stands(name))
+            .filter_map(|(_, name)| Some(self.batch(name)?.0))
     }
 
     /// Whether some raw batch may still have the patients of this list.
     pub fn is_being_erased(&self, list: &BatchName) -> bool {
-        let Some(&turn) = self
-            .turns
-            .get(list)
-            .filter(|&&turn| self.patient_lists.get(&(list.hospital, turn)) == Some(list))
-        else {
-            return false;
-        };
         let own = self.live_batches().filter(|batch| batch.name.hospital == list.hospital);
-        own.filter_map(|batch| self.lists_to_erase_from(batch).next())
-            .any(|first| self.turn_of(first, 0) <= turn)
+        self.batch(list).is_some_and(|(batch, _)| batch.kind == BatchKind::Patients)
+            && own.flat_map(|batch| self.lists_to_erase_from(batch)).any(|it| it.name == *list)
     }
 
     /// The number of the snapshot of which this one is a revision, or else its own.
@@ -375,6 +382,7 @@ impl History {
             self.first_snapshots.entry(hospital).or_insert(position.number);
             if batch.kind == BatchKind::Patients {
                 self.patient_lists.insert((hospital, turn), batch.name.clone());
+                self.standing.extend(snapshot.change.has_standing_lists.then(|| batch.name.clone()));
             }
             // A new sharing of the same rows changes nothing that a receipt says.
             let fate = self.end_sharing(&batch.name, position.number);
@@ -385,6 +393,7 @@ impl History {
         self.revisions.extend(snapshot.change.revision.as_ref().map(|it| (it.of, position.number)));
         for name in &snapshot.change.withdrawn {
             self.patient_lists.retain(|_, list| list != name);
+            self.standing.remove(name);
             self.end_sharing(name, position.number);
             self.batches.entry(name.clone()).and_modify(|(fate, _)| fate.withdrawn = Some(position));
         }

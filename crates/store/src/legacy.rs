@@ -75,9 +75,16 @@ fn no_batch() -> BatchName {
     BatchName { hospital: NO_HOSPITAL, name: String::new() }
 }
 
+/// A change has standing lists if its withdrawals, but for that one, end with this batch.
+fn standing_mark() -> BatchName {
+    BatchName { hospital: NO_HOSPITAL, name: "standing".into() }
+}
+
 impl Serialize for Change {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Change { added, withdrawn, revision } = self;
+        let Change { added, withdrawn, revision, has_standing_lists } = self;
+        let withdrawn =
+            Vec::from_iter(withdrawn.iter().cloned().chain(has_standing_lists.then(standing_mark)));
         if revision.is_none() && withdrawn.last() != Some(&no_batch()) {
             (added, withdrawn).serialize(serializer)
         } else {
@@ -104,7 +111,9 @@ impl<'de> Visitor<'de> for EitherChange {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Change, A::Error> {
         let (added, mut withdrawn): (_, Vec<BatchName>) = (next(&mut fields)?, next(&mut fields)?);
         let is_marked = withdrawn.pop_if(|last| *last == no_batch()).is_some();
-        Ok(Change { added, withdrawn, revision: if is_marked { next(&mut fields)? } else { None } })
+        let has_standing_lists = withdrawn.pop_if(|last| *last == standing_mark()).is_some();
+        let revision = if is_marked { next(&mut fields)? } else { None };
+        Ok(Change { added, withdrawn, revision, has_standing_lists })
     }
 }
 
@@ -147,7 +156,8 @@ mod tests {
         assert_eq!(encode(&plain), encode(&(&plain.added, &plain.withdrawn)));
         let revision = Some(crate::Revision { of: 3, manifest: Default::default() });
         let odd = Change { withdrawn: vec![no_batch()], ..Change::default() };
-        let changes = vec![Change { revision, ..Change::default() }, odd, plain];
+        let standing = Change { has_standing_lists: true, ..plain.clone() };
+        let changes = vec![Change { revision, ..Change::default() }, odd, standing, plain];
         assert_eq!(decode::<Vec<Change>>(&encode(&changes)), Some(changes));
     }
 }

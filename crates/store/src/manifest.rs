@@ -79,10 +79,10 @@ pub struct RecordedSchema {
     pub id: SchemaId,
     /// What the record says.
     pub version: SchemaVersion,
-    /// The encoding of its [`SchemaRecord`], and then that of `first_format`, which a reader may skip.
+    /// The encoding of its [`SchemaRecord`], and then that of `stated_format`, which a reader may skip.
     pub record: Bytes,
-    /// The stored format in which the network began. Formats 1 and 2 do not record it.
-    first_format: Option<u32>,
+    /// The stored format that was in force when it was recorded. Formats 1 and 2 do not state it.
+    stated_format: Option<u32>,
 }
 
 /// Why a schema's record cannot be used.
@@ -102,29 +102,26 @@ pub enum RecordError {
 impl RecordedSchema {
     /// Records a version.
     pub fn new(version: SchemaVersion) -> Self {
-        Self::with_first_format(version, None)
+        Self::in_format(version, 1)
     }
 
     /// Records the version with which a network begins under this release.
     pub fn first(version: SchemaVersion) -> Self {
-        Self::with_first_format(version, Some(Release::own().stored))
+        Self::in_format(version, Release::own().stored)
     }
 
-    /// Records another version or layout of the same network.
-    pub fn followed_by(&self, version: SchemaVersion) -> Self {
-        Self::with_first_format(version, self.first_format)
-    }
-
-    fn with_first_format(version: SchemaVersion, first_format: Option<u32>) -> Self {
+    /// Records a version for a network that has this stored format.
+    pub fn in_format(version: SchemaVersion, format: u32) -> Self {
+        let stated_format = (format >= 3).then_some(format);
         let mut record = encode(&version.record());
-        record.extend(first_format.iter().flat_map(encode));
+        record.extend(stated_format.iter().flat_map(encode));
         let id = SchemaId { version: version.number, digest: SchemaId::digest_of(&record) };
-        Self { id, version, record: record.into(), first_format }
+        Self { id, version, record: record.into(), stated_format }
     }
 
     /// The earliest stored format that a network with this record can have.
     pub fn format(&self) -> u32 {
-        self.version.format().max(self.first_format.unwrap_or_default())
+        self.version.format().max(self.stated_format.unwrap_or_default())
     }
 
     /// Reads the record that `id` names, wherever the bytes came from.
@@ -134,7 +131,7 @@ impl RecordedSchema {
         }
         let (version, rest) =
             postcard::take_from_bytes::<SchemaRecord>(&record).or(Err(RecordError::UnknownFormat(id)))?;
-        Ok(Self { id, version: version.into_version()?, first_format: decode(rest), record })
+        Ok(Self { id, version: version.into_version()?, stated_format: decode(rest), record })
     }
 
     /// Reads a record whose name is not known. `None` if the bytes are no record.

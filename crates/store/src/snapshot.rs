@@ -98,6 +98,8 @@ pub struct Change {
     pub withdrawn: Vec<BatchName>,
     /// If there is one, nothing else changes, and this entry's number names the revision.
     pub revision: Option<Revision>,
+    /// Whether it adds lists of patients that apply to later batches too, as all do from stored format 3 on.
+    pub has_standing_lists: bool,
 }
 
 /// A kept snapshot that is made again, without the patients who have withdrawn since.

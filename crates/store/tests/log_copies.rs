@@ -117,11 +117,7 @@ fn present(key: &PrivateKey) -> SigningKey {
 }
 
 fn change_of(bytes: usize) -> Change {
-    Change {
-        added: Vec::new(),
-        withdrawn: vec![BatchName { hospital: 1, name: "x".repeat(bytes) }],
-        revision: None,
-    }
+    Change { withdrawn: vec![BatchName { hospital: 1, name: "x".repeat(bytes) }], ..Change::default() }
 }
 
 #[tokio::test]

@@ -29,6 +29,9 @@ use super::running::Running;
 use super::sources::Job;
 use super::{Ledger, Pinned, Repair, blocking};
 
+/// The stored format from which a new list of patients applies to later batches too.
+pub(super) const STANDING_LISTS_FORMAT: u32 = 3;
+
 /// The proposer's word to make a snapshot. It names the pending changes and the schema, but cannot make any up.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct MergeCommand {
@@ -257,6 +260,10 @@ impl Commit {
                 (self.ledger.schema_of(&parent.manifest).await?, Some(*number))
             }
         };
+        // By the order's schema, since the parties do not hear at one moment that a format is finalized.
+        let has_standing_lists = schema.format() >= STANDING_LISTS_FORMAT
+            && change.added.iter().any(|it| it.kind == BatchKind::Patients);
+        let change = Change { has_standing_lists, ..change };
         let unknown =
             || Failure::Unavailable("a merge was to go on from a part that was not made here".into());
         let parts = self.ledger.parts_before(&order).await?.ok_or_else(unknown)?;

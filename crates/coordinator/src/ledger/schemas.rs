@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_protocol::schema::{self, Description, SchemaChange};
-use trefoil_schema::{Definition, SchemaError};
+use trefoil_schema::{Definition, SchemaError, SchemaVersion};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Files, Manifest, RecordedSchema, SchemaId, StoreError};
 
@@ -65,10 +65,10 @@ impl Targets {
     fn new(current: Arc<RecordedSchema>, wanted: &Definition, finalized: u32) -> Result<Self, SchemaError> {
         // A network that began in a later format has no earlier release to go back to.
         let (version, format) = (&current.version, finalized.max(current.format()));
-        let changed = (!version.has_definition(wanted))
-            .then(|| version.next(wanted).map(|next| Arc::new(current.followed_by(next.in_format(format)))));
-        let anew = version.laid_out_anew()?.in_format(format);
-        let unchanged = if anew == *version { current.clone() } else { Arc::new(current.followed_by(anew)) };
+        let recorded = |it: SchemaVersion| Arc::new(RecordedSchema::in_format(it.in_format(format), format));
+        let changed = (!version.has_definition(wanted)).then(|| version.next(wanted).map(recorded));
+        let anew = recorded(version.laid_out_anew()?);
+        let unchanged = if anew.id == current.id { current.clone() } else { anew };
         Ok(Self { current: current.id, finalized, format, unchanged, changed, starts_over: false })
     }
 
@@ -244,7 +244,8 @@ impl Ledger {
         let targets = blocking(move || Targets::new(from, &wanted.version.definition, finalized)).await?;
         let mut targets = targets.map_err(|error| Failure::Refused(error.to_string()))?;
         if is_empty && matches!(targets.changed, Some(Err(_))) {
-            let first = current.followed_by(first.version.clone().in_format(targets.format));
+            let first =
+                RecordedSchema::in_format(first.version.clone().in_format(targets.format), targets.format);
             (targets.changed, targets.starts_over) = (Some(Ok(first.into())), true);
         }
         if let Some(Err(error)) = &targets.changed {
@@ -345,8 +346,6 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_schema::SchemaVersion;
-
     use super::*;
 
     #[test]

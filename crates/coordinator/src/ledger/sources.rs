@@ -1,7 +1,8 @@
 //! What a merge reads, and in which of its jobs. Every party works that out for itself, from its own log.
 //!
 //! The rows of a snapshot are always what its raw batches give, each hospital's in their turn: a batch's lists take
-//! rows out of that hospital's earlier batches. The old timelines are only a short way there.
+//! rows out of that hospital's earlier batches, and a standing list of patients out of all. The old timelines are
+//! only a short way there.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +10,9 @@ use std::sync::Arc;
 
 use trefoil_ingest::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Corrections, Merge, Source, Stamp};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Batch, BatchKind, Change, Dataset, Manifest, RecordedSchema, SchemaId};
+use trefoil_store::{
+    Batch, BatchKind, BatchName, Change, Dataset, History, Manifest, RecordedSchema, SchemaId,
+};
 
 use super::Ledger;
 use super::intake::PendingChange;
@@ -32,6 +35,10 @@ impl Input {
     /// Its datasets without those of its lists.
     fn rows(&self) -> &[Dataset] {
         &self.manifest.datasets[..self.source().schema.table_groups.len()]
+    }
+
+    fn has_rows(&self) -> bool {
+        self.rows().iter().any(|dataset| !dataset.chunks.is_empty())
     }
 
     fn has_entries(&self) -> bool {
@@ -188,6 +195,12 @@ impl Job {
     }
 }
 
+/// For a batch of the log, or one that has this `place` in the next entry.
+fn stamp_of(history: &History, batch: &Batch, place: usize, stands: bool) -> Stamp {
+    let stamp = Stamp { hospital: batch.name.hospital, turn: history.turn_of(batch, place) };
+    if stands { stamp.standing() } else { stamp }
+}
+
 /// Years of batches take turns among their versions of the schema, and each version is parsed once.
 struct Reader<'a> {
     ledger: &'a Arc<Ledger>,
@@ -218,11 +231,12 @@ impl<'a> Reader<'a> {
             let batches = history
                 .batches()
                 .filter(|(it, fate)| fate.withdrawn.is_none() && wanted(it, fate.added.number));
-            batches.map(|(batch, _)| (batch.clone(), history.turn_of(batch, 0))).collect()
+            batches
+                .map(|(batch, _)| (batch.clone(), stamp_of(&history, batch, 0, history.stands(&batch.name))))
+                .collect()
         };
         let mut inputs = Vec::new();
-        for (batch, turn) in batches {
-            let stamp = Stamp { hospital: batch.name.hospital, turn };
+        for (batch, stamp) in batches {
             inputs.push((
                 self.read(batch.manifest, Some(stamp)).await?,
                 !change.withdrawn.contains(&batch.name),
@@ -233,6 +247,16 @@ impl<'a> Reader<'a> {
 }
 
 impl Ledger {
+    /// The earlier lists of patients that the merge of this change would read, if it is still to come.
+    pub(super) fn standing_lists_for(&self, pending: &PendingChange) -> BTreeSet<BatchName> {
+        let history = self.log.history();
+        let adds_rows = matches!(pending, PendingChange::Add(batch) if batch.kind == BatchKind::Rows);
+        match adds_rows && !pending.is_settled_in(&history) {
+            true => history.standing_lists(pending.name().hospital).cloned().collect(),
+            false => BTreeSet::new(),
+        }
+    }
+
     /// Whether the merge of this change may need earlier batches, and not only the timelines.
     pub(super) async fn reads_raw_batches(self: &Arc<Self>, pending: &PendingChange) -> bool {
         let (PendingChange::Add(batch), None) = (pending, pending.withdrawn()) else {
@@ -240,7 +264,7 @@ impl Ledger {
         };
         self.schema_of(&batch.manifest).await.is_ok_and(|recorded| {
             let source = Source { schema: &recorded.version.schema, sizes: &batch.manifest.sizes };
-            !trefoil_ingest::can_correct_timelines(source)
+            !trefoil_ingest::can_correct_timelines(source, source.schema)
         })
     }
 
@@ -259,8 +283,8 @@ impl Ledger {
         let mut added = Vec::new();
         for (place, batch) in change.added.iter().enumerate() {
             self.schema_of_batch(batch).await?;
-            let stamp =
-                Stamp { hospital: batch.name.hospital, turn: self.log.history().turn_of(batch, place) };
+            let stands = change.has_standing_lists && batch.kind == BatchKind::Patients;
+            let stamp = stamp_of(&self.log.history(), batch, place, stands);
             added.push(reader.read(batch.manifest.clone(), Some(stamp)).await?);
         }
         let leaves = |hospital| change.withdrawn.iter().any(|name| name.hospital == hospital);
@@ -278,6 +302,13 @@ impl Ledger {
             let staying =
                 reader.live(change, |it, _| !last.leaving.is_empty() && !leaves(it.name.hospital)).await?;
             last.staying = staying.into_iter().map(|(batch, _)| batch).collect();
+            // The old timelines have lost those patients already, so these lists are for the new rows alone.
+            let standing: BTreeSet<_> = {
+                let history = self.log.history();
+                let senders = added.iter().filter(|it| it.has_rows()).filter_map(Input::hospital);
+                senders.filter(|&it| !leaves(it)).flat_map(|it| history.standing_lists(it)).cloned().collect()
+            };
+            again.extend(reader.live(change, |it, _| standing.contains(&it.name)).await?);
         }
         last.batches =
             again.into_iter().filter_map(|(batch, stays)| stays.then_some(batch)).chain(added).collect();
@@ -322,6 +353,9 @@ impl Job {
             && self.leaving.iter().all(|batch| trefoil_ingest::can_leave_timelines(batch.source()));
         (self.leaving.is_empty() || can_withdraw)
             && (self.lists.is_empty() || parent.rows() > 0)
-            && self.lists.iter().all(|batch| trefoil_ingest::can_correct_timelines(batch.source()))
+            && self
+                .lists
+                .iter()
+                .all(|batch| trefoil_ingest::can_correct_timelines(batch.source(), &target.version.schema))
     }
 }

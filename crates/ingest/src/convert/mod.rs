@@ -1,8 +1,8 @@
 //! Brings rows that were stored under one schema into the layout of another, as the first step of a merge.
 //!
 //! Every encoding keeps the order of its values. So a table whose index has not changed is still sorted after it has
-//! been re-encoded, and goes into the merge as it is. Only a table with a new index is sorted. What is done depends
-//! on the two schemas and on the padded sizes alone.
+//! been re-encoded, and goes into the merge as it is. A table is sorted only if its index is new, or loses its padding.
+//! What is done depends on the two schemas and on the padded sizes alone.
 
 pub(crate) mod value;
 
@@ -113,6 +113,14 @@ impl<'a> Source<'a> {
 }
 
 impl Move<'_> {
+    fn keeps_order(&self) -> bool {
+        let [from, to] = [self.from.table, self.to.table].map(|table| {
+            [table.key_column, table.order_column].into_iter().flatten().map(|it| &table.columns[it])
+        });
+        self.from.table.index() == self.to.table.index()
+            && from.zip(to).all(|(old, new)| !value::loses_padding(old, new))
+    }
+
     fn changes_no_bit(&self) -> bool {
         let keeps_column = |(column, field): (_, &Field)| {
             self.from.find(column).is_some_and(|(old, was)| was == field && value::keeps_codes(old, column))
@@ -138,7 +146,7 @@ impl<'a> Placed<'a> {
 fn split_by_order<'a>(moves: Vec<Move<'a>>, layout: &Layout) -> (Vec<Move<'a>>, Vec<Move<'a>>) {
     let (mut sorted, mut unsorted) = (Vec::<Move>::new(), Vec::new());
     for next in moves {
-        let keeps_index = layout.key.is_none() || next.from.table.index() == next.to.table.index();
+        let keeps_index = layout.key.is_none() || next.keeps_order();
         if keeps_index && sorted.last().is_none_or(|last| last.from.layout.tag < next.from.layout.tag) {
             sorted.push(next);
         } else {

@@ -2,16 +2,25 @@
 
 use trefoil_circuits::add::{add, add_all};
 use trefoil_circuits::compare::equal;
-use trefoil_circuits::word::{bits_for, constant, one_hot};
+use trefoil_circuits::word::{any, bits_for, constant, one_hot};
 use trefoil_gates::{Circuit, Wire};
 use trefoil_schema::{Column, Encoding, Field};
 
 use crate::calendar::{choose, step_function, year_of};
 use crate::stored::Stored;
 
+/// The one bit that is set in a space.
+const SPACE_BIT: usize = b' '.trailing_zeros() as usize;
+
+/// Whether a `CHAR(n)` becomes a text in which its padding would count. As in PostgreSQL, the padding is dropped.
+pub(super) fn loses_padding(old: &Column, new: &Column) -> bool {
+    old.may_have_padding() && !new.is_padded
+}
+
 /// Whether each value of `old` has the same code in `new`.
 pub(super) fn keeps_codes(old: &Column, new: &Column) -> bool {
     match (&old.encoding, &new.encoding) {
+        _ if loses_padding(old, new) => false,
         (Encoding::Offset { min, .. }, Encoding::Offset { min: new_min, .. }) => {
             min == new_min && factor(old, new) == 1
         }
@@ -46,6 +55,16 @@ pub(super) fn reencode(
 /// An indexed column's encoding also covers the other tables of its group. So the new one can be the narrower, and
 /// lack values that the old one had; this column never held them.
 pub(crate) fn recode(c: &mut Circuit, code: &[Wire], old: &Column, new: &Column) -> Vec<Wire> {
+    if loses_padding(old, new) {
+        let (code, encoding) = match &old.encoding {
+            Encoding::Dictionary(strings) => (
+                code.to_vec(),
+                Encoding::Dictionary(strings.iter().map(|it| old.compared(it).to_owned()).collect()),
+            ),
+            bytes => (trimmed(c, code), bytes.clone()),
+        };
+        return recode(c, &code, &Column { is_padded: false, encoding, ..old.clone() }, new);
+    }
     let width = new.encoding.bits();
     match (&old.encoding, &new.encoding) {
         (&Encoding::Offset { min, .. }, &Encoding::Offset { min: new_min, .. }) => {
@@ -69,13 +88,31 @@ pub(crate) fn recode(c: &mut Circuit, code: &[Wire], old: &Column, new: &Column)
             let flags: Vec<Wire> = strings.iter().map(is_string).collect();
             choose(c, &flags, (0..).map(|place| constant(place, width)), width)
         }
-        // The first byte is the most significant, so a text grows and shrinks at the low end.
-        (Encoding::Bytes(_), Encoding::Bytes(_)) => {
-            let padded = [vec![Wire::ZERO; width], code.to_vec()].concat();
-            padded[code.len()..].to_vec()
-        }
+        (Encoding::Bytes(_), Encoding::Bytes(_)) => resized(code, width),
         _ => unreachable!("no change of schema goes between texts and numbers"),
     }
+}
+
+/// The first byte is the most significant, so a text grows and shrinks at the low end.
+pub(crate) fn resized(text: &[Wire], width: usize) -> Vec<Wire> {
+    [&vec![Wire::ZERO; width], text].concat().split_off(text.len())
+}
+
+/// A text as [`Encoding::Bytes`] has it, without the spaces at its end.
+pub(crate) fn trimmed(c: &mut Circuit, text: &[Wire]) -> Vec<Wire> {
+    let is_letter = |byte: &[Wire]| any(c, &[&byte[..SPACE_BIT], &byte[SPACE_BIT + 1..]].concat());
+    // From the last byte on: whether this one, or any behind it, is neither a space nor zero. It takes log2 rounds.
+    let mut stays = Vec::from_iter(text.chunks(8).map(is_letter));
+    for level in 0..bits_for(stays.len() as u128) {
+        for place in (0..stays.len()).filter(|place| place >> level & 1 == 1) {
+            stays[place] = c.or(stays[place], stays[(place >> level << level) - 1]);
+        }
+    }
+    let mut text = text.to_vec();
+    for (byte, stays) in text.chunks_mut(8).zip(stays) {
+        byte[SPACE_BIT] = c.and(byte[SPACE_BIT], stays);
+    }
+    text
 }
 
 fn factor(old: &Column, new: &Column) -> i128 {
@@ -95,7 +132,7 @@ fn multiply(c: &mut Circuit, number: &[Wire], factor: u128, width: usize) -> Vec
 
 /// `places[code]`. A few new codes in a long list move the others in a few runs, and a comparison for each run is then
 /// cheaper than a gate for each code.
-fn renumber(c: &mut Circuit, code: &[Wire], places: &[usize], width: usize) -> Vec<Wire> {
+pub(crate) fn renumber(c: &mut Circuit, code: &[Wire], places: &[usize], width: usize) -> Vec<Wire> {
     let mut shifts: Vec<(u128, u128)> =
         places.iter().zip(0..).map(|(&place, old)| (old, (place as u128).wrapping_sub(old))).collect();
     shifts.dedup_by_key(|(_, shift)| *shift);
@@ -108,7 +145,7 @@ fn renumber(c: &mut Circuit, code: &[Wire], places: &[usize], width: usize) -> V
 }
 
 /// A text as [`Encoding::Bytes`] has it, cut short if need be.
-fn spelled(text: &str, bytes: usize) -> Vec<Wire> {
+pub(crate) fn spelled(text: &str, bytes: usize) -> Vec<Wire> {
     let byte = |place: usize| text.as_bytes().get(place).copied().unwrap_or(0);
     (0..bytes).rev().flat_map(|place| constant(byte(place).into(), 8)).collect()
 }

@@ -6,8 +6,9 @@ use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
 use trefoil_schema::{Column, Extent, Schema, WITHDRAWN_PATIENTS};
 
+use super::keys::{Target, comparable};
 use super::matching::is_followed_by_tombstone;
-use super::{batch_schema, closed_up, select};
+use super::{Entries, Stamp, batch_schema, closed_up, select};
 use crate::convert::Source;
 use crate::convert::value::recode;
 use crate::stored::Stored;
@@ -37,19 +38,16 @@ pub fn erasure_graph(newest: &Schema, batches: &[Source<'_>], lists: &[Source<'_
             }
         }
     }
-    let with_lists = lists[0].schema.with_lists();
-    let table = with_lists.table(WITHDRAWN_PATIENTS).expect("the schema has lists of patients");
-    for list in lists {
-        let first_dataset = datasets.start;
-        datasets.start += list.sizes.table_groups.len();
-        let (layout, extent) =
-            (&with_lists.table_groups[table.table_group].layout, list.sizes.table_groups[table.table_group]);
-        let entries = Stored::new(c, first_dataset + table.table_group, layout, extent);
-        let (is_entry, value) = (entries.planes[0], &entries.planes[1..]);
-        for target in 0..patients.0.len() {
-            let key = patients.key(c, target, value, &table.columns[0]);
-            keys.push((extent, [vec![is_entry], word::mask(c, is_entry, &key)].concat()));
+    for &list in lists {
+        for entries in Entries::all(list, Stamp { hospital: 0, turn: 0 }, datasets.start) {
+            let planes = entries.planes(c);
+            for (number, target) in patients.targets.iter().enumerate() {
+                let (is_entry, codes) = target.entries(c, newest, &planes);
+                let key = patients.key(c, number, &codes[0]);
+                keys.push((entries.extent, [vec![is_entry], word::mask(c, is_entry, &key)].concat()));
+            }
         }
+        datasets.start += list.sizes.table_groups.len();
     }
     let named = are_named(c, &keys, tables.len());
     let erased = |(rows, is_named): (&Stored<'_>, Wire)| {
@@ -64,22 +62,30 @@ pub fn erasure_graph(newest: &Schema, batches: &[Source<'_>], lists: &[Source<'_
     circuit.finish(&outputs)
 }
 
-/// The name of each table that the lists apply to, and its patient column in the newest schema.
-struct Patients<'a>(Vec<(&'a str, &'a Column)>);
+/// The tables of the newest schema that the lists apply to.
+struct Patients<'a> {
+    newest: &'a Schema,
+    targets: Vec<Target>,
+}
 
 impl<'a> Patients<'a> {
-    fn new(newest: &'a Schema, of_lists: &'a Schema) -> Self {
-        let target = |table: &'a trefoil_schema::Table| {
-            let column = &table.columns[table.patient_column()?];
-            Some((table.name.as_str(), newest.table(&table.name)?.column(&column.name)?))
-        };
-        Patients(of_lists.tables.iter().filter_map(target).collect())
+    fn new(newest: &'a Schema, of_lists: &Schema) -> Self {
+        let list = of_lists.lists().into_iter().find(|list| list.name == WITHDRAWN_PATIENTS);
+        Patients {
+            newest,
+            targets: Target::all(&list.expect("the schema has lists of patients"), of_lists, newest),
+        }
+    }
+
+    fn column(&self, target: usize) -> &'a Column {
+        let Target { table, columns, .. } = &self.targets[target];
+        &self.newest.tables[*table].columns[columns[0]]
     }
 
     /// The number of the table, from 1, and the patient.
-    fn key(&self, c: &mut Circuit, target: usize, value: &[Wire], column: &Column) -> Vec<Wire> {
-        let number = word::constant(target as u128 + 1, bits_for(self.0.len() as u128));
-        [number, recode(c, value, column, self.0[target].1)].concat()
+    fn key(&self, c: &mut Circuit, target: usize, code: &[Wire]) -> Vec<Wire> {
+        let number = word::constant(target as u128 + 1, bits_for(self.targets.len() as u128));
+        [number, comparable(c, code, self.column(target))].concat()
     }
 
     /// Zero in a row with no patient. `schema` is `plain`, perhaps with its lists.
@@ -88,12 +94,15 @@ impl<'a> Patients<'a> {
         for member in &rows.layout.tables {
             let list = member.table.checked_sub(plain.tables.len());
             let named = &plain.tables[list.map_or(member.table, |list| plain.lists()[list].targets[0].0)];
-            let Some(target) = self.0.iter().position(|(name, _)| *name == named.name) else { continue };
+            let is_named = |it: &Target| self.newest.tables[it.table].name == named.name;
+            let Some(target) = self.targets.iter().position(is_named) else { continue };
             let table = &schema.tables[member.table];
-            let Some(column) = table.column_number(&self.0[target].1.name) else { continue };
+            let Some(column) = table.column_number(&self.column(target).name) else { continue };
             let field = &member.columns[column];
             let is_null = field.null.map_or(Wire::ZERO, |plane| rows.planes[plane]);
-            let key = self.key(c, target, &rows.wires(field.value.clone()), &table.columns[column]);
+            let code =
+                recode(c, &rows.wires(field.value.clone()), &table.columns[column], self.column(target));
+            let key = self.key(c, target, &code);
             keys.push((c.and(rows.planes[member.tag], !is_null), key));
         }
         select(c, &keys)

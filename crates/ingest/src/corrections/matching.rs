@@ -11,6 +11,7 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Field, Schema};
 
+use super::keys::comparable;
 use super::select;
 use crate::stored::Stored;
 
@@ -69,21 +70,25 @@ impl Stamped<'_> {
     }
 
     /// Rows are in order of the group's key and order. So one short number stands for those, where they are in the key.
+    /// But equal values with unequal padding need not lie together.
     fn key_of(&self, c: &mut Circuit, schema: &Schema, table: usize, columns: &[usize]) -> Vec<Wire> {
         let (fields, table) = (&self.stored.layout.member(table).columns, &schema.tables[table]);
-        let wires = |columns: &[usize]| {
-            self.stored.wires(columns.iter().flat_map(|&column| Field::sort_planes(&fields[column])))
-        };
         let index = [table.key_column, table.order_column].into_iter();
-        let sorted = Vec::from_iter(index.map_while(|column| column.filter(|it| columns.contains(it))));
-        let others = Vec::from_iter(columns.iter().copied().filter(|column| !sorted.contains(column)));
-        let (shape, mut key) = (self.stored.shape, wires(&sorted));
+        let is_sorted = |it: &usize| columns.contains(it) && !table.columns[*it].may_have_padding();
+        let (sorted, mut others) = (Vec::from_iter(index.map_while(|it| it.filter(is_sorted))), Vec::new());
+        for &column in columns.iter().filter(|column| !sorted.contains(column)) {
+            let Field { value, null, .. } = &fields[column];
+            others.extend(comparable(c, &self.stored.wires(value.clone()), &table.columns[column]));
+            others.extend(self.stored.wires(*null));
+        }
+        let shape = self.stored.shape;
+        let mut key = self.stored.wires(sorted.iter().flat_map(|&column| fields[column].sort_planes()));
         let number_bits = bits_for(shape.rows() as u128);
         if key.len() > number_bits {
             let is_first = differs_from(c, shape, &key, 1);
             key = prefix_sum(c, shape, &[is_first], number_bits).through;
         }
-        [wires(&others), key].concat()
+        [others, key].concat()
     }
 }
 

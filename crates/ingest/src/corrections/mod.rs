@@ -5,6 +5,7 @@
 //! of their own hospital names, and one compaction takes those out, and the tombstones too.
 
 mod erasing;
+mod keys;
 mod matching;
 
 use std::borrow::Cow;
@@ -13,12 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use trefoil_bits::bits_for;
 use trefoil_circuits::compaction_network::compact_in_strips;
 use trefoil_circuits::compare::equal_constant;
-use trefoil_circuits::sort::{compact, would_shuffle};
+use trefoil_circuits::sort::{compact_in_turns, would_shuffle};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes};
 
 pub use self::erasing::erasure_graph;
+use self::keys::Target;
 use crate::convert::value::add_constant;
 use crate::convert::{Run, Source};
 use crate::merge::{appended, merged};
@@ -26,6 +28,8 @@ use crate::stored::Stored;
 
 /// Bits that are zero in every row cost nothing.
 const OWNER_BITS: usize = u32::BITS as usize;
+/// A task of a shuffle holds all planes that it moves, of up to 2^21 rows.
+const PLANES_PER_SHUFFLE: usize = 512;
 
 /// Who sent a batch, and its place among that hospital's batches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +38,16 @@ pub struct Stamp {
     pub hospital: u32,
     /// Its lists apply to the batches whose turn is lower.
     pub turn: usize,
+}
+
+impl Stamp {
+    /// Later than the turn of any rows.
+    const STANDING: usize = usize::MAX / 2;
+
+    /// The stamp of a list of patients that applies to its hospital's later batches too.
+    pub fn standing(self) -> Self {
+        Self { turn: Self::STANDING + self.turn, ..self }
+    }
 }
 
 /// The lists that a merge applies. Each applies to the old timelines, and to its hospital's earlier batches.
@@ -63,13 +77,12 @@ pub fn batch_schema<'a>(schema: &'a Schema, sizes: &Sizes) -> Cow<'a, Schema> {
     if has_lists { Cow::Owned(schema.with_lists()) } else { Cow::Borrowed(schema) }
 }
 
-/// Whether the rows of a timeline that this batch's lists can name say which hospital sent them. If not, the lists can
-/// only be applied to raw batches.
-pub fn can_correct_timelines(batch: Source<'_>) -> bool {
-    let lists = Entries::all(batch, Stamp { hospital: 0, turn: 0 }, 0);
-    lists
-        .flat_map(|it| it.list.targets)
-        .all(|(table, _)| batch.schema.tables[table].column(HOSPITAL_COLUMN).is_some())
+/// Whether the rows that this batch's lists can name say in a timeline of `schema` which hospital sent them. If not, the
+/// lists can only be applied to raw batches.
+pub fn can_correct_timelines(batch: Source<'_>, schema: &Schema) -> bool {
+    Entries::all(batch, Stamp { hospital: 0, turn: 0 }, 0)
+        .flat_map(|it| Target::all(&it.list, it.schema, schema))
+        .all(|target| schema.tables[target.table].column(HOSPITAL_COLUMN).is_some())
 }
 
 /// Whether the rows of this batch say in a timeline which hospital sent them.
@@ -98,16 +111,22 @@ impl<'a> Entries<'a> {
         lists.map(move |(list, (extent, dataset))| Entries { stamp, dataset, extent, schema, list })
     }
 
-    /// Its targets in one table group of a later `schema`, each with the numbers that its table and columns have there.
-    fn targets_in(&self, schema: &Schema, layout: &Layout) -> Vec<(usize, (usize, Vec<usize>))> {
-        let renumbered = |(table, columns): &(usize, Vec<usize>)| {
-            let own = &self.schema.tables[*table];
-            let table = schema.table_number(&own.name).expect("no table is dropped");
-            let number = |&column: &usize| schema.tables[table].column_number(&own.columns[column].name);
-            (table, columns.iter().map(number).collect::<Option<_>>().expect("no column is dropped"))
-        };
-        let targets = self.list.targets.iter().map(renumbered).enumerate();
-        targets.filter(|(_, (table, _))| layout.tables.iter().any(|member| member.table == *table)).collect()
+    /// Its targets in one table group of a later `schema`.
+    fn targets_in(&self, schema: &Schema, layout: &Layout) -> Vec<Target> {
+        let mut targets = Target::all(&self.list, self.schema, schema);
+        targets.retain(|target| layout.tables.iter().any(|member| member.table == target.table));
+        targets
+    }
+
+    fn shape(&self) -> Shape {
+        Shape::new(self.extent.chunks, self.extent.len)
+    }
+
+    /// The tag, and then each column's value.
+    fn planes(&self, c: &mut Circuit) -> Vec<Wire> {
+        let (table, columns) = &self.list.targets[0];
+        let bits = columns.iter().map(|&it| self.schema.tables[*table].columns[it].encoding.bits());
+        (0..=bits.sum()).map(|plane| c.stored(self.dataset, plane, self.shape())).collect()
     }
 }
 
@@ -125,8 +144,8 @@ pub(crate) struct Purge<'a> {
     schema: &'a Schema,
     layout: &'a Layout,
     stamps: &'a [Option<Stamp>],
-    /// Each with the numbers of one of its targets, and of the pass for that.
-    lists: Vec<(Entries<'a>, usize, usize)>,
+    /// Each with one of its targets, and the number of the pass for that.
+    lists: Vec<(Entries<'a>, Target, usize)>,
     passes: Vec<Pass>,
     /// The hospitals whose rows leave the old timeline.
     leaving: BTreeSet<u32>,
@@ -144,17 +163,19 @@ impl<'a> Purge<'a> {
         for &(batch, stamp) in &corrections.lists {
             for entries in Entries::all(batch, stamp, first_dataset) {
                 let targets = entries.targets_in(schema, layout);
-                let is_by_key = |(_, (table, key)): &(_, (usize, Vec<_>))| {
-                    schema.tables[*table].key_column.as_slice() == key
+                let is_by_key = |Target { table, columns, .. }: &Target| {
+                    let table = &schema.tables[*table];
+                    table.key_column.as_slice() == columns && !table.columns[columns[0]].may_have_padding()
                 };
                 if targets.len() == layout.tables.len() && targets.iter().all(is_by_key) {
                     let pass =
                         passes.iter().position(|pass| *pass == Pass::ByGroupKey).unwrap_or(passes.len());
                     passes.extend((pass == passes.len()).then_some(Pass::ByGroupKey));
-                    lists.push((entries, targets[0].0, pass));
+                    lists.push((entries, targets[0].clone(), pass));
                     continue;
                 }
-                for (target, (table, key)) in targets {
+                for target in targets {
+                    let (table, key) = (target.table, target.columns.clone());
                     let takes = |pass: &mut Pass| match pass {
                         Pass::ByColumns(keys) => *keys.entry(table).or_insert(key.clone()) == key,
                         Pass::ByGroupKey => false,
@@ -234,16 +255,17 @@ impl<'a> Purge<'a> {
     fn tombstones<'w>(&self, c: &mut Circuit, wide: &'w Layout) -> Run<'w> {
         let mut runs = Vec::new();
         for (entries, target, pass) in &self.lists {
-            let (schema, extent) = (entries.schema.of_list(&entries.list, *target), entries.extent);
-            let sizes =
-                Sizes { table_groups: vec![extent], table_rows: vec![extent.rows], ..Sizes::default() };
-            let list = Source { schema: &schema, sizes: &sizes };
-            for run in list.runs(c, entries.dataset, self.schema, self.layout) {
-                // A list's padding is no tombstone.
-                let is_entry = c.xor_all(&run.stored.tags());
-                let stamp = word::mask(c, is_entry, &self.stamp(Some(entries.stamp), Some(*pass)));
-                runs.push(with_stamp(wide, run, stamp));
+            let (layout, member) = (self.layout, self.layout.member(target.table));
+            let (listed, mut planes) = (entries.planes(c), vec![Wire::ZERO; layout.batch_planes]);
+            let (is_entry, codes) = target.entries(c, self.schema, &listed);
+            planes[member.tag] = is_entry;
+            for (&column, code) in target.columns.iter().zip(codes) {
+                planes[member.columns[column].value.clone()].copy_from_slice(&code);
             }
+            let stored = Stored { layout, shape: entries.shape(), planes };
+            // A list's padding is no tombstone.
+            let stamp = word::mask(c, is_entry, &self.stamp(Some(entries.stamp), Some(*pass)));
+            runs.push(with_stamp(wide, Run { stored, rows: entries.extent.rows, is_sorted: false }, stamp));
         }
         let rows: usize = runs.iter().map(|run| run.rows).sum();
         let len = Extent::usual_len(rows);
@@ -264,11 +286,11 @@ impl<'a> Purge<'a> {
 
     /// A tombstone's time counts its hospital's earlier batches with lists, and a row's counts its own batch too. So a
     /// tombstone applies to the rows whose time is no later than its own.
+    /// No rows come between the standing lists, so those share one time.
     fn time(&self, Stamp { hospital, turn }: Stamp, is_tombstone: bool) -> usize {
+        let end = turn.min(Stamp::STANDING) + usize::from(!is_tombstone);
         let stamps = self.lists.iter().map(|(entries, ..)| entries.stamp);
-        let earlier =
-            stamps.filter(|it| it.hospital == hospital && it.turn < turn + usize::from(!is_tombstone));
-        BTreeSet::from_iter(earlier).len()
+        BTreeSet::from_iter(stamps.filter(|it| it.hospital == hospital && it.turn < end)).len()
     }
 
     fn time_bits(&self) -> usize {
@@ -302,8 +324,10 @@ fn select(c: &mut Circuit, choices: &[(Wire, Vec<Wire>)]) -> Vec<Wire> {
 
 /// The rows that stay, in their order, and then padding.
 fn closed_up(c: &mut Circuit, rows: &Stored<'_>, stays: Wire, to: Shape) -> Vec<Wire> {
-    if would_shuffle(c, rows.shape, bits_for(rows.shape.rows() as u128), rows.planes.len()) {
-        compact(c, rows.shape, stays, &rows.planes, to).wires
+    let place_bits = bits_for(rows.shape.rows() as u128);
+    if would_shuffle(c, rows.shape, place_bits, rows.planes.len().max(place_bits)) {
+        compact_in_turns(c, rows.shape, stays, &Vec::from_iter(rows.planes.chunks(PLANES_PER_SHUFFLE)), to)
+            .wires
     } else {
         compact_in_strips(c, rows.shape, stays, &rows.planes, to)
     }

@@ -38,7 +38,7 @@ async fn assert_sum(cluster: &Cluster, sum: i64) {
 /// What the network file's schema would be called as version 2.
 fn second_version(cluster: &Cluster) -> SchemaId {
     let first = SchemaVersion::first(definition_of(&cluster.keys.network)).unwrap();
-    RecordedSchema::first(first.clone()).followed_by(first.next(&definition_of(&cluster.network)).unwrap()).id
+    RecordedSchema::first(first.next(&definition_of(&cluster.network)).unwrap()).id
 }
 
 #[tokio::test]

@@ -28,6 +28,11 @@ async fn record(first: u64) -> (Vec<Transcript>, Vec<u64>) {
         trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "patients").await.unwrap();
     };
     transcripts.push(watched(&network, Fault::None, withdrawing).await.1);
+    let sending_again = async {
+        cluster.correct(1, "later", Action::Update("visits".into()), &stored[1..], None).await.unwrap();
+        trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "patients").await.unwrap();
+    };
+    transcripts.push(watched(&network, Fault::None, sending_again).await.1);
     (transcripts, cluster.first_column(0, &cluster.newest(0).await.manifest.datasets[0]).await)
 }
 
