@@ -92,19 +92,23 @@ impl Export {
     }
 
     /// What the shares of its batch hold.
-    pub(crate) fn kind(&self) -> BatchKind {
+    pub fn kind(&self) -> BatchKind {
         if self.actions().contains(&&Action::Withdraw) { BatchKind::Patients } else { BatchKind::Rows }
     }
 
     /// Whether any of its sources is for this table.
     pub(crate) fn names(&self, table: &Table) -> bool {
-        self.actions().iter().any(|action| action.table().eq_ignore_ascii_case(&table.name))
+        self.actions_on(table).next().is_some()
+    }
+
+    /// What its sources do to this table.
+    pub(crate) fn actions_on(&self, table: &Table) -> impl Iterator<Item = &Action> {
+        self.actions().into_iter().filter(|action| action.table().eq_ignore_ascii_case(&table.name))
     }
 
     /// Whether it adds rows to this table that replace no others.
     pub(crate) fn inserts_into(&self, table: &Table) -> bool {
-        let is_it = |action: &Action| matches!(action, Action::Insert(name) if name.eq_ignore_ascii_case(&table.name));
-        self.actions().into_iter().any(is_it)
+        self.actions_on(table).any(|action| matches!(action, Action::Insert(_)))
     }
 }
 

@@ -49,6 +49,9 @@ pub enum Progress {
         /// All the steps.
         total: u64,
     },
+    /// So many of the hospital's lists of patients apply to the batch. `None` if the network's lists do not yet apply to
+    /// later batches.
+    StandingLists(Option<usize>),
     /// Shares are on their way.
     Sending {
         /// What the three parties have, from this try or from one that was interrupted.
@@ -178,6 +181,7 @@ async fn try_upload(
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
     check_new(&input, &shared, duplicates, &earlier)?;
+    progress(Progress::StandingLists(earlier.standing_lists()));
     // Another batch may have come in meanwhile.
     check_new(&input, &shared, duplicates, &hospital.earlier(&input).await?)?;
 

@@ -9,6 +9,7 @@ use trefoil_store::upload::{AtStake, Failure, TableMacs};
 use trefoil_store::{Digest, encode};
 
 use super::sharing::Input;
+use crate::files::Action;
 
 /// Fewer rows than this may well be the same on two nights, unless they have a key. They count only if the other
 /// tables' rows are the same too.
@@ -45,6 +46,13 @@ impl Earlier {
         self.macs.iter().filter(|list| list.contains_key(name)).count() >= 2
     }
 
+    /// The middle one of the parties' words on [`AtStake::standing_lists`].
+    pub fn standing_lists(&self) -> Option<usize> {
+        let mut counts = Vec::from_iter(self.at_stake.iter().map(|it| it.standing_lists));
+        counts.sort_unstable();
+        *counts.get(counts.len() / 2)?
+    }
+
     fn is_before_a_list(&self, name: &String) -> bool {
         self.at_stake.iter().filter(|it| it.batches_before_lists.contains(name)).count() >= 2
     }
@@ -69,20 +77,33 @@ impl Earlier {
     }
 }
 
-/// Fails if the batch has no file for a table in which the one that it replaces has rows.
+/// Fails unless the batch has rows for each table to which the one that it replaces added some, and keys for each from
+/// which that one took some.
 pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), Failure> {
-    let had_rows = |name| earlier.at_stake.iter().filter(|it| it.replaced_tables.contains(name)).count() >= 2;
-    match (
-        &input.export.replaces,
-        input.schema.tables.iter().find(|it| had_rows(&it.name) && !input.export.names(it)),
-    ) {
-        (Some(old), Some(table)) => Err(Failure::Refused(format!(
-            "batch {old:?} has rows of {} too, which would be gone, so nothing was sent; give that table again, or a \
-             file with only its header to remove them",
-            table.name
-        ))),
-        _ => Ok(()),
+    let Some(old) = &input.export.replaces else { return Ok(()) };
+    let had =
+        |name: &String| earlier.at_stake.iter().filter(|it| it.replaced_tables.contains(name)).count() >= 2;
+    for table in &input.schema.tables {
+        let (name, actions) = (&table.name, || input.export.actions_on(table));
+        if had(name) && actions().all(|it| matches!(it, Action::Delete(_))) {
+            return Err(Failure::Refused(format!(
+                "batch {old:?} has rows of {name} too, which would be gone, so nothing was sent; give that table \
+                 again, or a file with only its header to remove them"
+            )));
+        }
+        if had(&table.deletions_name()) && actions().all(|it| matches!(it, Action::Insert(_))) {
+            let remedy = match table.row_key.is_empty() {
+                true => "the table has no key now, so that batch can only be withdrawn",
+                false => {
+                    "give its --update or --delete again, or a --delete with only a header to bring them back"
+                }
+            };
+            return Err(Failure::Refused(format!(
+                "batch {old:?} has updated or deleted rows of {name}, which would be back, so nothing was sent; {remedy}"
+            )));
+        }
     }
+    Ok(())
 }
 
 /// Fails if an earlier batch brought just these rows, and they would count twice or bring withdrawn patients back.

@@ -312,6 +312,13 @@ impl UploadSession {
         let since = since.min(self.ledger.intake.note_awaited(&digest, since) + OBSTACLE_AFTER);
         let check_writable = || self.uploads.check_writable(since.elapsed());
         let reads_raw_batches = self.ledger.reads_raw_batches(pending).await;
+        if let Some(list) =
+            (&self.ledger.standing_lists_for(pending) & &self.uploads.repair.lost_batches()).first()
+        {
+            return Err(Failure::Unavailable(format!(
+                "the upload stays pending until {list}, a list of patients with lost shares, is sent again"
+            )));
+        }
         let settled = async { history.wait_for(|history| pending.is_settled_in(history)).await.map(drop) };
         tokio::select! {
             biased;
@@ -386,10 +393,14 @@ impl UploadSession {
         };
         if let Some(manifest) = replaced {
             let recorded = self.ledger.schema_of(&manifest).await?;
-            let tables = recorded.version.schema.tables.iter().zip(manifest.sizes.table_rows);
+            let with_lists = recorded.version.schema.with_lists();
+            let tables = with_lists.tables.iter().zip(manifest.sizes.table_rows);
             at_stake
                 .replaced_tables
                 .extend(tables.filter(|(_, rows)| *rows > 0).map(|(it, _)| it.name.clone()));
+        }
+        if self.ledger.stored_format().await? >= super::merge::STANDING_LISTS_FORMAT {
+            at_stake.standing_lists = Some(self.ledger.log.history().standing_lists(self.hospital).count());
         }
         Ok(at_stake)
     }

@@ -368,6 +368,12 @@ impl Commit {
         if !blocked.is_empty() && self.repair.batches_lost_anywhere().await.is_subset(&withdrawn) {
             blocked.clear();
         }
+        let lists = Vec::from_iter(changes.iter().map(|it| self.ledger.standing_lists_for(it)));
+        if lists.iter().any(|lists| !lists.is_empty()) {
+            let lost = self.repair.batches_lost_anywhere().await;
+            let lacking = changes.iter().zip(lists).filter(|(_, lists)| !lists.is_disjoint(&lost));
+            blocked.extend(lacking.map(|(change, _)| change.digest()));
+        }
         blocked
     }
 

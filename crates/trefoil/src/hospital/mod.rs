@@ -11,6 +11,7 @@ use trefoil_client::files::{Action, Export, check_export};
 use trefoil_client::notes::Notes;
 use trefoil_client::upload::{self, Acknowledgment, Duplicates, Progress, Receipt, Wait, Workspace};
 use trefoil_schema::{Table, TablePrivacy};
+use trefoil_store::BatchKind;
 use trefoil_wire::{Profile, Role, random_bytes};
 
 use crate::failure::{Blame, Failure};
@@ -140,7 +141,9 @@ impl Sending {
     ) -> Result<Acknowledgment, Failure> {
         let receipt_file = self.receipt.as_deref().map(Output::json::<Acknowledgment>).transpose()?;
         let line = Line::new("Starting");
+        let (kind, standing_lists) = (export.kind(), std::sync::OnceLock::new());
         let show = |progress| match progress {
+            Progress::StandingLists(count) => _ = standing_lists.set(count),
             Progress::Reading { rows } => line.waiting(&format!("Reading and checking: {rows} rows")),
             Progress::Sharing { done, total } => line.advancing("Sorting and sharing", done, total),
             Progress::Sending { sent_bytes, total_bytes } => {
@@ -159,6 +162,7 @@ impl Sending {
         let acknowledgment =
             upload::upload(&profile.load()?, name, export, duplicates, &self.workspace(), show).await?;
         drop(line);
+        standing_lists.get().inspect(|&&count| warn_of_lists(kind, count));
         save_receipt(&profile.notes(), &acknowledgment);
         if let Some(Err(failure)) = receipt_file.map(|file| file.write(&(json(&acknowledgment) + "\n"))) {
             warn(&format!(
@@ -166,6 +170,19 @@ impl Sending {
             ));
         }
         Ok(acknowledgment)
+    }
+}
+
+fn warn_of_lists(sent: BatchKind, standing_lists: Option<usize>) {
+    match (sent, standing_lists) {
+        (BatchKind::Patients, None) => warn(
+            "This list applies only to what you have sent so far. Send it again, under a new name, once the operators \
+             have finalized their upgrade.",
+        ),
+        (BatchKind::Rows, Some(count @ 1..)) => warn(&format!(
+            "Lists of withdrawn patients that apply to this batch: {count}. Any rows of those patients are left out."
+        )),
+        _ => {}
     }
 }
 
