@@ -137,6 +137,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [policy-attack](policy-attack.md): a third of 100,000 rows in one day's budget, and the rules that broke.
 - [review-of-tapes](review-of-tapes.md): what a model tried against joined rounds and overlapping proofs.
 - [review-of-corrections-and-sets](review-of-corrections-and-sets.md): what a model tried against erasure, corrections and partitions, and the five things that broke.
+- [standing-lists](standing-lists.md): lists of patients that apply to later batches, and keys that match as in SQL.
 - [backup](backup.md): copying by the log, and lineages by which a restored party knows whom to believe.
 - [release](release.md): one reproducible build for the archive and the wheel.
 - [invitations](invitations.md): a registrar, and invitations that are on no disk.

@@ -109,8 +109,9 @@ def turns(judge: Any) -> dict[str, tuple[int, bool, str]]:
 def apply_lists(db: Any, folder: Path, ordered: list[str], tables: list[str]) -> None:
     """Takes out of PostgreSQL's tables what the lists of these contents name, which are in their turn."""
     for place, content in enumerate(ordered):
-        own = [it for it in ordered[:place] if it.split("-")[1] == content.split("-")[1]]
         for path in sorted((folder / content).glob("*.csv")):
+            reached = ordered if path.stem == WITHDRAWN else ordered[:place]
+            own = [it for it in reached if it.split("-")[1] == content.split("-")[1]]
             rows = rows_in(path)
             keys = ", ".join("(" + ", ".join(f"'{value}'" for value in row.values()) + ")" for row in rows)
             for table in tables if path.stem == WITHDRAWN else [path.stem]:

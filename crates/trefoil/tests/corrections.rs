@@ -2,7 +2,7 @@
 
 use crate::support::{Ended, Network};
 
-const SCHEMA: &str = "
+pub const SCHEMA: &str = "
     CREATE TABLE visits (person BIGINT NOT NULL, hospital_id INT NOT NULL, id INT NOT NULL, cost INT);
     CREATE TABLE people (person BIGINT PRIMARY KEY, hospital_id INT NOT NULL);
     CREATE TABLE notes (person BIGINT NOT NULL, id INT NOT NULL);
@@ -10,7 +10,7 @@ const SCHEMA: &str = "
     COMMENT ON TABLE visits IS 'trefoil: key (id)';";
 
 /// Each of the `files` has an option or none, a table, and lines that end in spaces.
-fn upload(network: &Network, hospital: u32, options: &str, files: &[(&str, &str, &str)]) -> Ended {
+pub fn upload(network: &Network, hospital: u32, options: &str, files: &[(&str, &str, &str)]) -> Ended {
     let mut command = network.client(&format!("upload --batch {options}"), &format!("hospital-{hospital}"));
     for (number, (option, table, lines)) in files.iter().enumerate() {
         let file = network.write(&format!("{number}.csv"), &lines.replace(' ', "\n"));
@@ -19,11 +19,11 @@ fn upload(network: &Network, hospital: u32, options: &str, files: &[(&str, &str,
     Ended::of(&mut command)
 }
 
-fn visits(rows: &str) -> String {
+pub fn visits(rows: &str) -> String {
     format!("person,hospital_id,id,cost {rows}")
 }
 
-fn rows(network: &Network, table: &str) -> String {
+pub fn rows(network: &Network, table: &str) -> String {
     let mut query = network.client("query --format csv", "researcher");
     let lines = Ended::of(query.arg(format!("SELECT * FROM {table}"))).succeeds();
     let mut lines = Vec::from_iter(lines.lines().skip(1));
@@ -33,7 +33,7 @@ fn rows(network: &Network, table: &str) -> String {
 
 /// And so it is once the timelines are made again from the raw batches.
 #[track_caller]
-fn assert_holds(network: &Network, table: &str, right: &str) {
+pub fn assert_holds(network: &Network, table: &str, right: &str) {
     assert_eq!(rows(network, table), right);
     Ended::of(&mut network.client("remerge", "auditor")).succeeds();
     assert_eq!(rows(network, table), right, "merged anew");
@@ -137,7 +137,7 @@ fn a_batch_is_replaced_in_one_snapshot_and_later_corrections_still_apply() {
     assert_eq!(rows(&network, "visits"), "1,1,10,4 1,1,11,3 1,1,12,5");
 }
 
-fn withdraw(network: &Network, options: &str, people: &str) -> Ended {
+pub fn withdraw(network: &Network, options: &str, people: &str) -> Ended {
     let file = network.write("list.csv", &people.replace(' ', "\n"));
     Ended::of(
         network.client(format!("withdraw {options}").trim_end(), "hospital-1").arg("--patients").arg(file),

@@ -13,6 +13,7 @@ mod faults;
 mod faults_in_turn;
 mod keeping;
 mod links;
+mod lists;
 mod log;
 mod models;
 mod network_file;

@@ -80,7 +80,8 @@ impl History {
         self.batches.values().filter(move |batch| batch.is_in(number))
     }
 
-    /// Its rows: each batch's in their turn, once its keys have taken out its hospital's earlier ones.
+    /// Its rows: each batch's in their turn, once its keys have taken out its hospital's earlier ones. Lists of
+    /// patients stand, so they come after all.
     pub fn rows_in(&self, number: u64) -> Tables {
         let (mut batches, mut tables) = (Vec::from_iter(self.in_snapshot(number)), Tables::default());
         let since = self.origin_of(number) + 1..number;
@@ -89,7 +90,7 @@ impl History {
                 .values()
                 .filter(|it| it.content.kind == Kind::Patients && since.contains(&it.receipt.added)),
         );
-        batches.sort_by_key(|batch| self.turn_of(batch));
+        batches.sort_by_key(|batch| (batch.content.kind == Kind::Patients, self.turn_of(batch)));
         for Batch { receipt, tables: sent, content, .. } in batches {
             for (table, (rows, own)) in tables.iter_mut().zip(sent).enumerate() {
                 if content.kind != Kind::Insert {

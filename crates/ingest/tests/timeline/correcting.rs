@@ -7,7 +7,7 @@ use trefoil_gates::plain::evaluate;
 use trefoil_ingest::{
     Batch, BatchBuilder, Corrections, Source, Stamp, check_graph, corrected_graph, erasure_graph, rows_in,
 };
-use trefoil_schema::{Datum, Schema, WITHDRAWN_PATIENTS};
+use trefoil_schema::{Datum, Domain, Schema, WITHDRAWN_PATIENTS};
 
 use crate::evolution::random_value;
 use crate::merging::Snapshot;
@@ -39,8 +39,18 @@ impl Sent {
     fn names(&self, table: usize, row: &[Datum]) -> bool {
         let lists = self.schema.lists().into_iter().zip(&self.tables[self.schema.tables.len()..]);
         lists.into_iter().any(|(list, entries)| {
-            let key = |columns: &[usize]| Vec::from_iter(columns.iter().map(|&column| row[column].clone()));
-            list.targets.iter().any(|(target, columns)| *target == table && entries.contains(&key(columns)))
+            let is_named = |columns: &[usize], entry: &Vec<Datum>| {
+                columns.iter().zip(entry).all(|(&at, value)| match (&row[at], value) {
+                    (Datum::Text(own), Datum::Text(listed))
+                        if self.schema.tables[table].columns[at].is_padded =>
+                    {
+                        own.trim_end_matches(' ') == listed.trim_end_matches(' ')
+                    }
+                    (own, listed) => own == listed,
+                })
+            };
+            let mut targets = list.targets.iter().filter(|(target, _)| *target == table);
+            targets.any(|(_, columns)| entries.iter().any(|entry| is_named(columns, entry)))
         })
     }
 }
@@ -67,6 +77,12 @@ fn send(
                 && let Some(old) = earlier.choose(rng).and_then(|sent| sent.tables[*table].choose(rng))
             {
                 row = columns.iter().map(|&column| old[column].clone()).collect();
+            }
+            for (value, column) in row.iter_mut().zip(&table.columns).filter(|(_, it)| it.is_padded) {
+                if let (Datum::Text(text), &Domain::Text { bytes }) = (value, &column.domain) {
+                    text.truncate(text.trim_end_matches(' ').len());
+                    text.push_str(&" ".repeat(rng.random_range(0..=bytes - text.len())));
+                }
             }
             tables[number].extend(builder.push(number, &row).is_ok().then_some(row));
         }
@@ -149,6 +165,60 @@ fn a_list_takes_out_its_own_hospital_s_earlier_rows_and_no_others() {
 fn a_list_keeps_its_meaning_when_the_key_or_the_index_changes() {
     let other = KEYED.replace("key (n)", "key (m, n)").replace("ON a (k, at)", "ON a (at)");
     check_history(&[KEYED.into(), other], 3, [30, 2]);
+}
+
+#[test]
+fn a_list_matches_a_char_however_either_is_padded() {
+    let padded = KEYED.replace("VARCHAR(13)", "CHAR(13)").replace("id BIGINT", "id CHAR(3)");
+    check_history(&[padded.clone(), padded.replace("ON a (k, at)", "ON a (at, k)")], 3, [30, 2]);
+    let listed = "k CHAR(3) CHECK (k IN ('a', 'a ', 'a!', 'b  ', 'b', 'c', 'd', ' d', 'e', 'f'))";
+    check_history(&[KEYED.replace("k VARCHAR(13)", listed)], 2, [30, 2]);
+}
+
+#[test]
+fn rows_leave_the_narrowest_tables_and_wide_ones() {
+    let narrow = "CREATE TABLE t (hospital_id INT, id INT PRIMARY KEY CHECK (id BETWEEN 1 AND 8)";
+    check_history(&[format!("{narrow});")], 2, [300, 1]);
+    check_history(&[format!("{narrow}, note VARCHAR(200));")], 2, [3000, 1]);
+}
+
+#[test]
+fn a_list_of_patients_reaches_a_later_table_of_any_domain_and_names_nobody_else_there() {
+    let numbers = ["BIGINT", "SMALLINT", "INT CHECK (k BETWEEN 3 AND 9)", "INT CHECK (k BETWEEN -4 AND 4)"];
+    let texts = [
+        "VARCHAR(13)",
+        "CHAR(2)",
+        "VARCHAR(2) CHECK (k IN ('a', 'b', 'é'))",
+        "CHAR(9) CHECK (k IN ('', 'é', 'x y z'))",
+    ];
+    let table =
+        |name, ty| format!("CREATE TABLE {name} (k {ty}); COMMENT ON COLUMN {name}.k IS 'trefoil: patient';");
+    let mut rng = StdRng::seed_from_u64(9);
+    for (before, now) in
+        [numbers, texts].iter().flat_map(|all| all.iter().flat_map(|it| all.map(|now| (*it, now))))
+    {
+        let [old, new] = [table("a", before), table("a", before) + &table("b", now)]
+            .map(|ddl| Schema::parse(&ddl, HOSPITALS).unwrap());
+        for _ in 0..6 {
+            let sent = send(&mut rng, &new, &[], 1, [30, 0]);
+            let nothing = send(&mut rng, &old, &[], 1, [0, 0]);
+            let mut list = send(&mut rng, &old, &[nothing], 1, [0, 0]);
+            list.stamp = Stamp { hospital: 1, turn: 0 }.standing();
+            let mut right = sent.tables[..2].to_vec();
+            for (rows, table) in right.iter_mut().zip(&new.tables) {
+                rows.retain(|row| match (&row[0], &list.tables[1][0][0]) {
+                    (Datum::Text(own), Datum::Text(listed)) => {
+                        let (column, listed) = (&table.columns[0], old.tables[0].columns[0].compared(listed));
+                        column.compared(own) != column.compared(listed)
+                    }
+                    (own, listed) => own != listed,
+                });
+            }
+            let mut snapshot = Snapshot::empty(&new);
+            merge(&mut snapshot, &new, &[&sent], &[&list], &[]);
+            snapshot.assert_holds(&right);
+        }
+    }
 }
 
 #[test]

@@ -170,6 +170,23 @@ async fn a_proposer_gets_no_erasure_but_one_that_is_due_and_no_signature_without
 }
 
 #[tokio::test]
+async fn a_lost_list_holds_up_only_its_own_hospital_s_uploads_and_stands_once_it_is_back() {
+    let cluster = keyed();
+    withdraw_patients(&cluster, "list", &[1]).await;
+    let lost = cluster.newest(0).await.change.added[0].folder();
+    for party in 0..PARTIES {
+        cluster.shares(party).retain(lost, &BTreeSet::new()).await.unwrap();
+    }
+    assert!(trefoil_client::upload::list_batches(&cluster.hospitals[&1]).await.is_err());
+    let waiting = cluster.upload(1, "own", &[1, 2]).await.unwrap_err().to_string();
+    assert!(waiting.contains("a list of patients with lost shares"), "{waiting}");
+    cluster.upload(2, "other", &[3]).await.unwrap();
+    withdraw_patients(&cluster, "list", &[1]).await;
+    cluster.upload(1, "own", &[1, 2]).await.unwrap();
+    assert_eq!(visits(&cluster).await, [2, 3]);
+}
+
+#[tokio::test]
 async fn a_hospital_cannot_mislabel_a_batch() {
     let cluster = keyed();
     cluster.upload(1, "rows", &[1]).await.unwrap();

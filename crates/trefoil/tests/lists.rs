@@ -1,0 +1,72 @@
+//! Which rows a hospital's lists reach, and what a replacement must bring, against real processes.
+
+use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits, withdraw};
+use crate::support::{Ended, Network};
+
+fn alter(network: &Network, ddl: &str) -> Ended {
+    Ended::of(network.dev("alter").arg("--schema").arg(network.write("new.sql", ddl)))
+}
+
+#[test]
+fn a_list_stands_for_later_batches_and_tables_until_it_is_withdrawn() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "2"]);
+    let night = |name, rows| upload(&network, 1, name, &[("--update", "visits", &visits(rows))]);
+    // The second is no INT, though its low bits are those of person 2.
+    withdraw(&network, "--name out", "person 1 4294967298").succeeds();
+    let sent = night("monday", "1,1,10,1 2,1,11,2");
+    assert!(sent.stderr.contains("apply to this batch: 1"), "{}", sent.stderr);
+    let other = upload(&network, 2, "monday", &[("", "visits", &visits("1,2,10,3"))]);
+    assert!(!other.stderr.contains("apply to this batch"));
+    night("tuesday", "1,1,10,1 2,1,11,2 1,1,12,4").succeeds();
+    assert_holds(&network, "visits", "1,2,10,3 2,1,11,2");
+
+    alter(&network, &format!("{SCHEMA} CREATE TABLE labs (person INT, n INT);")).succeeds();
+    upload(&network, 1, "labs", &[("", "labs", "person,n 1,1 2,2 ,3")]).succeeds();
+    assert_holds(&network, "labs", ",3 2,2");
+
+    // The patient consents again. What was left out stays out, until it is sent once more.
+    withdraw(&network, "--name out --wait", "person 1 4294967298").succeeds();
+    Ended::of(&mut network.client("withdraw --batch out", "hospital-1")).succeeds();
+    night("wednesday", "1,1,13,5").succeeds();
+    assert_holds(&network, "visits", "1,1,13,5 1,2,10,3 2,1,11,2");
+    assert_eq!(rows(&network, "labs"), ",3 2,2");
+}
+
+#[test]
+fn a_replacement_must_name_what_the_old_batch_added_and_what_it_took_out() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "2"]);
+    let (people, deletion) = (("", "people", "person,hospital_id 1,1"), ("--delete", "visits", "id 11"));
+    upload(&network, 1, "a", &[("", "visits", &visits("1,1,10,1 1,1,11,2"))]).succeeds();
+    upload(&network, 1, "x --replaces a", &[deletion]).fails(2, &["rows of visits too"]);
+    upload(&network, 1, "b", &[people, deletion]).succeeds();
+    upload(&network, 1, "x --replaces b", &[people]).fails(2, &["deleted rows of visits"]);
+    let changed = visits("1,1,10,3");
+    upload(&network, 1, "c", &[("--update", "visits", &changed)]).succeeds();
+    upload(&network, 1, "x --replaces c", &[("", "visits", &changed)]).fails(2, &["deleted rows of visits"]);
+    assert_eq!(rows(&network, "visits"), "1,1,10,3");
+
+    upload(&network, 1, "x --replaces b", &[people, ("--delete", "visits", "id")]).succeeds();
+    assert_eq!(rows(&network, "visits"), "1,1,10,3 1,1,11,2");
+}
+
+#[test]
+fn padding_counts_in_no_key_and_goes_when_a_char_becomes_a_varchar() {
+    let ddl =
+        "CREATE TABLE t (person CHAR(4) NOT NULL, hospital_id INT NOT NULL, id CHAR(3) PRIMARY KEY, n INT);
+        CREATE INDEX ON t (person, n);";
+    let network = Network::with_schema(ddl, &["--hospitals", "2"]);
+    let padded = "person,hospital_id,id,n\nA   ,1,a  ,1\nB   ,1,b  ,2\nB   ,1,c  ,3\nB  ,1,d  ,4\nB,1,e,5\n";
+    let file = format!("t={}", network.write("padded.csv", padded).display());
+    Ended::of(network.client("upload --batch a", "hospital-1").arg(file)).succeeds();
+    withdraw(&network, "--name out --wait", "person A").succeeds();
+    // From here on, only the rewritten batch keeps the patient out.
+    Ended::of(&mut network.client("withdraw --batch out", "hospital-1")).succeeds();
+    let fix = [("--update", "t", "person,hospital_id,id,n B,1,b,7"), ("--delete", "t", "id c")];
+    upload(&network, 1, "b", &fix).succeeds();
+    assert_eq!(rows(&network, "(SELECT n FROM t) it"), "4 5 7");
+
+    alter(&network, &ddl.replace("CHAR", "VARCHAR")).succeeds();
+    assert_eq!(rows(&network, "(SELECT COUNT(DISTINCT person) FROM t) it"), "1");
+    assert_holds(&network, "t", "B,1,b,7 B,1,d,4 B,1,e,5");
+    alter(&network, ddl).fails(2, &["cannot go from VARCHAR(4) to CHAR(4)"]);
+}
