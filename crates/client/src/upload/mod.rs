@@ -54,6 +54,9 @@ pub enum Progress {
         /// All the steps.
         total: u64,
     },
+    /// So many of the hospital's lists of patients apply to the batch. `None` if the network's lists do not yet apply to
+    /// later batches.
+    StandingLists(Option<usize>),
     /// Shares are on their way.
     Sending {
         /// What the three parties have, from this try or from one that was interrupted.
@@ -215,6 +218,7 @@ async fn try_upload(
         both = try_join(prepared, hospital.earlier(&input)) => both?,
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
+    progress(Progress::StandingLists(earlier.standing_lists()));
     let (shared, mut options) = (Arc::new(shared), Options::of(&input.export));
     let losses = hospital.losses(saved).await?;
     let admitted = async {

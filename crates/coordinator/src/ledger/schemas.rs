@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_protocol::schema::{self, Description, SchemaChange};
-use trefoil_schema::{Definition, SchemaError};
+use trefoil_schema::{Definition, SchemaError, SchemaVersion};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Files, Manifest, RecordedSchema, SchemaId, StoreError};
 
@@ -51,6 +51,8 @@ pub(super) struct Targets {
     current: SchemaId,
     /// The stored format that the parties had finalized.
     pub(super) finalized: u32,
+    /// The stored format in force.
+    format: u32,
     /// The same version, in this release's layout.
     pub(super) unchanged: Arc<RecordedSchema>,
     /// The next version, if the network file asks for one.
@@ -62,12 +64,12 @@ pub(super) struct Targets {
 impl Targets {
     fn new(current: Arc<RecordedSchema>, wanted: &Definition, finalized: u32) -> Result<Self, SchemaError> {
         // A network that began in a later format has no earlier release to go back to.
-        let (version, format) = (&current.version, finalized.max(current.version.format()));
-        let changed = (!version.has_definition(wanted))
-            .then(|| version.next(wanted).map(|next| Arc::new(RecordedSchema::new(next.in_format(format)))));
-        let anew = version.laid_out_anew()?.in_format(format);
-        let unchanged = if anew == *version { current.clone() } else { Arc::new(RecordedSchema::new(anew)) };
-        Ok(Self { current: current.id, finalized, unchanged, changed, starts_over: false })
+        let (version, format) = (&current.version, finalized.max(current.format()));
+        let recorded = |it: SchemaVersion| Arc::new(RecordedSchema::in_format(it.in_format(format), format));
+        let changed = (!version.has_definition(wanted)).then(|| version.next(wanted).map(recorded));
+        let anew = recorded(version.laid_out_anew()?);
+        let unchanged = if anew.id == current.id { current.clone() } else { anew };
+        Ok(Self { current: current.id, finalized, format, unchanged, changed, starts_over: false })
     }
 
     /// The next version, if the network file asks for one that the data can follow.
@@ -194,6 +196,14 @@ impl Ledger {
         Ok(schema)
     }
 
+    /// The stored format in force: the one that was last finalized, or else the one in which the network began.
+    ///
+    /// It never falls, and waits until this party has caught up. Another party may hear of a rise a moment later.
+    pub async fn stored_format(self: &Arc<Self>) -> Result<u32, Failure> {
+        let manifest = self.pin_newest().await?.manifest;
+        Ok(self.targets_after(&manifest).await?.format)
+    }
+
     /// The version that this party's own network file asks for, if the snapshot with `manifest` has yet to change to it.
     pub(crate) async fn pending_schema(
         self: &Arc<Self>,
@@ -230,10 +240,13 @@ impl Ledger {
         }
         let (current, first) = (self.schema_of(manifest).await?, self.parts.schemas.first.clone());
         let _turn = self.parts.schemas.parsing.lock().await;
-        let targets = blocking(move || Targets::new(current, &first.version.definition, finalized)).await?;
+        let (from, wanted) = (current.clone(), first.clone());
+        let targets = blocking(move || Targets::new(from, &wanted.version.definition, finalized)).await?;
         let mut targets = targets.map_err(|error| Failure::Refused(error.to_string()))?;
         if is_empty && matches!(targets.changed, Some(Err(_))) {
-            (targets.changed, targets.starts_over) = (Some(Ok(self.parts.schemas.first.clone())), true);
+            let first =
+                RecordedSchema::in_format(first.version.clone().in_format(targets.format), targets.format);
+            (targets.changed, targets.starts_over) = (Some(Ok(first.into())), true);
         }
         if let Some(Err(error)) = &targets.changed {
             tracing::error!(%error, "the network file's schema is not applied, and {} stays", targets.current);
@@ -333,8 +346,6 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_schema::SchemaVersion;
-
     use super::*;
 
     #[test]
@@ -348,6 +359,24 @@ mod tests {
             let targets = Targets::new(current.clone(), &wanted, finalized).unwrap();
             assert_eq!(targets.unchanged.id == current.id, stored == written);
             assert_eq!(targets.next_version().unwrap().version.format(), written);
+            assert_eq!(targets.format, written);
+        }
+    }
+
+    #[test]
+    fn a_network_keeps_the_format_in_which_it_began_through_every_version() {
+        let ddl = "CREATE TABLE t (a INT)".into();
+        let definition = Definition { ddl, hospitals: 2, capacities: Vec::new() };
+        let wanted = Definition { hospitals: 3, ..definition.clone() };
+        let (first, own) = (SchemaVersion::first(definition).unwrap(), trefoil_wire::Release::own().stored);
+        for (began, format) in [(RecordedSchema::new(first.clone()), 1), (RecordedSchema::first(first), own)]
+        {
+            let targets = Targets::new(began.into(), &wanted, 1).unwrap();
+            assert_eq!((targets.format, targets.unchanged.id), (format, targets.current));
+            let next = targets.next_version().unwrap();
+            let next = Arc::new(RecordedSchema::read(next.id, next.record.clone()).unwrap());
+            assert_eq!(Targets::new(next.clone(), &wanted, 1).unwrap().format, format);
+            assert_eq!(Targets::new(next, &wanted, own).unwrap().format, own);
         }
     }
 }

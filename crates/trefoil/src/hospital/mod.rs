@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use trefoil_client::files::{Action, Export, check_export};
 use trefoil_client::upload::{self, Acknowledgment, Done, Duplicates, Progress, Receipt, Wait, Workspace};
 use trefoil_schema::{Table, TablePrivacy};
+use trefoil_store::BatchKind;
 use trefoil_wire::{Profile, Role, random_bytes};
 
 use crate::failure::Failure;
@@ -141,7 +142,9 @@ impl Sending {
     ) -> Result<Done, Failure> {
         let receipt_file = self.receipt.as_deref().map(Output::json::<Acknowledgment>).transpose()?;
         let line = Line::new("Starting");
+        let (kind, standing_lists) = (export.kind(), std::sync::OnceLock::new());
         let show = |progress| match progress {
+            Progress::StandingLists(count) => _ = standing_lists.set(count),
             Progress::Reading { rows } => line.waiting(&format!("Reading and checking: {rows} rows")),
             Progress::Sharing { done, total } => line.advancing("Sorting and sharing", done, total),
             Progress::Sending { sent_bytes, total_bytes } => {
@@ -162,6 +165,7 @@ impl Sending {
             upload::upload_after(&profile.load()?, &receipts, name, export, duplicates, &workspace, show)
                 .await?;
         drop(line);
+        standing_lists.get().inspect(|&&count| warn_of_lists(kind, count));
         warn_if_unsaved(&done);
         if let Some(Err(failure)) = receipt_file.map(|file| file.write(&(json(&done.acknowledgment) + "\n")))
         {
@@ -170,6 +174,19 @@ impl Sending {
             ));
         }
         Ok(done)
+    }
+}
+
+fn warn_of_lists(sent: BatchKind, standing_lists: Option<usize>) {
+    match (sent, standing_lists) {
+        (BatchKind::Patients, None) => warn(
+            "This list applies only to what you have sent so far. Send it again, under a new name, once the operators \
+             have finalized their upgrade.",
+        ),
+        (BatchKind::Rows, Some(count @ 1..)) => warn(&format!(
+            "Lists of withdrawn patients that apply to this batch: {count}. Any rows of those patients are left out."
+        )),
+        _ => {}
     }
 }
 
