@@ -3,12 +3,13 @@
 //! The crate `store` copies and checks. This says which records go with the shares, and leaves a restored party its gap.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_node::Config;
 use trefoil_records::LeaseStatus;
-use trefoil_store::backup::{self, BackupError, Disks, Scope, Taken};
+use trefoil_store::backup::{self, BackupError, Disks, PeerBackup, Scope, Taken};
 use trefoil_store::catalog::{Catalog, Term};
 use trefoil_store::{History, Owner, Shares, StoreError, decode, encode};
 use trefoil_wire::{Party, Release};
@@ -16,6 +17,7 @@ use trefoil_wire::{Party, Release};
 use crate::audit::{DAY_S, now_s};
 pub use crate::continuity::Gap;
 use crate::continuity::{self, Record};
+use crate::ledger::parties::ask_for_backup;
 use crate::records::Records;
 use crate::upgrades::Votes;
 
@@ -49,8 +51,19 @@ pub struct Restored {
     pub snapshot: u64,
     /// How many share objects were damaged in the backup.
     pub damaged: usize,
+    /// The snapshots of which the backup has every batch.
+    pub restorable: Vec<RangeInclusive<u64>>,
     /// What the party has yet to learn.
     pub gap: Gap,
+}
+
+/// What an operator allows one run of a backup.
+#[derive(Clone, Copy)]
+pub struct Allowances {
+    /// To replace the last backup even if the party lacks something.
+    pub accepts_loss: bool,
+    /// To drop all that the store has erased, whatever the other parties' backups depend on.
+    pub erases_now: bool,
 }
 
 impl Gap {
@@ -67,7 +80,7 @@ impl Operator<'_> {
     }
 
     /// Replaces the backup at `location`.
-    pub async fn back_up(&self, location: &str, accepts_loss: bool) -> Result<Taken, BackupError> {
+    pub async fn back_up(&self, location: &str, allowed: Allowances) -> Result<Taken, BackupError> {
         // It is read first, so that the lineages in it are older than all that the backup lacks.
         let note = encode(&self.continuity().await?);
         let (stored, own) =
@@ -78,28 +91,36 @@ impl Operator<'_> {
             );
             return Err(BackupError::Refused(why));
         }
-        let scope = Scope { left_out: &LEFT_OUT, note, accepts_loss };
-        backup::take(&self.disks(), location, scope, async |history| self.kept_snapshots(history).await).await
+        let endpoint = self.config.endpoint().map_err(|error| BackupError::Refused(error.to_string()))?;
+        let ask = async |peer| match allowed.erases_now {
+            true => PeerBackup::Absent,
+            false => ask_for_backup(&endpoint, peer).await,
+        };
+        let scope = Scope { left_out: &LEFT_OUT, note, accepts_loss: allowed.accepts_loss };
+        backup::take(&self.disks(), location, scope, async |history| self.kept_snapshots(history).await, ask)
+            .await
     }
 
     /// One clock ends no lease, so one that has expired here counts until the party has deleted its snapshot.
     async fn kept_snapshots(&self, history: &History) -> Result<BTreeSet<u64>, StoreError> {
         let Config { store, network, .. } = self.config;
         let mut leases = Records::stored_state(&*self.catalog, store, self.party, network).await?.leases;
-        let folders = BTreeSet::from_iter(Shares::open(store)?.folders().await?);
-        let is_stored = |number| {
-            let snapshot = history.form_of(number).and_then(|number| history.snapshot(number));
-            snapshot.is_some_and(|it| {
-                it.readable().datasets.iter().all(|it| it.chunks.is_empty() || folders.contains(&it.folder))
-            })
-        };
         leases.retain(|lease| {
             let (name, logged) = (lease.snapshot, history.position(lease.snapshot.number));
             lease.status == LeaseStatus::Granted
                 && logged.is_some_and(|logged| name.digest.is_none_or(|digest| digest == logged.digest.0))
-                && (lease.until_s > now_s() || is_stored(name.number))
         });
-        Ok(leases.iter().map(|lease| lease.snapshot.number).collect())
+        let (shares, mut kept) = (Shares::open(store)?, BTreeSet::new());
+        for lease in leases.iter() {
+            let form = history.form_of(lease.snapshot.number).and_then(|number| history.snapshot(number));
+            if let Some(form) = form
+                && (lease.until_s > now_s()
+                    || shares.missing(self.party, &form.readable().datasets).await?.is_empty())
+            {
+                kept.insert(lease.snapshot.number);
+            }
+        }
+        Ok(kept)
     }
 
     /// Fills the party's empty store and catalog from the backup at `location`, without snapshots after number `up_to`.
@@ -112,7 +133,12 @@ impl Operator<'_> {
         let term = Arc::new(term.map_err(|_| StoreError::Catalog("it takes no writes".into()))?);
         Record::restore(decode(&restored.note).flatten(), gap, term.clone(), &self.config.store).await?;
         term.resign().await?;
-        let report = Restored { snapshot: restored.snapshot, damaged: restored.damaged, gap };
+        let report = Restored {
+            snapshot: restored.snapshot,
+            damaged: restored.damaged,
+            restorable: restored.restorable.clone(),
+            gap,
+        };
         restored.finish().await?;
         Ok(report)
     }

@@ -47,7 +47,7 @@ impl Bucket {
         self.local_root.iter().for_each(|root| _ = crate::create_folder(root));
     }
 
-    /// The names of the folders directly inside `folder`.
+    /// The names of the folders directly inside `folder`. Some may be empty, also on S3.
     pub(crate) async fn folders_in(&self, folder: &str) -> Result<Vec<Path>, StoreError> {
         Ok(self.objects.list_with_delimiter(Some(&folder.into())).await?.common_prefixes)
     }
@@ -147,14 +147,54 @@ impl Bucket {
         Ok(())
     }
 
-    pub(crate) async fn delete_folder(&self, folder: &str) -> Result<(), StoreError> {
-        let Some(root) = &self.local_root else { return self.delete(self.files_in(folder).await?).await };
-        // A listing hides the half-written files that a killed writer leaves in a local folder.
-        match tokio::fs::remove_dir_all(root.join(Path::from(folder).as_ref())).await {
-            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
-                Err(object_store::Error::Generic { store: "LocalFileSystem", source: error.into() }.into())
+    /// The names of the files in `folder`, with the half-written `NAME#N` that a killed writer leaves in a local one.
+    /// The library neither lists nor deletes those.
+    pub(crate) async fn all_names_in(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        let Some(path) = self.local_path(folder) else {
+            return Ok(self
+                .files_in(folder)
+                .await?
+                .iter()
+                .filter_map(Path::filename)
+                .map(str::to_owned)
+                .collect());
+        };
+        let list = async {
+            let (mut entries, mut names) = (tokio::fs::read_dir(path).await?, Vec::new());
+            while let Some(entry) = entries.next_entry().await? {
+                names.extend(entry.file_name().into_string());
             }
-            _ => Ok(()),
+            Ok(names)
+        };
+        unless_absent(list.await)
+    }
+
+    /// Deletes some of what [`Bucket::all_names_in`] has given.
+    pub(crate) async fn delete_names(&self, folder: &str, names: Vec<String>) -> Result<(), StoreError> {
+        let Some(path) = self.local_path(folder) else {
+            return self.delete(names.iter().map(|name| format!("{folder}/{name}").into()).collect()).await;
+        };
+        for name in names {
+            unless_absent(tokio::fs::remove_file(path.join(name)).await)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn delete_folder(&self, folder: &str) -> Result<(), StoreError> {
+        match self.local_path(folder) {
+            Some(path) => unless_absent(tokio::fs::remove_dir_all(path).await),
+            None => self.delete(self.files_in(folder).await?).await,
         }
     }
+
+    fn local_path(&self, folder: &str) -> Option<PathBuf> {
+        Some(self.local_root.as_ref()?.join(Path::from(folder).as_ref()))
+    }
+}
+
+fn unless_absent<T: Default>(ending: std::io::Result<T>) -> Result<T, StoreError> {
+    ending.or_else(|error| match error.kind() {
+        std::io::ErrorKind::NotFound => Ok(T::default()),
+        _ => Err(object_store::Error::Generic { store: "LocalFileSystem", source: error.into() }.into()),
+    })
 }

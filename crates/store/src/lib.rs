@@ -19,6 +19,7 @@ mod log;
 mod log_copy;
 mod manifest;
 mod mirrored;
+mod needs;
 mod object;
 mod owner;
 mod reserve;

@@ -9,7 +9,7 @@ use trefoil_bits::Plane;
 
 use crate::bucket::Bucket;
 use crate::object::Header;
-use crate::{Commitment, Digest, Folder, Object, ObjectId, Salt, StoreError};
+use crate::{Commitment, Dataset, Digest, Folder, Object, ObjectId, Salt, StoreError};
 
 /// More folders than one merge ever takes in.
 const MAX_SINGLE_LISTINGS: usize = 200;
@@ -105,7 +105,7 @@ impl Shares {
             .collect())
     }
 
-    /// All other folders that exist.
+    /// All other folders that exist. Some may be empty.
     pub async fn folders(&self) -> Result<Vec<Folder>, StoreError> {
         let paths = [self.0.folders_in(Folder::UPLOADS).await?, self.0.folders_in(Folder::TIMELINES).await?];
         Ok(paths.iter().flatten().filter_map(|path| Folder::parse(path.as_ref())).collect())
@@ -138,13 +138,40 @@ impl Shares {
         Ok(found)
     }
 
+    /// The objects of `party` in `datasets` that have no file. The files are not read.
+    pub async fn missing(&self, party: usize, datasets: &[Dataset]) -> Result<Vec<ObjectId>, StoreError> {
+        let wanted = || datasets.iter().flat_map(|dataset| dataset.objects_of_party(party)).map(|(_, id)| id);
+        let present = self.list_all(wanted().map(|id| id.folder).collect()).await?;
+        Ok(wanted().filter(|id| !present.contains(&(id.folder, id.commitment))).collect())
+    }
+
     /// Deletes the objects of a folder that are not to be kept, and the folder if none is.
     pub async fn retain(&self, folder: Folder, keep: &BTreeSet<Commitment>) -> Result<(), StoreError> {
         if keep.is_empty() {
             return self.0.delete_folder(&folder.to_string()).await;
         }
-        let present = self.list(folder).await?;
-        self.0.delete(present.difference(keep).map(|name| format!("{folder}/{name}").into()).collect()).await
+        self.0.delete_names(&folder.to_string(), self.files_besides(folder, keep).await?).await
+    }
+
+    /// Whether a folder has anything, whole or half written, of other objects than these.
+    pub async fn has_more_than(
+        &self,
+        folder: Folder,
+        objects: &BTreeSet<Commitment>,
+    ) -> Result<bool, StoreError> {
+        Ok(!self.files_besides(folder, objects).await?.is_empty())
+    }
+
+    async fn files_besides(
+        &self,
+        folder: Folder,
+        objects: &BTreeSet<Commitment>,
+    ) -> Result<Vec<String>, StoreError> {
+        let mut names = self.0.all_names_in(&folder.to_string()).await?;
+        names.retain(|name| {
+            name.split('#').next().and_then(Digest::parse).is_some_and(|it| !objects.contains(&it))
+        });
+        Ok(names)
     }
 }
 
@@ -201,6 +228,22 @@ mod tests {
         fs::write(root.path().join("probe"), "nothing can be written below this").unwrap();
         assert!(matches!(shares.get(&id).await, Err(StoreError::Objects(_))));
         assert!(files.get("a").await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_half_written_object_counts_and_is_deleted_like_a_whole_one() {
+        let root = tempfile::tempdir().unwrap();
+        let shares = Shares::open(root.path().to_str().unwrap()).unwrap();
+        let id = shares.put(FOLDER, &object()).await.unwrap();
+        let halves =
+            [id.commitment, Digest([7; 32])].map(|name| root.path().join(format!("{FOLDER}/{name}#1")));
+        halves.iter().for_each(|half| fs::write(half, "shares").unwrap());
+        let keep = [id.commitment].into();
+        assert!(shares.has_more_than(FOLDER, &keep).await.unwrap());
+        shares.retain(FOLDER, &keep).await.unwrap();
+        assert!(!shares.has_more_than(FOLDER, &keep).await.unwrap());
+        assert_eq!(halves.map(|half| half.exists()), [true, false], "a repair may be writing the first");
+        shares.get(&id).await.unwrap();
     }
 
     #[tokio::test]

@@ -1,9 +1,10 @@
 //! `trefoil backup`, `restore` and `reopen`: an operator copies their party's data, and brings it back.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use indicatif::DecimalBytes;
-use trefoil_coordinator::backup::{Gap, Operator, Restored};
+use trefoil_coordinator::backup::{Allowances, Gap, Operator, Restored};
 use trefoil_node::Config;
 use trefoil_store::backup::{BackupError, Taken};
 use trefoil_store::{StoreError, catalog};
@@ -23,6 +24,9 @@ pub struct Backup {
     /// Replace the last backup although the party lacks shares, or has lost something that this backup has
     #[arg(long)]
     accept_loss: bool,
+    /// Drop the old shares of rewritten batches, although another party's backup is of no use without them
+    #[arg(long)]
+    erase_now: bool,
 }
 
 #[derive(clap::Args)]
@@ -51,22 +55,43 @@ pub struct Reopen {
     forgive_budgets: bool,
 }
 
-pub async fn back_up(Backup { config, to, accept_loss }: Backup) -> Result<(), Failure> {
+pub async fn back_up(Backup { config, to, accept_loss, erase_now }: Backup) -> Result<(), Failure> {
     let config = files::read_toml(&config)?;
-    let Taken { snapshot, objects, written_bytes, losses } =
-        operator(&config).await?.back_up(&to, accept_loss).await?;
+    let allowed = Allowances { accepts_loss: accept_loss, erases_now: erase_now };
+    let Taken { snapshot, objects, written_bytes, losses, restorable, waits_for } =
+        operator(&config).await?.back_up(&to, allowed).await?;
     losses.iter().for_each(|loss| eprintln!("Accepted: {loss}."));
     println!(
         "The backup has snapshot {snapshot}, and {objects} checked share objects, of which {} are new.",
         DecimalBytes(written_bytes)
     );
+    report_restorable(&restorable);
+    for party in waits_for {
+        eprintln!(
+            "It keeps old shares of rewritten batches, with erased patients, until party {party} says that it has backed up \
+             the new ones. To drop them sooner, give --erase-now."
+        );
+    }
     Ok(())
+}
+
+fn report_restorable(snapshots: &[RangeInclusive<u64>]) {
+    let describe = |run: &RangeInclusive<u64>| match run.start() == run.end() {
+        true => run.start().to_string(),
+        false => format!("{} to {}", run.start(), run.end()),
+    };
+    if !snapshots.is_empty() {
+        let numbers = Vec::from_iter(snapshots.iter().map(describe)).join(", ");
+        eprintln!("The backup has all batches for these values of --up-to: {numbers}.");
+    }
 }
 
 pub async fn restore(Restore { config, from, up_to }: Restore) -> Result<(), Failure> {
     let config = files::read_toml(&config)?;
-    let Restored { snapshot, damaged, gap } = operator(&config).await?.restore(&from, up_to).await?;
+    let Restored { snapshot, damaged, restorable, gap } =
+        operator(&config).await?.restore(&from, up_to).await?;
     println!("This party is back at snapshot {snapshot}, as of {}.", moment(gap.from_s));
+    report_restorable(&restorable);
     if damaged > 0 {
         eprintln!(
             "Share objects that are damaged in the backup, and will be fetched from their other holders: {damaged}."

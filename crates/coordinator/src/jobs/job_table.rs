@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
-use trefoil_protocol::job::{Class, JobError, JobId, Plan};
+use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Plan};
 use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
 use trefoil_protocol::parcel::Parcel;
 use trefoil_protocol::schedule::{
@@ -14,7 +14,7 @@ use trefoil_protocol::schedule::{
 };
 use trefoil_protocol::status::{Pace, Status, WorkerStatus};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
-use trefoil_store::{Folder, Scratch};
+use trefoil_store::Scratch;
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Party, Sender};
 use trefoil_worker::checkpoint::Record;
@@ -205,8 +205,8 @@ impl JobTable {
         self.command_all(&Command::AlarmStored(id));
     }
 
-    pub fn end_merges(&mut self, is_over: impl Fn(Folder) -> bool) {
-        let is_over = |job: &Job| job.plan.spec.sink.merge().is_some_and(&is_over);
+    pub fn end_jobs(&mut self, is_over: impl Fn(&JobSpec) -> bool) {
+        let is_over = |job: &Job| is_over(&job.plan.spec);
         let over: Vec<JobId> = self.jobs.iter().filter(|(_, job)| is_over(job)).map(|(&id, _)| id).collect();
         for id in over {
             let is_running = self.jobs[&id].view.borrow().ended.is_none();

@@ -217,7 +217,12 @@ impl Jobs {
     /// Closes the jobs whose outputs go to a folder that `is_over`. They would otherwise run on for a minute, in the
     /// way of the next merge, and read timelines that are being deleted.
     pub(crate) fn end_merges(&self, is_over: impl Fn(Folder) -> bool) {
-        self.job_table.lock().end_merges(is_over);
+        self.job_table.lock().end_jobs(|spec| spec.sink.merge().is_some_and(&is_over));
+    }
+
+    /// Closes the jobs that have read the raw shares in `folder`, so that their checkpoints can go with those.
+    pub(crate) fn end_readers_of(&self, folder: Folder) {
+        self.job_table.lock().end_jobs(|spec| spec.datasets.iter().any(|it| it.folder == folder));
     }
 
     /// Ends a job for all who watch it.

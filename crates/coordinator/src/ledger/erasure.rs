@@ -3,6 +3,8 @@
 //! The merge that adds their list takes them out of the timelines, and `collect` erases every older one. Here the
 //! parties rewrite the raw batches without them; and make a kept snapshot again, when a researcher asks for it.
 
+mod proof;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +52,8 @@ pub(super) struct Erasures {
     snapshots: Mutex<BTreeSet<u64>>,
     failed_at: Mutex<Option<Instant>>,
     is_wanted: Notify,
+    /// Every party has these.
+    waits: proof::Waits,
 }
 
 impl Erasures {
@@ -126,7 +130,9 @@ impl Commit {
         let mut by_list = BTreeMap::<_, (Vec<_>, usize)>::new();
         for batch in history.live_batches().filter(|batch| !lost.contains(&batch.name)) {
             let Some(list) = history.lists_to_erase_from(batch).next() else { continue };
+            // One rewrite may take only some of the lists that are due. The others follow at once.
             let has_rested = batch.kind == BatchKind::Rows
+                || history.last_change_of(&list.name) < history.last_change_of(&batch.name)
                 || now_s.saturating_sub(listed_s(&history, batch)) >= REWRITE_PERIOD_S;
             if !lost.contains(&list.name) && (has_rested || is_waited_for(list)) {
                 let (names, bytes) = by_list.entry(&list.name).or_default();
@@ -147,12 +153,29 @@ impl Commit {
         }
     }
 
-    /// Makes the new shares of the order's batches, and reads them back.
+    /// Somebody waits for the patients of this list to leave the raw batches, so those do not rest.
+    fn hasten(&self, list: &BatchName) {
+        let history = self.ledger.log.history();
+        if let Some((batch, _)) = history.batch(list) {
+            self.erasures.lists.lock().insert((list.hospital, history.turn_of(batch, 0)), Instant::now());
+            self.erasures.is_wanted.notify_one();
+        }
+    }
+
+    /// Makes the new shares of the order's batches, and reads them back. Whoever waits for that hears of a failure.
     pub(super) async fn rewrite_batches(
         self: &Arc<Self>,
         order: &MergeCommand,
         parent: &Manifest,
     ) -> Result<Draft, Failure> {
+        self.share_anew(order, parent).await.inspect_err(|failure| {
+            if let Some(batch) = order.rewritten().first() {
+                self.erasures.waits.note_failure(batch.hospital, failure);
+            }
+        })
+    }
+
+    async fn share_anew(self: &Arc<Self>, order: &MergeCommand, parent: &Manifest) -> Result<Draft, Failure> {
         let unneeded = || Failure::Unavailable("a rewrite was proposed of batches that need none".into());
         let (batches, lists) =
             rewrite_for(&self.ledger.log.history(), order.rewritten()).ok_or_else(unneeded)?;
@@ -195,51 +218,6 @@ impl Commit {
             }
         }
         Ok(Draft { snapshot, schema, written, own, changes_no_row: true, is_part: false })
-    }
-
-    /// Whether this party's store has no shares left with the patients of this list, whose hospital waits for that.
-    pub(super) async fn has_erased(&self, list: &BatchName) -> Result<bool, Failure> {
-        let shares = &self.ledger.parts.shares;
-        let (added, first, timelines) = {
-            let history = self.ledger.log.history();
-            let found = history.batch(list).filter(|(batch, _)| batch.kind == BatchKind::Patients);
-            let (batch, fate) =
-                found.ok_or_else(|| Failure::Refused(format!("{list} is no list of patients")))?;
-            let added = fate.added.number;
-            if history.is_being_erased(list) {
-                self.erasures.lists.lock().insert((list.hospital, history.turn_of(batch, 0)), Instant::now());
-                self.erasures.is_wanted.notify_one();
-                return Ok(false);
-            }
-            (
-                added,
-                history.first_snapshot_of(list.hospital),
-                history.snapshot(added).map(|it| it.manifest.datasets.clone()),
-            )
-        };
-        let objects = timelines.iter().flatten().flat_map(|it| it.objects_of_party(self.ledger.party));
-        let clean = BTreeSet::from_iter(objects.map(|(_, id)| id.commitment));
-        for folder in [shares.folders().await?, shares.table_folders().await?].concat() {
-            let is_left = match folder {
-                Folder::Table { snapshot, .. } => (first..added).contains(&snapshot),
-                Folder::Timelines { snapshot, .. } => {
-                    (first..=added).contains(&snapshot) && !shares.list(folder).await?.is_subset(&clean)
-                }
-                Folder::Upload(_) | Folder::Rewrite { .. } => {
-                    let history = self.ledger.log.history();
-                    match history.sharing_since(folder, 0) {
-                        Some(batch) => {
-                            batch.name.hospital == list.hospital && history.end_of(folder).is_some()
-                        }
-                        None => folder.made_for().is_some_and(|number| number <= history.head().number),
-                    }
-                }
-            };
-            if is_left {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 }
 

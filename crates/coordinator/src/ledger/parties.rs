@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use trefoil_store::backup::{Inventory, PeerBackup};
 use trefoil_store::commit::{PROPOSER, Question};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, ObjectId, SchemaId, encode};
@@ -73,6 +74,8 @@ pub(crate) enum Request {
     HasLostSnapshot(u64),
     /// To the proposer: a researcher asks for this kept snapshot, which patients have left.
     Revise(u64),
+    /// Which sharings does this party's last backup have?
+    Backup,
 }
 
 impl Request {
@@ -86,6 +89,17 @@ type Reply = Result<Bytes, Failure>;
 
 pub(super) fn decoded<T: DeserializeOwned>(reply: Reply) -> Result<T, Failure> {
     decode_untrusted(&reply?).map_err(|_| Failure::Unavailable("it sent a malformed reply".into()))
+}
+
+/// What `party` says of its last backup. An operator's command asks this, and needs no coordinator of its own for it.
+pub(crate) async fn ask_for_backup(endpoint: &Endpoint, party: Party) -> PeerBackup {
+    let client = rpc::Client::<Request, Reply>::coordinator(endpoint, party, Service::Storage);
+    // No bytes in transit draw this out, since the backup waits for it.
+    let reply = tokio::time::timeout(CALL_TIMEOUT, client.call(&Request::Backup, CALL_TIMEOUT)).await;
+    match reply.map(|reply| reply.map(decoded::<Option<Inventory>>)) {
+        Ok(Ok(Ok(inventory))) => inventory.map_or(PeerBackup::Absent, PeerBackup::Known),
+        _ => PeerBackup::Unknown,
+    }
 }
 
 pub(super) struct Parties {
@@ -119,6 +133,9 @@ impl Storage {
                 Request::Remerge(snapshot) => reply(self.commit.clone().remerge(snapshot).await),
                 Request::NewestHeld => reply(self.repair.poll_newest_held().await),
                 Request::Clock => reply(Ok(self.ledger.clock_s())),
+                Request::Backup => {
+                    reply(Inventory::read(self.ledger.parts.term.catalog()).await.map_err(Failure::from))
+                }
                 Request::LostBatches => reply(Ok(self.repair.lost_batches())),
                 Request::HasLostSnapshot(number) => reply(Ok(self.repair.has_lost_snapshot(number))),
                 Request::EmptyEntry(number) => {

@@ -342,8 +342,8 @@ impl Repair {
 
     /// What the newest snapshot and the kept ones consist of.
     fn needed_datasets(&self) -> Vec<Dataset> {
-        let (retained, history) = (self.ledger.retained_timelines(), self.ledger.log.history());
-        history.datasets_since(history.head().number).cloned().chain(retained).collect()
+        let kept = self.ledger.retained_numbers();
+        self.ledger.log.history().needed_datasets(kept).cloned().collect()
     }
 
     /// Whether a waiting batch, a kept snapshot, or one that this party reads or can come to read, has this object.
@@ -363,10 +363,7 @@ impl Repair {
 impl Ledger {
     /// This party's objects of `datasets` that have no file. The files are not read.
     pub(crate) async fn missing(&self, datasets: &[Dataset]) -> Result<Vec<ObjectId>, StoreError> {
-        let wanted =
-            || datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.party)).map(|(_, id)| id);
-        let present = self.parts.shares.list_all(wanted().map(|id| id.folder).collect()).await?;
-        Ok(wanted().filter(|id| !present.contains(&(id.folder, id.commitment))).collect())
+        self.parts.shares.missing(self.party, datasets).await
     }
 }
 

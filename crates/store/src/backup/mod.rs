@@ -7,6 +7,7 @@
 //! runs/N-NONCE/index     the log, the catalog, and a list of all the rest. It is written last
 //! ```
 
+mod inventory;
 mod restore;
 mod take;
 
@@ -18,6 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trefoil_wire::SigningKeys;
 
+pub use self::inventory::{Inventory, PeerBackup};
 pub use self::restore::{Restored, restore};
 pub use self::take::{Scope, Taken, take};
 use crate::bucket::Bucket;

@@ -1,17 +1,17 @@
 //! Filling an empty store and an empty catalog from a backup. Nothing is deleted, and the backup is not changed.
 
-use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use futures::{StreamExt, TryStreamExt};
 
 use super::{
-    BackupError, COPIES_AT_ONCE, Copied, Disks, INDEX, Index, Named, Runs, copy_objects, folder_in_use,
-    part_name,
+    BackupError, COPIES_AT_ONCE, Copied, Disks, INDEX, Index, Inventory, Named, Runs, copy_objects,
+    folder_in_use, part_name,
 };
 use crate::bucket::Bucket;
 use crate::catalog::{Catalog, fit_in_one_write};
 use crate::log_copy::Shelf;
-use crate::{History, LogCopy, Owner, Shares, StoreError};
+use crate::{History, LogCopy, ObjectId, Owner, Shares, StoreError};
 
 /// A store and a catalog that have all of a backup. No coordinator starts on them before [`Restored::finish`].
 #[must_use]
@@ -24,6 +24,8 @@ pub struct Restored {
     pub note: Vec<u8>,
     /// How many share objects were damaged in the backup. Each has another holder.
     pub damaged: usize,
+    /// The snapshots of which the backup has every batch.
+    pub restorable: Vec<RangeInclusive<u64>>,
     owner: Owner,
     attempt: String,
 }
@@ -57,8 +59,8 @@ pub async fn restore(disks: &Disks<'_>, location: &str, up_to: Option<u64>) -> R
     owner.begin_restore(&attempt).await?;
     owner.claim_catalog(disks.catalog).await?;
 
-    let folders = BTreeSet::from_iter(history.datasets_since(0).map(|dataset| dataset.folder));
-    let objects = Vec::from_iter(index.objects.into_iter().filter(|id| folders.contains(&id.folder)));
+    let is_current = |id: &ObjectId| history.lists(id.folder) && history.end_of(id.folder).is_none();
+    let objects = Vec::from_iter(index.objects.iter().copied().filter(is_current));
     let (wanted, mut copied) = (objects.len(), Copied::default());
     copy_objects(&Shares(runs.0.clone()), &Shares(store.clone()), objects, &mut copied).await?;
     for number in 0..index.parts {
@@ -68,9 +70,12 @@ pub async fn restore(disks: &Disks<'_>, location: &str, up_to: Option<u64>) -> R
     let copy = LogCopy::open(disks.store)?;
     in_parallel(history.after(0), async |entry| copy.put(Shelf::Entries, entry).await).await?;
     write_cells(disks.catalog, &index.cells).await?;
+    let inventory = Inventory::new(&history, disks.party, &index.objects);
+    inventory.publish(disks.catalog).await?;
 
     let (snapshot, damaged) = (history.head().number, wanted - copied.sound.len());
-    Ok(Restored { taken_s, snapshot, note: index.note, damaged, owner, attempt })
+    let restorable = inventory.restorable(&history);
+    Ok(Restored { taken_s, snapshot, note: index.note, damaged, restorable, owner, attempt })
 }
 
 /// This party's backup at `location`, and its newest run.

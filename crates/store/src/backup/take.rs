@@ -1,14 +1,15 @@
 //! Taking a backup, beside a coordinator that goes on merging and deleting.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::SystemTime;
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 
 use super::{
-    BackupError, COPIES_AT_ONCE, Copied, Disks, INDEX, Index, Named, RUNS, Runs, copy_objects, folder_in_use,
-    part_name,
+    BackupError, COPIES_AT_ONCE, Copied, Disks, INDEX, Index, Inventory, Named, PeerBackup, RUNS, Runs,
+    copy_objects, folder_in_use, inventory, part_name,
 };
 use crate::bucket::Bucket;
 use crate::{Folder, History, LogCopy, ObjectId, Shares, StoreError, StoredLog, audit_tail, files, mirrored};
@@ -37,23 +38,31 @@ pub struct Taken {
     pub written_bytes: u64,
     /// What [`Scope::accepts_loss`] has let pass.
     pub losses: Vec<String>,
+    /// The snapshots of which it has every batch.
+    pub restorable: Vec<RangeInclusive<u64>>,
+    /// The parties for whose backups' sake it keeps sharings that the store has erased.
+    pub waits_for: Vec<usize>,
 }
 
-/// Replaces the backup at `location`. `kept` gives the numbers of the snapshots that researchers keep.
+/// Replaces the backup at `location`. `kept` gives the numbers of the snapshots that researchers keep, and `ask`
+/// what another party says of its own backup.
 pub async fn take(
     disks: &Disks<'_>,
     location: &str,
     scope: Scope<'_>,
     kept: impl AsyncFn(&History) -> Result<BTreeSet<u64>, StoreError>,
+    ask: impl AsyncFn(usize) -> PeerBackup,
 ) -> Result<Taken, BackupError> {
     disks.owner_of(disks.store)?.require_marks(disks.catalog).await?;
     let mut run = Run::begin(disks, location, scope.accepts_loss).await?;
     let last = run.last_index().await?;
-    let Cut { taken_s, history, objects, written_bytes } = run.copy_shares(last.as_ref(), kept).await?;
+    let Cut { taken_s, history, mut objects, written_bytes } = run.copy_shares(last.as_ref(), kept).await?;
+    let waits_for = run.carry_over(last.as_ref(), &history, &mut objects, ask).await?;
 
     // The catalog is read at one instant. What leaves it later is in the store by then.
     let mut cells = disks.catalog.list("").await?;
-    let left_out = || scope.left_out.iter().chain(&["election/", "owner/", "log/", "vouched"]);
+    let left_out =
+        || scope.left_out.iter().chain(&["election/", "owner/", "log/", "vouched", inventory::KEY]);
     cells.retain(|(key, _)| !left_out().any(|prefix| key.starts_with(prefix)));
     let (parts, permanent) = run.copy_small_files(scope.left_out).await?;
     if let Some((file, _)) = last.iter().flat_map(|last| last.permanent.difference(&permanent)).next() {
@@ -64,12 +73,15 @@ pub async fn take(
     let log = history.after(0).cloned().collect();
     let index = Index { taken_s, note: scope.note, log, cells, objects, parts, permanent };
     run.runs.write(&run.name, INDEX, &index).await?;
-    run.delete_older(&index, &history).await?;
+    let inventory = Inventory::new(&history, disks.party, &index.objects);
+    run.replace_older(&index, &inventory, &history).await?;
     Ok(Taken {
         snapshot: history.head().number,
         objects: index.objects.len(),
         written_bytes,
         losses: run.losses,
+        restorable: inventory.restorable(&history),
+        waits_for,
     })
 }
 
@@ -167,6 +179,36 @@ impl<'a> Run<'a> {
         )))
     }
 
+    /// Adds to `objects` the last backup's superseded sharings that other parties' backups depend on, and names those parties.
+    async fn carry_over(
+        &mut self,
+        last: Option<&Index>,
+        history: &History,
+        objects: &mut BTreeSet<ObjectId>,
+        ask: impl AsyncFn(usize) -> PeerBackup,
+    ) -> Result<Vec<usize>, BackupError> {
+        let superseded = inventory::superseded(history);
+        let old = last.iter().flat_map(|last| &last.objects).filter(|id| superseded.contains_key(&id.folder));
+        let (source, target) = (Shares(self.source.clone()), Shares(self.runs.0.clone()));
+        let mut checked = Copied::default();
+        copy_objects(&source, &target, old.copied().collect(), &mut checked).await?;
+        if checked.sound.is_empty() {
+            return Ok(Vec::new());
+        }
+        let own = Inventory::new(history, self.disks.party, &(&*objects | &checked.sound));
+        let peers = (0..3).filter(|&party| party != self.disks.party);
+        let answers = futures::future::join_all(peers.map(async |peer| (peer, ask(peer).await))).await;
+        // Their backups may be of later snapshots than this one.
+        let (newest, mut waits_for) = (self.read_log(None).await?, Vec::new());
+        for (peer, answer) in answers {
+            let owed = own.owed_to(&answer, &newest);
+            let carried = Vec::from_iter(checked.sound.iter().filter(|id| owed.contains(&id.folder)));
+            waits_for.extend((!carried.is_empty()).then_some(peer));
+            objects.extend(carried);
+        }
+        Ok(waits_for)
+    }
+
     async fn read_log(&mut self, last: Option<&Index>) -> Result<History, BackupError> {
         let copy = LogCopy::open(self.disks.store)?;
         let read = async || {
@@ -244,38 +286,44 @@ impl<'a> Run<'a> {
     }
 
     /// `index` must be in the backup.
-    async fn delete_older(&self, index: &Index, history: &History) -> Result<(), BackupError> {
-        let runs = self.runs.list().await?;
+    async fn replace_older(
+        &self,
+        index: &Index,
+        inventory: &Inventory,
+        history: &History,
+    ) -> Result<(), BackupError> {
+        let shares = Shares(self.runs.0.clone());
+        // In this order, no folder is among them that a later run has begun.
+        let (folders, runs) = (shares.folders().await?, self.runs.list().await?);
         if runs.last() != Some(&self.name) {
             let why = "a later backup to this location has begun meanwhile, and takes this one's place";
             return Err(BackupError::Incomplete(why.into()));
         }
+        inventory.publish(self.disks.catalog).await?;
         for run in runs.iter().filter(|run| **run != self.name) {
             self.runs.0.delete_folder(&format!("{RUNS}/{run}")).await?;
         }
-        // Only what this log has listed, and has replaced. A run that begins just now may be writing other folders.
-        let shares = Shares(self.runs.0.clone());
         let mut keep = BTreeMap::<Folder, BTreeSet<_>>::new();
-        history.datasets_since(0).for_each(|dataset| _ = keep.entry(dataset.folder).or_default());
         index.objects.iter().for_each(|id| _ = keep.entry(id.folder).or_default().insert(id.commitment));
-        for folder in shares.folders().await? {
+        let source = Shares(self.source.clone());
+        for folder in folders {
             match keep.get(&folder) {
-                Some(keep) if keep.is_empty() || !folder.is_raw() => shares.retain(folder, keep).await?,
-                None if self.accepts_loss => shares.retain(folder, &BTreeSet::new()).await?,
-                _ => {}
+                Some(_) if folder.is_raw() => {}
+                Some(keep) => shares.retain(folder, keep).await?,
+                // It may be of an entry after this log's last, and a run that begins just now may count on it.
+                None if !history.lists(folder)
+                    && !self.accepts_loss
+                    && !source.list(folder).await?.is_empty() => {}
+                None => shares.retain(folder, &BTreeSet::new()).await?,
             }
         }
         Ok(())
     }
 }
 
-/// Of the newest timelines, which go soonest; then of those that are kept, and of the raw batches.
+/// Each once, in the order of [`History::needed_datasets`].
 fn objects_needed(history: &History, party: usize, kept: BTreeSet<u64>) -> Vec<ObjectId> {
-    let newest = history.snapshot(history.head().number).map(|snapshot| &snapshot.manifest);
-    let kept =
-        kept.into_iter().filter_map(|number| Some(history.snapshot(history.form_of(number)?)?.readable()));
-    let manifests = newest.into_iter().chain(kept).chain(history.live_batches().map(|batch| &batch.manifest));
-    let objects = manifests.flat_map(|it| &it.datasets).flat_map(|dataset| dataset.objects_of_party(party));
+    let objects = history.needed_datasets(kept).flat_map(|dataset| dataset.objects_of_party(party));
     let mut seen = BTreeSet::new();
     objects.map(|(_, id)| id).filter(|id| seen.insert(*id)).collect()
 }

@@ -1,6 +1,7 @@
 //! Keeping every copy of the log whole, and noticing when one shows more than the log has.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use futures::{StreamExt, TryStreamExt};
 
@@ -46,7 +47,29 @@ impl Log {
         if copied.vouched.is_some_and(|newest| !vouched.contains(&newest)) {
             tracing::warn!("the store has lost a part of the snapshot log, which is written again");
             (*copied, *self.archived.lock().await) = Default::default();
+            self.last_in_store.store(0, Ordering::SeqCst);
         }
+        self.write_entries(&mut copied).await?;
+
+        let newest = self.history().position(confirmed).max(vouched.last().copied());
+        if let Some(newest) = newest.filter(|it| it.number > 0 && Some(*it) != copied.vouched) {
+            self.vouch(newest, vouched).await?;
+            copied.vouched = Some(newest);
+        }
+        Ok(())
+    }
+
+    /// Only writes the entries that the second copy lacks.
+    pub async fn copy_entries(&self) -> Result<(), LogError> {
+        self.write_entries(&mut *self.copied.lock().await).await
+    }
+
+    /// The entries up to this number are in the store too, and so outlast the catalog.
+    pub fn last_in_store(&self) -> u64 {
+        self.last_in_store.load(Ordering::SeqCst)
+    }
+
+    async fn write_entries(&self, copied: &mut Copied) -> Result<(), LogError> {
         let present =
             if copied.entries.is_none() { self.list(Shelf::Entries).await? } else { BTreeSet::new() };
         let wanted: Vec<_> = self.history().positions().skip(copied.entries.unwrap_or(0) as usize).collect();
@@ -55,14 +78,9 @@ impl Log {
                 self.write(Shelf::Entries, position.number).await?;
             }
             copied.entries = Some(position.number);
+            self.last_in_store.store(position.number, Ordering::SeqCst);
         }
         copied.entries.get_or_insert(0);
-
-        let newest = self.history().position(confirmed).max(vouched.last().copied());
-        if let Some(newest) = newest.filter(|it| it.number > 0 && Some(*it) != copied.vouched) {
-            self.vouch(newest, vouched).await?;
-            copied.vouched = Some(newest);
-        }
         Ok(())
     }
 

@@ -4,6 +4,7 @@ mod copies;
 
 use std::num::NonZeroU16;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard, watch};
@@ -109,6 +110,8 @@ pub struct Log {
     /// Held for the length of a round.
     round: Mutex<()>,
     copied: Mutex<copies::Copied>,
+    /// See [`Log::last_in_store`]. It is read without waiting for a write.
+    last_in_store: AtomicU64,
     /// So many pages have been archived, or found to be. `None` until they have been looked at.
     archived: Mutex<Option<u64>>,
     page_entries: u64,
@@ -134,6 +137,7 @@ impl Log {
             state: Mutex::new(State { replica, unsettled: None, strays }),
             round: Mutex::default(),
             copied: Mutex::default(),
+            last_in_store: AtomicU64::default(),
             archived: Mutex::default(),
             page_entries: PAGE_ENTRIES,
             history: watch::Sender::new(history),

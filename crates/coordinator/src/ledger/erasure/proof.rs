@@ -1,0 +1,221 @@
+//! What a hospital that waits for an erasure is told: that no object with its patients is left, or why that does not come.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use trefoil_store::upload::Failure;
+use trefoil_store::{BatchKind, BatchName, Commitment, Entry, Folder, History};
+
+use super::PATIENCE;
+use crate::ledger::merge::Commit;
+use crate::ledger::seconds;
+
+/// A wait ends after so many failed tries at rewriting, with none between them that succeeded.
+const MAX_FAILURES: usize = 8;
+/// And after so many entries in a row that are for no erasure. An honest proposer gives an erasure every second entry.
+const MAX_PASSED_OVER: usize = 8;
+
+/// How far the erasure of one list has come.
+#[derive(Clone, Copy)]
+struct Progress {
+    /// The number of the last entry that has brought it forward.
+    stage: u64,
+    /// How many entries have followed the last that was made for any erasure.
+    changes: usize,
+    /// Whether there is work under way that it has to wait for.
+    is_active: bool,
+}
+
+struct Wait {
+    asked: Instant,
+    /// When the hospital first asked at this stage.
+    begun: Progress,
+    /// When this party last saw work that it has to wait for.
+    active: Instant,
+    failures: usize,
+    last_failure: Option<(Instant, Failure)>,
+}
+
+/// The lists whose hospitals wait.
+#[derive(Default)]
+pub(super) struct Waits(Mutex<BTreeMap<BatchName, Wait>>);
+
+impl Waits {
+    /// A try at rewriting batches of this hospital has failed here.
+    pub(super) fn note_failure(&self, hospital: u32, failure: &Failure) {
+        for (_, wait) in self.0.lock().iter_mut().filter(|(list, _)| list.hospital == hospital) {
+            wait.failures += 1;
+            wait.last_failure = Some((Instant::now(), failure.clone()));
+        }
+    }
+
+    /// Fails if rewrites keep failing, or nothing has been under way for longer than `limit`.
+    fn check(&self, list: &BatchName, progress: Progress, limit: Duration) -> Result<(), Failure> {
+        let (mut waits, now) = (self.0.lock(), Instant::now());
+        waits.retain(|name, wait| {
+            now - wait.asked < PATIENCE && (name != list || wait.begun.stage == progress.stage)
+        });
+        let new = Wait { asked: now, begun: progress, active: now, failures: 0, last_failure: None };
+        let wait = waits.entry(list.clone()).or_insert(new);
+        wait.asked = now;
+        wait.begun.changes = wait.begun.changes.min(progress.changes);
+        if progress.is_active && progress.changes < wait.begun.changes + MAX_PASSED_OVER {
+            wait.active = now;
+        }
+        match &wait.last_failure {
+            Some((at, failure)) if wait.failures >= MAX_FAILURES && now - *at < PATIENCE => {
+                Err(not_erased(format!("the rewrite of their batches keeps failing: {failure}")))
+            }
+            _ if now - wait.active > limit => {
+                Err(not_erased(format!("the erasure has made no progress for {} s", limit.as_secs())))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn not_erased(why: impl std::fmt::Display) -> Failure {
+    Failure::Unavailable(format!("the patients are withdrawn, but not yet erased: {why}"))
+}
+
+/// The entries between which the patients of one list may have been written anywhere.
+struct Span {
+    hospital: u32,
+    /// It has added the hospital's first batch.
+    first: u64,
+    /// It has added the list.
+    listed: u64,
+    /// It has rewritten a batch last, or is `listed`. Until then, a part of any merge may have had the patients.
+    rewritten: u64,
+}
+
+impl Span {
+    fn of(history: &History, list: &BatchName) -> Option<Self> {
+        let (list, fate) = history.batch(list).filter(|(batch, _)| batch.kind == BatchKind::Patients)?;
+        let (hospital, listed) = (list.name.hospital, fate.added.number);
+        let own = history.batches().filter(|(it, _)| {
+            it.name.hospital == hospital && history.turn_of(it, 0) < history.turn_of(list, 0)
+        });
+        let rewritten = own.map(|(it, _)| history.last_change_of(&it.name)).fold(listed, u64::max);
+        Some(Self { hospital, first: history.first_snapshot_of(hospital), listed, rewritten })
+    }
+
+    /// If `folder` may have the patients, the objects of `party` in it that do not.
+    fn clean_objects(&self, history: &History, party: usize, folder: Folder) -> Option<BTreeSet<Commitment>> {
+        let is_suspect = match folder {
+            Folder::Timelines { snapshot, .. } => {
+                let objects =
+                    history.datasets_in(folder, self.listed).flat_map(|it| it.objects_of_party(party));
+                let is_suspect = (self.first..=self.rewritten).contains(&snapshot);
+                return is_suspect.then(|| objects.map(|(_, id)| id.commitment).collect());
+            }
+            Folder::Table { snapshot, .. } => (self.first..self.listed).contains(&snapshot),
+            Folder::Upload(_) | Folder::Rewrite { .. } => match history.sharing_since(folder, 0) {
+                Some(batch) => batch.name.hospital == self.hospital && history.end_of(folder).is_some(),
+                None => folder.made_for().is_some_and(|number| number <= history.head().number),
+            },
+        };
+        is_suspect.then(BTreeSet::new)
+    }
+}
+
+impl Commit {
+    /// Whether this party's store has no shares left with the patients of this list, whose hospital waits for that. It
+    /// fails if the erasure does not get on.
+    pub(in crate::ledger) async fn has_erased(&self, list: &BatchName) -> Result<bool, Failure> {
+        let (span, is_rewritten) = {
+            let history = self.ledger.log.history();
+            (Span::of(&history, list), !history.is_being_erased(list))
+        };
+        let span = span.ok_or_else(|| Failure::Refused(format!("{list} is no list of patients")))?;
+        let is_active = if !is_rewritten {
+            self.hasten(list);
+            self.is_merging()?
+        } else if self.has_objects_of(&span).await? {
+            // A query that had begun may put the erasure off, for a time that has its own limit.
+            self.ledger.oldest_with_withdrawn() < span.listed
+        } else {
+            self.ledger.parts.term.confirm().await?;
+            let deleted = self.ledger.parts.jobs.delete_idle_scratch().await;
+            return deleted.map(|()| true).map_err(|error| not_erased(format!("checkpoints stay: {error}")));
+        };
+        let limit = seconds(self.ledger.parts.timers.erasure_s) + PATIENCE;
+        let count = |count, entry: &Entry| if entry.snapshot.change.is_upkeep() { 0 } else { count + 1 };
+        let changes = self.ledger.log.history().after(span.listed).fold(0, count);
+        self.erasures
+            .waits
+            .check(list, Progress { stage: span.rewritten, changes, is_active }, limit)
+            .map(|()| false)
+    }
+
+    /// Whether a merge is under way, which is the rewrite or comes before it. Each party judges that by itself, since
+    /// the proposer could just never begin.
+    fn is_merging(&self) -> Result<bool, Failure> {
+        let jobs = &self.ledger.parts.jobs;
+        if !jobs.status().ready {
+            return Err(not_erased("some party is out of reach, or has no worker"));
+        }
+        if let Some(obstacle) = jobs.obstacle_to_uploads(Duration::ZERO) {
+            return Err(not_erased(obstacle));
+        }
+        let next = self.ledger.next_number();
+        Ok(self.merges.any(|(folder, _)| folder.made_for() == Some(next)))
+    }
+
+    /// A folder's name shows nothing: some S3 servers list it long after its last object has gone.
+    async fn has_objects_of(&self, span: &Span) -> Result<bool, Failure> {
+        let shares = &self.ledger.parts.shares;
+        for folder in [shares.folders().await?, shares.table_folders().await?].concat() {
+            let clean = span.clean_objects(&self.ledger.log.history(), self.ledger.party, folder);
+            if let Some(clean) = clean
+                && shares.has_more_than(folder, &clean).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: Duration = Duration::from_secs(120);
+
+    /// Asks each second, with what `seen` gives for that second. Returns the one at which the wait ends.
+    async fn end_of_wait(waits: &Waits, seen: impl Fn(u64) -> Progress) -> Option<u64> {
+        let list = BatchName { hospital: 1, name: "list".into() };
+        for second in 0..1000 {
+            if waits.check(&list, seen(second), LIMIT).is_err() {
+                return Some(second);
+            }
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        None
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_ends_unless_the_erasure_gets_on() {
+        let idle = Progress { stage: 1, changes: 0, is_active: false };
+        let busy = Progress { is_active: true, ..idle };
+        assert_eq!(end_of_wait(&Waits::default(), |_| idle).await, Some(121));
+        assert_eq!(end_of_wait(&Waits::default(), |_| busy).await, None);
+        assert_eq!(
+            end_of_wait(&Waits::default(), |second| Progress { stage: second / 100, ..idle }).await,
+            None
+        );
+        let only_uploads = |second| Progress { changes: second as usize / 10, ..busy };
+        assert!(end_of_wait(&Waits::default(), only_uploads).await.is_some());
+        for (hospital, end) in [(1, Some(MAX_FAILURES as u64)), (2, None)] {
+            let waits = Waits::default();
+            let failing = |_| {
+                waits.note_failure(hospital, &Failure::Unavailable("no room".into()));
+                busy
+            };
+            assert_eq!(end_of_wait(&waits, failing).await, end);
+        }
+    }
+}

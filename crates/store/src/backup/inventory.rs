@@ -1,0 +1,191 @@
+//! Which sharings of the batches a backup has, and which of them another party's backup depends on.
+//!
+//! Two parties' backups give a batch back only if they have the same sharing of it, and each rewrite makes a new one.
+//! So a backup keeps the batches of the newest snapshot that it has in common with each other party's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Catalog;
+use crate::{Batch, Folder, History, ObjectId, Position, StoreError, decode, encode};
+
+pub(super) const KEY: &str = "backup/inventory";
+
+/// What a party tells the others of its last backup. All of it is public.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    head: Position,
+    /// For each of the log's [`sharings`] up to there, whether the backup has all of its objects.
+    held: Vec<bool>,
+}
+
+/// What is known of another party's backup.
+#[derive(Clone, Debug)]
+pub enum PeerBackup {
+    /// The party says that it has taken none.
+    Absent,
+    /// The party has described it.
+    Known(Inventory),
+    /// The party has not answered.
+    Unknown,
+}
+
+/// Each sharing of each batch, in the order of the log, with the number of the entry that lists it.
+fn sharings(history: &History) -> impl Iterator<Item = (u64, &Batch)> {
+    let entries = history.after(0).zip(1..);
+    entries.flat_map(|(entry, number)| entry.snapshot.change.added.iter().map(move |batch| (number, batch)))
+}
+
+fn is_live(history: &History, batch: &Batch) -> bool {
+    history.batch(&batch.name).is_some_and(|(_, fate)| fate.withdrawn.is_none())
+}
+
+/// The earlier sharings of batches that are not withdrawn, each with the snapshots that have it.
+pub(super) fn superseded(history: &History) -> BTreeMap<Folder, RangeInclusive<u64>> {
+    let live = sharings(history).filter(|(_, batch)| is_live(history, batch));
+    live.filter_map(|(first, batch)| Some((batch.folder(), first..=history.end_of(batch.folder())? - 1)))
+        .collect()
+}
+
+impl Inventory {
+    /// Of a backup that has these `objects` of `party`.
+    pub(super) fn new(history: &History, party: usize, objects: &BTreeSet<ObjectId>) -> Self {
+        let is_held = |(_, batch): (u64, &Batch)| {
+            let mut own = batch.manifest.datasets.iter().flat_map(|it| it.objects_of_party(party));
+            own.all(|(_, id)| objects.contains(&id))
+        };
+        Self { head: history.head(), held: sharings(history).map(is_held).collect() }
+    }
+
+    /// That of the backup which this party has last taken, or was restored from.
+    pub async fn read(catalog: &dyn Catalog) -> Result<Option<Self>, StoreError> {
+        let Some(bytes) = catalog.get(KEY).await? else { return Ok(None) };
+        decode(&bytes)
+            .map(Some)
+            .ok_or_else(|| StoreError::Catalog("its note of the last backup is damaged".into()))
+    }
+
+    pub(super) async fn publish(&self, catalog: &dyn Catalog) -> Result<(), StoreError> {
+        catalog.swap(&[], &[(KEY, Some(&encode(self)))]).await.map(drop)
+    }
+
+    /// The snapshots of which the backup has every batch that is not withdrawn since.
+    fn snapshots(&self, history: &History) -> BTreeSet<u64> {
+        let mut sharings =
+            sharings(history).zip(self.held.iter().chain(std::iter::repeat(&false))).peekable();
+        let mut lacking = BTreeSet::new();
+        let is_whole = |number: &u64| {
+            while let Some(((_, batch), &is_held)) = sharings.next_if(|((first, _), _)| first == number) {
+                match is_held || !is_live(history, batch) {
+                    true => lacking.remove(&batch.name),
+                    false => lacking.insert(&batch.name),
+                };
+            }
+            lacking.is_empty()
+        };
+        (1..=self.head.number).filter(is_whole).collect()
+    }
+
+    /// The same, in runs of numbers.
+    pub(super) fn restorable(&self, history: &History) -> Vec<RangeInclusive<u64>> {
+        let numbers = Vec::from_iter(self.snapshots(history));
+        numbers.chunk_by(|one, next| one + 1 == *next).map(|run| run[0]..=run[run.len() - 1]).collect()
+    }
+
+    /// The [`superseded`] sharings that this backup must not drop, for the sake of the `peer`'s.
+    pub(super) fn owed_to(&self, peer: &PeerBackup, history: &History) -> BTreeSet<Folder> {
+        let mut owed = superseded(history);
+        match peer {
+            PeerBackup::Absent => owed.clear(),
+            PeerBackup::Known(theirs) if history.contains(theirs.head) => {
+                let common = (&self.snapshots(history) & &theirs.snapshots(history)).pop_last().unwrap_or(0);
+                // A run of the peer's may be under way, and count on any sharing that its last has not seen the end of.
+                owed.retain(|_, numbers| numbers.contains(&common) || *numbers.end() >= theirs.head.number);
+            }
+            PeerBackup::Known(_) | PeerBackup::Unknown => {}
+        }
+        owed.into_keys().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+    use trefoil_wire::PrivateKey;
+
+    use super::*;
+    use crate::{BatchKind, BatchName, Change, Dataset, Digest, Entry, Manifest, Snapshot};
+
+    /// Adds a batch, or shares it anew.
+    fn share(history: &mut History, hospital: u32) {
+        let (name, parent) = (BatchName { hospital, name: "batch".into() }, history.head());
+        let chunks = vec![Default::default()];
+        let datasets = vec![Dataset { folder: name.folder(&parent.digest), chunks, ..Dataset::empty() }];
+        let batch = Batch {
+            name,
+            content: Digest::default(),
+            nonce: parent.digest,
+            manifest: Manifest { datasets, ..Manifest::default() },
+            table_macs: Vec::new(),
+            replaces: None,
+            kind: BatchKind::Rows,
+        };
+        let change = Change { added: vec![batch], ..Change::default() };
+        let snapshot = Snapshot { parent, change, ..Snapshot::default() }.into();
+        history.push(Entry { snapshot, signatures: [parent.sign(&PrivateKey::generate()); 3] });
+    }
+
+    #[derive(Clone)]
+    struct Location {
+        objects: BTreeSet<ObjectId>,
+        said: PeerBackup,
+    }
+
+    /// What a run that begins now leaves at the location of `party`.
+    fn run(history: &History, party: usize, locations: &[Location]) -> Location {
+        let needed = history.needed_datasets([]).flat_map(|it| it.objects_of_party(party)).map(|(_, id)| id);
+        let needed = BTreeSet::from_iter(needed);
+        let mut objects = &needed | &locations[party].objects;
+        let own = Inventory::new(history, party, &objects);
+        let owed = [1, 2].map(|step| own.owed_to(&locations[(party + step) % 3].said, history));
+        objects.retain(|id| needed.contains(id) || owed.iter().any(|it| it.contains(&id.folder)));
+        Location { said: PeerBackup::Known(Inventory::new(history, party, &objects)), objects }
+    }
+
+    fn newest_common(history: &History, one: &Location, other: &Location) -> Option<u64> {
+        let (PeerBackup::Known(one), PeerBackup::Known(other)) = (&one.said, &other.said) else {
+            return None;
+        };
+        (&one.snapshots(history) & &other.snapshots(history)).pop_last()
+    }
+
+    #[test]
+    fn no_two_backups_lose_their_newest_common_snapshot_and_two_quiet_rounds_erase_the_rest() {
+        for seed in 0..200 {
+            let (mut random, mut history) = (StdRng::seed_from_u64(seed), History::default());
+            let mut locations = vec![Location { objects: BTreeSet::new(), said: PeerBackup::Unknown }; 3];
+            let (mut under_way, mut common) = ([const { None }; 3], [None; 3]);
+            for _ in 0..60 {
+                match random.random_range(0..4) {
+                    3 => share(&mut history, random.random_range(1..5)),
+                    party => match under_way[party].take() {
+                        Some(ended) => locations[party] = ended,
+                        None => under_way[party] = Some(run(&history, party, &locations)),
+                    },
+                }
+                for (party, before) in common.iter_mut().enumerate() {
+                    let now = newest_common(&history, &locations[party], &locations[(party + 1) % 3]);
+                    assert!(now >= std::mem::replace(before, now), "seed {seed}");
+                }
+            }
+            for party in [0, 1, 2, 0, 1, 2] {
+                locations[party] = run(&history, party, &locations);
+            }
+            let mut left = locations.iter().flat_map(|it| &it.objects);
+            assert!(left.all(|id| history.end_of(id.folder).is_none()), "seed {seed}");
+        }
+    }
+}
