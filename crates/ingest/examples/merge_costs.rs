@@ -8,6 +8,7 @@ mod tidewater;
 
 use std::time::Instant;
 
+use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Graph, Task};
 use trefoil_ingest::{
     Corrections, Source, Stamp, check_graph, corrected_graph, erasure_graph, merge_graph, padded,
@@ -62,10 +63,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     let list = with_lists(&schema, &empty, &empty, 0.0, 6);
     report("erasing them from the largest batch", &|| {
-        vec![erasure_graph(&schema, &[source(&history[0])], &[source(&list)])]
+        vec![erasure_graph(&schema, &[source(&history[0])], &[source(&list)], Shuffles::WhereCheaper)]
     });
     report("and from 32 nightly batches", &|| {
-        vec![erasure_graph(&schema, &[source(&night[0]); 32], &[source(&list)])]
+        vec![erasure_graph(&schema, &[source(&night[0]); 32], &[source(&list)], Shuffles::WhereCheaper)]
     });
     for nights in [30, 365] {
         let all: Vec<Sizes> =

@@ -331,15 +331,7 @@ impl History {
         (0..number).rev().find(|&earlier| timelines(earlier) != timelines(number)).unwrap_or(0)
     }
 
-    /// All that a party must hold to serve the snapshots from number `oldest` on, and to merge anew.
-    pub fn datasets_since(&self, oldest: u64) -> impl Iterator<Item = &Dataset> {
-        let timelines =
-            self.after(oldest.saturating_sub(1)).flat_map(|entry| &entry.snapshot.manifest.datasets);
-        let raw = self.uploads.keys().filter_map(move |&folder| self.sharing_since(folder, oldest));
-        timelines.chain(raw.flat_map(|batch| &batch.manifest.datasets))
-    }
-
-    /// Those of [`History::datasets_since`] that lie in `folder`, found without a look at every batch.
+    /// The datasets in `folder` of the snapshots from number `oldest` on, of their revisions and of their batches.
     pub fn datasets_in(&self, folder: Folder, oldest: u64) -> impl Iterator<Item = &Dataset> {
         // A timeline is in no snapshot before the one that it was made for.
         let first = match folder {

@@ -13,12 +13,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
+use trefoil_gates::rows::Shuffles;
 use trefoil_ingest::{BATCHES_PER_JOB, Source};
 use trefoil_protocol::job::Sink;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
-    Batch, BatchKind, BatchName, Change, Dataset, Digest, Folder, History, Manifest, ObjectId, Snapshot,
-    encode, shares_of,
+    Batch, BatchKind, BatchName, Change, Dataset, Digest, Folder, History, Manifest, ObjectId,
+    RecordedSchema, Snapshot, encode, shares_of,
 };
 
 use super::merge::{Commit, Draft, MergeCommand};
@@ -106,6 +107,13 @@ impl Commit {
 
     async fn due_erasure(self: &Arc<Self>) -> Option<Erasure> {
         let mut snapshots = self.erasures.snapshots.lock().clone();
+        for &number in &snapshots {
+            if self.ledger.lacks_revision(number) {
+                self.ledger.lists_before_revision(number).iter().for_each(|list| self.hasten(list));
+            } else {
+                self.erasures.snapshots.lock().remove(&number);
+            }
+        }
         snapshots.retain(|&number| self.ledger.is_revision_due(number));
         let mut due = Vec::from_iter(snapshots.into_iter().map(Erasure::Snapshot));
         if !self.due_batches(&BTreeSet::new()).is_empty() {
@@ -147,7 +155,7 @@ impl Commit {
 
     /// At the proposer: a researcher has asked for this snapshot.
     pub(super) fn want_revision(&self, number: u64) {
-        if self.ledger.is_revision_due(number) {
+        if self.ledger.lacks_revision(number) {
             self.erasures.snapshots.lock().insert(number);
             self.erasures.is_wanted.notify_one();
         }
@@ -158,7 +166,6 @@ impl Commit {
         let history = self.ledger.log.history();
         if let Some((batch, _)) = history.batch(list) {
             self.erasures.lists.lock().insert((list.hospital, history.turn_of(batch, 0)), Instant::now());
-            self.erasures.is_wanted.notify_one();
         }
     }
 
@@ -187,6 +194,8 @@ impl Commit {
             inputs.push((self.ledger.schema_of(&batch.manifest).await?, batch.manifest));
         }
         let seeds = parent.datasets.iter().find(|it| it.has_secret_salts());
+        // A network without rows has no timeline, and so no seeds.
+        let shuffles = if seeds.is_some() { Shuffles::WhereCheaper } else { Shuffles::Never };
         let datasets: Vec<Dataset> =
             inputs.iter().flat_map(|(_, it)| &it.datasets).chain(seeds).cloned().collect();
         self.prepare_job(order, &datasets).await?;
@@ -197,7 +206,12 @@ impl Commit {
                 .iter()
                 .map(|(recorded, it)| Source { schema: &recorded.version.schema, sizes: &it.sizes });
             let sources = Vec::from_iter(sources);
-            trefoil_ingest::erasure_graph(&newest.version.schema, &sources[..count], &sources[count..])
+            trefoil_ingest::erasure_graph(
+                &newest.version.schema,
+                &sources[..count],
+                &sources[count..],
+                shuffles,
+            )
         });
         let extents = added.iter().flat_map(|batch| &batch.manifest.sizes.table_groups);
         let written = extents.zip(parent.datasets.len()..).filter(|(extent, _)| extent.rows > 0);
@@ -264,7 +278,33 @@ impl Ledger {
     }
 
     /// Whether a researcher keeps this snapshot, which patients have left, and it has yet to be made again.
-    pub(super) fn is_revision_due(&self, number: u64) -> bool {
+    fn lacks_revision(&self, number: u64) -> bool {
         self.is_leased(number) && self.log.history().form_of(number).is_none()
+    }
+
+    /// Whether it can be made again now.
+    pub(super) fn is_revision_due(&self, number: u64) -> bool {
+        self.lacks_revision(number) && self.lists_before_revision(number).is_empty()
+    }
+
+    /// The lists whose patients must be erased from this snapshot's batches before it is made again. They are of later
+    /// schemas, and may have tables and values that its own cannot express.
+    fn lists_before_revision(&self, number: u64) -> BTreeSet<BatchName> {
+        let history = self.log.history();
+        let version = history.snapshot(number).map_or(0, |it| it.manifest.schema.version);
+        let batches =
+            history.batches().filter(|(_, fate)| fate.withdrawn.is_none() && fate.added.number <= number);
+        let lists = batches.flat_map(|(batch, _)| history.lists_to_erase_from(batch));
+        lists.filter(|list| list.manifest.schema.version > version).map(|list| list.name.clone()).collect()
+    }
+
+    /// A snapshot is made again under its own schema, and so with its own public tables and vocabulary.
+    pub(super) async fn schema_of_revision(
+        self: &Arc<Self>,
+        number: u64,
+    ) -> Result<Arc<RecordedSchema>, Failure> {
+        let origin = self.log.history().snapshot(number).cloned();
+        let origin = origin.ok_or_else(|| Failure::Unavailable(format!("there is no snapshot {number}")))?;
+        self.schema_of(&origin.manifest).await
     }
 }

@@ -254,7 +254,7 @@ impl Commit {
                 return self.rewrite_batches(&order, &parent.manifest).await.map(Arc::new);
             }
             Some(Erasure::Snapshot(number)) => {
-                (self.ledger.schema_of(&parent.manifest).await?, Some(*number))
+                (self.ledger.schema_of_revision(*number).await?, Some(*number))
             }
         };
         let unknown =

@@ -285,14 +285,18 @@ impl Ledger {
         Ok(Sources::of(last))
     }
 
-    /// What the snapshot with this number is made from again: its batches, and all lists of patients.
+    /// What the snapshot with this number is made from again: its batches, and the lists of patients. Those of later
+    /// schemas have been erased from the batches by then.
     pub(super) async fn sources_of_revision(
         self: &Arc<Self>,
         number: u64,
         target: &Arc<RecordedSchema>,
     ) -> Result<Sources, Failure> {
         let mut reader = Reader::new(self, target);
-        let is_wanted = |batch: &Batch, added| added <= number || batch.kind == BatchKind::Patients;
+        let is_wanted = |batch: &Batch, added| {
+            added <= number
+                || batch.kind == BatchKind::Patients && batch.manifest.schema.version <= target.id.version
+        };
         let batches =
             reader.live(&Change::default(), is_wanted).await?.into_iter().map(|(batch, _)| batch).collect();
         let old = Some(reader.read(Manifest::empty(target), None).await?);

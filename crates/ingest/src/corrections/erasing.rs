@@ -15,11 +15,16 @@ use crate::stored::Stored;
 /// The job that takes the patients of `lists` out of `batches`: out of their rows, and out of their deletions. The lists
 /// are of one version of the schema, and `newest` is no older than any.
 ///
-/// It reads the datasets of the batches and then those of the lists, and shuffles. It has an output for each dataset of
+/// It reads the datasets of the batches and then those of the lists. It has an output for each dataset of
 /// the batches that has rows.
-pub fn erasure_graph(newest: &Schema, batches: &[Source<'_>], lists: &[Source<'_>]) -> Graph {
+pub fn erasure_graph(
+    newest: &Schema,
+    batches: &[Source<'_>],
+    lists: &[Source<'_>],
+    shuffles: Shuffles,
+) -> Graph {
     let (mut circuit, mut datasets) = (Circuit::new(), 0..);
-    circuit.shuffles = Shuffles::WhereCheaper;
+    circuit.shuffles = shuffles;
     let (c, patients) = (&mut circuit, Patients::new(newest, lists[0].schema));
     let schemas = Vec::from_iter(batches.iter().map(|batch| batch_schema(batch.schema, batch.sizes)));
     let (mut tables, mut keys) = (Vec::new(), Vec::new());

@@ -132,6 +132,7 @@ impl Commit {
         let span = span.ok_or_else(|| Failure::Refused(format!("{list} is no list of patients")))?;
         let is_active = if !is_rewritten {
             self.hasten(list);
+            self.erasures.is_wanted.notify_one();
             self.is_merging()?
         } else if self.has_objects_of(&span).await? {
             // A query that had begun may put the erasure off, for a time that has its own limit.
