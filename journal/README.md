@@ -138,6 +138,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [review-of-tapes](review-of-tapes.md): what a model tried against joined rounds and overlapping proofs.
 - [review-of-corrections-and-sets](review-of-corrections-and-sets.md): what a model tried against erasure, corrections and partitions, and the five things that broke.
 - [backup](backup.md): copying by the log, and lineages by which a restored party knows whom to believe.
+- [backups-and-rewrites](backups-and-rewrites.md): what a backup keeps for the other parties' sake, and revisions under their own schema.
 - [release](release.md): one reproducible build for the archive and the wheel.
 - [invitations](invitations.md): a registrar, and invitations that are on no disk.
 - [review-of-upgrades](review-of-upgrades.md): what a model tried against the switch of releases, also with restores.

@@ -1,6 +1,7 @@
 //! `trefoil backup`, `restore` and `reopen`, as `docs/backup.md` tells of them. `services.rs` has them with S3 and etcd.
 
 mod attacks;
+mod disasters;
 
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};

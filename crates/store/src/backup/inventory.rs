@@ -135,7 +135,7 @@ mod tests {
         };
         let change = Change { added: vec![batch], ..Change::default() };
         let snapshot = Snapshot { parent, change, ..Snapshot::default() }.into();
-        history.push(Entry { snapshot, signatures: [parent.sign(&PrivateKey::generate()); 3] });
+        history.push(Entry { snapshot, signatures: [(); 3].map(|()| parent.sign(&PrivateKey::generate())) });
     }
 
     #[derive(Clone)]

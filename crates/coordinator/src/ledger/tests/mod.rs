@@ -3,6 +3,7 @@
 pub mod cluster;
 mod corrections;
 mod deletion;
+mod erasure;
 mod kept;
 mod leftovers;
 mod log;

@@ -1,0 +1,105 @@
+//! When raw shares go, and what a hospital that waits for that is told.
+
+use trefoil_client::files::Action;
+use trefoil_client::upload::await_erasure;
+
+use super::cluster::KEYED_SCHEMA;
+use super::*;
+
+fn list(name: &str) -> BatchName {
+    BatchName { hospital: 1, name: name.into() }
+}
+
+async fn withdraw_patient(cluster: &Cluster, name: &str, person: u64) {
+    cluster.correct(1, name, Action::Withdraw, &[person], None).await.unwrap();
+}
+
+/// The batch "first" has been rewritten for the list "early". Returns the folder that it had before.
+async fn with_a_rewrite() -> (Cluster, Folder) {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
+    let old = cluster.newest(1).await.change.added[0].folder();
+    withdraw_patient(&cluster, "early", 1).await;
+    await_erasure(&cluster.hospitals[&1], "early").await.unwrap();
+    (cluster, old)
+}
+
+#[tokio::test]
+async fn an_erasure_is_judged_by_files_and_not_by_the_names_of_folders() {
+    let (cluster, old) = with_a_rewrite().await;
+    let (ledger, folder) = (cluster.ledger(1), cluster.path(1, &format!("store/{old}")));
+    let _no_sweep = ledger.custodian.lock().await;
+    fs::create_dir(&folder).unwrap();
+    assert_eq!(ledger.commit.has_erased(&list("early")).await, Ok(true));
+
+    let timelines = ledger.newest_known().manifest.datasets[0].folder;
+    fs::write(cluster.path(1, &format!("store/{timelines}/{}#1", Digest::default())), "shares").unwrap();
+    assert_eq!(ledger.commit.has_erased(&list("early")).await, Ok(false));
+}
+
+#[tokio::test]
+async fn no_checkpoint_outlasts_an_erasure() {
+    let (cluster, _) = with_a_rewrite().await;
+    let scratch = cluster.ledger(1).parts.jobs.scratch().clone();
+    scratch.put("closed", "checkpoint", vec!["shares".into()]).await.unwrap();
+    await_erasure(&cluster.hospitals[&1], "early").await.unwrap();
+    assert!(scratch.list("closed").await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn a_batch_s_old_shares_stay_until_the_store_has_the_entry_of_the_new_ones() {
+    let (cluster, _) = with_a_rewrite().await;
+    let old = cluster.path(1, &format!("store/{}", cluster.newest(1).await.change.added[0].folder()));
+    withdraw_patient(&cluster, "late", 2).await;
+    let (ledger, log) = (cluster.ledger(1), cluster.path(1, "store/log"));
+    let aside = cluster.path(1, "log");
+    fs::rename(&log, &aside).unwrap();
+    fs::write(&log, "nothing can be written below this").unwrap();
+    eventually(async || cluster.ledger(0).commit.has_erased(&list("late")).await == Ok(true)).await;
+    // The second of these goes in a sweep that has begun after the first has ended.
+    for nonce in 0..2 {
+        let rival =
+            cluster.path(1, &format!("store/{}", Folder::Rewrite { snapshot: 5, id: Digest([nonce; 32]) }));
+        fs::create_dir(&rival).unwrap();
+        ledger.custodian.lacks_room.store(true, std::sync::atomic::Ordering::Relaxed);
+        eventually(async || !rival.exists()).await;
+    }
+    assert!(old.exists());
+
+    fs::remove_file(&log).and_then(|()| std::os::unix::fs::symlink(aside, log)).unwrap();
+    await_erasure(&cluster.hospitals[&1], "late").await.unwrap();
+    assert!(!old.exists());
+}
+
+#[tokio::test]
+async fn patients_are_erased_in_a_network_without_rows() {
+    let cluster = Cluster::stopped(KEYED_SCHEMA, trefoil_wire::Policy::Open).started();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    cluster.correct(1, "fix", Action::Delete("visits".into()), &Vec::from_iter(0..1000), None).await.unwrap();
+    withdraw(&cluster.hospitals[&1], "first").await.unwrap();
+    withdraw_patient(&cluster, "list", 1).await;
+    tokio::time::timeout(LONG, await_erasure(&cluster.hospitals[&1], "list")).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_wait_for_a_rewrite_fails_without_a_worker() {
+    let (cluster, _) = with_a_rewrite().await;
+    withdraw_patient(&cluster, "late", 2).await;
+    cluster.kill_node(1, "worker");
+    let has_failed = |failure: Failure| failure.to_string().contains("has no worker");
+    eventually(async || cluster.ledger(1).commit.has_erased(&list("late")).await.is_err_and(has_failed))
+        .await;
+}
+
+#[tokio::test]
+async fn a_batch_does_not_rest_between_the_lists_of_two_schemas() {
+    let (mut cluster, _) = with_a_rewrite().await;
+    withdraw_patient(&cluster, "before", 2).await;
+    cluster.network.schema = cluster::SCHEMA.replace("1000", "2000");
+    (0..PARTIES).for_each(|party| cluster.kill_party(party));
+    let cluster = cluster.started();
+    eventually(async || cluster.newest(2).await.manifest.schema != cluster.first_schema).await;
+    withdraw_patient(&cluster, "after", 3).await;
+    await_erasure(&cluster.hospitals[&1], "before").await.unwrap();
+    eventually(async || !cluster.ledger(0).log.history().is_being_erased(&list("after"))).await;
+}

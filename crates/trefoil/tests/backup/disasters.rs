@@ -1,0 +1,279 @@
+//! Backups beside kept and revised snapshots, rewrites and changes of schema, and of different ages.
+
+use std::collections::BTreeSet;
+
+use rand::rngs::StdRng;
+use rand::seq::{IteratorRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+/// Each version has wider patients, one more listed code and one more table.
+fn schema(version: u32) -> String {
+    let table = |name: &str| {
+        let most = 1000 << version;
+        format!(
+            "CREATE TABLE {name} (person INT NOT NULL CHECK (person BETWEEN 0 AND {most}), hospital_id INT NOT NULL);
+             CREATE INDEX ON {name} (person);"
+        )
+    };
+    let codes = Vec::from_iter((0..=version).map(|code| format!("({code})"))).join(", ");
+    let later = String::from_iter((0..version).map(|number| table(&format!("later_{number}"))));
+    format!("{} CREATE TABLE codes (code INT); INSERT INTO codes VALUES {codes}; {later}", table("visits"))
+}
+
+/// What a snapshot has.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Content {
+    people: BTreeSet<u32>,
+    version: u32,
+}
+
+/// A network, and what it should have.
+struct Scene {
+    network: Network,
+    newest: Content,
+    kept: Vec<(String, Content)>,
+    changes: u32,
+}
+
+impl Scene {
+    fn start() -> Self {
+        let network = Network::with_schema(&schema(0), &["--hospitals", "2"]);
+        let mut scene = Self { network, newest: Content::default(), kept: Vec::new(), changes: 0 };
+        scene.upload(1);
+        scene
+    }
+
+    /// Hospital 1 has the odd patients, and hospital 2 the even ones.
+    fn upload(&mut self, hospital: u32) {
+        let people = Vec::from_iter((0..5).map(|k| 10 * self.changes + 2 * k + hospital));
+        let rows = String::from_iter(people.iter().map(|person| format!("{person},{hospital}\n")));
+        let (name, file) = (format!("batch-{}", self.changes), format!("person,hospital_id\n{rows}"));
+        self.network.upload_files(hospital, &name, &[("visits", &file)]).succeeds();
+        self.newest.people.extend(people);
+        self.changes += 1;
+    }
+
+    fn withdraw(&mut self, person: u32, options: &[&str]) {
+        self.network.write("list.csv", &format!("person\n{person}\n"));
+        let (hospital, name) = (format!("hospital-{}", 2 - person % 2), format!("list-{person}"));
+        run(
+            &self.network,
+            &hospital,
+            "withdraw",
+            &[&["--patients", "list.csv", "--name", &name], options].concat(),
+        )
+        .succeeds();
+        for content in self.kept.iter_mut().map(|(_, content)| content).chain([&mut self.newest]) {
+            content.people.remove(&person);
+        }
+    }
+
+    fn erase(&mut self, person: u32) {
+        self.withdraw(person, &["--wait"]);
+    }
+
+    fn keep(&mut self) {
+        let number = run(&self.network, "researcher", "snapshots keep", &[]).succeeds();
+        self.kept.push((number.trim().into(), self.newest.clone()));
+    }
+
+    fn alter(&mut self) {
+        self.newest.version += 1;
+        let file = self.network.write("next.sql", &schema(self.newest.version));
+        Ended::of(self.network.dev("alter").arg("--schema").arg(file)).succeeds();
+    }
+
+    /// Asks until the parties have made again what the query reads.
+    fn query(&self, words: &[&str]) -> Ended {
+        eventually(|| ask(&self.network, "query", words).code != Some(3));
+        ask(&self.network, "query", words)
+    }
+
+    fn read(&self, options: &[&str]) -> Content {
+        let column = |sql| {
+            let printed = self.query(&[options, &[sql]].concat()).succeeds();
+            Vec::from_iter(printed.lines().skip(1).map(|line| line.parse::<u32>().unwrap()))
+        };
+        let people = column("SELECT person FROM visits ORDER BY person");
+        assert!(people.is_sorted_by(|one, next| one < next), "{people:?}");
+        Content { people: people.into_iter().collect(), version: column("SELECT MAX(code) FROM codes")[0] }
+    }
+
+    /// Compares each snapshot with what it should have. That has the kept ones revised.
+    fn check(&self) {
+        assert_eq!(self.read(&[]), self.newest);
+        for (number, content) in &self.kept {
+            let told = self.query(&["--snapshot", number, COUNT]).stderr;
+            let moved = told
+                .split_once("as snapshot ")
+                .and_then(|(_, rest)| rest.split(|c: char| !c.is_numeric()).next());
+            assert_eq!(self.read(&["--snapshot", moved.unwrap_or(number)]), *content, "snapshot {number}");
+        }
+    }
+
+    fn back_up(&self, party: usize, options: &str) -> String {
+        let ended = operate(&self.network, party, &format!("backup --to backup-{party}{options}"));
+        assert_eq!(ended.code, Some(0), "{}", ended.stderr);
+        ended.stderr
+    }
+
+    fn objects_in(&self, location: &str) -> BTreeSet<String> {
+        let list = format!("cd {location}; find uploads timelines -ignore_readdir_race -type f || true");
+        shell(&self.network, &list).lines().map(str::to_owned).collect()
+    }
+
+    fn has_only_what_the_store_has(&self, party: usize) -> bool {
+        self.objects_in(&format!("backup-{party}")) == self.objects_in(&format!("party-{party}/store"))
+    }
+
+    /// All three lose their disks, and go back to the highest number that two backups have `printed`.
+    fn recover(&self, printed: &[String; 3]) {
+        let numbers = printed.each_ref().map(|printed| {
+            let (runs, _) = printed.split_once("--up-to: ").unwrap().1.split_once('.').unwrap();
+            let ends = runs.split(", ").map(|run| run.split_once(" to ").unwrap_or((run, run)));
+            BTreeSet::<u64>::from_iter(
+                ends.flat_map(|(first, last)| first.parse().unwrap()..=last.parse().unwrap()),
+            )
+        });
+        let up_to = (0..3).flat_map(|party| &numbers[party] & &numbers[(party + 1) % 3]).max().unwrap();
+        wipe(&self.network, &[0, 1, 2]);
+        for party in 0..3 {
+            operate(&self.network, party, &format!("restore --from backup-{party} --up-to {up_to}"))
+                .succeeds();
+            operate(&self.network, party, REOPEN).succeeds();
+        }
+        start(&self.network);
+    }
+}
+
+#[test]
+fn a_revised_snapshot_comes_back_from_the_backups_and_leaves_them_with_its_batch() {
+    let mut scene = Scene::start();
+    scene.keep();
+    scene.upload(2);
+    scene.erase(1);
+    scene.check();
+    scene.recover(&[0, 1, 2].map(|party| scene.back_up(party, "")));
+    scene.check();
+
+    let with_the_batch = scene.objects_in("backup-1");
+    run(&scene.network, "hospital-1", "withdraw", &["--batch", "batch-0"]).succeeds();
+    scene.back_up(1, "");
+    let left = &scene.objects_in("backup-1") & &with_the_batch;
+    assert!(left.iter().all(|object| !object.starts_with("timelines")), "{left:?}");
+}
+
+#[test]
+fn a_revised_snapshot_keeps_its_own_schema_and_public_tables() {
+    let mut scene = Scene::start();
+    scene.keep();
+    scene.erase(1);
+    scene.withdraw(3, &[]);
+    scene.alter();
+    scene.withdraw(5, &[]);
+    // In the old schema's ten bits, this patient would pass for number 7.
+    scene.withdraw(1024 + 7, &[]);
+    scene.check();
+}
+
+#[test]
+fn a_backup_drops_what_an_interrupted_run_has_left() {
+    let scene = Scene::start();
+    scene.back_up(1, "");
+    let name = "7".repeat(64);
+    shell(
+        &scene.network,
+        &format!(
+            "cd backup-1; mkdir uploads/{name}; touch uploads/{name}/{name}; cd timelines/*; touch {name}#1"
+        ),
+    );
+    scene.back_up(1, "");
+    assert!(scene.has_only_what_the_store_has(1));
+}
+
+#[test]
+fn a_batch_that_all_have_backed_up_outlives_a_rewrite_between_any_two_backups() {
+    let mut scene = Scene::start();
+    (0..3).for_each(|party| _ = scene.back_up(party, ""));
+    let printed = [(0, 1), (1, 3), (2, 5)].map(|(party, person)| {
+        scene.erase(person);
+        scene.back_up(party, "")
+    });
+    scene.recover(&printed);
+    [1, 3, 5].into_iter().for_each(|person| scene.erase(person));
+    scene.check();
+}
+
+#[test]
+fn a_backup_says_for_whom_it_keeps_erased_patients_until_its_operator_drops_them() {
+    let mut scene = Scene::start();
+    (0..2).for_each(|party| _ = scene.back_up(party, ""));
+    scene.erase(1);
+    let printed = scene.back_up(1, "");
+    assert!(printed.contains("until party 0") && !printed.contains("until party 2"), "{printed}");
+    scene.back_up(0, "");
+    assert!(scene.has_only_what_the_store_has(0));
+
+    scene.network.kill(|node| node["party"] == 0);
+    assert!(scene.back_up(1, "").contains("until party 0"), "silence is no ground");
+    assert!(!scene.has_only_what_the_store_has(1));
+    scene.back_up(1, " --erase-now");
+    assert!(scene.has_only_what_the_store_has(1));
+}
+
+/// All three back up at one point of a random history. Afterwards some of them do, between further erasures.
+fn survive_a_disaster(seed: u64) {
+    let (mut scene, mut random) = (Scene::start(), StdRng::seed_from_u64(seed));
+    let mut steps =
+        ["upload", "upload", "keep", "keep", "alter", "erase", "withdraw", "back up", "back up", "check"];
+    steps.shuffle(&mut random);
+    for step in steps {
+        let person = *scene.newest.people.iter().choose(&mut random).unwrap();
+        match step {
+            "upload" => scene.upload(random.random_range(1..=2)),
+            "keep" => scene.keep(),
+            "alter" => scene.alter(),
+            "erase" => scene.erase(person),
+            "withdraw" => scene.withdraw(person, &[]),
+            "back up" => _ = scene.back_up(random.random_range(0..3), ""),
+            _ => scene.check(),
+        }
+    }
+    scene.check();
+    let (mut printed, mut lost) = ([0, 1, 2].map(|party| scene.back_up(party, "")), Vec::new());
+    for _ in 0..random.random_range(1..=3) {
+        let (person, party) =
+            (*scene.newest.people.iter().choose(&mut random).unwrap(), random.random_range(0..3));
+        scene.erase(person);
+        lost.push(person);
+        printed[party] = scene.back_up(party, "");
+    }
+    scene.recover(&printed);
+    lost.into_iter().for_each(|person| scene.erase(person));
+    scene.check();
+    for options in [" --accept-loss", ""] {
+        (0..3).for_each(|party| _ = scene.back_up(party, options));
+    }
+    eventually(|| (0..3).all(|party| scene.has_only_what_the_store_has(party)));
+}
+
+#[test]
+fn random_histories_survive_a_disaster_and_leave_nothing_erased_behind() {
+    thread::scope(|scope| (0..3).for_each(|seed| _ = scope.spawn(move || survive_a_disaster(seed))));
+}
+
+#[test]
+#[should_panic(expected = "a batch that it never had has erased the revision")]
+fn known_issue_a_revision_outlasts_the_withdrawal_of_a_later_batch() {
+    let mut scene = Scene::start();
+    scene.keep();
+    scene.upload(2);
+    scene.erase(1);
+    let told = || scene.query(&["--snapshot", &scene.kept[0].0, COUNT]).stderr;
+    let number = || told().split_once("as snapshot ").unwrap().1.to_owned();
+    let before = number();
+    run(&scene.network, "hospital-2", "withdraw", &["--batch", "batch-1"]).succeeds();
+    assert_eq!(number(), before, "a batch that it never had has erased the revision");
+}

@@ -1,0 +1,7 @@
+# L2103. A batch that was in every backup was lost
+
+- **Found by.** A model's review of backups.
+- **How it showed.** Three backups of different ages had three sharings of it.
+- **Cause.** A run dropped the old sharing whatever the others' backups had.
+- **Fix.** It [keeps the newest snapshot in common](../backups-and-rewrites.md) with each. That page has the costs and the limits.
+- **Test.** `a_batch_that_all_have_backed_up_outlives_a_rewrite_between_any_two_backups` in `trefoil/tests/backup/disasters.rs`, and the random test in `store/src/backup/inventory.rs`.
