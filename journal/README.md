@@ -140,6 +140,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [standing-lists](standing-lists.md): lists of patients that apply to later batches, and keys that match as in SQL.
 - [backup](backup.md): copying by the log, and lineages by which a restored party knows whom to believe.
 - [order-of-changes](order-of-changes.md): stamps from the hospital, and receipts that order the repeats after a restore.
+- [backups-and-rewrites](backups-and-rewrites.md): what a backup keeps for the other parties' sake, and revisions under their own schema.
 - [release](release.md): one reproducible build for the archive and the wheel.
 - [invitations](invitations.md): a registrar, and invitations that are on no disk.
 - [review-of-upgrades](review-of-upgrades.md): what a model tried against the switch of releases, also with restores.

@@ -3,6 +3,8 @@
 //! The merge that adds their list takes them out of the timelines, and `collect` erases every older one. Here the
 //! parties rewrite the raw batches without them; and make a kept snapshot again, when a researcher asks for it.
 
+mod proof;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +13,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
+use trefoil_gates::rows::Shuffles;
 use trefoil_ingest::{BATCHES_PER_JOB, Source};
 use trefoil_protocol::job::Sink;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
-    Batch, BatchKind, BatchName, Change, Dataset, Digest, Folder, History, Manifest, ObjectId, Snapshot,
-    encode, shares_of,
+    Batch, BatchKind, BatchName, Change, Dataset, Digest, Folder, History, Manifest, ObjectId,
+    RecordedSchema, Snapshot, encode, shares_of,
 };
 
 use super::merge::{Commit, Draft, MergeCommand};
@@ -50,6 +53,8 @@ pub(super) struct Erasures {
     snapshots: Mutex<BTreeSet<u64>>,
     failed_at: Mutex<Option<Instant>>,
     is_wanted: Notify,
+    /// Every party has these.
+    waits: proof::Waits,
 }
 
 impl Erasures {
@@ -102,6 +107,13 @@ impl Commit {
 
     async fn due_erasure(self: &Arc<Self>) -> Option<Erasure> {
         let mut snapshots = self.erasures.snapshots.lock().clone();
+        for &number in &snapshots {
+            if self.ledger.lacks_revision(number) {
+                self.ledger.lists_before_revision(number).iter().for_each(|list| self.hasten(list));
+            } else {
+                self.erasures.snapshots.lock().remove(&number);
+            }
+        }
         snapshots.retain(|&number| self.ledger.is_revision_due(number));
         let mut due = Vec::from_iter(snapshots.into_iter().map(Erasure::Snapshot));
         if !self.due_batches(&BTreeSet::new()).is_empty() {
@@ -126,7 +138,9 @@ impl Commit {
         let mut by_list = BTreeMap::<_, (Vec<_>, usize)>::new();
         for batch in history.live_batches().filter(|batch| !lost.contains(&batch.name)) {
             let Some(list) = history.lists_to_erase_from(batch).next() else { continue };
+            // One rewrite may take only some of the lists that are due. The others follow at once.
             let has_rested = batch.kind == BatchKind::Rows
+                || history.last_change_of(&list.name) < history.last_change_of(&batch.name)
                 || now_s.saturating_sub(listed_s(&history, batch)) >= REWRITE_PERIOD_S;
             if !lost.contains(&list.name) && (has_rested || is_waited_for(list)) {
                 let (names, bytes) = by_list.entry(&list.name).or_default();
@@ -141,18 +155,34 @@ impl Commit {
 
     /// At the proposer: a researcher has asked for this snapshot.
     pub(super) fn want_revision(&self, number: u64) {
-        if self.ledger.is_revision_due(number) {
+        if self.ledger.lacks_revision(number) {
             self.erasures.snapshots.lock().insert(number);
             self.erasures.is_wanted.notify_one();
         }
     }
 
-    /// Makes the new shares of the order's batches, and reads them back.
+    /// Somebody waits for the patients of this list to leave the raw batches, so those do not rest.
+    fn hasten(&self, list: &BatchName) {
+        let history = self.ledger.log.history();
+        if let Some((batch, _)) = history.batch(list) {
+            self.erasures.lists.lock().insert((list.hospital, history.turn_of(batch, 0)), Instant::now());
+        }
+    }
+
+    /// Makes the new shares of the order's batches, and reads them back. Whoever waits for that hears of a failure.
     pub(super) async fn rewrite_batches(
         self: &Arc<Self>,
         order: &MergeCommand,
         parent: &Manifest,
     ) -> Result<Draft, Failure> {
+        self.share_anew(order, parent).await.inspect_err(|failure| {
+            if let Some(batch) = order.rewritten().first() {
+                self.erasures.waits.note_failure(batch.hospital, failure);
+            }
+        })
+    }
+
+    async fn share_anew(self: &Arc<Self>, order: &MergeCommand, parent: &Manifest) -> Result<Draft, Failure> {
         let unneeded = || Failure::Unavailable("a rewrite was proposed of batches that need none".into());
         let (batches, lists) =
             rewrite_for(&self.ledger.log.history(), order.rewritten()).ok_or_else(unneeded)?;
@@ -164,6 +194,8 @@ impl Commit {
             inputs.push((self.ledger.schema_of(&batch.manifest).await?, batch.manifest));
         }
         let seeds = parent.datasets.iter().find(|it| it.has_secret_salts());
+        // A network without rows has no timeline, and so no seeds.
+        let shuffles = if seeds.is_some() { Shuffles::WhereCheaper } else { Shuffles::Never };
         let datasets: Vec<Dataset> =
             inputs.iter().flat_map(|(_, it)| &it.datasets).chain(seeds).cloned().collect();
         self.prepare_job(order, &datasets).await?;
@@ -174,7 +206,12 @@ impl Commit {
                 .iter()
                 .map(|(recorded, it)| Source { schema: &recorded.version.schema, sizes: &it.sizes });
             let sources = Vec::from_iter(sources);
-            trefoil_ingest::erasure_graph(&newest.version.schema, &sources[..count], &sources[count..])
+            trefoil_ingest::erasure_graph(
+                &newest.version.schema,
+                &sources[..count],
+                &sources[count..],
+                shuffles,
+            )
         });
         let extents = added.iter().flat_map(|batch| &batch.manifest.sizes.table_groups);
         let written = extents.zip(parent.datasets.len()..).filter(|(extent, _)| extent.rows > 0);
@@ -195,51 +232,6 @@ impl Commit {
             }
         }
         Ok(Draft { snapshot, schema, written, own, changes_no_row: true, is_part: false })
-    }
-
-    /// Whether this party's store has no shares left with the patients of this list, whose hospital waits for that.
-    pub(super) async fn has_erased(&self, list: &BatchName) -> Result<bool, Failure> {
-        let shares = &self.ledger.parts.shares;
-        let (added, first, timelines) = {
-            let history = self.ledger.log.history();
-            let found = history.batch(list).filter(|(batch, _)| batch.kind == BatchKind::Patients);
-            let (batch, fate) =
-                found.ok_or_else(|| Failure::Refused(format!("{list} is no list of patients")))?;
-            let added = fate.added.number;
-            if history.is_being_erased(list) {
-                self.erasures.lists.lock().insert((list.hospital, history.turn_of(batch, 0)), Instant::now());
-                self.erasures.is_wanted.notify_one();
-                return Ok(false);
-            }
-            (
-                added,
-                history.first_snapshot_of(list.hospital),
-                history.snapshot(added).map(|it| it.manifest.datasets.clone()),
-            )
-        };
-        let objects = timelines.iter().flatten().flat_map(|it| it.objects_of_party(self.ledger.party));
-        let clean = BTreeSet::from_iter(objects.map(|(_, id)| id.commitment));
-        for folder in [shares.folders().await?, shares.table_folders().await?].concat() {
-            let is_left = match folder {
-                Folder::Table { snapshot, .. } => (first..added).contains(&snapshot),
-                Folder::Timelines { snapshot, .. } => {
-                    (first..=added).contains(&snapshot) && !shares.list(folder).await?.is_subset(&clean)
-                }
-                Folder::Upload(_) | Folder::Rewrite { .. } => {
-                    let history = self.ledger.log.history();
-                    match history.sharing_since(folder, 0) {
-                        Some(batch) => {
-                            batch.name.hospital == list.hospital && history.end_of(folder).is_some()
-                        }
-                        None => folder.made_for().is_some_and(|number| number <= history.head().number),
-                    }
-                }
-            };
-            if is_left {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 }
 
@@ -286,7 +278,33 @@ impl Ledger {
     }
 
     /// Whether a researcher keeps this snapshot, which patients have left, and it has yet to be made again.
-    pub(super) fn is_revision_due(&self, number: u64) -> bool {
+    fn lacks_revision(&self, number: u64) -> bool {
         self.is_leased(number) && self.log.history().form_of(number).is_none()
+    }
+
+    /// Whether it can be made again now.
+    pub(super) fn is_revision_due(&self, number: u64) -> bool {
+        self.lacks_revision(number) && self.lists_before_revision(number).is_empty()
+    }
+
+    /// The lists whose patients must be erased from this snapshot's batches before it is made again. They are of later
+    /// schemas, and may have tables and values that its own cannot express.
+    fn lists_before_revision(&self, number: u64) -> BTreeSet<BatchName> {
+        let history = self.log.history();
+        let version = history.snapshot(number).map_or(0, |it| it.manifest.schema.version);
+        let batches =
+            history.batches().filter(|(_, fate)| fate.withdrawn.is_none() && fate.added.number <= number);
+        let lists = batches.flat_map(|(batch, _)| history.lists_to_erase_from(batch));
+        lists.filter(|list| list.manifest.schema.version > version).map(|list| list.name.clone()).collect()
+    }
+
+    /// A snapshot is made again under its own schema, and so with its own public tables and vocabulary.
+    pub(super) async fn schema_of_revision(
+        self: &Arc<Self>,
+        number: u64,
+    ) -> Result<Arc<RecordedSchema>, Failure> {
+        let origin = self.log.history().snapshot(number).cloned();
+        let origin = origin.ok_or_else(|| Failure::Unavailable(format!("there is no snapshot {number}")))?;
+        self.schema_of(&origin.manifest).await
     }
 }

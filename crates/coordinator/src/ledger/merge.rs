@@ -257,7 +257,7 @@ impl Commit {
                 return self.rewrite_batches(&order, &parent.manifest).await.map(Arc::new);
             }
             Some(Erasure::Snapshot(number)) => {
-                (self.ledger.schema_of(&parent.manifest).await?, Some(*number))
+                (self.ledger.schema_of_revision(*number).await?, Some(*number))
             }
         };
         // By the order's schema, since the parties do not hear at one moment that a format is finalized.
