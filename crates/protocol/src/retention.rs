@@ -62,7 +62,7 @@ pub enum RetentionRequest {
     /// Gives the [`LeaseTerms`] for the snapshot with this number.
     #[n(2)]
     LeaseTerms(#[n(0)] u64),
-    /// Gives the [`RecordId`] of each of my leases on that number.
+    /// Gives the [`RecordId`] of each of my leases on that number, but for those of saved tables.
     #[n(3)]
     OwnLeases(#[n(0)] u64),
     /// Gives every [`crate::retention::Lease`].
@@ -113,6 +113,15 @@ pub enum RetentionRequest {
     /// From another party, which lacks the ticket with this name: gives its record, if there is a result.
     #[n(19)]
     Record(#[n(0)] String),
+    /// Gives the numbers under which I have leases on that snapshot: its first, and those of its revisions.
+    #[n(20)]
+    LeasedAs(#[n(0)] u64),
+    /// Gives each [`TableLease`] of mine that has not expired.
+    #[n(21)]
+    TableLeases,
+    /// Gives the [`Identity`] of the snapshot with this number, if the log has one.
+    #[n(22)]
+    Identify(#[n(0)] u64),
     /// Gives a time and the [`crate::tables::TableTerms`] for the table that my attached query has made.
     #[n(40)]
     TableTerms(#[n(0)] Ticket),
@@ -201,6 +210,36 @@ pub struct LeaseTerms {
     /// By this party's clock, in seconds since 1970.
     #[n(1)]
     pub time_s: u64,
+    /// The longest term that this party grants.
+    #[n(2)]
+    pub most_days: Option<u32>,
+}
+
+/// Which snapshot a number stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Identity {
+    /// That of its entry in the log.
+    #[n(0)]
+    pub digest: Digest,
+    /// The number of its latest revision, or else its own.
+    #[n(1)]
+    pub present_number: u64,
+}
+
+/// A lease for saved tables, as its researcher is told of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct TableLease {
+    /// Its record.
+    #[n(0)]
+    pub id: RecordId,
+    /// The number that it was signed for.
+    #[n(1)]
+    pub number: u64,
+    /// Whether this party has its certificate.
+    #[n(2)]
+    pub is_granted: bool,
 }
 
 /// What a party tells the others of a detached query. The default is that of one which it does not have.
@@ -293,7 +332,7 @@ pub fn is_release_signed(release_name: &str, key: PublicKey, signature: &Signatu
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
 pub struct Lease {
-    /// The snapshot's number.
+    /// The snapshot's number, or that of its latest revision.
     #[n(0)]
     pub snapshot: u64,
     /// The snapshot's digest, since a log that operators have cut back uses its numbers again. An earlier release
@@ -312,4 +351,7 @@ pub struct Lease {
     /// If not, some party has yet to vote for it, and it only saves the snapshot's files.
     #[n(5)]
     pub is_granted: bool,
+    /// Whether saved tables have it, rather than `snapshots keep`.
+    #[n(6)]
+    pub is_for_tables: Option<bool>,
 }

@@ -40,6 +40,7 @@ use handlers::Queries;
 use login::{Handlers, Secret};
 pub use script::Script;
 pub use session::{Network, Outcome, Session};
+pub use tables::{settled_claims, tables_by_snapshot};
 pub use text::Text;
 pub use views::View;
 pub use with_views::WithViews;

@@ -120,6 +120,7 @@ pub struct Session {
     network: Arc<Network>,
     settings: Mutex<Settings>,
     views: Views,
+    leases: Leases,
     transaction: Mutex<Transaction<Point>>,
     /// Until the next [`Session::sync`].
     fetched: Mutex<Option<Fetched>>,
@@ -135,8 +136,8 @@ struct Fetched {
 impl Session {
     /// With no settings and no temporary views.
     pub fn new(network: Arc<Network>) -> Session {
-        let (settings, transaction, fetched) = Default::default();
-        Session { views: Views::new(network.notes.clone()), network, settings, transaction, fetched }
+        let (settings, leases, transaction, fetched) = Default::default();
+        Session { views: Views::new(network.notes.clone()), network, settings, leases, transaction, fetched }
     }
 
     /// One in which nothing lasts: it changes no file, and has the parties keep and compute nothing.
@@ -294,7 +295,13 @@ impl Session {
             Command::Table => {
                 let (change, schema) = (Statement::parse(&text)?, self.likely_schema().await);
                 let (query, settings) = (change.query().unwrap_or_default(), self.settings.lock().clone());
-                let tables = Tables { network: &self.network, views: &self.views, settings, schema };
+                let tables = Tables {
+                    network: &self.network,
+                    views: &self.views,
+                    leases: &self.leases,
+                    settings,
+                    schema,
+                };
                 let tag = self.in_time(tables.run(change, progress)).await;
                 Outcome::Done(tag.map_err(|error| error.within(&query, statement))?)
             }
@@ -365,10 +372,8 @@ impl Session {
         if self.status() == Status::Implicit {
             self.transaction.lock().end();
             // What the parties are not told now runs out by itself.
-            if !self.views.commit().is_empty()
-                && let Ok(leases) = Leases::new(&self.network, &self.views)
-            {
-                _ = leases.shorten().await;
+            if !self.views.commit().is_empty() || self.leases.is_unsettled() {
+                self.leases.settle(&self.network, &self.views.all().unwrap_or_default()).await;
             }
         }
         self.status()

@@ -19,7 +19,7 @@ use crate::error::{
 use crate::tables::{Table, quoted};
 use crate::text::Text;
 
-const FILE: &str = "views.json";
+pub const FILE: &str = "views.json";
 pub const MAX_NAME_BYTES: usize = 63;
 /// A query may end in a comment.
 pub const AFTER_QUERY: &str = "\n)";

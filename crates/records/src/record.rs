@@ -17,6 +17,12 @@ const MAX_RECORD_BYTES: usize = 8 << 10;
 #[cbor(transparent)]
 pub struct RecordId(#[cbor(with = "minicbor::bytes")] pub [u8; 32]);
 
+impl RecordId {
+    /// No record has this id. A `Keep` that names it is a lease for saved tables, and only a record that names it ends such a lease.
+    /// It is no field of its own, since a release that is rolled back to must read every record.
+    pub const FOR_TABLES: Self = Self(*b"trefoil: a lease of saved tables");
+}
+
 impl fmt::Display for RecordId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&blake3::Hash::from(self.0).to_hex())
@@ -65,7 +71,7 @@ pub enum Body {
         /// When it expires, in seconds since 1970.
         #[n(1)]
         until_s: u64,
-        /// The author's leases on that number which end once this one is certified.
+        /// The author's leases on that number which end once this one is certified. See [`RecordId::FOR_TABLES`].
         #[n(2)]
         replaces: Vec<RecordId>,
     },

@@ -47,6 +47,8 @@ pub struct Lease {
     pub snapshot: SnapshotName,
     /// When it expires, in seconds since 1970.
     pub until_s: u64,
+    /// If not, the researcher has asked for it by `snapshots keep`.
+    pub is_for_tables: bool,
     /// How far it has come.
     pub status: LeaseStatus,
 }
@@ -75,15 +77,21 @@ impl State {
                 Body::EndLeases { snapshot, leases } => (*snapshot, leases),
                 _ => continue,
             };
-            ended.extend(named.iter().map(Some).chain([None]).map(|id| (&record.author, number, id)));
+            let scope = (&record.author, number, named.contains(&RecordId::FOR_TABLES));
+            ended.extend(named.iter().map(Some).chain([None]).map(|id| (scope, id)));
         }
         let mut state = Self::default();
         for (id, (record, votes)) in &set.records {
             let name = Some(id).filter(|_| !record.is_inherited());
             match (&record.author, &record.body) {
-                (author @ Author::Researcher(researcher), &Body::Keep { snapshot, until_s, .. })
-                    if !ended.contains(&(author, snapshot.number, name)) =>
-                {
+                (
+                    author @ Author::Researcher(researcher),
+                    &Body::Keep { snapshot, until_s, ref replaces },
+                ) => {
+                    let is_for_tables = replaces.contains(&RecordId::FOR_TABLES);
+                    if ended.contains(&((author, snapshot.number, is_for_tables), name)) {
+                        continue;
+                    }
                     let status = match votes.has(set.party) {
                         true if votes.is_certificate() || record.is_inherited() => LeaseStatus::Granted,
                         true => LeaseStatus::Voted,
@@ -94,6 +102,7 @@ impl State {
                         researcher: researcher.clone(),
                         snapshot,
                         until_s,
+                        is_for_tables,
                         status,
                     });
                 }
@@ -131,7 +140,10 @@ impl State {
         else {
             return false;
         };
-        let is_its = |it: &&Lease| (&it.researcher, it.snapshot.number) == (name, *snapshot);
+        let is_its = |it: &&Lease| {
+            (&it.researcher, it.snapshot.number, it.is_for_tables)
+                == (name, *snapshot, leases.contains(&RecordId::FOR_TABLES))
+        };
         self.leases.iter().filter(is_its).any(|lease| leases.contains(&lease.id))
     }
 }

@@ -1,6 +1,7 @@
 //! `trefoil snapshots`, `trefoil tickets` and `trefoil discard`: what the parties keep for a researcher.
 
 use trefoil_client::retention::{Lease, RetentionClient, Stage, StoredResult, Ticket};
+use trefoil_proxy::{settled_claims, tables_by_snapshot};
 use trefoil_wire::Role;
 
 use crate::failure::Failure;
@@ -21,21 +22,29 @@ pub enum Snapshots {
         #[arg(long, value_name = "N", default_value_t = 365, value_parser = clap::value_parser!(u32).range(1..))]
         days: u32,
     },
-    /// End your lease on a snapshot. It is deleted once nobody has one
+    /// End your lease on a snapshot. It is deleted once no researcher, saved table or ticket needs it
     Release {
         #[command(flatten)]
         profile: ProfileOption,
         /// As `list` shows it
         number: u64,
+        /// End the leases of your saved tables on it too, wherever they were made. Those tables lose their rows
+        #[arg(long)]
+        tables: bool,
     },
 }
 
 pub async fn snapshots(command: Snapshots) -> Result<(), Failure> {
     match command {
         Snapshots::List(profile) => {
-            let retention = RetentionClient::new(&profile.load()?)?;
-            let row = |Lease { snapshot, made_s, researcher, until_s, .. }| {
-                vec![u64::to_string(&snapshot), moment(made_s), excerpt(&researcher), moment(until_s)]
+            let (notes, profile) = (profile.notes(), profile.load()?);
+            let retention = RetentionClient::new(&profile)?;
+            // The list is of use even if the notes cannot be written.
+            _ = settled_claims(&profile, &notes).await;
+            let row = |Lease { snapshot, made_s, researcher, until_s, is_for_tables, .. }| {
+                let holder =
+                    excerpt(&researcher) + if is_for_tables == Some(true) { " (saved tables)" } else { "" };
+                vec![u64::to_string(&snapshot), moment(made_s), holder, moment(until_s)]
             };
             let (granted, unconfirmed): (Vec<_>, Vec<_>) =
                 retention.all_leases().await?.into_iter().partition(|lease| lease.is_granted);
@@ -45,7 +54,9 @@ pub async fn snapshots(command: Snapshots) -> Result<(), Failure> {
             for why in retention.unreadable().await?.into_values() {
                 eprintln!("Note: {why}.");
             }
-            for Lease { snapshot, researcher, .. } in unconfirmed {
+            for Lease { snapshot, researcher, .. } in
+                unconfirmed.into_iter().filter(|it| it.is_for_tables != Some(true))
+            {
                 eprintln!(
                     "Note: not all parties have granted the hold of {} on snapshot {snapshot}. `snapshots keep {snapshot}` renews \
                      it, and `snapshots release {snapshot}` ends it.",
@@ -54,11 +65,12 @@ pub async fn snapshots(command: Snapshots) -> Result<(), Failure> {
             }
         }
         Snapshots::Keep { profile, number, days } => {
-            let profile = profile.load()?;
+            let (notes, profile) = (profile.notes(), profile.load()?);
             let Role::Researcher(_) = &profile.role else {
                 return Err(Failure::bad_input("only a researcher can keep a snapshot"));
             };
             let retention = RetentionClient::new(&profile)?;
+            settled_claims(&profile, &notes).await?;
             let number = match number {
                 Some(number) => retention.keep(number, days).await.map(|()| number)?,
                 None => retention.keep_or_later(retention.newest().await?, days).await?,
@@ -66,9 +78,34 @@ pub async fn snapshots(command: Snapshots) -> Result<(), Failure> {
             println!("{number}");
             eprintln!("It is kept for {days} days. `trefoil query --snapshot {number}` reads it.");
         }
-        Snapshots::Release { profile, number } => {
-            RetentionClient::new(&profile.load()?)?.release(number).await?
+        Snapshots::Release { profile, number, tables } => release(profile, number, tables).await?,
+    }
+    Ok(())
+}
+
+async fn release(profile: ProfileOption, number: u64, with_tables: bool) -> Result<(), Failure> {
+    let (notes, profile) = (profile.notes(), profile.load()?);
+    let (retention, claims) = (RetentionClient::new(&profile)?, settled_claims(&profile, &notes).await?);
+    let names = tables_by_snapshot(&notes)?;
+    for unleased in claims.unleased()?.into_iter().filter(|_| !with_tables) {
+        if retention.leased_as(number).await?.contains(&unleased.number) {
+            return Err(Failure::bad_input(format!(
+                "the parties grant no lease to your saved tables on that snapshot ({}). Drop them, or give up their rows with --tables",
+                names.get(&unleased.number).map_or("", String::as_str)
+            )));
         }
+    }
+    retention.release(number).await?;
+    let mut numbers = retention.leased_as(number).await?;
+    numbers.insert(number);
+    if claims.release(&numbers, with_tables).await? {
+        let names = Vec::from_iter(numbers.iter().filter_map(|number| names.get(number)).cloned());
+        let names =
+            if names.is_empty() { "temporary, or on another machine".into() } else { names.join(", ") };
+        eprintln!(
+            "Note: snapshot {number} stays for your saved tables ({names}). Drop them, or give up their rows with \
+             `snapshots release {number} --tables`."
+        );
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join;
-use trefoil_protocol::retention::{Lease, LeaseTerms, RetentionRequest};
+use trefoil_protocol::retention::{Identity, Lease, LeaseTerms, RetentionRequest};
 use trefoil_protocol::status::Status;
 use trefoil_records::{Body, MAX_NAMED, RecordId};
 use trefoil_store::upload::Failure;
@@ -13,7 +13,7 @@ use trefoil_wire::{PARTIES, Party};
 use super::certify::ALL_THERE;
 use super::{RetentionClient, TIMEOUT, all_three, each_party};
 
-const DAY_S: u64 = 24 * 3600;
+pub(super) const DAY_S: u64 = 24 * 3600;
 /// How often a snapshot may be replaced just before it is kept.
 const MAX_KEEP_TRIES: usize = 20;
 
@@ -35,11 +35,21 @@ impl RetentionClient {
     }
 
     /// Keeps the snapshot that was the newest a moment ago, or if that has been replaced a later one. Returns its number.
-    pub async fn keep_or_later(&self, mut number: u64, days: u32) -> Result<u64, Failure> {
+    pub async fn keep_or_later(&self, number: u64, days: u32) -> Result<u64, Failure> {
+        self.on_this_or_later(number, |number| async move { self.keep(number, days).await.map(|()| number) })
+            .await
+    }
+
+    /// Tries to `keep` the snapshot that was the newest a moment ago, or if that has been replaced a later one.
+    pub(super) async fn on_this_or_later<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        mut number: u64,
+        keep: impl Fn(u64) -> F,
+    ) -> Result<T, Failure> {
         for _ in 0..MAX_KEEP_TRIES {
-            let refusal = match self.keep(number, days).await {
+            let refusal = match keep(number).await {
                 Err(refusal @ Failure::Refused(_)) => refusal,
-                kept => return kept.map(|()| number),
+                kept => return kept,
             };
             let [_, middle, highest] = self.newest_of_each().await?;
             if highest == number {
@@ -50,17 +60,44 @@ impl RetentionClient {
         Err(Failure::Unavailable("the parties do not agree on the newest snapshot".into()))
     }
 
-    /// Has all three parties keep a snapshot for `days` from now, in place of any lease that this researcher has on it.
+    /// The middle one of each is what two parties say, or lies between them. But the strictest limit binds.
+    pub(super) async fn lease_terms(&self, number: u64) -> Result<LeaseTerms, Failure> {
+        let terms = self.all::<LeaseTerms>(&RetentionRequest::LeaseTerms(number)).await?;
+        Ok(LeaseTerms {
+            snapshot: middle(terms.map(|it| it.snapshot)),
+            time_s: middle(terms.map(|it| it.time_s)),
+            most_days: terms.iter().filter_map(|it| it.most_days).min(),
+        })
+    }
+
+    /// Which snapshot has this number, if any has.
+    pub async fn identify(&self, number: u64) -> Result<Option<Identity>, Failure> {
+        self.all(&RetentionRequest::Identify(number)).await.map(middle)
+    }
+
+    /// The numbers under which this researcher has leases on that snapshot or its revisions, expired or not.
+    pub async fn leased_as(&self, number: u64) -> Result<BTreeSet<u64>, Failure> {
+        Ok(seconded(&self.all(&RetentionRequest::LeasedAs(number)).await?))
+    }
+
+    /// Has all three parties keep a snapshot for `days` from now, in place of what this researcher has asked for it before.
+    /// The leases of saved tables stay as they are.
     pub async fn keep(&self, number: u64, days: u32) -> Result<(), Failure> {
-        let asks = (RetentionRequest::LeaseTerms(number), RetentionRequest::OwnLeases(number));
-        let (terms, own) = join(self.all::<LeaseTerms>(&asks.0), self.all(&asks.1)).await;
-        let (mut terms, replaces) = (terms?, union(&own?));
-        // The middle one is what two parties say, or lies between them.
-        terms.sort_by_key(|terms| terms.time_s);
-        let until_s = terms[1].time_s.saturating_add(u64::from(days) * DAY_S);
-        terms.sort_by_key(|terms| terms.snapshot);
+        let (terms, numbers) = join(self.lease_terms(number), self.leased_as(number)).await;
+        let (terms, numbers) = (terms?, numbers?);
+        self.renew(terms, days).await?;
+        // Only earlier numbers, so that two renewals at once cannot end each other.
+        for &earlier in numbers.range(..number) {
+            self.release_under(earlier, &ALL_THERE).await?;
+        }
+        Ok(())
+    }
+
+    async fn renew(&self, LeaseTerms { snapshot, time_s, .. }: LeaseTerms, days: u32) -> Result<(), Failure> {
+        let (number, until_s) = (snapshot.number, time_s.saturating_add(u64::from(days) * DAY_S));
+        let replaces = union(&self.all(&RetentionRequest::OwnLeases(number)).await?);
         let is_renewal = !replaces.is_empty();
-        let proposal = self.propose(Body::Keep { snapshot: terms[1].snapshot, until_s, replaces })?;
+        let proposal = self.propose(Body::Keep { snapshot, until_s, replaces })?;
         let kept = self.certify(&proposal, ALL_THERE).await;
         // A party that has voted should not spend its room on it. But a renewal may be certified after all, and is then
         // the only lease.
@@ -71,10 +108,26 @@ impl RetentionClient {
         kept
     }
 
-    /// Ends this researcher's lease on a snapshot. It takes effect at each party that hears of it, even if this fails.
+    /// Ends what [`RetentionClient::keep`] has asked for a snapshot, under any of its numbers. It takes effect at each party
+    /// that hears of it, even if this fails.
     pub async fn release(&self, number: u64) -> Result<(), Failure> {
+        let lists = self.each::<Vec<u64>, _>(&RetentionRequest::LeasedAs(number), &ALL_THERE).await;
+        let mut numbers = seconded(lists.iter().flatten());
+        numbers.insert(number);
+        let mut released = Ok(());
+        for number in numbers {
+            released = released.and(self.release_under(number, &lists).await);
+        }
+        released
+    }
+
+    async fn release_under<T>(
+        &self,
+        number: u64,
+        before: &[Result<T, Failure>; PARTIES],
+    ) -> Result<(), Failure> {
         loop {
-            let own = self.each::<Vec<RecordId>, _>(&RetentionRequest::OwnLeases(number), &ALL_THERE).await;
+            let own = self.each::<Vec<RecordId>, _>(&RetentionRequest::OwnLeases(number), before).await;
             let leases = union(own.iter().flatten());
             if leases.is_empty() {
                 return all_three(own).map(drop);
@@ -96,7 +149,7 @@ impl RetentionClient {
     /// With those that lack votes, or that only one party shows. They take room until they are released.
     pub async fn all_leases(&self) -> Result<Vec<Lease>, Failure> {
         let mut lists = self.all::<Vec<Lease>>(&RetentionRequest::Leases).await?;
-        let name = |lease: &Lease| (lease.snapshot, lease.researcher.clone());
+        let name = |lease: &Lease| (lease.snapshot, lease.researcher.clone(), lease.is_for_tables);
         let rank = |lease: &Lease| (name(lease), Reverse((lease.is_granted, lease.until_s)));
         for list in &mut lists {
             list.sort_by_key(rank);
@@ -120,8 +173,21 @@ impl RetentionClient {
     }
 }
 
-/// All that any party has named. A false id ends nothing, since a record reaches only its author's leases on its number.
+fn middle<T: Ord>(mut values: [T; PARTIES]) -> T {
+    values.sort();
+    let [_, middle, _] = values;
+    middle
+}
+
+/// What at least two parties have named.
+pub(super) fn seconded<'a, T: Ord + Copy + 'a>(lists: impl IntoIterator<Item = &'a Vec<T>>) -> BTreeSet<T> {
+    let mut seen = BTreeSet::new();
+    lists.into_iter().flat_map(BTreeSet::from_iter).filter(|&it| !seen.insert(it)).copied().collect()
+}
+
+/// All that any party has named. A false id ends nothing, since a record reaches only its author's leases on its number,
+/// and none of saved tables.
 fn union<'a>(lists: impl IntoIterator<Item = &'a Vec<RecordId>>) -> Vec<RecordId> {
     let ids = lists.into_iter().flat_map(|ids| ids.iter().copied().take(MAX_NAMED / PARTIES));
-    BTreeSet::from_iter(ids).into_iter().collect()
+    BTreeSet::from_iter(ids.filter(|&id| id != RecordId::FOR_TABLES)).into_iter().collect()
 }

@@ -1,6 +1,7 @@
 //! Retained snapshots and detached queries. Each thing is asked of all three parties, and holds only if all agree.
 
 mod certify;
+mod claims;
 mod leases;
 mod tables;
 
@@ -17,6 +18,7 @@ use trefoil_store::upload::Failure;
 use trefoil_wire::message::{self, Message};
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
 
+pub use self::claims::{Claims, InUse, TableSnapshot, Term};
 use crate::query::{Answer, QueryError, alike};
 
 /// How long a party may be silent: enough for its coordinator to restart, or a standby to take over.

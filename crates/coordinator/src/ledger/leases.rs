@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
-use trefoil_protocol::retention::{self, LeaseTerms};
+use trefoil_protocol::retention::{self, Identity, LeaseTerms, TableLease};
 use trefoil_records::{Lease, LeaseStatus, RecordId, SignedVote, SnapshotName, State};
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
@@ -31,6 +31,13 @@ fn is_in(history: &History, name: SnapshotName) -> bool {
 fn name_in(history: &History, number: u64) -> Option<SnapshotName> {
     let (digest, made_s) = (history.position(number)?.digest, history.snapshot(number)?.time_s);
     Some(SnapshotName { number, digest: Some(digest.0), made_s })
+}
+
+/// What a lease on `name` keeps now: the latest revision of that snapshot, if it has one that can be read.
+fn present_name(history: &History, name: SnapshotName) -> SnapshotName {
+    let form = history.form_of(name.number).filter(|&form| form != name.number && is_in(history, name));
+    form.and_then(|form| name_in(history, form))
+        .map_or(name, |form| SnapshotName { made_s: name.made_s, ..form })
 }
 
 impl Ledger {
@@ -111,22 +118,66 @@ impl Leases {
     /// Everybody's leases, for a client.
     pub(crate) async fn list_leases(&self) -> Result<Vec<retention::Lease>, Failure> {
         self.ledger.await_caught_up().await?;
-        let listed = |Lease { researcher, snapshot, until_s, status, .. }| retention::Lease {
-            snapshot: snapshot.number,
-            digest: snapshot.digest.map(Digest),
-            made_s: snapshot.made_s,
-            researcher,
-            until_s,
-            is_granted: status == LeaseStatus::Granted,
+        let (leases, history) = (self.ledger.leases(LeaseStatus::Claimed), self.ledger.log.history());
+        let listed = |Lease { researcher, snapshot, until_s, status, is_for_tables, .. }| {
+            let snapshot = present_name(&history, snapshot);
+            retention::Lease {
+                snapshot: snapshot.number,
+                digest: snapshot.digest.map(Digest),
+                made_s: snapshot.made_s,
+                researcher,
+                until_s,
+                is_granted: status == LeaseStatus::Granted,
+                is_for_tables: Some(is_for_tables),
+            }
         };
-        Ok(self.ledger.leases(LeaseStatus::Claimed).into_iter().map(listed).collect())
+        Ok(leases.into_iter().map(listed).collect())
+    }
+
+    /// The numbers under which a researcher has leases on this snapshot, expired or not.
+    pub(crate) async fn leased_as(&self, researcher: &str, number: u64) -> Result<Vec<u64>, Failure> {
+        self.ledger.await_caught_up().await?;
+        let (state, history) = (self.ledger.records().state(), self.ledger.log.history());
+        let own =
+            state.leases.iter().filter(|it| it.researcher == researcher && is_in(&history, it.snapshot));
+        let numbers = BTreeSet::from_iter(own.map(|lease| lease.snapshot.number));
+        Ok(numbers.into_iter().filter(|&it| history.origin_of(it) == history.origin_of(number)).collect())
+    }
+
+    /// Those of a researcher that may still save a snapshot.
+    pub(crate) async fn table_leases(&self, researcher: &str) -> Result<Vec<TableLease>, Failure> {
+        let records = self.ledger.records();
+        records.await_caught_up().await?;
+        let (state, time_s) = (records.state(), records.unanimous_time_s());
+        let own = state
+            .leases
+            .iter()
+            .filter(|it| it.is_for_tables && it.researcher == researcher && it.until_s > time_s);
+        let listed = |it: &Lease| TableLease {
+            id: it.id,
+            number: it.snapshot.number,
+            is_granted: it.status == LeaseStatus::Granted,
+        };
+        Ok(own.map(listed).collect())
+    }
+
+    pub(crate) async fn identify(&self, number: u64) -> Result<Option<Identity>, Failure> {
+        self.ledger.await_caught_up().await?;
+        if self.ledger.snapshot_name(number).is_none() {
+            self.ledger.level_with_peers().await?;
+        }
+        let history = self.ledger.log.history();
+        let present_number = history.form_of(number).unwrap_or(number);
+        Ok(history.position(number).map(|position| Identity { digest: position.digest, present_number }))
     }
 
     /// What a researcher has to name to end their leases on a number, the granted ones first.
     pub(crate) async fn lease_ids(&self, researcher: &str, number: u64) -> Result<Vec<RecordId>, Failure> {
         self.ledger.records().await_caught_up().await?;
         let mut leases = self.ledger.records().state().leases.clone();
-        leases.retain(|lease| lease.researcher == researcher && lease.snapshot.number == number);
+        leases.retain(|lease| {
+            lease.researcher == researcher && lease.snapshot.number == number && !lease.is_for_tables
+        });
         leases.sort_by_key(|lease| (lease.status, lease.until_s));
         Ok(leases.iter().rev().map(|lease| lease.id).collect())
     }
@@ -136,7 +187,8 @@ impl Leases {
         self.pin_to_keep(number).await?;
         let snapshot = self.ledger.snapshot_name(number);
         let snapshot = snapshot.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
-        Ok(LeaseTerms { snapshot, time_s: self.ledger.clock_s() })
+        let most_days = Some(self.ledger.parts.retention.snapshot_days);
+        Ok(LeaseTerms { snapshot, time_s: self.ledger.clock_s(), most_days })
     }
 
     /// Votes for a researcher's `proposal` to keep `snapshot` until `until_s`, within this party's limits.
@@ -172,15 +224,7 @@ impl Leases {
         free_bytes: Option<u64>,
     ) -> Result<(), Failure> {
         let limits = &self.ledger.parts.retention;
-        let mut own =
-            self.ledger.leases_in(state, LeaseStatus::Voted, self.ledger.records().seconded_time_s());
-        own.retain(|lease| lease.researcher == researcher && lease.snapshot.number != number);
-        let own = BTreeSet::from_iter(own.iter().map(|lease| lease.snapshot.number)).len();
-        if own >= limits.snapshots_each {
-            return Err(Failure::Refused(format!(
-                "you keep {own} snapshots, which is the most; release one first"
-            )));
-        }
+        self.check_own_limit(state, researcher, number)?;
         let mut saved = self.ledger.saved_numbers(state);
         let (is_saved, others) = (saved.remove(&number), saved.len());
         if limits.snapshots.is_some_and(|most| others >= most) {
@@ -202,6 +246,34 @@ impl Leases {
             }
             _ => Ok(()),
         }
+    }
+
+    /// A snapshot counts once, however many leases the researcher has on it and on its revisions.
+    fn check_own_limit(&self, state: &State, researcher: &str, number: u64) -> Result<(), Failure> {
+        let leases =
+            self.ledger.leases_in(state, LeaseStatus::Voted, self.ledger.records().seconded_time_s());
+        let (history, mut own) = (self.ledger.log.history(), BTreeMap::<_, (u64, BTreeSet<_>)>::new());
+        for Lease { snapshot, is_for_tables, .. } in
+            leases.into_iter().filter(|it| it.researcher == researcher)
+        {
+            let origin =
+                if is_in(&history, snapshot) { history.origin_of(snapshot.number) } else { snapshot.number };
+            let (shown, reasons) = own.entry(origin).or_default();
+            *shown = present_name(&history, snapshot).number;
+            reasons.insert(if is_for_tables { "for saved tables" } else { "by `snapshots keep`" });
+        }
+        let is_new = own.remove(&history.origin_of(number)).is_none();
+        if own.len() < self.ledger.parts.retention.snapshots_each {
+            return Ok(());
+        }
+        let count = own.len() + usize::from(!is_new);
+        let named = own.into_values().map(|(number, reasons)| {
+            format!("; snapshot {number} is kept {}", Vec::from_iter(reasons).join(" and "))
+        });
+        Err(Failure::Refused(format!(
+            "you keep {count} snapshots, which is the most{}; release one first",
+            String::from_iter(named)
+        )))
     }
 
     /// A snapshot that only empty entries have followed is as good as the newest. And one whose files a lease has saved

@@ -10,7 +10,7 @@ use trefoil_sandbox::planning::TableColumn;
 use trefoil_schema::Schema;
 
 use super::statement::{Create, Statement};
-use super::{Leases, Part, Reading, Table, listed, quoted};
+use super::{Leases, Part, Reading, Table, leases, listed, quoted};
 use crate::error::{BAD_QUERY, DUPLICATE_TABLE, Error, NOT_SUPPORTED, UNDEFINED_TABLE};
 use crate::session::{Network, read_only, schema_of};
 use crate::settings::Settings;
@@ -23,6 +23,7 @@ use crate::zone::Zone;
 pub struct Tables<'a> {
     pub network: &'a Network,
     pub views: &'a Views,
+    pub leases: &'a Leases,
     pub settings: Settings,
     /// The tables that the session sees.
     pub schema: Arc<Schema>,
@@ -73,7 +74,8 @@ impl Tables<'_> {
 
     pub(super) async fn truncate(&self, name: &str) -> Result<(), Error> {
         let (old, table) = self.own(name)?;
-        let empty = self.view_of(name, Table { parts: Vec::new(), snapshot: None, ..table }).await?;
+        let empty =
+            self.view_of(name, Table { parts: Vec::new(), snapshot: None, digest: None, ..table }).await?;
         self.replace(&old, View { columns: old.columns.clone(), ..empty }).await
     }
 
@@ -100,8 +102,9 @@ impl Tables<'_> {
             Err(error) if is_optional && error.code == DUPLICATE_TABLE => return Ok(()),
             checked => checked?,
         }
-        let (snapshot, join_rows, parts) = Default::default();
-        let mut table = Table { snapshot, max_rows, join_rows, columns, is_declared: query.is_none(), parts };
+        let (snapshot, digest, join_rows, parts) = Default::default();
+        let mut table =
+            Table { snapshot, digest, max_rows, join_rows, columns, is_declared: query.is_none(), parts };
         if let Some(query) = query {
             let reading = self.read(query).await?;
             if table.columns.len() > reading.found.columns.len() {
@@ -132,14 +135,16 @@ impl Tables<'_> {
 
     /// Moves tables to the session's snapshot. The next query stores them.
     async fn refresh(&self, names: &[String]) -> Result<(), Error> {
-        let (leases, mut chosen) = (Leases::new(self.network, self.views)?, self.settings.snapshot());
+        let mut chosen = self.settings.snapshot();
         for name in names {
             let (old, mut table) = self.own(name)?;
             if table.snapshot.is_some() {
-                let (wanted, is_temporary) =
-                    (chosen.unwrap_or(leases.newest().await?), self.views.is_temporary(name));
-                chosen = Some(leases.keep(wanted, chosen.is_none(), is_temporary).await?);
-                table.snapshot = chosen;
+                let (wanted, is_temporary) = (
+                    chosen.unwrap_or(RetentionClient::new(&self.network.profile)?.newest().await?),
+                    self.views.is_temporary(name),
+                );
+                self.keep(&mut table, wanted, chosen.is_none(), is_temporary).await?;
+                chosen = table.snapshot;
                 let new = self.view_of(name, table).await?;
                 // Under another schema its text could mean something else.
                 if new.table_columns != old.table_columns {
@@ -152,6 +157,19 @@ impl Tables<'_> {
             }
         }
         Ok(())
+    }
+
+    async fn keep(
+        &self,
+        table: &mut Table,
+        number: u64,
+        may_be_later: bool,
+        is_temporary: bool,
+    ) -> Result<(), Error> {
+        match self.views.is_rehearsal() {
+            true => leases::rehearse(&self.network.profile, table, number).await,
+            false => self.leases.keep(self.network, table, number, may_be_later, is_temporary).await,
+        }
     }
 
     /// Shares that are not deleted now expire, and those that a rollback misses are made again.
@@ -231,11 +249,10 @@ impl Tables<'_> {
         is_temporary: bool,
     ) -> Result<(), Error> {
         if reading.found.has_schema_table || reading.snapshot.is_some() {
-            let leases = Leases::new(self.network, self.views)?;
             let chosen = reading.snapshot.or(self.settings.snapshot());
             let wanted = match chosen {
                 Some(number) => number,
-                None => leases.newest().await?,
+                None => RetentionClient::new(&self.network.profile)?.newest().await?,
             };
             if let Some(own) = table.snapshot.filter(|&own| own != wanted) {
                 let why = format!("the table is of snapshot {own}, and these rows are of snapshot {wanted}");
@@ -243,7 +260,8 @@ impl Tables<'_> {
                     .with_hint(format!("write SET snapshot = {own} first, or REFRESH TABLE it")));
             }
             let may_be_later = chosen.or(table.snapshot).is_none();
-            table.snapshot = Some(leases.keep(wanted, may_be_later, is_temporary).await?);
+            leases::verify_table(&self.network.profile, "the table", table).await?;
+            self.keep(table, wanted, may_be_later, is_temporary).await?;
         }
         table.join_rows =
             table.join_rows.max(self.settings.show("join_rows").ok().and_then(|it| it.parse().ok()));

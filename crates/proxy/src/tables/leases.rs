@@ -1,121 +1,155 @@
-//! Has the parties keep the snapshots that saved tables are of.
+//! Has the parties keep the snapshots that saved tables are of, and checks that a table's number still names its snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::UNIX_EPOCH;
+use std::io;
 
-use trefoil_client::retention::RetentionClient;
+use parking_lot::Mutex;
+use trefoil_client::notes::Notes;
+use trefoil_client::retention::{Claims, InUse, RetentionClient, TableSnapshot, Term};
 use trefoil_client::upload::Failure;
-use trefoil_wire::Role;
+use trefoil_wire::Profile;
 
-use crate::error::Error;
+use super::{Table, quoted};
+use crate::error::{Error, NOT_SUPPORTED};
 use crate::session::Network;
-use crate::views::{View, Views};
+use crate::views::{self, View};
 
-const FILE: &str = "leases-of-tables.json";
-const DAY_S: u64 = 24 * 3600;
-/// The terms for a lasting table, of which the first is taken that the parties allow.
-const LASTING_DAYS: [u32; 3] = [365, 30, TEMPORARY_DAYS];
-/// Such a lease is left to run out, since another session's temporary table may need it.
-const TEMPORARY_DAYS: u32 = 2;
+/// No snapshot has it. It is for an earlier release's table whose snapshot can no longer be told.
+const UNKNOWN_DIGEST: [u8; 32] = [0; 32];
 
-/// The end of each lease that was taken only for a table, by its snapshot. One that ends at another time is the researcher's own.
-type Taken = BTreeMap<u64, u64>;
+/// The snapshots of one session's tables that no other process can see: the temporary ones, and those yet to be committed.
+#[derive(Default)]
+pub struct Leases(Mutex<BTreeMap<(u64, Term), InUse>>);
 
-pub struct Leases<'a> {
-    network: &'a Network,
-    views: &'a Views,
-    parties: RetentionClient,
-}
-
-fn in_days(days: u32) -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + u64::from(days) * DAY_S
-}
-
-impl<'a> Leases<'a> {
-    pub fn new(network: &'a Network, views: &'a Views) -> Result<Self, Failure> {
-        Ok(Leases { network, views, parties: RetentionClient::new(&network.profile)? })
-    }
-
-    pub async fn newest(&self) -> Result<u64, Failure> {
-        self.parties.newest().await
-    }
-
-    /// Returns the number of the snapshot that is kept.
-    pub async fn keep(&self, number: u64, may_be_later: bool, is_temporary: bool) -> Result<u64, Error> {
-        let terms = if is_temporary { &[TEMPORARY_DAYS][..] } else { &LASTING_DAYS };
-        let until_s = self.own().await?.get(&number).copied();
-        if self.views.is_rehearsal() || until_s > Some(in_days(terms[0] / 2)) {
-            return Ok(number);
-        }
-        let was_taken = until_s.is_none() || self.taken().await?.contains_key(&number);
-        let mut idle = self.idle(&self.views.all()?).await?.into_keys().filter(|&idle| idle != number);
-        let kept = loop {
-            match (self.keep_for(terms, number, may_be_later).await, idle.next()) {
-                (Err(Failure::Refused(_)), Some(idle)) => self.parties.release(idle).await?,
-                (Err(Failure::Refused(why)), None) => {
-                    let error =
-                        Error::from(Failure::Refused(format!("the table's snapshot cannot be kept: {why}")));
-                    return Err(error.with_hint("a view needs none; `trefoil snapshots list` shows those that are kept, for SET snapshot"));
-                }
-                (kept, _) => break kept?,
-            }
-        };
-        if was_taken {
-            self.note(kept).await?;
-        }
-        Ok(kept)
-    }
-
-    async fn keep_for(&self, terms: &[u32], number: u64, may_be_later: bool) -> Result<u64, Failure> {
-        let mut kept = Ok(number);
-        for &days in terms {
-            kept = match may_be_later {
-                true => self.parties.keep_or_later(number, days).await,
-                false => self.parties.keep(number, days).await.map(|()| number),
+impl Leases {
+    /// Puts the table on a snapshot, and has that kept.
+    pub async fn keep(
+        &self,
+        network: &Network,
+        table: &mut Table,
+        number: u64,
+        may_be_later: bool,
+        is_temporary: bool,
+    ) -> Result<(), Error> {
+        let (Network { profile, notes, .. }, term) =
+            (network, if is_temporary { Term::TwoDays } else { Term::Year });
+        // The new lease must not pass for that of an earlier release's table.
+        note_digests(profile, notes).await?;
+        let (snapshot, in_use) =
+            match Claims::new(profile, notes, needed)?.take(number, may_be_later, term).await {
+                Err(Failure::Refused(why)) => return Err(refusal(&why, &tables_by_snapshot(notes)?)),
+                taken => taken?,
             };
-            if !matches!(kept, Err(Failure::Refused(_))) {
-                break;
-            }
-        }
-        kept
-    }
-
-    /// Lets the leases run out that no lasting table needs any more.
-    pub async fn shorten(&self) -> Result<(), Error> {
-        for (number, until_s) in self.idle(&View::lasting(&self.network.notes)?).await? {
-            if until_s > in_days(TEMPORARY_DAYS + 1) {
-                self.parties.keep(number, TEMPORARY_DAYS).await?;
-                self.note(number).await?;
-            }
-        }
+        self.0.lock().insert((snapshot.number, term), in_use);
+        (table.snapshot, table.digest) = (Some(snapshot.number), Some(snapshot.digest));
         Ok(())
     }
 
-    async fn own(&self) -> Result<Taken, Failure> {
-        let mut leases = self.parties.leases().await?;
-        leases.retain(|lease| self.network.profile.role == Role::Researcher(lease.researcher.clone()));
-        Ok(leases.into_iter().map(|lease| (lease.snapshot, lease.until_s)).collect())
+    /// Whether a lasting table has been begun since [`Leases::settle`].
+    pub fn is_unsettled(&self) -> bool {
+        self.0.lock().keys().any(|&(_, term)| term == Term::Year)
     }
 
-    async fn taken(&self) -> Result<Taken, Error> {
-        let (mut taken, own): (Taken, _) = (self.network.notes.read(FILE)?, self.own().await?);
-        taken.retain(|number, until_s| own.get(number) == Some(until_s));
-        Ok(taken)
+    /// For the end of a transaction, with the `views` that the session is left with. What fails now is done by a later call.
+    pub async fn settle(&self, network: &Network, views: &[View]) {
+        let is_left = |number| views.iter().any(|view| view.snapshot() == Some(number));
+        self.0.lock().retain(|&(number, term), _| term == Term::TwoDays && is_left(number));
+        _ = settled_claims(&network.profile, &network.notes).await;
     }
+}
 
-    /// Those that were taken for tables, and that none of these `views` is of.
-    async fn idle(&self, views: &[View]) -> Result<Taken, Error> {
-        let (mut taken, needed) =
-            (self.taken().await?, BTreeSet::from_iter(views.iter().filter_map(View::snapshot)));
-        taken.retain(|number, _| !needed.contains(number));
-        Ok(taken)
-    }
+fn refusal(why: &str, tables: &BTreeMap<u64, String>) -> Error {
+    let in_the_way = tables.iter().map(|(number, names)| format!("snapshot {number} has {names}; "));
+    Error::from(Failure::Refused(format!("the table's snapshot cannot be kept: {why}"))).with_hint(format!(
+        "{}DROP TABLE ends a table's lease, and a view needs none; `trefoil snapshots list` shows the snapshots that are kept, for SET snapshot",
+        String::from_iter(in_the_way)
+    ))
+}
 
-    async fn note(&self, number: u64) -> Result<(), Error> {
-        let own = self.own().await?;
-        Ok(self.network.notes.change(FILE, |taken: &mut Taken| {
-            taken.retain(|number, _| own.contains_key(number));
-            taken.extend(own.get_key_value(&number));
-        })?)
+/// Puts the table on a snapshot, and has nothing kept.
+pub(super) async fn rehearse(profile: &Profile, table: &mut Table, number: u64) -> Result<(), Error> {
+    let identity = RetentionClient::new(profile)?.identify(number).await?;
+    (table.snapshot, table.digest) = (Some(number), Some(identity.map_or(UNKNOWN_DIGEST, |it| it.digest.0)));
+    Ok(())
+}
+
+/// The claims of these notes, once each lasting table has its lease. The leases that no table needs are shortened.
+pub async fn settled_claims(profile: &Profile, notes: &Notes) -> Result<Claims, Failure> {
+    let claims = Claims::new(profile, notes, needed)?;
+    note_digests(profile, notes).await?;
+    claims.adopt().await?;
+    // A lease that stays longer loses nothing.
+    _ = claims.shorten_unused().await;
+    Ok(claims)
+}
+
+/// The names of the lasting tables, as a list for each snapshot's number.
+pub fn tables_by_snapshot(notes: &Notes) -> Result<BTreeMap<u64, String>, Failure> {
+    let mut tables = BTreeMap::<_, Vec<_>>::new();
+    for view in View::lasting(notes).map_err(unusable)? {
+        if let Some(number) = view.snapshot() {
+            tables.entry(number).or_default().push(quoted(&view.name));
+        }
     }
+    Ok(tables.into_iter().map(|(number, names)| (number, names.join(", "))).collect())
+}
+
+fn needed(notes: &Notes) -> io::Result<BTreeSet<TableSnapshot>> {
+    let of = |table: Table| Some(TableSnapshot { number: table.snapshot?, digest: table.digest? });
+    Ok(View::lasting(notes)?.into_iter().filter_map(|view| of(view.table?)).collect())
+}
+
+fn unusable(error: io::Error) -> Failure {
+    Failure::Refused(format!("the notes on saved tables cannot be used: {error}"))
+}
+
+/// Refuses the tables whose number has come to name another snapshot, as it does after the parties restore backups.
+pub(super) async fn verify(profile: &Profile, views: &[&View]) -> Result<(), Error> {
+    let mut seen = BTreeSet::new();
+    for view in views {
+        if let Some(table) = view.table.as_ref().filter(|table| seen.insert((table.snapshot, table.digest))) {
+            verify_table(profile, &format!("the table {}", quoted(&view.name)), table).await?;
+        }
+    }
+    Ok(())
+}
+
+pub(super) async fn verify_table(profile: &Profile, subject: &str, table: &Table) -> Result<(), Error> {
+    let Some(number) = table.snapshot else { return Ok(()) };
+    let parties = RetentionClient::new(profile)?;
+    let digest = match table.digest {
+        Some(digest) => digest,
+        None => leased_digest(&parties, number).await?,
+    };
+    let why = match parties.identify(number).await? {
+        Some(identity) if identity.digest.0 == digest => return Ok(()),
+        _ if digest == UNKNOWN_DIGEST => "which is not kept for it",
+        _ => "which is lost: the parties' log has gone back",
+    };
+    Err(Error::new(NOT_SUPPORTED, format!("{subject} is of a snapshot {number}, {why}")).with_hint(
+        "REFRESH TABLE name makes it again: on the newest snapshot, or after SET snapshot = N on that one",
+    ))
+}
+
+/// An earlier release noted only a table's number. The lease that it took has the digest.
+async fn leased_digest(parties: &RetentionClient, number: u64) -> Result<[u8; 32], Failure> {
+    let (identity, leased) = tokio::try_join!(parties.identify(number), parties.leased_as(number))?;
+    Ok(identity.filter(|_| !leased.is_empty()).map_or(UNKNOWN_DIGEST, |it| it.digest.0))
+}
+
+async fn note_digests(profile: &Profile, notes: &Notes) -> Result<(), Failure> {
+    let lacking = |table: &Table| table.snapshot.filter(|_| table.digest.is_none());
+    let views = View::lasting(notes).map_err(unusable)?;
+    let numbers = BTreeSet::from_iter(views.iter().filter_map(|view| lacking(view.table.as_ref()?)));
+    for number in numbers {
+        let digest = leased_digest(&RetentionClient::new(profile)?, number).await?;
+        let note = |views: &mut Vec<View>| {
+            let tables = views.iter_mut().filter_map(|view| view.table.as_mut());
+            tables
+                .filter(|table| lacking(table) == Some(number))
+                .for_each(|table| table.digest = Some(digest));
+        };
+        notes.change(views::FILE, note).map_err(unusable)?;
+    }
+    Ok(())
 }

@@ -23,6 +23,7 @@ use crate::text::Text;
 use crate::views::{self, AFTER_QUERY, View};
 pub(crate) use change::Tables;
 pub(crate) use leases::Leases;
+pub use leases::{settled_claims, tables_by_snapshot};
 pub(crate) use statement::Statement;
 
 /// What a saved table has beside its [`View`].
@@ -30,6 +31,9 @@ pub(crate) use statement::Statement;
 pub struct Table {
     /// A table of constants has none.
     pub snapshot: Option<u64>,
+    /// That snapshot's, since a log that goes back uses its numbers again. An earlier release noted none.
+    #[serde(default)]
+    digest: Option<[u8; 32]>,
     /// Its room in shares, if it is stored.
     pub max_rows: Option<usize>,
     /// As it was set when the table was last filled.
@@ -147,8 +151,10 @@ impl Reading {
             }
             surveyed => surveyed.map(|it| (it.0, it.1, likely))?,
         };
-        let read = views.iter().filter(|view| found.saved.contains(&view.name));
-        let read = Vec::from_iter(read.filter_map(|view| Some((view.name.as_str(), view.snapshot()?))));
+        let read = Vec::from_iter(views.iter().filter(|view| found.saved.contains(&view.name)));
+        leases::verify(profile, &read).await?;
+        let read =
+            Vec::from_iter(read.iter().filter_map(|view| Some((view.name.as_str(), view.snapshot()?))));
         let snapshot = common_snapshot(profile, &read, pinned, found.has_schema_table).await?;
         let (found, schema) =
             if snapshot.or(pinned) == tried { (found, schema) } else { survey(snapshot.or(pinned)).await? };
@@ -176,7 +182,10 @@ pub(crate) async fn snapshot_for(
     query: &Text<'_>,
     pinned: Option<u64>,
 ) -> Result<Option<u64>, Error> {
-    if views::used_by(views, query).into_iter().filter_map(View::snapshot).all(|own| Some(own) == pinned) {
+    let used = views::used_by(views, query);
+    if used.iter().all(|view| view.snapshot().is_none_or(|own| Some(own) == pinned))
+        && leases::verify(profile, &used).await.is_ok()
+    {
         return Ok(pinned);
     }
     Ok(Reading::of(profile, views, query, (pinned, None)).await?.snapshot.or(pinned))
