@@ -107,10 +107,11 @@ pub enum RetentionRequest {
     /// Have my result computed again, if this party lacks it. Gives whether the query now runs here.
     #[n(17)]
     Recover(#[n(0)] Ticket),
-    /// From another party, which lacks the result with this name: compute it again.
+    /// From another party, which lacks the result with this name: compute it again. Gives the place of any saved table
+    /// that must be stored first.
     #[n(18)]
     Recompute(#[n(0)] String),
-    /// From another party, which lacks the ticket with this name: gives its record, if there is a result.
+    /// From another party, which lacks the ticket with this name: gives its record, unless the query has failed.
     #[n(19)]
     Record(#[n(0)] String),
     /// Gives the numbers under which I have leases on that snapshot: its first, and those of its revisions.
@@ -122,6 +123,12 @@ pub enum RetentionRequest {
     /// Gives the [`Identity`] of the snapshot with this number, if the log has one.
     #[n(22)]
     Identify(#[n(0)] u64),
+    /// For another party: gives the name of each ticket that it could take by [`RetentionRequest::Record`].
+    #[n(23)]
+    TicketNames,
+    /// Gives the [`Prerequisites`] for computing my result again, if that could be done.
+    #[n(24)]
+    Prerequisites(#[n(0)] Ticket),
     /// Gives a time and the [`crate::tables::TableTerms`] for the table that my attached query has made.
     #[n(40)]
     TableTerms(#[n(0)] Ticket),
@@ -240,6 +247,21 @@ pub struct TableLease {
     /// Whether this party has its certificate.
     #[n(2)]
     pub is_granted: bool,
+}
+
+/// What a researcher needs to have the saved tables of a detached query stored again.
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Prerequisites {
+    /// The query's text.
+    #[n(0)]
+    pub sql: String,
+    /// The number of its snapshot.
+    #[n(1)]
+    pub snapshot: u64,
+    /// The place in the text of a table whose shares this party lacks.
+    #[n(2)]
+    pub missing_table: Option<usize>,
 }
 
 /// What a party tells the others of a detached query. The default is that of one which it does not have.

@@ -1,6 +1,6 @@
 //! What a set of records comes to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Author, Body, Record, RecordId, RecordSet, SnapshotName};
 
@@ -11,8 +11,8 @@ pub struct State {
     pub leases: Vec<Lease>,
     /// By name.
     pub withdrawn_studies: BTreeSet<String>,
-    /// Each with its researcher.
-    pub discarded_tickets: BTreeSet<(String, u64)>,
+    /// Each with its researcher, and the time in one of its records.
+    pub discarded_tickets: BTreeMap<(String, u64), u64>,
     /// Those that this party has voted for and that are not discarded, the newest first.
     pub tables: Vec<StoredTable>,
 }
@@ -106,8 +106,8 @@ impl State {
                         status,
                     });
                 }
-                (Author::Researcher(name), &Body::Discard { ticket, .. }) => {
-                    _ = state.discarded_tickets.insert((name.clone(), ticket))
+                (Author::Researcher(name), &Body::Discard { ticket, time_s }) => {
+                    _ = state.discarded_tickets.insert((name.clone(), ticket), time_s)
                 }
                 (
                     Author::Researcher(researcher),
@@ -129,7 +129,7 @@ impl State {
         }
         state
             .tables
-            .retain(|table| !state.discarded_tickets.contains(&(table.researcher.clone(), table.ticket)));
+            .retain(|table| !state.discarded_tickets.contains_key(&(table.researcher.clone(), table.ticket)));
         state.tables.sort_by_key(|table| std::cmp::Reverse(table.time_s));
         state
     }

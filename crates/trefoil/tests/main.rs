@@ -4,6 +4,7 @@ mod alter;
 mod backup;
 mod breakages;
 mod canaries;
+mod claims;
 mod commands;
 mod console;
 mod corrections;

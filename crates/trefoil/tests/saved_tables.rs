@@ -81,7 +81,7 @@ fn a_table_keeps_its_rows_and_no_query_mixes_two_snapshots() {
     run(&network, third).fails(2, &["cannot be kept"]);
     run(&network, &format!("DROP TABLE new; {third}")).succeeds();
     assert_eq!([count("old").succeeds(), count("newest").succeeds()], ["old\n4\n", "old\n6\n"]);
-    Ended::of(&mut network.client("snapshots release 2", "researcher")).succeeds();
+    Ended::of(&mut network.client("snapshots release 2 --tables", "researcher")).succeeds();
     count("old").fails(2, &["snapshot 2", "not kept"]);
 }
 
@@ -203,7 +203,7 @@ fn a_withdrawal_reaches_a_table_whose_snapshot_is_gone_and_one_from_an_old_disk(
     let old =
         Vec::from_iter(files(&network, 1).into_iter().map(|file| (std::fs::read(&file).unwrap(), file)));
     network.upload(1, "second", "99,1,2022-01-01,a,1\n").succeeds();
-    Ended::of(&mut network.client("snapshots release 1", "approved")).succeeds();
+    Ended::of(&mut network.client("snapshots release 1 --tables", "approved")).succeeds();
     Ended::of(&mut network.client("withdraw --batch first", "hospital-1")).succeeds();
     eventually(|| (0..3).all(|party| files(&network, party).is_empty()));
     restart(&network, || {

@@ -69,6 +69,7 @@ impl RetentionClient {
                 Err(refusal @ Failure::Refused(_)) if recoveries.next().is_some() => refusal,
                 ended => return ended?,
             };
+            self.store_missing_tables(ticket, &progress).await?;
             if !self.all::<bool>(&RetentionRequest::Recover(ticket)).await?.contains(&true) {
                 // The parties may have recovered by themselves meanwhile.
                 return self.fetch_stored(ticket, &progress).await.or(Err(refusal))?;

@@ -1,13 +1,19 @@
 //! The records of saved tables that are stored in shares.
 
+use std::collections::BTreeSet;
+
 use trefoil_protocol::job::{Delivery, Outcome};
-use trefoil_protocol::retention::{RetentionRequest, Ticket};
+use trefoil_protocol::retention::{Prerequisites, RetentionRequest, Ticket};
 use trefoil_protocol::tables::{TableTerms, has_stored};
 use trefoil_store::upload::Failure;
 use trefoil_wire::PARTIES;
 
 use super::RetentionClient;
 use super::certify::ALL_THERE;
+use crate::query::{Progress, QueryError, run, storing};
+
+/// A party may lie about a loss.
+const MAX_TABLES_STORED: usize = 16;
 
 impl RetentionClient {
     /// Has all three certify the table that the query with this ticket has just stored. The query must still be attached.
@@ -35,13 +41,34 @@ impl RetentionClient {
         self.certify(&self.propose(terms.record(ticket, time_s, chunks))?, ALL_THERE).await
     }
 
+    /// Has the saved tables stored again that a party needs to compute this ticket's result again.
+    pub(super) async fn store_missing_tables(
+        &self,
+        ticket: Ticket,
+        progress: impl Fn(Progress),
+    ) -> Result<(), QueryError> {
+        let mut stored = BTreeSet::new();
+        while stored.len() < MAX_TABLES_STORED {
+            let said = self.all::<Option<Prerequisites>>(&RetentionRequest::Prerequisites(ticket)).await?;
+            // The researcher signs the text, so one party's word for it will not do.
+            let is_seconded = |one: &&Prerequisites| {
+                said.iter().flatten().filter(|it| (&it.sql, it.snapshot) == (&one.sql, one.snapshot)).count()
+                    > 1
+            };
+            let lack = said.iter().flatten().filter(is_seconded).find_map(|it| Some((it, it.missing_table?)));
+            let Some((query, place)) = lack.filter(|&(_, place)| stored.insert(place)) else { break };
+            run(&self.profile, &storing(place, &query.sql), Some(query.snapshot), &progress).await?;
+        }
+        Ok(())
+    }
+
     /// Has the shares deleted of this researcher's tables with this name and snapshot.
     pub async fn drop_table(&self, name: &str, snapshot: u64) -> Result<(), Failure> {
         let lists = self.all::<Vec<Ticket>>(&RetentionRequest::Tables(name.to_owned(), snapshot)).await?;
         // One party alone could name the ticket of a detached query.
         let is_seconded = |ticket: &&Ticket| lists.iter().filter(|list| list.contains(ticket)).count() > 1;
         let tickets = lists.iter().flatten().filter(is_seconded).map(|ticket| ticket.0);
-        for ticket in std::collections::BTreeSet::from_iter(tickets) {
+        for ticket in BTreeSet::from_iter(tickets) {
             self.discard(Ticket(ticket)).await?;
         }
         Ok(())

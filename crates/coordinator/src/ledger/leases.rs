@@ -93,8 +93,9 @@ impl Ledger {
         self.numbers_of(self.leases_in(state, LeaseStatus::Claimed, self.records().unanimous_time_s()))
     }
 
+    /// The timelines of those, and of the snapshots on which a ticket's result may have to be computed again.
     pub(crate) fn saved_timelines(&self) -> Vec<Dataset> {
-        self.timelines_of(self.saved_numbers(&self.records().state()))
+        self.timelines_of(&self.saved_numbers(&self.records().state()) | &self.ticketed_numbers())
     }
 
     fn timelines_of(&self, numbers: impl IntoIterator<Item = u64>) -> Vec<Dataset> {
@@ -225,13 +226,34 @@ impl Leases {
     ) -> Result<(), Failure> {
         let limits = &self.ledger.parts.retention;
         self.check_own_limit(state, researcher, number)?;
-        let mut saved = self.ledger.saved_numbers(state);
-        let (is_saved, others) = (saved.remove(&number), saved.len());
+        let others = self.ledger.saved_numbers(state).into_iter().filter(|&it| it != number).count();
         if limits.snapshots.is_some_and(|most| others >= most) {
             return Err(Failure::Refused(format!(
                 "{others} snapshots are kept, which is the most; use one of those"
             )));
         }
+        self.check_room_in_store(state, number, free_bytes)
+    }
+
+    /// A ticket's snapshot takes room in the store, but counts against no number of snapshots.
+    pub(crate) async fn check_room_for_ticket(&self, number: u64) -> Result<(), Failure> {
+        let free_bytes = self.ledger.parts.jobs.scratch().free_bytes().await;
+        self.check_room_in_store(&self.ledger.records().state(), number, free_bytes)
+    }
+
+    fn check_room_in_store(
+        &self,
+        state: &State,
+        number: u64,
+        free_bytes: Option<u64>,
+    ) -> Result<(), Failure> {
+        let limits = &self.ledger.parts.retention;
+        let (leased, ticketed) = (self.ledger.saved_numbers(state), self.ledger.ticketed_numbers());
+        let mut saved = &leased | &ticketed;
+        let is_saved = saved.remove(&number);
+        let in_the_way = String::from_iter(saved.iter().map(|it| {
+            format!("; snapshot {it} has a {}", if leased.contains(it) { "lease" } else { "detached query" })
+        }));
         let timelines = self.ledger.timelines_of(saved.into_iter().chain([number]));
         let distinct = timelines.iter().enumerate().filter(|&(at, it)| !timelines[..at].contains(it));
         let mib = distinct.map(|(_, timeline)| least_bytes(timeline)).sum::<u64>().div_ceil(MIB).max(1);
@@ -239,10 +261,10 @@ impl Leases {
         match (limits.snapshots_mib, free_bytes.map(|bytes| bytes / MIB)) {
             _ if is_saved => Ok(()),
             (Some(most), _) if mib > most => Err(Failure::Refused(format!(
-                "{takes}, and {most} is the most; use one that is kept already"
+                "{takes}, and {most} is the most{in_the_way}; use one that is kept already"
             ))),
             (None, Some(free)) if mib > free => {
-                Err(Failure::Unavailable(format!("{takes}, and its store has only {free} free")))
+                Err(Failure::Unavailable(format!("{takes}, and its store has only {free} free{in_the_way}")))
             }
             _ => Ok(()),
         }
@@ -297,6 +319,16 @@ impl Leases {
             && !self.has_deleted(&timelines).await?
             && self.repair.restore(&timelines).await.unwrap_or(false);
         if is_whole { Ok(pinned) } else { Err(refusal) }
+    }
+
+    /// Fetches what this party lacks of a ticket's snapshot, unless the parties have deleted that.
+    pub(crate) async fn repair_for_ticket(self: &Arc<Self>, number: u64) -> Result<(), Failure> {
+        self.ledger.await_caught_up().await?;
+        let timelines = self.ledger.timelines_of([number]);
+        if !self.has_deleted(&timelines).await? {
+            self.repair.restore(&timelines).await?;
+        }
+        Ok(())
     }
 
     /// Whether nothing is left of a folder of these timelines, here and at another party. Otherwise it can be repaired.

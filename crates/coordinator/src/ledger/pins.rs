@@ -1,7 +1,7 @@
 //! Snapshots that queries are reading, and that must not be deleted under them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -31,11 +31,15 @@ pub struct Pinned {
 type PinName = (u64, Option<Instant>);
 
 #[derive(Default)]
-pub(super) struct Pins(Mutex<BTreeMap<PinName, Weak<()>>>);
+pub(super) struct Pins {
+    held: Mutex<BTreeMap<PinName, Weak<()>>>,
+    /// Gives the snapshots of this party's tickets.
+    of_tickets: OnceLock<Box<dyn Fn() -> Vec<Position> + Send + Sync>>,
+}
 
 impl Pins {
     fn pin(&self, number: u64, since: Option<Instant>) -> Arc<()> {
-        let mut pins = self.0.lock();
+        let mut pins = self.held.lock();
         pins.retain(|_, pin| pin.strong_count() > 0);
         let pin = pins.get(&(number, since)).and_then(Weak::upgrade).unwrap_or_default();
         pins.insert((number, since), Arc::downgrade(&pin));
@@ -44,6 +48,18 @@ impl Pins {
 }
 
 impl Ledger {
+    /// From now on the snapshots that `claimed` gives are not deleted, unless a withdrawal erases them.
+    pub(crate) fn save_for_tickets(&self, claimed: impl Fn() -> Vec<Position> + Send + Sync + 'static) {
+        self.pins.of_tickets.get_or_init(|| Box::new(claimed));
+    }
+
+    /// Their numbers.
+    pub(crate) fn ticketed_numbers(&self) -> BTreeSet<u64> {
+        let claimed = self.pins.of_tickets.get().map(|claimed| claimed()).unwrap_or_default();
+        let history = self.log.history();
+        claimed.into_iter().filter(|&position| history.contains(position)).map(|it| it.number).collect()
+    }
+
     /// Pins the newest snapshot that this party has, as by [`Ledger::for_own_work`]. Another party may have a newer one.
     pub async fn pin_newest(&self) -> Result<Pinned, Failure> {
         self.await_caught_up().await?;
@@ -186,7 +202,7 @@ impl Ledger {
 
     /// The pinned snapshots that are older than number `limit`.
     pub(super) fn pinned_before(&self, limit: u64) -> Vec<u64> {
-        let pins = self.pins.0.lock();
+        let pins = self.pins.held.lock();
         let older = pins.range(..(limit, None)).filter(|(_, pin)| pin.strong_count() > 0);
         BTreeSet::from_iter(older.map(|(&(number, _), _)| number)).into_iter().collect()
     }
@@ -195,7 +211,7 @@ impl Ledger {
     fn oldest_pinned(&self, counts: impl Fn(&History, u64, Option<Instant>) -> bool) -> u64 {
         // The head cannot move while it is borrowed, so no pin can slip in below the answer.
         let history = self.log.history();
-        let mut pins = self.pins.0.lock();
+        let mut pins = self.pins.held.lock();
         pins.retain(|_, pin| pin.strong_count() > 0);
         let oldest = pins.keys().find(|&&(number, since)| counts(&history, number, since));
         oldest.map_or(history.head().number, |&(number, _)| number)

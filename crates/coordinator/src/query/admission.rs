@@ -174,7 +174,12 @@ impl Queries {
             return self.ledger.pin_offered(position, true).await;
         }
         match (query.request.reading, confirmed) {
-            (Reading::Retained(number), _) => Ok(self.leases.pin_retained(number).await?),
+            (Reading::Retained(number), _) => match self.leases.pin_retained(number).await {
+                Err(refusal @ Failure::Refused(_)) => {
+                    self.pin_for_a_ticket_s_table(query, number).await?.ok_or(refusal.into())
+                }
+                pinned => Ok(pinned?),
+            },
             (Reading::Newest { .. }, Some(position)) => self.ledger.pin_offered(position, false).await,
             (Reading::Newest { at_least }, None) if newest.position.number >= at_least => {
                 Ok(self.ledger.for_a_query(newest))

@@ -17,7 +17,7 @@ use trefoil_store::{ChunkSize, Dataset, Digest, Folder, Manifest, encode};
 use trefoil_wire::Links;
 
 use super::room::Reservation;
-use super::tables::Readable;
+use super::tables::{Readable, may_read_stored};
 use super::{Queries, Query};
 use crate::jobs::Prepared;
 use crate::ledger::Pinned;
@@ -128,8 +128,7 @@ impl Queries {
         let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position, schema_id));
         let account = Digest::of("trefoil query's tries", &(&query.researcher, query.request.series()));
         let class = Class::Query(query.researcher.clone());
-        // Most queries name no stored table, and need not have the store listed.
-        let tables = match sql.to_lowercase().contains("max_rows") {
+        let tables = match may_read_stored(&sql) {
             true => {
                 self.readable_tables(&query.researcher, snapshot.position).await.map_err(Failure::from)?
             }

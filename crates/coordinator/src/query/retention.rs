@@ -42,11 +42,12 @@ impl Queries {
                         Ok(encode_for_party(&self.detached.standing(label)).into())
                     }
                     RetentionRequest::Recompute(name) => {
-                        self.recompute(&name).await.map(|()| Default::default())
+                        self.recompute(&name).await.map(|missing| encode_for_party(&missing).into())
                     }
                     RetentionRequest::Record(name) => {
                         Ok(encode_for_party(&self.detached.finished(&name)).into())
                     }
+                    RetentionRequest::TicketNames => Ok(encode_for_party(&self.detached.live_names()).into()),
                     RetentionRequest::Lineage => {
                         Ok(encode_for_party(&self.ledger.continuity().testimony()).into())
                     }
@@ -103,7 +104,10 @@ impl Queries {
         let (ledger, detached) = (&self.ledger, &self.detached);
         if matches!(
             request,
-            RetentionRequest::StoredResult | RetentionRequest::Fetch(_) | RetentionRequest::Recover(_)
+            RetentionRequest::StoredResult
+                | RetentionRequest::Fetch(_)
+                | RetentionRequest::Recover(_)
+                | RetentionRequest::Prerequisites(_)
         ) {
             // An old disk may not know that a result is discarded, or its study withdrawn.
             ledger.continuity().await_no_gap().await?;
@@ -130,6 +134,7 @@ impl Queries {
             }
             RetentionRequest::Fetch(signed) => encode(&self.fetch(researcher, signed).await?),
             RetentionRequest::Recover(ticket) => encode(&self.recover(researcher, ticket).await?),
+            RetentionRequest::Prerequisites(ticket) => encode(&self.prerequisites(researcher, ticket).await?),
             RetentionRequest::TableTerms(ticket) => encode(&self.table_terms(researcher, ticket)?),
             RetentionRequest::Tables(name, snapshot) => {
                 encode(&self.table_tickets(researcher, &name, snapshot))
@@ -143,6 +148,7 @@ impl Queries {
             | RetentionRequest::Recompute(_)
             | RetentionRequest::Record(_)
             | RetentionRequest::Lineage
+            | RetentionRequest::TicketNames
             | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }

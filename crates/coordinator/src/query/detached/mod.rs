@@ -3,6 +3,7 @@
 //! The catalog and the store both have a record of each, before its ticket is given. `run` sees them through.
 
 mod recompute;
+mod restore;
 mod run;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use trefoil_protocol::query::{Admission, Refusal};
 use trefoil_protocol::retention::{
     SignedTicket, Stage, Standing, StoredResult, Ticket, Waiting, is_release_signed,
 };
+use trefoil_records::State;
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Files, Merge, Mirrored, StoreError, decode};
@@ -28,8 +30,8 @@ use trefoil_wire::{PublicKey, Signature};
 
 use self::recompute::Recomputation;
 use self::run::{Peers, Running};
-use super::Queries;
 use super::stewards::with_key;
+use super::{Queries, Query};
 use crate::audit::{DAY_S, now_s};
 use crate::legacy::empty_if_absent;
 
@@ -56,6 +58,11 @@ struct Record {
 }
 
 impl Record {
+    fn query(&self) -> Query {
+        let Question { researcher, key, request, signature, .. } = self.question.clone();
+        Query::new(self.label, researcher, request, self.basis.clone(), (key, signature))
+    }
+
     fn needs_release(&self) -> bool {
         matches!(self.basis, Basis::Release) && self.released_by.is_none()
     }
@@ -103,6 +110,11 @@ impl Slot {
         self.version == 0 && self.record.is_some()
     }
 
+    /// Its record, unless the query has failed or is discarded.
+    fn live(&self) -> Option<&Record> {
+        self.record.as_deref().filter(|record| !matches!(record.ending, Some(Err(_))))
+    }
+
     fn edit(&mut self, change: impl FnOnce(&mut Record)) {
         self.record.as_mut().map(Arc::make_mut).map(change);
     }
@@ -112,7 +124,7 @@ impl Slot {
 pub(crate) struct Detached {
     result_store: Files,
     pub(super) limits: Retention,
-    slots: Mirrored<Slot>,
+    slots: Arc<Mirrored<Slot>>,
     /// Held from the reading of a slot to the end of its writing.
     changing: tokio::sync::Mutex<()>,
     running: Mutex<BTreeMap<String, Running>>,
@@ -157,7 +169,7 @@ impl Detached {
             }
         }
         let (changing, running) = Default::default();
-        Ok(Self { result_store: Files::results(store)?, limits, slots, changing, running })
+        Ok(Self { result_store: Files::results(store)?, limits, slots: slots.into(), changing, running })
     }
 
     pub async fn mend(&self) -> Result<(), StoreError> {
@@ -298,13 +310,28 @@ impl Detached {
             .collect()
     }
 
+    /// For how long a discard is needed. A ticket that a backup brings back has expired by then, even one that was given
+    /// out before `result_days` was lowered.
+    fn discard_age_s(&self, state: &State) -> u64 {
+        let slots = self.slots.all();
+        let unexpired = state
+            .discarded_tickets
+            .iter()
+            .filter(|((researcher, ticket), _)| slots.contains_key(&name_of(researcher, Ticket(*ticket))));
+        let times_s = unexpired.map(|(_, &time_s)| time_s).chain(self.records().map(|(_, it)| it.since_s));
+        let oldest_s = times_s.min().map_or(0, |time_s| now_s().saturating_sub(time_s));
+        oldest_s.max(u64::from(self.limits.result_days) * DAY_S) + DAY_S
+    }
+
     /// Cancels a query, or deletes its result.
     async fn discard(&self, name: String) -> Result<(), StoreError> {
-        let _turn = self.changing.lock().await;
+        let turn = self.changing.lock().await;
         if let Some(Slot { until_s, record: Some(_), .. }) = self.slots.get(&name) {
             self.write(&name, Slot { until_s, ..Slot::default() }).await?;
         }
         self.cancel(&name).await;
+        // No other ticket waits for a slow deletion.
+        drop(turn);
         self.delete_unclaimed().await
     }
 }
@@ -315,7 +342,7 @@ impl Queries {
         let state = self.ledger.records().state();
         for (name, record) in Vec::from_iter(self.detached.records()) {
             let Question { researcher, request, .. } = &record.question;
-            if state.discarded_tickets.contains(&(researcher.clone(), request.ticket().0)) {
+            if state.discarded_tickets.contains_key(&(researcher.clone(), request.ticket().0)) {
                 self.detached.discard(name).await?;
             }
         }
@@ -351,6 +378,7 @@ impl Queries {
             // Or one ticket after another could put it off for ever.
             return Err(Failure::Unavailable(Refusal::SnapshotGone(admission.snapshot.number).to_string()));
         }
+        self.leases.check_room_for_ticket(admission.snapshot.number).await?;
         let since_s = now_s();
         let record = Record {
             label: query.label,
@@ -368,9 +396,13 @@ impl Queries {
         Ok(())
     }
 
-    /// Takes up the unfinished queries that are not running. At a start it must be done before the ledger runs, or
-    /// their snapshots could be deleted first.
+    /// Has each ticket's snapshot saved, and takes up the unfinished queries that are not running. At a start it must be
+    /// done before the ledger runs, or their snapshots could be deleted first.
     pub fn resume_detached(self: &Arc<Self>) {
+        let slots = self.detached.slots.clone();
+        self.ledger.save_for_tickets(move || {
+            slots.all().values().filter_map(Slot::live).map(|it| it.question.snapshot).collect()
+        });
         for (name, record) in self.detached.records().filter(|(_, record)| record.ending.is_none()) {
             if !self.detached.running.lock().contains_key(&name) {
                 self.run_detached(name, record, None);
@@ -440,16 +472,20 @@ impl Queries {
         Ok(())
     }
 
-    /// Deletes results as they expire, and those whose discard this party has missed or forgotten, for ever.
+    /// Takes the tickets that this party has lost from the others, and deletes results that are due, for ever.
     pub async fn sweep_detached(&self) -> Infallible {
+        futures::future::join(self.keep_restoring_tickets(), self.keep_deleting_results()).await.0
+    }
+
+    /// Deletes results as they expire, and those whose discard this party has missed or forgotten.
+    async fn keep_deleting_results(&self) -> Infallible {
         let peers = Peers::new(self.ledger.endpoint());
         loop {
             let records = self.ledger.records();
             let is_caught_up = records.await_caught_up().await.is_ok();
             let discarded = async {
                 self.apply_discards().await?;
-                // A ticket that a backup brings back has expired by then.
-                records.forget_discards((u64::from(self.detached.limits.result_days) + 1) * DAY_S).await
+                records.forget_discards(self.detached.discard_age_s(&records.state())).await
             };
             let swept = discarded
                 .await
@@ -622,6 +658,21 @@ mod tests {
         let swept = paused.delete_unclaimed().await;
         assert_eq!(successor.result_store.list().await.unwrap(), ["ticket"]);
         assert!(matches!(swept, Err(StoreError::Fenced)));
+    }
+
+    #[tokio::test]
+    async fn no_ticket_waits_for_the_deletion_of_another() {
+        let [catalog, store] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let detached = open(&catalog, &store).await;
+        store_a_result(&detached).await;
+        let mut discard = std::pin::pin!(detached.discard("ticket".into()));
+        tokio::select! {
+            biased;
+            _ = &mut discard => panic!("the lock was held until the files were deleted"),
+            _turn = detached.changing.lock() => {}
+        }
+        discard.await.unwrap();
+        assert!(detached.result_store.list().await.unwrap().is_empty());
     }
 
     #[tokio::test]

@@ -5,21 +5,26 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trefoil_protocol::audit::Question;
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::query::Refusal;
-use trefoil_protocol::retention::{RetentionRequest, Standing, Ticket};
+use trefoil_protocol::retention::{Prerequisites, Standing, Ticket};
 use trefoil_sandbox::permit::Permit;
+use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, encode};
 
 use super::run::Peers;
-use super::{Detached, Record, Slot, name_of};
+use super::{Record, Slot, name_of};
 use crate::audit::now_s;
 use crate::ledger::Pinned;
-use crate::query::Queries;
+use crate::query::tables::may_read_stored;
+use crate::query::turns::MAX_WAIT;
+use crate::query::{Queries, Query};
 
 /// A corrupt party can say that it has lost a result as often as it likes.
 const MAX_TRIES: u8 = 3;
+/// No outcome has it. A ticket with this lineage has its result computed when that is asked for.
+pub(super) const NO_LINEAGE: Digest = Digest([0; 32]);
 
 /// What a ticket keeps for the sake of this module.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -28,7 +33,7 @@ pub(super) struct Recomputation {
     job: Option<JobId>,
     tries: u8,
     /// During a try: the lineage whose shares could not be read. They may turn up again.
-    lost: Option<Digest>,
+    pub lost: Option<Digest>,
     /// Why the last try has failed.
     failure: Option<String>,
 }
@@ -45,60 +50,9 @@ impl Recomputation {
             (Err(refusal), Some(lost)) if !matches!(refusal, Refusal::Failed(Failure::Tampered(_))) => {
                 Ok(lost)
             }
+            // Only the researcher can have the table stored again, and a fetch does so.
+            (Err(Refusal::TableMissing(_)), None) => Ok(NO_LINEAGE),
             (ending, _) => ending,
-        }
-    }
-}
-
-/// What a party tells another of a query whose result it has stored.
-#[derive(Serialize, Deserialize)]
-pub struct Finished {
-    record: Record,
-    lineage: Digest,
-}
-
-impl Finished {
-    /// The ticket on which two parties agree. One of them is honest, so all three have admitted and run this query.
-    fn agreed(one: Self, other: Self) -> Option<Slot> {
-        let core = |Self { record, .. }: &Self| {
-            encode(&(record.label, &record.question, &record.basis, record.output_bits))
-        };
-        let record = Record {
-            released_by: one
-                .record
-                .released_by
-                .clone()
-                .filter(|_| one.record.released_by == other.record.released_by),
-            until_s: one.record.until_s.min(other.record.until_s),
-            ending: Some(Ok(())),
-            ..one.record.clone()
-        };
-        (core(&one) == core(&other) && record.until_s > now_s())
-            .then(|| Slot { lineages: vec![one.lineage], ..Slot::of(record) })
-    }
-}
-
-impl Detached {
-    pub fn finished(&self, name: &str) -> Option<Finished> {
-        let Slot { record, lineages, recomputation, .. } = self.slots.get(name)?;
-        let lineage = lineages.first().copied().or(recomputation.lost)?;
-        Some(Finished { record: Arc::unwrap_or_clone(record?), lineage })
-    }
-
-    /// Takes a ticket of which this party has no trace from the other two.
-    async fn restore_ticket(&self, name: &str, peers: &Peers) -> Result<(), Failure> {
-        if self.slots.get(name).is_some() {
-            return Ok(());
-        }
-        let [Some(one), Some(other)] =
-            peers.call::<Option<Finished>>(RetentionRequest::Record(name.into())).await
-        else {
-            return Err(Failure::Unavailable("another party cannot be asked about the ticket".into()));
-        };
-        let _turn = self.changing.lock().await;
-        match one.zip(other).and_then(|(one, other)| Finished::agreed(one, other)) {
-            Some(slot) if self.slots.get(name).is_none() => Ok(self.write(name, slot).await?),
-            _ => Ok(()),
         }
     }
 }
@@ -120,25 +74,68 @@ impl Queries {
         {
             return Ok(was_unknown);
         }
-        self.recompute(&name).await.map(|()| true)
+        self.recompute(&name).await.map(|_| true)
     }
 
-    /// Takes a finished query up again, unless it runs already.
-    pub async fn recompute(self: &Arc<Self>, name: &str) -> Result<(), Failure> {
+    /// For the same researcher, before that. It is asked of all three first, so that none spends a try in vain.
+    pub async fn prerequisites(
+        &self,
+        researcher: &str,
+        ticket: Ticket,
+    ) -> Result<Option<Prerequisites>, Failure> {
+        let name = name_of(researcher, ticket);
+        self.detached.restore_ticket(&name, &Peers::new(self.ledger.endpoint())).await?;
+        let slot = self.detached.slots.get(&name).unwrap_or_default();
+        let Some(record) = slot.live() else { return Ok(None) };
+        let missing_table = match self.check_recomputing(&slot, record).await {
+            Err(Refusal::TableMissing(place)) => Some(place),
+            _ => None,
+        };
+        let (sql, snapshot) = (record.question.request.sql.clone(), record.question.snapshot.number);
+        Ok(Some(Prerequisites { sql, snapshot, missing_table }))
+    }
+
+    /// Pins a snapshot that no lease keeps, if the query only stores a table that its researcher's ticket on it reads.
+    pub(in crate::query) async fn pin_for_a_ticket_s_table(
+        &self,
+        query: &Query,
+        number: u64,
+    ) -> Result<Option<Pinned>, Refusal> {
+        let is_its = |question: &Question| {
+            (&question.researcher, question.snapshot.number) == (&query.researcher, number)
+                && stores_a_table_of(&query.request.sql, &question.request.sql)
+        };
+        let slots = self.detached.slots.all();
+        match slots.values().filter_map(Slot::live).find(|record| is_its(&record.question)) {
+            Some(record) if self.ledger.time_to_erasure(number).await.is_none() => {
+                self.ledger.pin_offered(record.question.snapshot, true).await.map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Takes a finished query up again, unless it runs already. If a saved table must be stored first, returns its place.
+    pub async fn recompute(self: &Arc<Self>, name: &str) -> Result<Option<usize>, Failure> {
         let detached = &self.detached;
         detached.restore_ticket(name, &Peers::new(self.ledger.endpoint())).await?;
         let before = detached.slots.get(name).unwrap_or_default();
         let record = match &before.record {
-            Some(record) if record.ending.is_none() => return Ok(()),
+            Some(record) if record.ending.is_none() => return Ok(None),
             Some(record) if matches!(record.ending, Some(Ok(()))) => record,
             _ => return Err(Failure::Refused("it has lost it, or given it up".into())),
         };
-        let _snapshot = self.check_recomputing(&before, record).await.map_err(|refusal| match refusal {
-            Refusal::Failed(passing @ (Failure::Unavailable(_) | Failure::Tampered(_))) => passing,
-            why => Failure::Refused(format!(
-                "a party's shares of the result are lost, and cannot be computed again: {why}"
-            )),
-        })?;
+        let _snapshot = match self.check_recomputing(&before, record).await {
+            Ok(snapshot) => snapshot,
+            Err(Refusal::TableMissing(place)) => return Ok(Some(place)),
+            Err(Refusal::Failed(passing @ (Failure::Unavailable(_) | Failure::Tampered(_)))) => {
+                return Err(passing);
+            }
+            Err(why) => {
+                return Err(Failure::Refused(format!(
+                    "a party's shares of the result are lost, and cannot be computed again: {why}"
+                )));
+            }
+        };
 
         let mut slot = before.clone();
         if detached.shares(name, &slot).await?.is_none() {
@@ -153,7 +150,7 @@ impl Queries {
             tracing::warn!(query = ?record.label, "a party has lost a result, which is computed again");
             self.run_detached(name.into(), record, None);
         }
-        Ok(())
+        Ok(None)
     }
 
     /// All that would be checked if the query were asked now, but for the budget. Pins its snapshot.
@@ -169,13 +166,22 @@ impl Queries {
         let permit = Permit::of(basis, &self.policy_in_force(), &question.researcher, &question.request.sql)?;
         self.ledger.records().await_caught_up().await?;
         self.check_not_withdrawn(permit.study.as_ref())?;
-        self.ledger.pin_newest().await?;
+        self.leases.repair_for_ticket(question.snapshot.number).await?;
         let snapshot = self.ledger.pin_offered(question.snapshot, true).await?;
-        match self.ledger.time_to_erasure(question.snapshot.number).await {
-            Some(_) => refused("a batch that it read has been withdrawn".into()),
-            None => Ok(snapshot),
+        if self.ledger.time_to_erasure(question.snapshot.number).await.is_some() {
+            return refused("a batch that it read has been withdrawn".into());
         }
+        if may_read_stored(&question.request.sql) {
+            self.plan(&record.query(), snapshot.clone(), permit, MAX_WAIT).await?;
+        }
+        Ok(snapshot)
     }
+}
+
+/// Whether `text` is `sql` after the setting that has one of its tables stored.
+fn stores_a_table_of(text: &str, sql: &str) -> bool {
+    let parts = text.strip_prefix("SET store_table = ").and_then(|rest| rest.split_once("; "));
+    parts.is_some_and(|(place, query)| place.parse::<usize>().is_ok() && query == sql)
 }
 
 #[cfg(test)]

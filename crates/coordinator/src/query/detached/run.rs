@@ -14,14 +14,14 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use trefoil_protocol::audit::{Ending, Question};
+use trefoil_protocol::audit::Ending;
 use trefoil_protocol::job::{JobError, Outcome};
 use trefoil_protocol::query::{Admission, MAX_OUTAGE, Progress, Refusal};
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest, Standing};
 use trefoil_sandbox::permit::Permit;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, encode};
-use trefoil_wire::{Endpoint, PARTIES, Service, decode_untrusted, rpc};
+use trefoil_wire::{Endpoint, PARTIES, Party, Service, decode_untrusted, rpc};
 
 use super::{Detached, Record, Slot, file_of};
 use crate::audit::{Audit, now_s};
@@ -111,11 +111,12 @@ impl Peers {
         self.call(RetentionRequest::Standing(label)).await
     }
 
-    /// Asks one of them to compute a result again. Returns why, if it never will.
-    async fn refusal_to_recompute(&self, which: usize, name: &str) -> Option<String> {
-        match self.0[which].call(&RetentionRequest::Recompute(name.into()), ASK_TIMEOUT).await {
-            Ok(Err(Failure::Refused(why))) => Some(why),
-            _ => None,
+    /// Asks one of them, which is `party`, to compute a result again. Returns why, if waiting will not change its mind.
+    async fn refusal_to_recompute(&self, which: usize, party: Party, name: &str) -> Option<Refusal> {
+        match self.0[which].call(&RetentionRequest::Recompute(name.into()), ASK_TIMEOUT).await.ok()? {
+            Ok(reply) => decode_untrusted::<Option<usize>>(&reply).ok()?.map(Refusal::TableMissing),
+            Err(Failure::Refused(why)) => Some(Failure::Unavailable(why).at(party).into()),
+            Err(_) => None,
         }
     }
 
@@ -229,9 +230,9 @@ impl Queries {
             for which in
                 (0..2).filter(|&which| standings[which].iter().any(has_left) && own == self.lineages(run))
             {
-                if let Some(why) = peers.refusal_to_recompute(which, &run.name).await {
-                    let party = (self.ledger.endpoint().party() + 1 + which) % PARTIES;
-                    return Err(Failure::Unavailable(why).at(party).into());
+                let party = (self.ledger.endpoint().party() + 1 + which) % PARTIES;
+                if let Some(refusal) = peers.refusal_to_recompute(which, party, &run.name).await {
+                    return Err(refusal);
                 }
             }
             let has_stored = timeout(pause, run.has_stored.notified()).await.is_ok();
@@ -288,14 +289,11 @@ impl Queries {
         if let Some(job) = run.job.lock().clone() {
             return Ok(job);
         }
-        let Question { researcher, key, request, signature, snapshot: position } =
-            run.record.question.clone();
+        let (query, position) = (run.record.query(), run.record.question.snapshot);
         self.ledger.pin_newest().await?;
         *snapshot = snapshot.take().or_else(|| self.ledger.pin_again(position));
         let pinned =
             snapshot.clone().ok_or_else(|| Failure::Unavailable("its snapshot is not in the log".into()))?;
-        let query =
-            Query::new(run.record.label, researcher, request, run.record.basis.clone(), (key, signature));
         let permit = Permit::of_admitted(
             &query.basis,
             &self.policy_in_force(),

@@ -63,6 +63,11 @@ impl Claims {
     }
 }
 
+/// Most queries name no stored table, and need not have the store listed.
+pub(super) fn may_read_stored(sql: &str) -> bool {
+    sql.to_lowercase().contains("max_rows")
+}
+
 /// The most that a dataset takes at one party. Two shares in three are stored as seeds.
 fn mib_of(dataset: &Dataset) -> u64 {
     ((dataset.size.object_bytes() * dataset.chunks.len()) as u64).div_ceil(1 << 20)

@@ -271,3 +271,17 @@ async fn a_lease_outlasts_new_keys_and_the_old_ones_end_nothing() {
     }
     assert_eq!(days(&cluster), [Some(30); 2]);
 }
+
+#[tokio::test]
+async fn a_lease_of_tables_and_one_of_the_researcher_never_end_each_other() {
+    let (cluster, ada, adas) = start().await;
+    adas.keep(1, 30).await.unwrap();
+    let replaces = vec![records(&cluster, 0).state().leases[0].id, RecordId::FOR_TABLES];
+    let of_tables =
+        propose(&ada, Body::Keep { snapshot: name_of(&cluster, 1), until_s: now_s() + DAY_S, replaces });
+    deliver(&ada, gather(&ALL, &ada, &of_tables).await).await;
+    assert_eq!(days(&cluster), [Some(30); 2]);
+    // As if a party had named both to a client that releases its own.
+    deliver(&ada, gather(&ALL, &ada, &propose(&ada, release(&cluster))).await).await;
+    assert_eq!(days(&cluster), [Some(1); 2]);
+}

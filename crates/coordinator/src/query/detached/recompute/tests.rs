@@ -9,7 +9,9 @@ use trefoil_protocol::audit::Ending;
 use trefoil_schema::Datum;
 use trefoil_wire::{PARTIES, Party, Policy, Profile, Role};
 
+use super::super::restore::Finished;
 use super::*;
+use crate::audit::DAY_S;
 use crate::ledger::tests::cluster::{Cluster, SCHEMA};
 use crate::testing::eventually;
 
@@ -120,9 +122,41 @@ async fn a_result_whose_snapshot_is_gone_is_not_waited_for() {
     let ticket = scene.finished_after_backups().await;
     let old = scene.cluster.newest(0).await.manifest.datasets[0].folder;
     scene.cluster.upload(1, "second", &[4]).await.unwrap();
-    eventually(async || !scene.cluster.shares(0).folders().await.unwrap().contains(&old)).await;
+    // As a release did whose tickets saved no snapshot.
+    for party in 0..PARTIES {
+        scene.cluster.shares(party).retain(old, &Default::default()).await.unwrap();
+    }
     scene.offline(1, RESTORE);
     scene.assert_refused(ticket, "is gone").await;
+}
+
+#[tokio::test]
+async fn a_ticket_and_its_snapshot_outlast_a_merge_and_each_party_s_disks_in_turn_until_the_discard() {
+    let scene = Scene::new().await;
+    let (ticket, cluster) = (scene.finished().await, &scene.cluster);
+    let old = cluster.newest(0).await.manifest.datasets.clone();
+    cluster.upload(1, "second", &[4]).await.unwrap();
+    cluster.upload(1, "third", &[5]).await.unwrap();
+    for party in 0..PARTIES {
+        scene.offline(party, "rm -r store/* catalog");
+        let newest = cluster.newest((party + 1) % PARTIES).await.manifest.datasets.clone();
+        let needed = [old.clone(), newest].concat();
+        eventually(async || cluster.ledger(party).missing(&needed).await.unwrap().is_empty()).await;
+    }
+    scene.fetch(ticket).await.unwrap();
+    RetentionClient::new(&scene.ada).unwrap().discard(ticket).await.unwrap();
+    eventually(async || !cluster.shares(0).folders().await.unwrap().contains(&old[0].folder)).await;
+}
+
+#[tokio::test]
+async fn a_query_that_still_runs_outlasts_a_party_s_disks() {
+    let scene = Scene::new().await;
+    scene.cluster.kill_node(0, "worker");
+    let ticket = detach(&scene.ada, SQL, None).await.unwrap();
+    scene.offline(1, "rm -r store/* catalog");
+    scene.cluster.start_node(0, "worker");
+    scene.fetch(ticket).await.unwrap();
+    assert_eq!(scene.endings().await, [Account::Ended(Ending::Answered)]);
 }
 
 #[tokio::test]
@@ -221,4 +255,20 @@ fn one_party_adds_nothing_to_a_ticket_that_is_restored() {
     assert!(restored(|it| it.record.output_bits += 1).is_none());
     assert!(restored(|it| it.record.released_by = Some("sam".into())).unwrap().needs_release());
     assert!(restored(|it| it.record.until_s = u64::MAX).unwrap().until_s < now_s() + 2000);
+}
+
+#[tokio::test]
+async fn a_discard_is_needed_for_as_long_as_its_ticket_lasts_though_the_term_is_lowered() {
+    let [catalog, store] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (detached, mut state) =
+        (super::super::tests::open(&catalog, &store).await, trefoil_records::State::default());
+    let (name, since_s) = (name_of("ada", Ticket(0)), now_s() - 20 * DAY_S);
+    // An old disk has the ticket, and has yet to take the discard.
+    detached.write(&name, Slot::of(Record { since_s, ..super::super::tests::record() })).await.unwrap();
+    assert!(detached.discard_age_s(&state) > 20 * DAY_S);
+    state.discarded_tickets.insert(("ada".into(), 0), since_s);
+    detached.discard(name.clone()).await.unwrap();
+    assert!(detached.discard_age_s(&state) > 20 * DAY_S);
+    detached.slots.remove(&name).await.unwrap();
+    assert_eq!(detached.discard_age_s(&state), 8 * DAY_S);
 }

@@ -1,0 +1,120 @@
+//! A party that has lost tickets takes them from the other two, with their snapshots, before another can lose its disks.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trefoil_protocol::retention::RetentionRequest;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, encode};
+
+use super::recompute::NO_LINEAGE;
+use super::run::Peers;
+use super::{Detached, Record, SWEEP_PERIOD, Slot};
+use crate::audit::now_s;
+use crate::query::Queries;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+/// What a party tells another of a query that runs, or whose result it has stored.
+#[derive(Serialize, Deserialize)]
+pub struct Finished {
+    pub(super) record: Record,
+    pub(super) lineage: Digest,
+}
+
+impl Finished {
+    /// The ticket on which two parties agree. One of them is honest, so all three have voted for this query.
+    /// It is as if the shares were lost, so only `recompute` can have the query run, after its checks.
+    pub(super) fn agreed(one: Self, other: Self) -> Option<Slot> {
+        let core = |Self { record, .. }: &Self| {
+            encode(&(record.label, &record.question, &record.basis, record.output_bits))
+        };
+        let record = Record {
+            released_by: one
+                .record
+                .released_by
+                .clone()
+                .filter(|_| one.record.released_by == other.record.released_by),
+            until_s: one.record.until_s.min(other.record.until_s),
+            ending: Some(Ok(())),
+            ..one.record.clone()
+        };
+        (core(&one) == core(&other) && record.until_s > now_s())
+            .then(|| Slot { lineages: vec![one.lineage], ..Slot::of(record) })
+    }
+}
+
+impl Detached {
+    pub fn finished(&self, name: &str) -> Option<Finished> {
+        let slot = self.slots.get(name)?;
+        let lineage = slot.lineages.first().copied().or(slot.recomputation.lost).unwrap_or(NO_LINEAGE);
+        Some(Finished { record: slot.live()?.clone(), lineage })
+    }
+
+    /// The tickets that have neither failed nor been discarded.
+    pub fn live_names(&self) -> BTreeSet<String> {
+        self.slots.all().into_iter().filter(|(_, slot)| slot.live().is_some()).map(|(name, _)| name).collect()
+    }
+
+    /// Takes a ticket of which this party has no trace from the other two.
+    pub(super) async fn restore_ticket(&self, name: &str, peers: &Peers) -> Result<(), Failure> {
+        if self.slots.get(name).is_some() {
+            return Ok(());
+        }
+        let [Some(one), Some(other)] =
+            peers.call::<Option<Finished>>(RetentionRequest::Record(name.into())).await
+        else {
+            return Err(Failure::Unavailable("another party cannot be asked about the ticket".into()));
+        };
+        let _turn = self.changing.lock().await;
+        match one.zip(other).and_then(|(one, other)| Finished::agreed(one, other)) {
+            Some(slot) if self.slots.get(name).is_none() => Ok(self.write(name, slot).await?),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Queries {
+    /// At a start, and from then on now and again, since a store can go back under a running coordinator.
+    pub(super) async fn keep_restoring_tickets(&self) -> Infallible {
+        let peers = Peers::new(self.ledger.endpoint());
+        loop {
+            let mut pause = FIRST_PAUSE;
+            while let Err(failure) = self.restore_tickets(&peers).await {
+                tracing::debug!(%failure, "cannot compare tickets with the other parties");
+                tokio::time::sleep(pause).await;
+                pause = LONGEST_PAUSE.min(2 * pause);
+            }
+            pause = SWEEP_PERIOD;
+            for number in self.ledger.ticketed_numbers() {
+                if let Err(failure) = self.leases.repair_for_ticket(number).await {
+                    tracing::debug!(%failure, number, "cannot repair the snapshot of a ticket");
+                    pause = LONGEST_PAUSE;
+                }
+            }
+            tokio::time::sleep(pause).await;
+        }
+    }
+
+    async fn restore_tickets(&self, peers: &Peers) -> Result<(), Failure> {
+        self.ledger.records().await_caught_up().await?;
+        let [Some(one), Some(other)] = peers.call::<BTreeSet<String>>(RetentionRequest::TicketNames).await
+        else {
+            return Err(Failure::Unavailable("another party cannot be asked for its tickets".into()));
+        };
+        // A client that is still attached here is about to detach its query itself.
+        let attached = self.attached_names();
+        for name in one.intersection(&other).filter(|&name| !attached.contains(name)) {
+            self.detached.restore_ticket(name, peers).await?;
+        }
+        Ok(self.apply_discards().await?)
+    }
+
+    fn attached_names(&self) -> BTreeSet<String> {
+        let queries = Vec::from_iter(self.by_label.lock().values().filter_map(std::sync::Weak::upgrade));
+        queries.iter().map(|query| super::name_of(&query.researcher, query.request.ticket())).collect()
+    }
+}

@@ -1,0 +1,11 @@
+# L2215: A finished result was lost with one party's disks
+
+**Found by** a model's review of faults.
+
+**How it showed.** After the next merge and the loss of one party's disks, `fetch` exited 2.
+
+**Cause.** A lost result is computed again, but nothing kept its snapshot.
+
+**Fix.** Each ticket saves its snapshot until it is discarded or expires. [Claims on snapshots](../claims-on-snapshots.md) has the design.
+
+**Test.** `a_ticket_and_its_snapshot_outlast_a_merge_and_each_party_s_disks_in_turn_until_the_discard` in `coordinator/src/query/detached/recompute/tests.rs`.
