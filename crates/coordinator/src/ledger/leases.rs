@@ -237,6 +237,9 @@ impl Leases {
 
     /// A ticket's snapshot takes room in the store, but counts against no number of snapshots.
     pub(crate) async fn check_room_for_ticket(&self, number: u64) -> Result<(), Failure> {
+        if !self.ledger.retains_any() {
+            return Ok(());
+        }
         let free_bytes = self.ledger.parts.jobs.scratch().free_bytes().await;
         self.check_room_in_store(&self.ledger.records().state(), number, free_bytes)
     }

@@ -50,7 +50,14 @@ impl Pins {
 impl Ledger {
     /// From now on the snapshots that `claimed` gives are not deleted, unless a withdrawal erases them.
     pub(crate) fn save_for_tickets(&self, claimed: impl Fn() -> Vec<Position> + Send + Sync + 'static) {
-        self.pins.of_tickets.get_or_init(|| Box::new(claimed));
+        if self.retains_any() {
+            self.pins.of_tickets.get_or_init(|| Box::new(claimed));
+        }
+    }
+
+    /// Operators can turn that off.
+    pub(super) fn retains_any(&self) -> bool {
+        self.parts.retention.snapshots != Some(0)
     }
 
     /// Their numbers.
