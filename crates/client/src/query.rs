@@ -156,7 +156,9 @@ fn request(nonce: Digest, sql: &str, pinned: Option<u64>) -> Request {
 
 /// The text that stores the saved table with this `place` in `sql`. Its answer has no columns.
 pub fn storing(place: usize, sql: &str) -> String {
-    format!("SET store_table = {place}; {sql}")
+    // A table that is being stored may be made from another that is missing, and the last setting would count.
+    let stored = sql.strip_prefix("SET store_table = ").and_then(|rest| rest.split_once("; "));
+    format!("SET store_table = {place}; {}", stored.map_or(sql, |(_, query)| query))
 }
 
 async fn await_answer(
