@@ -192,6 +192,16 @@ async fn nor_has_a_snapshot_with_a_withdrawn_batch() {
     scene.assert_refused(ticket, "has been withdrawn").await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "cannot be computed again")]
+async fn known_issue_a_result_is_lost_with_one_disk_after_a_withdrawal_from_its_snapshot() {
+    let scene = Scene::new().await;
+    let ticket = scene.finished().await;
+    trefoil_client::upload::withdraw(&scene.cluster.hospitals[&1], "first").await.unwrap();
+    scene.lose_shares(0);
+    scene.fetch(ticket).await.unwrap();
+}
+
 /// As K1682.
 #[tokio::test]
 async fn a_result_is_computed_again_by_the_plan_that_is_now_in_force() {
