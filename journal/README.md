@@ -142,6 +142,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [order-of-changes](order-of-changes.md): stamps from the hospital, and receipts that order the repeats after a restore.
 - [backups-and-rewrites](backups-and-rewrites.md): what a backup keeps for the other parties' sake, and revisions under their own schema.
 - [release](release.md): one reproducible build for the archive and the wheel.
+- [claims-on-snapshots](claims-on-snapshots.md): leases of their own for saved tables, and tickets that save their snapshots.
 - [invitations](invitations.md): a registrar, and invitations that are on no disk.
 - [review-of-upgrades](review-of-upgrades.md): what a model tried against the switch of releases, also with restores.
 - [review-of-backup](review-of-backup.md): what a model tried against backups and invitations.

@@ -1,6 +1,6 @@
 //! What a set of records comes to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Author, Body, Record, RecordId, RecordSet, SnapshotName};
 
@@ -11,8 +11,8 @@ pub struct State {
     pub leases: Vec<Lease>,
     /// By name.
     pub withdrawn_studies: BTreeSet<String>,
-    /// Each with its researcher.
-    pub discarded_tickets: BTreeSet<(String, u64)>,
+    /// Each with its researcher, and the time in one of its records.
+    pub discarded_tickets: BTreeMap<(String, u64), u64>,
     /// Those that this party has voted for and that are not discarded, the newest first.
     pub tables: Vec<StoredTable>,
 }
@@ -47,6 +47,8 @@ pub struct Lease {
     pub snapshot: SnapshotName,
     /// When it expires, in seconds since 1970.
     pub until_s: u64,
+    /// If not, the researcher has asked for it by `snapshots keep`.
+    pub is_for_tables: bool,
     /// How far it has come.
     pub status: LeaseStatus,
 }
@@ -75,15 +77,21 @@ impl State {
                 Body::EndLeases { snapshot, leases } => (*snapshot, leases),
                 _ => continue,
             };
-            ended.extend(named.iter().map(Some).chain([None]).map(|id| (&record.author, number, id)));
+            let scope = (&record.author, number, named.contains(&RecordId::FOR_TABLES));
+            ended.extend(named.iter().map(Some).chain([None]).map(|id| (scope, id)));
         }
         let mut state = Self::default();
         for (id, (record, votes)) in &set.records {
             let name = Some(id).filter(|_| !record.is_inherited());
             match (&record.author, &record.body) {
-                (author @ Author::Researcher(researcher), &Body::Keep { snapshot, until_s, .. })
-                    if !ended.contains(&(author, snapshot.number, name)) =>
-                {
+                (
+                    author @ Author::Researcher(researcher),
+                    &Body::Keep { snapshot, until_s, ref replaces },
+                ) => {
+                    let is_for_tables = replaces.contains(&RecordId::FOR_TABLES);
+                    if ended.contains(&((author, snapshot.number, is_for_tables), name)) {
+                        continue;
+                    }
                     let status = match votes.has(set.party) {
                         true if votes.is_certificate() || record.is_inherited() => LeaseStatus::Granted,
                         true => LeaseStatus::Voted,
@@ -94,11 +102,12 @@ impl State {
                         researcher: researcher.clone(),
                         snapshot,
                         until_s,
+                        is_for_tables,
                         status,
                     });
                 }
-                (Author::Researcher(name), &Body::Discard { ticket, .. }) => {
-                    _ = state.discarded_tickets.insert((name.clone(), ticket))
+                (Author::Researcher(name), &Body::Discard { ticket, time_s }) => {
+                    _ = state.discarded_tickets.insert((name.clone(), ticket), time_s)
                 }
                 (
                     Author::Researcher(researcher),
@@ -120,7 +129,7 @@ impl State {
         }
         state
             .tables
-            .retain(|table| !state.discarded_tickets.contains(&(table.researcher.clone(), table.ticket)));
+            .retain(|table| !state.discarded_tickets.contains_key(&(table.researcher.clone(), table.ticket)));
         state.tables.sort_by_key(|table| std::cmp::Reverse(table.time_s));
         state
     }
@@ -131,7 +140,10 @@ impl State {
         else {
             return false;
         };
-        let is_its = |it: &&Lease| (&it.researcher, it.snapshot.number) == (name, *snapshot);
+        let is_its = |it: &&Lease| {
+            (&it.researcher, it.snapshot.number, it.is_for_tables)
+                == (name, *snapshot, leases.contains(&RecordId::FOR_TABLES))
+        };
         self.leases.iter().filter(is_its).any(|lease| leases.contains(&lease.id))
     }
 }

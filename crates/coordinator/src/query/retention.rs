@@ -42,11 +42,12 @@ impl Queries {
                         Ok(encode_for_party(&self.detached.standing(label)).into())
                     }
                     RetentionRequest::Recompute(name) => {
-                        self.recompute(&name).await.map(|()| Default::default())
+                        self.recompute(&name).await.map(|missing| encode_for_party(&missing).into())
                     }
                     RetentionRequest::Record(name) => {
                         Ok(encode_for_party(&self.detached.finished(&name)).into())
                     }
+                    RetentionRequest::TicketNames => Ok(encode_for_party(&self.detached.live_names()).into()),
                     RetentionRequest::Lineage => {
                         Ok(encode_for_party(&self.ledger.continuity().testimony()).into())
                     }
@@ -103,7 +104,10 @@ impl Queries {
         let (ledger, detached) = (&self.ledger, &self.detached);
         if matches!(
             request,
-            RetentionRequest::StoredResult | RetentionRequest::Fetch(_) | RetentionRequest::Recover(_)
+            RetentionRequest::StoredResult
+                | RetentionRequest::Fetch(_)
+                | RetentionRequest::Recover(_)
+                | RetentionRequest::Prerequisites(_)
         ) {
             // An old disk may not know that a result is discarded, or its study withdrawn.
             ledger.continuity().await_no_gap().await?;
@@ -117,6 +121,9 @@ impl Queries {
             RetentionRequest::Deliver(ballot) => encode(&ledger.records().deliver(*ballot).await?),
             RetentionRequest::LeaseTerms(number) => encode(&self.leases.lease_terms(number).await?),
             RetentionRequest::OwnLeases(number) => encode(&self.leases.lease_ids(researcher, number).await?),
+            RetentionRequest::LeasedAs(number) => encode(&self.leases.leased_as(researcher, number).await?),
+            RetentionRequest::TableLeases => encode(&self.leases.table_leases(researcher).await?),
+            RetentionRequest::Identify(number) => encode(&self.leases.identify(number).await?),
             RetentionRequest::Leases => encode(&self.leases.list_leases().await?),
             RetentionRequest::Unreadable => encode(&self.leases.unreadable_snapshots().await),
             RetentionRequest::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
@@ -127,6 +134,7 @@ impl Queries {
             }
             RetentionRequest::Fetch(signed) => encode(&self.fetch(researcher, signed).await?),
             RetentionRequest::Recover(ticket) => encode(&self.recover(researcher, ticket).await?),
+            RetentionRequest::Prerequisites(ticket) => encode(&self.prerequisites(researcher, ticket).await?),
             RetentionRequest::TableTerms(ticket) => encode(&self.table_terms(researcher, ticket)?),
             RetentionRequest::Tables(name, snapshot) => {
                 encode(&self.table_tickets(researcher, &name, snapshot))
@@ -140,6 +148,7 @@ impl Queries {
             | RetentionRequest::Recompute(_)
             | RetentionRequest::Record(_)
             | RetentionRequest::Lineage
+            | RetentionRequest::TicketNames
             | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }
